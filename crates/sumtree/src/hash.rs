@@ -1,0 +1,120 @@
+//! SHA-256, arranged for the short inputs that trees hash by the million.
+
+use std::{fmt, io};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+use sha2::{Digest, Sha256, block_api::compress256};
+
+/// A SHA-256 digest.
+#[derive(
+    Clone,
+    Copy,
+    Default,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Hash,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
+    Deserialize,
+)]
+pub struct Hash(#[serde(with = "hex")] pub [u8; 32]);
+
+impl Hash {
+    /// The digest of `parts`, joined with nothing between them.
+    #[inline]
+    pub fn of(parts: &[&[u8]]) -> Hash {
+        let mut short = Short::new();
+        if parts.iter().all(|part| short.push(part)) {
+            return short.finish();
+        }
+        Hash(parts.iter().fold(Sha256::new(), Digest::chain_update).finalize().into())
+    }
+
+    /// The digest of a value's borsh encoding.
+    #[inline]
+    pub(crate) fn of_encoded(value: &impl BorshSerialize) -> Option<Hash> {
+        let mut short = Short::new();
+        match value.serialize(&mut short) {
+            Ok(()) => Some(short.finish()),
+            Err(_) => Some(Hash::of(&[&borsh::to_vec(value).ok()?])),
+        }
+    }
+}
+
+impl fmt::Display for Hash {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.pad(&hex::encode(self.0))
+    }
+}
+
+impl fmt::Debug for Hash {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        fmt::Display::fmt(self, f)
+    }
+}
+
+/// An input that fits two blocks with its padding. Where its length is known at compile time,
+/// hashing it is a few stores and one call of the compression function.
+struct Short {
+    bytes: [u8; 128],
+    len: usize,
+}
+
+impl Short {
+    /// The end marker and the length in bits.
+    const PADDING: usize = 9;
+    /// FIPS 180-4, section 5.3.3.
+    const INITIAL_STATE: [u32; 8] = [
+        0x6a09e667, 0xbb67ae85, 0x3c6ef372, 0xa54ff53a, 0x510e527f, 0x9b05688c, 0x1f83d9ab,
+        0x5be0cd19,
+    ];
+
+    #[inline]
+    fn new() -> Short {
+        Short { bytes: [0; 128], len: 0 }
+    }
+
+    /// False if `part` does not fit.
+    #[inline(always)]
+    fn push(&mut self, part: &[u8]) -> bool {
+        let end = self.len + part.len();
+        let fits = end + Self::PADDING <= self.bytes.len();
+        if fits {
+            self.bytes[self.len..end].copy_from_slice(part);
+            self.len = end;
+        }
+        fits
+    }
+
+    #[inline(always)]
+    fn finish(&mut self) -> Hash {
+        let end = (self.len + Self::PADDING).next_multiple_of(64);
+        self.bytes[self.len] = 0x80;
+        self.bytes[end - 8..end].copy_from_slice(&(self.len as u64 * 8).to_be_bytes());
+        let mut state = Self::INITIAL_STATE;
+        compress256(&mut state, self.bytes[..end].as_chunks().0);
+        let mut hash = [0; 32];
+        hash.copy_from_slice(state.map(u32::to_be_bytes).as_flattened());
+        Hash(hash)
+    }
+}
+
+impl io::Write for Short {
+    #[inline(always)]
+    fn write(&mut self, part: &[u8]) -> io::Result<usize> {
+        self.write_all(part).map(|()| part.len())
+    }
+
+    #[inline(always)]
+    fn write_all(&mut self, part: &[u8]) -> io::Result<()> {
+        if self.push(part) { Ok(()) } else { Err(io::ErrorKind::WriteZero.into()) }
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}

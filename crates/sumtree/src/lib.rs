@@ -1,0 +1,22 @@
+//! Merkle-sum trees over `u32` keys, and their proofs.
+//!
+//! A tree is a crit-bit trie: each inner node splits its leaves at the first bit, counted from
+//! the most significant, in which their keys differ. So the root depends only on the leaves and
+//! not on their history, depth follows their number, and absence is as provable as presence.
+//! Every node commits to a sum, and a root's sum is that of all its leaves (R11).
+//!
+//! ```text
+//! empty = SHA-256(0)
+//! inner = SHA-256(1, crit bit: u8, left hash, left sum, right hash, right sum)
+//! leaf  = SHA-256(Leaf::TAG, key, borsh(leaf), sum)        integers are little-endian
+//! ```
+
+mod hash;
+mod node;
+mod proof;
+mod tree;
+
+pub use hash::Hash;
+pub use node::{Leaf, Node};
+pub use proof::{BadProof, Proof};
+pub use tree::Tree;

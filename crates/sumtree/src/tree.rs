@@ -1,0 +1,210 @@
+//! A whole tree in memory, which rehashes only what changes.
+//!
+//! Keeping every node would cost over 100 bytes a leaf. Instead a subtree of few leaves is one
+//! bucket: its keys, its leaves and its top node. The nodes inside a bucket are recomputed when
+//! needed. Buckets are invisible in roots and proofs.
+
+use std::{iter, mem};
+
+use crate::node::{Leaf, Node, crit_bit, side, split};
+use crate::proof::{Proof, Step};
+
+/// The most leaves in a bucket. More saves memory; fewer saves hashing when one leaf changes.
+const BUCKET: usize = 24;
+
+const SOUND: &str = "a tree's leaves are well formed and their sum fits in a u64";
+
+/// A Merkle-sum tree. Leaves are added or replaced, never removed.
+#[derive(Clone, Debug)]
+pub struct Tree<L> {
+    top: Subtree<L>,
+    len: usize,
+}
+
+#[derive(Clone, Debug)]
+struct Subtree<L> {
+    node: Node,
+    shape: Shape<L>,
+}
+
+#[derive(Clone, Debug)]
+enum Shape<L> {
+    /// Two arrays rather than one of pairs, which alignment would pad by a third.
+    Bucket { keys: Box<[u32]>, leaves: Box<[L]> },
+    /// All keys below agree with `prefix` in the bits before `bit`.
+    Fork { prefix: u32, bit: u8, children: Box<[Subtree<L>; 2]> },
+}
+
+impl<L: Leaf> Tree<L> {
+    pub fn new() -> Self {
+        Tree { top: Subtree::empty(), len: 0 }
+    }
+
+    pub fn root(&self) -> Node {
+        self.top.node
+    }
+
+    pub fn len(&self) -> usize {
+        self.len
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.len == 0
+    }
+
+    /// Inserts or replaces leaves.
+    ///
+    /// # Panics
+    /// Unless the keys strictly ascend, the leaves are well formed and the tree's sum fits in a
+    /// `u64`. [`Node::root_of`] takes leaves that may not.
+    pub fn update(&mut self, changes: &[(u32, L)]) {
+        assert!(changes.is_sorted_by(|a, b| a.0 < b.0), "changes strictly ascend by key");
+        self.len += self.top.update(changes);
+    }
+
+    pub fn get(&self, key: u32) -> Option<&L> {
+        let (keys, leaves) = self.descend(key, |_| ());
+        Some(&leaves[keys.binary_search(&key).ok()?])
+    }
+
+    /// The leaves, in the order of their keys.
+    pub fn iter(&self) -> impl Iterator<Item = (u32, &L)> {
+        let mut ahead = vec![&self.top];
+        let buckets = iter::from_fn(move || {
+            loop {
+                match &ahead.pop()?.shape {
+                    Shape::Bucket { keys, leaves } => {
+                        return Some(keys.iter().copied().zip(leaves));
+                    }
+                    Shape::Fork { children, .. } => ahead.extend(children.iter().rev()),
+                }
+            }
+        });
+        buckets.flatten()
+    }
+
+    /// Proves what the tree holds under `key`, or that it holds nothing there.
+    pub fn prove(&self, key: u32) -> Proof<L> {
+        let mut steps = Vec::new();
+        let (mut keys, mut leaves) = self.descend(key, |step| steps.push(step));
+        while let Some((bit, at)) = split(keys) {
+            let halves = [(&keys[..at], &leaves[..at]), (&keys[at..], &leaves[at..])];
+            let (other_keys, other_leaves) = halves[1 - side(key, bit)];
+            steps.push(Step { bit, sibling: Node::over(other_keys, other_leaves).expect(SOUND) });
+            (keys, leaves) = halves[side(key, bit)];
+        }
+        Proof { steps, end: keys.first().copied().zip(leaves.first().cloned()) }
+    }
+
+    /// Follows `key` down to a bucket, reporting each fork on the way.
+    fn descend(&self, key: u32, mut passed: impl FnMut(Step)) -> (&[u32], &[L]) {
+        let mut subtree = &self.top;
+        loop {
+            match &subtree.shape {
+                Shape::Bucket { keys, leaves } => return (keys, leaves),
+                &Shape::Fork { bit, ref children, .. } => {
+                    passed(Step { bit, sibling: children[1 - side(key, bit)].node });
+                    subtree = &children[side(key, bit)];
+                }
+            }
+        }
+    }
+}
+
+impl<L: Leaf> Default for Tree<L> {
+    fn default() -> Self {
+        Tree::new()
+    }
+}
+
+impl<L: Leaf> Subtree<L> {
+    fn empty() -> Self {
+        let shape = Shape::Bucket { keys: Box::default(), leaves: Box::default() };
+        Subtree { node: Node::EMPTY, shape }
+    }
+
+    /// Applies `changes`, and returns how many of their keys were new.
+    fn update(&mut self, changes: &[(u32, L)]) -> usize {
+        let (Some(&(first, _)), Some(&(last, _))) = (changes.first(), changes.last()) else {
+            return 0;
+        };
+        self.widen(first, last);
+        match &mut self.shape {
+            Shape::Bucket { keys, leaves } if keys.len() + changes.len() <= 2 * BUCKET => {
+                let added = merge(keys, leaves, changes);
+                self.settle();
+                added
+            }
+            // Halving a flood of changes until they are few keeps every copy bucket-sized.
+            Shape::Bucket { keys, .. } => {
+                let low = keys.first().map_or(first, |&key| key.min(first));
+                let high = keys.last().map_or(last, |&key| key.max(last));
+                self.fork(low, crit_bit(low, high));
+                self.update(changes)
+            }
+            Shape::Fork { bit, children, .. } => {
+                let at = changes.partition_point(|&(key, _)| side(key, *bit) == 0);
+                let added = children[0].update(&changes[..at]) + children[1].update(&changes[at..]);
+                self.node = Node::inner(*bit, &children[0].node, &children[1].node).expect(SOUND);
+                added
+            }
+        }
+    }
+
+    /// Puts a new fork above this one if keys from `first` to `last` do not all belong below it.
+    /// The new fork's other child is empty until the caller fills it.
+    fn widen(&mut self, first: u32, last: u32) {
+        let Shape::Fork { prefix, bit: old, .. } = self.shape else { return };
+        let bit = crit_bit(prefix, first).min(crit_bit(prefix, last));
+        if bit < old {
+            let mut children = Box::new([Subtree::empty(), Subtree::empty()]);
+            mem::swap(self, &mut children[side(prefix, bit)]);
+            self.shape = Shape::Fork { prefix, bit, children };
+        }
+    }
+
+    /// Splits a bucket in two at `bit`. A half may be empty until the caller fills it.
+    fn fork(&mut self, prefix: u32, bit: u8) {
+        let Shape::Bucket { keys, leaves } = &self.shape else { return };
+        let at = keys.partition_point(|&key| side(key, bit) == 0);
+        let children = Box::new([0..at, at..keys.len()].map(|half| {
+            let mut child = Subtree::empty();
+            if !half.is_empty() {
+                let (keys, leaves) = (keys[half.clone()].into(), leaves[half].into());
+                child.shape = Shape::Bucket { keys, leaves };
+                child.settle();
+            }
+            child
+        }));
+        self.node = Node::inner(bit, &children[0].node, &children[1].node).expect(SOUND);
+        self.shape = Shape::Fork { prefix, bit, children };
+    }
+
+    /// Hashes a bucket that has changed, splitting it if it has outgrown its size.
+    fn settle(&mut self) {
+        let Shape::Bucket { keys, leaves } = &self.shape else { return };
+        match split(keys) {
+            Some((bit, _)) if keys.len() > BUCKET => self.fork(keys[0], bit),
+            _ => self.node = Node::over(keys, leaves).expect(SOUND),
+        }
+    }
+}
+
+/// Applies `changes` to a bucket, leaving no spare capacity. Returns how many keys were new.
+fn merge<L: Clone>(keys: &mut Box<[u32]>, leaves: &mut Box<[L]>, changes: &[(u32, L)]) -> usize {
+    let added = changes.iter().filter(|(key, _)| keys.binary_search(key).is_err()).count();
+    let (mut new_keys, mut new_leaves) = (mem::take(keys).into_vec(), mem::take(leaves).into_vec());
+    new_keys.reserve_exact(added);
+    new_leaves.reserve_exact(added);
+    for (key, leaf) in changes {
+        match new_keys.binary_search(key) {
+            Ok(at) => new_leaves[at] = leaf.clone(),
+            Err(at) => {
+                new_keys.insert(at, *key);
+                new_leaves.insert(at, leaf.clone());
+            }
+        }
+    }
+    (*keys, *leaves) = (new_keys.into(), new_leaves.into());
+    added
+}
