@@ -1,0 +1,181 @@
+//! The statements most recently overtaken, so that a retry gets its original receipt even
+//! though its pair has moved on (R4).
+//!
+//! They lie in the order they were overtaken, and the oldest drop off. The index is hash chains
+//! that run backwards in time, as in a compressor's window: a search stops when it falls off
+//! the old end, so nothing is ever removed from it.
+
+use std::{collections::VecDeque, hash::BuildHasher, mem::replace, sync::Arc};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use foldhash::fast::FixedState;
+use meterline_protocol::{Amount, AttemptId, Epoch, hub::Step};
+
+const PAGE: usize = 8192;
+/// The mean length of a chain. Searches are rare, and a smaller index stays nearer the processor.
+const CHAIN: u32 = 8;
+
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub struct Overtaken {
+    row: u32,
+    epoch: Epoch,
+    total: Amount,
+    previous: Amount,
+    attempt: AttemptId,
+}
+
+impl Overtaken {
+    pub fn new(row: u32, total: Amount, Step { previous, epoch, attempt }: Step) -> Self {
+        Self { row, epoch, total, previous, attempt }
+    }
+}
+
+#[derive(Clone, Default)]
+struct Page {
+    statements: Vec<Overtaken>,
+    /// For each, how far back the one before it on its chain lies.
+    links: Vec<u32>,
+}
+
+pub struct History {
+    /// Shared with the checkpoint that is being saved, if any.
+    full: VecDeque<Arc<Page>>,
+    filling: Page,
+    /// How many statements were ever pushed, and how many of the newest can be found.
+    pushed: u64,
+    kept: u32,
+    horizon: u32,
+    /// The low bits of the number of each chain's newest statement. One that is stale or was
+    /// never set may point into another chain, which costs a few steps and no wrong result.
+    heads: Vec<u32>,
+    hasher: FixedState,
+}
+
+/// The history as it was at one instant, a page at a time, oldest first.
+pub struct Pages {
+    pages: VecDeque<Arc<Page>>,
+    skip: usize,
+}
+
+impl History {
+    pub fn new(salt: u64, horizon: u32) -> Self {
+        Self::with_hasher(FixedState::with_seed(salt), horizon)
+    }
+
+    fn with_hasher(hasher: FixedState, horizon: u32) -> Self {
+        let heads = vec![0; (horizon / CHAIN).next_power_of_two() as usize];
+        Self {
+            full: VecDeque::new(),
+            filling: Page::default(),
+            pushed: 0,
+            kept: 0,
+            horizon,
+            heads,
+            hasher,
+        }
+    }
+
+    pub fn set_horizon(&mut self, horizon: u32) {
+        if horizon != self.horizon {
+            let old = replace(self, Self::with_hasher(self.hasher.clone(), horizon)).pages();
+            old.flatten().for_each(|statement| self.push(statement));
+        }
+    }
+
+    pub fn push(&mut self, statement: Overtaken) {
+        let (chain, number) = (self.chain(statement.row, statement.total), self.pushed as u32);
+        self.filling.links.push(number.wrapping_sub(replace(&mut self.heads[chain], number)));
+        self.filling.statements.push(statement);
+        self.pushed += 1;
+        self.kept = self.kept.saturating_add(1).min(self.horizon);
+        if self.filling.statements.len() == PAGE {
+            let fresh =
+                Page { statements: Vec::with_capacity(PAGE), links: Vec::with_capacity(PAGE) };
+            self.full.push_back(Arc::new(replace(&mut self.filling, fresh)));
+            if (self.full.len() - 1) * PAGE >= self.kept as usize {
+                self.full.pop_front();
+            }
+        }
+    }
+
+    pub fn find(&self, row: u32, total: Amount) -> Option<Step> {
+        // The newest statement has age 1.
+        let mut age = (self.pushed as u32).wrapping_sub(self.heads[self.chain(row, total)]);
+        while (1..=self.kept).contains(&age) {
+            let place = self.held() - age as usize;
+            let page = self.full.get(place / PAGE).map_or(&self.filling, |page| page);
+            let (found, link) = (page.statements[place % PAGE], page.links[place % PAGE]);
+            if (found.row, found.total) == (row, total) {
+                return Some(Step {
+                    previous: found.previous,
+                    epoch: found.epoch,
+                    attempt: found.attempt,
+                });
+            }
+            age = age.checked_add(link).filter(|_| link > 0)?;
+        }
+        None
+    }
+
+    /// Brings into the cache what pushing this statement will touch.
+    pub fn warm(&self, row: u32, total: Amount) {
+        std::hint::black_box(self.heads[self.chain(row, total)]);
+    }
+
+    pub fn len(&self) -> u32 {
+        self.kept
+    }
+
+    pub fn pages(&self) -> Pages {
+        let pages = self.full.iter().cloned().chain([Arc::new(self.filling.clone())]).collect();
+        Pages { pages, skip: self.held() - self.kept as usize }
+    }
+
+    fn held(&self) -> usize {
+        self.full.len() * PAGE + self.filling.statements.len()
+    }
+
+    fn chain(&self, row: u32, total: Amount) -> usize {
+        self.hasher.hash_one((row, total.0)) as usize & (self.heads.len() - 1)
+    }
+}
+
+impl Iterator for Pages {
+    type Item = Vec<Overtaken>;
+
+    fn next(&mut self) -> Option<Self::Item> {
+        let page = self.pages.pop_front()?;
+        let skipped = self.skip.min(page.statements.len());
+        self.skip -= skipped;
+        Some(page.statements[skipped..].to_vec())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn step(n: u64) -> Step {
+        Step { previous: Amount(n), epoch: Epoch(1), attempt: n.into() }
+    }
+
+    #[test]
+    fn exactly_the_newest_are_found_even_when_their_numbers_wrap() {
+        let page = PAGE as u64;
+        for (horizon, pushes) in
+            [(0, 9), (1, 9), (100, 99), (100, page), (page, 3 * page), (page + 1, 3 * page + 5)]
+        {
+            for start in [0, u64::from(u32::MAX) - pushes / 2, u64::from(u32::MAX) - pushes + 1] {
+                let mut history = History { pushed: start, ..History::new(7, horizon as u32) };
+                (0..pushes)
+                    .for_each(|n| history.push(Overtaken::new(n as u32 % 3, Amount(n), step(n))));
+                for n in 0..pushes + 5 {
+                    let expected = (n < pushes && n + horizon >= pushes).then(|| step(n));
+                    assert_eq!(history.find(n as u32 % 3, Amount(n)), expected);
+                }
+                assert_eq!(history.pages().flatten().count() as u64, horizon.min(pushes));
+                assert!(history.held() as u64 <= horizon + 2 * page);
+            }
+        }
+    }
+}

@@ -1,0 +1,215 @@
+//! The hub's rules: one deterministic state machine that decides every voucher in log order.
+//!
+//! Signatures are checked before a voucher gets here, in parallel, because that needs no
+//! balance. What is left takes a fraction of a microsecond, so one thread can do it for all
+//! payers, and the hottest payer's escrow is exact without a lock.
+//!
+//! ```text
+//! Command::Vouchers --> Escrow --> an answer for each
+//! Command::Ledger   -->   |
+//! Command::Seal     -->   '--> Sealed (what changed) --> Trees --> Root
+//! Command::Computed <-----------------------------------------------'
+//! ```
+//!
+//! Nothing here knows a socket, disk, clock or thread.
+
+mod changes;
+mod checkpoint;
+mod command;
+mod epochs;
+mod events;
+mod history;
+mod table;
+mod trees;
+mod vouchers;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use meterline_protocol::{
+    AccountId, AccountIndex, AccountLeaf, Amount, AttemptId, HubId, ProviderId, PublicKey,
+    Signature, Voucher,
+    feed::Cursor,
+    hub::{Answer, Step},
+};
+
+pub use self::{
+    changes::Changes,
+    checkpoint::Restore,
+    command::{Checked, Command, Limits, Payment, Terms},
+    epochs::{Epochs, Seal, Sealed},
+    trees::{PairTrees, PublicTrees},
+};
+use self::{changes::Tracked, checkpoint::Saving, history::History, table::Table};
+
+/// Everything that a hub's replicas agree on.
+pub struct Escrow {
+    head: Head,
+    providers: Table<PublicKey>,
+    accounts: Table<Account>,
+    pairs: Table<Pair>,
+    history: History,
+    changed_accounts: Changes<AccountIndex, AccountLeaf>,
+    changed_pairs: Changes<(ProviderId, AccountIndex), Amount>,
+    saving: Option<Saving>,
+}
+
+/// The small part of the state.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Head {
+    pub terms: Terms,
+    /// How far the ledger has been followed.
+    pub cursor: Cursor,
+    /// All deposits behind the cursor.
+    pub deposited: Amount,
+    pub epochs: Epochs,
+    /// The hub issues no more receipts, ever.
+    pub frozen: bool,
+    /// How many vouchers have raised a total.
+    pub receipts: u64,
+    /// A rolling hash of all results, for replicas to compare (R8).
+    pub digest: u64,
+}
+
+/// Who may speak for an account. Neither key ever changes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct AccountKeys {
+    pub owner: PublicKey,
+    pub signer: PublicKey,
+}
+
+#[derive(Default, BorshSerialize, BorshDeserialize)]
+#[repr(C)] // What a voucher reads comes first, so that it shares cache lines.
+struct Account {
+    /// Each provider that it has paid, and the row of that pair. A table for each account keeps
+    /// every table small, so none stalls the hub when it grows.
+    #[borsh(skip)]
+    pairs: hashbrown::HashTable<(ProviderId, u32)>,
+    leaf: Tracked<AccountLeaf>,
+    keys: AccountKeys,
+}
+
+/// A pair's newest statement, and the payer's signature that earned it.
+#[derive(Default, BorshSerialize, BorshDeserialize)]
+#[repr(C)]
+struct Pair {
+    total: Tracked<Amount>,
+    previous: Amount,
+    attempt: AttemptId,
+    account: AccountIndex,
+    provider: ProviderId,
+    signature: Signature,
+}
+
+/// What a command led to.
+pub enum Applied {
+    /// One for each voucher, in order.
+    Answers(Vec<Answer>),
+    Sealed(Box<Sealed>),
+    /// The head, or the parties, may have changed.
+    Noted,
+}
+
+impl Escrow {
+    /// A hub that has seen nothing. `salt` must be secret, since it scatters a hash table whose
+    /// keys payers choose. No result depends on it.
+    pub fn new(salt: u64) -> Self {
+        let head = Head::default();
+        Self {
+            history: History::new(salt, head.terms.limits.retry_horizon),
+            head,
+            providers: Table::default(),
+            accounts: Table::default(),
+            pairs: Table::default(),
+            changed_accounts: Changes::default(),
+            changed_pairs: Changes::default(),
+            saving: None,
+        }
+    }
+
+    pub fn apply(&mut self, command: &Command) -> Applied {
+        match command {
+            Command::Vouchers(batch) => return Applied::Answers(self.decide_all(batch)),
+            Command::Seal { epoch, at_ms } => {
+                if let Some(sealed) = self.seal(*epoch, *at_ms) {
+                    return Applied::Sealed(Box::new(sealed));
+                }
+            }
+            Command::Ledger(page) => self.follow(page),
+            Command::Computed { replica, root } => self.head.epochs.attest(*replica, root),
+            Command::Terms(terms) => {
+                self.head.terms = *terms;
+                self.history.set_horizon(terms.limits.retry_horizon);
+            }
+        }
+        Applied::Noted
+    }
+
+    pub fn head(&self) -> &Head {
+        &self.head
+    }
+
+    pub fn account_count(&self) -> u32 {
+        self.accounts.len()
+    }
+
+    pub fn pair_count(&self) -> u32 {
+        self.pairs.len()
+    }
+
+    pub fn provider_key(&self, provider: ProviderId) -> Option<PublicKey> {
+        self.providers.get(provider.0).copied()
+    }
+
+    pub fn account_keys(&self, account: AccountIndex) -> Option<AccountKeys> {
+        Some(self.accounts.get(account.0)?.keys)
+    }
+
+    pub fn balance(&self, account: AccountIndex) -> Option<AccountLeaf> {
+        Some(self.accounts.get(account.0)?.leaf.now())
+    }
+
+    /// A pair's newest voucher, and the rest of its statement.
+    pub fn newest(
+        &self,
+        hub: HubId,
+        index: AccountIndex,
+        provider: ProviderId,
+    ) -> Option<(Voucher, Step)> {
+        let pair = &self.pairs[self.accounts.get(index.0)?.row_of(provider)?];
+        let (account, total) = (AccountId { hub, index }, pair.total.now());
+        Some((Voucher { account, provider, total, signature: pair.signature }, pair.step()))
+    }
+}
+
+impl Head {
+    /// Folds a result into the digest. It detects accidents, not attacks.
+    fn record(&mut self, words: [u64; 2]) {
+        for word in words {
+            self.digest = (self.digest.rotate_left(23) ^ word).wrapping_mul(GOLDEN);
+        }
+    }
+}
+
+/// 2^64 divided by the golden ratio: odd, and it spreads neighbouring numbers apart.
+const GOLDEN: u64 = 0x9e37_79b9_7f4a_7c15;
+
+impl Account {
+    fn row_of(&self, provider: ProviderId) -> Option<u32> {
+        self.pairs.find(scatter(provider), |entry| entry.0 == provider).map(|entry| entry.1)
+    }
+
+    fn link(&mut self, provider: ProviderId, row: u32) {
+        self.pairs.insert_unique(scatter(provider), (provider, row), |entry| scatter(entry.0));
+    }
+}
+
+/// Needs no secret: the ledger deals out provider ids, so a payer cannot mint colliding ones.
+fn scatter(provider: ProviderId) -> u64 {
+    let spread = u64::from(provider.0).wrapping_mul(GOLDEN);
+    spread ^ (spread >> 32)
+}
+
+impl Pair {
+    fn step(&self) -> Step {
+        Step { previous: self.previous, epoch: self.total.changed_in(), attempt: self.attempt }
+    }
+}

@@ -1,0 +1,146 @@
+//! The verdict on a voucher.
+
+use std::hint::black_box;
+
+use meterline_protocol::{
+    AccountLeaf, Amount, Refusal,
+    hub::{Answer, Step},
+};
+
+use crate::{Checked, Escrow, Pair, Payment, history::Overtaken};
+
+/// How many vouchers have their memory fetched together. About what fits the nearest cache.
+const STRIDE: usize = 64;
+
+impl Escrow {
+    pub(crate) fn decide_all(&mut self, batch: &[Checked]) -> Vec<Answer> {
+        let mut answers = Vec::with_capacity(batch.len());
+        for stride in batch.chunks(STRIDE) {
+            self.warm(stride);
+            for checked in stride {
+                let answer = match checked {
+                    Checked::Signed(payment) => {
+                        self.decide(payment).map_or_else(Answer::Refused, Answer::Receipted)
+                    }
+                    Checked::KeyUnknown(account) if account.0 < self.accounts.len() => {
+                        Answer::Again
+                    }
+                    Checked::KeyUnknown(_) => Answer::Refused(Refusal::UnknownAccount),
+                };
+                self.head.record(summary(&answer));
+                answers.push(answer);
+            }
+        }
+        answers
+    }
+
+    /// A repeat is recognised before the deposit is looked at, so it is answered alike for ever.
+    fn decide(&mut self, payment: &Payment) -> Result<Step, Refusal> {
+        let account = self.accounts.get(payment.account.0).ok_or(Refusal::UnknownAccount)?;
+        if self.head.frozen {
+            return Err(Refusal::Frozen);
+        }
+        if payment.provider.0 >= self.providers.len() {
+            return Err(Refusal::UnknownProvider);
+        }
+        let row = account.row_of(payment.provider);
+        let total = row.map_or(Amount::ZERO, |row| self.pairs[row].total.now());
+        if payment.total <= total {
+            return row
+                .and_then(|row| self.original(row, payment))
+                .ok_or(Refusal::Superseded { total });
+        }
+        let rise = payment.total - total;
+        match payment.price {
+            Some(price) if rise > price => return Err(Refusal::Early { total }),
+            Some(price) if rise < price => return Err(Refusal::Underpaid { total }),
+            _ => {}
+        }
+        let available = account.leaf.now().available();
+        if rise > available {
+            return Err(Refusal::OverLimit { available });
+        }
+        let limits = self.head.terms.limits;
+        let full = self.pairs.len() >= limits.pairs
+            || account.pairs.len() >= limits.pairs_per_account as usize;
+        if row.is_none() && full {
+            return Err(Refusal::TooManyPairs);
+        }
+        Ok(self.accept(row, payment, rise))
+    }
+
+    /// The statement that a voucher already has: the pair's newest for anyone, and an older one
+    /// only for the attempt that earned it (R4).
+    fn original(&self, row: u32, payment: &Payment) -> Option<Step> {
+        let pair = &self.pairs[row];
+        if payment.total == pair.total.now() {
+            return Some(pair.step());
+        }
+        self.history.find(row, payment.total).filter(|step| step.attempt == payment.attempt)
+    }
+
+    fn accept(&mut self, row: Option<u32>, payment: &Payment, rise: Amount) -> Step {
+        let &Payment { account: index, provider, total, attempt, signature, .. } = payment;
+        let epoch = self.head.epochs.open;
+        let account = self.accounts.change(index.0);
+        let leaf = account.leaf.now();
+        let leaf = AccountLeaf { spent: leaf.spent + rise, ..leaf };
+        account.leaf.set(leaf, index, epoch, &mut self.changed_accounts);
+        let pair = match row {
+            Some(row) => {
+                let pair = self.pairs.change(row);
+                self.history.push(Overtaken::new(row, pair.total.now(), pair.step()));
+                pair
+            }
+            None => {
+                account.link(provider, self.pairs.len());
+                self.pairs.push(Pair { account: index, provider, ..Pair::default() })
+            }
+        };
+        (pair.previous, pair.attempt, pair.signature) = (pair.total.now(), attempt, signature);
+        pair.total.set(total, (provider, index), epoch, &mut self.changed_pairs);
+        self.head.receipts += 1;
+        self.head.record([total.0, leaf.spent.0]);
+        pair.step()
+    }
+
+    /// Reads what the verdicts will need, a level at a time. The reads of one level do not depend
+    /// on each other, so their cache misses overlap instead of adding up.
+    fn warm(&self, stride: &[Checked]) {
+        let mut accounts = [None; STRIDE];
+        for (found, checked) in accounts.iter_mut().zip(stride) {
+            if let Checked::Signed(payment) = checked {
+                *found =
+                    self.accounts.get(payment.account.0).map(|account| (account, payment.provider));
+                black_box(
+                    found.map(|(account, _)| (account.pairs.len(), account.leaf.changed_in())),
+                );
+            }
+        }
+        let rows =
+            accounts.map(|found| found.and_then(|(account, provider)| account.row_of(provider)));
+        for pair in rows.iter().flatten().map(|row| &self.pairs[*row]) {
+            black_box((pair.total.now(), pair.provider, pair.signature.0[63]));
+        }
+        for &row in rows.iter().flatten() {
+            let total = &self.pairs[row].total;
+            self.history.warm(row, total.now());
+            total.warm(&self.changed_pairs);
+        }
+    }
+}
+
+fn summary(answer: &Answer) -> [u64; 2] {
+    use Refusal::*;
+    match *answer {
+        Answer::Receipted(Step { previous, epoch, attempt }) => {
+            [previous.0, u64::from_le_bytes(attempt.0) ^ u64::from(epoch.0)]
+        }
+        Answer::Refused(Superseded { total } | Early { total } | Underpaid { total }) => {
+            [1, total.0]
+        }
+        Answer::Refused(OverLimit { available }) => [2, available.0],
+        Answer::Refused(_) => [3, 0],
+        Answer::Again => [4, 0],
+    }
+}

@@ -1,0 +1,102 @@
+//! The hub's rules, as tables and against a simple model.
+
+mod epochs;
+mod model;
+mod vouchers;
+
+use meterline_escrow::{
+    Applied, Checked, Command, Escrow, PairTrees, Payment, PublicTrees, Sealed,
+};
+use meterline_protocol::{
+    AccountIndex, Amount, Height, HubId, LedgerId, ProviderId, PublicKey, Root, Signature,
+    feed::{Cursor, Event, Page},
+    hub::Answer,
+};
+
+const PROVIDERS: u32 = 3;
+
+/// One replica with its trees, and shorthand for driving it.
+struct Hub {
+    escrow: Escrow,
+    pairs: Vec<PairTrees>,
+    public: PublicTrees,
+}
+
+impl Hub {
+    fn around(escrow: Escrow) -> Self {
+        Self { escrow, pairs: PairTrees::shares(2), public: PublicTrees::default() }
+    }
+
+    fn with_deposits(deposits: &[u64]) -> Self {
+        let mut hub = Self::around(Escrow::new(1));
+        let key = PublicKey::default();
+        let providers =
+            (0..PROVIDERS).map(|n| Event::ProviderRegistered { provider: ProviderId(n), key });
+        hub.block(
+            providers.chain((0..).zip(deposits).map(|(n, deposit)| opened(n, *deposit))).collect(),
+        );
+        hub
+    }
+
+    fn next_block(&self, events: Vec<Event>) -> Command {
+        let from = self.escrow.head().cursor;
+        Command::Ledger(Page {
+            from,
+            to: Cursor { height: Height(from.height.0 + 1), offset: 0 },
+            events,
+        })
+    }
+
+    fn block(&mut self, events: Vec<Event>) {
+        self.escrow.apply(&self.next_block(events));
+    }
+
+    fn submit(&mut self, batch: Vec<Checked>) -> Vec<Answer> {
+        match self.escrow.apply(&Command::Vouchers(batch)) {
+            Applied::Answers(answers) => answers,
+            _ => panic!("vouchers get answers"),
+        }
+    }
+
+    fn pay(&mut self, payment: Payment) -> Answer {
+        self.submit(vec![Checked::Signed(payment)])[0]
+    }
+
+    fn seal(&mut self, at_ms: u64) -> Option<Root> {
+        match self.escrow.apply(&Command::Seal { epoch: self.escrow.head().epochs.open, at_ms }) {
+            Applied::Sealed(sealed) => Some(self.root_of(&sealed)),
+            _ => None,
+        }
+    }
+
+    fn root_of(&mut self, sealed: &Sealed) -> Root {
+        let providers = self.pairs.iter_mut().flat_map(|share| share.seal(sealed)).collect();
+        self.public.seal(LedgerId::default(), HubId(0), sealed, providers)
+    }
+
+    fn post(&mut self, root: Root) {
+        self.escrow.apply(&Command::Computed { replica: 0, root });
+        self.block(vec![Event::RootPosted { epoch: root.epoch, id: root.id() }]);
+    }
+}
+
+fn opened(account: u32, deposit: u64) -> Event {
+    let key = PublicKey::default();
+    Event::AccountOpened {
+        account: AccountIndex(account),
+        owner: key,
+        signer: key,
+        deposit: Amount(deposit),
+    }
+}
+
+fn payment(account: u32, provider: u32, total: u64, attempt: u64) -> Payment {
+    Payment {
+        account: AccountIndex(account),
+        provider: ProviderId(provider),
+        total: Amount(total),
+        attempt: attempt.into(),
+        price: None,
+        signature: Signature([total as u8; 64]),
+    }
+}

@@ -1,0 +1,142 @@
+//! Verdicts. Every table starts with one account that has deposited 100.
+
+use meterline_escrow::{Checked, Command, Limits, Payment, Terms};
+use meterline_protocol::{
+    AccountIndex, Amount, Epoch,
+    Refusal::*,
+    feed::Event,
+    hub::{Answer, Answer::Refused, Step},
+};
+
+use crate::{Hub, payment};
+
+enum Row {
+    Pay(Payment, Answer),
+    Ledger(Event),
+    Limit(Limits),
+}
+use Row::*;
+
+#[track_caller]
+fn check(rows: &[Row]) {
+    let mut hub = Hub::with_deposits(&[100]);
+    for (number, row) in rows.iter().enumerate() {
+        match *row {
+            Pay(payment, expected) => assert_eq!(hub.pay(payment), expected, "row {number}"),
+            Ledger(event) => hub.block(vec![event]),
+            Limit(limits) => drop(hub.escrow.apply(&Command::Terms(Terms { limits, lease_ms: 0 }))),
+        }
+    }
+}
+
+fn to(provider: u32, total: u64, attempt: u64) -> Payment {
+    payment(0, provider, total, attempt)
+}
+
+fn priced(price: u64, payment: Payment) -> Payment {
+    Payment { price: Some(Amount(price)), ..payment }
+}
+
+fn receipt(previous: u64, attempt: u64) -> Answer {
+    Answer::Receipted(Step { previous: Amount(previous), epoch: Epoch(1), attempt: attempt.into() })
+}
+
+#[test]
+fn one_deposit_covers_all_providers_to_the_unit() {
+    check(&[
+        Pay(to(0, 60, 1), receipt(0, 1)),
+        Pay(to(1, 41, 2), Refused(OverLimit { available: Amount(40) })),
+        Pay(to(1, u64::MAX, 3), Refused(OverLimit { available: Amount(40) })),
+        Pay(to(1, 40, 4), receipt(0, 4)),
+        Pay(to(0, 61, 5), Refused(OverLimit { available: Amount(0) })),
+        Pay(to(0, 60, 1), receipt(0, 1)),
+        Ledger(Event::Deposited { account: AccountIndex(0), amount: Amount(1) }),
+        Pay(to(0, 61, 5), receipt(60, 5)),
+    ]);
+}
+
+#[test]
+fn a_retry_gets_its_own_statement_and_a_replay_buys_nothing() {
+    check(&[
+        Pay(to(0, 0, 1), Refused(Superseded { total: Amount(0) })),
+        Pay(to(0, 10, 1), receipt(0, 1)),
+        Pay(to(0, 10, 2), receipt(0, 1)),
+        Pay(to(0, 30, 3), receipt(10, 3)),
+        Pay(to(0, 10, 1), receipt(0, 1)),
+        Pay(to(0, 10, 2), Refused(Superseded { total: Amount(30) })),
+        Pay(to(0, 20, 1), Refused(Superseded { total: Amount(30) })),
+    ]);
+}
+
+#[test]
+fn beyond_the_horizon_only_the_newest_statement_can_be_had() {
+    check(&[
+        Limit(Limits { retry_horizon: 1, ..Limits::default() }),
+        Pay(to(0, 1, 1), receipt(0, 1)),
+        Pay(to(1, 1, 2), receipt(0, 2)),
+        Pay(to(1, 2, 3), receipt(1, 3)),
+        Pay(to(1, 3, 4), receipt(2, 4)),
+        Pay(to(1, 1, 2), Refused(Superseded { total: Amount(3) })),
+        Pay(to(1, 2, 3), receipt(1, 3)),
+        Pay(to(0, 1, 1), receipt(0, 1)),
+    ]);
+}
+
+#[test]
+fn a_priced_voucher_is_an_exact_step() {
+    check(&[
+        Pay(priced(10, to(0, 20, 2)), Refused(Early { total: Amount(0) })),
+        Pay(priced(10, to(0, 10, 1)), receipt(0, 1)),
+        Pay(priced(10, to(0, 19, 3)), Refused(Underpaid { total: Amount(10) })),
+        Pay(priced(10, to(0, 20, 2)), receipt(10, 2)),
+        Pay(priced(10, to(0, 10, 1)), receipt(0, 1)),
+    ]);
+}
+
+#[test]
+fn a_withdrawal_releases_only_what_is_unspent() {
+    let withdraw = |amount| Ledger(Event::WithdrawalRequested { account: AccountIndex(0), amount });
+    check(&[
+        Pay(to(0, 30, 1), receipt(0, 1)),
+        withdraw(Amount(50)),
+        Pay(to(0, 51, 2), Refused(OverLimit { available: Amount(20) })),
+        withdraw(Amount::MAX),
+        Pay(to(0, 31, 3), Refused(OverLimit { available: Amount(0) })),
+        Ledger(Event::Deposited { account: AccountIndex(0), amount: Amount(5) }),
+        Pay(to(0, 35, 4), receipt(30, 4)),
+    ]);
+}
+
+#[test]
+fn a_full_hub_refuses_new_pairs_and_serves_the_old() {
+    let all = Limits::default();
+    for limits in [Limits { pairs: 1, ..all }, Limits { pairs_per_account: 1, ..all }] {
+        check(&[
+            Limit(limits),
+            Pay(to(0, 1, 1), receipt(0, 1)),
+            Pay(to(1, 1, 2), Refused(TooManyPairs)),
+            Pay(to(0, 2, 3), receipt(1, 3)),
+        ]);
+    }
+}
+
+#[test]
+fn strangers_and_frozen_hubs_get_and_give_nothing() {
+    check(&[
+        Pay(payment(1, 0, 1, 1), Refused(UnknownAccount)),
+        Pay(to(3, 1, 1), Refused(UnknownProvider)),
+        Pay(to(0, 1, 1), receipt(0, 1)),
+        Ledger(Event::Frozen),
+        Pay(to(0, 1, 1), Refused(Frozen)),
+        Pay(to(0, 2, 2), Refused(Frozen)),
+    ]);
+}
+
+#[test]
+fn a_replica_that_lags_does_not_refuse_an_account_that_exists() {
+    let batch = [0, 1].map(|account| Checked::KeyUnknown(AccountIndex(account)));
+    assert_eq!(
+        Hub::with_deposits(&[100]).submit(batch.into()),
+        [Answer::Again, Refused(UnknownAccount)]
+    );
+}

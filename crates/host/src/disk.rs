@@ -1,0 +1,124 @@
+//! One flat folder of files.
+//!
+//! Every call may block its thread, the `async` ones too, so use a disk only from a job that has
+//! a thread to itself. They are `async` so that a simulation can let time pass in them.
+
+use std::{
+    fs, io,
+    os::unix::fs::{FileExt, OpenOptionsExt},
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+
+use async_trait::async_trait;
+
+/// Creating, renaming and removing files survive a loss of power only after [`Disk::sync`].
+#[async_trait]
+pub trait Disk: Send + Sync {
+    /// The files' names, sorted.
+    fn list(&self) -> io::Result<Vec<String>>;
+    /// An empty file, in place of any of that name.
+    fn create(&self, name: &str) -> io::Result<Arc<dyn File>>;
+    fn open(&self, name: &str) -> io::Result<Arc<dyn File>>;
+    /// Replaces `to` in one step, if it exists.
+    fn rename(&self, from: &str, to: &str) -> io::Result<()>;
+    /// Those who have the file open can go on reading it.
+    fn remove(&self, name: &str) -> io::Result<()>;
+    async fn sync(&self) -> io::Result<()>;
+}
+
+/// Writes and changes of size survive a loss of power only after [`File::sync`].
+#[async_trait]
+pub trait File: Send + Sync {
+    fn size(&self) -> io::Result<u64>;
+    fn resize(&self, size: u64) -> io::Result<()>;
+    /// Fills all of `buffer`, or fails.
+    fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()>;
+    fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()>;
+    /// After a failure nothing is known of earlier unsynced writes, even if a retry succeeds.
+    async fn sync(&self) -> io::Result<()>;
+}
+
+/// A real folder, locked against other processes.
+pub struct Folder {
+    path: PathBuf,
+    handle: fs::File,
+}
+
+impl Folder {
+    /// Opens the folder, and makes it first if need be.
+    pub fn open(path: &Path) -> io::Result<Self> {
+        let explain = |kind, why: &dyn std::fmt::Display| {
+            io::Error::new(kind, format!("cannot use the folder {}: {why}", path.display()))
+        };
+        let opened = fs::create_dir_all(path).and_then(|()| {
+            fs::File::open(path.join(".."))?.sync_all()?;
+            fs::File::open(path)
+        });
+        let handle = opened.map_err(|error| explain(error.kind(), &error))?;
+        handle.try_lock().map_err(|_| {
+            explain(io::ErrorKind::ResourceBusy, &"another node has it; stop that first")
+        })?;
+        Ok(Self { path: path.into(), handle })
+    }
+
+    fn file(&self, name: &str, fresh: bool) -> io::Result<Arc<dyn File>> {
+        let mut options = fs::File::options();
+        options.read(true).write(true).create(fresh).truncate(fresh).mode(0o600);
+        Ok(Arc::new(options.open(self.path.join(name))?))
+    }
+}
+
+#[async_trait]
+impl Disk for Folder {
+    fn list(&self) -> io::Result<Vec<String>> {
+        let name =
+            |entry: io::Result<fs::DirEntry>| Ok(entry?.file_name().to_string_lossy().into());
+        let mut names = fs::read_dir(&self.path)?.map(name).collect::<io::Result<Vec<String>>>()?;
+        names.sort();
+        Ok(names)
+    }
+
+    fn create(&self, name: &str) -> io::Result<Arc<dyn File>> {
+        self.file(name, true)
+    }
+
+    fn open(&self, name: &str) -> io::Result<Arc<dyn File>> {
+        self.file(name, false)
+    }
+
+    fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+        fs::rename(self.path.join(from), self.path.join(to))
+    }
+
+    fn remove(&self, name: &str) -> io::Result<()> {
+        fs::remove_file(self.path.join(name))
+    }
+
+    async fn sync(&self) -> io::Result<()> {
+        self.handle.sync_all()
+    }
+}
+
+#[async_trait]
+impl File for fs::File {
+    fn size(&self) -> io::Result<u64> {
+        Ok(self.metadata()?.len())
+    }
+
+    fn resize(&self, size: u64) -> io::Result<()> {
+        self.set_len(size)
+    }
+
+    fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
+        self.read_exact_at(buffer, offset)
+    }
+
+    fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
+        self.write_all_at(bytes, offset)
+    }
+
+    async fn sync(&self) -> io::Result<()> {
+        self.sync_data()
+    }
+}

@@ -1,0 +1,47 @@
+//! The edge of a node: everything that is not deterministic.
+//!
+//! Nodes and clients reach the network, the disk, other threads, the date and randomness only
+//! through a [`Host`], and measure time only with `tokio::time`. So the same code runs on a real
+//! machine, under injected faults, and in a seeded simulation.
+
+mod disk;
+pub mod frame;
+pub mod keyfile;
+mod net;
+mod system;
+mod tls;
+
+use std::{io, path::Path, sync::Arc};
+
+pub use disk::{Disk, File, Folder};
+pub use net::{Incoming, Listener, Net, Socket, Stream};
+pub use system::{Job, Os, Priority, System};
+pub use tls::Tls;
+
+/// What a node runs on.
+#[derive(Clone)]
+pub struct Host {
+    pub net: Arc<dyn Net>,
+    /// The node's own folder.
+    pub disk: Arc<dyn Disk>,
+    pub system: Arc<dyn System>,
+}
+
+impl Host {
+    /// This machine, with `folder` as the disk. Fails if another process holds that folder.
+    pub fn os(folder: &Path) -> io::Result<Self> {
+        let disk = Arc::new(Folder::open(folder)?);
+        Ok(Self { net: Arc::new(Tls::default()), disk, system: Arc::new(Os) })
+    }
+
+    /// Runs `job` on a thread of its own, where it may compute at length and use the disk.
+    /// It may start tasks there with `tokio::spawn`; they must end when it does.
+    pub fn spawn(
+        &self,
+        name: &str,
+        priority: Priority,
+        job: impl Future<Output = ()> + Send + 'static,
+    ) {
+        self.system.spawn(name, priority, Box::pin(job));
+    }
+}

@@ -1,0 +1,43 @@
+//! Private, ordered byte streams between holders of keys.
+//!
+//! Nothing here has a deadline: a frozen peer makes a call wait for ever, so callers set their own.
+
+use std::io;
+
+use async_trait::async_trait;
+use meterline_protocol::{PublicKey, SecretKey};
+use tokio::io::{AsyncRead, AsyncWrite};
+
+pub trait Socket: AsyncRead + AsyncWrite + Send + Unpin {}
+
+impl<T: AsyncRead + AsyncWrite + Send + Unpin> Socket for T {}
+
+/// Woken by the thread that dialled or secured it, so best used there. Flush after writing.
+pub type Stream = Box<dyn Socket>;
+
+#[async_trait]
+pub trait Net: Send + Sync {
+    /// Takes connections at `address` (`host:port`), as the holder of `key`.
+    async fn listen(&self, address: &str, key: &SecretKey) -> io::Result<Box<dyn Listener>>;
+
+    /// Connects to whoever holds `theirs`, and to nobody else. Proves that we hold `ours`, if given.
+    async fn dial(
+        &self,
+        address: &str,
+        theirs: PublicKey,
+        ours: Option<&SecretKey>,
+    ) -> io::Result<Stream>;
+}
+
+#[async_trait]
+pub trait Listener: Send {
+    /// Cancel-safe. Rides out passing failures, such as a shortage of descriptors.
+    async fn accept(&mut self) -> Box<dyn Incoming>;
+}
+
+/// A connection from nobody in particular yet. It can be handed to another thread.
+#[async_trait]
+pub trait Incoming: Send {
+    /// Shakes hands. Also returns the key that the caller proved it holds, if any.
+    async fn secure(self: Box<Self>) -> io::Result<(Stream, Option<PublicKey>)>;
+}

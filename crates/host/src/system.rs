@@ -1,0 +1,63 @@
+//! Threads, the date and randomness.
+
+use std::{
+    pin::Pin,
+    time::{SystemTime, UNIX_EPOCH},
+};
+
+pub type Job = Pin<Box<dyn Future<Output = ()> + Send>>;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Priority {
+    /// A receipt may be waiting for it.
+    Foreground,
+    /// It gives way to foreground threads.
+    Background,
+}
+
+pub trait System: Send + Sync {
+    /// See [`crate::Host::spawn`].
+    fn spawn(&self, name: &str, priority: Priority, job: Job);
+    /// How many cores this process may use.
+    fn cores(&self) -> usize;
+    /// Milliseconds since 1970. It may jump, and differs between machines.
+    fn unix_ms(&self) -> u64;
+    /// Unguessable on a real machine.
+    fn random(&self) -> u64;
+}
+
+/// The real machine.
+pub struct Os;
+
+impl System for Os {
+    fn spawn(&self, name: &str, priority: Priority, job: Job) {
+        let run = move || {
+            // Only Linux keeps a niceness for each thread. Without it we are slower, not wrong.
+            #[cfg(target_os = "linux")]
+            if priority == Priority::Background {
+                let _ = rustix::process::nice(10);
+            }
+            let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
+            runtime.expect("a thread needs a few descriptors: raise ulimit -n").block_on(job);
+        };
+        std::thread::Builder::new().name(name.into()).spawn(run).expect("cannot start a thread");
+    }
+
+    fn cores(&self) -> usize {
+        std::thread::available_parallelism().map_or(1, usize::from)
+    }
+
+    fn unix_ms(&self) -> u64 {
+        SystemTime::now().duration_since(UNIX_EPOCH).map_or(0, |since| since.as_millis() as u64)
+    }
+
+    fn random(&self) -> u64 {
+        u64::from_le_bytes(random_bytes())
+    }
+}
+
+pub(crate) fn random_bytes<const N: usize>() -> [u8; N] {
+    let mut bytes = [0; N];
+    aws_lc_rs::rand::fill(&mut bytes).expect("the system has no source of randomness");
+    bytes
+}

@@ -1,0 +1,83 @@
+//! The ledger as one hub sees it: the events that concern that hub, block by block.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+
+use crate::{AccountIndex, Amount, Epoch, Hash, Height, ProviderId, PublicKey};
+
+/// The most events in a page. Genesis alone may hold millions.
+pub const MAX_PAGE: usize = 4096;
+
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+)]
+#[serde(tag = "event", rename_all = "snake_case")]
+pub enum Event {
+    /// Every hub hears of every provider, in the order of their ids.
+    ProviderRegistered {
+        provider: ProviderId,
+        key: PublicKey,
+    },
+    /// Accounts open in the order of their indexes.
+    AccountOpened {
+        account: AccountIndex,
+        owner: PublicKey,
+        signer: PublicKey,
+        deposit: Amount,
+    },
+    Deposited {
+        account: AccountIndex,
+        amount: Amount,
+    },
+    /// The hub must release as much of `amount` as is neither spent nor released.
+    WithdrawalRequested {
+        account: AccountIndex,
+        amount: Amount,
+    },
+    /// The hub's root is in this block.
+    RootPosted {
+        epoch: Epoch,
+        id: Hash,
+    },
+    /// This root, and all before it, can be claimed against.
+    RootFinal {
+        epoch: Epoch,
+    },
+    /// The hub is finished, for good.
+    Frozen,
+}
+
+/// A place in a hub's feed: all blocks before `height`, and `offset` events of that one, are behind it.
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    Default,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
+    Deserialize,
+)]
+pub struct Cursor {
+    pub height: Height,
+    pub offset: u32,
+}
+
+impl Cursor {
+    /// The last block behind the cursor, if the cursor stands between two blocks.
+    pub fn seen(self) -> Option<Height> {
+        self.height.0.checked_sub(1).filter(|_| self.offset == 0).map(Height)
+    }
+}
+
+/// All the events between two cursors. Only finished blocks are ever paged.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct Page {
+    pub from: Cursor,
+    pub to: Cursor,
+    pub events: Vec<Event>,
+}

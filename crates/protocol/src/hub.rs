@@ -1,0 +1,182 @@
+//! The conversation between a client and a hub.
+//!
+//! The client opens with [`Request::Hello`] and waits for [`Reply::Welcome`]. Submissions are
+//! then answered once each, in the order they were sent. Queries carry an id, and are answered
+//! in any order. If the connection ends, every unanswered outcome is unknown: send the same
+//! submissions again, in the same order, to any replica.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    AccountIndex, AccountLeaf, Amount, AttemptId, Epoch, GroupProof, Height, HubId, LedgerId,
+    PairProof, Proof, ProviderId, ProviderLeaf, Receipt, Refusal, Root, Statement, Submission,
+    Voucher,
+};
+
+/// The longest frame that a hub reads.
+pub const MAX_REQUEST: usize = 64 << 10;
+/// The longest frame that a hub writes.
+pub const MAX_REPLY: usize = 1 << 20;
+/// The most submissions in one frame.
+pub const MAX_SUBMISSIONS: usize = 512;
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Request {
+    Hello(Hello),
+    Submit(Vec<Submission>),
+    Ask { id: u32, query: Query },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Hello {
+    pub version: u16,
+    pub ledger: LedgerId,
+    pub hub: HubId,
+    pub party: Party,
+}
+
+/// Whom a connection speaks for. Its TLS certificate must hold that party's registered key.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize,
+)]
+pub enum Party {
+    /// May only ask what is public. Welcome even at a replica that is not serving.
+    Anyone,
+    Provider(ProviderId),
+    /// By the account's owner key or its signer key.
+    Payer(AccountIndex),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Reply {
+    Welcome,
+    /// The hub's last words on this connection.
+    Goodbye(Goodbye),
+    /// Answers to the oldest unanswered submissions. `proof` covers the statements of those that
+    /// are receipted, in order, and is absent if there are none.
+    Answers {
+        answers: Vec<Answer>,
+        proof: Option<GroupProof>,
+    },
+    Found {
+        id: u32,
+        result: Result<Finding, Denied>,
+    },
+    /// The client is sending more than its share, and the hub has stopped reading for now.
+    SlowDown,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, thiserror::Error)]
+pub enum Goodbye {
+    #[error("this replica is not serving: try another")]
+    Elsewhere,
+    #[error("the hub speaks version {speaks} of the protocol: use a client that does")]
+    Version { speaks: u16 },
+    #[error("this is hub {hub} of ledger {ledger}: check the address")]
+    WrongHub { ledger: LedgerId, hub: HubId },
+    #[error("the hub knows no such party: register on the ledger, and wait for the next block")]
+    UnknownParty,
+    #[error("the connection's key is not the one registered for that party")]
+    WrongKey,
+    #[error("{0}")]
+    Malformed(String),
+    #[error("too many connections, in all or of this party: close some, or try another replica")]
+    Crowded,
+}
+
+/// The outcome of one submission (R3).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Answer {
+    Receipted(Step),
+    Refused(Refusal),
+    /// Nothing was decided. Send the same bytes again, after a pause.
+    Again,
+}
+
+/// The part of a statement that its voucher does not already say.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Step {
+    pub previous: Amount,
+    pub epoch: Epoch,
+    pub attempt: AttemptId,
+}
+
+impl Step {
+    pub fn statement(self, ledger: LedgerId, voucher: &Voucher) -> Statement {
+        let (Self { previous, epoch, attempt }, &Voucher { account, provider, total, .. }) =
+            (self, voucher);
+        Statement { ledger, account, provider, previous, total, epoch, attempt }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Query {
+    /// Public. How this replica is doing; answered at once, so it also shows that it is alive.
+    Status,
+    /// For its payer. An account's standing, no older than the query.
+    Balance { account: AccountIndex },
+    /// For its two parties. A pair's newest voucher and receipt, no older than the query.
+    Pair { account: AccountIndex, provider: ProviderId },
+    /// Public. An account's leaf in a recent root.
+    AccountProof { epoch: Epoch, account: AccountIndex },
+    /// Public. A provider's leaf in a recent root.
+    ProviderProof { epoch: Epoch, provider: ProviderId },
+    /// For its provider only, since a proof shows the sums beside it. A pair's leaf in the
+    /// newest root that this replica has computed, which may not be in a block yet.
+    PairProof { account: AccountIndex, provider: ProviderId },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Finding {
+    Status(Status),
+    Balance(AccountLeaf),
+    Pair(Option<Box<(Voucher, Receipt)>>),
+    AccountProof(Proof<AccountLeaf>),
+    ProviderProof(Proof<ProviderLeaf>),
+    PairProof(Box<(Root, PairProof)>),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, thiserror::Error)]
+pub enum Denied {
+    #[error("the replica could not answer just now: ask again, or ask another")]
+    Again,
+    #[error("that is not this connection's to see: connect as the party it belongs to")]
+    NotYours,
+    #[error("the hub knows no such account: open it on the ledger, and wait for the next block")]
+    UnknownAccount,
+    #[error("this replica does not hold that root: ask another, or use a newer root")]
+    NotHeld,
+    #[error("the hub is frozen: present receipts and take refunds on the ledger")]
+    Frozen,
+}
+
+/// One replica's view of its hub. It may lag.
+#[derive(
+    Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+)]
+pub struct Status {
+    pub replica: u8,
+    pub leader: Option<u8>,
+    pub serving: bool,
+    /// The replicas that it waits for at the restart gate (R7).
+    pub waiting_for: Vec<u8>,
+    /// The epoch that new receipts go into.
+    pub epoch: Epoch,
+    /// The newest epoch whose root this replica has computed.
+    pub computed: Epoch,
+    /// The newest epoch whose root it has seen in a block.
+    pub posted: Epoch,
+    /// When the newest seal was made, and when this replica had its root: Unix milliseconds.
+    pub sealed_at_ms: u64,
+    pub computed_at_ms: u64,
+    /// The next block that it will apply.
+    pub next_block: Height,
+    pub frozen: bool,
+    pub accounts: u32,
+    pub pairs: u64,
+    /// How many vouchers have ever raised a total.
+    pub receipts: u64,
+    /// How this replica checks signatures.
+    pub verifier: String,
+}

@@ -1,0 +1,98 @@
+//! Ed25519 keys and signatures, and the prefixes that keep one kind of signed message from
+//! passing as another.
+
+use std::{fmt, sync::Arc};
+
+use aws_lc_rs::signature::{Ed25519KeyPair, KeyPair};
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+
+use crate::ids::hex_text;
+
+/// What a signature is for. Every signed message starts with its domain's prefix.
+#[derive(Clone, Copy, Debug)]
+pub enum Domain {
+    Voucher,
+    Receipts,
+    Transaction,
+}
+
+impl Domain {
+    /// A length byte and a tag. TLS signs with the same keys, but nothing that starts with 4.
+    pub const fn prefix(self) -> [u8; 5] {
+        match self {
+            Self::Voucher => *b"\x04MLv1",
+            Self::Receipts => *b"\x04MLr1",
+            Self::Transaction => *b"\x04MLt1",
+        }
+    }
+}
+
+#[derive(
+    Clone,
+    Copy,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Hash,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
+    Deserialize,
+)]
+pub struct PublicKey(#[serde(with = "hex")] pub [u8; 32]);
+hex_text!(PublicKey);
+
+#[derive(
+    Clone, Copy, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+)]
+pub struct Signature(#[serde(with = "hex")] pub [u8; 64]);
+hex_text!(Signature);
+
+impl Default for Signature {
+    fn default() -> Self {
+        Self([0; 64])
+    }
+}
+
+impl PublicKey {
+    /// Checks a signature by ZIP-215, the ledger's rule. Others may be stricter, never looser (R6).
+    pub fn verifies(&self, message: &[u8], signature: &Signature) -> bool {
+        let signature = ed25519_zebra::Signature::from_bytes(&signature.0);
+        ed25519_zebra::VerificationKey::try_from(self.0)
+            .is_ok_and(|key| key.verify(&signature, message).is_ok())
+    }
+}
+
+/// A signing key. It has no `Display` or serde form, so it cannot stray into a log.
+#[derive(Clone)]
+pub struct SecretKey {
+    seed: [u8; 32],
+    pair: Arc<Ed25519KeyPair>,
+}
+
+impl SecretKey {
+    pub fn from_seed(seed: [u8; 32]) -> Self {
+        let pair = Ed25519KeyPair::from_seed_unchecked(&seed).expect("any 32 bytes are a seed");
+        Self { seed, pair: Arc::new(pair) }
+    }
+
+    pub fn expose_seed(&self) -> &[u8; 32] {
+        &self.seed
+    }
+
+    pub fn public(&self) -> PublicKey {
+        PublicKey(self.pair.public_key().as_ref().try_into().expect("a key is 32 bytes"))
+    }
+
+    pub fn sign(&self, message: &[u8]) -> Signature {
+        Signature(self.pair.sign(message).as_ref().try_into().expect("a signature is 64 bytes"))
+    }
+}
+
+impl fmt::Debug for SecretKey {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "SecretKey(for {})", self.public())
+    }
+}

@@ -1,0 +1,41 @@
+//! What payers, providers, hubs and the ledger say to each other, and its bytes.
+//!
+//! Everything is encoded with [Borsh](https://borsh.io), so a value has one encoding.
+//! `docs/protocol.md` is the specification; this crate knows no socket, disk or clock.
+
+mod amount;
+pub mod feed;
+pub mod hub;
+mod ids;
+mod keys;
+mod receipt;
+mod refusal;
+mod root;
+mod voucher;
+
+pub use amount::Amount;
+pub use ids::{AccountId, AccountIndex, AttemptId, Epoch, Height, HubId, LedgerId, ProviderId};
+pub use keys::{Domain, PublicKey, SecretKey, Signature};
+pub use meterline_sumtree::{Hash, Node, Proof};
+pub use receipt::{BadReceipt, Group, GroupProof, MAX_GROUP, Receipt, Statement};
+pub use refusal::Refusal;
+pub use root::{AccountLeaf, PairLeaf, PairProof, ProviderLeaf, Root};
+pub use voucher::{Submission, Voucher};
+
+/// The version of the wire protocol that this build speaks.
+pub const VERSION: u16 = 1;
+
+/// The encoding of `value`.
+pub fn encode(value: &impl borsh::BorshSerialize) -> Vec<u8> {
+    borsh::to_vec(value).expect("encoding into memory cannot fail")
+}
+
+/// The encoding of a value whose size is fixed, without allocating.
+#[inline]
+fn encode_array<const N: usize>(value: &impl borsh::BorshSerialize) -> [u8; N] {
+    let mut bytes = [0; N];
+    let mut rest = &mut bytes[..];
+    value.serialize(&mut rest).expect("the value fits");
+    assert!(rest.is_empty(), "the value fills the array");
+    bytes
+}

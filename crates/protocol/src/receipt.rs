@@ -1,0 +1,269 @@
+//! Receipts: a hub's signed word that a voucher is saved.
+//!
+//! A signature costs as much as a hundred hashes, so a hub signs the top of one small Merkle
+//! tree over a *group* of statements. A level's odd last node moves up unchanged.
+//!
+//! ```text
+//!            top            A proof covers a run of neighbouring statements, and holds
+//!          /     \          the run's flanks: level by level, the hash on its left and
+//!        o        o         then the one on its right, where they are needed.
+//!       / \      / \
+//!      a  [b    c]  d       For [b c] that is a, d. A receipt is a run of one.
+//! ```
+
+use std::ops::Range;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    AccountId, Amount, AttemptId, Domain, Epoch, Hash, LedgerId, ProviderId, PublicKey, SecretKey,
+    Signature, encode_array,
+};
+
+/// The most statements under one signature.
+pub const MAX_GROUP: usize = 1024;
+
+const STATEMENT_TAG: u8 = 16;
+const BRANCH_TAG: u8 = 17;
+
+/// "This pair's total rose from `previous` to `total`, and the root of `epoch` will show it."
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+)]
+pub struct Statement {
+    pub ledger: LedgerId,
+    pub account: AccountId,
+    pub provider: ProviderId,
+    pub previous: Amount,
+    pub total: Amount,
+    pub epoch: Epoch,
+    /// The attempt that made the total rise. Only that attempt has bought work.
+    pub attempt: AttemptId,
+}
+
+impl Statement {
+    pub fn hash(&self) -> Hash {
+        Hash::of(&[&encode_array::<47>(&(STATEMENT_TAG, self))])
+    }
+}
+
+fn branch(left: &Hash, right: &Hash) -> Hash {
+    Hash::of(&[&encode_array::<65>(&(BRANCH_TAG, left, right))])
+}
+
+/// A statement with all that is needed to check it alone, given the hub's key (R2).
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct Receipt {
+    pub statement: Statement,
+    pub proof: GroupProof,
+}
+
+impl Receipt {
+    pub fn verify(&self, hub: &PublicKey) -> Result<(), BadReceipt> {
+        let group = Group::rebuild(&[self.statement.hash()], &self.proof)?;
+        let signed = hub.verifies(&group.message(), &self.proof.signature);
+        if signed { Ok(()) } else { Err(BadReceipt::Signature) }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum BadReceipt {
+    #[error("the receipt's proof does not fit its place in its group: ask the hub again")]
+    Shape,
+    #[error("the receipt is not signed by this hub: do not serve on it")]
+    Signature,
+}
+
+/// Shows that a run of statements is in a group that the hub signed.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct GroupProof {
+    /// How many statements the group has.
+    pub size: u16,
+    /// Where the run starts.
+    pub first: u16,
+    pub flanks: Vec<Hash>,
+    pub signature: Signature,
+}
+
+/// A group's tree: all of it at the hub, and the part above one run at a client.
+#[derive(Clone, Debug)]
+pub struct Group {
+    size: usize,
+    run: Range<usize>,
+    /// Each level's known hashes, flanks included, from the statements up.
+    hashes: Vec<Hash>,
+    signature: Signature,
+}
+
+impl Group {
+    /// Signs the hashes of 1 to [`MAX_GROUP`] statements.
+    pub fn sign(statements: &[Hash], hub: &SecretKey) -> Self {
+        let size = u16::try_from(statements.len()).expect("a group is small");
+        let whole =
+            GroupProof { size, first: 0, flanks: Vec::new(), signature: Signature::default() };
+        let mut group = Self::rebuild(statements, &whole).expect("a group has a lawful size");
+        group.signature = hub.sign(&group.message());
+        group
+    }
+
+    /// Recomputes the tree above a run. The caller must still check that the hub's key verifies
+    /// [`Self::message`], which it may have seen before on another connection.
+    pub fn rebuild(statements: &[Hash], proof: &GroupProof) -> Result<Self, BadReceipt> {
+        let (size, first) = (usize::from(proof.size), usize::from(proof.first));
+        let run = first..first + statements.len();
+        if run.is_empty() || run.end > size || size > MAX_GROUP {
+            return Err(BadReceipt::Shape);
+        }
+        let mut flanks = proof.flanks.iter();
+        let mut flank = || flanks.next().copied().ok_or(BadReceipt::Shape);
+        let mut hashes =
+            Vec::with_capacity(2 * (statements.len() + proof.flanks.len().min(20)) + 10);
+        let mut below = 0..0;
+        for level in Level::all(size, run.clone()) {
+            let start = hashes.len();
+            if level.has_left_flank() {
+                hashes.push(flank()?);
+            }
+            if start == 0 {
+                hashes.extend_from_slice(statements);
+            }
+            for left in below.clone().step_by(2) {
+                let alone = left + 1 == below.end;
+                hashes.push(if alone {
+                    hashes[left]
+                } else {
+                    branch(&hashes[left], &hashes[left + 1])
+                });
+            }
+            if level.has_right_flank() {
+                hashes.push(flank()?);
+            }
+            below = start..hashes.len();
+        }
+        match flanks.next() {
+            Some(_) => Err(BadReceipt::Shape),
+            None => Ok(Self { size, run, hashes, signature: proof.signature }),
+        }
+    }
+
+    /// What the hub signs: the group's size and top. Statements name their own ledger and hub.
+    pub fn message(&self) -> [u8; 39] {
+        let top = self.hashes.last().expect("a group is not empty");
+        encode_array(&(Domain::Receipts.prefix(), self.size as u16, top))
+    }
+
+    /// The proof for part of the known run, given by places in the whole group.
+    pub fn prove(&self, part: Range<usize>) -> GroupProof {
+        assert!(self.run.start <= part.start && part.start < part.end && part.end <= self.run.end);
+        let (first, mut flanks, mut start) = (part.start as u16, Vec::with_capacity(8), 0);
+        for (known, level) in
+            Level::all(self.size, self.run.clone()).zip(Level::all(self.size, part))
+        {
+            let known = known.with_flanks();
+            let at = |place: usize| self.hashes[start + place - known.start];
+            if level.has_left_flank() {
+                flanks.push(at(level.run.start - 1));
+            }
+            if level.has_right_flank() {
+                flanks.push(at(level.run.end));
+            }
+            start += known.len();
+        }
+        GroupProof { size: self.size as u16, first, flanks, signature: self.signature }
+    }
+}
+
+/// The nodes above a run, at one level of the tree.
+struct Level {
+    width: usize,
+    run: Range<usize>,
+}
+
+impl Level {
+    fn all(width: usize, run: Range<usize>) -> impl Iterator<Item = Self> {
+        std::iter::successors(Some(Self { width, run }), |Self { width, run }| {
+            (*width > 1)
+                .then(|| Self { width: width.div_ceil(2), run: run.start / 2..run.end.div_ceil(2) })
+        })
+    }
+
+    fn has_left_flank(&self) -> bool {
+        self.run.start % 2 == 1
+    }
+
+    fn has_right_flank(&self) -> bool {
+        self.run.end % 2 == 1 && self.run.end < self.width
+    }
+
+    fn with_flanks(&self) -> Range<usize> {
+        self.run.start - usize::from(self.has_left_flank())
+            ..self.run.end + usize::from(self.has_right_flank())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{AccountIndex, HubId};
+
+    fn statement(n: usize) -> Statement {
+        Statement {
+            ledger: LedgerId([1; 8]),
+            account: AccountId { hub: HubId(0), index: AccountIndex(3) },
+            provider: ProviderId(4),
+            previous: Amount::ZERO,
+            total: Amount(n as u64),
+            epoch: Epoch(1),
+            attempt: 9.into(),
+        }
+    }
+
+    fn hashes(size: usize) -> Vec<Hash> {
+        (0..size).map(|n| statement(n).hash()).collect()
+    }
+
+    #[test]
+    fn every_run_leads_to_the_same_top_and_yields_the_same_receipts() {
+        let hub = SecretKey::from_seed([1; 32]);
+        for size in 1..=19 {
+            let (hashes, runs) =
+                (hashes(size), (0..size).flat_map(|a| (a + 1..=size).map(move |b| a..b)));
+            let whole = Group::sign(&hashes, &hub);
+            for run in runs {
+                let part = Group::rebuild(&hashes[run.clone()], &whole.prove(run.clone())).unwrap();
+                assert_eq!(part.message(), whole.message());
+                for place in run {
+                    assert_eq!(part.prove(place..place + 1), whole.prove(place..place + 1));
+                }
+            }
+        }
+    }
+
+    #[test]
+    fn a_receipt_that_was_tampered_with_is_bad() {
+        let hub = SecretKey::from_seed([1; 32]);
+        let proof = Group::sign(&hashes(7), &hub).prove(2..3);
+        let good = Receipt { statement: statement(2), proof };
+        assert_eq!(good.verify(&hub.public()), Ok(()));
+        assert_eq!(
+            good.verify(&SecretKey::from_seed([2; 32]).public()),
+            Err(BadReceipt::Signature)
+        );
+        let cases: [(fn(&mut Receipt), _); 8] = [
+            (|r| r.statement.total.0 += 1, BadReceipt::Signature),
+            (|r| r.statement.attempt = 1.into(), BadReceipt::Signature),
+            (|r| r.proof.first = 3, BadReceipt::Signature),
+            (|r| r.proof.size = 8, BadReceipt::Signature),
+            (|r| r.proof.first = 7, BadReceipt::Shape),
+            (|r| r.proof.size = u16::MAX, BadReceipt::Shape),
+            (|r| r.proof.flanks.truncate(2), BadReceipt::Shape),
+            (|r| r.proof.flanks.push(Hash::default()), BadReceipt::Shape),
+        ];
+        for (tamper, expected) in cases {
+            let mut receipt = good.clone();
+            tamper(&mut receipt);
+            assert_eq!(receipt.verify(&hub.public()), Err(expected));
+        }
+    }
+}

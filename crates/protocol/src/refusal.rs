@@ -1,0 +1,45 @@
+//! Why a hub turns a submission away.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+
+use crate::{Amount, HubId};
+
+/// A definite no to one submission. It changed nothing, and the voucher stays spendable (R3).
+///
+/// The reasons are checked in this order.
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    thiserror::Error,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
+    Deserialize,
+)]
+#[serde(tag = "reason", rename_all = "snake_case")]
+pub enum Refusal {
+    #[error("this is hub {this}: send the voucher to the hub that its account names")]
+    WrongHub { this: HubId },
+    #[error("the hub knows no such account: open it on the ledger, and wait for the next block")]
+    UnknownAccount,
+    #[error("the signature is not the account signer's: check the key and the ledger id")]
+    BadSignature,
+    #[error("the hub is frozen: present receipts and take refunds on the ledger")]
+    Frozen,
+    #[error("the hub knows no such provider: register it on the ledger first")]
+    UnknownProvider,
+    #[error("the pair's total is already {total}: sign a higher one (this one may have been paid)")]
+    Superseded { total: Amount },
+    #[error("the pair's total is only {total}: the voucher before this one has not arrived")]
+    Early { total: Amount },
+    #[error("the pair's total is {total}, so this voucher adds less than the price: sign again")]
+    Underpaid { total: Amount },
+    #[error("only {available} of the deposit is left: top it up on the ledger")]
+    OverLimit { available: Amount },
+    #[error("the account or its hub has as many pairs as it may: pay a provider paid before")]
+    TooManyPairs,
+}
