@@ -8,6 +8,7 @@ pub mod feed;
 pub mod hub;
 mod ids;
 mod keys;
+pub mod ledger;
 mod receipt;
 mod refusal;
 mod root;
