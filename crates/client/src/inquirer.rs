@@ -1,0 +1,126 @@
+//! Questions to a hub. They have a connection of their own, so that a proof never holds up a
+//! receipt.
+
+use std::{sync::Arc, time::Duration};
+
+use meterline_host::frame;
+use meterline_protocol::hub::{Denied, Finding, Query, Reply, Request, Status};
+use tokio::{
+    io::AsyncWriteExt,
+    time::{Instant, timeout, timeout_at},
+};
+
+use crate::{
+    Identity, Route, Trouble,
+    route::{Connection, Search},
+};
+
+/// How many queries are asked before their answers are awaited.
+const ROUND: usize = 32;
+/// How long one replica may go without answering.
+const SILENCE: Duration = Duration::from_secs(2);
+
+/// Asks whichever replica of a hub will answer. What it finds is the hub's word, unchecked.
+pub struct Inquirer {
+    search: Search,
+    connection: Option<Connection>,
+}
+
+impl Inquirer {
+    /// Connects when it is first asked something.
+    pub fn new(route: Arc<Route>, identity: Identity) -> Self {
+        Self { search: Search::new(route, identity), connection: None }
+    }
+
+    /// Asks one replica after another until `patience` runs out, and then gives the last trouble.
+    pub async fn ask(&mut self, query: Query, patience: Duration) -> Result<Finding, Trouble> {
+        Ok(self.ask_all(&[query], patience).await?.remove(0))
+    }
+
+    /// As [`Self::ask`], pipelined: a finding for every query, in order. `patience` starts anew
+    /// whenever there is progress.
+    pub async fn ask_all(
+        &mut self,
+        queries: &[Query],
+        patience: Duration,
+    ) -> Result<Vec<Finding>, Trouble> {
+        let mut findings = Vec::with_capacity(queries.len());
+        for queries in queries.chunks(ROUND) {
+            let (deadline, mut last) = (Instant::now() + patience, Trouble::Silent);
+            let mut found = vec![None; queries.len()];
+            loop {
+                match timeout_at(deadline, self.try_round(queries, &mut found)).await {
+                    Ok(Ok(())) => break,
+                    Ok(Err(trouble)) if trouble.is_lasting() => return Err(trouble),
+                    // One replica's denial says more than another's absence.
+                    Ok(Err(Trouble::Unreachable(_))) if last != Trouble::Silent => {}
+                    Ok(Err(trouble)) => last = trouble,
+                    Err(_) => return Err(last),
+                }
+            }
+            findings.extend(found.into_iter().flatten());
+        }
+        Ok(findings)
+    }
+
+    /// The connection is put back only after a whole round, so no stray answer outlives one.
+    async fn try_round(
+        &mut self,
+        queries: &[Query],
+        found: &mut [Option<Finding>],
+    ) -> Result<(), Trouble> {
+        let mut connection = match self.connection.take() {
+            Some(connection) => connection,
+            None => self.search.connect().await?,
+        };
+        let asked = ask_missing(&mut connection, queries, found).await;
+        asked.inspect_err(|trouble| self.search.failed(connection.replica, trouble))?;
+        self.search.served();
+        self.connection = Some(connection);
+        Ok(())
+    }
+}
+
+impl Route {
+    /// How the replica at this place among [`Self::addresses`] says it is doing.
+    pub async fn status(&self, replica: usize, within: Duration) -> Result<Status, Trouble> {
+        let mut found = [None];
+        let ask = async {
+            let mut connection = self.greet(replica, &Identity::ANYONE, within).await?;
+            ask_missing(&mut connection, &[Query::Status], &mut found).await
+        };
+        timeout(within, ask).await.map_err(|_| Trouble::Silent)??;
+        match found {
+            [Some(Finding::Status(status))] => Ok(status),
+            _ => Err(Trouble::nonsense("an answer to another question")),
+        }
+    }
+}
+
+/// Asks the queries that have no finding yet. Fails if any still has none.
+async fn ask_missing(
+    Connection { stream, reader, .. }: &mut Connection,
+    queries: &[Query],
+    found: &mut [Option<Finding>],
+) -> Result<(), Trouble> {
+    let (mut bytes, mut open) = (Vec::new(), Vec::new());
+    for (id, &query) in (0..).zip(queries).filter(|(id, _)| found[*id as usize].is_none()) {
+        frame::put(&mut bytes, &Request::Ask { id, query });
+        open.push(id);
+    }
+    stream.write_all(&bytes).await?;
+    stream.flush().await?;
+    let mut denial: Option<Denied> = None;
+    while !open.is_empty() {
+        match timeout(SILENCE, reader.next(stream)).await.map_err(|_| Trouble::Silent)?? {
+            Reply::Found { id, result } if open.contains(&id) => {
+                open.retain(|&other| other != id);
+                found[id as usize] = result.map_err(|denied| denial = Some(denied)).ok();
+            }
+            Reply::SlowDown => {}
+            Reply::Goodbye(goodbye) => return Err(goodbye.into()),
+            _ => return Err(Trouble::nonsense("an answer to no question")),
+        }
+    }
+    denial.map_or(Ok(()), |denied| Err(denied.into()))
+}

@@ -1,0 +1,10 @@
+//! Pay through Meterline's hubs, and get paid.
+
+mod inquirer;
+pub mod link;
+mod route;
+mod trouble;
+
+pub use inquirer::Inquirer;
+pub use route::{Identity, Route};
+pub use trouble::Trouble;

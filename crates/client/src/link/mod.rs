@@ -1,0 +1,145 @@
+//! A stream of submissions to one hub that outlives any one connection.
+//!
+//! ```text
+//! submit -> queue -> window -> whichever replica serves -> check the receipts -> sink
+//!                      ^--- outcome unknown: the same bytes again, in order ---'
+//! ```
+//!
+//! Each submission comes back exactly once, with its token and either a verified receipt or a
+//! refusal. A link never gives up on its own. [`crate::Provider`] is the friendly way in; this
+//! is for those who count microseconds, so it spends no channel or timer on a voucher.
+
+mod task;
+mod watch;
+mod window;
+
+use std::{collections::VecDeque, sync::Arc, task::Waker};
+
+use meterline_protocol::{Group, Receipt, Refusal, Statement, Submission};
+use parking_lot::Mutex;
+use tokio::task::JoinHandle;
+
+use crate::{Identity, Route, Trouble, route::Search};
+
+/// Where a link delivers. It is called on the link's task, and may submit more.
+pub trait Sink: Send + 'static {
+    /// Travels with a submission, so that its outcome can be told from others.
+    type Token: Send + 'static;
+
+    fn deliver(&mut self, sent: Sent<Self::Token>, outcome: Result<Verified<'_>, Refusal>);
+
+    /// Asked while the hub is not answering. What is no longer wanted is dropped, undelivered.
+    fn wants(&self, _token: &Self::Token) -> bool {
+        true
+    }
+
+    /// A connection failed. The link is already looking for another.
+    fn trouble(&mut self, _trouble: &Trouble) {}
+
+    /// The hub says that this connection is sending more than its share.
+    fn slow_down(&mut self) {}
+}
+
+/// A submission that a link has taken on.
+#[derive(Debug)]
+pub struct Sent<T> {
+    pub submission: Submission,
+    pub token: T,
+    /// Whether it went out more than once. If so, a refusal says nothing of the earlier times.
+    pub resent: bool,
+}
+
+/// A statement that the hub has signed.
+#[derive(Clone, Copy, Debug)]
+pub struct Verified<'a> {
+    pub statement: Statement,
+    group: &'a Group,
+    place: usize,
+}
+
+impl Verified<'_> {
+    /// The statement with a proof of its own, to keep or pass on.
+    pub fn receipt(&self) -> Receipt {
+        Receipt { statement: self.statement, proof: self.group.prove(self.place..self.place + 1) }
+    }
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Limits {
+    /// The most submissions sent and not yet answered.
+    pub window: usize,
+    /// The most that wait for a place in the window.
+    pub queue: usize,
+}
+
+impl Default for Limits {
+    fn default() -> Self {
+        Self { window: 4096, queue: 65_536 }
+    }
+}
+
+/// The submission was not taken, and here is its token back.
+#[derive(Debug, thiserror::Error)]
+#[error("too many vouchers are waiting for the hub: submit this one again later")]
+pub struct Full<T>(pub T);
+
+/// Dropping it closes the connection. The outcomes not yet delivered are then unknown.
+pub struct Link<T> {
+    shared: Arc<Mutex<Shared<T>>>,
+    limits: Limits,
+    task: JoinHandle<()>,
+}
+
+struct Shared<T> {
+    queue: VecDeque<Sent<T>>,
+    /// Present while the task has room for more.
+    waker: Option<Waker>,
+    connection: Result<usize, Trouble>,
+}
+
+impl<T: Send + 'static> Link<T> {
+    /// Starts the link's task on the current runtime. Submissions may follow at once.
+    pub fn open(
+        route: Arc<Route>,
+        identity: Identity,
+        limits: Limits,
+        sink: impl Sink<Token = T>,
+    ) -> Self {
+        let (queue, connection) = (VecDeque::new(), Err(Trouble::Silent));
+        let shared = Arc::new(Mutex::new(Shared { queue, waker: None, connection }));
+        let task = task::Task::new(Search::new(route, identity), shared.clone(), limits, sink);
+        Self { shared, limits, task: tokio::spawn(task.run()) }
+    }
+
+    /// Queues a submission behind all earlier ones. Whatever is queued by the time the link's
+    /// task runs goes out in one write.
+    pub fn submit(&self, submission: Submission, token: T) -> Result<(), Full<T>> {
+        let mut shared = self.shared.lock();
+        if shared.queue.len() >= self.limits.queue {
+            return Err(Full(token));
+        }
+        shared.queue.push_back(Sent { submission, token, resent: false });
+        let waker = shared.waker.take();
+        drop(shared);
+        if let Some(waker) = waker {
+            waker.wake();
+        }
+        Ok(())
+    }
+
+    /// How many submissions wait for a place in the window.
+    pub fn backlog(&self) -> usize {
+        self.shared.lock().queue.len()
+    }
+
+    /// The replica that it is connected to, or why there is none.
+    pub fn connection(&self) -> Result<usize, Trouble> {
+        self.shared.lock().connection.clone()
+    }
+}
+
+impl<T> Drop for Link<T> {
+    fn drop(&mut self) {
+        self.task.abort();
+    }
+}

@@ -1,0 +1,261 @@
+//! A link's one task: it moves bytes between the window and whichever replica serves.
+
+use std::{
+    future::poll_fn,
+    pin::{Pin, pin},
+    sync::Arc,
+    task::{Context, Poll, ready},
+    time::Duration,
+};
+
+use meterline_host::frame;
+use meterline_protocol::hub::{Answer, Denied, Query, Reply, Request};
+use parking_lot::Mutex;
+use tokio::{
+    io::AsyncWrite,
+    time::{Instant, Sleep, sleep},
+};
+
+use super::{
+    Limits, Shared, Sink,
+    watch::{TICK, Verdict, Watch},
+    window::Window,
+};
+use crate::{
+    Identity, Route, Trouble,
+    route::{Connection, Search},
+};
+
+/// About how often a link that was driven from its home replica tries to return.
+const HOMESICK: Duration = Duration::from_secs(20);
+/// After this many rounds of nothing but "again", about a second, another replica is tried.
+const MAX_AGAIN: u32 = 8;
+
+pub struct Task<S: Sink> {
+    search: Search,
+    shared: Arc<Mutex<Shared<S::Token>>>,
+    window: Window<S::Token>,
+    sink: S,
+}
+
+/// What lives and dies with one connection.
+struct Conversation {
+    connection: Connection,
+    out: Vec<u8>,
+    written: usize,
+    watch: Watch,
+    /// Runs while answers are awaited.
+    tick: Option<Pin<Box<Sleep>>>,
+    /// Runs before sending again what the hub did not decide.
+    pause: Option<Pin<Box<Sleep>>>,
+    pauses: u32,
+    homecoming: Option<Pin<Box<dyn Future<Output = Connection> + Send>>>,
+    /// Takes over once all that was sent here is answered, so that nothing is overtaken.
+    successor: Option<Connection>,
+}
+
+impl<S: Sink> Task<S> {
+    pub fn new(
+        search: Search,
+        shared: Arc<Mutex<Shared<S::Token>>>,
+        limits: Limits,
+        sink: S,
+    ) -> Self {
+        Self { search, shared, window: Window::new(limits.window), sink }
+    }
+
+    pub async fn run(mut self) {
+        loop {
+            // Boxed, since a handshake's state is several times the size of all the rest.
+            let trouble = match Box::pin(self.search.connect()).await {
+                Ok(connection) => self.converse(connection).await,
+                Err(trouble) => trouble,
+            };
+            self.sink.trouble(&trouble);
+            self.shared.lock().connection = Err(trouble);
+            self.rewind();
+        }
+    }
+
+    async fn converse(&mut self, mut connection: Connection) -> Trouble {
+        loop {
+            let (replica, home) = (connection.replica, self.search.home);
+            self.shared.lock().connection = Ok(replica);
+            let mut talk = Conversation::new(connection);
+            if replica != home {
+                let Search { route, identity, .. } = &self.search;
+                talk.homecoming = Some(Box::pin(go_home(route.clone(), identity.clone(), home)));
+            }
+            match poll_fn(|cx| self.poll(&mut talk, cx)).await {
+                Ok(successor) => connection = successor,
+                Err(trouble) => {
+                    self.search.failed(replica, &trouble);
+                    return trouble;
+                }
+            }
+            self.rewind();
+        }
+    }
+
+    fn rewind(&mut self) {
+        self.window.rewind(|token| self.sink.wants(token));
+        self.shared.lock().queue.retain(|queued| self.sink.wants(&queued.token));
+    }
+
+    /// Reading comes before the timers, so that news that is already here is not taken for silence.
+    fn poll(
+        &mut self,
+        talk: &mut Conversation,
+        cx: &mut Context<'_>,
+    ) -> Poll<Result<Connection, Trouble>> {
+        loop {
+            let more = self.poll_read(talk, cx)?.is_ready();
+            if let Some(Poll::Ready(home)) = talk.homecoming.as_mut().map(|h| h.as_mut().poll(cx)) {
+                (talk.homecoming, talk.successor) = (None, Some(home));
+            }
+            if let Some(successor) = talk.successor.take_if(|_| !self.window.awaits_answers()) {
+                return Poll::Ready(Ok(successor));
+            }
+            self.poll_pause(talk, cx)?;
+            if talk.successor.is_none() {
+                self.fill(talk, cx);
+            }
+            self.poll_watch(talk, cx)?;
+            let _ = talk.poll_write(cx)?;
+            if !more {
+                return Poll::Pending;
+            }
+        }
+    }
+
+    fn poll_read(
+        &mut self,
+        talk: &mut Conversation,
+        cx: &mut Context<'_>,
+    ) -> Poll<Result<(), Trouble>> {
+        while let Some(reply) = talk.connection.reader.buffered()? {
+            match reply {
+                Reply::Answers { answers, proof } => {
+                    let route = &self.search.route;
+                    self.window.answer(route, &answers, proof.as_ref(), &mut self.sink)?;
+                    talk.watch.answered();
+                    if answers.iter().any(|answer| *answer != Answer::Again) {
+                        self.search.served();
+                        talk.pauses = 0;
+                    }
+                }
+                Reply::SlowDown => {
+                    talk.watch.slowed();
+                    self.sink.slow_down();
+                }
+                Reply::Found { .. } => {}
+                Reply::Goodbye(goodbye) => return Poll::Ready(Err(goodbye.into())),
+                Reply::Welcome => return Poll::Ready(Err(Trouble::nonsense("a second welcome"))),
+            }
+        }
+        let Connection { stream, reader, .. } = &mut talk.connection;
+        ready!(pin!(reader.fill(stream)).poll(cx))?;
+        talk.watch.heard();
+        Poll::Ready(Ok(()))
+    }
+
+    /// Once everything sent is answered, waits a little and starts over with the undecided.
+    fn poll_pause(&mut self, talk: &mut Conversation, cx: &mut Context<'_>) -> Result<(), Trouble> {
+        if !self.window.is_held() || self.window.awaits_answers() {
+            return Ok(());
+        }
+        if talk.pauses >= MAX_AGAIN {
+            return Err(Denied::Again.into());
+        }
+        let most = Duration::from_millis(5 << talk.pauses);
+        let pause =
+            talk.pause.get_or_insert_with(|| Box::pin(sleep(self.search.route.jitter(most))));
+        if pause.as_mut().poll(cx).is_ready() {
+            (talk.pause, talk.pauses) = (None, talk.pauses + 1);
+            self.rewind();
+        }
+        Ok(())
+    }
+
+    fn fill(&mut self, talk: &mut Conversation, cx: &mut Context<'_>) {
+        let mut shared = self.shared.lock();
+        self.window.admit(&mut shared.queue);
+        if shared.waker.is_none() && self.window.has_room() {
+            shared.waker = Some(cx.waker().clone());
+        }
+        drop(shared);
+        self.window.send(&mut talk.out);
+    }
+
+    fn poll_watch(&mut self, talk: &mut Conversation, cx: &mut Context<'_>) -> Result<(), Trouble> {
+        let (route, replica) = (&self.search.route, talk.connection.replica);
+        if talk.tick.is_none() && self.window.awaits_answers() {
+            talk.tick = Some(Box::pin(sleep(TICK)));
+        }
+        while let Some(tick) = &mut talk.tick
+            && tick.as_mut().poll(cx).is_ready()
+        {
+            match talk.watch.tick(route.pulse(replica), route.is_shunned(replica)) {
+                Verdict::Alive => route.heard_from(replica),
+                Verdict::Probe => {
+                    frame::put(&mut talk.out, &Request::Ask { id: 0, query: Query::Status });
+                }
+                Verdict::Wait => {}
+                Verdict::Leave => return Err(Trouble::Silent),
+            }
+            if self.window.awaits_answers() {
+                tick.as_mut().reset(Instant::now() + TICK);
+            } else {
+                talk.tick = None;
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Conversation {
+    fn new(connection: Connection) -> Self {
+        Self {
+            connection,
+            out: Vec::new(),
+            written: 0,
+            watch: Watch::default(),
+            tick: None,
+            pause: None,
+            pauses: 0,
+            homecoming: None,
+            successor: None,
+        }
+    }
+
+    fn poll_write(&mut self, cx: &mut Context<'_>) -> Poll<Result<(), Trouble>> {
+        if self.out.is_empty() {
+            return Poll::Ready(Ok(()));
+        }
+        // A writer that never quite catches up must not keep all it has ever written.
+        if self.written > self.out.len() / 2 && self.written < self.out.len() {
+            self.out.drain(..std::mem::take(&mut self.written));
+        }
+        let mut stream = Pin::new(&mut self.connection.stream);
+        while self.written < self.out.len() {
+            match ready!(stream.as_mut().poll_write(cx, &self.out[self.written..]))? {
+                0 => return Poll::Ready(Err(frame::Error::Closed.into())),
+                count => self.written += count,
+            }
+        }
+        ready!(stream.poll_flush(cx))?;
+        self.out.clear();
+        self.written = 0;
+        Poll::Ready(Ok(()))
+    }
+}
+
+/// Without this, every fault would leave the load a little more uneven, for good.
+async fn go_home(route: Arc<Route>, identity: Identity, home: usize) -> Connection {
+    loop {
+        sleep(route.jitter(HOMESICK)).await;
+        if let Ok(connection) = Box::pin(route.greet(home, &identity, 5 * TICK)).await {
+            return connection;
+        }
+    }
+}

@@ -1,0 +1,99 @@
+//! Tells a frozen replica from a busy one, while answers are awaited. No socket, no clock.
+//!
+//! Leaving a frozen replica late costs an outage. Leaving a busy one is worse: thousands of
+//! handshakes land on a hub that is short of time already. So a replica is left quickly only if
+//! it ignores a probe and no other link hears from it either. Time is counted in ticks that the
+//! link lived through, so a client that was itself paused blames nobody.
+
+use std::time::Duration;
+
+pub const TICK: Duration = Duration::from_millis(200);
+
+/// Other links report a tick late, so their news counts only from this many quiet ticks on.
+const SETTLED: u32 = 2;
+/// Quiet ticks before leaving a replica that nobody hears from.
+const FROZEN: u32 = 4;
+/// Quiet ticks before leaving one that others hear from, or that asked us to slow down.
+const BUSY: u32 = 10;
+/// Ticks before leaving one that answers probes but no submission.
+const STUCK: u32 = 25;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Verdict {
+    Alive,
+    Probe,
+    Wait,
+    Leave,
+}
+
+#[derive(Default)]
+pub struct Watch {
+    heard: bool,
+    slowed: bool,
+    quiet: u32,
+    unanswered: u32,
+    settled_pulse: u64,
+}
+
+impl Watch {
+    pub fn heard(&mut self) {
+        self.heard = true;
+    }
+
+    pub fn slowed(&mut self) {
+        self.slowed = true;
+    }
+
+    pub fn answered(&mut self) {
+        (self.unanswered, self.slowed) = (0, false);
+    }
+
+    /// `pulse` and `shunned` are what all links together know of the replica.
+    pub fn tick(&mut self, pulse: u64, shunned: bool) -> Verdict {
+        self.unanswered += 1;
+        self.quiet = if std::mem::take(&mut self.heard) { 0 } else { self.quiet + 1 };
+        if self.quiet <= SETTLED {
+            self.settled_pulse = pulse;
+        }
+        let busy = self.slowed || pulse != self.settled_pulse;
+        let limit = match (busy, shunned) {
+            (true, _) => BUSY,
+            (false, false) => FROZEN,
+            (false, true) => SETTLED,
+        };
+        match self.quiet {
+            quiet if quiet >= limit || self.unanswered >= STUCK => Verdict::Leave,
+            0 => Verdict::Alive,
+            1 => Verdict::Probe,
+            _ => Verdict::Wait,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn how_long_a_replica_is_waited_for() {
+        /// Acts before each tick, and gives the pulse and whether the replica is shunned.
+        type Replica = fn(&mut Watch, u64) -> (u64, bool);
+        let cases: [(&str, Replica, Option<u64>); 7] = [
+            ("frozen", |_, _| (0, false), Some(4)),
+            ("frozen, with others' last news late", |_, tick| (tick.min(2), false), Some(4)),
+            ("frozen, as another link found", |_, _| (0, true), Some(2)),
+            ("answering only other links", |_, tick| (tick, false), Some(10)),
+            ("slowing us down", |watch, _| (watch.slowed(), (0, false)).1, Some(10)),
+            ("answering only probes", |watch, _| (watch.heard(), (0, false)).1, Some(25)),
+            ("answering", |watch, _| (watch.heard(), watch.answered(), (0, true)).2, None),
+        ];
+        for (name, replica, expected) in cases {
+            let mut watch = Watch::default();
+            let left = (1..100).find(|&tick| {
+                let (pulse, shunned) = replica(&mut watch, tick);
+                watch.tick(pulse, shunned) == Verdict::Leave
+            });
+            assert_eq!(left, expected, "{name}");
+        }
+    }
+}

@@ -1,0 +1,129 @@
+//! The submissions that a link has taken on and not yet delivered. No socket, no clock.
+
+use std::collections::VecDeque;
+
+use meterline_host::frame;
+use meterline_protocol::{
+    Group, GroupProof, Hash, Submission,
+    hub::{Answer, MAX_SUBMISSIONS, Request},
+};
+
+use super::{Sent, Sink, Verified};
+use crate::{Route, Trouble};
+
+pub struct Window<T> {
+    limit: usize,
+    /// In the order of submission. The first `sent` are on their way.
+    open: VecDeque<Sent<T>>,
+    sent: usize,
+    /// Answered "again". They are older than all that are open, so nothing is sent past them.
+    again: Vec<Sent<T>>,
+    batch: Vec<Submission>,
+    hashes: Vec<Hash>,
+}
+
+impl<T> Window<T> {
+    pub fn new(limit: usize) -> Self {
+        let (again, batch, hashes) = Default::default();
+        Self { limit, open: VecDeque::new(), sent: 0, again, batch, hashes }
+    }
+
+    pub fn awaits_answers(&self) -> bool {
+        self.sent > 0
+    }
+
+    /// Whether some must be sent again before any other is.
+    pub fn is_held(&self) -> bool {
+        !self.again.is_empty()
+    }
+
+    pub fn has_room(&self) -> bool {
+        !self.is_held() && self.open.len() < self.limit
+    }
+
+    /// Takes on as many as fit.
+    pub fn admit(&mut self, queue: &mut VecDeque<Sent<T>>) {
+        if self.has_room() {
+            let count = queue.len().min(self.limit - self.open.len());
+            self.open.extend(queue.drain(..count));
+        }
+    }
+
+    /// Appends the frames for all that may be sent now.
+    pub fn send(&mut self, out: &mut Vec<u8>) {
+        while !self.is_held() && self.sent < self.open.len() {
+            let mut batch = std::mem::take(&mut self.batch);
+            batch.clear();
+            batch.extend(
+                self.open.range(self.sent..).take(MAX_SUBMISSIONS).map(|open| open.submission),
+            );
+            self.sent += batch.len();
+            let request = Request::Submit(batch);
+            frame::put(out, &request);
+            if let Request::Submit(batch) = request {
+                self.batch = batch;
+            }
+        }
+    }
+
+    /// Starts over from the oldest whose outcome is unknown. No answer may be on its way.
+    pub fn rewind(&mut self, wanted: impl Fn(&T) -> bool) {
+        self.open.range_mut(..self.sent).for_each(|open| open.resent = true);
+        self.again.drain(..).rev().for_each(|again| self.open.push_front(again));
+        self.open.retain(|open| wanted(&open.token));
+        self.sent = 0;
+    }
+
+    /// Delivers a frame's answers: all of them, or none if its receipts do not hold.
+    pub fn answer(
+        &mut self,
+        route: &Route,
+        answers: &[Answer],
+        proof: Option<&GroupProof>,
+        sink: &mut impl Sink<Token = T>,
+    ) -> Result<(), Trouble> {
+        let group = self.verify(route, answers, proof)?;
+        let mut place = proof.map_or(0, |proof| usize::from(proof.first));
+        self.sent -= answers.len();
+        for (answer, sent) in answers.iter().zip(self.open.drain(..answers.len())) {
+            match *answer {
+                Answer::Receipted(step) => {
+                    let statement = step.statement(route.ledger(), &sent.submission.voucher);
+                    let group = group.as_ref().expect("receipts come with a group");
+                    sink.deliver(sent, Ok(Verified { statement, group, place }));
+                    place += 1;
+                }
+                Answer::Refused(refusal) => sink.deliver(sent, Err(refusal)),
+                Answer::Again => self.again.push(Sent { resent: true, ..sent }),
+            }
+        }
+        Ok(())
+    }
+
+    /// Statements are rebuilt from what we sent, so a receipt for anything else cannot pass.
+    fn verify(
+        &mut self,
+        route: &Route,
+        answers: &[Answer],
+        proof: Option<&GroupProof>,
+    ) -> Result<Option<Group>, Trouble> {
+        if answers.len() > self.sent {
+            return Err(Trouble::nonsense("more answers than submissions"));
+        }
+        self.hashes.clear();
+        for (answer, Sent { submission, .. }) in answers.iter().zip(&self.open) {
+            if let Answer::Receipted(step) = answer {
+                self.hashes.push(step.statement(route.ledger(), &submission.voucher).hash());
+            }
+        }
+        match proof {
+            None if self.hashes.is_empty() => Ok(None),
+            None => Err(Trouble::nonsense("receipts without a proof")),
+            Some(proof) => {
+                let group = Group::rebuild(&self.hashes, proof)?;
+                route.check((group.message(), proof.signature))?;
+                Ok(Some(group))
+            }
+        }
+    }
+}

@@ -1,0 +1,233 @@
+//! The way to one hub, and what all connections to it learn together: which replicas are
+//! alive, and which groups of receipts have been checked already.
+
+use std::{
+    cell::RefCell,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use meterline_host::{Net, Stream, System, frame};
+use meterline_protocol::{
+    BadReceipt, HubId, LedgerId, PublicKey, SecretKey, Signature, VERSION,
+    hub::{Hello, MAX_REPLY, Party, Reply, Request},
+};
+use meterline_verify::{Check, Key, Verifier};
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::Trouble;
+
+/// How long the first try at a connection may take. It doubles after each silence, twice, so
+/// that a hub that is only slow to shake hands is reached in the end.
+const GREETING: Duration = Duration::from_secs(1);
+/// How long a silent replica is passed over, unless it is heard from sooner.
+const SHUNNED: Duration = Duration::from_secs(10);
+/// A group's answers all arrive within milliseconds, so few groups need be remembered.
+const CHECKED_GROUPS: usize = 1024;
+
+/// Whom a connection speaks for, and the key that proves it.
+#[derive(Clone, Debug)]
+pub struct Identity {
+    pub party: Party,
+    pub key: Option<SecretKey>,
+}
+
+impl Identity {
+    pub const ANYONE: Self = Self { party: Party::Anyone, key: None };
+
+    pub fn new(party: Party, key: SecretKey) -> Self {
+        Self { party, key: Some(key) }
+    }
+}
+
+/// A group's message and its signature. Both count: a receipt carries the signature onward.
+type Signed = ([u8; 39], Signature);
+
+/// One hub as its clients see it. Make one for each hub, and share it between links and threads.
+pub struct Route {
+    net: Arc<dyn Net>,
+    system: Arc<dyn System>,
+    ledger: LedgerId,
+    hub: HubId,
+    key: PublicKey,
+    /// `None` for a weak key, whose signatures mean nothing.
+    prepared: Option<Key>,
+    replicas: Vec<Replica>,
+    next_home: AtomicUsize,
+    checked: Vec<Mutex<Option<Signed>>>,
+}
+
+struct Replica {
+    address: String,
+    /// Rises as long as any connection hears from the replica.
+    pulse: AtomicU64,
+    /// When it was last found silent, and its pulse then.
+    silent: Mutex<Option<(Instant, u64)>>,
+}
+
+/// A connection that a replica has welcomed.
+pub(crate) struct Connection {
+    pub replica: usize,
+    pub stream: Stream,
+    pub reader: frame::Reader,
+}
+
+impl Route {
+    /// # Panics
+    /// If there are no `addresses`. The ledger registers no such hub.
+    pub fn new(
+        net: Arc<dyn Net>,
+        system: Arc<dyn System>,
+        ledger: LedgerId,
+        hub: HubId,
+        key: PublicKey,
+        addresses: Vec<String>,
+    ) -> Arc<Self> {
+        assert!(!addresses.is_empty(), "a hub has an address");
+        let replica = |address| Replica { address, pulse: 0.into(), silent: None.into() };
+        Arc::new(Self {
+            prepared: Key::prepare(&key.0),
+            next_home: usize::from(system.random() as u16).into(),
+            replicas: addresses.into_iter().map(replica).collect(),
+            checked: (0..CHECKED_GROUPS).map(|_| None.into()).collect(),
+            net,
+            system,
+            ledger,
+            hub,
+            key,
+        })
+    }
+
+    pub fn ledger(&self) -> LedgerId {
+        self.ledger
+    }
+
+    pub fn hub(&self) -> HubId {
+        self.hub
+    }
+
+    /// The key that the hub signs receipts with.
+    pub fn key(&self) -> PublicKey {
+        self.key
+    }
+
+    pub fn addresses(&self) -> impl ExactSizeIterator<Item = &str> {
+        self.replicas.iter().map(|replica| replica.address.as_str())
+    }
+
+    /// Checks the hub's signature on a group, unless some connection has done so lately.
+    pub(crate) fn check(&self, signed: Signed) -> Result<(), BadReceipt> {
+        thread_local!(static VERIFIER: RefCell<(Verifier, Vec<bool>)> = RefCell::default());
+        let (message, Signature(signature)) = &signed;
+        let [.., a, b] = *message;
+        let slot = &self.checked[usize::from(u16::from_le_bytes([a, b])) % CHECKED_GROUPS];
+        if *slot.lock() == Some(signed) {
+            return Ok(());
+        }
+        let key = self.prepared.as_ref().ok_or(BadReceipt::Signature)?;
+        let holds = VERIFIER.with_borrow_mut(|(verifier, verdicts)| {
+            verifier.verify(&[Check { key, message, signature }], verdicts);
+            verdicts[0]
+        });
+        holds.then(|| *slot.lock() = Some(signed)).ok_or(BadReceipt::Signature)
+    }
+
+    pub(crate) fn pulse(&self, replica: usize) -> u64 {
+        self.replicas[replica].pulse.load(Relaxed)
+    }
+
+    pub(crate) fn heard_from(&self, replica: usize) {
+        self.replicas[replica].pulse.fetch_add(1, Relaxed);
+    }
+
+    /// Whether the replica was found silent lately, and nobody has heard from it since.
+    pub(crate) fn is_shunned(&self, replica: usize) -> bool {
+        let silent = *self.replicas[replica].silent.lock();
+        silent.is_some_and(|(at, pulse)| pulse == self.pulse(replica) && at.elapsed() < SHUNNED)
+    }
+
+    /// Between half and all of `most`, so that clients that failed together do not retry together.
+    pub(crate) fn jitter(&self, most: Duration) -> Duration {
+        let half = most.as_micros() as u64 / 2;
+        Duration::from_micros(half + self.system.random() % (half + 1))
+    }
+
+    pub(crate) async fn greet(
+        &self,
+        replica: usize,
+        identity: &Identity,
+        within: Duration,
+    ) -> Result<Connection, Trouble> {
+        let greet = async {
+            let address = &self.replicas[replica].address;
+            let mut stream = self.net.dial(address, self.key, identity.key.as_ref()).await?;
+            let (ledger, hub, party) = (self.ledger, self.hub, identity.party);
+            let hello = Request::Hello(Hello { version: VERSION, ledger, hub, party });
+            frame::send(&mut stream, &hello).await?;
+            let mut reader = frame::Reader::new(MAX_REPLY);
+            let reply = reader.next(&mut stream).await?;
+            self.heard_from(replica);
+            match reply {
+                Reply::Welcome => Ok(Connection { replica, stream, reader }),
+                Reply::Goodbye(goodbye) => Err(goodbye.into()),
+                _ => Err(Trouble::nonsense("a reply before its welcome")),
+            }
+        };
+        timeout(within, greet).await.unwrap_or(Err(Trouble::Silent))
+    }
+}
+
+/// One client's search for a replica that serves.
+pub(crate) struct Search {
+    pub route: Arc<Route>,
+    pub identity: Identity,
+    /// Where it belongs while all replicas are well. Homes are dealt out in turn.
+    pub home: usize,
+    next: usize,
+    failures: u32,
+    silences: u32,
+}
+
+impl Search {
+    pub fn new(route: Arc<Route>, identity: Identity) -> Self {
+        let home = route.next_home.fetch_add(1, Relaxed) % route.replicas.len();
+        Self { route, identity, home, next: home, failures: 0, silences: 0 }
+    }
+
+    /// Tries one replica, after a pause if the last tries failed.
+    pub async fn connect(&mut self) -> Result<Connection, Trouble> {
+        if self.failures > 0 {
+            let most = Duration::from_millis((10 << self.failures.min(6)).min(400));
+            sleep(self.route.jitter(most)).await;
+        }
+        let count = self.route.replicas.len();
+        let mut ring = (self.next..self.next + count).map(|replica| replica % count);
+        let replica = ring.find(|&replica| !self.route.is_shunned(replica)).unwrap_or(self.next);
+        let within = GREETING * (1 << self.silences.min(2));
+        let greeted = self.route.greet(replica, &self.identity, within).await;
+        greeted.inspect_err(|trouble| self.failed(replica, trouble))
+    }
+
+    /// The replica in use has answered, so the next failure is met promptly.
+    pub fn served(&mut self) {
+        (self.failures, self.silences) = (0, 0);
+    }
+
+    pub fn failed(&mut self, replica: usize, trouble: &Trouble) {
+        let (route, count) = (&self.route, self.route.replicas.len());
+        tracing::debug!(hub = %route.hub, replica, %trouble, "leaving a replica");
+        if *trouble == Trouble::Silent {
+            *route.replicas[replica].silent.lock() = Some((Instant::now(), route.pulse(replica)));
+            self.silences = self.silences.saturating_add(u32::from(self.failures > 0));
+        }
+        // A failed replica's clients scatter over all the others; from there they go round.
+        let scatter = self.failures == 0 && count > 2;
+        let skip = if scatter { route.system.random() as usize % (count - 1) } else { 0 };
+        self.next = (replica + 1 + skip) % count;
+        self.failures = self.failures.saturating_add(1);
+    }
+}

@@ -1,0 +1,57 @@
+//! Why a conversation with one replica of a hub failed. None of these is a refusal (R3).
+
+use std::io;
+
+use meterline_host::frame;
+use meterline_protocol::{
+    BadReceipt,
+    hub::{Denied, Goodbye},
+};
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Trouble {
+    #[error("cannot reach the replica ({0}): check that the hub is running")]
+    Unreachable(String),
+    #[error("the replica does not answer: try again")]
+    Silent,
+    #[error(transparent)]
+    Goodbye(#[from] Goodbye),
+    #[error(transparent)]
+    Denied(#[from] Denied),
+    #[error(transparent)]
+    BadReceipt(#[from] BadReceipt),
+    #[error("the replica broke the protocol ({0}): tell the hub's operator")]
+    Nonsense(String),
+}
+
+impl Trouble {
+    /// Whether every replica would say the same, however long one waited.
+    pub fn is_lasting(&self) -> bool {
+        match self {
+            Self::Goodbye(goodbye) => {
+                !matches!(goodbye, Goodbye::Elsewhere | Goodbye::Crowded | Goodbye::UnknownParty)
+            }
+            Self::Denied(denied) => matches!(denied, Denied::NotYours | Denied::Frozen),
+            _ => false,
+        }
+    }
+
+    pub(crate) fn nonsense(what: &str) -> Self {
+        Self::Nonsense(what.into())
+    }
+}
+
+impl From<io::Error> for Trouble {
+    fn from(error: io::Error) -> Self {
+        Self::Unreachable(error.to_string())
+    }
+}
+
+impl From<frame::Error> for Trouble {
+    fn from(error: frame::Error) -> Self {
+        match error {
+            frame::Error::Closed | frame::Error::Io(_) => Self::Unreachable(error.to_string()),
+            _ => Self::Nonsense(error.to_string()),
+        }
+    }
+}

@@ -1,0 +1,125 @@
+//! A link against a scripted hub, on a paused clock.
+
+mod scripted;
+
+use std::{ops::Range, time::Duration};
+
+use meterline_client::{
+    Identity,
+    link::{Limits, Link, Sent, Sink, Verified},
+};
+use meterline_protocol::{Amount, ProviderId, Receipt, Refusal, Signature, Submission, Voucher};
+use scripted::{Hub, Mood, REFUSED};
+use tokio::{
+    sync::mpsc,
+    time::{Instant, sleep, timeout},
+};
+
+type Delivery = (u64, Result<Receipt, Refusal>);
+
+struct Collect(mpsc::UnboundedSender<Delivery>);
+
+impl Sink for Collect {
+    type Token = u64;
+
+    fn deliver(&mut self, sent: Sent<u64>, outcome: Result<Verified<'_>, Refusal>) {
+        self.0.send((sent.token, outcome.map(|verified| verified.receipt()))).unwrap();
+    }
+}
+
+fn submission(total: u64) -> Submission {
+    let (account, signature) = ("0/0".parse().unwrap(), Signature([0; 64]));
+    let voucher = Voucher { account, provider: ProviderId(0), total: Amount(total), signature };
+    Submission { voucher, attempt: total.into(), price: None }
+}
+
+struct Rig {
+    hub: Hub,
+    link: Link<u64>,
+    home: usize,
+    deliveries: mpsc::UnboundedReceiver<Delivery>,
+}
+
+impl Rig {
+    async fn new(limits: Limits) -> Self {
+        let (hub, (sender, deliveries)) = (Hub::default(), mpsc::unbounded_channel());
+        let link = Link::open(hub.route(), Identity::ANYONE, limits, Collect(sender));
+        sleep(Duration::from_millis(1)).await;
+        Self { home: link.connection().unwrap(), hub, link, deliveries }
+    }
+
+    fn submit(&self, totals: Range<u64>) {
+        totals.for_each(|total| self.link.submit(submission(total), total).unwrap());
+    }
+
+    /// Each comes back once, in order, with a receipt that stands alone.
+    async fn expect(&mut self, totals: Range<u64>) {
+        for total in totals {
+            let next = timeout(Duration::from_secs(60), self.deliveries.recv());
+            let (token, outcome) = next.await.unwrap().unwrap();
+            assert_eq!((token, outcome.is_err()), (total, Amount(total) == REFUSED));
+            if let Ok(receipt) = outcome {
+                assert_eq!(receipt.statement.total, Amount(total));
+                assert_eq!(receipt.verify(&scripted::key().public()), Ok(()));
+            }
+        }
+        assert!(self.deliveries.is_empty());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_bad_replica_is_left_and_the_same_bytes_go_to_another_in_order() {
+    for (mood, within_ms) in [
+        (Mood::Dead, 50),
+        (Mood::NotServing, 50),
+        (Mood::Forging, 50),
+        (Mood::Garbling, 50),
+        (Mood::Frozen, 1000),
+        (Mood::Undecided, 1500),
+    ] {
+        let mut rig = Rig::new(Limits { window: 600, queue: 2000 }).await;
+        let began = Instant::now();
+        rig.hub.set(rig.home, mood);
+        rig.submit(0..1500);
+        rig.expect(0..1500).await;
+        assert!(began.elapsed() <= Duration::from_millis(within_ms), "{mood:?}");
+        let good = (0..1500).filter(|&total| Amount(total) != REFUSED).map(submission);
+        assert!(rig.hub.0.lock().receipted.iter().copied().eq(good), "{mood:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_replica_that_is_busy_or_briefly_undecided_is_not_left() {
+    for mood in [Mood::Busy, Mood::Undecided] {
+        let mut rig = Rig::new(Limits::default()).await;
+        rig.hub.set(rig.home, mood);
+        rig.submit(0..20);
+        if mood == Mood::Undecided {
+            sleep(Duration::from_millis(100)).await;
+            rig.hub.set(rig.home, Mood::Well);
+            rig.submit(20..21);
+        }
+        rig.expect(0..if mood == Mood::Busy { 20 } else { 21 }).await;
+        assert_eq!(rig.hub.0.lock().dials, 1, "{mood:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_link_outlasts_an_outage_says_when_it_is_full_and_returns_home() {
+    let mut rig = Rig::new(Limits { window: 2, queue: 5 }).await;
+    rig.hub.0.lock().moods = [Mood::Dead; 3];
+    rig.submit(0..5);
+    sleep(Duration::from_secs(10)).await;
+    rig.submit(5..7);
+    assert_eq!(rig.link.submit(submission(7), 7).unwrap_err().0, 7);
+    assert!(rig.link.connection().is_err());
+    assert!(rig.hub.0.lock().dials < 60, "it backs off");
+
+    rig.hub.set((rig.home + 1) % 3, Mood::Well);
+    rig.expect(0..7).await;
+    rig.hub.set(rig.home, Mood::Well);
+    sleep(Duration::from_secs(21)).await;
+    assert_eq!(rig.link.connection(), Ok(rig.home));
+    rig.submit(7..9);
+    rig.expect(7..9).await;
+}

@@ -1,0 +1,137 @@
+//! A three-replica hub in memory, whose replicas behave as a test tells them to.
+
+use std::{io, sync::Arc, time::Duration};
+
+use async_trait::async_trait;
+use meterline_client::Route;
+use meterline_host::{Listener, Net, Os, Stream, frame};
+use meterline_protocol::{
+    Amount, Epoch, Group, HubId, LedgerId, PublicKey, Refusal, SecretKey, Submission,
+    hub::{Answer, Finding, Goodbye, MAX_REQUEST, Reply, Request, Status, Step},
+};
+use parking_lot::Mutex;
+use tokio::{io::DuplexStream, sync::mpsc, time::sleep};
+
+pub const LEDGER: LedgerId = LedgerId([7; 8]);
+/// The hub refuses a voucher for exactly this total.
+pub const REFUSED: Amount = Amount(13);
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Mood {
+    #[default]
+    Well,
+    Dead,
+    Frozen,
+    NotServing,
+    /// Answers probes at once, and submissions after three seconds.
+    Busy,
+    Undecided,
+    Forging,
+    Garbling,
+}
+
+#[derive(Default)]
+pub struct Record {
+    pub moods: [Mood; 3],
+    pub dials: usize,
+    pub receipted: Vec<Submission>,
+}
+
+#[derive(Clone, Default)]
+pub struct Hub(pub Arc<Mutex<Record>>);
+
+pub fn key() -> SecretKey {
+    SecretKey::from_seed([1; 32])
+}
+
+impl Hub {
+    pub fn route(&self) -> Arc<Route> {
+        let addresses = ["0", "1", "2"].map(String::from).into();
+        Route::new(
+            Arc::new(self.clone()),
+            Arc::new(Os),
+            LEDGER,
+            HubId(0),
+            key().public(),
+            addresses,
+        )
+    }
+
+    pub fn set(&self, replica: usize, mood: Mood) {
+        self.0.lock().moods[replica] = mood;
+    }
+
+    async fn serve(self, replica: usize, stream: DuplexStream) {
+        let (mut from, mut to) = tokio::io::split(stream);
+        let (replies, mut outbox) = mpsc::unbounded_channel::<Reply>();
+        tokio::spawn(async move {
+            while let Some(reply) = outbox.recv().await {
+                let _ = frame::send(&mut to, &reply).await;
+            }
+        });
+        let mut reader = frame::Reader::new(MAX_REQUEST);
+        while let Ok(request) = reader.next(&mut from).await {
+            let mood = self.0.lock().moods[replica];
+            let (mut delay, replies) = (Duration::ZERO, replies.clone());
+            let reply = match (mood, request) {
+                (Mood::Dead, _) => return,
+                (Mood::Frozen, _) => continue,
+                (Mood::NotServing, _) => Reply::Goodbye(Goodbye::Elsewhere),
+                (_, Request::Hello(_)) => Reply::Welcome,
+                (_, Request::Ask { id, .. }) => {
+                    Reply::Found { id, result: Ok(Finding::Status(Status::default())) }
+                }
+                (_, Request::Submit(submissions)) => {
+                    delay = Duration::from_secs(if mood == Mood::Busy { 3 } else { 0 });
+                    self.answer(mood, &submissions)
+                }
+            };
+            if delay.is_zero() {
+                let _ = replies.send(reply);
+            } else {
+                tokio::spawn(async move { (sleep(delay).await, replies.send(reply)) });
+            }
+        }
+    }
+
+    fn answer(&self, mood: Mood, submissions: &[Submission]) -> Reply {
+        let (mut answers, mut hashes) = (Vec::new(), Vec::new());
+        for submission @ Submission { voucher, attempt, .. } in submissions {
+            let step = Step { previous: Amount::ZERO, epoch: Epoch(1), attempt: *attempt };
+            answers.push(if mood == Mood::Undecided {
+                Answer::Again
+            } else if voucher.total == REFUSED {
+                Answer::Refused(Refusal::TooManyPairs)
+            } else {
+                hashes.push(step.statement(LEDGER, voucher).hash());
+                if matches!(mood, Mood::Well | Mood::Busy) {
+                    self.0.lock().receipted.push(*submission);
+                }
+                Answer::Receipted(step)
+            });
+        }
+        if mood == Mood::Garbling {
+            // More than any window here, or they would pass as answers to later submissions.
+            answers.extend([Answer::Again; 1000]);
+        }
+        let signer = if mood == Mood::Forging { SecretKey::from_seed([2; 32]) } else { key() };
+        let proof =
+            (!hashes.is_empty()).then(|| Group::sign(&hashes, &signer).prove(0..hashes.len()));
+        Reply::Answers { answers, proof }
+    }
+}
+
+#[async_trait]
+impl Net for Hub {
+    async fn listen(&self, _: &str, _: &SecretKey) -> io::Result<Box<dyn Listener>> {
+        Err(io::ErrorKind::Unsupported.into())
+    }
+
+    async fn dial(&self, address: &str, _: PublicKey, _: Option<&SecretKey>) -> io::Result<Stream> {
+        self.0.lock().dials += 1;
+        // Smaller than a frame, so that reads and writes are partial.
+        let (ours, theirs) = tokio::io::duplex(1000);
+        tokio::spawn(self.clone().serve(address.parse().unwrap(), theirs));
+        Ok(Box::new(ours))
+    }
+}
