@@ -9,21 +9,8 @@ use serde::{Deserialize, Serialize};
 ///
 /// The operators stop the process on overflow, so they are for amounts that an invariant
 /// bounds. For amounts that someone else chose, use the checked methods.
-#[derive(
-    Clone,
-    Copy,
-    Debug,
-    Default,
-    PartialEq,
-    Eq,
-    PartialOrd,
-    Ord,
-    Hash,
-    BorshSerialize,
-    BorshDeserialize,
-    Serialize,
-    Deserialize,
-)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(transparent)]
 pub struct Amount(pub u64);
 

@@ -8,9 +8,8 @@ use crate::{AccountIndex, Amount, Epoch, Hash, Height, ProviderId, PublicKey};
 /// The most events in a page. Genesis alone may hold millions.
 pub const MAX_PAGE: usize = 4096;
 
-#[derive(
-    Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
-)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(tag = "event", rename_all = "snake_case")]
 pub enum Event {
     /// Every hub hears of every provider, in the order of their ids.
@@ -48,20 +47,8 @@ pub enum Event {
 }
 
 /// A place in a hub's feed: all blocks before `height`, and `offset` events of that one, are behind it.
-#[derive(
-    Clone,
-    Copy,
-    Debug,
-    Default,
-    PartialEq,
-    Eq,
-    PartialOrd,
-    Ord,
-    BorshSerialize,
-    BorshDeserialize,
-    Serialize,
-    Deserialize,
-)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 pub struct Cursor {
     pub height: Height,
     pub offset: u32,

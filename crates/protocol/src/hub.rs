@@ -37,9 +37,8 @@ pub struct Hello {
 }
 
 /// Whom a connection speaks for. Its TLS certificate must hold that party's registered key.
-#[derive(
-    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize,
-)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(BorshSerialize, BorshDeserialize)]
 pub enum Party {
     /// May only ask what is public. Welcome even at a replica that is not serving.
     Anyone,
@@ -152,9 +151,8 @@ pub enum Denied {
 }
 
 /// One replica's view of its hub. It may lag.
-#[derive(
-    Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
-)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 pub struct Status {
     pub replica: u8,
     pub leader: Option<u8>,

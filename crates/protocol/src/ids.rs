@@ -83,34 +83,14 @@ macro_rules! hex_text {
 pub(crate) use hex_text;
 
 /// One ledger, named after its genesis. Every signature covers it, so none is good on another.
-#[derive(
-    Clone,
-    Copy,
-    Default,
-    PartialEq,
-    Eq,
-    Hash,
-    BorshSerialize,
-    BorshDeserialize,
-    Serialize,
-    Deserialize,
-)]
+#[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 pub struct LedgerId(#[serde(with = "hex")] pub [u8; 8]);
 hex_text!(LedgerId);
 
 /// A provider's random mark on a submission, by which it tells its own retry from a replay (R4).
-#[derive(
-    Clone,
-    Copy,
-    Default,
-    PartialEq,
-    Eq,
-    Hash,
-    BorshSerialize,
-    BorshDeserialize,
-    Serialize,
-    Deserialize,
-)]
+#[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 pub struct AttemptId(#[serde(with = "hex")] pub [u8; 8]);
 hex_text!(AttemptId);
 
@@ -121,20 +101,8 @@ impl From<u64> for AttemptId {
 }
 
 /// A payer's account, written `hub/index`. It names its hub, so a voucher routes itself.
-#[derive(
-    Clone,
-    Copy,
-    Debug,
-    PartialEq,
-    Eq,
-    PartialOrd,
-    Ord,
-    Hash,
-    BorshSerialize,
-    BorshDeserialize,
-    Serialize,
-    Deserialize,
-)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(into = "String", try_from = "String")]
 pub struct AccountId {
     pub hub: HubId,

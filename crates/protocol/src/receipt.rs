@@ -28,9 +28,8 @@ const STATEMENT_TAG: u8 = 16;
 const BRANCH_TAG: u8 = 17;
 
 /// "This pair's total rose from `previous` to `total`, and the root of `epoch` will show it."
-#[derive(
-    Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
-)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 pub struct Statement {
     pub ledger: LedgerId,
     pub account: AccountId,

@@ -8,18 +8,8 @@ use crate::{Amount, HubId};
 /// A definite no to one submission. It changed nothing, and the voucher stays spendable (R3).
 ///
 /// The reasons are checked in this order.
-#[derive(
-    Clone,
-    Copy,
-    Debug,
-    PartialEq,
-    Eq,
-    thiserror::Error,
-    BorshSerialize,
-    BorshDeserialize,
-    Serialize,
-    Deserialize,
-)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(tag = "reason", rename_all = "snake_case")]
 pub enum Refusal {
     #[error("this is hub {this}: send the voucher to the hub that its account names")]

@@ -18,9 +18,8 @@ use crate::{
 const ROOT_TAG: u8 = 18;
 
 /// A hub's commitment to every total it has receipted, up to the seal that ended `epoch`.
-#[derive(
-    Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
-)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 pub struct Root {
     pub ledger: LedgerId,
     pub hub: HubId,
@@ -45,18 +44,8 @@ impl Root {
 }
 
 /// An account's standing. `spent + released <= deposited` at an honest hub, and all three only rise.
-#[derive(
-    Clone,
-    Copy,
-    Debug,
-    Default,
-    PartialEq,
-    Eq,
-    BorshSerialize,
-    BorshDeserialize,
-    Serialize,
-    Deserialize,
-)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 pub struct AccountLeaf {
     pub deposited: Amount,
     /// The sum of its pairs' totals.
@@ -81,9 +70,8 @@ impl Leaf for AccountLeaf {
 }
 
 /// A provider's standing: the top of the tree of its pairs.
-#[derive(
-    Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
-)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 pub struct ProviderLeaf {
     pub pairs: Node,
 }
@@ -103,9 +91,8 @@ impl Leaf for ProviderLeaf {
 }
 
 /// The highest receipted total from one account to one provider.
-#[derive(
-    Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
-)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 pub struct PairLeaf {
     pub total: Amount,
 }

@@ -8,9 +8,8 @@ use crate::{
 };
 
 /// "This account has paid this provider `total` in all, ever."
-#[derive(
-    Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
-)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 pub struct Voucher {
     pub account: AccountId,
     pub provider: ProviderId,
@@ -47,9 +46,8 @@ impl Voucher {
 }
 
 /// One try at turning a voucher into a receipt. A retry sends the same bytes.
-#[derive(
-    Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
-)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 pub struct Submission {
     pub voucher: Voucher,
     pub attempt: AttemptId,

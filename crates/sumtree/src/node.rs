@@ -17,9 +17,8 @@ pub trait Leaf: Clone + BorshSerialize {
 }
 
 /// A commitment to some leaves and to their sum.
-#[derive(
-    Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
-)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 pub struct Node {
     pub hash: Hash,
     pub sum: u64,

@@ -12,9 +12,8 @@ use crate::Amount;
 const LEAST_ANSWER: u32 = 8;
 
 /// Windows count blocks, so a ledger that stalls shortens none of them.
-#[derive(
-    Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
-)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Terms {
     /// A root in block `h` is final at the end of block `h + finality`, unless it is disputed.

@@ -23,9 +23,8 @@ pub struct HubInfo {
     pub frozen: Option<Height>,
 }
 
-#[derive(
-    Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
-)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 pub struct PostedRoot {
     pub root: Root,
     pub posted: Height,
@@ -33,9 +32,8 @@ pub struct PostedRoot {
     pub finalized: Option<Height>,
 }
 
-#[derive(
-    Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
-)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 pub struct AccountInfo {
     pub id: AccountId,
     pub owner: PublicKey,
@@ -75,18 +73,8 @@ pub struct Status {
 }
 
 /// How many transactions wait for a block, in each class (R10).
-#[derive(
-    Clone,
-    Copy,
-    Debug,
-    Default,
-    PartialEq,
-    Eq,
-    BorshSerialize,
-    BorshDeserialize,
-    Serialize,
-    Deserialize,
-)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 pub struct Queued {
     /// Roots and answers, from hubs.
     pub hubs: u32,
