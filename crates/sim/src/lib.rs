@@ -1,0 +1,4 @@
+//! A seeded simulation of a whole fleet.
+
+pub mod dice;
+pub mod world;

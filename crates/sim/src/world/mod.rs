@@ -1,0 +1,132 @@
+//! Machines, the network between them, and time. Knows nothing of payments.
+//!
+//! Everything runs on one thread. Each process has a tokio runtime of its own with a paused clock,
+//! and a step of the world lets each of them live through one tick, in turn. So a crash is the
+//! dropping of a runtime, a pause is a runtime that is not stepped, and computing takes no time.
+
+mod disk;
+mod network;
+mod process;
+mod socket;
+#[cfg(test)]
+mod tests;
+
+use std::sync::Arc;
+
+pub use disk::{Drive, Image, Trouble};
+use meterline_host::Host;
+pub use network::{Network, Weather};
+use parking_lot::Mutex;
+pub use process::{Clock, Exit};
+
+use self::{process::Process, socket::Port};
+use crate::dice::Dice;
+
+/// Milliseconds, on the world's own clock unless a machine's is meant.
+pub type Millis = u64;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct MachineId(usize);
+
+/// One computer, with one disk and at most one process.
+pub struct Machine {
+    pub name: String,
+    pub drive: Drive,
+    pub clock: Clock,
+    /// While above zero, the process stands still.
+    pub pauses: u32,
+    process: Option<Process>,
+}
+
+impl Machine {
+    pub fn is_running(&self) -> bool {
+        self.process.is_some()
+    }
+}
+
+pub struct World {
+    tick: Millis,
+    now: Millis,
+    dice: Dice,
+    machines: Vec<Machine>,
+    pub network: Arc<Mutex<Network>>,
+}
+
+impl World {
+    pub fn new(mut dice: Dice, tick: Millis) -> Self {
+        let network = Arc::new(Mutex::new(Network::new(dice.fork())));
+        Self { tick, now: 0, dice, machines: Vec::new(), network }
+    }
+
+    pub fn now(&self) -> Millis {
+        self.now
+    }
+
+    /// Adds a machine, which others reach at `name:port`.
+    pub fn add(&mut self, name: &str) -> MachineId {
+        let id = self.network.lock().plug_in(name);
+        let network = self.network.clone();
+        let drive = Drive::new(self.dice.fork(), move || network.lock().set_power(id, false));
+        let (name, clock) = (name.into(), Clock::default());
+        self.machines.push(Machine { name, drive, clock, pauses: 0, process: None });
+        id
+    }
+
+    pub fn machine(&mut self, id: MachineId) -> &mut Machine {
+        &mut self.machines[id.0]
+    }
+
+    /// Starts `main` as the machine's process.
+    pub fn start<F>(&mut self, id: MachineId, main: impl FnOnce(Host) -> F)
+    where
+        F: Future<Output = Exit> + 'static,
+    {
+        let machine = &mut self.machines[id.0];
+        assert!(!machine.is_running(), "{} is already running", machine.name);
+        self.network.lock().set_power(id, true);
+        let host = Host {
+            net: Arc::new(Port { network: self.network.clone(), machine: id }),
+            disk: Arc::new(machine.drive.clone()),
+            system: Arc::new(process::System::new(self.dice.fork(), machine.clock.clone())),
+        };
+        machine.process = Some(Process::new(self.dice.any(), main(host)));
+    }
+
+    /// Ends the process at once. Its peers see their connections close, and its writes stay.
+    pub fn kill(&mut self, id: MachineId) {
+        self.machines[id.0].process = None;
+    }
+
+    /// Ends the process without a word to its peers, and loses or tears its unsynced writes.
+    pub fn cut_power(&mut self, id: MachineId) {
+        self.network.lock().set_power(id, false);
+        self.kill(id);
+        self.machines[id.0].drive.lose_power();
+    }
+
+    /// Lets one tick pass. Returns the processes that ended in it, and how.
+    pub fn step(&mut self) -> Vec<(MachineId, Exit)> {
+        self.now += self.tick;
+        self.network.lock().deliver(self.now);
+        let mut ended = Vec::new();
+        for id in (0..self.machines.len()).map(MachineId) {
+            let machine = &mut self.machines[id.0];
+            let due = machine.clock.advance(self.tick);
+            let Some(process) = &mut machine.process else { continue };
+            if machine.pauses > 0 {
+                process.miss(due);
+                continue;
+            }
+            let span = tracing::error_span!("at", ms = self.now, on = %machine.name);
+            let exit = span.in_scope(|| process.live(due));
+            if machine.drive.has_blown() {
+                self.cut_power(id);
+                ended.push((id, Exit::PowerFailed));
+            } else if let Some(exit) = exit {
+                self.kill(id);
+                ended.push((id, exit));
+            }
+        }
+        ended
+    }
+}

@@ -1,0 +1,230 @@
+//! The network, as a program sees it through TCP and TLS.
+//!
+//! - **Delay:** each write travels for a random time, but never passes an earlier one.
+//! - **Loss:** a lost write is sent again after a timeout, and holds up all behind it.
+//! - **A cut** works in one direction. Writes wait, and arrive some time after it heals, even if
+//!   their sender has died since. A partition is many cuts.
+//! - **A reset** ends a connection and destroys what was on its way.
+//! - **Duplicates** never get through TLS. They reach a node as they do in life: a reset hides
+//!   whether a message arrived, and its sender repeats it on a new connection.
+//! - **A machine without power** is silent. Once it is back, it resets whoever still writes to it.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    hash::{DefaultHasher, Hash, Hasher},
+    task::Waker,
+};
+
+use meterline_protocol::PublicKey;
+
+use super::{MachineId, Millis};
+use crate::dice::Dice;
+
+const RETRANSMIT_MS: std::ops::RangeInclusive<Millis> = 200..=600;
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Weather {
+    pub max_delay: Millis,
+    /// The share of writes that are lost the first time.
+    pub loss: f64,
+}
+
+/// A connection's number, and which of its ends: 0 dialled, 1 was called.
+pub(super) type EndId = (u64, usize);
+
+pub(super) enum Segment {
+    Open(Box<Call>),
+    Data(Vec<u8>),
+    Close,
+    Reset,
+}
+
+/// What a TLS handshake would establish.
+pub(super) struct Call {
+    pub address: String,
+    pub wanted: PublicKey,
+    pub caller: Option<PublicKey>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Heard {
+    Nothing,
+    Close,
+    Reset,
+}
+
+pub(super) struct End {
+    machine: MachineId,
+    /// Whether a program holds this end.
+    held: bool,
+    outgoing: VecDeque<(Millis, Segment)>,
+    pub inbox: VecDeque<u8>,
+    pub heard: Heard,
+    /// Bytes written here that the other end has not read.
+    pub unread: usize,
+    pub reader: Option<Waker>,
+    pub writer: Option<Waker>,
+}
+
+impl End {
+    fn new(machine: MachineId, held: bool) -> Self {
+        let (outgoing, inbox, heard) = (VecDeque::new(), VecDeque::new(), Heard::Nothing);
+        Self { machine, held, outgoing, inbox, heard, unread: 0, reader: None, writer: None }
+    }
+
+    fn wake(&mut self) {
+        self.reader.take().into_iter().chain(self.writer.take()).for_each(Waker::wake);
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Door {
+    pub backlog: VecDeque<(EndId, Box<Call>)>,
+    pub waker: Option<Waker>,
+}
+
+pub struct Network {
+    pub weather: Weather,
+    now: Millis,
+    pub(super) dice: Dice,
+    names: Vec<String>,
+    powered: Vec<bool>,
+    /// Sender and receiver, once for each cut between them.
+    cuts: Vec<(MachineId, MachineId)>,
+    pub(super) doors: BTreeMap<String, Door>,
+    connections: BTreeMap<u64, [End; 2]>,
+    dialled: u64,
+    traffic: DefaultHasher,
+}
+
+impl Network {
+    pub(super) fn new(dice: Dice) -> Self {
+        Self {
+            weather: Weather::default(),
+            now: 0,
+            dice,
+            names: Vec::new(),
+            powered: Vec::new(),
+            cuts: Vec::new(),
+            doors: BTreeMap::new(),
+            connections: BTreeMap::new(),
+            dialled: 0,
+            traffic: DefaultHasher::new(),
+        }
+    }
+
+    /// A hash of every byte sent so far, with its time and connection.
+    pub fn fingerprint(&self) -> u64 {
+        self.traffic.finish()
+    }
+
+    pub fn cut(&mut self, from: MachineId, to: MachineId) {
+        self.cuts.push((from, to));
+    }
+
+    pub fn heal(&mut self, from: MachineId, to: MachineId) {
+        let cut = self.cuts.iter().position(|cut| *cut == (from, to));
+        self.cuts.swap_remove(cut.expect("only a cut can heal"));
+    }
+
+    /// Resets each of a machine's connections, with this probability.
+    pub fn reset(&mut self, machine: MachineId, probability: f64) {
+        for ends in self.connections.values_mut() {
+            if ends.iter().any(|end| end.machine == machine) && self.dice.chance(probability) {
+                for end in ends {
+                    end.outgoing.clear();
+                    end.heard = Heard::Reset;
+                    end.wake();
+                }
+            }
+        }
+    }
+
+    pub(super) fn plug_in(&mut self, name: &str) -> MachineId {
+        self.names.push(name.into());
+        self.powered.push(true);
+        MachineId(self.names.len() - 1)
+    }
+
+    pub(super) fn set_power(&mut self, machine: MachineId, on: bool) {
+        self.powered[machine.0] = on;
+    }
+
+    /// `None` if no machine has that name.
+    pub(super) fn dial(&mut self, from: MachineId, call: Call) -> Option<EndId> {
+        let (name, _port) = call.address.split_once(':')?;
+        let to = MachineId(self.names.iter().position(|known| known == name)?);
+        self.dialled += 1;
+        self.connections.insert(self.dialled, [End::new(from, true), End::new(to, false)]);
+        self.send((self.dialled, 0), Segment::Open(Box::new(call)));
+        Some((self.dialled, 0))
+    }
+
+    pub(super) fn end(&mut self, (connection, side): EndId) -> &mut End {
+        &mut self.connections.get_mut(&connection).expect("a held connection is kept")[side]
+    }
+
+    pub(super) fn send(&mut self, from: EndId, segment: Segment) {
+        let machine = self.end(from).machine;
+        if !self.powered[machine.0] {
+            return;
+        }
+        if let Segment::Data(bytes) = &segment {
+            (self.now, from, bytes).hash(&mut self.traffic);
+        }
+        let mut due = self.now + self.dice.roll(0..=self.weather.max_delay);
+        if self.dice.chance(self.weather.loss) {
+            due += self.dice.roll(RETRANSMIT_MS);
+        }
+        self.end(from).outgoing.push_back((due, segment));
+    }
+
+    /// The program has let go of its end.
+    pub(super) fn release(&mut self, id: EndId) {
+        self.send(id, Segment::Close);
+        self.end(id).held = false;
+    }
+
+    pub(super) fn deliver(&mut self, now: Millis) {
+        self.now = now;
+        let mut arrived = Vec::new();
+        self.connections.retain(|&connection, ends| {
+            let before = arrived.len();
+            for side in 0..2 {
+                let way = (ends[side].machine, ends[1 - side].machine);
+                let outgoing = &mut ends[side].outgoing;
+                while let Some((due, _)) = outgoing.front_mut().filter(|(due, _)| *due <= now) {
+                    if self.cuts.contains(&way) || !self.powered[way.1.0] {
+                        *due = now + self.dice.roll(RETRANSMIT_MS);
+                    } else if let Some((_, segment)) = outgoing.pop_front() {
+                        arrived.push(((connection, 1 - side), segment));
+                    }
+                }
+            }
+            arrived.len() > before || ends.iter().any(|end| end.held || !end.outgoing.is_empty())
+        });
+        for (to, segment) in arrived {
+            self.receive(to, segment);
+        }
+    }
+
+    fn receive(&mut self, to: EndId, segment: Segment) {
+        let end = self.end(to);
+        end.wake();
+        match segment {
+            Segment::Open(call) => match self.doors.get_mut(&call.address) {
+                Some(door) => {
+                    door.backlog.push_back((to, call));
+                    door.waker.take().into_iter().for_each(Waker::wake);
+                    self.end(to).held = true;
+                }
+                None => self.send(to, Segment::Reset),
+            },
+            Segment::Data(bytes) if end.held => end.inbox.extend(bytes),
+            Segment::Data(_) => self.send(to, Segment::Reset),
+            Segment::Close if end.heard == Heard::Nothing => end.heard = Heard::Close,
+            Segment::Close => {}
+            Segment::Reset => end.heard = Heard::Reset,
+        }
+    }
+}

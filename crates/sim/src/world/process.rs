@@ -1,0 +1,138 @@
+//! A process: one seeded runtime with a paused clock, whose threads are tasks.
+
+use std::{
+    pin::Pin,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use meterline_host::{Job, Priority};
+use parking_lot::Mutex;
+use tokio::runtime::{Builder, RngSeed, Runtime, UnhandledPanic};
+
+use super::Millis;
+use crate::dice::Dice;
+
+/// A process that polls this often within one tick is spinning, and time would never move again.
+const MAX_POLLS_IN_A_TICK: u64 = 2_000_000;
+/// The date at which every run begins.
+const DAWN_UNIX_MS: u64 = 1_800_000_000_000;
+
+#[derive(Debug, PartialEq, Eq)]
+pub enum Exit {
+    Done,
+    Failed(String),
+    /// See [`super::Drive::light_fuse`].
+    PowerFailed,
+}
+
+pub struct Process {
+    main: Pin<Box<dyn Future<Output = Exit>>>,
+    runtime: Runtime,
+    polls: Arc<AtomicU64>,
+    /// Time that went by while it was paused.
+    missed: Millis,
+}
+
+impl Process {
+    pub fn new(seed: u64, main: impl Future<Output = Exit> + 'static) -> Self {
+        let polls = Arc::new(AtomicU64::new(0));
+        let counted = polls.clone();
+        let runtime = Builder::new_current_thread()
+            .enable_time()
+            .start_paused(true)
+            .rng_seed(RngSeed::from_bytes(&seed.to_le_bytes()))
+            .unhandled_panic(UnhandledPanic::ShutdownRuntime)
+            .on_before_task_poll(move |task| {
+                let spinning = counted.fetch_add(1, Relaxed) > MAX_POLLS_IN_A_TICK;
+                assert!(!spinning, "the task from {} never waits", task.spawned_at());
+            })
+            .build()
+            .expect("a runtime without sockets needs nothing of the machine");
+        Self { main: Box::pin(main), runtime, polls, missed: 0 }
+    }
+
+    pub fn miss(&mut self, time: Millis) {
+        self.missed += time;
+    }
+
+    /// Runs until its clock has moved on by `time`, or it ends.
+    pub fn live(&mut self, time: Millis) -> Option<Exit> {
+        self.polls.store(0, Relaxed);
+        let missed = std::mem::take(&mut self.missed);
+        self.runtime.block_on(async {
+            if missed > 0 {
+                tokio::time::advance(Duration::from_millis(missed)).await;
+            }
+            tokio::time::timeout(Duration::from_millis(time), &mut self.main).await.ok()
+        })
+    }
+}
+
+impl Drop for Process {
+    fn drop(&mut self) {
+        // Destructors may expect to be inside their runtime.
+        let _inside = self.runtime.enter();
+        self.main = Box::pin(std::future::pending());
+    }
+}
+
+/// A machine's idea of time. Its timers may run fast or slow, and its date may be anything.
+#[derive(Clone, Default)]
+pub struct Clock(Arc<Mutex<Hands>>);
+
+#[derive(Default)]
+struct Hands {
+    micros: u64,
+    drift_per_mille: i64,
+    date_error_ms: i64,
+}
+
+impl Clock {
+    pub fn set(&self, drift_per_mille: i64, date_error_ms: i64) {
+        let mut hands = self.0.lock();
+        (hands.drift_per_mille, hands.date_error_ms) = (drift_per_mille, date_error_ms);
+    }
+
+    /// How much time this clock shows to have passed in one of the world's ticks.
+    pub(super) fn advance(&self, tick: Millis) -> Millis {
+        let mut hands = self.0.lock();
+        let before = hands.micros / 1000;
+        hands.micros += tick * 1000u64.saturating_add_signed(hands.drift_per_mille);
+        hands.micros / 1000 - before
+    }
+}
+
+pub struct System {
+    dice: Mutex<Dice>,
+    clock: Clock,
+    cores: usize,
+}
+
+impl System {
+    pub fn new(mut dice: Dice, clock: Clock) -> Self {
+        Self { cores: dice.pick(&[1, 2, 4]), dice: Mutex::new(dice), clock }
+    }
+}
+
+impl meterline_host::System for System {
+    fn spawn(&self, _: &str, _: Priority, job: Job) {
+        tokio::spawn(job);
+    }
+
+    fn cores(&self) -> usize {
+        self.cores
+    }
+
+    fn unix_ms(&self) -> u64 {
+        let hands = self.clock.0.lock();
+        (DAWN_UNIX_MS + hands.micros / 1000).saturating_add_signed(hands.date_error_ms)
+    }
+
+    fn random(&self) -> u64 {
+        self.dice.lock().any()
+    }
+}
