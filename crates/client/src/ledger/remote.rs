@@ -1,0 +1,221 @@
+//! [`Ledger`] over the network. Each call is a small loop that asks again until it is answered.
+
+use std::{sync::Arc, time::Duration};
+
+use async_trait::async_trait;
+use meterline_host::{Net, System};
+use meterline_protocol::{
+    AccountId, Amount, Epoch, Height, HubId, LedgerId, ProviderId, PublicKey, SecretKey, encode,
+    feed::{Cursor, Page},
+    ledger::{
+        AccountInfo, Action, Block, Executed, HubInfo, MAX_LIFETIME, MAX_TRANSACTION, PostedRoot,
+        ProviderInfo, Rejection, Status, Transaction,
+        wire::{Admitted, Finding, MAX_UNANSWERED, Query, Reply, Request},
+    },
+};
+use tokio::sync::Semaphore;
+
+use super::{Error, Ledger, Network, session::Line};
+
+/// Three times the longest failover.
+const PATIENCE: Duration = Duration::from_secs(30);
+/// Enough to fill the next block while the outcomes of this one are fetched, and fewer than the
+/// ledger queues.
+const MAX_CLAIMS: usize = 16_384;
+const MAX_OTHERS: usize = 8192;
+/// After a full queue, claimants come back spread over this many milliseconds.
+const BACKOFF_SPREAD_MS: u64 = 1000;
+
+/// One connection to one of the ledger's replicas at a time.
+pub struct Remote {
+    id: LedgerId,
+    system: Arc<dyn System>,
+    line: Line,
+    /// Transactions on their way. Claims are counted apart, so that a deposit waits for none.
+    claims: Semaphore,
+    others: Semaphore,
+    /// Their requests take only part of the line, so that lookups stay prompt.
+    requests: Semaphore,
+}
+
+impl Remote {
+    /// Connects in the background, on the calling runtime. Calls fail once no replica has served
+    /// for 30 s, and work again when one does.
+    pub fn connect(net: Arc<dyn Net>, system: Arc<dyn System>, network: &Network) -> Self {
+        Self::with_patience(net, system, network, PATIENCE)
+    }
+
+    /// With `Duration::MAX`, calls outwait any outage.
+    pub fn with_patience(
+        net: Arc<dyn Net>,
+        system: Arc<dyn System>,
+        network: &Network,
+        patience: Duration,
+    ) -> Self {
+        Self {
+            id: network.ledger,
+            line: Line::open(net, network.clone(), system.random(), patience),
+            system,
+            claims: Semaphore::new(MAX_CLAIMS),
+            others: Semaphore::new(MAX_OTHERS),
+            requests: Semaphore::new(MAX_UNANSWERED / 4),
+        }
+    }
+
+    async fn ask(&self, query: Query) -> Result<(Height, Finding), Error> {
+        loop {
+            let at_least = self.line.height().unwrap_or_default();
+            match self.line.call(|id| Request::Ask { id, at_least, query }).await? {
+                Reply::Found { height, finding, .. } => return Ok((height, finding)),
+                Reply::NotYet { .. } => {}
+                _ => return Err(Error::Nonsense),
+            }
+        }
+    }
+
+    fn gate(&self, action: &Action) -> &Semaphore {
+        if matches!(action, Action::Claim { .. }) { &self.claims } else { &self.others }
+    }
+
+    async fn see_through(&self, transaction: &Transaction) -> Result<Executed, Error> {
+        let mut after = loop {
+            match self.offer(transaction).await? {
+                Ok(Admitted::Executed(executed)) => return Ok(executed),
+                Ok(Admitted::Queued { after }) => break after,
+                Err(Rejection::QueueFull) => self.back_off().await?,
+                Err(rejection) => return Err(rejection.into()),
+            }
+        };
+        let (id, queued) = (transaction.id(), after);
+        loop {
+            self.reach(Height(after.0 + 1)).await?;
+            let _turn = self.requests.acquire().await;
+            after = match self.ask(Query::Outcome(id)).await? {
+                (_, Finding::Outcome(Some(executed))) => return Ok(executed),
+                // No queue is this long, so we were away while its block came and went.
+                (height, Finding::Outcome(None)) if height.0 > queued.0 + MAX_LIFETIME => {
+                    return Err(Rejection::Forgotten.into());
+                }
+                (height, Finding::Outcome(None)) => height,
+                _ => return Err(Error::Nonsense),
+            };
+        }
+    }
+
+    async fn offer(&self, transaction: &Transaction) -> Result<Result<Admitted, Rejection>, Error> {
+        let _turn = self.requests.acquire().await;
+        let bytes = encode(transaction);
+        if bytes.len() > MAX_TRANSACTION {
+            return Ok(Err(Rejection::TooLarge));
+        }
+        match self.line.call(|id| Request::Submit { id, transaction: bytes.clone() }).await? {
+            Reply::Submitted { result, .. } => Ok(result),
+            _ => Err(Error::Nonsense),
+        }
+    }
+
+    async fn back_off(&self) -> Result<(), Error> {
+        self.reach(Height(self.line.height().unwrap_or_default().0 + 1)).await?;
+        tokio::time::sleep(Duration::from_millis(self.system.random() % BACKOFF_SPREAD_MS)).await;
+        Ok(())
+    }
+}
+
+/// Asks `$query`, and unwraps the kind of finding that answers it.
+macro_rules! find {
+    ($remote:expr, $query:expr, $kind:ident) => {
+        match $remote.ask($query).await?.1 {
+            Finding::$kind(found) => found,
+            _ => return Err(Error::Nonsense),
+        }
+    };
+}
+
+#[async_trait]
+impl Ledger for Remote {
+    fn id(&self) -> LedgerId {
+        self.id
+    }
+
+    async fn reach(&self, height: Height) -> Result<Height, Error> {
+        self.line.reach(height).await
+    }
+
+    async fn submit(&self, sender: &SecretKey, mut action: Action) -> Result<Executed, Error> {
+        let _place = self.gate(&action).acquire().await;
+        loop {
+            let transaction = self.sign(sender, action).await?;
+            match self.see_through(&transaction).await {
+                // It is certain never to be executed, so a new one is no repeat.
+                Err(Error::Rejected(Rejection::Expired)) => action = transaction.body.action,
+                result => return result,
+            }
+        }
+    }
+
+    async fn sign(&self, sender: &SecretKey, action: Action) -> Result<Transaction, Error> {
+        let expires = Height(self.reach(Height(0)).await?.0 + MAX_LIFETIME);
+        Ok(Transaction::sign(sender, self.id, expires, self.system.random(), action))
+    }
+
+    async fn send(&self, transaction: &Transaction) -> Result<Executed, Error> {
+        let _place = self.gate(&transaction.body.action).acquire().await;
+        self.see_through(transaction).await
+    }
+
+    async fn block(&self, height: Height) -> Result<Option<Block>, Error> {
+        let mut entries = Vec::new();
+        loop {
+            let query = Query::Block { height, skip: entries.len() as u32 };
+            let Some((header, more)) = find!(self, query, Block) else { return Ok(None) };
+            let ended = more.is_empty();
+            entries.extend(more);
+            if ended || entries.len() >= header.transactions as usize {
+                return Ok(Some(Block { header, entries }));
+            }
+        }
+    }
+
+    async fn feed(&self, hub: HubId, from: Cursor) -> Result<Option<Page>, Error> {
+        Ok(find!(self, Query::Feed { hub, from }, Feed))
+    }
+
+    async fn balance(&self, key: PublicKey) -> Result<Amount, Error> {
+        Ok(find!(self, Query::Balance(key), Balance))
+    }
+
+    async fn hub(&self, hub: HubId) -> Result<Option<HubInfo>, Error> {
+        Ok(find!(self, Query::Hub(hub), Hub).map(|hub| *hub))
+    }
+
+    async fn hubs(&self) -> Result<Vec<HubInfo>, Error> {
+        Ok(find!(self, Query::Hubs, Hubs))
+    }
+
+    async fn root(&self, hub: HubId, epoch: Epoch) -> Result<Option<PostedRoot>, Error> {
+        Ok(find!(self, Query::Root { hub, epoch }, Root))
+    }
+
+    async fn account(&self, account: AccountId) -> Result<Option<AccountInfo>, Error> {
+        Ok(find!(self, Query::Account(account), Account))
+    }
+
+    async fn account_of(&self, owner: PublicKey) -> Result<Option<AccountInfo>, Error> {
+        Ok(find!(self, Query::AccountOf(owner), Account))
+    }
+
+    async fn provider(&self, provider: ProviderId) -> Result<Option<ProviderInfo>, Error> {
+        Ok(find!(self, Query::Provider(provider), Provider))
+    }
+
+    async fn provider_of(&self, key: PublicKey) -> Result<Option<ProviderInfo>, Error> {
+        Ok(find!(self, Query::ProviderOf(key), Provider))
+    }
+
+    async fn status(&self) -> Result<Status, Error> {
+        match self.line.call(|id| Request::Status { id }).await? {
+            Reply::Status { status, .. } => Ok(status),
+            _ => Err(Error::Nonsense),
+        }
+    }
+}

@@ -1,0 +1,275 @@
+//! A line to the ledger: one task that holds a connection to some replica, and moves to the next
+//! when that one leaves or falls silent.
+
+use std::{
+    collections::BTreeMap,
+    convert::Infallible,
+    sync::{
+        Arc,
+        atomic::{AtomicU32, Ordering},
+    },
+    time::Duration,
+};
+
+use meterline_host::{Net, Stream, frame};
+use meterline_protocol::{
+    Height, VERSION,
+    ledger::{
+        Status,
+        wire::{Goodbye, MAX_REPLY, MAX_UNANSWERED, Reply, Request},
+    },
+};
+use parking_lot::Mutex;
+use tokio::{
+    io::{AsyncRead, AsyncWrite, AsyncWriteExt},
+    sync::{Semaphore, mpsc, oneshot, watch},
+    task::JoinHandle,
+    time::{Instant, sleep, timeout},
+};
+
+use super::{Error, Network};
+
+/// A live replica speaks twice a second. One that is quiet for this long is frozen or cut off.
+const SILENCE: Duration = Duration::from_secs(2);
+/// The pause before trying the next replica.
+const PAUSE: Duration = Duration::from_millis(50);
+
+/// Asks one replica how it is doing, whether it is serving or not.
+pub async fn status_of(net: &dyn Net, network: &Network, address: &str) -> Result<Status, Error> {
+    match greet(net, network, address, Request::Status { id: 0 }).await? {
+        (Reply::Status { status, .. }, ..) => Ok(status),
+        _ => Err(Error::Nonsense),
+    }
+}
+
+/// Connects, says `first` and reads the reply.
+async fn greet(
+    net: &dyn Net,
+    network: &Network,
+    address: &str,
+    first: Request,
+) -> Result<(Reply, Stream, frame::Reader), Error> {
+    let exchange = async {
+        let mut stream = net.dial(address, network.key, None).await?;
+        frame::send(&mut stream, &first).await?;
+        let mut reader = frame::Reader::new(MAX_REPLY);
+        Ok::<_, frame::Error>((reader.next(&mut stream).await?, stream, reader))
+    };
+    match timeout(SILENCE, exchange).await {
+        Ok(Ok((Reply::Goodbye(goodbye), ..))) => Err(goodbye.into()),
+        Ok(Ok(greeted)) => Ok(greeted),
+        Ok(Err(error)) => Err(unreachable(format_args!("{address}: {error}"))),
+        Err(_) => Err(unreachable(format_args!("{address} does not answer"))),
+    }
+}
+
+fn unreachable(why: impl ToString) -> Error {
+    Error::Unreachable(why.to_string())
+}
+
+struct Call {
+    id: u32,
+    request: Request,
+    reply: oneshot::Sender<Reply>,
+}
+
+pub struct Line {
+    next_id: AtomicU32,
+    calls: mpsc::Sender<Call>,
+    news: Arc<News>,
+    task: JoinHandle<()>,
+}
+
+struct News {
+    /// The newest block that any replica has told of.
+    height: watch::Sender<Option<Height>>,
+    /// Each value sent here fails the calls that are waiting.
+    trouble: watch::Sender<Error>,
+}
+
+impl Line {
+    /// `first` picks the replica to try first, so that clients spread over them.
+    pub fn open(net: Arc<dyn Net>, network: Network, first: u64, patience: Duration) -> Self {
+        let (calls, waiting) = mpsc::channel(MAX_UNANSWERED);
+        let trouble = watch::Sender::new(Error::Nonsense);
+        let news = Arc::new(News { height: watch::Sender::new(None), trouble });
+        let keeper = Keeper { net, network, waiting, news: news.clone() };
+        let task = tokio::spawn(keeper.run(first as u16, patience));
+        Self { next_id: AtomicU32::new(0), calls, news, task }
+    }
+
+    pub fn height(&self) -> Option<Height> {
+        *self.news.height.borrow()
+    }
+
+    pub async fn reach(&self, height: Height) -> Result<Height, Error> {
+        let mut known = self.news.height.subscribe();
+        self.patiently(async {
+            let reached = known.wait_for(|known| *known >= Some(height)).await;
+            reached.expect("the line holds the sender").unwrap_or_default()
+        })
+        .await
+    }
+
+    /// Sends the request, on one connection after another, until it is answered.
+    pub async fn call(&self, request: impl Fn(u32) -> Request) -> Result<Reply, Error> {
+        self.patiently(async {
+            loop {
+                let (id, (reply, replied)) =
+                    (self.next_id.fetch_add(1, Ordering::Relaxed), oneshot::channel());
+                self.calls.send(Call { id, request: request(id), reply }).await.ok()?;
+                if let Ok(reply) = replied.await {
+                    return Some(reply);
+                }
+            }
+        })
+        .await?
+        .ok_or_else(|| unreachable("the runtime that connected to it has stopped"))
+    }
+
+    async fn patiently<T>(&self, work: impl Future<Output = T>) -> Result<T, Error> {
+        let mut trouble = self.news.trouble.subscribe();
+        tokio::select! {
+            biased;
+            done = work => Ok(done),
+            _ = trouble.changed() => Err(trouble.borrow().clone()),
+        }
+    }
+}
+
+impl Drop for Line {
+    fn drop(&mut self) {
+        self.task.abort();
+    }
+}
+
+struct Keeper {
+    net: Arc<dyn Net>,
+    network: Network,
+    waiting: mpsc::Receiver<Call>,
+    news: Arc<News>,
+}
+
+impl Keeper {
+    async fn run(mut self, first: u16, patience: Duration) {
+        let mut served = Instant::now();
+        for turn in usize::from(first).. {
+            let error = match self.connect(turn).await {
+                Ok((stream, reader)) => {
+                    let Err(error) = self.converse(stream, reader).await;
+                    served = Instant::now();
+                    error
+                }
+                Err(error) => error,
+            };
+            tracing::debug!(%error, "trying another ledger replica");
+            match error {
+                Error::Goodbye(Goodbye::Elsewhere) | Error::Unreachable(_)
+                    if served.elapsed() < patience => {}
+                Error::Goodbye(Goodbye::Elsewhere) => {
+                    self.news.trouble.send_replace(unreachable("no replica is serving"));
+                }
+                lasting => drop(self.news.trouble.send_replace(lasting)),
+            }
+            sleep(PAUSE + (served.elapsed() / 20).min(5 * PAUSE)).await;
+        }
+    }
+
+    async fn connect(&self, turn: usize) -> Result<(Stream, frame::Reader), Error> {
+        let addresses = &self.network.addresses;
+        let address = turn.checked_rem(addresses.len()).map(|index| &addresses[index]);
+        let address = address.ok_or_else(|| unreachable("no address is given"))?;
+        let hello = Request::Hello { version: VERSION, ledger: self.network.ledger };
+        match greet(&*self.net, &self.network, address, hello).await? {
+            (Reply::Welcome { height }, stream, reader) => {
+                self.news.learn(height);
+                Ok((stream, reader))
+            }
+            _ => Err(Error::Nonsense),
+        }
+    }
+
+    /// When this returns, its unanswered calls are dropped, and their callers send them again.
+    async fn converse(
+        &mut self,
+        stream: Stream,
+        reader: frame::Reader,
+    ) -> Result<Infallible, Error> {
+        let (from, to) = tokio::io::split(stream);
+        let open = Open { calls: Mutex::default(), room: Semaphore::new(MAX_UNANSWERED) };
+        tokio::select! {
+            biased;
+            ended = open.listen(from, reader, &self.news) => ended,
+            ended = open.speak(to, &mut self.waiting) => ended,
+        }
+    }
+}
+
+impl News {
+    fn learn(&self, height: Height) {
+        self.height.send_if_modified(|known| {
+            let newer = Some(height) > *known;
+            *known = Some(height).max(*known);
+            newer
+        });
+    }
+}
+
+/// The unanswered calls of one connection.
+struct Open {
+    calls: Mutex<BTreeMap<u32, oneshot::Sender<Reply>>>,
+    room: Semaphore,
+}
+
+impl Open {
+    async fn speak(
+        &self,
+        mut to: impl AsyncWrite + Unpin,
+        waiting: &mut mpsc::Receiver<Call>,
+    ) -> Result<Infallible, Error> {
+        let mut bytes = Vec::new();
+        loop {
+            if waiting.is_empty() || self.room.available_permits() == 0 || bytes.len() > 16 << 10 {
+                to.write_all(&bytes).await.map_err(unreachable)?;
+                to.flush().await.map_err(unreachable)?;
+                bytes.clear();
+            }
+            let room = self.room.acquire().await.map_err(unreachable)?;
+            let call = waiting.recv().await.ok_or_else(|| unreachable("the line is closed"))?;
+            if !call.reply.is_closed() {
+                room.forget();
+                self.calls.lock().insert(call.id, call.reply);
+                frame::put(&mut bytes, &call.request);
+            }
+        }
+    }
+
+    async fn listen(
+        &self,
+        mut from: impl AsyncRead + Unpin,
+        mut reader: frame::Reader,
+        news: &News,
+    ) -> Result<Infallible, Error> {
+        loop {
+            let reply = timeout(SILENCE, reader.next(&mut from)).await;
+            let reply = reply.map_err(|_| unreachable("a replica fell silent"))?;
+            let reply = reply.map_err(unreachable)?;
+            if let Reply::Tip { height } | Reply::Found { height, .. } = reply {
+                news.learn(height);
+            }
+            let id = match reply {
+                Reply::Tip { .. } => continue,
+                Reply::Goodbye(goodbye) => return Err(goodbye.into()),
+                Reply::Welcome { .. } => return Err(Error::Nonsense),
+                Reply::Submitted { id, .. }
+                | Reply::Found { id, .. }
+                | Reply::NotYet { id }
+                | Reply::Status { id, .. } => id,
+            };
+            let caller = self.calls.lock().remove(&id).ok_or(Error::Nonsense)?;
+            self.room.add_permits(1);
+            // The caller may have lost interest.
+            let _ = caller.send(reply);
+        }
+    }
+}
