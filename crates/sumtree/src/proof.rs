@@ -47,6 +47,13 @@ pub enum BadProof {
 impl<L: Leaf> Proof<L> {
     /// What the tree with this `root` holds under `key`.
     pub fn verify(&self, root: &Node, key: u32) -> Result<Option<&L>, BadProof> {
+        let (top, leaf) = self.walk(key)?;
+        if top == *root { Ok(leaf) } else { Err(BadProof::WrongRoot) }
+    }
+
+    /// The only root that this proof leads to, and what it shows there under `key`. It proves
+    /// nothing until that root is compared with a trusted one.
+    pub fn walk(&self, key: u32) -> Result<(Node, Option<&L>), BadProof> {
         if !self.is_walk() {
             return Err(BadProof::NotAWalk);
         }
@@ -61,10 +68,7 @@ impl<L: Leaf> Proof<L> {
             };
             node = parent.ok_or(BadProof::Overflow)?;
         }
-        if node != *root {
-            return Err(BadProof::WrongRoot);
-        }
-        Ok(self.end.as_ref().filter(|(found, _)| *found == key).map(|(_, leaf)| leaf))
+        Ok((node, self.end.as_ref().filter(|(found, _)| *found == key).map(|(_, leaf)| leaf)))
     }
 }
 

@@ -1,0 +1,154 @@
+//! Who has what, and the rules by which that changes.
+//!
+//! Money is in a balance, a hub's pool or a hub's bond, and only ever moves between them. Genesis
+//! bounds its sum, so no amount held can overflow. Every rule makes all its checks before its
+//! first change.
+
+mod genesis;
+mod lookup;
+mod parties;
+mod payouts;
+mod roots;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use imbl::OrdMap;
+use meterline_protocol::{
+    AccountId, Amount, Epoch, Height, HubId, LedgerId, ProviderId, PublicKey,
+    feed::Event,
+    ledger::{Failure, Outcome, PostedRoot, Terms},
+};
+
+use crate::{
+    Operation,
+    check::Op,
+    feed::Feed,
+    queue::Lane,
+    table::{Single, Table},
+};
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Book {
+    head: Head,
+    /// Without the empty ones.
+    balances: OrdMap<PublicKey, Amount>,
+    hubs: OrdMap<HubId, Hub>,
+    providers: OrdMap<ProviderId, PublicKey>,
+    provider_ids: OrdMap<PublicKey, ProviderId>,
+    accounts: OrdMap<AccountId, Account>,
+    /// Each owner's newest account.
+    owners: OrdMap<PublicKey, AccountId>,
+    /// All that was deposited at a hub, as of each block that added to it.
+    deposited: OrdMap<(HubId, Height), Amount>,
+    /// Kept for ever, since a claim has no deadline.
+    roots: OrdMap<(HubId, Epoch), PostedRoot>,
+    /// What claims have been paid. A provider's rows are neighbours, as one claim touches them all.
+    paid: OrdMap<(ProviderId, HubId), Amount>,
+    feed: Feed,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+struct Head {
+    ledger: LedgerId,
+    terms: Terms,
+    /// The block that is being made.
+    now: Height,
+}
+
+impl Single for Head {}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+struct Hub {
+    key: PublicKey,
+    addresses: Vec<String>,
+    registered: Height,
+    bond: Amount,
+    pool: Amount,
+    accounts: u32,
+    newest: Epoch,
+    newest_final: Epoch,
+    frozen: Option<Height>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+struct Account {
+    owner: PublicKey,
+    signer: PublicKey,
+    deposited: Amount,
+    withdrawn: Amount,
+}
+
+impl Book {
+    /// Executes one transaction of the block that is being made. A failure changes nothing.
+    pub fn execute(&mut self, sender: PublicKey, operation: &Operation) -> Outcome {
+        match operation.0 {
+            Op::Doomed(failure) => Err(failure),
+            Op::Transfer { to, amount } => self.transfer(sender, to, amount),
+            Op::RegisterHub { ref addresses, bond } => self.register_hub(sender, addresses, bond),
+            Op::RegisterProvider => self.register_provider(sender),
+            Op::OpenAccount { hub, signer, deposit } => self.open(sender, hub, signer, deposit),
+            Op::Deposit { account, amount } => self.deposit(sender, account, amount),
+            Op::RequestWithdrawal { account, amount } => self.request(sender, account, amount),
+            Op::PostRoot(ref root) => self.post_root(sender, root),
+            Op::Claim { provider, ref rows } => self.claim(provider, rows),
+            Op::Withdraw { account, epoch, ref leaf } => self.withdraw(account, epoch, leaf),
+        }
+    }
+
+    /// Finishes the block that is being made, and begins the next.
+    pub fn end_block(&mut self) {
+        for hub in (0..self.hubs.len() as u16).map(HubId) {
+            self.finalize_roots(hub);
+        }
+        self.head.now.0 += 1;
+    }
+
+    pub(crate) fn lane(&self, sender: &PublicKey, operation: &Operation) -> Lane {
+        let is_hub = |hub| self.hubs.get(&hub).is_some_and(|hub| hub.key == *sender);
+        match &operation.0 {
+            Op::PostRoot(root) if is_hub(root.hub) => Lane::Hub(root.hub),
+            Op::Claim { .. } | Op::Withdraw { .. } => Lane::Claims,
+            _ => Lane::Ordinary,
+        }
+    }
+
+    fn live_hub(&self, hub: HubId) -> Result<&Hub, Failure> {
+        let hub = self.hubs.get(&hub).ok_or(Failure::UnknownHub)?;
+        if hub.frozen.is_some() { Err(Failure::Frozen) } else { Ok(hub) }
+    }
+
+    fn debit(&mut self, key: PublicKey, amount: Amount) -> Result<(), Failure> {
+        let balance = self.balance(&key);
+        match balance.checked_sub(amount).ok_or(Failure::InsufficientFunds { balance })? {
+            Amount::ZERO => self.balances.remove(&key),
+            left => self.balances.insert(key, left),
+        };
+        Ok(())
+    }
+
+    fn credit(&mut self, key: PublicKey, amount: Amount) {
+        if amount > Amount::ZERO {
+            *self.balances.entry(key).or_default() += amount;
+        }
+    }
+
+    fn tell(&mut self, hub: HubId, event: Event) {
+        self.feed.tell(Some(hub), self.head.now, event);
+    }
+
+    pub(crate) fn tables(&mut self) -> impl Iterator<Item = &mut dyn Table> {
+        let tables: [&mut dyn Table; _] = [
+            &mut self.head,
+            &mut self.balances,
+            &mut self.hubs,
+            &mut self.providers,
+            &mut self.provider_ids,
+            &mut self.accounts,
+            &mut self.owners,
+            &mut self.deposited,
+            &mut self.roots,
+            &mut self.paid,
+            self.feed.table(),
+        ];
+        tables.into_iter()
+    }
+}

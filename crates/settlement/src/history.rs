@@ -1,0 +1,91 @@
+//! Recent blocks, and the ids that make a repeated transaction harmless (R9).
+//!
+//! A block is kept at least until all its transactions have expired, so memory stays bounded and
+//! yet nothing is executed twice.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use imbl::OrdMap;
+use meterline_protocol::{
+    Hash, Height, encode,
+    ledger::{Entry, Executed, Header, KEPT_BLOCKS, TransactionId, wire::MAX_ENTRIES},
+};
+
+use crate::table::{Single, Table};
+
+/// A quiet ledger keeps more than [`KEPT_BLOCKS`], up to this many headers and entries together.
+const KEPT_ROWS: usize = 250_000;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub(crate) struct History {
+    digest: Digest,
+    headers: OrdMap<Height, Header>,
+    entries: OrdMap<(Height, u32), Entry>,
+    /// Each known transaction's entry, or `None` while it is queued.
+    places: OrdMap<TransactionId, Option<(Height, u32)>>,
+}
+
+/// A hash over every block so far.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+struct Digest(Hash);
+
+impl Single for Digest {}
+
+impl History {
+    pub fn knows(&self, id: &TransactionId) -> bool {
+        self.places.contains_key(id)
+    }
+
+    pub fn expect(&mut self, id: TransactionId) {
+        self.places.insert(id, None);
+    }
+
+    pub fn executed(&self, id: &TransactionId) -> Option<Executed> {
+        let place = self.places.get(id)?.as_ref()?;
+        Some(Executed { height: place.0, outcome: self.entries[place].outcome.clone() })
+    }
+
+    pub fn record(&mut self, header: Header, entries: Vec<Entry>) {
+        self.digest.0 = Hash::of(&[&encode(&(&self.digest, header, &entries))]);
+        self.headers.insert(header.height, header);
+        for (order, entry) in (0..).zip(entries) {
+            self.places.insert(entry.id, Some((header.height, order)));
+            self.entries.insert((header.height, order), entry);
+        }
+        // Two at a time outruns the one that was added, and keeps each block's work bounded.
+        for _ in 0..2 {
+            let over = self.headers.len() + self.entries.len() > KEPT_ROWS;
+            if over && self.headers.len() as u64 > KEPT_BLOCKS {
+                self.forget(self.oldest());
+            }
+        }
+    }
+
+    fn forget(&mut self, height: Height) {
+        let header = self.headers.remove(&height).expect("the oldest block is kept");
+        for order in 0..header.transactions {
+            let entry = self.entries.remove(&(height, order)).expect("a block is kept whole");
+            self.places.remove(&entry.id);
+        }
+    }
+
+    pub fn oldest(&self) -> Height {
+        self.headers.get_min().map_or(Height(0), |(height, _)| *height)
+    }
+
+    pub fn newest(&self) -> Header {
+        self.headers.get_max().map_or_else(Header::default, |(_, header)| *header)
+    }
+
+    pub fn block(&self, height: Height, skip: u32) -> Option<(Header, Vec<Entry>)> {
+        let entries = self.entries.range((height, skip)..=(height, u32::MAX)).take(MAX_ENTRIES);
+        Some((*self.headers.get(&height)?, entries.map(|(_, entry)| entry.clone()).collect()))
+    }
+
+    pub fn digest(&self) -> Hash {
+        self.digest.0
+    }
+
+    pub fn tables(&mut self) -> [&mut dyn Table; 4] {
+        [&mut self.digest, &mut self.headers, &mut self.entries, &mut self.places]
+    }
+}

@@ -1,0 +1,93 @@
+//! Transactions that wait for a block, and who goes first (R10).
+//!
+//! Each hub has a short lane of its own, which only its key can fill and which every block
+//! empties. The other lanes take turns in what is left, so none starves, and one that is alone
+//! gets the whole block.
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use imbl::OrdMap;
+use meterline_protocol::{
+    HubId,
+    ledger::{MAX_BLOCK, MAX_HUBS, Queued},
+};
+
+use crate::{Checked, table::Table};
+
+const HUB_LANE: usize = 16;
+const _: () = assert!(HUB_LANE * MAX_HUBS < MAX_BLOCK);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub(crate) enum Lane {
+    Hub(HubId),
+    Disputes,
+    Ordinary,
+    /// Payouts have no deadline, so they are the ones that may flood.
+    Claims,
+}
+
+impl Lane {
+    fn capacity(self) -> usize {
+        match self {
+            Self::Hub(_) => HUB_LANE,
+            Self::Disputes | Self::Ordinary => 2 * MAX_BLOCK,
+            Self::Claims => 4 * MAX_BLOCK,
+        }
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Queue {
+    /// A lane's tickets are consecutive.
+    waiting: OrdMap<(Lane, u64), Arc<Checked>>,
+}
+
+impl Queue {
+    /// False if the lane is full.
+    pub fn push(&mut self, lane: Lane, transaction: Checked) -> bool {
+        let (first, end) = self.tickets(lane);
+        let fits = end - first < lane.capacity() as u64;
+        if fits {
+            self.waiting.insert((lane, end), Arc::new(transaction));
+        }
+        fits
+    }
+
+    /// Removes the next block's transactions, in the order in which they are to be executed.
+    pub fn take_block(&mut self) -> Vec<Arc<Checked>> {
+        let mut block = Vec::new();
+        while let Some(&((lane @ Lane::Hub(_), _), _)) = self.waiting.get_min() {
+            block.extend(self.pop(lane));
+        }
+        let mut turns = [Lane::Disputes, Lane::Ordinary, Lane::Claims].into_iter().cycle();
+        while block.len() < MAX_BLOCK && !self.waiting.is_empty() {
+            block.extend(turns.next().and_then(|lane| self.pop(lane)));
+        }
+        block
+    }
+
+    pub fn lengths(&self) -> Queued {
+        let [disputes, ordinary, claims] = [Lane::Disputes, Lane::Ordinary, Lane::Claims]
+            .map(|lane| self.tickets(lane))
+            .map(|(first, end)| (end - first) as u32);
+        let hubs = self.waiting.len() as u32 - disputes - ordinary - claims;
+        Queued { hubs, disputes, ordinary, claims }
+    }
+
+    fn pop(&mut self, lane: Lane) -> Option<Arc<Checked>> {
+        let (&first, _) = self.waiting.get_next(&(lane, 0)).filter(|(key, _)| key.0 == lane)?;
+        self.waiting.remove(&first)
+    }
+
+    /// The lane's first ticket, and the one after its last.
+    fn tickets(&self, lane: Lane) -> (u64, u64) {
+        let first = self.waiting.get_next(&(lane, 0)).filter(|(key, _)| key.0 == lane);
+        let ends = first.zip(self.waiting.get_prev(&(lane, u64::MAX)));
+        ends.map_or((0, 0), |((first, _), (last, _))| (first.1, last.1 + 1))
+    }
+
+    pub fn table(&mut self) -> &mut dyn Table {
+        &mut self.waiting
+    }
+}
