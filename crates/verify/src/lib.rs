@@ -12,7 +12,7 @@ use rand_chacha::{ChaCha20Rng, rand_core::SeedableRng};
 use sha2::{Digest, Sha256};
 
 /// Below this many signatures the batch equation costs more than it saves.
-const SMALLEST_BATCH: usize = 4;
+const SMALLEST_BATCH: usize = 8;
 
 /// A public key that is not weak, ready to check signatures.
 #[derive(Debug)]
