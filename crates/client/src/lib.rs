@@ -1,12 +1,59 @@
 //! Pay through Meterline's hubs, and get paid.
+//!
+//! A [`Payer`] locks a deposit and signs vouchers against it. A [`Provider`] turns each voucher
+//! into a receipt before it serves, and claims its earnings whenever it likes. Both find their
+//! hubs on the ledger, follow failovers, and believe nothing that they have not verified.
+//!
+//! ```no_run
+//! use meterline_client::{Client, Network, Outcome, Payer, Provider, keyfile};
+//! use meterline_client::protocol::{Amount, HubId};
+//!
+//! # async fn example() -> Result<(), Box<dyn std::error::Error>> {
+//! let client = Client::connect(&Network::read("network.toml")?);
+//! let provider = Provider::register(&client, keyfile::read("provider.key".as_ref())?).await?;
+//! let key = keyfile::read("payer.key".as_ref())?;
+//! let payer = Payer::open(&client, key, HubId(0), Amount(1_000_000)).await?;
+//!
+//! let price = Amount(250);
+//! let voucher = payer.pay(provider.id(), price).await?;
+//! match provider.accept(voucher, Some(price)).await {
+//!     Outcome::Paid(receipt) => {
+//!         println!("do the work");
+//!         client.finality(HubId(0), receipt.statement.epoch).await?;
+//!         assert_eq!(provider.claim().await?.paid, price);
+//!     }
+//!     Outcome::Refused(reason) => println!("no work: {reason}"),
+//!     Outcome::Unknown { submission, .. } => println!("submit {submission:?} again later"),
+//! }
+//! # Ok(())
+//! # }
+//! ```
+//!
+//! Beneath them are the [`link`] that carries vouchers to one hub, the [`Inquirer`] that asks it
+//! questions, and the [`Ledger`] interface.
 
+mod client;
+mod courier;
+mod error;
 mod inquirer;
 pub mod ledger;
 pub mod link;
+mod payer;
+mod provider;
 mod route;
 mod trouble;
 
+pub use client::Client;
+pub use courier::{Outcome, Reason};
+pub use error::Error;
 pub use inquirer::Inquirer;
 pub use ledger::{Ledger, Network};
+pub use meterline_host::keyfile;
+pub use meterline_protocol as protocol;
+pub use payer::{Keys, Payer};
+pub use provider::{Claim, Earnings, Inclusion, Provider};
 pub use route::{Identity, Route};
 pub use trouble::Trouble;
+
+/// How long a hub is waited for. A failover may take 10 s.
+const PATIENCE: std::time::Duration = std::time::Duration::from_secs(15);

@@ -1,4 +1,4 @@
-//! Why a conversation with one replica of a hub failed. None of these is a refusal (R3).
+//! Why a hub, or one replica of it, gave no answer. None of these is a refusal (R3).
 
 use std::io;
 
@@ -14,6 +14,10 @@ pub enum Trouble {
     Unreachable(String),
     #[error("the replica does not answer: try again")]
     Silent,
+    #[error("too many vouchers are waiting for it already: try again")]
+    Backlog,
+    #[error("the ledger has it, but the hub has not caught up yet: wait, and do not repeat it")]
+    Behind,
     #[error(transparent)]
     Goodbye(#[from] Goodbye),
     #[error(transparent)]

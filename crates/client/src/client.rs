@@ -1,0 +1,109 @@
+//! What payers and providers share: the ledger, and through it the way to every hub.
+
+use std::{collections::BTreeMap, fs, io, path::Path, sync::Arc};
+
+use meterline_host::{Net, Os, System, Tls};
+use meterline_protocol::{
+    Epoch, Height, HubId, Root,
+    ledger::{HubInfo, PostedRoot},
+};
+use parking_lot::Mutex;
+
+use crate::{Error, Ledger, Network, Route, ledger::Remote};
+
+/// A handle on one Meterline network. Clones share their connections.
+#[derive(Clone)]
+pub struct Client {
+    net: Arc<dyn Net>,
+    pub(crate) system: Arc<dyn System>,
+    ledger: Arc<dyn Ledger>,
+    routes: Arc<Mutex<BTreeMap<HubId, Arc<Route>>>>,
+}
+
+impl Network {
+    /// Reads a `network.toml`.
+    pub fn read(path: impl AsRef<Path>) -> io::Result<Self> {
+        let read = || {
+            let network: Self =
+                toml::from_str(&fs::read_to_string(&path)?).map_err(io::Error::other)?;
+            if network.addresses.is_empty() {
+                return Err(io::Error::other("`addresses` is empty: list the ledger's replicas"));
+            }
+            Ok(network)
+        };
+        read().map_err(|error: io::Error| {
+            let path = path.as_ref().display();
+            io::Error::new(error.kind(), format!("network file {path}: {error}"))
+        })
+    }
+}
+
+impl Client {
+    /// Connects in the background, on the calling Tokio runtime.
+    pub fn connect(network: &Network) -> Self {
+        let (net, system) = (Arc::new(Tls::default()), Arc::new(Os));
+        Self::new(net.clone(), system.clone(), Arc::new(Remote::connect(net, system, network)))
+    }
+
+    /// For another ledger, or a simulated network.
+    pub fn new(net: Arc<dyn Net>, system: Arc<dyn System>, ledger: Arc<dyn Ledger>) -> Self {
+        Self { net, system, ledger, routes: Arc::default() }
+    }
+
+    pub fn ledger(&self) -> &Arc<dyn Ledger> {
+        &self.ledger
+    }
+
+    /// The way to a hub. Its key and addresses come from the ledger, never from the hub itself.
+    pub async fn route(&self, hub: HubId) -> Result<Arc<Route>, Error> {
+        let known = self.routes.lock().get(&hub).cloned();
+        match known {
+            Some(route) => Ok(route),
+            None => Ok(self.route_to(&self.hub(hub).await?)),
+        }
+    }
+
+    pub fn route_to(&self, hub: &HubInfo) -> Arc<Route> {
+        let route = || {
+            let (net, system) = (self.net.clone(), self.system.clone());
+            Route::new(net, system, self.ledger.id(), hub.id, hub.key, hub.addresses.clone())
+        };
+        self.routes.lock().entry(hub.id).or_insert_with(route).clone()
+    }
+
+    pub async fn hub(&self, hub: HubId) -> Result<HubInfo, Error> {
+        self.ledger.hub(hub).await?.ok_or(Error::UnknownHub(hub))
+    }
+
+    /// Waits until what the hub receipted in `epoch` can be claimed.
+    pub async fn finality(&self, hub: HubId, epoch: Epoch) -> Result<Root, Error> {
+        self.await_root(hub, |hub| hub.newest_final.filter(|last| last.root.epoch >= epoch)).await
+    }
+
+    /// Waits until all that the hub has receipted by now can be claimed.
+    pub async fn settled(&self, hub: HubId) -> Result<Root, Error> {
+        // A lookup first, since the newest block that we have heard of may not be the newest.
+        self.hub(hub).await?;
+        let now = self.ledger.reach(Height(0)).await?;
+        // A root that has seen a later block was sealed later.
+        self.await_root(hub, |hub| hub.newest_final.filter(|last| last.root.seen > now)).await
+    }
+
+    /// Looks at the hub after each block, until `pick` finds a root or none can come any more.
+    pub(crate) async fn await_root(
+        &self,
+        hub: HubId,
+        pick: impl Fn(&HubInfo) -> Option<PostedRoot>,
+    ) -> Result<Root, Error> {
+        let mut height = Height(0);
+        loop {
+            height = Height(self.ledger.reach(height).await?.0 + 1);
+            let info = self.hub(hub).await?;
+            match pick(&info) {
+                Some(posted) => return Ok(posted.root),
+                None if info.frozen.is_some() => return Err(Error::Frozen(hub)),
+                None => {}
+            }
+        }
+    }
+}

@@ -1,0 +1,132 @@
+//! One voucher's way to one of three outcomes (R3).
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use meterline_protocol::{Amount, HubId, ProviderId, Receipt, Refusal, Submission, Voucher};
+use parking_lot::Mutex;
+use tokio::{
+    sync::oneshot,
+    time::{Instant, sleep, timeout},
+};
+
+use crate::{
+    Client, Error, Identity, PATIENCE, Trouble,
+    link::{Limits, Link, Sent, Sink, Verified},
+};
+
+/// How long an early voucher waits while its pair's total stands still. A failover can keep its
+/// predecessor, on another instance's link, for about this long.
+const HOLD: Duration = Duration::from_secs(3);
+
+#[must_use = "serve only if it is `Paid`"]
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Outcome {
+    /// This call, and no other, made the total rise. Serve, and keep the receipt with its voucher.
+    Paid(Receipt),
+    /// Do not serve.
+    Refused(Reason),
+    /// The voucher may or may not have been taken. [`crate::Provider::submit`] the same submission to find out.
+    Unknown { submission: Submission, why: Error },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Reason {
+    #[error(transparent)]
+    Hub(Refusal),
+    /// With the receipt that the earlier attempt got (R4).
+    #[error("this voucher has bought work already: sign a higher one")]
+    Replay(Receipt),
+    #[error("the voucher pays another provider: sign one for provider {ours}")]
+    NotOurs { ours: ProviderId },
+    #[error("the ledger knows no hub {0}: check the account")]
+    UnknownHub(HubId),
+}
+
+type Waiter = oneshot::Sender<Result<Receipt, Refusal>>;
+
+struct Wake;
+
+impl Sink for Wake {
+    type Token = Waiter;
+
+    fn deliver(&mut self, sent: Sent<Waiter>, outcome: Result<Verified<'_>, Refusal>) {
+        let _ = sent.token.send(outcome.map(|verified| verified.receipt()));
+    }
+
+    fn wants(&self, waiter: &Waiter) -> bool {
+        !waiter.is_closed()
+    }
+}
+
+/// Carries submissions to their hubs in one party's name. Clones share one link to each hub.
+#[derive(Clone)]
+pub(crate) struct Courier {
+    client: Client,
+    pub identity: Identity,
+    pub patience: Duration,
+    links: Arc<Mutex<BTreeMap<HubId, Arc<Link<Waiter>>>>>,
+}
+
+impl Courier {
+    pub fn new(client: &Client, identity: Identity) -> Self {
+        Self { client: client.clone(), identity, patience: PATIENCE, links: Arc::default() }
+    }
+
+    /// A first attempt at `voucher`.
+    pub fn attempt(&self, voucher: Voucher, price: Option<Amount>) -> Submission {
+        Submission { voucher, price, attempt: self.client.system.random().into() }
+    }
+
+    pub async fn submit(&self, submission: Submission) -> Outcome {
+        let hub = submission.voucher.account.hub;
+        let why = match timeout(self.patience, self.decide(submission)).await {
+            Ok(Ok(Ok(receipt))) if receipt.statement.attempt == submission.attempt => {
+                return Outcome::Paid(receipt);
+            }
+            Ok(Ok(Ok(receipt))) => return Outcome::Refused(Reason::Replay(receipt)),
+            Ok(Ok(Err(refusal))) => return Outcome::Refused(Reason::Hub(refusal)),
+            Ok(Err(Error::UnknownHub(hub))) => return Outcome::Refused(Reason::UnknownHub(hub)),
+            Ok(Err(why)) => why,
+            Err(_) => {
+                let trouble = self.links.lock().get(&hub).and_then(|link| link.connection().err());
+                Error::Hub { hub, trouble: trouble.unwrap_or(Trouble::Silent) }
+            }
+        };
+        Outcome::Unknown { submission, why }
+    }
+
+    async fn decide(&self, submission: Submission) -> Result<Result<Receipt, Refusal>, Error> {
+        let hub = submission.voucher.account.hub;
+        let link = self.link(hub).await?;
+        let mut standstill: Option<(Amount, Instant)> = None;
+        loop {
+            let (waiter, answer) = oneshot::channel();
+            link.submit(submission, waiter).map_err(|_| Error::at(hub)(Trouble::Backlog))?;
+            let answer = answer.await.map_err(|_| Error::at(hub)(Trouble::Silent))?;
+            let Err(Refusal::Early { total }) = answer else { return Ok(answer) };
+            standstill = standstill.filter(|&(before, _)| before == total);
+            let still_for = standstill.get_or_insert((total, Instant::now())).1.elapsed();
+            if still_for > HOLD {
+                return Ok(answer);
+            }
+            sleep(still_for / 4 + turn(&submission, total)).await;
+        }
+    }
+
+    async fn link(&self, hub: HubId) -> Result<Arc<Link<Waiter>>, Error> {
+        if let Some(link) = self.links.lock().get(&hub) {
+            return Ok(link.clone());
+        }
+        let route = self.client.route(hub).await?;
+        let open = || Arc::new(Link::open(route, self.identity.clone(), Limits::default(), Wake));
+        Ok(self.links.lock().entry(hub).or_insert_with(open).clone())
+    }
+}
+
+/// An early voucher waits longer the further ahead it is. So a burst that arrived shuffled comes
+/// back nearly sorted, though its instances know nothing of each other.
+fn turn(submission: &Submission, total: Amount) -> Duration {
+    let ahead = submission.voucher.total.saturating_sub(total);
+    let steps = ahead.0 / submission.price.map_or(1, |price| price.0.max(1));
+    Duration::from_millis(2 * steps.min(250))
+}

@@ -1,0 +1,41 @@
+//! Why a payer or a provider could not do what it was asked.
+
+use meterline_protocol::{AccountId, Amount, HubId, PublicKey};
+
+use crate::{Trouble, ledger};
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Error {
+    #[error(transparent)]
+    Ledger(#[from] ledger::Error),
+    #[error("hub {hub}: {trouble}")]
+    Hub { hub: HubId, trouble: Trouble },
+    #[error("the ledger knows no hub {0}: list the hubs to find its id")]
+    UnknownHub(HubId),
+    #[error("the ledger knows no account {0}: check its id, or open it first")]
+    UnknownAccount(AccountId),
+    #[error("key {0} owns no account: open one with a first deposit")]
+    NoAccount(PublicKey),
+    #[error("key {0} is no provider's: register it first")]
+    NotRegistered(PublicKey),
+    #[error("the account's signer is {0}: use that key to sign")]
+    WrongSigner(PublicKey),
+    #[error("only {left} may still be signed for: top up the deposit, or raise the budget")]
+    OverBudget { left: Amount },
+    #[error("hub {0} is frozen: present receipts and take refunds on the ledger")]
+    Frozen(HubId),
+}
+
+impl Error {
+    pub(crate) fn at(hub: HubId) -> impl Fn(Trouble) -> Self {
+        move |trouble| Self::Hub { hub, trouble }
+    }
+
+    pub(crate) fn nonsense(hub: HubId, what: &str) -> Self {
+        Self::Hub { hub, trouble: Trouble::nonsense(what) }
+    }
+
+    pub(crate) fn off_topic(hub: HubId) -> Self {
+        Self::nonsense(hub, "an answer to another question")
+    }
+}

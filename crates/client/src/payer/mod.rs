@@ -1,0 +1,229 @@
+//! The agent's side: a deposit, and vouchers against it.
+
+mod purse;
+
+use meterline_protocol::{
+    AccountId, AccountLeaf, Amount, Height, HubId, ProviderId, Root, SecretKey, Voucher,
+    hub::{Finding, Party, Query},
+    ledger::{AccountInfo, Action, Effect},
+};
+use parking_lot::Mutex;
+use tokio::time::{Duration, Instant, sleep};
+
+use self::purse::Purse;
+use crate::{
+    Client, Error, Identity, Inquirer, Outcome, PATIENCE, Trouble, courier::Courier, ledger,
+};
+
+/// An account's two keys. One key may be both.
+#[derive(Clone, Debug)]
+pub struct Keys {
+    /// Pays for deposits, and alone can withdraw.
+    pub owner: SecretKey,
+    /// Signs vouchers. It can do nothing else, so it may be kept hot.
+    pub signer: SecretKey,
+}
+
+impl From<SecretKey> for Keys {
+    fn from(key: SecretKey) -> Self {
+        Self { owner: key.clone(), signer: key }
+    }
+}
+
+/// Signs vouchers for one account. It saves nothing: after a restart, the hub hands back each
+/// pair's newest voucher. Share one between tasks; two for one account would sign the same totals.
+pub struct Payer {
+    client: Client,
+    account: AccountId,
+    keys: Keys,
+    purse: Mutex<Purse>,
+    hub: tokio::sync::Mutex<Inquirer>,
+    courier: Courier,
+}
+
+impl Payer {
+    /// Opens an account at `hub`, funded from the owner's balance, and waits until the hub has it.
+    pub async fn open(
+        client: &Client,
+        keys: impl Into<Keys>,
+        hub: HubId,
+        deposit: Amount,
+    ) -> Result<Self, Error> {
+        let keys: Keys = keys.into();
+        let action = Action::OpenAccount { hub, signer: keys.signer.public(), deposit };
+        match client.ledger().execute(&keys.owner, action).await? {
+            Effect::AccountOpened { account, .. } => Self::attach(client, keys, account).await,
+            _ => Err(ledger::Error::Nonsense.into()),
+        }
+    }
+
+    /// Carries on with the account that the owner already has.
+    pub async fn resume(client: &Client, keys: impl Into<Keys>) -> Result<Self, Error> {
+        let keys: Keys = keys.into();
+        let owner = keys.owner.public();
+        let info = client.ledger().account_of(owner).await?.ok_or(Error::NoAccount(owner))?;
+        Self::attach(client, keys, info.id).await
+    }
+
+    /// Carries on with an account by its id. To pay, the signer's key alone will do.
+    pub async fn attach(
+        client: &Client,
+        keys: impl Into<Keys>,
+        account: AccountId,
+    ) -> Result<Self, Error> {
+        let keys: Keys = keys.into();
+        let info = account_info(client, account).await?;
+        if info.signer != keys.signer.public() {
+            return Err(Error::WrongSigner(info.signer));
+        }
+        let identity = Identity::new(Party::Payer(account.index), keys.signer.clone());
+        let courier = Courier::new(client, identity.clone());
+        let hub = Inquirer::new(client.route(account.hub).await?, identity).into();
+        let (client, purse) = (client.clone(), Purse::new().into());
+        let payer = Self { client, account, keys, purse, hub, courier };
+        payer.balance().await?;
+        Ok(payer)
+    }
+
+    pub fn account(&self) -> AccountId {
+        self.account
+    }
+
+    /// Signs the pair's next voucher, `price` above the last. Only the first call for a provider
+    /// waits for the hub. Calls may overlap, and their vouchers may arrive in any order (R5).
+    pub async fn pay(&self, provider: ProviderId, price: Amount) -> Result<Voucher, Error> {
+        if !self.purse.lock().knows(provider) {
+            let total = self.total_at_hub(provider).await?;
+            let mut purse = self.purse.lock();
+            // A parallel call may have got here first, and stepped on.
+            if !purse.knows(provider) {
+                purse.learn_total(provider, total);
+            }
+        }
+        let total = {
+            let mut purse = self.purse.lock();
+            purse.step(provider, price).ok_or(Error::OverBudget { left: purse.left() })?
+        };
+        let ledger = self.client.ledger().id();
+        Ok(Voucher::sign(&self.keys.signer, ledger, self.account, provider, total))
+    }
+
+    /// Takes a voucher to the hub ourselves, as a gift or to settle a bill. It then buys no work,
+    /// since its provider would see a replay.
+    pub async fn deliver(&self, voucher: Voucher, price: Amount) -> Outcome {
+        self.courier.submit(self.courier.attempt(voucher, Some(price))).await
+    }
+
+    /// Makes the pair's next voucher follow the hub's total, and returns that. Call it after a
+    /// voucher was refused or lost, since those signed after it would all come early.
+    pub async fn resync(&self, provider: ProviderId) -> Result<Amount, Error> {
+        let total = self.total_at_hub(provider).await?;
+        self.purse.lock().learn_total(provider, total);
+        Ok(total)
+    }
+
+    /// Refuses to sign for more than `amount` from now on, so a looping agent cannot drain the deposit.
+    pub fn set_budget(&self, amount: Amount) {
+        self.purse.lock().budget(amount);
+    }
+
+    /// How much may still be signed for. Signed vouchers count, receipted or not (R3).
+    pub fn left(&self) -> Amount {
+        self.purse.lock().left()
+    }
+
+    /// The account's standing at its hub.
+    pub async fn balance(&self) -> Result<AccountLeaf, Error> {
+        let Finding::Balance(leaf) =
+            self.ask(Query::Balance { account: self.account.index }).await?
+        else {
+            return Err(Error::off_topic(self.account.hub));
+        };
+        self.purse.lock().learn_balance(leaf);
+        Ok(leaf)
+    }
+
+    /// Tops up from the owner's balance, and waits until the hub has seen it.
+    pub async fn deposit(&self, amount: Amount) -> Result<AccountLeaf, Error> {
+        let action = Action::Deposit { account: self.account, amount };
+        self.client.ledger().execute(&self.keys.owner, action).await?;
+        let deposited = account_info(&self.client, self.account).await?.deposited;
+        let deadline = Instant::now() + PATIENCE;
+        loop {
+            match self.balance().await? {
+                leaf if leaf.deposited >= deposited => return Ok(leaf),
+                _ if Instant::now() > deadline => {
+                    return Err(Error::at(self.account.hub)(Trouble::Behind));
+                }
+                _ => sleep(Duration::from_millis(50)).await,
+            }
+        }
+    }
+
+    /// Takes back up to `amount` of what is unspent, and returns what was paid out. This waits
+    /// for a root to become final; if it is interrupted, finish with [`Self::collect`].
+    pub async fn withdraw(&self, amount: Amount) -> Result<Amount, Error> {
+        let asked = self.request_withdrawal(amount).await?;
+        let hub = self.account.hub;
+        self.client
+            .await_root(hub, |hub| hub.newest_final.filter(|last| last.root.seen >= asked))
+            .await?;
+        self.balance().await?;
+        self.collect().await
+    }
+
+    /// Asks the hub, through the ledger, to release up to `amount`. Returns the request's block.
+    pub async fn request_withdrawal(&self, amount: Amount) -> Result<Height, Error> {
+        let action = Action::RequestWithdrawal { account: self.account, amount };
+        let executed = self.client.ledger().submit(&self.keys.owner, action).await?;
+        executed.outcome.map_err(ledger::Error::from)?;
+        Ok(executed.height)
+    }
+
+    /// Pays the owner what the newest final root shows as released and not yet withdrawn.
+    pub async fn collect(&self) -> Result<Amount, Error> {
+        let (account, hub) = (self.account, self.account.hub);
+        let Some(posted) = self.client.hub(hub).await?.newest_final else {
+            return Ok(Amount::ZERO);
+        };
+        let Root { epoch, accounts, .. } = posted.root;
+        let query = Query::AccountProof { epoch, account: account.index };
+        let Finding::AccountProof(proof) = self.ask(query).await? else {
+            return Err(Error::off_topic(hub));
+        };
+        let leaf = proof.verify(&accounts, account.index.0);
+        let leaf = leaf.map_err(|_| Error::nonsense(hub, "a false proof"))?;
+        let withdrawn = account_info(&self.client, account).await?.withdrawn;
+        if leaf.is_none_or(|leaf| leaf.released <= withdrawn) {
+            return Ok(Amount::ZERO);
+        }
+        let action = Action::Withdraw { account, epoch, proof };
+        match self.client.ledger().execute(&self.keys.owner, action).await? {
+            Effect::Withdrawn { paid, .. } => Ok(paid),
+            _ => Err(ledger::Error::Nonsense.into()),
+        }
+    }
+
+    /// Only our own signature is believed, so a hub cannot talk a total up.
+    async fn total_at_hub(&self, provider: ProviderId) -> Result<Amount, Error> {
+        let (account, ledger) = (self.account, self.client.ledger().id());
+        match self.ask(Query::Pair { account: account.index, provider }).await? {
+            Finding::Pair(None) => Ok(Amount::ZERO),
+            Finding::Pair(Some(pair)) => {
+                let ours = Voucher { account, provider, ..pair.0 };
+                let signed = ours.is_signed_by(&self.keys.signer.public(), ledger);
+                let forged = || Error::nonsense(account.hub, "a voucher that we never signed");
+                signed.then_some(ours.total).ok_or_else(forged)
+            }
+            _ => Err(Error::off_topic(account.hub)),
+        }
+    }
+
+    async fn ask(&self, query: Query) -> Result<Finding, Error> {
+        self.hub.lock().await.ask(query, PATIENCE).await.map_err(Error::at(self.account.hub))
+    }
+}
+
+async fn account_info(client: &Client, account: AccountId) -> Result<AccountInfo, Error> {
+    client.ledger().account(account).await?.ok_or(Error::UnknownAccount(account))
+}

@@ -1,0 +1,84 @@
+//! The seller's side: vouchers in, receipts out, and claims later.
+
+mod settle;
+
+use std::time::Duration;
+
+use meterline_protocol::{
+    Amount, ProviderId, SecretKey, Submission, Voucher,
+    hub::Party,
+    ledger::{Action, Effect, Failure},
+};
+
+pub use self::settle::{Claim, Earnings, Inclusion};
+use crate::{Client, Error, Identity, Outcome, Reason, courier::Courier, ledger};
+
+/// Takes vouchers from the payers of every hub. Clones share one link to each hub. Instances
+/// share nothing and need not: the hub decides which of them a voucher has paid (R5).
+#[derive(Clone)]
+pub struct Provider {
+    client: Client,
+    id: ProviderId,
+    key: SecretKey,
+    courier: Courier,
+}
+
+impl Provider {
+    /// Registers `key` on the ledger, unless it is registered already. Earnings go to that key.
+    pub async fn register(client: &Client, key: SecretKey) -> Result<Self, Error> {
+        match Self::resume(client, key.clone()).await {
+            Err(Error::NotRegistered(_)) => {}
+            found => return found,
+        }
+        match client.ledger().execute(&key, Action::RegisterProvider).await {
+            Ok(Effect::ProviderRegistered { provider })
+            | Err(ledger::Error::Failed(Failure::AlreadyProvider { provider })) => {
+                Ok(Self::new(client, provider, key))
+            }
+            Ok(_) => Err(ledger::Error::Nonsense.into()),
+            Err(error) => Err(error.into()),
+        }
+    }
+
+    /// Carries on as the provider that `key` is registered as.
+    pub async fn resume(client: &Client, key: SecretKey) -> Result<Self, Error> {
+        let info = client.ledger().provider_of(key.public()).await?;
+        let id = info.ok_or(Error::NotRegistered(key.public()))?.id;
+        Ok(Self::new(client, id, key))
+    }
+
+    /// For a provider that knows its id. Nothing is checked until a hub is reached.
+    pub fn new(client: &Client, id: ProviderId, key: SecretKey) -> Self {
+        let courier = Courier::new(client, Identity::new(Party::Provider(id), key.clone()));
+        Self { client: client.clone(), id, key, courier }
+    }
+
+    /// How long to wait for a hub before an outcome counts as unknown. The default, 15 s,
+    /// outlasts a failover.
+    pub fn with_patience(mut self, patience: Duration) -> Self {
+        self.courier.patience = patience;
+        self
+    }
+
+    pub fn id(&self) -> ProviderId {
+        self.id
+    }
+
+    /// Has the voucher's hub check and save it.
+    ///
+    /// With a `price`, the voucher counts only as a step of exactly that much, and one that has
+    /// overtaken its predecessor waits for it; so parallel calls all succeed and none overpays.
+    /// Without, any rise counts, and the receipt says how much it was.
+    pub async fn accept(&self, voucher: Voucher, price: Option<Amount>) -> Outcome {
+        self.submit(self.courier.attempt(voucher, price)).await
+    }
+
+    /// As [`Self::accept`], under an attempt id of the caller's. Every call with the attempt
+    /// that was receipted is `Paid`, so use an id again only to retry the same piece of work.
+    pub async fn submit(&self, submission: Submission) -> Outcome {
+        if submission.voucher.provider != self.id {
+            return Outcome::Refused(Reason::NotOurs { ours: self.id });
+        }
+        self.courier.submit(submission).await
+    }
+}
