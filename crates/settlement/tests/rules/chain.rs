@@ -1,0 +1,153 @@
+//! What gets into a block, and when (R9, R10).
+
+use meterline_protocol::{
+    ledger::{wire::*, *},
+    *,
+};
+use meterline_settlement::{Chain, Checked, check};
+
+use crate::world::*;
+
+fn chain() -> Chain {
+    Chain::new(&genesis()).unwrap()
+}
+
+fn signed(chain: &Chain, sender: usize, expires: u64, action: Action) -> Vec<u8> {
+    encode(&Transaction::sign(&KEYS[sender], chain.book().ledger(), Height(expires), 0, action))
+}
+
+fn checked(chain: &Chain, sender: usize, expires: u64, action: Action) -> Checked {
+    check(chain.book().ledger(), &signed(chain, sender, expires, action)).unwrap()
+}
+
+fn transfer() -> Action {
+    Action::Transfer { to: key(STRANGER), amount: Amount(1) }
+}
+
+/// Admits copies of a transaction until its lane is full, and counts them. The copies get new ids
+/// in their encoding, which spares the test 100,000 signatures.
+fn fill(chain: &mut Chain, sender: usize, action: Action) -> usize {
+    let height = chain.newest().height.0;
+    let mut bytes = encode(&checked(chain, sender, height + 1, action));
+    let refused = |copy: &usize| {
+        bytes[..8].copy_from_slice(&copy.to_le_bytes());
+        let verdict = chain.admit(borsh::from_slice(&bytes).unwrap());
+        verdict.inspect_err(|why| assert_eq!(*why, Rejection::QueueFull)).is_err()
+    };
+    (0..).find(refused).unwrap()
+}
+
+fn senders(chain: &Chain) -> Vec<PublicKey> {
+    let (height, mut senders) = (chain.newest().height, Vec::new());
+    while let Finding::Block(Some((_, entries))) =
+        chain.find(Query::Block { height, skip: senders.len() as u32 })
+        && !entries.is_empty()
+    {
+        senders.extend(entries.iter().map(|entry| entry.sender));
+    }
+    senders
+}
+
+#[test]
+fn only_a_sound_transaction_is_queued() {
+    use Rejection::*;
+    let mut chain = chain();
+    chain.make_block(0);
+    let (this, good) = (chain.book().ledger(), signed(&chain, RICH, 2, transfer()));
+    let flipped = |at: usize| Vec::from_iter((0..).zip(&good).map(|(n, b)| b ^ u8::from(n == at)));
+    let rows = vec![Leaves::default().row(0, 1, 0); MAX_ROWS + 1];
+    let addresses = vec!["a".repeat(MAX_TRANSACTION)];
+    let cases = [
+        (signed(&chain, RICH, 2, Action::Claim { provider: ProviderId(0), rows }), TooLarge),
+        (signed(&chain, RICH, 2, Action::RegisterHub { addresses, bond: Amount(1) }), TooLarge),
+        (good[..good.len() - 1].to_vec(), Malformed),
+        ([&good[..], &[0]].concat(), Malformed),
+        (flipped(0), WrongLedger { this }),
+        (flipped(8), BadSignature),
+        (flipped(good.len() - 65), BadSignature),
+        (flipped(good.len() - 1), BadSignature),
+        (signed(&chain, RICH, 1, transfer()), Expired),
+        (signed(&chain, RICH, 2 + MAX_LIFETIME, transfer()), TooEarly { height: Height(1) }),
+    ];
+    let before = chain.clone();
+    for (bytes, expected) in cases {
+        assert_eq!(check(this, &bytes).and_then(|checked| chain.admit(checked)), Err(expected));
+        assert!(chain == before, "{expected:?} changed the chain");
+    }
+    for expires in [2, 1 + MAX_LIFETIME] {
+        let verdict = chain.admit(checked(&chain, RICH, expires, transfer()));
+        assert_eq!(verdict, Ok(Admitted::Queued { after: Height(1) }));
+    }
+    assert_eq!(chain.book(), before.book(), "nothing moves before the block");
+}
+
+#[test]
+fn a_repeat_does_nothing_even_after_it_is_forgotten() {
+    let mut chain = chain();
+    let once = checked(&chain, RICH, MAX_LIFETIME, transfer());
+    for _ in 0..2 {
+        assert_eq!(chain.admit(once.clone()), Ok(Admitted::Queued { after: Height(0) }));
+    }
+    let outcome = Ok(Effect::Transferred { to: key(STRANGER), amount: Amount(1) });
+    let first = Ok(Admitted::Executed(Executed { height: Height(1), outcome }));
+    for height in 1..=KEPT_BLOCKS {
+        chain.make_block(0);
+        assert_eq!(chain.admit(once.clone()), first);
+        // A busy ledger forgets as early as it may.
+        if height < 44 {
+            fill(&mut chain, RICH, Action::Transfer { to: key(RICH), amount: Amount::ZERO });
+        }
+    }
+    chain.make_block(0);
+    assert_eq!(chain.find(Query::Block { height: Height(1), skip: 0 }), Finding::Block(None));
+    assert_eq!(chain.admit(once), Err(Rejection::Forgotten));
+    assert_eq!(chain.book().balance(&key(STRANGER)), Amount(1));
+}
+
+#[test]
+fn roots_go_first_deposits_do_not_starve_and_a_full_queue_says_so() {
+    let mut chain = chain();
+    let root = Action::PostRoot(Leaves::at_genesis().root(chain.book(), 0, 0));
+    let claim = Action::Claim { provider: ProviderId(0), rows: vec![] };
+    assert_eq!(fill(&mut chain, PROVIDERS[0], claim), 4 * MAX_BLOCK);
+    chain.make_block(0);
+    assert_eq!(senders(&chain), [key(PROVIDERS[0]); MAX_BLOCK], "a lone lane has the whole block");
+
+    assert_eq!(fill(&mut chain, STRANGER, root.clone()), 2 * MAX_BLOCK);
+    assert_eq!(fill(&mut chain, HUBS[0], root), 16, "a stranger's roots leave the hub's lane free");
+    let queued = Queued { hubs: 16, disputes: 0, ordinary: 12_000, claims: 18_000 };
+    assert_eq!(chain.queued(), queued);
+    chain.make_block(0);
+    let senders = senders(&chain);
+    assert_eq!(senders[..16], [key(HUBS[0]); 16]);
+    assert_eq!(senders[16..], [key(STRANGER), key(PROVIDERS[0])].repeat(2992), "failures count");
+    assert_eq!(chain.newest().transactions as usize, MAX_BLOCK);
+}
+
+#[test]
+fn one_claim_covers_forty_hubs_of_forty_thousand_providers() {
+    let leaf = ProviderLeaf { pairs: Node { hash: Hash::default(), sum: 1 } };
+    let proof = tree((0..40_000).map(|id| (id, leaf))).prove(0);
+    let rows =
+        (0..40).map(|hub| ClaimRow { hub: HubId(hub), epoch: Epoch(1), proof: proof.clone() });
+    let (chain, claim) = (chain(), Action::Claim { provider: ProviderId(0), rows: rows.collect() });
+    assert_eq!(signed(&chain, RICH, 1, claim.clone()).len(), 28_409);
+    assert_eq!(encode(&checked(&chain, RICH, 1, claim)).len(), 2285, "proofs are not kept");
+}
+
+#[test]
+fn a_checkpoint_is_the_state_when_it_began() {
+    let mut chain = chain();
+    fill(&mut chain, RICH, transfer());
+    chain.make_block(0);
+    let (then, mut chunks, mut restored) = (chain.clone(), chain.save(), Chain::default());
+    restored.load(&chunks.next().unwrap()).unwrap();
+    chain.make_block(0);
+    for chunk in chunks {
+        assert!(chunk.len() < 300 << 10);
+        assert!(restored.clone().load(&chunk[..chunk.len() - 1]).is_err());
+        restored.load(&chunk).unwrap();
+    }
+    assert!(restored == then && restored != chain);
+    assert!(restored.load(&[]).is_err() && restored.load(&[200]).is_err());
+}
