@@ -1,0 +1,75 @@
+//! Times the escrow alone: `cargo run --release -p meterline-escrow --example decide [PAIRS]`.
+//!
+//! It fills a hub with pairs, pays 16 of each account's at random, seals, and saves a checkpoint.
+
+use std::time::{Duration, Instant};
+
+use meterline_escrow::{Applied, Checked, Command, Escrow, PairTrees, Payment};
+use meterline_protocol::{feed::*, *};
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+const ACCOUNTS: u64 = 75_000;
+const PROVIDERS: u64 = 40_000;
+
+fn main() {
+    let pairs = std::env::args()
+        .nth(1)
+        .map_or(1_200_000, |pairs| pairs.parse().expect("a number of pairs"));
+    let (mut escrow, key) = (Escrow::new(1), PublicKey::default());
+    let providers =
+        (0..PROVIDERS as u32).map(|n| Event::ProviderRegistered { provider: ProviderId(n), key });
+    let accounts = (0..ACCOUNTS as u32).map(|n| Event::AccountOpened {
+        account: AccountIndex(n),
+        owner: key,
+        signer: key,
+        deposit: Amount(1 << 45),
+    });
+    let (from, to) = (Cursor::default(), Cursor { height: Height(1), offset: 0 });
+    escrow.apply(&Command::Ledger(Page { from, to, events: providers.chain(accounts).collect() }));
+
+    pay(&mut escrow, "new pairs", (0..pairs).map(|pair| (pair, 1)));
+    let at_random =
+        |n: u64| (n.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 20) % (16 * ACCOUNTS).min(pairs);
+    pay(&mut escrow, "old pairs", (2..20_000_000).map(|n| (at_random(n), n)));
+
+    let start = Instant::now();
+    let Applied::Sealed(sealed) = escrow.apply(&Command::Seal { epoch: Epoch(1), at_ms: 0 }) else {
+        unreachable!()
+    };
+    println!("seal: {:?}", start.elapsed());
+    PairTrees::shares(1)[0].seal(&sealed);
+    println!("pair trees, on one thread: {:?}", start.elapsed());
+
+    let start = Instant::now();
+    escrow.begin_checkpoint();
+    println!("begin a checkpoint: {:?}", start.elapsed());
+    let bytes: usize = std::iter::from_fn(|| escrow.next_chunk()).map(|chunk| chunk.len()).sum();
+    println!("encode its {} MB: {:?}", bytes / 1_000_000, start.elapsed());
+}
+
+fn pay(escrow: &mut Escrow, name: &str, vouchers: impl Iterator<Item = (u64, u64)>) {
+    let mut vouchers = vouchers.map(|(pair, total)| {
+        Checked::Signed(Payment {
+            account: AccountIndex((pair % ACCOUNTS) as u32),
+            provider: ProviderId(
+                ((pair % ACCOUNTS * 31 + pair / ACCOUNTS * 59) % PROVIDERS) as u32,
+            ),
+            total: Amount(total),
+            attempt: total.into(),
+            price: None,
+            signature: Signature::default(),
+        })
+    });
+    let (mut all, mut worst, before) = (Duration::ZERO, Duration::ZERO, escrow.head().receipts);
+    while let batch = vouchers.by_ref().take(64).collect::<Vec<_>>()
+        && !batch.is_empty()
+    {
+        let start = Instant::now();
+        escrow.apply(&Command::Vouchers(batch));
+        (all, worst) = (all + start.elapsed(), worst.max(start.elapsed()));
+    }
+    let each = all.as_nanos() as u64 / (escrow.head().receipts - before);
+    println!("{name}: {each} ns a voucher; the slowest batch of 64 took {worst:?}");
+}
