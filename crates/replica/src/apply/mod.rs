@@ -1,0 +1,144 @@
+//! The machine as openraft sees it: every request joins the queue of the machine's own thread.
+//!
+//! To openraft an entry is applied once it is in that queue, since all that it asks later is
+//! queued behind it. How far the machine really is, the `worker` publishes in [`Progress`].
+
+mod worker;
+
+use std::{
+    io,
+    ops::Range,
+    sync::{Arc, atomic::Ordering},
+};
+
+use futures_util::{Stream, TryStreamExt};
+use openraft::{
+    EntryPayload, RaftSnapshotBuilder, StoredMembership,
+    alias::{SnapshotMetaOf, SnapshotOf, StoredMembershipOf},
+    storage::{EntryResponder, RaftStateMachine},
+};
+use tokio::sync::{mpsc, oneshot};
+
+use self::worker::Job;
+pub use self::worker::{Peek, Progress, Worker};
+use crate::{
+    checkpoint::{CHUNKS_AHEAD, Checkpoint, Checkpoints, Chunks, Header},
+    lanes::Sessions,
+    raft::{LogId, Types},
+    threads::stopping,
+};
+
+const JOBS_WAITING: usize = 16;
+
+type Snapshot = SnapshotOf<Types, Arc<Checkpoint>>;
+
+pub struct Applier {
+    jobs: mpsc::Sender<Job>,
+    checkpoints: Arc<Checkpoints>,
+    last: Option<LogId>,
+    members: StoredMembershipOf<Types>,
+}
+
+/// The other end of an [`Applier`].
+pub struct Jobs(mpsc::Receiver<Job>);
+
+impl Applier {
+    /// The worker's first job will be to restore the current checkpoint, if there is one.
+    pub fn new(checkpoints: Arc<Checkpoints>) -> (Self, Jobs) {
+        let (jobs, queue) = mpsc::channel(JOBS_WAITING);
+        let mut meta = SnapshotMetaOf::<Types>::default();
+        if let Some(checkpoint) = checkpoints.current() {
+            meta = checkpoint.snapshot().meta;
+            let queued = jobs.try_send(Job::Restore(checkpoint, oneshot::channel().0));
+            assert!(queued.is_ok(), "a new queue has room");
+        }
+        let (last, members) = (meta.last_log_id, meta.last_membership);
+        (Self { jobs, checkpoints, last, members }, Jobs(queue))
+    }
+}
+
+impl RaftStateMachine<Types> for Applier {
+    type SnapshotData = Arc<Checkpoint>;
+    type SnapshotBuilder = Builder;
+
+    async fn applied_state(&mut self) -> io::Result<(Option<LogId>, StoredMembershipOf<Types>)> {
+        Ok((self.last, self.members.clone()))
+    }
+
+    async fn apply<S>(&mut self, mut entries: S) -> io::Result<()>
+    where
+        S: Stream<Item = io::Result<EntryResponder<Types>>> + Unpin + Send,
+    {
+        let mut batches: Option<Range<u64>> = None;
+        while let Some((entry, responder)) = entries.try_next().await? {
+            let index = entry.log_id.index;
+            self.last = Some(entry.log_id);
+            match entry.payload {
+                EntryPayload::Blank => {}
+                EntryPayload::Normal(_) => batches.get_or_insert(index..index).end = index + 1,
+                EntryPayload::Membership(members) => {
+                    self.members = StoredMembership::new(self.last, members);
+                }
+            }
+            if let Some(responder) = responder {
+                responder.send(());
+            }
+        }
+        let last = self.last.map_or(0, |last| last.index);
+        let job = Job::Apply { batches: batches.unwrap_or_default(), last };
+        self.jobs.send(job).await.map_err(|_| stopping())
+    }
+
+    async fn get_snapshot_builder(&mut self) -> Builder {
+        let (chunks, from_machine) = mpsc::channel(CHUNKS_AHEAD);
+        let (reply, sessions) = oneshot::channel();
+        // If the worker is gone, the builder finds out.
+        let _ = self.jobs.send(Job::Checkpoint(reply, chunks)).await;
+        let header = Header {
+            last: self.last.map(Into::into),
+            members: self.members.membership().voter_ids().collect(),
+            members_since: self.members.log_id().map(Into::into),
+            sessions: Sessions::default(),
+        };
+        let parts = Some((header, sessions, from_machine));
+        Builder { checkpoints: self.checkpoints.clone(), parts }
+    }
+
+    /// The checkpoint was made durable as it was received.
+    async fn install_snapshot(
+        &mut self,
+        meta: &SnapshotMetaOf<Types>,
+        checkpoint: Arc<Checkpoint>,
+    ) -> io::Result<()> {
+        self.checkpoints.adopt(&checkpoint);
+        (self.last, self.members) = (meta.last_log_id, meta.last_membership.clone());
+        let (reply, restored) = oneshot::channel();
+        self.jobs.send(Job::Restore(checkpoint, reply)).await.map_err(|_| stopping())?;
+        restored.await.map_err(|_| stopping())
+    }
+
+    async fn get_current_snapshot(&mut self) -> io::Result<Option<Snapshot>> {
+        Ok(self.checkpoints.current().map(|checkpoint| checkpoint.snapshot()))
+    }
+}
+
+pub struct Builder {
+    checkpoints: Arc<Checkpoints>,
+    parts: Option<(Header, oneshot::Receiver<Sessions>, Chunks)>,
+}
+
+impl RaftSnapshotBuilder<Types> for Builder {
+    type SnapshotData = Arc<Checkpoint>;
+
+    async fn build_snapshot(&mut self) -> io::Result<Snapshot> {
+        let (header, sessions, chunks) = self.parts.take().expect("a builder is used once");
+        self.checkpoints.is_building.store(true, Ordering::Relaxed);
+        let header = Header { sessions: sessions.await.map_err(|_| stopping())?, ..header };
+        let saved = self.checkpoints.save(header, chunks).await?;
+        self.checkpoints.is_building.store(false, Ordering::Relaxed);
+        // Ours is abandoned only for one that the leader sent, which then stands in for it.
+        let checkpoint = saved.or_else(|| self.checkpoints.current()).ok_or_else(stopping)?;
+        self.checkpoints.adopt(&checkpoint);
+        Ok(checkpoint.snapshot())
+    }
+}

@@ -1,0 +1,201 @@
+//! The machine's thread: applies committed commands, and between them answers peeks and hands out
+//! the chunks of a checkpoint.
+
+use std::{collections::VecDeque, io, ops::Range, sync::Arc};
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use tokio::sync::{mpsc, oneshot, watch};
+
+use super::Jobs;
+use crate::{
+    MAX_CHUNK_BYTES, Machine,
+    checkpoint::Checkpoint,
+    lanes::{Item, Lanes, Sessions},
+    log::Log,
+};
+
+/// Enough for several seconds at full load: replicas further apart than that are compared later.
+const DIGESTS_KEPT: usize = 16_384;
+/// Peeks answered between two entries, when both are waiting.
+const PEEKS_AT_ONCE: usize = 64;
+
+pub type Peek<M> = Box<dyn FnOnce(&M) + Send>;
+type ChunkSender = mpsc::Sender<Option<Bytes>>;
+
+pub enum Job {
+    /// The entries up to `last` are committed. Those with batches are all within `batches`.
+    Apply {
+        batches: Range<u64>,
+        last: u64,
+    },
+    Checkpoint(oneshot::Sender<Sessions>, ChunkSender),
+    Restore(Arc<Checkpoint>, oneshot::Sender<()>),
+}
+
+/// How far the machine has come, for other threads to see.
+#[derive(Default)]
+pub struct Progress {
+    applied: watch::Sender<u64>,
+    /// The machine's digest after recent entries, by index.
+    digests: Mutex<VecDeque<(u64, u64)>>,
+}
+
+impl Progress {
+    /// The index of the last entry applied.
+    pub fn applied(&self) -> u64 {
+        *self.applied.borrow()
+    }
+
+    pub async fn reach(&self, index: u64) {
+        let _ = self.applied.subscribe().wait_for(|applied| *applied >= index).await;
+    }
+
+    pub fn digest_at(&self, index: u64) -> Option<u64> {
+        let digests = self.digests.lock();
+        let after = digests.partition_point(|(at, _)| *at <= index);
+        let is_applied = digests.back().is_some_and(|(last, _)| index <= *last);
+        Some(digests[after.checked_sub(1).filter(|_| is_applied)?].1)
+    }
+
+    fn advance(&self, index: u64, digest: u64) {
+        let mut digests = self.digests.lock();
+        if digests.back() == Some(&(index, digest)) {
+            return;
+        }
+        if digests.len() == DIGESTS_KEPT {
+            digests.pop_front();
+        }
+        digests.push_back((index, digest));
+        drop(digests);
+        self.applied.send_replace(index);
+    }
+}
+
+pub struct Worker<M: Machine> {
+    machine: M,
+    sessions: Sessions,
+    log: Log,
+    lanes: Arc<Lanes<M::Output>>,
+    progress: Arc<Progress>,
+    peeks: mpsc::Receiver<Peek<M>>,
+    /// Where the checkpoint under way is going.
+    chunks: Option<ChunkSender>,
+}
+
+impl<M: Machine> Worker<M> {
+    pub fn new(
+        machine: M,
+        log: Log,
+        lanes: Arc<Lanes<M::Output>>,
+        progress: Arc<Progress>,
+        peeks: mpsc::Receiver<Peek<M>>,
+    ) -> Self {
+        Self { machine, sessions: Sessions::default(), log, lanes, progress, peeks, chunks: None }
+    }
+
+    pub async fn run(&mut self, Jobs(jobs): &mut Jobs) -> io::Result<()> {
+        loop {
+            let chunks = self.chunks.clone();
+            let chunk_wanted = async { chunks.as_ref()?.reserve().await.ok().map(drop) };
+            tokio::select! {
+                biased;
+                Some(job) = jobs.recv() => self.work(job).await?,
+                Some(peek) = self.peeks.recv() => peek(&self.machine),
+                Some(()) = chunk_wanted => self.send_chunk(),
+                else => return Ok(()),
+            }
+        }
+    }
+
+    async fn work(&mut self, job: Job) -> io::Result<()> {
+        match job {
+            Job::Apply { mut batches, last } => {
+                while !batches.is_empty() {
+                    let entries = self.log.read(batches.clone()).await?;
+                    assert!(!entries.is_empty(), "an entry is purged only once it is applied");
+                    for (head, batch) in entries {
+                        assert_eq!(batches.next(), Some(head.position.index));
+                        self.apply(batch)?;
+                        self.progress.advance(head.position.index, self.machine.digest());
+                    }
+                    self.take_a_turn();
+                }
+                self.progress.advance(last, self.machine.digest());
+            }
+            Job::Checkpoint(reply, chunks) => {
+                self.machine.begin_checkpoint();
+                self.chunks = Some(chunks);
+                let _ = reply.send(self.sessions.clone());
+            }
+            Job::Restore(checkpoint, reply) => {
+                self.restore(&checkpoint)?;
+                let _ = reply.send(());
+            }
+        }
+        Ok(())
+    }
+
+    fn apply(&mut self, mut batch: Bytes) -> io::Result<()> {
+        while !batch.is_empty() {
+            match Item::take(&mut batch)? {
+                (Item::Command { origin, ticket, .. }, command) => {
+                    if self.sessions.admit(origin, ticket) {
+                        let output = self.machine.apply(&command);
+                        if origin == self.lanes.origin {
+                            self.lanes.deliver(ticket, output);
+                        }
+                    }
+                }
+                (Item::Open { origin, generation }, _) => {
+                    self.sessions.open(origin, generation);
+                    self.follow_session();
+                }
+                (Item::Floor { .. }, _) => {}
+            }
+        }
+        Ok(())
+    }
+
+    fn restore(&mut self, checkpoint: &Checkpoint) -> io::Result<()> {
+        self.machine.begin_restore();
+        let mut reader = checkpoint.reader();
+        while let Some(chunk) = reader.chunk()? {
+            self.machine.restore_chunk(&chunk)?;
+        }
+        self.machine.finish_restore();
+        self.chunks = None;
+        self.sessions = checkpoint.header.sessions.clone();
+        self.follow_session();
+        self.progress.digests.lock().clear();
+        let last = checkpoint.header.last.map_or(0, |last| last.index);
+        self.progress.advance(last, self.machine.digest());
+        Ok(())
+    }
+
+    fn follow_session(&self) {
+        if let Some(session) = self.sessions.of(self.lanes.origin.replica) {
+            self.lanes.follow(session);
+        }
+    }
+
+    /// Commands come first, but cannot starve the rest.
+    fn take_a_turn(&mut self) {
+        for _ in 0..PEEKS_AT_ONCE {
+            let Ok(peek) = self.peeks.try_recv() else { break };
+            peek(&self.machine);
+        }
+        self.send_chunk();
+    }
+
+    fn send_chunk(&mut self) {
+        let Some(Ok(place)) = self.chunks.as_ref().map(ChunkSender::try_reserve) else { return };
+        let chunk = self.machine.next_chunk();
+        assert!(chunk.as_ref().is_none_or(|chunk| chunk.len() <= MAX_CHUNK_BYTES));
+        let is_end = chunk.is_none();
+        place.send(chunk.map(Bytes::from));
+        if is_end {
+            self.chunks = None;
+        }
+    }
+}

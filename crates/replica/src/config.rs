@@ -1,0 +1,135 @@
+//! Who is in the group, and the few things worth tuning.
+
+use std::{collections::BTreeSet, fmt, time::Duration};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use meterline_protocol::PublicKey;
+use serde::{Deserialize, Serialize};
+
+use crate::Error;
+
+pub(crate) const MAX_STREAMS: u8 = 16;
+
+/// A replica's place in [`Config::members`], from 0.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct ReplicaId(pub u8);
+
+impl fmt::Display for ReplicaId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(f)
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Member {
+    /// Where its fellow replicas reach it, as `host:port`.
+    pub address: String,
+    pub key: PublicKey,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Config {
+    pub id: ReplicaId,
+    /// Where to take connections from fellow replicas, as `host:port`.
+    pub listen: String,
+    /// The same list on every replica, for the life of the group.
+    pub members: Vec<Member>,
+    /// Start without hearing from every other replica. If this disk is older than it should be,
+    /// that **can lose confirmed data**. For one start, when the others are gone for good.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub skip_restart_gate: bool,
+    #[serde(default)]
+    pub tuning: Tuning,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields, default)]
+pub struct Tuning {
+    /// Every other time limit between replicas is a multiple of this: a silent leader is replaced
+    /// after 11 to 14 heartbeats. Keep it above the round trip.
+    pub heartbeat_ms: u64,
+    /// How long `propose`, `read` and `peek` wait before they answer "unknown".
+    pub deadline_ms: u64,
+    /// TCP streams in each link that carries commands or checkpoints.
+    pub streams: u8,
+    /// Uncommitted log entries that a leader allows. Commands that find no room share the next.
+    pub entries_in_flight: usize,
+    /// The size of one log file.
+    pub segment_bytes: u64,
+    /// How much of the newest log is also kept in memory.
+    pub cache_bytes: u64,
+    /// No checkpoint is due before the log has grown by this much.
+    pub checkpoint_floor_bytes: u64,
+    /// How fast checkpoints are written, our own and those received.
+    pub checkpoint_bytes_per_s: u64,
+}
+
+impl Default for Tuning {
+    fn default() -> Self {
+        Self {
+            heartbeat_ms: 50,
+            deadline_ms: 3000,
+            streams: 6,
+            entries_in_flight: 3,
+            segment_bytes: 64 << 20,
+            cache_bytes: 64 << 20,
+            checkpoint_floor_bytes: 256 << 20,
+            checkpoint_bytes_per_s: 256 << 20,
+        }
+    }
+}
+
+impl Tuning {
+    pub(crate) fn heartbeats(&self, count: u32) -> Duration {
+        Duration::from_millis(self.heartbeat_ms) * count
+    }
+
+    /// How long a peer may leave us without an answer before we dial it afresh.
+    pub(crate) fn patience(&self) -> Duration {
+        self.heartbeats(20)
+    }
+}
+
+impl Config {
+    pub fn new(id: ReplicaId, listen: String, members: Vec<Member>) -> Self {
+        Self { id, listen, members, skip_restart_gate: false, tuning: Tuning::default() }
+    }
+
+    pub(crate) fn check(&self) -> Result<(), Error> {
+        let (size, tuning) = (self.members.len(), &self.tuning);
+        let keys: BTreeSet<_> = self.members.iter().map(|member| member.key).collect();
+        let rules = [
+            (matches!(size, 1 | 3 | 5), "list one, three or five members"),
+            (usize::from(self.id.0) < size, "id must be a place in members, counting from 0"),
+            (keys.len() == size, "give each member a key of its own"),
+            ((1..=10_000).contains(&tuning.heartbeat_ms), "heartbeat_ms must be 1 to 10000"),
+            ((1..=MAX_STREAMS).contains(&tuning.streams), "streams must be 1 to 16"),
+            (tuning.entries_in_flight > 0, "entries_in_flight must be above 0"),
+            (tuning.checkpoint_bytes_per_s > 0, "checkpoint_bytes_per_s must be above 0"),
+        ];
+        match rules.iter().find(|(holds, _)| !holds) {
+            Some((_, advice)) => Err(Error::Config(advice)),
+            None => Ok(()),
+        }
+    }
+
+    pub(crate) fn ids(&self) -> impl Iterator<Item = ReplicaId> + use<> {
+        (0..).map(ReplicaId).take(self.members.len())
+    }
+
+    pub(crate) fn others(&self) -> impl Iterator<Item = ReplicaId> + use<> {
+        let me = self.id;
+        self.ids().filter(move |id| *id != me)
+    }
+
+    pub(crate) fn member(&self, id: ReplicaId) -> Option<&Member> {
+        self.members.get(usize::from(id.0))
+    }
+
+    pub(crate) fn majority(&self) -> usize {
+        self.members.len() / 2 + 1
+    }
+}

@@ -1,0 +1,89 @@
+//! Why a replica does not start or had to stop, and what a proposer may be told.
+
+use std::io;
+
+use tokio::sync::watch;
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Error {
+    #[error("the replica's configuration is wrong: {0}")]
+    Config(&'static str),
+    #[error("{0}")]
+    Listen(String),
+    #[error("this folder already holds a replica: a group is created only once")]
+    AlreadyCreated,
+    #[error("the disk failed ({0}): free some space or replace it, then start the replica again")]
+    Disk(String),
+    #[error("stored data is damaged ({0}): start the replica again, and its peers will repair it")]
+    Damaged(String),
+    #[error(
+        "{0}, and a group of one has no peer to repair it from: \
+         restore the folder from a backup, or create the group if it is new"
+    )]
+    BeyondRepair(String),
+    #[error(
+        "this replica's results at log entry {0} differ from the majority's: check its hardware \
+         and version; when started again it will discard its state and fetch theirs"
+    )]
+    Diverged(u64),
+    #[error("Raft stopped: {0}")]
+    Raft(String),
+}
+
+impl From<io::Error> for Error {
+    fn from(error: io::Error) -> Self {
+        match error.kind() {
+            io::ErrorKind::InvalidData => Self::Damaged(error.to_string()),
+            _ => Self::Disk(error.to_string()),
+        }
+    }
+}
+
+/// Bytes from a disk or a peer are not what they should be.
+pub(crate) fn invalid(what: impl Into<String>) -> io::Error {
+    io::Error::new(io::ErrorKind::InvalidData, what.into())
+}
+
+/// No answer came in time. A command may or may not have been applied, or may yet be.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("the group did not answer in time, so the outcome is unknown: try again")]
+pub struct Unknown;
+
+/// The lane has as many commands in flight as it may: take an output first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("the lane is full: take an output first")]
+pub struct Full;
+
+/// The outcomes of all commands in flight are unknown. Those applied are a prefix of them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("the outcomes of the commands in flight are unknown: take a new lane")]
+pub struct Broken;
+
+/// Lets any thread stop the replica. The first reason is the one reported.
+#[derive(Clone, Default)]
+pub(crate) struct Alarm(watch::Sender<Option<Error>>);
+
+impl Alarm {
+    pub fn raise(&self, error: impl Into<Error>) {
+        self.0.send_if_modified(|first| {
+            let is_first = first.is_none();
+            first.get_or_insert(error.into());
+            is_first
+        });
+    }
+
+    /// Raises the alarm if the disk failed, and passes the result on.
+    pub fn check<T>(&self, result: io::Result<T>) -> io::Result<T> {
+        result.inspect_err(|error| {
+            if !crate::threads::is_stopping(error) {
+                self.raise(io::Error::new(error.kind(), error.to_string()));
+            }
+        })
+    }
+
+    pub async fn raised(&self) -> Error {
+        let mut reasons = self.0.subscribe();
+        let first = reasons.wait_for(Option::is_some).await.ok().and_then(|first| first.clone());
+        first.expect("we hold a sender, and waited for a reason")
+    }
+}

@@ -1,0 +1,109 @@
+//! Sends this replica's commands to whoever leads, and starts over when any may have been lost:
+//! the leader changed, it hung up, or nothing has come of them for a while.
+
+use std::{convert::Infallible, io, sync::Arc};
+
+use bytes::Bytes;
+use tokio::time::sleep;
+
+use super::{Item, Lanes};
+use crate::{
+    ReplicaId,
+    net::{Link, Purpose},
+    node::Node,
+    raft,
+};
+
+/// No more commands join a piece of this size.
+const PIECE_BYTES: usize = 512 << 10;
+/// Room for an item's own encoding.
+const ITEM_BYTES: usize = 32;
+
+pub async fn run<O>(node: Arc<Node>, lanes: Arc<Lanes<O>>) {
+    let mut votes = node.log.votes();
+    loop {
+        votes.mark_unchanged();
+        let attempt = async {
+            let Some(leader) = node.log.leader() else { return std::future::pending().await };
+            lanes.rewind();
+            tokio::select! {
+                biased;
+                Err(error) = send_to(&node, leader, &lanes) => {
+                    tracing::debug!(%leader, %error, "forwarding starts over");
+                }
+                () = stalled(&node, &lanes) => {}
+            }
+            sleep(node.config.tuning.heartbeats(1)).await;
+        };
+        tokio::select! {
+            biased;
+            _ = votes.changed() => {}
+            () = attempt => {}
+        }
+    }
+}
+
+async fn send_to<O>(node: &Node, leader: ReplicaId, lanes: &Lanes<O>) -> io::Result<Infallible> {
+    let mut unsent = Unsent { lanes, items: Vec::new().into_iter() };
+    if leader == node.config.id {
+        let inlet = node.inlet.current();
+        let send = async { while inlet.send(unsent.next_piece().await).await.is_ok() {} };
+        tokio::select! {
+            biased;
+            () = inlet.closed() => {}
+            () = send => {}
+        }
+    } else {
+        let Link { mut reader, mut writer } = node.peers.dial(leader, Purpose::Forward).await?;
+        let send = async { while writer.send(&(), &[unsent.next_piece().await]).await.is_ok() {} };
+        tokio::select! {
+            biased;
+            // The leader never says anything, other than by hanging up.
+            _ = reader.receive::<()>() => {}
+            () = send => {}
+        }
+    }
+    Err(io::ErrorKind::ConnectionAborted.into())
+}
+
+/// Resolves once commands have waited for a while and none has been applied.
+async fn stalled<O>(node: &Node, lanes: &Lanes<O>) {
+    const LOOKS: u32 = 4;
+    let (mut before, mut unchanged) = (None, 0);
+    while unchanged < LOOKS {
+        sleep(node.config.tuning.patience() / LOOKS).await;
+        let now = lanes.progress();
+        unchanged = if now.is_some() && now == before { unchanged + 1 } else { 0 };
+        before = now;
+    }
+}
+
+struct Unsent<'a, O> {
+    lanes: &'a Lanes<O>,
+    items: std::vec::IntoIter<(Item, Bytes)>,
+}
+
+impl<O> Unsent<'_, O> {
+    /// As many waiting items as make a piece, encoded as they will be in the log.
+    async fn next_piece(&mut self) -> Bytes {
+        while self.items.as_slice().is_empty() {
+            self.items = self.lanes.take_unsent().into_iter();
+            if self.items.as_slice().is_empty() {
+                self.lanes.news.notified().await;
+            }
+        }
+        let mut bytes = 0;
+        let fits = |(_, command): &&(Item, Bytes)| {
+            let has_room = bytes < PIECE_BYTES;
+            bytes += if has_room { ITEM_BYTES + command.len() } else { 0 };
+            has_room
+        };
+        let count = self.items.as_slice().iter().take_while(fits).count();
+        let mut piece = Vec::with_capacity(bytes);
+        for (item, command) in self.items.by_ref().take(count) {
+            raft::put(&mut piece, &item);
+            piece.extend_from_slice(&command);
+        }
+        piece.into()
+    }
+}

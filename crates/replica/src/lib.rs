@@ -1,0 +1,75 @@
+//! Keeps any deterministic [`Machine`] the same on one, three or five replicas.
+//!
+//! ```text
+//!  any thread      raft thread                                   machine thread    any thread
+//!  Lane::propose -> forward -> (leader) merge -> Raft -> commit -> skip repeats  -> Lane::next
+//!                                                 |                and apply
+//!                                    log thread: write, sync           |
+//!                                                          chores thread: checkpoints
+//! ```
+//!
+//! Consensus is openraft's. Around it are the parts that it leaves to us:
+//!
+//! - `lanes`: ordered, exactly-once proposals from any replica, whoever leads.
+//! - `log`, `checkpoint`, `recover`: what is on disk, and what to do when that is damaged.
+//! - `apply`: the machine's thread.
+//! - `net`: authenticated links between replicas.
+//! - `gate`, `rejoin`: a restarted replica does not trust its disk to be recent (R7).
+//! - `audit`: replicas compare their results (R8).
+//! - `policy`, `monitor`: when to serve, hand over, checkpoint and purge.
+
+mod apply;
+mod audit;
+mod checkpoint;
+mod config;
+mod error;
+mod gate;
+mod lanes;
+mod log;
+mod monitor;
+mod net;
+mod node;
+mod policy;
+mod raft;
+mod reads;
+mod record;
+mod recover;
+mod rejoin;
+mod replica;
+mod threads;
+
+use std::io;
+
+pub use config::{Config, Member, ReplicaId, Tuning};
+pub use error::{Broken, Error, Full, Unknown};
+pub use lanes::{Lane, MAX_COMMAND_BYTES, MAX_IN_FLIGHT};
+pub use recover::create;
+pub use replica::{Replica, Status};
+
+/// The most that [`Machine::next_chunk`] may return.
+pub const MAX_CHUNK_BYTES: usize = 16 << 20;
+
+/// The state that is replicated. Every replica of a group must start from an equal one.
+pub trait Machine: Send + 'static {
+    type Output: Send + 'static;
+
+    /// Deterministic. The output goes to the proposer if that is this process, and is dropped
+    /// otherwise.
+    fn apply(&mut self, command: &[u8]) -> Self::Output;
+
+    /// A rolling hash of all results so far (R8). It is part of the checkpoint, and cheap to read.
+    fn digest(&self) -> u64;
+
+    /// Fixes the state to be saved, in about constant time. Abandons an unfinished checkpoint.
+    fn begin_checkpoint(&mut self);
+
+    /// The next piece (about 256 KiB) of the state as it was then. Called between commands.
+    fn next_chunk(&mut self) -> Option<Vec<u8>>;
+
+    /// Forgets everything, an unfinished checkpoint too. Chunks follow in order.
+    fn begin_restore(&mut self);
+
+    fn restore_chunk(&mut self, chunk: &[u8]) -> io::Result<()>;
+
+    fn finish_restore(&mut self);
+}

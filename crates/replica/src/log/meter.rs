@@ -1,0 +1,37 @@
+//! Notices a disk that has turned slow.
+
+use std::time::Duration;
+
+use tokio::time::Instant;
+
+/// A sync that takes longer than this is slow.
+const SLOW: Duration = Duration::from_millis(100);
+/// A disk that has been left alone for this long gets another chance.
+const FORGIVEN: Duration = Duration::from_secs(2);
+
+#[derive(Default)]
+pub struct Meter {
+    began: Option<Instant>,
+    /// When the latest sync ended, and the time in the unbroken run of slow ones up to it.
+    run: Option<(Instant, Duration)>,
+}
+
+impl Meter {
+    pub fn begin(&mut self, now: Instant) {
+        self.began = Some(now);
+    }
+
+    pub fn end(&mut self, now: Instant) {
+        let was_slow = self.began.is_some_and(|began| now - began > SLOW);
+        self.run = was_slow.then(|| (now, self.slow_for(now)));
+        self.began = None;
+    }
+
+    /// The time spent in slow syncs since the last prompt one, counting one still under way.
+    pub fn slow_for(&self, now: Instant) -> Duration {
+        let idle_until = self.began.unwrap_or(now);
+        let earlier = self.run.filter(|(ended, _)| idle_until - *ended < FORGIVEN);
+        let current = Some(now - idle_until).filter(|taken| *taken > SLOW);
+        earlier.map_or(Duration::ZERO, |(_, total)| total) + current.unwrap_or_default()
+    }
+}

@@ -1,0 +1,279 @@
+//! The Raft log and the vote, as checksummed records in a run of segment files.
+//!
+//! A change shows in memory at once, so that a leader sends an entry while it syncs it. The
+//! `writer` makes changes durable in the order they were made.
+
+mod index;
+mod meter;
+mod scan;
+mod segment;
+mod store;
+#[cfg(test)]
+mod tests;
+mod writer;
+
+use std::{io, ops::Range, sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use meterline_host::{Host, Priority};
+use parking_lot::Mutex;
+use tokio::{
+    sync::{mpsc, oneshot, watch},
+    time::Instant,
+};
+
+pub use self::{
+    index::Index,
+    scan::{Found, scan},
+    segment::{PREFIX, SPARE_PREFIX},
+};
+use self::{
+    index::Slot,
+    meter::Meter,
+    segment::{Record, Segment},
+    writer::{Filled, Write, Writer},
+};
+use crate::{
+    ReplicaId, Tuning,
+    error::{Alarm, invalid},
+    raft::{Ballot, Head, Kind, Position, Vote, next_index},
+    record,
+    threads::{Helper, Threads, stopping},
+};
+
+/// A read returns no more entries once it has this much.
+const READ_BYTES: usize = 1 << 20;
+
+#[derive(Clone)]
+pub struct Log {
+    shared: Arc<Shared>,
+    /// Bounded by what feeds it: a leader's entries in flight, and a follower's append window.
+    writes: mpsc::UnboundedSender<Write>,
+    disk: DiskThreads,
+}
+
+/// Where the disk is used, other than by the writer.
+#[derive(Clone)]
+pub struct DiskThreads {
+    /// Reads that somebody is waiting for.
+    pub reader: Helper,
+    /// Long writes and removals.
+    pub chores: Helper,
+    pub alarm: Alarm,
+}
+
+impl DiskThreads {
+    pub fn start(threads: &Threads, alarm: Alarm) -> Self {
+        let reader = threads.helper("log-reader", Priority::Foreground);
+        Self { reader, chores: threads.helper("chores", Priority::Background), alarm }
+    }
+}
+
+struct Shared {
+    state: Mutex<State>,
+    vote: watch::Sender<Option<Vote>>,
+    synced: watch::Sender<Option<Position>>,
+}
+
+struct State {
+    index: Index,
+    meter: Meter,
+    /// Followers that still need entries below this index are to be sent a checkpoint instead.
+    wanted_from: u64,
+}
+
+/// Writes a new group's log: one entry, which lists the members.
+pub async fn found(host: &Host, members: Vec<ReplicaId>) -> io::Result<()> {
+    let Segment { file, salt, .. } = Segment::prepare(host, 0, None).await?;
+    let head = Head { position: Position::default(), kind: Kind::Members(members) };
+    let mut bytes = Vec::new();
+    record::put(&mut bytes, salt, &Record::Entry(head), &[]);
+    file.write_at(&bytes, 0)?;
+    file.sync().await
+}
+
+impl Log {
+    /// Carries on from the sound part of what was found, in a new segment.
+    pub async fn open(
+        host: &Host,
+        tuning: &Tuning,
+        threads: &Threads,
+        disk: DiskThreads,
+        mut found: Found,
+    ) -> io::Result<Self> {
+        let number = found.segments.last().map_or(0, |last| last.segment.number + 1);
+        let on_disk = host.clone();
+        let resume = async move {
+            found.close(&*on_disk.disk).await?;
+            Ok((found, Segment::prepare(&on_disk, number, None).await?))
+        };
+        let (Found { index, vote, segments, .. }, segment) = disk.reader.run(resume).await?;
+
+        let (purged, last) = (index.purged(), index.last());
+        let shared = Arc::new(Shared {
+            state: Mutex::new(State { index, meter: Meter::default(), wanted_from: 0 }),
+            // Whoever led before the restart must prove that it still does.
+            vote: watch::Sender::new(vote.map(|ballot| ballot.vote(false))),
+            synced: watch::Sender::new(last),
+        });
+        let (prepared, ready) = mpsc::channel(1);
+        let (retire, retired) = mpsc::unbounded_channel();
+        let (writes, queue) = mpsc::unbounded_channel();
+        let writer = Writer {
+            shared: shared.clone(),
+            segment_bytes: tuning.segment_bytes,
+            cache_bytes: tuning.cache_bytes,
+            ready,
+            retire,
+            full: segments.into(),
+            buffer: segment::mark(segment.salt),
+            current: Filled { segment: Arc::new(segment), below: 0 },
+            offset: 0,
+            vote,
+            purged,
+        };
+        let (alarm, supply) =
+            (disk.alarm.clone(), segment::supply(host.clone(), number, prepared, retired));
+        disk.chores.spawn(async move { drop(alarm.check(supply.await)) });
+        let alarm = disk.alarm.clone();
+        threads.spawn("log-writer", Priority::Foreground, async move {
+            let mut queue = queue;
+            // The alarm first: those who wait for a write would report a vaguer reason.
+            let _ = alarm.check(writer.run(&mut queue).await);
+        });
+        Ok(Self { shared, writes, disk })
+    }
+
+    /// Makes the log agree with a checkpoint, which may have reached the disk ahead of it.
+    pub fn align(&self, checkpoint: Position) {
+        let (matches, is_whole) = self.with_index(|index| {
+            let first = index.first().map(|head| head.position.index);
+            let starts_after = first == Some(next_index(Some(checkpoint)));
+            let matches = starts_after || index.position(checkpoint.index) == Some(checkpoint);
+            (matches, first == Some(next_index(index.purged())))
+        });
+        if !matches {
+            self.truncate(0);
+        }
+        if !matches || !is_whole {
+            self.purge_upto(checkpoint);
+        }
+    }
+
+    pub fn with_index<T>(&self, look: impl FnOnce(&Index) -> T) -> T {
+        look(&self.shared.state.lock().index)
+    }
+
+    /// The end of the log, synced or not.
+    pub fn last(&self) -> Option<Position> {
+        self.with_index(Index::last)
+    }
+
+    /// The end of what is synced.
+    pub fn synced(&self) -> watch::Receiver<Option<Position>> {
+        self.shared.synced.subscribe()
+    }
+
+    /// The vote, synced or not.
+    pub fn ballot(&self) -> Ballot {
+        self.shared.vote.borrow().as_ref().map(Ballot::of).unwrap_or_default()
+    }
+
+    /// Changes as soon as Raft learns of a leader, without waiting for the disk.
+    pub fn votes(&self) -> watch::Receiver<Option<Vote>> {
+        self.shared.vote.subscribe()
+    }
+
+    pub fn leader(&self) -> Option<ReplicaId> {
+        self.shared.vote.borrow().filter(|vote| vote.committed).map(|vote| vote.leader_id.node_id)
+    }
+
+    pub fn slow_for(&self) -> Duration {
+        self.shared.state.lock().meter.slow_for(Instant::now())
+    }
+
+    pub fn wanted_from(&self) -> u64 {
+        self.shared.state.lock().wanted_from
+    }
+
+    pub fn want_from(&self, index: u64) {
+        self.shared.state.lock().wanted_from = index;
+    }
+
+    pub async fn store_vote(&self, vote: Vote) -> io::Result<()> {
+        self.shared.vote.send_replace(Some(vote));
+        self.write_and_wait(vec![(Record::Vote(Ballot::of(&vote)), Bytes::new())]).await
+    }
+
+    /// Waits until every change so far is synced.
+    pub async fn flush(&self) -> io::Result<()> {
+        self.write_and_wait(Vec::new()).await
+    }
+
+    /// The first entries of `range`, with their batches: at least one, if the log holds any.
+    pub async fn read(&self, range: Range<u64>) -> io::Result<Vec<(Head, Bytes)>> {
+        let slots: Vec<Slot> = self.with_index(|index| {
+            let mut bytes = 0;
+            let fits = |slot: &&Slot| {
+                let before = bytes;
+                bytes += slot.head.batch_bytes() + size_of::<Slot>();
+                before < READ_BYTES
+            };
+            index.slots(range).take_while(fits).cloned().collect()
+        });
+        if slots.iter().all(|slot| slot.batch.is_some()) {
+            return slots.into_iter().map(load).collect();
+        }
+        let from_disk = self.disk.reader.run(async { slots.into_iter().map(load).collect() });
+        self.disk.alarm.check(from_disk.await)
+    }
+
+    fn push(&self, entries: Vec<(Head, Bytes)>, on_synced: impl FnOnce() + Send + 'static) {
+        let mut state = self.shared.state.lock();
+        for (head, batch) in &entries {
+            let follows = state.index.push(head.clone(), Some(batch.clone()), None);
+            assert!(follows, "Raft leaves no holes in its log");
+        }
+        drop(state);
+        let records = entries.into_iter().map(|(head, batch)| (Record::Entry(head), batch));
+        self.write(records.collect(), on_synced);
+    }
+
+    fn truncate(&self, from: u64) {
+        self.shared.state.lock().index.truncate(from);
+        self.write(vec![(Record::Truncate(from), Bytes::new())], || ());
+    }
+
+    fn purge_upto(&self, upto: Position) {
+        self.shared.state.lock().index.purge(upto);
+        self.write(vec![(Record::Purge(upto), Bytes::new())], || ());
+    }
+
+    fn write(&self, records: Vec<(Record, Bytes)>, on_synced: impl FnOnce() + Send + 'static) {
+        // If the writer has failed it has raised the alarm, and this is never acknowledged.
+        let _ =
+            self.writes.send(Write { records, last: self.last(), on_synced: Box::new(on_synced) });
+    }
+
+    async fn write_and_wait(&self, records: Vec<(Record, Bytes)>) -> io::Result<()> {
+        let (done, synced) = oneshot::channel();
+        self.write(records, move || done.send(()).unwrap_or_default());
+        synced.await.map_err(|_| stopping())
+    }
+}
+
+/// An entry with its batch, read and checked if it is not cached.
+fn load(slot: Slot) -> io::Result<(Head, Bytes)> {
+    if let Some(batch) = slot.batch {
+        return Ok((slot.head, batch));
+    }
+    let place = slot.place.expect("a batch is evicted only once it is on disk");
+    let mut bytes = vec![0; place.length];
+    place.segment.file.read_at(&mut bytes, place.offset)?;
+    let body = record::body(&bytes, place.segment.salt);
+    let expected = borsh::to_vec(&Record::Entry(slot.head.clone()))?;
+    if !body.is_some_and(|body| body.starts_with(&expected)) {
+        return Err(invalid(format!("byte {} of {}", place.offset, place.segment.name())));
+    }
+    Ok((slot.head, Bytes::from(bytes).slice(record::PREFIX_BYTES + expected.len()..)))
+}

@@ -1,0 +1,123 @@
+//! Reads the log back after a restart, and tells a torn tail from damage.
+//!
+//! The log ends at its first unsound record. If a [`Record::Synced`] follows anywhere, that record
+//! had been synced, and perhaps acknowledged: the log is damaged. If none does, the write was cut
+//! short and nobody was told of it.
+
+use std::{io, sync::Arc};
+
+use meterline_host::Disk;
+
+use super::{
+    index::{Index, Place},
+    segment::{self, Record, Segment},
+    writer::Filled,
+};
+use crate::{
+    raft::{Ballot, Head, Position, next_index},
+    record,
+};
+
+/// The sound part of the log on disk.
+#[derive(Default)]
+pub struct Found {
+    pub(super) index: Index,
+    pub(super) vote: Option<Ballot>,
+    pub(super) segments: Vec<Filled>,
+    /// The last segment's offset and bytes, from its last mark to the end of its sound records.
+    tail: (u64, Vec<u8>),
+    /// Whether the last segment lacks its [`Record::End`].
+    unfinished: bool,
+    /// Segments past the end of the sound part.
+    beyond: Vec<String>,
+    /// Set if something that had been synced is not in the sound part.
+    pub damage: Option<String>,
+}
+
+/// Changes nothing on disk.
+pub fn scan(disk: &dyn Disk) -> io::Result<Found> {
+    let mut found = Found::default();
+    for name in disk.list()? {
+        let Some((number, salt)) = segment::parse(&name) else { continue };
+        let segment = Arc::new(Segment { number, salt, file: disk.open(&name)? });
+        let mut bytes = vec![0; segment.file.size()? as usize];
+        segment.file.read_at(&mut bytes, 0)?;
+        let follows = found.segments.last().is_none_or(|last| last.segment.number + 1 == number);
+        let unread = if follows && !found.unfinished && found.beyond.is_empty() {
+            found.replay(segment, &bytes)
+        } else {
+            found.beyond.push(name.clone());
+            &bytes
+        };
+        if memchr::memmem::find(unread, &segment::mark(salt)).is_some() {
+            let offset = bytes.len() - unread.len();
+            found.damage.get_or_insert(format!("the log breaks off at byte {offset} of {name}"));
+        }
+    }
+    Ok(found)
+}
+
+impl Found {
+    /// Takes in a segment's sound records. Returns what follows them, if they do not end it.
+    fn replay<'a>(&mut self, segment: Arc<Segment>, bytes: &'a [u8]) -> &'a [u8] {
+        let (mut offset, mut marked, mut below) = (0, 0, 0);
+        self.unfinished = true;
+        while self.unfinished
+            && let Some(mut body) = record::body(&bytes[offset..], segment.salt)
+        {
+            let length = record::PREFIX_BYTES + body.len();
+            match borsh::BorshDeserialize::deserialize(&mut body) {
+                Ok(Record::Entry(head)) => {
+                    below = below.max(next_index(Some(head.position)));
+                    let place = Place { segment: segment.clone(), offset: offset as u64, length };
+                    if head.batch_bytes() != body.len() || !self.index.push(head, None, Some(place))
+                    {
+                        break;
+                    }
+                }
+                Ok(Record::Vote(vote)) => self.vote = Some(vote),
+                Ok(Record::Truncate(from)) => self.index.truncate(from),
+                Ok(Record::Purge(upto)) => self.index.purge(upto),
+                Ok(Record::Synced(_)) => marked = offset,
+                Ok(Record::End) => self.unfinished = false,
+                Err(_) => break,
+            }
+            offset += length;
+        }
+        self.tail = (marked as u64, bytes[marked..offset].to_vec());
+        self.segments.push(Filled { segment, below });
+        if self.unfinished { &bytes[offset..] } else { &[] }
+    }
+
+    pub fn first(&self) -> Option<&Head> {
+        self.index.first()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.index.last().is_none()
+    }
+
+    /// Whether the log goes back far enough to carry on from `checkpoint`.
+    pub fn reaches(&self, checkpoint: Option<Position>) -> bool {
+        let first = self.first().map_or(0, |head| head.position.index);
+        first.max(next_index(self.index.purged())) <= next_index(checkpoint)
+    }
+
+    /// Cuts off all but the sound part, and makes that durable.
+    pub(super) async fn close(&mut self, disk: &dyn Disk) -> io::Result<()> {
+        for name in &self.beyond {
+            disk.remove(name)?;
+        }
+        disk.sync().await?;
+        let Some(Filled { segment, .. }) = self.segments.last() else { return Ok(()) };
+        // Written again, not just synced: after a failed sync the kernel may still show us
+        // bytes that it has given up writing.
+        let (offset, mut tail) = std::mem::take(&mut self.tail);
+        if self.unfinished {
+            record::put(&mut tail, segment.salt, &Record::End, &[]);
+        }
+        segment.file.write_at(&tail, offset)?;
+        segment.file.resize(offset + tail.len() as u64)?;
+        segment.file.sync().await
+    }
+}

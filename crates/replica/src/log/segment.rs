@@ -1,0 +1,116 @@
+//! The log's files: their names, their records, and their reuse.
+
+use std::{io, sync::Arc, time::Duration};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use meterline_host::{Disk, File, Host};
+use tokio::sync::mpsc;
+
+use crate::{
+    raft::{Ballot, Head, Position},
+    record,
+};
+
+pub const PREFIX: &str = "log-";
+pub const SPARE_PREFIX: &str = "spare-";
+/// Enough to refill the log between two checkpoints of 8 GiB, at the default segment size.
+const MAX_SPARES: usize = 128;
+/// Removals are spread out, since each makes the log's next sync wait for the file system.
+const REMOVAL_PAUSE: Duration = Duration::from_millis(20);
+
+/// A segment is a run of these. Nothing is ever overwritten: later records overrule earlier ones.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub enum Record {
+    /// Followed, within the record, by its batch.
+    Entry(Head),
+    Vote(Ballot),
+    /// Entries from this index on are void.
+    Truncate(u64),
+    /// Entries up to this one are in a checkpoint.
+    Purge(Position),
+    /// All that comes before this record had been synced when it was written. It tells damage
+    /// from a torn tail. It repeats the salt, so that no command can pass for one.
+    Synced(u64),
+    /// The log goes on in the next segment.
+    End,
+}
+
+pub struct Segment {
+    pub number: u64,
+    pub salt: u64,
+    pub file: Arc<dyn File>,
+}
+
+pub fn name(number: u64, salt: u64) -> String {
+    format!("{PREFIX}{number:012}-{salt:016x}")
+}
+
+/// The number and salt in a segment's name.
+pub fn parse(name: &str) -> Option<(u64, u64)> {
+    let (number, salt) = name.strip_prefix(PREFIX)?.split_once('-')?;
+    Some((number.parse().ok()?, u64::from_str_radix(salt, 16).ok()?))
+}
+
+/// The bytes of a segment's [`Record::Synced`], which are always the same.
+pub fn mark(salt: u64) -> Vec<u8> {
+    let mut mark = Vec::new();
+    record::put(&mut mark, salt, &Record::Synced(salt), &[]);
+    mark
+}
+
+impl Segment {
+    /// A segment with no records, whose name will survive a loss of power.
+    pub async fn prepare(host: &Host, number: u64, spare: Option<String>) -> io::Result<Self> {
+        let salt = host.system.random();
+        let name = name(number, salt);
+        let file = match spare {
+            Some(spare) => host.disk.rename(&spare, &name).and_then(|()| host.disk.open(&name))?,
+            None => host.disk.create(&name)?,
+        };
+        host.disk.sync().await?;
+        Ok(Self { number, salt, file })
+    }
+
+    pub fn name(&self) -> String {
+        name(self.number, self.salt)
+    }
+}
+
+/// Keeps the next segment ready and takes purged ones away, so that the writer does neither.
+/// It reuses files when it can: a sync of blocks that are already allocated is the cheapest.
+pub async fn supply(
+    host: Host,
+    mut number: u64,
+    ready: mpsc::Sender<Segment>,
+    mut purged: mpsc::UnboundedReceiver<Arc<Segment>>,
+) -> io::Result<()> {
+    let mut spares = Vec::new();
+    loop {
+        tokio::select! {
+            biased;
+            Ok(place) = ready.reserve() => {
+                number += 1;
+                place.send(Segment::prepare(&host, number, spares.pop()).await?);
+            }
+            Some(segment) = purged.recv() => retire(&*host.disk, segment, &mut spares).await?,
+            else => return Ok(()),
+        }
+    }
+}
+
+async fn retire(
+    disk: &dyn Disk,
+    segment: Arc<Segment>,
+    spares: &mut Vec<String>,
+) -> io::Result<()> {
+    if spares.len() < MAX_SPARES {
+        let spare = format!("{SPARE_PREFIX}{:012}", segment.number);
+        disk.rename(&segment.name(), &spare)?;
+        spares.push(spare);
+    } else {
+        disk.remove(&segment.name())?;
+        tokio::time::sleep(REMOVAL_PAUSE).await;
+    }
+    // One at a time, oldest first: a gap in the numbers would look like damage.
+    disk.sync().await
+}

@@ -1,0 +1,170 @@
+//! The log's thread: writes all that is waiting, syncs once, and only then says so.
+//!
+//! Any failure ends it. After a failed sync nothing is known about the file, so it is not retried.
+
+use std::{collections::VecDeque, io, sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use tokio::{
+    sync::mpsc,
+    time::{Instant, timeout},
+};
+
+use super::{
+    Shared,
+    index::Place,
+    segment::{self, Record, Segment},
+};
+use crate::{
+    raft::{Ballot, Position, next_index},
+    record,
+};
+
+/// Writes are padded to whole blocks, so that the kernel never has to read one to change it.
+const BLOCK_BYTES: u64 = 4096;
+/// No more writes join a group of this size.
+const GROUP_BYTES: usize = 16 << 20;
+/// After this long with nothing to write, the last mark gets a sync of its own.
+const IDLE: Duration = Duration::from_secs(1);
+
+pub struct Write {
+    pub records: Vec<(Record, Bytes)>,
+    /// The end of the log once these are in it.
+    pub last: Option<Position>,
+    pub on_synced: Box<dyn FnOnce() + Send>,
+}
+
+/// A segment, and the index above every entry in it.
+pub struct Filled {
+    pub segment: Arc<Segment>,
+    pub below: u64,
+}
+
+pub struct Writer {
+    pub shared: Arc<Shared>,
+    pub segment_bytes: u64,
+    pub cache_bytes: u64,
+    pub ready: mpsc::Receiver<Segment>,
+    pub retire: mpsc::UnboundedSender<Arc<Segment>>,
+    pub full: VecDeque<Filled>,
+    pub current: Filled,
+    /// Where `buffer` goes in the current segment.
+    pub offset: u64,
+    pub buffer: Vec<u8>,
+    /// As of the records written so far. Each segment repeats them, so that older ones can go.
+    pub vote: Option<Ballot>,
+    pub purged: Option<Position>,
+}
+
+impl Writer {
+    pub async fn run(mut self, queue: &mut mpsc::UnboundedReceiver<Write>) -> io::Result<()> {
+        self.begin_segment();
+        let mut next = queue.recv().await;
+        while let Some(first) = next {
+            self.commit(first, queue).await?;
+            self.mark();
+            if queue.is_empty() {
+                self.write_buffer()?;
+            }
+            next = match timeout(IDLE, queue.recv()).await {
+                Ok(write) => write,
+                Err(_) => {
+                    self.current.segment.file.sync().await?;
+                    queue.recv().await
+                }
+            };
+        }
+        Ok(())
+    }
+
+    async fn commit(
+        &mut self,
+        first: Write,
+        queue: &mut mpsc::UnboundedReceiver<Write>,
+    ) -> io::Result<()> {
+        let (mut places, mut waiting, mut last) = (Vec::new(), Vec::new(), None);
+        let mut next = Some(first);
+        while let Some(write) = next {
+            places.extend(write.records.iter().filter_map(|(head, tail)| self.add(head, tail)));
+            waiting.push(write.on_synced);
+            last = write.last;
+            next = if self.buffer.len() < GROUP_BYTES { queue.try_recv().ok() } else { None };
+        }
+        // If the next segment is not ready, this one grows on: commits never wait for it.
+        let is_full = self.offset + self.buffer.len() as u64 >= self.segment_bytes;
+        let successor = if is_full { self.ready.try_recv().ok() } else { None };
+        if successor.is_some() {
+            self.add(&Record::End, &[]);
+        }
+
+        self.shared.state.lock().meter.begin(Instant::now());
+        self.write_buffer()?;
+        self.current.segment.file.sync().await?;
+        waiting.into_iter().for_each(|on_synced| on_synced());
+
+        self.publish(places, last);
+        while let Some(old) = self.full.pop_front_if(|old| old.below <= next_index(self.purged)) {
+            let _ = self.retire.send(old.segment);
+        }
+        if let Some(segment) = successor {
+            let fresh = Filled { segment: Arc::new(segment), below: 0 };
+            self.full.push_back(std::mem::replace(&mut self.current, fresh));
+            self.offset = 0;
+        }
+        Ok(())
+    }
+
+    fn publish(&self, places: Vec<(Position, Place)>, last: Option<Position>) {
+        let mut state = self.shared.state.lock();
+        state.meter.end(Instant::now());
+        places.into_iter().for_each(|(position, place)| state.index.written(position, place));
+        state.index.evict(self.cache_bytes);
+        drop(state);
+        self.shared.synced.send_replace(last);
+    }
+
+    /// Says that everything so far is synced.
+    fn mark(&mut self) {
+        self.buffer.extend(segment::mark(self.current.segment.salt));
+        if self.offset == 0 {
+            self.begin_segment();
+        }
+    }
+
+    fn begin_segment(&mut self) {
+        for record in [self.vote.map(Record::Vote), self.purged.map(Record::Purge)].iter().flatten()
+        {
+            self.add(record, &[]);
+        }
+    }
+
+    /// Buffers a record. For an entry, returns where it will be.
+    fn add(&mut self, record: &Record, batch: &[u8]) -> Option<(Position, Place)> {
+        let start = self.buffer.len();
+        record::put(&mut self.buffer, self.current.segment.salt, record, batch);
+        match record {
+            Record::Entry(head) => {
+                self.current.below = self.current.below.max(head.position.index + 1);
+                let (offset, length) = (self.offset + start as u64, self.buffer.len() - start);
+                let segment = self.current.segment.clone();
+                return Some((head.position, Place { segment, offset, length }));
+            }
+            Record::Vote(vote) => self.vote = Some(*vote),
+            Record::Purge(upto) => self.purged = Some(*upto),
+            Record::Truncate(_) | Record::Synced(_) | Record::End => {}
+        }
+        None
+    }
+
+    fn write_buffer(&mut self) -> io::Result<()> {
+        let end = self.offset + self.buffer.len() as u64;
+        let padded = end.next_multiple_of(BLOCK_BYTES);
+        if padded > self.offset.next_multiple_of(BLOCK_BYTES) {
+            self.buffer.resize((padded - self.offset) as usize, 0);
+        }
+        self.current.segment.file.write_at(&self.buffer, self.offset)?;
+        self.buffer.clear();
+        self.offset = end;
+        Ok(())
+    }
+}

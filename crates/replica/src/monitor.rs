@@ -1,0 +1,162 @@
+//! Looks at this replica and its peers once a heartbeat, publishes the [`Status`], and acts on the
+//! `policy`.
+
+use std::{collections::BTreeMap, sync::Arc, sync::atomic::Ordering, time::Duration};
+
+use openraft::{Instant as _, LogIdOptionExt, async_runtime::watch::WatchReceiver};
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::{
+    Error, ReplicaId, Status,
+    lanes::Lanes,
+    node::Node,
+    policy::{self, Lag, SLOW_DISK},
+    raft::{Raft, next_index},
+};
+
+/// A replica stops serving after this many heartbeats without a leader, or behind it.
+const PATIENCE: u32 = 8;
+
+/// Keeps a fresh report from one peer. It also keeps a link to it warm, for an election.
+pub async fn follow_peer(node: Arc<Node>, peer: ReplicaId) {
+    loop {
+        let asked = Instant::now();
+        let report = node.peers.poll(peer).await;
+        node.note_report(peer, asked, report);
+        let is_well = node.log.slow_for().is_zero() && report.is_some_and(|report| report.serving);
+        sleep(node.config.tuning.heartbeats(if is_well { 3 } else { 1 })).await;
+    }
+}
+
+pub async fn run<O>(node: Arc<Node>, lanes: Arc<Lanes<O>>) {
+    let mut monitor =
+        Monitor { node: &node, lag: Lag::default(), contact: None, handed_over: None };
+    let mut votes = node.log.votes();
+    loop {
+        let mut status = Status {
+            waiting_for: node.gate.lock().waiting_for().to_vec(),
+            applied: node.progress.applied(),
+            ..Status::default()
+        };
+        if let Some(raft) = node.raft.get() {
+            monitor.look(raft, lanes.is_open(), &mut status).await;
+            trim(&node, raft).await;
+        }
+        node.publish(status);
+        let _ = timeout(node.config.tuning.heartbeats(1), votes.changed()).await;
+    }
+}
+
+struct Monitor<'a> {
+    node: &'a Node,
+    lag: Lag,
+    /// When we last heard from a leader or, as one, from a majority.
+    contact: Option<Instant>,
+    handed_over: Option<Instant>,
+}
+
+impl Monitor<'_> {
+    async fn look(&mut self, raft: &Raft, has_caught_up: bool, status: &mut Status) {
+        let (node, now) = (self.node, Instant::now());
+        let metrics = raft.metrics().borrow_watched().clone();
+        if let Err(fatal) = metrics.running_state {
+            return node.disk.alarm.raise(Error::Raft(fatal.to_string()));
+        }
+        let leader = node.log.leader();
+        let is_leader = leader == Some(node.config.id);
+        let heard = metrics.last_leader_contact.max(metrics.last_quorum_acked);
+        let heard = heard.and_then(|heard| now.checked_sub(heard.elapsed()));
+        let is_own_majority = is_leader && node.config.majority() == 1;
+        self.contact = self.contact.max(heard).max(is_own_majority.then_some(now));
+
+        let patience = node.config.tuning.heartbeats(PATIENCE);
+        let reports = node.reports();
+        let has_contact = self.contact.is_some_and(|contact| now - contact < patience);
+        let in_vain = reports.iter().any(|(id, report)| Some(*id) == leader && report.stranded);
+        let was_heard = metrics.last_quorum_acked.is_some();
+        node.is_stranded.store(is_leader && was_heard && !has_contact, Ordering::Relaxed);
+
+        let committed = metrics.cluster_committed.index().unwrap_or_default();
+        let is_lagging = self.lag.look(now, committed, status.applied) >= patience;
+        let is_outdone = node.log.slow_for() >= SLOW_DISK
+            && node.reports_within(SLOW_DISK / 2).iter().any(|(_, report)| policy::is_fit(report));
+
+        let is_led = has_contact && !in_vain;
+        status.leader = leader.filter(|_| is_led);
+        status.leading = is_leader && is_led;
+        status.serving = is_led && has_caught_up && !is_lagging && !is_outdone;
+        status.serving &= node.gate.lock().is_open();
+
+        let may_hand_over =
+            self.handed_over.is_none_or(|at| now - at > node.config.tuning.patience());
+        if status.leading && is_outdone && may_hand_over {
+            tracing::warn!("this replica's disk is slow: handing over to another");
+            self.handed_over = Some(now);
+            hand_over(node, raft).await;
+        }
+    }
+}
+
+/// Asks the best follower to take over. Returns whether there was one.
+pub async fn hand_over(node: &Node, raft: &Raft) -> bool {
+    let synced = synced_by_followers(node, raft);
+    let followers = node.reports().into_iter();
+    let followers = followers.filter_map(|(id, report)| Some((id, report, *synced.get(&id)?)));
+    let Some(successor) = policy::successor(followers) else { return false };
+    raft.trigger().transfer_leader(successor).await.is_ok()
+}
+
+/// The next index that each follower needs. Empty unless we lead.
+fn synced_by_followers(node: &Node, raft: &Raft) -> BTreeMap<ReplicaId, u64> {
+    let replication = raft.metrics().borrow_watched().replication.clone();
+    let followers = replication.into_iter().flatten().filter(|(id, _)| *id != node.config.id);
+    followers.map(|(id, synced)| (id, synced.next_index())).collect()
+}
+
+/// Starts a checkpoint if one is due, and purges what the last one has made needless.
+async fn trim(node: &Node, raft: &Raft) {
+    let checkpoint = node.checkpoints.current();
+    let interval = checkpoint.as_ref().map_or(0, |checkpoint| checkpoint.bytes);
+    let interval = interval.max(node.config.tuning.checkpoint_floor_bytes);
+    let covered = next_index(checkpoint.and_then(|checkpoint| checkpoint.header.last));
+
+    let grown = node.log.with_index(|log| log.weight(covered..node.progress.applied() + 1));
+    let peer_is_at_it = node.reports().iter().any(|(_, report)| report.checkpointing);
+    if policy::is_checkpoint_due(node.config.id, grown, interval, peer_is_at_it) {
+        // Ignored while one is under way.
+        let _ = raft.trigger().snapshot().await;
+    }
+
+    let synced = synced_by_followers(node, raft).into_iter();
+    let needs = synced.map(|(id, need)| need.max(node.peers.checkpoint_sent(id).unwrap_or(0)));
+    let (keep_from, kept_from) = node.log.with_index(|log| {
+        (policy::keep_from(log, covered, interval, needs), next_index(log.purged()))
+    });
+    // Raft hears of a checkpoint a moment after we do, and would purge less than we asked.
+    let is_known = raft.metrics().borrow_watched().snapshot.next_index() >= covered;
+    if keep_from > kept_from && is_known {
+        let _ = raft.trigger().purge_log(keep_from - 1).await;
+        node.log.want_from(keep_from);
+    }
+}
+
+/// Hands over if we lead, and gives our own commands in flight time to be applied.
+pub async fn bow_out<O>(node: &Node, lanes: &Lanes<O>) {
+    const LOOK_EVERY: Duration = Duration::from_millis(5);
+    let Some(raft) = node.raft.get() else { return };
+    let (me, patience) = (Some(node.config.id), node.config.tuning.patience());
+    if node.log.leader() == me && hand_over(node, raft).await {
+        let succeeded = async {
+            while node.log.leader().is_none() || node.log.leader() == me {
+                sleep(LOOK_EVERY).await;
+            }
+        };
+        let _ = timeout(patience, succeeded).await;
+    }
+    let drained = async {
+        while lanes.is_open() && lanes.progress().is_some() {
+            sleep(LOOK_EVERY).await;
+        }
+    };
+    let _ = timeout(patience, drained).await;
+}

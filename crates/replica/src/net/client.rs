@@ -1,0 +1,163 @@
+//! The network as openraft sees it.
+
+use std::{io, sync::Arc};
+
+use futures_util::{Stream, StreamExt, future::BoxFuture, stream::BoxStream};
+use openraft::{
+    EmptyNode, RaftNetworkFactory,
+    alias::SnapshotOf,
+    errors::{RPCError, ReplicationClosed, StreamingError, Unreachable},
+    network::{
+        Backoff, NetBackoff, NetSnapshot, NetStreamAppend, NetTransferLeader, NetVote, RPCOption,
+    },
+    raft::{
+        AppendEntriesRequest, AppendResult, SnapshotResponse, TransferLeaderRequest,
+        TransferLeaderResponse, VoteRequest, VoteResponse,
+    },
+};
+
+use super::{Call, Peers, Reply, append::Pipeline, message::Append, transfer};
+use crate::{
+    ReplicaId,
+    checkpoint::Checkpoint,
+    log::{DiskThreads, Log},
+    raft::{Ballot, Types, Vote},
+};
+
+type Rpc<T> = Result<T, RPCError<Types>>;
+
+#[derive(Clone)]
+pub struct Network {
+    pub peers: Arc<Peers>,
+    pub log: Log,
+    pub disk: DiskThreads,
+}
+
+impl RaftNetworkFactory<Types> for Network {
+    type Network = Client;
+
+    async fn new_client(&mut self, peer: ReplicaId, _: &EmptyNode) -> Client {
+        let pipeline = Some(Pipeline::new(self.peers.clone(), peer, self.log.clone()));
+        Client { network: self.clone(), peer, pipeline }
+    }
+
+    async fn new_heartbeat_client(&mut self, peer: ReplicaId, _: &EmptyNode) -> Client {
+        Client { network: self.clone(), peer, pipeline: None }
+    }
+}
+
+pub struct Client {
+    network: Network,
+    peer: ReplicaId,
+    /// Without one, appends are heartbeats and go as calls, clear of the entries.
+    pipeline: Option<Arc<Pipeline>>,
+}
+
+impl Client {
+    async fn call(&self, call: Call) -> Rpc<Reply> {
+        self.network.peers.call(self.peer, &call).await.map_err(unreachable)
+    }
+
+    async fn heartbeat(&self, request: AppendEntriesRequest<Types>) -> Rpc<AppendResult<Types>> {
+        match self.call(Call::Heartbeat(Append::split(request).0)).await? {
+            Reply::Appended(appended) => Ok(appended.into()),
+            _ => Err(gated()),
+        }
+    }
+
+    async fn canvass(&self, call: Call) -> Rpc<VoteResponse<Types>> {
+        match self.call(call).await? {
+            Reply::Voted { vote, granted, last } => {
+                Ok(VoteResponse::new(Vote::from(vote), last.map(Into::into), granted))
+            }
+            _ => Err(gated()),
+        }
+    }
+}
+
+fn unreachable(error: io::Error) -> RPCError<Types> {
+    RPCError::Unreachable(Unreachable::new(&error))
+}
+
+fn gated() -> RPCError<Types> {
+    unreachable(io::Error::other("the peer is behind its restart gate"))
+}
+
+impl NetStreamAppend<Types> for Client {
+    fn stream_append<'s, S>(
+        &'s mut self,
+        requests: S,
+        _: RPCOption,
+    ) -> BoxFuture<'s, Rpc<BoxStream<'s, Rpc<AppendResult<Types>>>>>
+    where
+        S: Stream<Item = AppendEntriesRequest<Types>> + Send + Unpin + 'static,
+    {
+        let this = &*self;
+        let results = match &this.pipeline {
+            Some(pipeline) => {
+                pipeline.send(requests).map(|result| result.map_err(unreachable)).boxed()
+            }
+            None => requests.then(|request| this.heartbeat(request)).boxed(),
+        };
+        Box::pin(async { Ok(results) })
+    }
+}
+
+impl NetVote<Types> for Client {
+    async fn vote(
+        &mut self,
+        request: VoteRequest<Types>,
+        _: RPCOption,
+    ) -> Rpc<VoteResponse<Types>> {
+        self.canvass(Call::Vote(request.into())).await
+    }
+
+    async fn pre_vote(
+        &mut self,
+        request: VoteRequest<Types>,
+        _: RPCOption,
+    ) -> Rpc<VoteResponse<Types>> {
+        self.canvass(Call::PreVote(request.into())).await
+    }
+}
+
+impl NetTransferLeader<Types> for Client {
+    async fn transfer_leader(
+        &mut self,
+        request: TransferLeaderRequest<Types>,
+        _: RPCOption,
+    ) -> Rpc<TransferLeaderResponse<Types>> {
+        let (from, to) = (Ballot::of(request.from_leader()), *request.to_node_id());
+        let last = request.last_log_id().map(|last| (*last).into());
+        match self.call(Call::Transfer { from, to, last }).await? {
+            Reply::Transferring => Ok(Ok(())),
+            _ => Err(gated()),
+        }
+    }
+}
+
+impl NetSnapshot<Types> for Client {
+    type SnapshotData = Arc<Checkpoint>;
+
+    async fn full_snapshot(
+        &mut self,
+        vote: Vote,
+        snapshot: SnapshotOf<Types, Arc<Checkpoint>>,
+        cancel: impl Future<Output = ReplicationClosed> + Send + 'static,
+        _: RPCOption,
+    ) -> Result<SnapshotResponse<Types>, StreamingError<Types>> {
+        tokio::select! {
+            biased;
+            closed = cancel => Err(StreamingError::Closed(closed)),
+            sent = transfer::send(&self.network, self.peer, vote, snapshot.snapshot) => sent
+                .map(SnapshotResponse::new)
+                .map_err(|error| StreamingError::Unreachable(Unreachable::new(&error))),
+        }
+    }
+}
+
+impl NetBackoff<Types> for Client {
+    fn backoff(&self) -> Option<Backoff> {
+        None
+    }
+}

@@ -1,0 +1,223 @@
+//! What replicas say to each other.
+
+use std::io;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use openraft::raft::{
+    AppendEntriesRequest, AppendError, AppendResult, ConflictHint, VoteRequest, VoteResponse,
+};
+
+use crate::{
+    ReplicaId,
+    error::invalid,
+    raft::{self, Ballot, Head, Kind, Position, Types, Vote, next_index},
+};
+
+/// The first bytes on every stream.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Hello {
+    pub version: u8,
+    pub purpose: Purpose,
+    /// Random, and the same on all streams of a link.
+    pub link: u64,
+    pub stream: u8,
+    pub streams: u8,
+}
+
+impl Hello {
+    pub const VERSION: u8 = 1;
+    pub const BYTES: usize = 12;
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub enum Purpose {
+    /// A [`Call`], its [`Reply`], and so on. Never behind bulk data.
+    Calls,
+    /// Pipelined [`Append`]s, each answered by an [`Appended`].
+    Append,
+    /// A follower's commands, to the leader.
+    Forward,
+    /// One checkpoint, to a follower that the log no longer reaches.
+    Checkpoint,
+}
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub enum Call {
+    /// The only call that a replica answers before it has a floor (R7).
+    Poll,
+    Heartbeat(Append),
+    PreVote(Candidacy),
+    Vote(Candidacy),
+    Transfer {
+        from: Ballot,
+        to: ReplicaId,
+        last: Option<Position>,
+    },
+    /// Asks the leader to commit an entry that names the caller's boot (R7).
+    Floor {
+        boot: u64,
+    },
+    /// Asks the leader what must be applied before a linearizable read.
+    ReadIndex,
+    Digest {
+        index: u64,
+    },
+}
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub enum Reply {
+    /// Gated, not the leader, or the like.
+    Unable,
+    Report(Report),
+    Appended(Appended),
+    Voted {
+        vote: WireVote,
+        granted: bool,
+        last: Option<Position>,
+    },
+    Transferring,
+    Floor(Position),
+    ReadIndex(u64),
+    Digest(u64),
+}
+
+/// How a replica is doing.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Report {
+    pub boot: u64,
+    /// These two include what is not yet synced.
+    pub ballot: Ballot,
+    pub last: Option<Position>,
+    pub applied: u64,
+    /// Its disk was wiped or damaged, and it has not yet been made whole.
+    pub lost_data: bool,
+    pub leading: bool,
+    /// Leading, but not heard by a majority.
+    pub stranded: bool,
+    pub serving: bool,
+    pub disk_is_prompt: bool,
+    pub checkpointing: bool,
+}
+
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub struct WireVote(Ballot, bool);
+
+impl From<Vote> for WireVote {
+    fn from(vote: Vote) -> Self {
+        Self(Ballot::of(&vote), vote.committed)
+    }
+}
+
+impl From<WireVote> for Vote {
+    fn from(WireVote(ballot, committed): WireVote) -> Self {
+        ballot.vote(committed)
+    }
+}
+
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Candidacy {
+    ballot: Ballot,
+    pub last: Option<Position>,
+    /// The leader that asked the candidate to take over.
+    sponsor: Option<Ballot>,
+}
+
+impl From<VoteRequest<Types>> for Candidacy {
+    fn from(request: VoteRequest<Types>) -> Self {
+        let sponsor = request.leadership_transfer_from.as_ref().map(Ballot::of);
+        Self {
+            ballot: Ballot::of(&request.vote),
+            last: request.last_log_id.map(Into::into),
+            sponsor,
+        }
+    }
+}
+
+impl From<Candidacy> for VoteRequest<Types> {
+    fn from(Candidacy { ballot, last, sponsor }: Candidacy) -> Self {
+        Self {
+            vote: ballot.vote(false),
+            last_log_id: last.map(Into::into),
+            leadership_transfer_from: sponsor.map(|sponsor| sponsor.vote(true)),
+        }
+    }
+}
+
+impl From<VoteResponse<Types>> for Reply {
+    fn from(response: VoteResponse<Types>) -> Self {
+        let last = response.last_log_id.map(Into::into);
+        Self::Voted { vote: response.vote.into(), granted: response.vote_granted, last }
+    }
+}
+
+/// Followed by the entries' batches.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Append {
+    leader: Ballot,
+    previous: Option<Position>,
+    committed: Option<Position>,
+    entries: Vec<Head>,
+}
+
+impl Append {
+    pub fn split(request: AppendEntriesRequest<Types>) -> (Self, Vec<Bytes>) {
+        let (entries, batches) = request.entries.into_iter().map(Head::split).unzip();
+        let (previous, committed) =
+            (request.prev_log_id.map(Into::into), request.leader_commit.map(Into::into));
+        (Self { leader: Ballot::of(&request.vote), previous, committed, entries }, batches)
+    }
+
+    pub fn join(self, mut batches: Bytes) -> io::Result<AppendEntriesRequest<Types>> {
+        let (mut before, mut entries) = (self.previous, Vec::with_capacity(self.entries.len()));
+        for head in &self.entries {
+            let in_order =
+                head.position.index == next_index(before) && Some(head.position) > before;
+            if !in_order || head.kind == (Kind::Batch { bytes: 0 }) {
+                return Err(invalid("entries that no leader would send"));
+            }
+            before = Some(head.position);
+            entries.push(head.join(raft::take_bytes(&mut batches, head.batch_bytes())?));
+        }
+        Ok(AppendEntriesRequest {
+            vote: self.leader.vote(true),
+            prev_log_id: self.previous.map(Into::into),
+            leader_commit: self.committed.map(Into::into),
+            entries,
+        })
+    }
+}
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub enum Appended {
+    Synced(Option<Position>),
+    Conflict { at: Position, hint: Option<Vec<Position>> },
+    HigherVote(WireVote),
+}
+
+impl From<AppendResult<Types>> for Appended {
+    fn from(result: AppendResult<Types>) -> Self {
+        match result {
+            Ok(last) => Self::Synced(last.map(Into::into)),
+            Err(AppendError::Conflict { log_id, hint }) => {
+                let hint = hint.map(|hint| hint.log_ids.into_iter().map(Into::into).collect());
+                Self::Conflict { at: log_id.into(), hint }
+            }
+            Err(AppendError::HigherVote(vote)) => Self::HigherVote(vote.into()),
+        }
+    }
+}
+
+impl From<Appended> for AppendResult<Types> {
+    fn from(appended: Appended) -> Self {
+        match appended {
+            Appended::Synced(last) => Ok(last.map(Into::into)),
+            Appended::Conflict { at, hint } => {
+                let hint =
+                    hint.map(|ids| ConflictHint::new(ids.into_iter().map(Into::into).collect()));
+                Err(AppendError::Conflict { log_id: at.into(), hint })
+            }
+            Appended::HigherVote(vote) => Err(AppendError::HigherVote(vote.into())),
+        }
+    }
+}

@@ -1,0 +1,168 @@
+//! Takes connections from fellow replicas, and answers their calls.
+//!
+//! A stranger gets no further than the handshake. Everything here is bounded by dropping the
+//! oldest, so that connections which died in silence, or were opened in bad faith, make way.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    io,
+    sync::Arc,
+};
+
+use bytes::Bytes;
+use meterline_host::{Incoming, Listener, Stream};
+use openraft::raft::TransferLeaderRequest;
+use tokio::{
+    io::AsyncReadExt,
+    task::{AbortHandle, JoinSet},
+};
+
+use super::{Call, Link, Purpose, Reply, append, message::Hello, transfer, within};
+use crate::{
+    ReplicaId,
+    config::MAX_STREAMS,
+    error::invalid,
+    lanes::{Item, Origin, merge},
+    node::Node,
+    raft::{Batch, Raft, Runtime},
+    reads,
+};
+
+const HANDSHAKES: usize = 256;
+/// Links whose streams have not all arrived.
+const PARTIAL_LINKS: usize = 32;
+/// For each peer. It needs only one link of each other purpose.
+const CALL_LINKS: usize = 32;
+
+pub async fn run(node: Arc<Node>, mut listener: Box<dyn Listener>) {
+    let (mut greeting, mut handshakes) = (JoinSet::new(), Tasks::default());
+    let (mut serving, mut links) = (JoinSet::new(), BTreeMap::<_, Tasks>::new());
+    let mut partial = Partial::default();
+    loop {
+        tokio::select! {
+            biased;
+            Some(_) = serving.join_next() => {}
+            Some(greeted) = greeting.join_next() => {
+                let Ok(Ok((peer, hello, stream))) = greeted else { continue };
+                let Some(link) = partial.add(peer, hello, stream) else { continue };
+                let Hello { purpose, .. } = hello;
+                let serve = serve(node.clone(), peer, purpose, link);
+                let task = serving.spawn(Runtime::scope(node.host.system.random(), serve));
+                let limit = if purpose == Purpose::Calls { CALL_LINKS } else { 1 };
+                links.entry((peer, purpose)).or_default().add(task, limit);
+            }
+            incoming = listener.accept() => {
+                handshakes.add(greeting.spawn(greet(node.clone(), incoming)), HANDSHAKES);
+            }
+        }
+    }
+}
+
+#[derive(Default)]
+struct Tasks(VecDeque<AbortHandle>);
+
+impl Tasks {
+    fn add(&mut self, task: AbortHandle, limit: usize) {
+        self.0.retain(|task| !task.is_finished());
+        self.0.push_back(task);
+        if self.0.len() > limit {
+            self.0.pop_front().inspect(AbortHandle::abort);
+        }
+    }
+}
+
+#[derive(Default)]
+struct Partial(VecDeque<((ReplicaId, u64), BTreeMap<u8, Stream>)>);
+
+impl Partial {
+    /// Returns the link, if this stream completes it.
+    fn add(&mut self, peer: ReplicaId, hello: Hello, stream: Stream) -> Option<Link> {
+        let id = (peer, hello.link);
+        let known = self.0.iter().position(|(other, _)| *other == id);
+        let (_, mut streams) = known.and_then(|at| self.0.remove(at)).unwrap_or_default();
+        streams.insert(hello.stream, stream);
+        if streams.len() == usize::from(hello.streams) {
+            return Some(Link::new(streams.into_values().collect()));
+        }
+        self.0.push_front((id, streams));
+        self.0.truncate(PARTIAL_LINKS);
+        None
+    }
+}
+
+async fn greet(
+    node: Arc<Node>,
+    incoming: Box<dyn Incoming>,
+) -> io::Result<(ReplicaId, Hello, Stream)> {
+    let config = &node.config;
+    within(config.tuning.patience(), async {
+        let (mut stream, key) = incoming.secure().await?;
+        let peer = config.others().find(|id| config.member(*id).map(|member| member.key) == key);
+        let peer = peer.ok_or(io::ErrorKind::PermissionDenied)?;
+        let mut hello = [0; Hello::BYTES];
+        stream.read_exact(&mut hello).await?;
+        let hello: Hello = borsh::from_slice(&hello)?;
+        if hello.version != Hello::VERSION {
+            tracing::warn!(%peer, "a replica speaks another version: run the same one on all");
+            return Err(invalid("another version"));
+        }
+        if hello.stream >= hello.streams || hello.streams > MAX_STREAMS {
+            return Err(invalid("too many streams"));
+        }
+        Ok((peer, hello, stream))
+    })
+    .await
+}
+
+async fn serve(node: Arc<Node>, peer: ReplicaId, purpose: Purpose, link: Link) {
+    let served = match (purpose, node.raft.get()) {
+        (Purpose::Calls, _) => answer_calls(&node, peer, link).await,
+        (_, None) => Ok(()),
+        (Purpose::Append, Some(raft)) => append::receive(raft, link).await,
+        (Purpose::Forward, Some(_)) => merge::receive(&node, peer, link).await,
+        (Purpose::Checkpoint, Some(raft)) => transfer::receive(&node, raft, link).await,
+    };
+    if let Err(error) = served {
+        tracing::debug!(%peer, ?purpose, %error, "a link ended");
+    }
+}
+
+async fn answer_calls(node: &Node, peer: ReplicaId, mut link: Link) -> io::Result<()> {
+    loop {
+        let reply = match (link.reader.receive().await?.0, node.raft.get()) {
+            (Call::Poll, _) => Some(Reply::Report(node.report())),
+            (call, Some(raft)) => answer(node, raft, peer, call).await,
+            (_, None) => None,
+        };
+        link.writer.send(&reply.unwrap_or(Reply::Unable), &[]).await?;
+    }
+}
+
+async fn answer(node: &Node, raft: &Raft, peer: ReplicaId, call: Call) -> Option<Reply> {
+    let may_vote_for = |last| node.gate.lock().may_vote_for(last);
+    Some(match call {
+        Call::Heartbeat(append) => {
+            let request = append.join(Bytes::new()).ok()?;
+            Reply::Appended(raft.append_entries(request).await.ok()?.into())
+        }
+        Call::PreVote(candidacy) if may_vote_for(candidacy.last) => {
+            raft.pre_vote(candidacy.into()).await.ok()?.into()
+        }
+        Call::Vote(candidacy) if may_vote_for(candidacy.last) => {
+            raft.vote(candidacy.into()).await.ok()?.into()
+        }
+        Call::Transfer { from, to, last } if node.gate.lock().is_open() => {
+            let request = TransferLeaderRequest::new(from.vote(true), to, last.map(Into::into));
+            raft.handle_transfer_leader(request).await.ok()?.ok()?;
+            Reply::Transferring
+        }
+        Call::Floor { boot } => {
+            let item = Item::Floor { origin: Origin { replica: peer, boot } };
+            let batch = Batch(borsh::to_vec(&item).ok()?.into());
+            Reply::Floor(raft.client_write(batch).await.ok()?.log_id.into())
+        }
+        Call::ReadIndex => Reply::ReadIndex(reads::index_as_leader(raft).await?),
+        Call::Digest { index } => Reply::Digest(node.progress.digest_at(index)?),
+        Call::Poll | Call::PreVote(_) | Call::Vote(_) | Call::Transfer { .. } => return None,
+    })
+}

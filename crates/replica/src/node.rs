@@ -1,0 +1,265 @@
+//! The raft thread: puts a replica together, runs its tasks, and takes it apart again.
+
+use std::{
+    collections::BTreeMap,
+    sync::{
+        Arc, OnceLock,
+        atomic::{AtomicBool, Ordering},
+    },
+    time::Duration,
+};
+
+use meterline_host::{Host, Listener, Priority};
+use meterline_protocol::SecretKey;
+use parking_lot::Mutex;
+use tokio::{
+    sync::{mpsc, oneshot, watch},
+    task::JoinSet,
+    time::{Instant, timeout},
+};
+
+use crate::{
+    Config, Error, Machine, ReplicaId, Status,
+    apply::{Applier, Peek, Progress, Worker},
+    audit,
+    checkpoint::Checkpoints,
+    error::Alarm,
+    gate::Gate,
+    lanes::{
+        Lanes, forward,
+        merge::{self, Inlet},
+    },
+    log::{DiskThreads, Log},
+    monitor,
+    net::{Peers, Report, server},
+    raft::{Raft, Runtime},
+    reads::{self, Barrier},
+    recover::{Recovered, recover},
+    rejoin,
+    threads::Threads,
+};
+
+/// What the tasks of the raft thread share.
+pub struct Node {
+    pub host: Host,
+    pub config: Arc<Config>,
+    pub boot: u64,
+    pub disk: DiskThreads,
+    pub log: Log,
+    pub checkpoints: Arc<Checkpoints>,
+    pub progress: Arc<Progress>,
+    pub peers: Arc<Peers>,
+    pub gate: Mutex<Gate>,
+    /// Set once the gate has a floor.
+    pub raft: OnceLock<Raft>,
+    pub inlet: Inlet,
+    pub is_stranded: AtomicBool,
+    is_stopping: AtomicBool,
+    status: watch::Sender<Status>,
+    /// Each peer's last answer to a poll, and when it was asked.
+    reports: Mutex<BTreeMap<ReplicaId, (Instant, Report)>>,
+}
+
+impl Node {
+    pub fn report(&self) -> Report {
+        Report {
+            boot: self.boot,
+            ballot: self.log.ballot(),
+            last: self.log.last(),
+            applied: self.progress.applied(),
+            lost_data: self.gate.lock().lost_data(),
+            leading: self.log.leader() == Some(self.config.id),
+            stranded: self.is_stranded.load(Ordering::Relaxed),
+            serving: self.status.borrow().serving,
+            disk_is_prompt: self.log.slow_for().is_zero(),
+            checkpointing: self.checkpoints.is_building.load(Ordering::Relaxed),
+        }
+    }
+
+    pub fn note_report(&self, peer: ReplicaId, asked: Instant, report: Option<Report>) {
+        match report {
+            Some(report) => self.reports.lock().insert(peer, (asked, report)),
+            None => self.reports.lock().remove(&peer),
+        };
+    }
+
+    /// From the peers that are answering.
+    pub fn reports(&self) -> Vec<(ReplicaId, Report)> {
+        self.reports_within(self.config.tuning.heartbeats(10))
+    }
+
+    pub fn reports_within(&self, age: Duration) -> Vec<(ReplicaId, Report)> {
+        let reports = self.reports.lock();
+        let fresh = reports.iter().filter(|(_, (asked, _))| asked.elapsed() < age);
+        fresh.map(|(peer, (_, report))| (*peer, *report)).collect()
+    }
+
+    pub fn publish(&self, mut status: Status) {
+        status.serving &= !self.is_stopping.load(Ordering::Relaxed);
+        self.status.send_if_modified(|old| {
+            if (old.leader, old.serving) != (status.leader, status.serving) {
+                let (replica, leader) = (self.config.id.0, status.leader.map(|id| id.0));
+                tracing::info!(replica, ?leader, serving = status.serving, "replica status");
+            }
+            std::mem::replace(old, status) != *old
+        });
+    }
+}
+
+/// What a [`crate::Replica`] hands to its raft thread.
+pub struct Parts<M: Machine> {
+    pub host: Host,
+    pub config: Arc<Config>,
+    pub key: SecretKey,
+    pub machine: M,
+    pub lanes: Arc<Lanes<M::Output>>,
+    pub progress: Arc<Progress>,
+    pub peeks: mpsc::Receiver<Peek<M>>,
+    pub barriers: mpsc::Receiver<Barrier>,
+    pub status: watch::Sender<Status>,
+    pub alarm: Alarm,
+}
+
+/// A change to `stop` asks for an orderly stop, and losing its sender for an abrupt one.
+/// It is dropped last of all, which is how the handle knows that we are done.
+pub async fn run<M: Machine>(
+    parts: Parts<M>,
+    started: oneshot::Sender<Result<(), Error>>,
+    mut stop: watch::Receiver<()>,
+) {
+    let (threads, lanes) = (Threads::new(parts.host.clone()), parts.lanes.clone());
+    let mut tasks = JoinSet::new();
+    let node = match assemble(parts, &threads, &mut tasks).await {
+        Ok(node) => node,
+        Err(error) => {
+            threads.join().await;
+            return drop(started.send(Err(error)));
+        }
+    };
+    let _ = started.send(Ok(()));
+
+    let is_orderly = tokio::select! {
+        biased;
+        error = node.disk.alarm.raised() => {
+            tracing::error!("this replica has stopped: {error}");
+            false
+        }
+        asked = stop.changed() => asked.is_ok(),
+    };
+    node.is_stopping.store(true, Ordering::Relaxed);
+    node.status.send_modify(|status| status.serving = false);
+    if is_orderly {
+        monitor::bow_out(&node, &lanes).await;
+    }
+    lanes.close();
+    tasks.shutdown().await;
+    node.publish(Status { applied: node.progress.applied(), ..Status::default() });
+    let wind_down = async {
+        if let Some(raft) = node.raft.get() {
+            let _ = raft.shutdown().await;
+        }
+        if is_orderly {
+            let _ = node.log.flush().await;
+        }
+    };
+    let _ = timeout(node.config.tuning.patience(), wind_down).await;
+    threads.join().await;
+    // Let the aborted tasks go, and the folder with them.
+    drop(node);
+    tokio::task::yield_now().await;
+}
+
+async fn assemble<M: Machine>(
+    parts: Parts<M>,
+    threads: &Threads,
+    tasks: &mut JoinSet<()>,
+) -> Result<Arc<Node>, Error> {
+    let Parts { host, config, key, machine, lanes, progress, peeks, barriers, status, alarm } =
+        parts;
+    let disk = DiskThreads::start(threads, alarm.clone());
+    let (log, checkpoints, lost_data) = open_disk(&host, &config, threads, &disk).await?;
+    let listener = host.net.listen(&config.listen, &key).await;
+    let listener = listener.map_err(|error| Error::Listen(error.to_string()))?;
+
+    let (applier, mut jobs) = Applier::new(checkpoints.clone());
+    let mut worker = Worker::new(machine, log.clone(), lanes.clone(), progress.clone(), peeks);
+    threads.spawn("machine", Priority::Foreground, async move {
+        let _ = alarm.check(worker.run(&mut jobs).await);
+    });
+    let node = Arc::new(Node {
+        boot: lanes.origin.boot,
+        peers: Arc::new(Peers::new(&host, config.clone(), key)),
+        gate: Mutex::new(Gate::new(&config, lost_data)),
+        raft: OnceLock::new(),
+        inlet: Inlet::closed(),
+        is_stranded: false.into(),
+        is_stopping: false.into(),
+        reports: Mutex::default(),
+        host,
+        config,
+        disk,
+        log,
+        checkpoints,
+        progress,
+        status,
+    });
+    start_tasks(tasks, &node, listener, lanes, applier, barriers);
+    Ok(node)
+}
+
+async fn open_disk(
+    host: &Host,
+    config: &Arc<Config>,
+    threads: &Threads,
+    disk: &DiskThreads,
+) -> Result<(Log, Arc<Checkpoints>, bool), Error> {
+    let (folder, members, chores) = (host.disk.clone(), config.clone(), disk.chores.clone());
+    let recovered = disk.reader.run(async move { Ok(recover(&*folder, &members, chores).await) });
+    let Recovered { log, checkpoint, lost_data } = recovered.await??;
+    let log = Log::open(host, &config.tuning, threads, disk.clone(), log).await?;
+    if let Some(last) = checkpoint.as_ref().and_then(|checkpoint| checkpoint.header.last) {
+        log.align(last);
+    }
+    log.flush().await?;
+    let pace = config.tuning.checkpoint_bytes_per_s;
+    Ok((log, Arc::new(Checkpoints::new(host.clone(), disk.clone(), pace, checkpoint)), lost_data))
+}
+
+fn start_tasks<O: Send + 'static>(
+    tasks: &mut JoinSet<()>,
+    node: &Arc<Node>,
+    listener: Box<dyn Listener>,
+    lanes: Arc<Lanes<O>>,
+    applier: Applier,
+    barriers: mpsc::Receiver<Barrier>,
+) {
+    tasks.spawn(server::run(node.clone(), listener));
+    tasks.spawn(monitor::run(node.clone(), lanes.clone()));
+    tasks.spawn(forward::run(node.clone(), lanes));
+    tasks.spawn(audit::run(node.clone()));
+    for peer in node.config.others() {
+        tasks.spawn(monitor::follow_peer(node.clone(), peer));
+    }
+    let (node, seed) = (node.clone(), node.host.system.random());
+    tasks.spawn(Runtime::scope(seed, async move {
+        if let Err(error) = take_part(&node, applier, barriers).await {
+            node.disk.alarm.raise(error);
+        }
+    }));
+}
+
+/// All that needs Raft.
+async fn take_part(
+    node: &Arc<Node>,
+    applier: Applier,
+    barriers: mpsc::Receiver<Barrier>,
+) -> Result<(), Error> {
+    let raft = rejoin::start_raft(node, applier).await?;
+    let raft = node.raft.get_or_init(|| raft);
+    let mut tasks = JoinSet::new();
+    tasks.spawn(merge::run(node.clone(), raft.clone()));
+    tasks.spawn(reads::run(node.clone(), raft.clone(), barriers));
+    rejoin::catch_up(node, raft).await?;
+    tasks.join_all().await;
+    Ok(())
+}

@@ -1,0 +1,130 @@
+//! Takes a replica through the restart gate (R7), and starts Raft on the way.
+
+use std::{sync::Arc, time::Duration};
+
+use futures_util::future::join_all;
+use openraft::raft::VoteRequest;
+use tokio::time::{Instant, sleep};
+
+use crate::{
+    Error,
+    apply::Applier,
+    gate::{Floor, Step},
+    net::{Call, Network, Reply},
+    node::Node,
+    raft::{self, Position, Raft},
+    recover,
+};
+
+const NEW_FLOOR_EVERY: Duration = Duration::from_secs(1);
+const FIRST_COMPLAINT: Duration = Duration::from_secs(2);
+const COMPLAIN_EVERY: Duration = Duration::from_secs(10);
+
+/// Waits for a floor, then starts Raft, which will follow a leader but not stand for election.
+pub async fn start_raft(node: &Node, applier: Applier) -> Result<Raft, Error> {
+    if node.config.skip_restart_gate {
+        tracing::warn!(
+            "skip_restart_gate is set: if this disk is old or damaged, data that was confirmed as \
+             saved can be lost. Remove the setting as soon as this replica is up"
+        );
+    }
+    let floor = find_floor(node).await;
+    // A checkpoint can reach the disk ahead of the vote for the leader that sent it.
+    let ballot = floor.ballot.max(node.log.last().unwrap_or_default().leader);
+    if ballot > node.log.ballot() {
+        node.log.store_vote(ballot.vote(false)).await?;
+    }
+    node.gate.lock().adopt(floor);
+
+    let network =
+        Network { peers: node.peers.clone(), log: node.log.clone(), disk: node.disk.clone() };
+    let settings = Arc::new(raft::settings(&node.config.tuning));
+    let raft = Raft::new(node.config.id, settings, network, node.log.clone(), applier).await;
+    raft.map_err(|error| Error::Raft(error.to_string()))
+}
+
+/// Waits until the synced log has reached the floor, then lets Raft stand for election.
+pub async fn catch_up(node: &Node, raft: &Raft) -> Result<(), Error> {
+    let lost_data = node.gate.lock().lost_data();
+    let mut synced = node.log.synced();
+    let reached = async {
+        while !node.gate.lock().synced(*synced.borrow_and_update()) {
+            // With a timeout, since a new floor may be lower.
+            let _ = tokio::time::timeout(node.config.tuning.heartbeats(1), synced.changed()).await;
+        }
+    };
+    tokio::select! {
+        biased;
+        () = reached => {}
+        () = renew_floor(node, raft) => {}
+    }
+    raft.runtime_config().elect(true);
+    if lost_data {
+        let disk = node.host.disk.clone();
+        node.disk
+            .chores
+            .run(async move { recover::remove_note(&*disk, recover::LOST).await })
+            .await?;
+        tracing::info!("this replica has been repaired");
+    }
+    Ok(())
+}
+
+/// The floor may name an entry that was never committed and that no leader will send.
+async fn renew_floor(node: &Node, raft: &Raft) {
+    loop {
+        sleep(NEW_FLOOR_EVERY).await;
+        let floor = find_floor(node).await;
+        if floor.ballot > node.log.ballot() {
+            // Raft owns the vote now. It takes a higher one from a candidate with a longer log,
+            // unless it hears from a leader; then we keep the old floor for another second.
+            let longest = Position { leader: floor.ballot, index: u64::MAX - 1 };
+            let _ =
+                raft.vote(VoteRequest::new(floor.ballot.vote(false), Some(longest.into()))).await;
+        }
+        if floor.ballot <= node.log.ballot() && node.log.flush().await.is_ok() {
+            node.gate.lock().adopt(floor);
+        }
+    }
+}
+
+async fn find_floor(node: &Node) -> Floor {
+    let mut complain_at = Instant::now() + FIRST_COMPLAINT;
+    loop {
+        let poll = async |peer| (peer, node.peers.poll(peer).await);
+        let round = join_all(node.config.others().map(poll)).await;
+        let step = node.gate.lock().polled(&round);
+        match step {
+            Step::Found(floor) => return floor,
+            Step::Confirm => continue,
+            Step::AskLeader(leader) => {
+                let call = Call::Floor { boot: node.boot };
+                if let Ok(Reply::Floor(entry)) = node.peers.call(leader, &call).await {
+                    return Floor::committed(entry);
+                }
+            }
+            Step::Wait | Step::MajorityLost => {}
+        }
+        if Instant::now() >= complain_at {
+            complain(node, step);
+            complain_at = Instant::now() + COMPLAIN_EVERY;
+        }
+        sleep(node.config.tuning.heartbeats(1)).await;
+    }
+}
+
+fn complain(node: &Node, step: Step) {
+    let gate = node.gate.lock();
+    let missing: Vec<_> = gate.waiting_for().iter().map(|id| id.0).collect();
+    if step == Step::MajorityLost {
+        tracing::error!(
+            "most replicas have an empty or damaged disk, so confirmed data may be gone. Bring back \
+             a disk, or set skip_restart_gate on each replica to carry on with what is left"
+        );
+    } else if !missing.is_empty() {
+        tracing::warn!(
+            "waiting to hear from replicas {missing:?}, to be sure that this disk is not old. Start \
+             them; if they are gone for good, see skip_restart_gate"
+        );
+    }
+}

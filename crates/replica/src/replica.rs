@@ -1,0 +1,162 @@
+//! The handle through which a node uses its replica.
+
+use std::{sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use meterline_host::{Host, Priority};
+use meterline_protocol::SecretKey;
+use tokio::sync::{mpsc, oneshot, watch};
+
+use crate::{
+    Config, Error, Lane, Machine, ReplicaId, Unknown,
+    apply::{Peek, Progress},
+    error::Alarm,
+    lanes::{Lanes, Origin},
+    node::{self, Parts},
+    reads::{self, Barrier},
+};
+
+/// Refreshed once a heartbeat, and when the leader changes.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Status {
+    /// The leader, if one has been heard from lately.
+    pub leader: Option<ReplicaId>,
+    pub leading: bool,
+    /// Past the restart gate, in touch with a leader, and not lagging. Otherwise, clients are
+    /// better off elsewhere. Lanes keep their promises either way.
+    pub serving: bool,
+    /// Those whose silence keeps this replica behind the restart gate.
+    pub waiting_for: Vec<ReplicaId>,
+    /// The index of the last log entry applied here.
+    pub applied: u64,
+}
+
+/// Cheap to clone, and usable from any thread's runtime. Dropping the last one stops the replica
+/// abruptly.
+pub struct Replica<M: Machine>(Arc<Inner<M>>);
+
+struct Inner<M: Machine> {
+    deadline: Duration,
+    lanes: Arc<Lanes<M::Output>>,
+    progress: Arc<Progress>,
+    peeks: mpsc::Sender<Peek<M>>,
+    barriers: mpsc::Sender<Barrier>,
+    status: watch::Sender<Status>,
+    alarm: Alarm,
+    stop: watch::Sender<()>,
+}
+
+impl<M: Machine> Clone for Replica<M> {
+    fn clone(&self) -> Self {
+        Self(self.0.clone())
+    }
+}
+
+impl<M: Machine> Replica<M> {
+    /// Returns once the disk has been checked, without waiting for any peer.
+    /// `machine` is the group's state before its first command.
+    pub async fn start(
+        host: Host,
+        config: Config,
+        key: SecretKey,
+        machine: M,
+    ) -> Result<Self, Error> {
+        config.check()?;
+        if config.member(config.id).is_some_and(|member| member.key != key.public()) {
+            return Err(Error::Config("this replica's key is not the one listed for its id"));
+        }
+        let (peeks, peek_queue) = mpsc::channel(reads::WAITING);
+        let (barriers, barrier_queue) = mpsc::channel(reads::WAITING);
+        let inner = Inner {
+            deadline: Duration::from_millis(config.tuning.deadline_ms),
+            lanes: Arc::new(Lanes::new(Origin { replica: config.id, boot: host.system.random() })),
+            progress: Arc::default(),
+            peeks,
+            barriers,
+            status: watch::Sender::default(),
+            alarm: Alarm::default(),
+            stop: watch::Sender::default(),
+        };
+        let parts = Parts {
+            host: host.clone(),
+            config: Arc::new(config),
+            key,
+            machine,
+            lanes: inner.lanes.clone(),
+            progress: inner.progress.clone(),
+            peeks: peek_queue,
+            barriers: barrier_queue,
+            status: inner.status.clone(),
+            alarm: inner.alarm.clone(),
+        };
+        let (started, outcome) = oneshot::channel();
+        host.spawn("raft", Priority::Foreground, node::run(parts, started, inner.stop.subscribe()));
+        outcome.await.map_err(|_| Error::Raft("its thread ended".into()))??;
+        Ok(Self(Arc::new(inner)))
+    }
+
+    /// A new lane. With 65,536 already open, or after a stop, it is broken from the start.
+    pub fn lane(&self) -> Lane<M::Output> {
+        self.0.lanes.lane()
+    }
+
+    /// Applies one command, at most once.
+    ///
+    /// # Panics
+    /// If the command is longer than [`crate::MAX_COMMAND_BYTES`].
+    pub async fn propose(&self, command: Bytes) -> Result<M::Output, Unknown> {
+        let mut lane = self.lane();
+        lane.propose(command).expect("a new lane has room");
+        self.in_time(async move { lane.next().await.ok() }).await
+    }
+
+    /// Looks at a state that holds every command whose output anybody had before this call.
+    pub async fn read<T: Send + 'static>(
+        &self,
+        look: impl FnOnce(&M) -> T + Send + 'static,
+    ) -> Result<T, Unknown> {
+        self.in_time(async {
+            let (barrier, index) = oneshot::channel();
+            self.0.barriers.send(barrier).await.ok()?;
+            self.0.progress.reach(index.await.ok()?).await;
+            self.look(look).await
+        })
+        .await
+    }
+
+    /// Looks at this replica's copy, which may lag. Commands wait meanwhile, so be brief.
+    pub async fn peek<T: Send + 'static>(
+        &self,
+        look: impl FnOnce(&M) -> T + Send + 'static,
+    ) -> Result<T, Unknown> {
+        self.in_time(self.look(look)).await
+    }
+
+    pub fn status(&self) -> watch::Receiver<Status> {
+        self.0.status.subscribe()
+    }
+
+    /// Hands over leadership, lets commands in flight finish, and waits for every thread to end.
+    pub async fn stop(&self) {
+        self.0.stop.send_replace(());
+        self.0.stop.closed().await;
+    }
+
+    /// Resolves if the replica had to stop by itself. The node should then exit.
+    pub async fn failed(&self) -> Error {
+        self.0.alarm.raised().await
+    }
+
+    async fn look<T: Send + 'static>(
+        &self,
+        look: impl FnOnce(&M) -> T + Send + 'static,
+    ) -> Option<T> {
+        let (reply, seen) = oneshot::channel();
+        self.0.peeks.send(Box::new(|machine| drop(reply.send(look(machine))))).await.ok()?;
+        seen.await.ok()
+    }
+
+    async fn in_time<T>(&self, work: impl Future<Output = Option<T>>) -> Result<T, Unknown> {
+        tokio::time::timeout(self.0.deadline, work).await.ok().flatten().ok_or(Unknown)
+    }
+}

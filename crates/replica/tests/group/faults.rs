@@ -1,0 +1,171 @@
+//! A real disk and network, with switches.
+
+use std::{
+    io,
+    pin::Pin,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, AtomicU32, Ordering::Relaxed},
+    },
+    task::{Context, Poll},
+    time::Duration,
+};
+
+use async_trait::async_trait;
+use meterline_host::{Disk, File, Incoming, Listener, Net, Stream, Tls};
+use meterline_protocol::{PublicKey, SecretKey};
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+
+#[derive(Default)]
+pub struct Faults {
+    pub slow_disk: AtomicBool,
+    pub full_disk: AtomicBool,
+    pub failing_sync: AtomicBool,
+    /// Odd while cut off. A stream works only in the era it was opened in, and then falls silent.
+    era: AtomicU32,
+}
+
+impl Faults {
+    /// Cuts the replica off, or lets it make new connections again.
+    pub fn toggle_network(&self) {
+        self.era.fetch_add(1, Relaxed);
+    }
+}
+
+pub struct Faulty<T>(pub T, pub Arc<Faults>);
+
+impl<T> Faulty<T> {
+    fn file(&self, file: Arc<dyn File>) -> Arc<dyn File> {
+        Arc::new(Faulty(file, self.1.clone()))
+    }
+}
+
+#[async_trait]
+impl Disk for Faulty<Arc<dyn Disk>> {
+    fn list(&self) -> io::Result<Vec<String>> {
+        self.0.list()
+    }
+
+    fn create(&self, name: &str) -> io::Result<Arc<dyn File>> {
+        Ok(self.file(self.0.create(name)?))
+    }
+
+    fn open(&self, name: &str) -> io::Result<Arc<dyn File>> {
+        Ok(self.file(self.0.open(name)?))
+    }
+
+    fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+        self.0.rename(from, to)
+    }
+
+    fn remove(&self, name: &str) -> io::Result<()> {
+        self.0.remove(name)
+    }
+
+    async fn sync(&self) -> io::Result<()> {
+        self.0.sync().await
+    }
+}
+
+#[async_trait]
+impl File for Faulty<Arc<dyn File>> {
+    fn size(&self) -> io::Result<u64> {
+        self.0.size()
+    }
+
+    fn resize(&self, size: u64) -> io::Result<()> {
+        self.0.resize(size)
+    }
+
+    fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
+        self.0.read_at(buffer, offset)
+    }
+
+    fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
+        if self.1.full_disk.load(Relaxed) {
+            self.0.write_at(&bytes[..bytes.len().min(20)], offset)?;
+            return Err(io::ErrorKind::StorageFull.into());
+        }
+        self.0.write_at(bytes, offset)
+    }
+
+    async fn sync(&self) -> io::Result<()> {
+        if self.1.slow_disk.load(Relaxed) {
+            tokio::time::sleep(Duration::from_millis(200)).await;
+        }
+        if self.1.failing_sync.load(Relaxed) {
+            return Err(io::Error::other("sync failed"));
+        }
+        self.0.sync().await
+    }
+}
+
+#[async_trait]
+impl Net for Faulty<Tls> {
+    async fn listen(&self, address: &str, key: &SecretKey) -> io::Result<Box<dyn Listener>> {
+        Ok(Box::new(Faulty(self.0.listen(address, key).await?, self.1.clone())))
+    }
+
+    async fn dial(
+        &self,
+        to: &str,
+        theirs: PublicKey,
+        ours: Option<&SecretKey>,
+    ) -> io::Result<Stream> {
+        Ok(Wire::around(self.0.dial(to, theirs, ours).await?, &self.1))
+    }
+}
+
+#[async_trait]
+impl Listener for Faulty<Box<dyn Listener>> {
+    async fn accept(&mut self) -> Box<dyn Incoming> {
+        Box::new(Faulty(self.0.accept().await, self.1.clone()))
+    }
+}
+
+#[async_trait]
+impl Incoming for Faulty<Box<dyn Incoming>> {
+    async fn secure(self: Box<Self>) -> io::Result<(Stream, Option<PublicKey>)> {
+        let (stream, key) = self.0.secure().await?;
+        Ok((Wire::around(stream, &self.1), key))
+    }
+}
+
+struct Wire {
+    stream: Stream,
+    faults: Arc<Faults>,
+    era: u32,
+}
+
+impl Wire {
+    fn around(stream: Stream, faults: &Arc<Faults>) -> Stream {
+        Box::new(Self { stream, faults: faults.clone(), era: faults.era.load(Relaxed) & !1 })
+    }
+
+    fn live(&mut self) -> Poll<Pin<&mut Stream>> {
+        let is_live = self.faults.era.load(Relaxed) == self.era;
+        if is_live { Poll::Ready(Pin::new(&mut self.stream)) } else { Poll::Pending }
+    }
+}
+
+type Polled<T> = Poll<io::Result<T>>;
+
+impl AsyncRead for Wire {
+    fn poll_read(mut self: Pin<&mut Self>, cx: &mut Context, into: &mut ReadBuf) -> Polled<()> {
+        std::task::ready!(self.live()).poll_read(cx, into)
+    }
+}
+
+impl AsyncWrite for Wire {
+    fn poll_write(mut self: Pin<&mut Self>, cx: &mut Context, bytes: &[u8]) -> Polled<usize> {
+        std::task::ready!(self.live()).poll_write(cx, bytes)
+    }
+
+    fn poll_flush(mut self: Pin<&mut Self>, cx: &mut Context) -> Polled<()> {
+        std::task::ready!(self.live()).poll_flush(cx)
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, cx: &mut Context) -> Polled<()> {
+        std::task::ready!(self.live()).poll_shutdown(cx)
+    }
+}

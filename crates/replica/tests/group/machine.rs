@@ -1,0 +1,81 @@
+//! A machine that remembers every command, so that a test can see any loss, repeat or reordering.
+
+use std::{
+    io,
+    ops::Range,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+};
+
+use bytes::Bytes;
+use meterline_replica::Machine;
+
+const COMMANDS_PER_CHUNK: usize = 100;
+
+/// Command number `count` of one `writer`.
+pub fn command(writer: u32, count: u32) -> Bytes {
+    let id = u64::from(writer) << 32 | u64::from(count);
+    id.to_le_bytes().repeat(1 + count as usize % 64).into()
+}
+
+#[derive(Default)]
+pub struct Tape {
+    ids: Vec<u64>,
+    digest: u64,
+    saving: Range<usize>,
+    /// Makes it get the next command wrong, like bad memory.
+    pub glitch: Arc<AtomicBool>,
+}
+
+impl Tape {
+    pub fn len(&self) -> usize {
+        self.ids.len()
+    }
+
+    /// The counts of one writer's commands, in the order applied.
+    pub fn of(&self, writer: u32) -> Vec<u32> {
+        self.ids.iter().filter(|id| *id >> 32 == u64::from(writer)).map(|id| *id as u32).collect()
+    }
+
+    fn push(&mut self, id: u64) {
+        self.ids.push(id);
+        self.digest = (self.digest ^ id).wrapping_mul(0x9e37_79b9_7f4a_7c15).rotate_left(29);
+    }
+}
+
+impl Machine for Tape {
+    /// The command's count.
+    type Output = u32;
+
+    fn apply(&mut self, command: &[u8]) -> u32 {
+        let id = u64::from_le_bytes(*command.last_chunk().unwrap());
+        self.push(id ^ u64::from(self.glitch.swap(false, Ordering::Relaxed)));
+        id as u32
+    }
+
+    fn digest(&self) -> u64 {
+        self.digest
+    }
+
+    fn begin_checkpoint(&mut self) {
+        self.saving = 0..self.ids.len();
+    }
+
+    fn next_chunk(&mut self) -> Option<Vec<u8>> {
+        let ids = self.saving.by_ref().take(COMMANDS_PER_CHUNK).map(|at| self.ids[at]);
+        Some(ids.flat_map(u64::to_le_bytes).collect::<Vec<_>>()).filter(|chunk| !chunk.is_empty())
+    }
+
+    fn begin_restore(&mut self) {
+        *self = Self { glitch: self.glitch.clone(), ..Self::default() };
+    }
+
+    fn restore_chunk(&mut self, chunk: &[u8]) -> io::Result<()> {
+        chunk.as_chunks().0.iter().for_each(|id| self.push(u64::from_le_bytes(*id)));
+        Ok(())
+    }
+
+    fn finish_restore(&mut self) {}
+}

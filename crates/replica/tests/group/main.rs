@@ -1,0 +1,9 @@
+//! Groups of replicas on loopback sockets and real folders.
+
+mod failover;
+mod faults;
+mod harness;
+mod lanes;
+mod machine;
+mod repair;
+mod strangers;

@@ -1,0 +1,160 @@
+//! Empty, old and damaged disks, and a machine that goes wrong.
+
+use std::{fs, path::Path, sync::atomic::Ordering::Relaxed, time::Duration};
+
+use meterline_replica::{Broken, Error, ReplicaId};
+use tokio::time::sleep;
+
+use crate::{
+    harness::{Group, soon, until},
+    machine::command,
+};
+
+/// Long enough for several elections, if the gate allowed any.
+const A_WHILE: Duration = Duration::from_secs(2);
+
+fn flip(file: &Path, offset: usize) {
+    let mut bytes = fs::read(file).unwrap();
+    bytes[offset] ^= 0x10;
+    fs::write(file, bytes).unwrap();
+}
+
+/// Writes on until `holder` has purged all the log that it has now. Returns the new count.
+async fn write_past_a_purge(group: &Group, holder: usize, mut written: u32) -> u32 {
+    let newest = group.files(holder, "log-").pop().unwrap();
+    until("a purge", async || {
+        group.write(holder, 1, written..written + 50).await;
+        written += 50;
+        (!newest.exists()).then_some(written)
+    })
+    .await
+}
+
+#[tokio::test]
+async fn a_replica_repairs_itself_whatever_became_of_its_disk() {
+    let harms: [fn(&Group, usize); 6] = [
+        Group::wipe,
+        Group::rewind,
+        |group, id| flip(&group.files(id, "checkpoint")[0], 200),
+        |group, id| fs::remove_file(&group.files(id, "checkpoint")[0]).unwrap(),
+        |group, id| flip(&group.files(id, "log-")[0], 20),
+        |group, id| group.files(id, "log-").iter().for_each(|file| fs::remove_file(file).unwrap()),
+    ];
+    let group = Group::created(3).await;
+    group.back_up(0);
+    let mut group = group.started().await;
+    let mut written = write_past_a_purge(&group, group.leader().await, 0).await;
+    for harm in harms {
+        until("a checkpoint", async || {
+            group.write(group.leader().await, 1, written..written + 10).await;
+            written += 10;
+            group.files(0, "checkpoint").pop()
+        })
+        .await;
+        group.kill([0]).await;
+        harm(&group, 0);
+        group.start([0]).await;
+        group.until_status(0, "serving", |status| status.serving).await;
+        group.expect(&[(1, written)]).await;
+    }
+}
+
+/// The case that R7 exists for: of the two that confirmed a command, one is down and the other
+/// has forgotten it. Without the gate, that one and the third would carry on without it.
+#[tokio::test]
+async fn a_replica_with_an_old_disk_waits_for_the_one_that_remembers() {
+    let group = Group::created(3).await;
+    group.back_up(1);
+    let mut group = group.started().await;
+    group.nodes[2].faults.toggle_network();
+    group.write(0, 1, 0..5).await;
+    group.kill([0, 1]).await;
+    group.rewind(1);
+    group.nodes[2].faults.toggle_network();
+    group.start([1]).await;
+
+    group.until_status(1, "waiting", |status| status.waiting_for == [ReplicaId(0)]).await;
+    sleep(A_WHILE).await;
+    assert!(!group.status(1).serving && !group.status(2).serving);
+    group.start([0]).await;
+    group.expect(&[(1, 5)]).await;
+}
+
+#[tokio::test]
+async fn with_one_of_five_down_another_rejoins_through_the_leader() {
+    let mut group = Group::serving(5).await;
+    group.write(0, 1, 0..5).await;
+    group.kill([3, 4]).await;
+    group.wipe(3);
+    group.start([3]).await;
+    group.until_status(3, "serving", |status| status.serving).await;
+    group.expect(&[(1, 5)]).await;
+}
+
+#[tokio::test]
+async fn a_group_that_lost_most_of_its_disks_waits_for_an_operator() {
+    let mut group = Group::serving(3).await;
+    group.write(0, 1, 0..5).await;
+    group.expect(&[(1, 5)]).await;
+    group.kill(group.all()).await;
+    group.wipe(1);
+    group.wipe(2);
+    group.start(group.all()).await;
+    sleep(A_WHILE).await;
+    assert!(group.all().all(|id| group.status(id).leader.is_none()));
+
+    group.kill(group.all()).await;
+    group.nodes.iter_mut().for_each(|node| node.config.skip_restart_gate = true);
+    group.start([0, 1]).await;
+    group.expect(&[(1, 5)]).await;
+}
+
+#[tokio::test]
+async fn a_group_of_one_refuses_to_start_from_a_damaged_disk() {
+    let harms: [fn(&Group); 3] = [
+        |group| group.wipe(0),
+        |group| flip(&group.files(0, "checkpoint")[0], 200),
+        |group| flip(&group.files(0, "log-")[0], 20),
+    ];
+    let mut group = Group::serving(1).await;
+    let written = write_past_a_purge(&group, 0, 0).await;
+    group.kill([0]).await;
+    group.back_up(0);
+    for harm in harms {
+        harm(&group);
+        let files = group.files(0, "");
+        assert!(matches!(group.try_start(0).await, Err(Error::BeyondRepair(_))));
+        assert_eq!(group.files(0, ""), files, "what is left is evidence");
+        group.rewind(0);
+    }
+    group.start([0]).await;
+    group.expect(&[(1, written)]).await;
+}
+
+#[tokio::test]
+async fn a_replica_whose_results_differ_stops_and_returns_with_the_majoritys() {
+    let mut group = Group::serving(3).await;
+    group.nodes[0].glitch.store(true, Relaxed);
+    group.write(1, 1, 0..5).await;
+    assert!(matches!(soon("a failure", group.replica(0).failed()).await, Error::Diverged(_)));
+    group.kill([0]).await;
+    let old_log = group.files(0, "log-");
+    group.start([0]).await;
+    assert!(old_log.iter().all(|file| !file.exists()));
+    group.expect(&[(1, 5)]).await;
+}
+
+#[tokio::test]
+async fn a_replica_that_was_cut_off_for_long_is_sent_a_checkpoint_and_its_lanes_carry_on() {
+    let group = Group::serving(3).await;
+    let (leader, follower) = (group.leader().await, group.follower().await);
+    group.nodes[follower].faults.toggle_network();
+    let mut lane = group.replica(follower).lane();
+    lane.propose(command(2, 0)).unwrap();
+    let written = write_past_a_purge(&group, leader, 0).await;
+    group.nodes[follower].faults.toggle_network();
+    group.until_status(follower, "serving", |status| status.serving).await;
+    // It may be applied before the checkpoint is made, and then its output is lost.
+    assert!(matches!(soon("an outcome", lane.next()).await, Ok(0) | Err(Broken)));
+    group.expect(&[(1, written), (2, 1)]).await;
+}
