@@ -1,0 +1,262 @@
+//! One client's connection.
+//!
+//! Its memory is bounded whatever the client does: one frame being read, a fixed number of small
+//! unanswered requests, and one batch of replies. An answer is looked up only when it can be sent.
+
+use std::{convert::Infallible, io, sync::Arc, time::Duration};
+
+use futures_util::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
+use meterline_host::{Incoming, Stream, frame};
+use meterline_protocol::{
+    Height, LedgerId, VERSION,
+    ledger::{
+        Status,
+        wire::{Goodbye, MAX_REQUEST, MAX_UNANSWERED, Query, Reply, Request},
+    },
+};
+use meterline_replica::{Replica, ReplicaId};
+use tokio::{
+    io::{AsyncRead, AsyncWrite, AsyncWriteExt},
+    sync::{mpsc, watch},
+    time::{Instant, MissedTickBehavior, interval, timeout},
+};
+
+use crate::{
+    intake::Intake,
+    machine::{Mock, Verdict, View},
+};
+
+/// How long a client may take over its greeting, or over reading one batch of replies.
+const PATIENCE: Duration = Duration::from_secs(10);
+/// How long a query waits for a block.
+const HOLD: Duration = Duration::from_secs(5);
+const HEARTBEAT: Duration = Duration::from_millis(500);
+/// Requests that are read before the writing half has taken them up.
+const READ_AHEAD: usize = 16;
+/// Replies that are ready together are written together, up to about this many bytes.
+const BATCH: usize = 16 << 10;
+
+/// What connections share.
+pub struct Node {
+    pub id: ReplicaId,
+    pub ledger: LedgerId,
+    pub replica: Replica<Mock>,
+    pub view: View,
+    pub intake: Intake,
+}
+
+/// A request that is ready to be answered.
+enum Ready {
+    Submit { id: u32, verdict: Option<Verdict> },
+    Ask { id: u32, query: Option<Query> },
+    Status { id: u32 },
+}
+
+/// Why a connection ends, and so its last words.
+struct End(Option<Reply>);
+
+impl From<Goodbye> for End {
+    fn from(goodbye: Goodbye) -> Self {
+        Self(Some(Reply::Goodbye(goodbye)))
+    }
+}
+
+impl From<frame::Error> for End {
+    fn from(error: frame::Error) -> Self {
+        match error {
+            frame::Error::Closed | frame::Error::Io(_) => Self(None),
+            _ => Goodbye::Malformed(error.to_string()).into(),
+        }
+    }
+}
+
+/// `heard` is kept at the time of the newest request.
+pub async fn serve(incoming: Box<dyn Incoming>, node: Arc<Node>, heard: watch::Sender<Instant>) {
+    let Ok(Ok((stream, _))) = timeout(PATIENCE, incoming.secure()).await else { return };
+    let (from, to) = tokio::io::split::<Stream>(stream);
+    let mut ear = Ear { from, reader: frame::Reader::new(MAX_REQUEST), heard };
+    let mut mouth = Mouth { to, bytes: Vec::new(), written: 0 };
+    let Err(End(Some(last))) = node.converse(&mut ear, &mut mouth).await else { return };
+    frame::put(&mut mouth.bytes, &last);
+    if mouth.flush().await.is_ok() {
+        // Closing with unread input resets the connection, which could lose those words.
+        let linger = async {
+            mouth.to.shutdown().await?;
+            tokio::io::copy(&mut ear.from, &mut tokio::io::sink()).await
+        };
+        let _ = timeout(HEARTBEAT, linger).await;
+    }
+}
+
+impl Node {
+    async fn converse(
+        &self,
+        ear: &mut Ear<impl AsyncRead + Unpin>,
+        mouth: &mut Mouth<impl AsyncWrite + Unpin>,
+    ) -> Result<Infallible, End> {
+        timeout(PATIENCE, self.greet(ear)).await.map_err(|_| End(None))??;
+        frame::put(&mut mouth.bytes, &Reply::Welcome { height: self.view.height() });
+        let (requests, mut waiting) = mpsc::channel(READ_AHEAD);
+        let mut status = self.replica.status();
+        tokio::select! {
+            biased;
+            _ = status.wait_for(|status| !status.serving) => Err(Goodbye::Elsewhere.into()),
+            ended = self.listen(ear, requests) => ended,
+            ended = self.speak(mouth, &mut waiting) => ended,
+        }
+    }
+
+    async fn greet(&self, ear: &mut Ear<impl AsyncRead + Unpin>) -> Result<(), End> {
+        let goodbye = match ear.next().await? {
+            Request::Status { id } => return Err(End(Some(self.status(id)))),
+            Request::Hello { version, .. } if version != VERSION => {
+                Goodbye::Version { speaks: VERSION }
+            }
+            Request::Hello { ledger, .. } if ledger != self.ledger => {
+                Goodbye::WrongLedger { ledger: self.ledger }
+            }
+            Request::Hello { .. } => {
+                // The read is a barrier: a new client sees whatever an earlier one did.
+                let serving = self.replica.status().borrow().serving;
+                if serving && self.replica.read(|_| ()).await.is_ok() {
+                    return Ok(());
+                }
+                Goodbye::Elsewhere
+            }
+            _ => Goodbye::Malformed("open with a hello".into()),
+        };
+        Err(goodbye.into())
+    }
+
+    async fn listen(
+        &self,
+        ear: &mut Ear<impl AsyncRead + Unpin>,
+        requests: mpsc::Sender<BoxFuture<'static, Ready>>,
+    ) -> Result<Infallible, End> {
+        loop {
+            let room = requests.reserve().await.map_err(|_| End(None))?;
+            room.send(match ear.next().await? {
+                Request::Hello { .. } => Err(Goodbye::Malformed("say hello only once".into()))?,
+                Request::Submit { id, transaction } => {
+                    let decided = self.intake.offer(transaction).await;
+                    decided.map(move |verdict| Ready::Submit { id, verdict: verdict.ok() }).boxed()
+                }
+                Request::Ask { id, at_least, query } => {
+                    let needed = match query {
+                        Query::Block { height, .. } => height.max(at_least),
+                        Query::Feed { from, .. } => from.height.max(at_least),
+                        _ => at_least,
+                    };
+                    let reached = reach(self.view.clone(), needed);
+                    reached.map(move |ok| Ready::Ask { id, query: ok.then_some(query) }).boxed()
+                }
+                Request::Status { id } => async move { Ready::Status { id } }.boxed(),
+            });
+        }
+    }
+
+    async fn speak(
+        &self,
+        mouth: &mut Mouth<impl AsyncWrite + Unpin>,
+        waiting: &mut mpsc::Receiver<BoxFuture<'static, Ready>>,
+    ) -> Result<Infallible, End> {
+        let (mut unanswered, mut tip) = (FuturesUnordered::new(), self.view.tip.clone());
+        let mut heartbeat = interval(HEARTBEAT);
+        heartbeat.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        loop {
+            let room = unanswered.len() < MAX_UNANSWERED;
+            let reply = tokio::select! {
+                biased;
+                _ = heartbeat.tick() => Reply::Tip { height: self.view.height() },
+                Ok(()) = tip.changed() => Reply::Tip { height: self.view.height() },
+                Some(ready) = unanswered.next() => self.answer(ready)?,
+                Some(request) = waiting.recv(), if room => {
+                    unanswered.push(request);
+                    continue;
+                }
+                () = std::future::ready(()), if !mouth.bytes.is_empty() => {
+                    mouth.flush().await?;
+                    continue;
+                }
+            };
+            frame::put(&mut mouth.bytes, &reply);
+            if mouth.bytes.len() >= BATCH {
+                mouth.flush().await?;
+                tokio::task::yield_now().await;
+            }
+        }
+    }
+
+    fn answer(&self, ready: Ready) -> Result<Reply, Goodbye> {
+        Ok(match ready {
+            Ready::Submit { id, verdict } => {
+                Reply::Submitted { id, result: verdict.ok_or(Goodbye::Elsewhere)? }
+            }
+            Ready::Ask { id, query: None } => Reply::NotYet { id },
+            Ready::Ask { id, query: Some(query) } => {
+                let chain = self.view.chain();
+                Reply::Found { id, height: chain.newest().height, finding: chain.find(query) }
+            }
+            Ready::Status { id } => self.status(id),
+        })
+    }
+
+    fn status(&self, id: u32) -> Reply {
+        let (raft, chain) = (self.replica.status().borrow().clone(), self.view.chain());
+        let status = Status {
+            replica: self.id.0,
+            leader: raft.leader.map(|leader| leader.0),
+            serving: raft.serving,
+            waiting_for: raft.waiting_for.iter().map(|replica| replica.0).collect(),
+            newest: chain.newest(),
+            queued: *self.view.queued.borrow(),
+            providers: chain.book().provider_count(),
+            terms: chain.book().terms(),
+        };
+        Reply::Status { id, status }
+    }
+}
+
+/// Whether the block came in time.
+async fn reach(mut view: View, height: Height) -> bool {
+    let reached = timeout(HOLD, view.tip.wait_for(|tip| tip.height >= height)).await;
+    matches!(reached, Ok(Ok(_)))
+}
+
+struct Ear<R> {
+    from: R,
+    reader: frame::Reader,
+    heard: watch::Sender<Instant>,
+}
+
+impl<R: AsyncRead + Unpin> Ear<R> {
+    async fn next(&mut self) -> Result<Request, frame::Error> {
+        let request = self.reader.next(&mut self.from).await?;
+        self.heard.send_replace(Instant::now());
+        Ok(request)
+    }
+}
+
+struct Mouth<W> {
+    to: W,
+    bytes: Vec<u8>,
+    written: usize,
+}
+
+impl<W: AsyncWrite + Unpin> Mouth<W> {
+    /// Cancel-safe, so that last words never land in the middle of a frame.
+    async fn flush(&mut self) -> Result<(), End> {
+        let write = async {
+            while self.written < self.bytes.len() {
+                match self.to.write(&self.bytes[self.written..]).await? {
+                    0 => return Err(io::ErrorKind::WriteZero.into()),
+                    count => self.written += count,
+                }
+            }
+            self.to.flush().await
+        };
+        timeout(PATIENCE, write).await.ok().and_then(Result::ok).ok_or(End(None))?;
+        (self.bytes, self.written) = (Vec::new(), 0);
+        Ok(())
+    }
+}

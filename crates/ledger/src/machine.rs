@@ -1,0 +1,117 @@
+//! The chain as a replicated state machine, and the view of it that connections read.
+
+use std::{io, sync::Arc};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use meterline_protocol::{
+    Height,
+    ledger::{Queued, Rejection, wire::Admitted},
+};
+use meterline_replica::Machine;
+use meterline_settlement::{Chain, Checked, Chunks};
+use tokio::{sync::watch, time::Instant};
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub enum Command {
+    /// Replicas trust what one of them has checked.
+    Admit(Vec<Checked>),
+    /// Does nothing unless `height` is the next, so two leaders that both call for it make one.
+    MakeBlock { height: Height, unix_ms: u64 },
+}
+
+pub type Verdict = Result<Admitted, Rejection>;
+
+/// The chain as of its newest block.
+pub struct Tip {
+    pub chain: Arc<Chain>,
+    pub height: Height,
+    /// When this replica came to that block, which is never before it was committed.
+    pub reached: Instant,
+}
+
+impl Tip {
+    fn of(chain: &Chain, reached: Instant) -> Self {
+        Self { chain: Arc::new(chain.clone()), height: chain.newest().height, reached }
+    }
+}
+
+#[derive(Clone)]
+pub struct View {
+    pub tip: watch::Receiver<Tip>,
+    pub queued: watch::Receiver<Queued>,
+}
+
+impl View {
+    pub fn chain(&self) -> Arc<Chain> {
+        self.tip.borrow().chain.clone()
+    }
+
+    pub fn height(&self) -> Height {
+        self.tip.borrow().height
+    }
+}
+
+pub struct Mock {
+    chain: Chain,
+    saving: Option<Chunks>,
+    tip: watch::Sender<Tip>,
+    queued: watch::Sender<Queued>,
+}
+
+impl Mock {
+    pub fn new(chain: Chain) -> (Self, View) {
+        let (tip, queued) =
+            (watch::Sender::new(Tip::of(&chain, Instant::now())), watch::Sender::default());
+        let view = View { tip: tip.subscribe(), queued: queued.subscribe() };
+        (Self { chain, saving: None, tip, queued }, view)
+    }
+}
+
+impl Machine for Mock {
+    type Output = Vec<Verdict>;
+
+    fn apply(&mut self, command: &[u8]) -> Self::Output {
+        let mut verdicts = Vec::new();
+        match borsh::from_slice(command).expect("the log holds only what a replica encoded") {
+            Command::Admit(batch) => {
+                verdicts.extend(batch.into_iter().map(|checked| self.chain.admit(checked)));
+            }
+            Command::MakeBlock { height, unix_ms } => {
+                if height.0 == self.chain.newest().height.0 + 1 {
+                    let reached = Instant::now();
+                    self.chain.make_block(unix_ms);
+                    self.tip.send_replace(Tip::of(&self.chain, reached));
+                }
+            }
+        }
+        self.queued.send_replace(self.chain.queued());
+        verdicts
+    }
+
+    /// It covers the ledger's id, so a replica that was given another genesis stops at once.
+    fn digest(&self) -> u64 {
+        let blocks = *self.chain.digest().0.first_chunk().expect("a hash is 32 bytes");
+        u64::from_le_bytes(blocks) ^ u64::from_le_bytes(self.chain.book().ledger().0)
+    }
+
+    fn begin_checkpoint(&mut self) {
+        self.saving = Some(self.chain.save());
+    }
+
+    fn next_chunk(&mut self) -> Option<Vec<u8>> {
+        self.saving.as_mut()?.next()
+    }
+
+    fn begin_restore(&mut self) {
+        (self.chain, self.saving) = (Chain::default(), None);
+    }
+
+    fn restore_chunk(&mut self, chunk: &[u8]) -> io::Result<()> {
+        self.chain.load(chunk)
+    }
+
+    fn finish_restore(&mut self) {
+        self.tip.send_replace(Tip::of(&self.chain, Instant::now()));
+        self.queued.send_replace(self.chain.queued());
+    }
+}

@@ -1,0 +1,203 @@
+//! Real replicas on loopback, as the client library and as a hostile client see them.
+
+use std::{net::TcpListener, sync::Arc, time::Duration};
+
+use futures_util::future::join_all;
+use meterline_client::ledger::{Error, Ledger, Network, Remote, status_of};
+use meterline_host::{Host, Net, Os, Stream, Tls, frame};
+use meterline_ledger::{Config, Identity, run_with};
+use meterline_protocol::{
+    feed::{Cursor, Event},
+    ledger::{wire::*, *},
+    *,
+};
+use tokio::{io::AsyncWriteExt, sync::oneshot, task::JoinHandle};
+
+const FUNDS: u64 = 1_000_000;
+
+fn key(n: u8) -> SecretKey {
+    SecretKey::from_seed([n; 32])
+}
+
+fn genesis() -> Genesis {
+    let terms = Terms { bond: Amount(1), ..Terms::local() };
+    Genesis { terms, balances: vec![(key(1).public(), Amount(FUNDS))], ..Genesis::default() }
+}
+
+struct Group {
+    network: Network,
+    configs: Vec<Config>,
+    running: Vec<Option<(oneshot::Sender<()>, JoinHandle<()>)>>,
+    _folder: tempfile::TempDir,
+}
+
+impl Group {
+    async fn start(size: u8, max_connections: usize) -> Self {
+        let folder = tempfile::tempdir().unwrap();
+        let ports =
+            Vec::from_iter((0..2 * size).map(|_| TcpListener::bind("127.0.0.1:0").unwrap()));
+        let mut addresses =
+            Vec::from_iter(ports.iter().map(|p| p.local_addr().unwrap().to_string()));
+        drop(ports);
+        let peers = addresses.split_off(size.into());
+        let member = |(n, at)| format!("{{ address = '{at}', key = '{}' }}", key(n).public());
+        let members = Vec::from_iter((100..).zip(&peers).map(member)).join(", ");
+        let config = |n: usize| {
+            let (folder, listen, peer) = (folder.path().display(), &addresses[n], &peers[n]);
+            let text = format!(
+                "folder = '{folder}/{n}'\n listen = '{listen}'\n max_connections = {max_connections}
+                genesis_file = ''\n key_file = ''\n replica_key_file = ''
+                [replica]\n id = {n}\n listen = '{peer}'\n members = [{members}]"
+            );
+            toml::from_str::<Config>(&text).unwrap()
+        };
+        let configs = Vec::from_iter((0..size.into()).map(config));
+        let network = Network { ledger: genesis().id(), key: key(99).public(), addresses };
+        let running = configs.iter().map(|_| None).collect();
+        let mut group = Self { network, configs, running, _folder: folder };
+        for n in 0..size.into() {
+            let config = &group.configs[n];
+            let host = Host::os(&config.folder).unwrap();
+            meterline_replica::create(&host, &config.replica).await.unwrap();
+            group.run(n, host);
+        }
+        group
+    }
+
+    fn run(&mut self, n: usize, host: Host) {
+        let identity = Identity { key: key(99), replica_key: key(100 + n as u8) };
+        let (stop, stopped) = oneshot::channel();
+        let shutdown = async { drop(stopped.await) };
+        let node = run_with(host, self.configs[n].clone(), identity, genesis(), shutdown);
+        self.running[n] = Some((stop, tokio::spawn(async { node.await.unwrap() })));
+    }
+
+    async fn stop(&mut self, n: usize) {
+        let (stop, node) = self.running[n].take().unwrap();
+        drop(stop);
+        node.await.unwrap();
+    }
+
+    fn client(&self, addresses: Vec<String>) -> Remote {
+        let network = Network { addresses, ..self.network.clone() };
+        Remote::connect(Arc::new(Tls::default()), Arc::new(Os), &network)
+    }
+
+    async fn dial(&self) -> Stream {
+        Tls::default().dial(&self.network.addresses[0], self.network.key, None).await.unwrap()
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn money_moves_once_and_blocks_keep_their_distance_while_leaders_come_and_go() {
+    let mut group = Group::start(3, 64).await;
+    let ledger = group.client(group.network.addresses.clone());
+    let (payer, payee) = (key(1), key(2).public());
+    let pay = || Action::Transfer { to: payee, amount: Amount(1) };
+    let saved = ledger.sign(&payer, pay()).await.unwrap();
+    let first = ledger.send(&saved).await.unwrap();
+    for round in 1..=2 {
+        let leader = loop {
+            if let Some(leader) = ledger.status().await.unwrap().leader {
+                break usize::from(leader);
+            }
+        };
+        let payments = join_all((0..1500).map(|_| ledger.execute(&payer, pay())));
+        let (paid, ()) = tokio::join!(payments, group.stop(leader));
+        assert!(paid.iter().all(Result::is_ok), "{paid:?}");
+        assert_eq!(ledger.balance(payee).await, Ok(Amount(1 + 1500 * round)));
+
+        // It returns with an empty disk, and a client of it alone sees all that happened.
+        let fresh = group.configs[leader].folder.with_extension(round.to_string());
+        group.run(leader, Host::os(&fresh).unwrap());
+        let returned = group.client(vec![group.network.addresses[leader].clone()]);
+        assert_eq!(returned.send(&saved).await, Ok(first.clone()));
+        assert_eq!(returned.balance(payee).await, Ok(Amount(1 + 1500 * round)));
+    }
+    let heights = (1..=ledger.reach(Height(0)).await.unwrap().0).map(Height);
+    let blocks = join_all(heights.map(|height| ledger.block(height))).await;
+    let blocks = Vec::from_iter(blocks.into_iter().map(|block| block.unwrap().unwrap()));
+    assert_eq!(blocks.iter().map(|block| block.entries.len()).sum::<usize>(), 3001);
+    assert!(blocks.is_sorted_by(|a, b| a.header.unix_ms + 2000 <= b.header.unix_ms));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_hub_hears_of_its_accounts_and_mistakes_are_named() {
+    let group = Group::start(1, 64).await;
+    let (ledger, rich, hub) = (group.client(group.network.addresses.clone()), key(1), HubId(0));
+    let register = Action::RegisterHub { addresses: vec!["hub:1".into()], bond: Amount(1) };
+    let (registered, unfunded) = tokio::join!(ledger.execute(&rich, register.clone()), async {
+        ledger.execute(&key(2), register).await
+    });
+    assert_eq!(registered, Ok(Effect::HubRegistered { hub }));
+    assert_eq!(unfunded, Err(Failure::InsufficientFunds { balance: Amount::ZERO }.into()));
+
+    let (owner, signer, deposit) = (rich.public(), key(3).public(), Amount(9));
+    let follow = async {
+        let mut from = Cursor::default();
+        loop {
+            let page = ledger.feed(hub, from).await.unwrap().unwrap();
+            assert!(page.to > from, "a long poll waits for a block");
+            match page.events[..] {
+                [] => from = page.to,
+                _ => return page.events,
+            }
+        }
+    };
+    let open = ledger.execute(&rich, Action::OpenAccount { hub, signer, deposit });
+    let (events, _) = tokio::join!(follow, open);
+    assert_eq!(events, [Event::AccountOpened { account: AccountIndex(0), owner, signer, deposit }]);
+    assert_eq!(ledger.account_of(owner).await.unwrap().unwrap().deposited, deposit);
+
+    let mut forged = ledger.sign(&rich, Action::RegisterProvider).await.unwrap();
+    forged.body.nonce ^= 1;
+    assert_eq!(ledger.send(&forged).await, Err(Rejection::BadSignature.into()));
+    let other = Network { ledger: LedgerId([0; 8]), ..group.network.clone() };
+    let lost = Remote::connect(Arc::new(Tls::default()), Arc::new(Os), &other);
+    let wrong = Goodbye::WrongLedger { ledger: group.network.ledger };
+    assert_eq!(lost.hubs().await, Err(Error::Goodbye(wrong)));
+    let status = status_of(&Tls::default(), &other, &other.addresses[0]).await.unwrap();
+    assert_eq!((status.leader, status.terms), (Some(0), genesis().terms));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn hostile_connections_are_told_why_and_keep_nobody_out() {
+    let group = Group::start(1, 8).await;
+    let ledger = group.client(group.network.addresses.clone());
+    ledger.reach(Height(0)).await.unwrap();
+    let framed = |request: Request| encode(&encode(&request));
+    let hello = |version| framed(Request::Hello { version, ledger: group.network.ledger });
+    let cases = [
+        (hello(VERSION + 1), "version 1"),
+        (framed(Request::Submit { id: 0, transaction: vec![] }), "open with a hello"),
+        ([hello(VERSION), hello(VERSION)].concat(), "only once"),
+        ([hello(VERSION), encode(&vec![9u8])].concat(), "malformed"),
+        (encode(&u32::MAX), "over the limit"),
+    ];
+    for (bytes, expected) in cases {
+        let (mut stream, mut reader) = (group.dial().await, frame::Reader::new(MAX_REPLY));
+        stream.write_all(&bytes).await.unwrap();
+        stream.flush().await.unwrap();
+        let goodbye = loop {
+            if let Reply::Goodbye(goodbye) = reader.next(&mut stream).await.unwrap() {
+                break goodbye.to_string();
+            }
+        };
+        assert!(goodbye.contains(expected), "{goodbye}");
+    }
+
+    let mut silent = Vec::new();
+    for _ in 0..24 {
+        silent.push(group.dial().await);
+    }
+    // One that asks without reading is made to wait, rather than have its answers pile up.
+    let mut flooder = group.dial().await;
+    flooder.write_all(&hello(VERSION)).await.unwrap();
+    let (questions, mut sent) = (framed(Request::Status { id: 0 }).repeat(10_000), 0);
+    let second = Duration::from_secs(1);
+    while let Ok(Ok(())) = tokio::time::timeout(second, flooder.write_all(&questions)).await {
+        sent += questions.len();
+        assert!(sent < 100 << 20, "the replica reads without limit");
+    }
+    assert_eq!(ledger.balance(key(1).public()).await, Ok(Amount(FUNDS)));
+}
