@@ -1,0 +1,136 @@
+//! A layout's nodes, running on this machine.
+
+use std::{sync::Arc, time::Duration};
+
+use anyhow::{Context, Result, bail};
+use futures_util::{StreamExt, stream::FuturesUnordered};
+use meterline_client::{Client, Ledger, Network, Route, ledger};
+use meterline_host::{Os, Tls};
+use meterline_protocol::HubId;
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::{Group, Launch, Layout, Node, NodeId};
+
+/// Generous, since a genesis of millions of accounts must reach every hub first.
+const READY: Duration = Duration::from_secs(180);
+const ELECTION: Duration = Duration::from_secs(30);
+const ANSWER: Duration = Duration::from_secs(1);
+const POLL: Duration = Duration::from_millis(50);
+
+/// Dropping it kills every node. Its folder stays.
+pub struct Fleet {
+    layout: Layout,
+    nodes: Vec<Node>,
+    client: Client,
+    routes: Vec<Arc<Route>>,
+}
+
+struct Standing {
+    leading: bool,
+    serving: bool,
+}
+
+impl Fleet {
+    /// Starts every node, and returns once all of them serve.
+    pub async fn start(layout: Layout, launch: Launch) -> Result<Self> {
+        let node = |&id| Node::new(id, &layout, launch.clone());
+        let nodes: Vec<Node> = layout.nodes.iter().map(node).collect();
+        nodes.iter().try_for_each(Node::start)?;
+        let route = |(hub, (key, addresses))| {
+            let (net, ledger) = (Arc::new(Tls::default()), layout.network.ledger);
+            Route::new(net, Arc::new(Os), ledger, HubId(hub), key, addresses)
+        };
+        let routes = (0..).zip(layout.hubs.clone()).map(route).collect();
+        let fleet = Self { client: Client::connect(&layout.network), routes, layout, nodes };
+        fleet.ready().await?;
+        Ok(fleet)
+    }
+
+    pub fn layout(&self) -> &Layout {
+        &self.layout
+    }
+
+    pub fn network(&self) -> &Network {
+        &self.layout.network
+    }
+
+    /// Its connections live on the runtime that started the fleet.
+    pub fn client(&self) -> &Client {
+        &self.client
+    }
+
+    pub fn ledger(&self) -> Arc<dyn Ledger> {
+        self.client.ledger().clone()
+    }
+
+    pub fn route(&self, hub: HubId) -> Arc<Route> {
+        self.routes[usize::from(hub.0)].clone()
+    }
+
+    /// The ledger's replicas, and then each hub's.
+    pub fn nodes(&self) -> &[Node] {
+        &self.nodes
+    }
+
+    pub fn members(&self, group: Group) -> impl Iterator<Item = &Node> {
+        self.nodes.iter().filter(move |node| node.id.group == group)
+    }
+
+    pub fn node(&self, id: NodeId) -> &Node {
+        self.nodes.iter().find(|node| node.id == id).expect("the fleet has this node")
+    }
+
+    /// Fails if any node has exited unasked.
+    pub fn crashed(&self) -> Result<()> {
+        self.nodes.iter().try_for_each(Node::crashed)
+    }
+
+    /// Waits until every node that is started serves.
+    pub async fn ready(&self) -> Result<()> {
+        let deadline = Instant::now() + READY;
+        for node in self.nodes.iter().filter(|node| node.pid().is_some()) {
+            while !self.standing(node.id).await.is_some_and(|standing| standing.serving) {
+                self.crashed()?;
+                if Instant::now() > deadline {
+                    bail!("{} is not serving after {READY:?}{}", node.id, node.last_words());
+                }
+                sleep(POLL).await;
+            }
+        }
+        Ok(())
+    }
+
+    /// Waits until a member of the group says that it leads and serves.
+    pub async fn leader(&self, group: Group) -> Result<&Node> {
+        let look = |node: &Node| {
+            let id = node.id;
+            async move {
+                while !self.standing(id).await.is_some_and(|it| it.leading && it.serving) {
+                    sleep(POLL).await;
+                }
+                id
+            }
+        };
+        let mut looks: FuturesUnordered<_> = self.members(group).map(look).collect();
+        let leader = timeout(ELECTION, looks.next()).await.ok().flatten();
+        self.crashed()?;
+        Ok(self.node(leader.with_context(|| format!("{group} has no leader after {ELECTION:?}"))?))
+    }
+
+    async fn standing(&self, NodeId { group, replica }: NodeId) -> Option<Standing> {
+        let (leader, serving) = match group {
+            Group::Ledger => {
+                let (net, address) =
+                    (Tls::default(), &self.network().addresses[usize::from(replica)]);
+                let status = ledger::status_of(&net, self.network(), address);
+                let status = timeout(ANSWER, status).await.ok()?.ok()?;
+                (status.leader, status.serving)
+            }
+            Group::Hub(hub) => {
+                let status = self.route(hub).status(replica.into(), ANSWER).await.ok()?;
+                (status.leader, status.serving)
+            }
+        };
+        Some(Standing { leading: leader == Some(replica), serving })
+    }
+}

@@ -1,0 +1,21 @@
+//! From a description of a fleet to running processes.
+//!
+//! A [`Plan`] says what there is to be. Writing it gives a [`Layout`]: a folder for each node,
+//! complete enough to be copied to its machine. A [`Fleet`] runs a layout on this machine, each
+//! node as a process of its own, and leaves none behind.
+//!
+//! ```text
+//! network.toml                 all that a client needs
+//! ledger-0/  hub0-0/  ...      node.toml, its keys, and once it runs, log
+//!     data/                    the replica's disk, and nothing else
+//! ```
+
+mod fleet;
+mod layout;
+mod node;
+mod plan;
+
+pub use fleet::Fleet;
+pub use layout::{Group, Layout, NodeId, found};
+pub use node::{Launch, Node};
+pub use plan::{HubPlan, Plan, Site};

@@ -1,0 +1,176 @@
+//! One node's process.
+//!
+//! A node is *tethered*: it exits when its standard input closes, which happens however its
+//! parent ends. It also has a process group of its own, so that Ctrl-C reaches the parent alone,
+//! and so that the kernel hangs up on it if it is orphaned while paused.
+
+use std::{
+    collections::BTreeMap,
+    fs, io,
+    os::unix::process::CommandExt,
+    path::PathBuf,
+    process::{Child, Command, ExitStatus, Stdio},
+    time::Duration,
+};
+
+use anyhow::{Context, Result, bail, ensure};
+use parking_lot::Mutex;
+use rustix::process::{Pid, Signal, kill_process};
+use tokio::time::{Instant, sleep};
+
+use crate::{
+    Layout, NodeId,
+    layout::{CONFIG, DATA},
+};
+
+/// How long a node may take to hand over and exit.
+const GRACE: Duration = Duration::from_secs(20);
+
+/// How nodes are started: `program [leading_args] hub|ledger run node.toml --tethered`.
+#[derive(Clone, Debug)]
+pub struct Launch {
+    pub program: PathBuf,
+    pub leading_args: Vec<String>,
+    /// The cores that a node is pinned to. Those not listed run wherever the caller may.
+    pub cores: BTreeMap<NodeId, Vec<usize>>,
+}
+
+impl Launch {
+    pub fn new(program: impl Into<PathBuf>) -> Self {
+        Self { program: program.into(), leading_args: Vec::new(), cores: BTreeMap::new() }
+    }
+
+    pub fn this_program() -> Result<Self> {
+        Ok(Self::new(std::env::current_exe().context("cannot find this program's own file")?))
+    }
+}
+
+/// Dropping it kills the process.
+pub struct Node {
+    pub id: NodeId,
+    pub folder: PathBuf,
+    /// The replica's disk.
+    pub data: PathBuf,
+    pub config: PathBuf,
+    /// All that it has printed, over all its starts.
+    pub log: PathBuf,
+    launch: Launch,
+    /// Present from a start until a kill or a stop. If it has exited, it did so unasked.
+    child: Mutex<Option<Child>>,
+}
+
+impl Node {
+    pub(crate) fn new(id: NodeId, layout: &Layout, launch: Launch) -> Self {
+        let folder = layout.folder_of(id);
+        let [data, config, log] = [DATA, CONFIG, "log"].map(|name| folder.join(name));
+        Self { id, folder, data, config, log, launch, child: None.into() }
+    }
+
+    /// Starts the process, and does not wait for it to serve.
+    pub fn start(&self) -> Result<()> {
+        let mut child = self.child.lock();
+        ensure!(child.is_none(), "{} is started already", self.id);
+        let log = fs::File::options().create(true).append(true).open(&self.log)?;
+        let mut command = Command::new(&self.launch.program);
+        command.args(&self.launch.leading_args).args([self.id.group.kind(), "run"]);
+        command.arg(&self.config).arg("--tethered").process_group(0);
+        command.stdin(Stdio::piped()).stdout(log.try_clone()?).stderr(log);
+        let spawned = match self.launch.cores.get(&self.id) {
+            Some(cores) => spawn_on(cores, &mut command),
+            None => command.spawn(),
+        };
+        *child = Some(spawned.with_context(|| format!("cannot start {}", self.id))?);
+        Ok(())
+    }
+
+    /// `None` if it was killed or stopped.
+    pub fn pid(&self) -> Option<u32> {
+        self.child.lock().as_ref().map(Child::id)
+    }
+
+    /// SIGKILL. Returns once the process is gone.
+    pub fn kill(&self) {
+        if let Some(mut child) = self.child.lock().take() {
+            // These fail only if it is gone already.
+            let _ = (child.kill(), child.wait());
+        }
+    }
+
+    /// SIGTERM. Returns once it has handed over and exited, and fails unless it did so cleanly.
+    pub async fn stop(&self) -> Result<()> {
+        self.signal(Signal::TERM)?;
+        let deadline = Instant::now() + GRACE;
+        while self.exit().is_none() && Instant::now() < deadline {
+            sleep(Duration::from_millis(10)).await;
+        }
+        let exit = self.exit();
+        self.kill();
+        match exit {
+            Some(exit) if exit.success() => Ok(()),
+            Some(exit) => bail!("{} stopped badly ({exit}){}", self.id, self.last_words()),
+            None => bail!("{} did not stop within {GRACE:?}{}", self.id, self.last_words()),
+        }
+    }
+
+    /// SIGSTOP.
+    pub fn pause(&self) -> Result<()> {
+        self.signal(Signal::STOP)
+    }
+
+    pub fn resume(&self) -> Result<()> {
+        self.signal(Signal::CONT)
+    }
+
+    /// Fails, quoting the end of its log, if it has exited unasked.
+    pub fn crashed(&self) -> Result<()> {
+        match self.exit() {
+            Some(exit) => bail!("{} exited by itself ({exit}){}", self.id, self.last_words()),
+            None => Ok(()),
+        }
+    }
+
+    pub(crate) fn last_words(&self) -> String {
+        let log = fs::read(&self.log).unwrap_or_default();
+        let log = String::from_utf8_lossy(&log);
+        let lines: Vec<&str> = log.lines().collect();
+        let last = lines[lines.len().saturating_sub(12)..].join("\n    ");
+        format!("; {} ends:\n    {last}", self.log.display())
+    }
+
+    fn exit(&self) -> Option<ExitStatus> {
+        self.child.lock().as_mut()?.try_wait().ok()?
+    }
+
+    fn signal(&self, signal: Signal) -> Result<()> {
+        let mut child = self.child.lock();
+        // Until a child is reaped, its id cannot have passed to another process.
+        let running = child.as_mut().and_then(|child| match child.try_wait() {
+            Ok(None) => Some(Pid::from_child(child)),
+            _ => None,
+        });
+        Ok(kill_process(running.with_context(|| format!("{} is not running", self.id))?, signal)?)
+    }
+}
+
+impl Drop for Node {
+    fn drop(&mut self) {
+        self.kill();
+    }
+}
+
+/// A child inherits the cores of the thread that starts it, so it is pinned from its first step.
+#[cfg(target_os = "linux")]
+fn spawn_on(cores: &[usize], command: &mut Command) -> io::Result<Child> {
+    let spawn = || {
+        let mut set = rustix::thread::CpuSet::new();
+        cores.iter().for_each(|&core| set.set(core));
+        rustix::thread::sched_setaffinity(None, &set)?;
+        command.spawn()
+    };
+    std::thread::scope(|scope| scope.spawn(spawn).join().expect("the cores exist"))
+}
+
+#[cfg(not(target_os = "linux"))]
+fn spawn_on(_: &[usize], _: &mut Command) -> io::Result<Child> {
+    Err(io::Error::other("only Linux can pin a process to cores"))
+}
