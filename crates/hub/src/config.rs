@@ -1,0 +1,107 @@
+//! A hub replica's TOML file.
+
+use std::{io, path::PathBuf};
+
+use meterline_client::Network;
+use meterline_escrow::Limits;
+use meterline_host::{Host, keyfile};
+use meterline_protocol::{HubId, SecretKey};
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Config {
+    pub hub: HubId,
+    /// Holds this replica's log and checkpoints, and nothing else.
+    pub folder: PathBuf,
+    /// Where it takes clients: `host:port`.
+    pub listen: String,
+    /// The key that the ledger knows the hub by. All its replicas hold it.
+    pub key_file: PathBuf,
+    /// The key that its fellow replicas know this one by.
+    pub replica_key_file: PathBuf,
+    /// How long an epoch lasts, if the root before it has reached a block by then.
+    pub epoch_ms: u64,
+    pub replica: meterline_replica::Config,
+    pub network: Network,
+    /// The leader's apply to all.
+    #[serde(default)]
+    pub limits: Limits,
+    #[serde(default)]
+    pub tuning: Tuning,
+}
+
+/// Settings that change speed and memory, and never a verdict.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Tuning {
+    /// Threads that take connections and check signatures. By default, as the cores allow.
+    pub intake_threads: Option<usize>,
+    pub sealer_threads: Option<usize>,
+    /// Of providers and payers, in all. With the others, it must fit `ulimit -n`.
+    pub connections: usize,
+    /// Of any one provider or payer.
+    pub connections_per_party: usize,
+    /// Of those who speak for nobody, and again of those who have not said yet.
+    pub anonymous_connections: usize,
+}
+
+impl Default for Tuning {
+    fn default() -> Self {
+        Self {
+            intake_threads: None,
+            sealer_threads: None,
+            connections: 17_000,
+            connections_per_party: 256,
+            anonymous_connections: 1024,
+        }
+    }
+}
+
+impl Tuning {
+    /// A quarter of the cores are left to the log and the state machine.
+    pub(crate) fn intake_threads(&self, host: &Host) -> usize {
+        self.intake_threads.unwrap_or((host.system.cores() * 3 / 4).clamp(1, 12))
+    }
+
+    pub(crate) fn sealer_threads(&self, host: &Host) -> usize {
+        self.sealer_threads.unwrap_or((host.system.cores() / 2).clamp(1, 4))
+    }
+}
+
+impl Config {
+    pub(crate) fn check(&self) -> Result<(), String> {
+        let (tuning, threads) =
+            (&self.tuning, |count: Option<usize>| count.is_none_or(|n| (1..=256).contains(&n)));
+        let caps = [tuning.connections, tuning.connections_per_party, tuning.anonymous_connections];
+        let rules = [
+            (self.epoch_ms > 0, "`epoch_ms` must be above 0"),
+            (
+                !self.network.addresses.is_empty(),
+                "`network.addresses` must list the ledger's replicas",
+            ),
+            (threads(tuning.intake_threads), "`tuning.intake_threads` must be from 1 to 256"),
+            (threads(tuning.sealer_threads), "`tuning.sealer_threads` must be from 1 to 256"),
+            (
+                caps.iter().all(|cap| (1..=1 << 24).contains(cap)),
+                "caps on connections must be from 1 to 2^24",
+            ),
+        ];
+        rules.iter().find(|(holds, _)| !holds).map_or(Ok(()), |(_, rule)| Err(rule.to_string()))
+    }
+}
+
+#[derive(Clone, Debug)]
+pub struct Keys {
+    pub hub: SecretKey,
+    pub replica: SecretKey,
+}
+
+impl Keys {
+    pub(crate) fn read(config: &Config) -> io::Result<Self> {
+        Ok(Self {
+            hub: keyfile::read(&config.key_file)?,
+            replica: keyfile::read(&config.replica_key_file)?,
+        })
+    }
+}

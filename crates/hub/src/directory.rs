@@ -1,0 +1,78 @@
+//! Every party's keys, readable from any thread without a lock.
+//!
+//! A key never changes and an id is never reused, so the directory may be short but never wrong.
+
+use std::sync::{Arc, OnceLock};
+
+use meterline_escrow::{AccountKeys, Escrow};
+use meterline_protocol::{AccountIndex, ProviderId, PublicKey, hub::Party};
+use meterline_verify::Key;
+
+use crate::machine::View;
+
+#[derive(Default)]
+pub struct Directory {
+    providers: boxcar::Vec<PublicKey>,
+    accounts: boxcar::Vec<Account>,
+}
+
+pub struct Account {
+    keys: AccountKeys,
+    signer: OnceLock<Option<Key>>,
+}
+
+impl Account {
+    /// `None` if the key is weak, which only a genesis file can bring about.
+    pub fn signer(&self) -> Option<&Key> {
+        // Not `get_or_init`: a receipt must not wait for a background thread that has no core.
+        if self.signer.get().is_none() {
+            let _ = self.signer.set(Key::prepare(&self.keys.signer.0));
+        }
+        self.signer.wait().as_ref()
+    }
+}
+
+impl Directory {
+    /// Adds the parties that are new. Only the state machine's thread calls it.
+    pub fn catch_up(&self, escrow: &Escrow) {
+        while let Some(key) = escrow.provider_key(ProviderId(self.providers.count() as u32)) {
+            self.providers.push(key);
+        }
+        while let Some(keys) = escrow.account_keys(AccountIndex(self.accounts.count() as u32)) {
+            self.accounts.push(Account { keys, signer: OnceLock::new() });
+        }
+    }
+
+    pub fn account(&self, index: AccountIndex) -> Option<&Account> {
+        self.accounts.get(index.0 as usize)
+    }
+
+    pub fn account_count(&self) -> u32 {
+        self.accounts.count() as u32
+    }
+
+    /// Whether `key` speaks for `party`, or `None` if the party is not listed.
+    pub fn speaks_for(&self, key: Option<PublicKey>, party: Party) -> Option<bool> {
+        Some(match party {
+            Party::Anyone => true,
+            Party::Provider(provider) => key == Some(*self.providers.get(provider.0 as usize)?),
+            Party::Payer(index) => {
+                let AccountKeys { owner, signer } = self.account(index)?.keys;
+                key == Some(owner) || key == Some(signer)
+            }
+        })
+    }
+}
+
+/// Prepares each signer's key as its account appears, so that its first voucher need not.
+pub async fn prepare_ahead(view: Arc<View>) {
+    let (mut head, mut next) = (view.head.subscribe(), 0);
+    loop {
+        while let Some(account) = view.directory.account(AccountIndex(next)) {
+            account.signer();
+            next += 1;
+            tokio::task::consume_budget().await;
+        }
+        head.changed().await.expect("the view holds the sender");
+    }
+}

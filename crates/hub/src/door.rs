@@ -1,0 +1,145 @@
+//! Who may come in, and how many. Limits attach to a party, not to a connection.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use meterline_protocol::{
+    PublicKey, VERSION,
+    hub::{Goodbye, Hello, Party},
+};
+use parking_lot::Mutex;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+
+use crate::{Hub, Tuning};
+
+/// How long a hello is held at a replica that is not serving. During an election none is, and
+/// turning clients away at once would only have them shake hands with each in turn.
+const PATIENCE: Duration = Duration::from_millis(300);
+
+pub struct Door {
+    /// Places for those who have not said who they are, so that they cannot crowd out the rest.
+    porch: Arc<Semaphore>,
+    inside: Arc<Mutex<Inside>>,
+}
+
+#[derive(Default)]
+struct Inside {
+    by_party: BTreeMap<Party, Arc<()>>,
+    named: usize,
+}
+
+/// A party's place inside, given up when it is dropped.
+pub struct Pass {
+    pub party: Party,
+    /// One reference for each of the party's connections, and one in the map.
+    tally: Arc<()>,
+    inside: Arc<Mutex<Inside>>,
+}
+
+impl Door {
+    pub fn new(tuning: &Tuning) -> Self {
+        Self {
+            porch: Arc::new(Semaphore::new(tuning.anonymous_connections)),
+            inside: Arc::default(),
+        }
+    }
+
+    pub async fn place_on_porch(&self) -> OwnedSemaphorePermit {
+        self.porch.clone().acquire_owned().await.expect("the porch is never closed")
+    }
+
+    fn enter(&self, party: Party, tuning: &Tuning) -> Option<Pass> {
+        let mut inside = self.inside.lock();
+        let theirs = inside.by_party.get(&party).map_or(0, |tally| Arc::strong_count(tally) - 1);
+        let room = match party {
+            Party::Anyone => theirs < tuning.anonymous_connections,
+            _ => theirs < tuning.connections_per_party && inside.named < tuning.connections,
+        };
+        room.then(|| {
+            inside.named += usize::from(party != Party::Anyone);
+            Pass {
+                party,
+                tally: inside.by_party.entry(party).or_default().clone(),
+                inside: self.inside.clone(),
+            }
+        })
+    }
+}
+
+impl Pass {
+    /// How many connections the party has to this replica.
+    pub fn connections(&self) -> usize {
+        Arc::strong_count(&self.tally) - 1
+    }
+}
+
+impl Drop for Pass {
+    fn drop(&mut self) {
+        let mut inside = self.inside.lock();
+        inside.named -= usize::from(self.party != Party::Anyone);
+        if self.connections() == 1 {
+            inside.by_party.remove(&self.party);
+        }
+        // Let go under the lock, so that the next to leave counts rightly.
+        self.tally = Arc::new(());
+    }
+}
+
+/// Decides on a hello from the holder of `key`.
+pub async fn admit(hub: &Hub, hello: Hello, key: Option<PublicKey>) -> Result<Pass, Goodbye> {
+    let (ledger, id, party) = (hub.config.network.ledger, hub.config.hub, hello.party);
+    if hello.version != VERSION {
+        return Err(Goodbye::Version { speaks: VERSION });
+    }
+    if (hello.ledger, hello.hub) != (ledger, id) {
+        return Err(Goodbye::WrongHub { ledger, hub: id });
+    }
+    if party != Party::Anyone && !hub.serves_within(PATIENCE).await {
+        return Err(Goodbye::Elsewhere);
+    }
+    if hub.view.directory.speaks_for(key, party).is_none() {
+        // Our copy may lag. After a read it has all that the hub knew when the hello came (R3).
+        hub.replica.read(|_| ()).await.map_err(|_| Goodbye::Elsewhere)?;
+    }
+    match hub.view.directory.speaks_for(key, party) {
+        None => Err(Goodbye::UnknownParty),
+        Some(false) => Err(Goodbye::WrongKey),
+        Some(true) => hub.door.enter(party, &hub.config.tuning).ok_or(Goodbye::Crowded),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use meterline_protocol::ProviderId;
+
+    use super::*;
+
+    #[test]
+    fn each_cap_holds_and_leaving_makes_room() {
+        let tuning = Tuning {
+            connections: 3,
+            connections_per_party: 2,
+            anonymous_connections: 1,
+            ..Tuning::default()
+        };
+        let (door, mut passes) = (Door::new(&tuning), Vec::new());
+        let [a, b] = [0, 1].map(|id| Party::Provider(ProviderId(id)));
+        for _ in 0..2 {
+            for (party, admitted) in [
+                (a, true),
+                (a, true),
+                (a, false),
+                (b, true),
+                (b, false),
+                (Party::Anyone, true),
+                (Party::Anyone, false),
+            ] {
+                let pass = door.enter(party, &tuning);
+                assert_eq!(pass.is_some(), admitted, "{party:?}");
+                passes.extend(pass);
+            }
+            assert_eq!(passes[0].connections(), 2);
+            passes.clear();
+            assert!(door.inside.lock().by_party.is_empty());
+        }
+    }
+}

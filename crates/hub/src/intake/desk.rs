@@ -1,0 +1,230 @@
+//! Where submissions wait for their turn, and answers for their socket.
+//!
+//! Senders are served in turn, a few submissions each, so one that floods only lengthens its own
+//! queue; and when that is full it is no longer read. All of this belongs to one thread. The
+//! locks are never contended, and are there because a host may only be given `Send` jobs.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    mem::{swap, take},
+    sync::Arc,
+};
+
+use meterline_host::frame;
+use meterline_protocol::{
+    Submission,
+    hub::{Goodbye, Reply},
+};
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+
+use crate::door::Pass;
+
+/// The most that a party gets in one turn, split between its connections.
+const TURN: usize = 64;
+/// A connection is not read while it is owed this many answers...
+const WINDOW: usize = 4096;
+/// ...or this many, once the desk as a whole is crowded. That bounds the thread's memory.
+const CROWDED_WINDOW: usize = 64;
+const CROWDED: usize = 32_768;
+/// Nor while it has left this many bytes of replies untaken.
+const UNSENT_BYTES: usize = 64 << 10;
+
+#[derive(Default)]
+pub struct Desk {
+    state: Mutex<DeskState>,
+    arrived: Notify,
+}
+
+#[derive(Default)]
+struct DeskState {
+    open: bool,
+    /// The clients that may submit, by seat.
+    seated: BTreeMap<u64, Arc<Client>>,
+    seats_given: u64,
+    /// Those with submissions waiting, next turn first.
+    line: VecDeque<Arc<Client>>,
+    waiting: usize,
+    /// How many waiting submissions the pump wants to hear of.
+    wanted: usize,
+}
+
+/// One connection, as the desk knows it.
+pub struct Client {
+    pub pass: Pass,
+    state: Mutex<ClientState>,
+    has_replies: Notify,
+    has_room: Notify,
+}
+
+#[derive(Default)]
+struct ClientState {
+    waiting: VecDeque<Submission>,
+    owed: usize,
+    replies: Vec<u8>,
+    /// It has had its last reply.
+    dismissed: bool,
+}
+
+/// A client's right to submit. Dropping it forgets what the client still has waiting.
+pub struct Seat<'a> {
+    desk: &'a Desk,
+    client: &'a Arc<Client>,
+    number: u64,
+}
+
+impl Desk {
+    pub fn open(&self) {
+        self.state.lock().open = true;
+    }
+
+    pub fn close(&self, goodbye: &Goodbye) {
+        let mut state = self.state.lock();
+        let closed = take(&mut *state);
+        state.seats_given = closed.seats_given;
+        for client in closed.seated.values() {
+            client.state.lock().waiting.clear();
+            client.dismiss(goodbye.clone());
+        }
+    }
+
+    pub fn seat<'a>(&'a self, client: &'a Arc<Client>) -> Option<Seat<'a>> {
+        let mut state = self.state.lock();
+        state.open.then(|| {
+            state.seats_given += 1;
+            let number = state.seats_given;
+            state.seated.insert(number, client.clone());
+            Seat { desk: self, client, number }
+        })
+    }
+
+    /// Waits until so many submissions are waiting. For one caller at a time.
+    pub async fn has_at_least(&self, count: usize) {
+        loop {
+            {
+                let mut state = self.state.lock();
+                if state.waiting >= count {
+                    return;
+                }
+                state.wanted = count;
+            }
+            self.arrived.notified().await;
+        }
+    }
+
+    /// Moves the next client's share into `batch`, and says whose it was and how many.
+    pub fn next_turn(&self, batch: &mut Vec<Submission>) -> Option<(Arc<Client>, usize)> {
+        let mut state = self.state.lock();
+        loop {
+            let client = state.line.pop_front()?;
+            let mut theirs = client.state.lock();
+            let count = theirs.waiting.len().min(TURN.div_ceil(client.pass.connections()));
+            batch.extend(theirs.waiting.drain(..count));
+            state.waiting -= count;
+            if !theirs.waiting.is_empty() {
+                state.line.push_back(client.clone());
+            }
+            drop(theirs);
+            if count > 0 {
+                return Some((client, count));
+            }
+        }
+    }
+}
+
+impl Seat<'_> {
+    /// Queues submissions. Returns whether the client has room for more.
+    pub fn submit(&self, submissions: Vec<Submission>) -> bool {
+        let (mut desk, mut theirs) = (self.desk.state.lock(), self.client.state.lock());
+        if theirs.dismissed || submissions.is_empty() {
+            return true;
+        }
+        if theirs.waiting.is_empty() {
+            desk.line.push_back(self.client.clone());
+        }
+        desk.waiting += submissions.len();
+        theirs.owed += submissions.len();
+        theirs.waiting.extend(submissions);
+        if desk.waiting >= desk.wanted {
+            desk.wanted = usize::MAX;
+            self.desk.arrived.notify_one();
+        }
+        theirs.owed < desk.window()
+    }
+
+    /// Waits until the client has worked off half of its window.
+    pub async fn room(&self) {
+        loop {
+            let window = self.desk.state.lock().window();
+            if self.client.state.lock().owed <= window / 2 {
+                return;
+            }
+            self.client.has_room.notified().await;
+        }
+    }
+}
+
+impl DeskState {
+    fn window(&self) -> usize {
+        if self.waiting < CROWDED { WINDOW } else { CROWDED_WINDOW }
+    }
+}
+
+impl Drop for Seat<'_> {
+    fn drop(&mut self) {
+        let mut desk = self.desk.state.lock();
+        desk.seated.remove(&self.number);
+        desk.waiting -= take(&mut self.client.state.lock().waiting).len();
+    }
+}
+
+impl Client {
+    pub fn new(pass: Pass) -> Arc<Self> {
+        Arc::new(Self {
+            pass,
+            state: Mutex::default(),
+            has_replies: Notify::new(),
+            has_room: Notify::new(),
+        })
+    }
+
+    pub fn reply(&self, reply: &Reply) {
+        let mut state = self.state.lock();
+        if state.dismissed {
+            return;
+        }
+        match reply {
+            Reply::Answers { answers, .. } => state.owed -= answers.len(),
+            Reply::Goodbye(_) => state.dismissed = true,
+            _ => {}
+        }
+        frame::put(&mut state.replies, reply);
+        self.has_replies.notify_one();
+    }
+
+    pub fn dismiss(&self, goodbye: Goodbye) {
+        self.reply(&Reply::Goodbye(goodbye));
+    }
+
+    /// Waits for replies and swaps them into `empty`. Returns whether they are the last.
+    pub async fn take_replies(&self, empty: &mut Vec<u8>) -> bool {
+        loop {
+            {
+                let mut state = self.state.lock();
+                if !state.replies.is_empty() {
+                    swap(&mut state.replies, empty);
+                    self.has_room.notify_waiters();
+                    return state.dismissed;
+                }
+            }
+            self.has_replies.notified().await;
+        }
+    }
+
+    /// Waits while the client is not taking its replies.
+    pub async fn keeping_up(&self) {
+        while self.state.lock().replies.len() > UNSENT_BYTES {
+            self.has_room.notified().await;
+        }
+    }
+}

@@ -1,0 +1,115 @@
+//! Voucher in, receipt out.
+//!
+//! Each intake thread is a whole pipeline for its own connections, and shares nothing with the
+//! others but the log:
+//!
+//! ```text
+//! connection --> desk --> batch: check signatures --> lane --> (log, escrow)
+//!     ^        (in turn)                                            |
+//!     '------------------ batch: sign receipts <------- lane <------'
+//! ```
+//!
+//! Every step is first in, first out. So a connection's answers need no ids, and one pair's
+//! vouchers cannot overtake each other.
+
+mod batch;
+mod connection;
+mod desk;
+
+use std::{collections::VecDeque, convert::Infallible, sync::Arc, time::Duration};
+
+use meterline_host::{Incoming, Listener, Priority};
+use meterline_protocol::hub::Goodbye;
+use meterline_verify::Verifier;
+use tokio::{
+    sync::{OwnedSemaphorePermit, mpsc},
+    task::JoinSet,
+    time::{Instant, sleep_until},
+};
+
+use self::{batch::Batch, desk::Desk};
+use crate::{Hub, Phase};
+
+/// The most batches that one thread has in the log's hands.
+const IN_FLIGHT: usize = 32;
+/// A busy thread gathers for this long. Each batch costs a signature here and a check of it at
+/// the client, so small ones are dear. A thread with nothing in flight does not wait.
+const GATHER: Duration = Duration::from_micros(500);
+
+type Arrival = (Box<dyn Incoming>, OwnedSemaphorePermit);
+
+/// Starts the intake threads, and deals connections out to them.
+pub async fn run(hub: &Arc<Hub>, mut listener: Box<dyn Listener>) -> Infallible {
+    let start = |_| {
+        let (thread, arrivals) = mpsc::channel(hub.config.tuning.anonymous_connections);
+        hub.spawn("intake", Priority::Foreground, serve(hub.clone(), arrivals));
+        thread
+    };
+    let threads: Vec<_> = (0..hub.config.tuning.intake_threads(&hub.host)).map(start).collect();
+    loop {
+        for thread in &threads {
+            let place = hub.door.place_on_porch().await;
+            let _ = thread.send((listener.accept().await, place)).await;
+        }
+    }
+}
+
+async fn serve(hub: Arc<Hub>, mut arrivals: mpsc::Receiver<Arrival>) {
+    let (desk, mut tasks) = (Arc::new(Desk::default()), JoinSet::new());
+    tasks.spawn(work(hub.clone(), desk.clone()));
+    while let Some((incoming, place)) = arrivals.recv().await {
+        while tasks.try_join_next().is_some() {}
+        tasks.spawn(connection::run(hub.clone(), desk.clone(), incoming, place));
+    }
+}
+
+/// Works for as long as the replica serves, and then sends its clients elsewhere.
+async fn work(hub: Arc<Hub>, desk: Arc<Desk>) {
+    let mut phase = hub.phase.subscribe();
+    loop {
+        let _ = phase.wait_for(|phase| *phase == Phase::Serving).await;
+        desk.open();
+        tokio::select! {
+            biased;
+            _ = phase.changed() => {}
+            () = pump(&hub, &desk) => {}
+        }
+        desk.close(&Goodbye::Elsewhere);
+    }
+}
+
+/// Returns if the lane breaks. What was in flight is then unknown, and clients will resend it.
+async fn pump(hub: &Hub, desk: &Desk) {
+    let (mut lane, mut verifier) = (hub.replica.lane(), Verifier::new());
+    let mut in_flight = VecDeque::<Batch>::new();
+    let mut gather_until = Instant::now();
+    loop {
+        let due = async {
+            desk.has_at_least(1).await;
+            if !in_flight.is_empty() {
+                tokio::select! {
+                    biased;
+                    () = desk.has_at_least(batch::WORTHWHILE) => {}
+                    () = sleep_until(gather_until) => {}
+                }
+            }
+        };
+        tokio::select! {
+            biased;
+            verdicts = lane.next() => match verdicts {
+                Ok(verdicts) => in_flight.pop_front().expect("a lane answers only what was proposed").answer(hub, verdicts),
+                Err(_) => return,
+            },
+            () = due, if in_flight.len() < IN_FLIGHT => {
+                gather_until = Instant::now() + GATHER;
+                let mut batch = Batch::gather(desk);
+                if lane.propose(batch.check(hub, &mut verifier)).is_err() {
+                    return;
+                }
+                in_flight.push_back(batch);
+                // Lets the sockets be read and written before the next batch is cut.
+                tokio::task::yield_now().await;
+            }
+        }
+    }
+}

@@ -1,0 +1,171 @@
+//! One replica of a hub: the I/O around [`meterline_escrow`].
+//!
+//! ```text
+//!  clients <--> intake threads --lane--> log --> machine --answers--> the same intake thread
+//!               (admit, verify,                     |
+//!                sign receipts)                     '--seal--> sealer --> trees, proofs
+//!                                                                 |
+//!  ledger <---> steward: follows blocks, calls seals, posts roots <'
+//! ```
+
+mod config;
+mod directory;
+mod door;
+mod intake;
+mod machine;
+mod queries;
+mod sealer;
+mod steward;
+
+use std::{io, sync::Arc, time::Duration};
+
+use meterline_client::ledger::Remote;
+use meterline_host::{Host, Priority};
+use meterline_protocol::{Epoch, SecretKey};
+use meterline_replica::Replica;
+use tokio::sync::watch;
+
+pub use self::config::{Config, Keys, Tuning};
+use self::{
+    door::Door,
+    machine::{Machine, View},
+    sealer::Roots,
+};
+
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error("in the hub's configuration, {0}")]
+    Config(String),
+    #[error(transparent)]
+    Io(#[from] io::Error),
+    #[error(transparent)]
+    Replica(#[from] meterline_replica::Error),
+    #[error(
+        "this replica's root for epoch {0} is not the majority's (R8): empty its folder and start it again"
+    )]
+    Diverged(Epoch),
+}
+
+/// What all of a replica's threads share.
+struct Hub {
+    host: Host,
+    config: Config,
+    /// The hub's key, which every replica holds.
+    key: SecretKey,
+    replica: Replica<Machine>,
+    view: Arc<View>,
+    roots: Roots,
+    door: Door,
+    phase: watch::Sender<Phase>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Phase {
+    /// Cannot answer for now: at the gate, without a leader, behind, or without a lease.
+    Away,
+    Serving,
+    Stopped,
+}
+
+/// Runs a replica until `shutdown` resolves, or until it must stop.
+pub async fn run(
+    host: Host,
+    config: Config,
+    shutdown: impl Future<Output = ()>,
+) -> Result<(), Error> {
+    let keys = Keys::read(&config)?;
+    run_with_keys(host, config, keys, shutdown).await
+}
+
+/// As [`run`], for those who keep keys elsewhere than in files.
+pub async fn run_with_keys(
+    host: Host,
+    config: Config,
+    keys: Keys,
+    shutdown: impl Future<Output = ()>,
+) -> Result<(), Error> {
+    config.check().map_err(Error::Config)?;
+    let listener = host.net.listen(&config.listen, &keys.hub).await?;
+    let (machine, view, seals) = Machine::new(host.system.random());
+    let replica =
+        Replica::start(host.clone(), config.replica.clone(), keys.replica, machine).await?;
+    let ledger = Remote::connect(host.net.clone(), host.system.clone(), &config.network);
+    let hub = Arc::new(Hub {
+        roots: Roots::new(config.tuning.sealer_threads(&host)),
+        door: Door::new(&config.tuning),
+        phase: watch::Sender::new(Phase::Away),
+        key: keys.hub,
+        host,
+        config,
+        replica,
+        view,
+    });
+    hub.spawn("sealer", Priority::Background, sealer::run(hub.clone(), seals));
+    hub.spawn("keys", Priority::Background, directory::prepare_ahead(hub.view.clone()));
+    let result = tokio::select! {
+        biased;
+        error = hub.replica.failed() => Err(error.into()),
+        () = shutdown => Ok(()),
+        error = steward::run(&hub, &ledger) => Err(error),
+        never = hub.keep_phase() => match never {},
+        never = intake::run(&hub, listener) => match never {},
+    };
+    hub.phase.send_replace(Phase::Stopped);
+    hub.replica.stop().await;
+    result
+}
+
+impl Hub {
+    /// Gives `job` a thread until the replica stops.
+    fn spawn(
+        &self,
+        name: &str,
+        priority: Priority,
+        job: impl Future<Output = ()> + Send + 'static,
+    ) {
+        let mut phase = self.phase.subscribe();
+        self.host.spawn(name, priority, async move {
+            tokio::select! {
+                biased;
+                _ = phase.wait_for(|phase| *phase == Phase::Stopped) => {}
+                () = job => {}
+            }
+        });
+    }
+
+    /// Whether a receipt may leave at this instant (R14).
+    fn holds_lease(&self) -> bool {
+        self.host.system.unix_ms() < self.view.head.borrow().lease_ends_ms()
+    }
+
+    /// Waits for a while, since the replica is often only moments from serving.
+    async fn serves_within(&self, patience: Duration) -> bool {
+        let mut phase = self.phase.subscribe();
+        let serving = phase.wait_for(|phase| *phase == Phase::Serving);
+        tokio::time::timeout(patience, serving).await.is_ok()
+    }
+
+    async fn keep_phase(&self) -> std::convert::Infallible {
+        let (mut status, mut head) = (self.replica.status(), self.view.head.subscribe());
+        loop {
+            // A frozen hub serves refusals, so that its clients learn what has happened.
+            let frozen = head.borrow_and_update().frozen;
+            let serving = status.borrow_and_update().serving && (frozen || self.holds_lease());
+            let phase = if serving { Phase::Serving } else { Phase::Away };
+            if self.phase.send_if_modified(|old| std::mem::replace(old, phase) != phase) {
+                tracing::info!(
+                    ?phase,
+                    frozen,
+                    lease = self.holds_lease(),
+                    "the replica's phase changed"
+                );
+            }
+            tokio::select! {
+                biased;
+                Ok(()) = status.changed() => {}
+                Ok(()) = head.changed() => {}
+                () = tokio::time::sleep(Duration::from_millis(500)) => {}
+            }
+        }
+    }
+}

@@ -1,0 +1,121 @@
+//! The escrow as a replicated machine, and what it shows to the replica's other threads.
+
+use std::{
+    io,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+};
+
+use meterline_escrow::{Applied, Command, Escrow, Head, Restore};
+use meterline_protocol::hub::Answer;
+use tokio::sync::{mpsc, watch};
+
+use crate::{directory::Directory, sealer::Work};
+
+/// Replaying the log of an idle hub yields seals far faster than they are hashed, but empty ones.
+/// What the queue holds is never larger than the log that it came from.
+const SEALS_QUEUED: usize = 1 << 20;
+
+/// This replica's copy of the state, which may lag. No verdict rests on it (R3).
+pub struct View {
+    /// Published after every command but vouchers, so its count of receipts is stale.
+    pub head: watch::Sender<Head>,
+    pub directory: Directory,
+    pub pairs: AtomicU64,
+    pub receipts: AtomicU64,
+}
+
+pub struct Machine {
+    pub escrow: Escrow,
+    restore: Option<Restore>,
+    salt: u64,
+    view: Arc<View>,
+    sealer: mpsc::Sender<Work>,
+}
+
+impl Machine {
+    pub fn new(salt: u64) -> (Self, Arc<View>, mpsc::Receiver<Work>) {
+        let view = Arc::new(View {
+            head: watch::Sender::default(),
+            directory: Directory::default(),
+            pairs: AtomicU64::new(0),
+            receipts: AtomicU64::new(0),
+        });
+        let (sealer, seals) = mpsc::channel(SEALS_QUEUED);
+        (
+            Self { escrow: Escrow::new(salt), restore: None, salt, view: view.clone(), sealer },
+            view,
+            seals,
+        )
+    }
+
+    fn publish_counts(&self) {
+        self.view.pairs.store(self.escrow.pair_count().into(), Relaxed);
+        self.view.receipts.store(self.escrow.head().receipts, Relaxed);
+    }
+
+    fn publish_head(&self) {
+        self.view.directory.catch_up(&self.escrow);
+        self.view.head.send_replace(self.escrow.head().clone());
+    }
+
+    fn hand_over(&self, work: Work) {
+        // The sealer is gone only if the replica is stopping.
+        let full = matches!(self.sealer.try_send(work), Err(mpsc::error::TrySendError::Full(_)));
+        assert!(!full, "the sealer is {SEALS_QUEUED} epochs behind");
+    }
+}
+
+impl meterline_replica::Machine for Machine {
+    /// An answer for each voucher in the command.
+    type Output = Vec<Answer>;
+
+    fn apply(&mut self, command: &[u8]) -> Vec<Answer> {
+        let command: Command = borsh::from_slice(command).expect("only replicas write the log");
+        match self.escrow.apply(&command) {
+            Applied::Answers(answers) => {
+                self.publish_counts();
+                return answers;
+            }
+            Applied::Sealed(sealed) => self.hand_over(Work::Seal(sealed)),
+            Applied::Noted => {}
+        }
+        self.publish_head();
+        Vec::new()
+    }
+
+    fn digest(&self) -> u64 {
+        self.escrow.head().digest
+    }
+
+    fn begin_checkpoint(&mut self) {
+        self.escrow.begin_checkpoint();
+    }
+
+    fn next_chunk(&mut self) -> Option<Vec<u8>> {
+        self.escrow.next_chunk()
+    }
+
+    fn begin_restore(&mut self) {
+        self.hand_over(Work::Forget);
+        self.escrow = Escrow::new(self.salt);
+        self.restore = Some(Restore::new(self.salt));
+    }
+
+    fn restore_chunk(&mut self, chunk: &[u8]) -> io::Result<()> {
+        self.restore.as_mut().expect("a restore has begun").chunk(chunk)
+    }
+
+    fn finish_restore(&mut self) {
+        let restored = self.restore.take().expect("a restore has begun").finish();
+        let (escrow, sealed) = restored.expect("a checkpoint that passed its checksums is whole");
+        self.escrow = escrow;
+        if let Some(sealed) = sealed {
+            self.hand_over(Work::Seal(Box::new(sealed)));
+        }
+        self.publish_counts();
+        self.publish_head();
+    }
+}

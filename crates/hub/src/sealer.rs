@@ -1,0 +1,120 @@
+//! Turns each seal into a root, on background threads, and keeps the trees that proofs come from.
+//!
+//! Every replica does this, so a new leader has nothing to rebuild and any replica serves proofs.
+
+use std::{collections::VecDeque, sync::Arc};
+
+use meterline_escrow::{PairTrees, PublicTrees, Sealed};
+use meterline_host::Priority;
+use meterline_protocol::{AccountIndex, Epoch, PairProof, ProviderId, ProviderLeaf, Root};
+use parking_lot::Mutex;
+use tokio::sync::{RwLock, mpsc, oneshot, watch};
+
+use crate::Hub;
+
+/// Proofs are served for this many roots before the newest final one, since a claimant's news of
+/// the ledger may be older than ours.
+const FINAL_ROOTS_KEPT: u32 = 4;
+/// And for this many in all, at a few megabytes each.
+const ROOTS_KEPT: usize = 256;
+
+pub enum Work {
+    Seal(Box<Sealed>),
+    /// The state was replaced by a checkpoint. The next seal has every leaf.
+    Forget,
+}
+
+/// A root that this replica computed.
+pub struct Computed {
+    pub root: Root,
+    pub trees: PublicTrees,
+    pub at_ms: u64,
+}
+
+pub struct Roots {
+    pub newest: watch::Sender<Option<Arc<Computed>>>,
+    recent: Mutex<VecDeque<Arc<Computed>>>,
+    /// Too large to keep for any root but the newest, which changes only under the write lock.
+    pairs: RwLock<Vec<PairTrees>>,
+}
+
+impl Roots {
+    pub fn new(threads: usize) -> Self {
+        let pairs = RwLock::new(PairTrees::shares(threads as u32));
+        Self { newest: watch::Sender::new(None), recent: Mutex::default(), pairs }
+    }
+
+    pub fn get(&self, epoch: Epoch) -> Option<Arc<Computed>> {
+        self.recent.lock().iter().rev().find(|computed| computed.root.epoch == epoch).cloned()
+    }
+
+    /// `None` while a seal is being hashed, and before the first.
+    pub fn prove_pair(
+        &self,
+        account: AccountIndex,
+        provider: ProviderId,
+    ) -> Option<(Root, PairProof)> {
+        let pairs = self.pairs.try_read().ok().filter(|shares| !shares.is_empty())?;
+        let newest = self.newest.borrow().clone()?;
+        let pair = PairTrees::prove(&pairs, account, provider);
+        Some((newest.root, PairProof { provider: newest.trees.providers.prove(provider.0), pair }))
+    }
+
+    fn keep(&self, computed: Computed, claimable: Epoch) {
+        let computed = Arc::new(computed);
+        self.newest.send_replace(Some(computed.clone()));
+        let mut recent = self.recent.lock();
+        recent.push_back(computed);
+        let wanted =
+            recent.partition_point(|old| old.root.epoch.0 + FINAL_ROOTS_KEPT < claimable.0);
+        let outdated = wanted.max(recent.len().saturating_sub(ROOTS_KEPT));
+        // Freed after the lock is let go, since intake threads take it too.
+        let _outdated: Vec<_> = recent.drain(..outdated).collect();
+        drop(recent);
+    }
+}
+
+pub async fn run(hub: Arc<Hub>, mut seals: mpsc::Receiver<Work>) {
+    let mut trees = PublicTrees::default();
+    while let Some(work) = seals.recv().await {
+        let mut pairs = hub.roots.pairs.write().await;
+        let sealed: Arc<Sealed> = match work {
+            Work::Seal(sealed) => sealed.into(),
+            Work::Forget => {
+                hub.roots.newest.send_replace(None);
+                (*pairs, trees) = (PairTrees::shares(pairs.len() as u32), PublicTrees::default());
+                continue;
+            }
+        };
+        let providers = seal_pairs(&hub, &mut pairs, &sealed).await;
+        let root = trees.seal(hub.config.network.ledger, hub.config.hub, &sealed, providers);
+        tracing::debug!(epoch = %root.epoch, id = %root.id(), "computed a root");
+        let computed = Computed { root, trees: trees.clone(), at_ms: hub.host.system.unix_ms() };
+        let claimable = hub.view.head.borrow().epochs.claimable;
+        hub.roots.keep(computed, claimable);
+    }
+}
+
+/// Lends each share to a thread of its own.
+async fn seal_pairs(
+    hub: &Hub,
+    shares: &mut Vec<PairTrees>,
+    sealed: &Arc<Sealed>,
+) -> Vec<(u32, ProviderLeaf)> {
+    let lend = |mut share: PairTrees| {
+        let (sealed, (give_back, returned)) = (sealed.clone(), oneshot::channel());
+        hub.host.spawn("sealer", Priority::Background, async move {
+            let providers = share.seal(&sealed);
+            let _ = give_back.send((share, providers));
+        });
+        returned
+    };
+    let lent: Vec<_> = shares.drain(..).map(lend).collect();
+    let mut providers = Vec::new();
+    for returned in lent {
+        let (share, leaves) = returned.await.expect("the thread runs to its end");
+        shares.push(share);
+        providers.extend(leaves);
+    }
+    providers
+}
