@@ -1,0 +1,138 @@
+use meterline_protocol::{AccountId, HubId, LedgerId, Signature, Voucher};
+
+use super::{Promise::*, *};
+
+/// What came back for a voucher.
+#[derive(Clone, Copy)]
+enum Got {
+    /// A statement for this very attempt: the previous total, and the epoch.
+    Rise(u64, u32),
+    /// A statement for the attempt of an earlier step: that step, the previous total, the epoch.
+    Old(u64, u64, u32),
+    Lower(u64),
+    Over(u64),
+    No(Refusal),
+}
+use Got::*;
+
+const FORGED: u64 = 666;
+const BAD: Got = No(Refusal::BadSignature);
+/// It signs up to 100, and can top up to that between steps 4 and 5.
+const SHORT: Payer = Payer {
+    stream: 0,
+    needs: Amount(100),
+    deposit: Amount(50),
+    top_up: Amount(50),
+    withdraws_at: None,
+};
+
+/// Step n sends one voucher at time 10 n, and has its answer 5 later.
+fn play(payer: Payer, resent: bool, steps: &[(u64, Got)]) -> Record {
+    let mut checker = Checker::new([payer].into(), std::iter::once(46..49).collect());
+    let mut pair = Pair::new(AccountIndex(0), ProviderId(0), Amount(100));
+    for (step, &(total, got)) in (0..).zip(steps) {
+        let account = AccountId { hub: HubId(0), index: pair.account };
+        let (provider, signature) = (pair.provider, Signature([0; 64]));
+        let voucher = Voucher { account, provider, total: Amount(total), signature };
+        let statement = |attempt: u64, previous, epoch| Statement {
+            ledger: LedgerId::default(),
+            account,
+            provider,
+            previous: Amount(previous),
+            total: voucher.total,
+            epoch: Epoch(epoch),
+            attempt: attempt.into(),
+        };
+        let answer = match got {
+            Rise(previous, epoch) => Ok(statement(step, previous, epoch)),
+            Old(step, previous, epoch) => Ok(statement(step, previous, epoch)),
+            Lower(total) => Err(Refusal::Superseded { total: Amount(total) }),
+            Over(left) => Err(Refusal::OverLimit { available: Amount(left) }),
+            No(refusal) => Err(refusal),
+        };
+        let submission = &Submission { voucher, attempt: step.into(), price: None };
+        let (planned, forged) = (10 * step as Micros, total == FORGED);
+        let sent = Sent { submission, forged, resent, planned, answered: planned + 5 };
+        checker.judge(&mut pair, sent, answer);
+    }
+    checker.close(&pair);
+    checker.finish()
+}
+
+fn broken(record: Record) -> Vec<Promise> {
+    record.violations.into_list().iter().map(|violation| violation.promise).collect()
+}
+
+const FIRST: (u64, Got) = (10, Rise(0, 2));
+const IDLE: (u64, Got) = (FORGED, BAD);
+
+#[test]
+fn lawful_histories_pass() {
+    let cases: [(&str, &[_]); 8] = [
+        ("a chain", &[FIRST, (20, Rise(10, 2)), (30, Rise(20, 4))]),
+        ("replays", &[FIRST, (10, Old(0, 0, 2)), (20, Rise(10, 2)), (10, Lower(20))]),
+        ("a forgery", &[IDLE]),
+        ("a late statement", &[FIRST, (30, Rise(20, 3)), (20, Rise(10, 2))]),
+        ("a lost receipt", &[FIRST, (20, Lower(30)), (30, Rise(20, 2))]),
+        ("a replay that overtook", &[(10, Old(1, 0, 2)), (10, Rise(0, 2))]),
+        ("what is left is spent", &[FIRST, (51, Over(40)), (50, Rise(10, 2))]),
+        ("a top-up", &[FIRST, (60, Over(40)), IDLE, IDLE, IDLE, (60, Rise(10, 2))]),
+    ];
+    for (name, steps) in cases {
+        assert_eq!(broken(play(SHORT, false, steps)), [], "{name}");
+    }
+}
+
+#[test]
+fn each_wrong_answer_breaks_its_promise() {
+    let cases: [(&[_], Promise); 18] = [
+        (&[(FORGED, Rise(0, 1))], ForgeriesAreRefused),
+        (&[(FORGED, Over(0))], ForgeriesAreRefused),
+        (&[(10, Rise(10, 1))], TotalsOnlyRise),
+        (&[FIRST, (20, Rise(0, 2))], TotalsOnlyRise),
+        (&[FIRST, (30, Rise(20, 2))], TotalsOnlyRise),
+        (&[FIRST, (5, Lower(9))], TotalsOnlyRise),
+        (&[FIRST, (20, Over(5)), IDLE, IDLE, IDLE, (30, Rise(20, 2))], TotalsOnlyRise),
+        (&[FIRST, (20, Rise(10, 1))], EpochsOnlyRise),
+        (&[FIRST, (30, Rise(20, 3)), (20, Rise(10, 4))], EpochsOnlyRise),
+        (&[FIRST, (10, Rise(0, 2))], ReplaysBuyNothing),
+        (&[FIRST, (5, Rise(0, 2))], ReplaysBuyNothing),
+        (&[FIRST, (10, Old(0, 0, 3))], ReplaysBuyNothing),
+        (&[FIRST, (10, Old(7, 0, 2))], ReplaysBuyNothing),
+        (&[(10, BAD)], RefusalsAreJustified),
+        (&[FIRST, (20, Lower(10))], RefusalsAreJustified),
+        (&[FIRST, (50, Over(40))], RefusalsAreJustified),
+        (&[FIRST, (20, Over(5)), (16, Rise(10, 2))], RefusalsAreJustified),
+        (&[IDLE, IDLE, IDLE, IDLE, IDLE, (60, Over(50))], RefusalsAreJustified),
+    ];
+    for (case, (steps, promise)) in cases.into_iter().enumerate() {
+        assert_eq!(broken(play(SHORT, false, steps)), [promise], "case {case}");
+    }
+}
+
+#[test]
+fn a_funded_payer_is_over_the_limit_only_once_it_has_asked_to_withdraw() {
+    for (withdraws_at, expected) in [
+        (None, vec![RefusalsAreJustified]),
+        (Some(6), vec![RefusalsAreJustified]),
+        (Some(4), vec![]),
+    ] {
+        let payer = Payer { deposit: Amount(100), top_up: Amount::ZERO, withdraws_at, ..SHORT };
+        assert_eq!(broken(play(payer, false, &[(10, Over(0))])), expected);
+    }
+}
+
+#[test]
+fn a_resent_voucher_may_have_been_accepted_unseen_and_leaves_its_epochs_unsure() {
+    let record = play(SHORT, true, &[FIRST, (60, Over(40)), IDLE, IDLE, IDLE, (70, Rise(60, 4))]);
+    assert_eq!(record.unsure, [Epoch(2), Epoch(3)].into());
+    assert_eq!(broken(record), []);
+}
+
+#[test]
+fn the_last_total_of_each_epoch_is_kept() {
+    let record = play(SHORT, false, &[FIRST, (20, Rise(10, 2)), (30, Rise(20, 4))]);
+    let changes =
+        record.changes.concat().into_iter().map(|change| (change.epoch.0, change.total.0));
+    assert_eq!(changes.collect::<Vec<_>>(), [(2, 20), (4, 30)]);
+}

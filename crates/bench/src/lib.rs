@@ -1,0 +1,85 @@
+//! `meterline bench`: runs a workload against real processes, and checks every answer.
+//!
+//! ```text
+//! workload -> plan -> load -> hubs -> load -> tally --------> report
+//!               |                        '--> check (answers) --^
+//!               '---> genesis -> ledger <-> settle -> check (audit)
+//! ```
+//!
+//! `plan`, `traffic`, `tally` and `check` are pure. `run` takes one run through its stages.
+
+mod check;
+mod display;
+mod faults;
+mod keys;
+mod limit;
+mod load;
+mod machine;
+mod observe;
+mod plan;
+mod report;
+mod run;
+mod seed;
+mod settle;
+mod sign;
+mod tally;
+mod time;
+mod traffic;
+mod workload;
+
+use std::path::PathBuf;
+
+use anyhow::{Context, Result};
+
+pub use crate::faults::faulty_host;
+use crate::{run::Depth, seed::Seed, workload::Workload};
+
+#[derive(Clone, Debug, clap::Args)]
+pub struct Options {
+    /// The workload file. workloads/README.md describes the format.
+    pub file: PathBuf,
+    /// Where keys and draws come from. Random unless given.
+    #[arg(long)]
+    pub seed: Option<u64>,
+    /// Multiplies every rate.
+    #[arg(long, default_value_t = 1.0, value_name = "X")]
+    pub scale: f64,
+    /// Search, from --scale, for the highest scale at which p99 stays within 20 ms.
+    #[arg(long)]
+    pub find_limit: bool,
+    /// Also write the report to this file, with a figure for every second.
+    #[arg(long, value_name = "FILE")]
+    pub json: Option<PathBuf>,
+    /// Where the nodes' temporary folder is made. It should be on a real disk.
+    #[arg(long, value_name = "FOLDER")]
+    pub data: Option<PathBuf>,
+    /// Leave that folder behind, with the nodes' logs.
+    #[arg(long)]
+    pub keep: bool,
+    /// How many threads generate the load. By default, one for each core that the hubs leave.
+    #[arg(long)]
+    pub threads: Option<std::num::NonZeroUsize>,
+}
+
+/// Prints the report, and says whether every promise held. Starts runtimes of its own, so it
+/// must not be called on one.
+pub fn bench(options: &Options) -> Result<bool> {
+    let workload = Workload::read(&options.file)?;
+    // A path that cannot be written should fail now, and not after the run.
+    let create = |path: &PathBuf| {
+        std::fs::File::create(path).with_context(|| format!("cannot write {}", path.display()))
+    };
+    let json = options.json.as_ref().map(create).transpose()?;
+    // Small enough to survive any JSON reader.
+    let seed = Seed(options.seed.unwrap_or_else(|| rand::random::<u32>().into()));
+    let run = |workload: &Workload, scale, depth| run::run(options, workload, seed, scale, depth);
+    let report = match options.find_limit {
+        true => limit::find(&workload, options.scale, run)?,
+        false => run(&workload, options.scale, Depth::Full)?,
+    };
+    if let Some(file) = json {
+        serde_json::to_writer_pretty(std::io::BufWriter::new(file), &report)?;
+    }
+    print!("{report}");
+    Ok(report.violations.is_empty())
+}

@@ -1,0 +1,172 @@
+//! The machine that a run is on: its cores, its disk, and what each process uses of it.
+//!
+//! Most of this is read from Linux's `/proc`. Elsewhere the report says that it is unknown.
+
+use std::{
+    collections::BTreeMap,
+    fs::read_to_string,
+    path::{Path, PathBuf},
+};
+
+use rustix::process::{Resource, getrlimit};
+use serde::Serialize;
+
+use crate::workload::Workload;
+
+/// Who runs on which cores.
+pub struct Cores {
+    pub count: usize,
+    /// For each hub replica in turn. Empty if they are not pinned.
+    pub replicas: Vec<Vec<usize>>,
+    /// For the generator and the ledger. Empty if they are not pinned.
+    pub rest: Vec<usize>,
+    pub pinning: String,
+}
+
+impl Cores {
+    pub fn share_out(workload: &Workload) -> Self {
+        let (all, count) = (allowed(), std::thread::available_parallelism().map_or(1, usize::from));
+        let unpinned = |pinning| Self { count, replicas: Vec::new(), rest: Vec::new(), pinning };
+        let Some(each) = workload.cores else { return unpinned("none asked for".into()) };
+        let needed =
+            each.saturating_mul(usize::from(workload.hubs) * usize::from(workload.replicas));
+        if needed > all.len().min(count) {
+            return unpinned(format!("NOT PINNED: the hubs need {needed} cores"));
+        }
+        let (rest, hubs) = all.split_at(all.len() - needed);
+        let pinning = match rest.len() {
+            0 => format!("{each} cores a replica; none left for the generator and ledger alone"),
+            left => format!("{each} cores a replica; {left} for the generator and ledger"),
+        };
+        Self {
+            count,
+            replicas: hubs.chunks(each).map(Vec::from).collect(),
+            rest: rest.into(),
+            pinning,
+        }
+    }
+
+    /// How many threads the generator should have.
+    pub fn threads(&self) -> usize {
+        if self.rest.is_empty() { self.count.div_ceil(4) } else { self.rest.len().min(16) }
+    }
+}
+
+#[cfg(target_os = "linux")]
+fn allowed() -> Vec<usize> {
+    use rustix::thread::{CpuSet, sched_getaffinity};
+    let set = sched_getaffinity(None).unwrap_or_default();
+    (0..CpuSet::MAX_CPU).filter(|&core| set.is_set(core)).collect()
+}
+
+/// Keeps the calling thread to `cores`, unless there are none.
+#[cfg(target_os = "linux")]
+pub fn pin_thread(cores: &[usize]) {
+    if !cores.is_empty() {
+        let mut set = rustix::thread::CpuSet::new();
+        cores.iter().for_each(|&core| set.set(core));
+        rustix::thread::sched_setaffinity(None, &set).expect("these cores were allowed");
+    }
+}
+
+#[cfg(not(target_os = "linux"))]
+fn allowed() -> Vec<usize> {
+    Vec::new()
+}
+
+#[cfg(not(target_os = "linux"))]
+pub fn pin_thread(_: &[usize]) {}
+
+/// Keeps the calling thread to some cores until it is dropped.
+pub struct Pinned(Vec<usize>);
+
+impl Pinned {
+    pub fn to(cores: &[usize]) -> Self {
+        let before = Self(allowed());
+        pin_thread(cores);
+        before
+    }
+}
+
+impl Drop for Pinned {
+    fn drop(&mut self) {
+        pin_thread(&self.0);
+    }
+}
+
+pub fn descriptor_limit() -> u64 {
+    getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX)
+}
+
+pub fn processor() -> Option<String> {
+    proc_value("/proc/cpuinfo", "model name")
+}
+
+fn proc_value(file: &str, key: &str) -> Option<String> {
+    let text = read_to_string(file).ok()?;
+    let (_, value) = text.lines().find(|line| line.starts_with(key))?.split_once(':')?;
+    Some(value.trim().into())
+}
+
+/// The kind of file system that holds `folder`.
+pub fn file_system(folder: &Path) -> Option<String> {
+    let (folder, mounts) = (folder.canonicalize().ok()?, read_to_string("/proc/mounts").ok()?);
+    let mounts = mounts.lines().filter_map(|line| {
+        let mut words = line.split(' ').skip(1);
+        words.next().zip(words.next())
+    });
+    let holder = mounts.filter(|(at, _)| folder.starts_with(at)).max_by_key(|(at, _)| at.len());
+    Some(holder?.1.into())
+}
+
+pub fn is_memory(file_system: &str) -> bool {
+    matches!(file_system, "tmpfs" | "ramfs")
+}
+
+/// The usual place for temporary files, unless a sync there would cost nothing.
+pub fn temporary_disk() -> PathBuf {
+    let usual = std::env::temp_dir();
+    let is_real = |folder: &Path| file_system(folder).is_some_and(|kind| !is_memory(&kind));
+    if !is_real(&usual) && is_real("/var/tmp".as_ref()) { "/var/tmp".into() } else { usual }
+}
+
+/// What one node used, over all the processes that it has been.
+#[derive(Clone, Copy, Debug, Default, Serialize)]
+pub struct Usage {
+    /// In the measured time.
+    pub cpu_s: f64,
+    /// The peak of the whole run.
+    pub rss_gib: f64,
+    /// Its process, and that one's CPU time, when last looked at.
+    #[serde(skip)]
+    last: (u32, f64),
+}
+
+/// By the node's name. A process that is killed takes with it what it used since the last look.
+#[derive(Default)]
+pub struct Meter(pub BTreeMap<String, Usage>);
+
+impl Meter {
+    /// `counts` says whether the time since the last look was measured.
+    pub fn look(&mut self, name: String, pid: u32, counts: bool) {
+        let Some((cpu_s, rss_gib)) = cpu_s(pid).zip(peak_gib(pid)) else { return };
+        let usage = self.0.entry(name).or_default();
+        if counts {
+            usage.cpu_s += cpu_s - if usage.last.0 == pid { usage.last.1 } else { 0.0 };
+        }
+        (usage.last, usage.rss_gib) = ((pid, cpu_s), rss_gib.max(usage.rss_gib));
+    }
+}
+
+fn cpu_s(pid: u32) -> Option<f64> {
+    let stat = read_to_string(format!("/proc/{pid}/stat")).ok()?;
+    // User and system time are the 14th and 15th fields. The 2nd, a name, may hold spaces.
+    let times = stat.rsplit_once(") ")?.1.split(' ').skip(11).take(2);
+    let ticks: Option<u64> = times.map(|ticks| ticks.parse::<u64>().ok()).sum();
+    Some(ticks? as f64 / rustix::param::clock_ticks_per_second() as f64)
+}
+
+fn peak_gib(pid: u32) -> Option<f64> {
+    let peak = proc_value(&format!("/proc/{pid}/status"), "VmHWM")?;
+    Some(peak.strip_suffix(" kB")?.parse::<f64>().ok()? / f64::from(1 << 20))
+}

@@ -1,0 +1,66 @@
+//! Watches a hub from outside: when it seals, and how far it has got.
+
+use std::{collections::BTreeMap, ops::Range, sync::Arc, time::Duration};
+
+use meterline_client::{Identity, Inquirer, Route};
+use meterline_protocol::{
+    Epoch,
+    hub::{Finding, Query, Status},
+};
+
+use crate::time::{Clock, Micros};
+
+const POLL: Duration = Duration::from_millis(50);
+const PATIENCE: Duration = Duration::from_secs(5);
+
+pub struct Observer(Inquirer);
+
+impl Observer {
+    pub fn new(route: &Arc<Route>) -> Self {
+        Self(Inquirer::new(route.clone(), Identity::ANYONE))
+    }
+
+    /// Asks until some replica's status is `wanted`, through any outage.
+    pub async fn until(&mut self, mut wanted: impl FnMut(&Status) -> bool) -> Status {
+        loop {
+            match self.0.ask(Query::Status, PATIENCE).await {
+                Ok(Finding::Status(status)) if wanted(&status) => return status,
+                _ => tokio::time::sleep(POLL).await,
+            }
+        }
+    }
+
+    /// Waits for the seal of the epoch that is open now, and gives that epoch.
+    pub async fn next_seal(&mut self) -> Epoch {
+        let open = self.until(|status| status.serving).await.epoch;
+        self.until(|status| status.epoch > open).await;
+        open
+    }
+}
+
+/// For each epoch of one hub: from its seal to its root being ready, or for ever if it is not.
+#[derive(Clone, Default)]
+pub struct Seals(pub BTreeMap<Epoch, Range<Micros>>);
+
+impl Seals {
+    /// Whether `status` was news. A replica that is catching up tells of old seals, which is not.
+    pub fn note(&mut self, status: &Status, clock: Clock) -> bool {
+        let sealed = Epoch(status.epoch.0.saturating_sub(1));
+        let newest = self.0.last_key_value();
+        let is_known = newest.is_some_and(|(&epoch, seal)| {
+            epoch > sealed
+                || epoch == sealed && (seal.end < Micros::MAX || status.computed < sealed)
+        });
+        if is_known || !status.serving {
+            return false;
+        }
+        let start = clock.of_unix_ms(status.sealed_at_ms);
+        // The hub's clock is read in whole milliseconds.
+        let ready = clock.of_unix_ms(status.computed_at_ms + 1);
+        if let Some(before) = self.0.range_mut(..sealed).next_back() {
+            before.1.end = before.1.end.min(start);
+        }
+        self.0.insert(sealed, start..if status.computed < sealed { Micros::MAX } else { ready });
+        true
+    }
+}

@@ -1,0 +1,133 @@
+//! The report for people. It ends with what matters most, in the JSON's own words, since the
+//! end of a log is what gets read and what scripts search.
+
+use std::fmt::{Display, Formatter, Result};
+
+use indicatif::HumanCount;
+
+use super::{Report, Try};
+use crate::tally::Percentiles;
+
+/// More processes than this are left to the JSON.
+const MAX_PROCESSES: usize = 12;
+
+/// A figure that may be missing, and the word for that.
+struct Figure(Option<f64>, &'static str);
+
+impl Display for Figure {
+    fn fmt(&self, f: &mut Formatter<'_>) -> Result {
+        match self.0 {
+            Some(value) if value < 100.0 => f.pad(&format!("{value:.2}")),
+            Some(value) => f.pad(&format!("{value:.0}")),
+            None => f.pad(self.1),
+        }
+    }
+}
+
+fn wait(value: Option<f64>) -> Figure {
+    Figure(value, "endless")
+}
+
+fn known(value: Option<f64>) -> Figure {
+    Figure(value, "unknown")
+}
+
+impl Display for Percentiles {
+    fn fmt(&self, f: &mut Formatter<'_>) -> Result {
+        [self.p50, self.p99, self.p999, self.max]
+            .iter()
+            .try_for_each(|ms| write!(f, "{:>9}", wait(*ms)))
+    }
+}
+
+impl Display for Try {
+    fn fmt(&self, f: &mut Formatter<'_>) -> Result {
+        write!(
+            f,
+            "{:5} x{:<7.3}{:>10}/s  p50 {} p99 {} ms  late {}  cpu {} us  {}",
+            if self.full { "run" } else { "probe" },
+            self.scale,
+            HumanCount(self.receipts_per_s as u64).to_string(),
+            wait(self.wait_ms.p50),
+            wait(self.wait_ms.p99),
+            known(self.generator_late_ms.and_then(|late| late.p99)),
+            known(self.cpu_us_per_receipt),
+            if self.held { "holds" } else { "too slow" },
+        )
+    }
+}
+
+impl Display for Report {
+    fn fmt(&self, f: &mut Formatter<'_>) -> Result {
+        for violation in &self.violations {
+            writeln!(f, "VIOLATION {:?}, {} times:", violation.promise, violation.count)?;
+            violation.evidence.iter().try_for_each(|evidence| writeln!(f, "  {evidence}"))?;
+        }
+        for fault in &self.faults {
+            let [start, end] = fault.outage_s.map(wait);
+            let (began, ended, what) = (fault.began_s, fault.ended_s, &fault.what);
+            writeln!(f, "{began:6.1} to {ended:5.1} s  {what}: out {start} s, then {end} s")?;
+        }
+        self.search.iter().try_for_each(|tried| writeln!(f, "{tried}"))?;
+        writeln!(f, "\n{} at scale {:.3}, seed {}", self.name, self.scale, self.seed)?;
+        self.write_machine(f)?;
+        self.write_waits(f)?;
+        self.write_figures(f)
+    }
+}
+
+impl Report {
+    fn write_machine(&self, f: &mut Formatter<'_>) -> Result {
+        let machine = &self.machine;
+        let processor = machine.processor.as_deref().unwrap_or("unknown processor");
+        writeln!(f, "{processor}, {} cores; pinning: {}", machine.cores, machine.pinning)?;
+        let disk = machine.file_system.as_deref().unwrap_or("unknown");
+        let memory = if machine.real_disk == Some(false) { " (NOT A REAL DISK)" } else { "" };
+        let build = if machine.optimised { "" } else { "; DEBUG BUILD" };
+        writeln!(f, "disk: {disk}{memory}; verifier: {}{build}", machine.verifier)?;
+        if (1..=MAX_PROCESSES).contains(&self.processes.len()) {
+            write!(f, "busy cores:")?;
+            for (name, used) in &self.processes {
+                write!(f, " {name} {:.2}", used.cpu_s / self.duration_s)?;
+            }
+            writeln!(f)?;
+        }
+        Ok(())
+    }
+
+    fn write_waits(&self, f: &mut Formatter<'_>) -> Result {
+        let count = |count: u64| HumanCount(count).to_string();
+        writeln!(f, "\n{:14} receipts/s  unserved   p50 ms      p99    p99.9      max", "")?;
+        let streams = self.streams.iter().filter(|_| self.streams.len() > 1);
+        let streams = streams.map(|(name, s)| (&**name, s.receipts_per_s, s.unserved, s.wait_ms));
+        let all = ("all", self.receipts_per_s, self.unserved, self.wait_ms);
+        for (name, rate, unserved, waits) in streams.chain([all]) {
+            writeln!(f, "{name:14}{:>11}{:>10}{waits}", count(rate as u64), count(unserved))?;
+        }
+        if self.sealing_receipts > 0 {
+            writeln!(f, "{:35}{}", "while sealing", self.sealing_wait_ms)?;
+        }
+        let late = self.machine.generator_late_ms;
+        late.map_or(Ok(()), |late| writeln!(f, "{:35}{late}", "generator's own lateness"))
+    }
+
+    fn write_figures(&self, f: &mut Formatter<'_>) -> Result {
+        let Self { leaves_max, roots_recomputed, reconnections, slow_downs, .. } = self;
+        writeln!(f, "\nleaves_max {leaves_max}  roots_recomputed {roots_recomputed}")?;
+        let (sealed, claims) = (known(self.seal_to_ledger_s_max), known(self.final_claims_s));
+        writeln!(f, "seal_to_ledger_s_max {sealed}  final_claims_s {claims}")?;
+        let outage = wait(self.outage_s_max);
+        writeln!(
+            f,
+            "outage_s_max {outage}  reconnections {reconnections}  slow_downs {slow_downs}"
+        )?;
+        let (cpu, rss) = (known(self.cpu_us_per_receipt), known(self.rss_gib_max));
+        writeln!(f, "cpu_us_per_receipt {cpu}  rss_gib_max {rss}")?;
+        let violations: u64 = self.violations.iter().map(|violation| violation.count).sum();
+        writeln!(f, "receipted {}  paid {}  violations {violations}", self.receipted, self.paid)?;
+        if self.search.last().is_some_and(|last| !last.held) {
+            writeln!(f, "NO LIMIT FOUND: p99 was over 20 ms even in this, the last run")?;
+        }
+        writeln!(f, "receipts_per_s {:.0}", self.receipts_per_s)
+    }
+}

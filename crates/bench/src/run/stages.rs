@@ -1,0 +1,252 @@
+//! The stages of a run whose fleet is up: prepare, load, settle, audit.
+
+use std::{
+    convert::Infallible,
+    future::pending,
+    mem::{replace, take},
+    pin::pin,
+    time::{Duration, Instant},
+};
+
+use anyhow::{Context, Error, Result, anyhow};
+use futures_util::future::{join_all, maybe_done};
+use meterline_cluster::Fleet;
+use meterline_protocol::Epoch;
+use parking_lot::Mutex;
+use tokio::{
+    select,
+    sync::{oneshot, watch},
+    time::{sleep, sleep_until, timeout},
+    try_join,
+};
+
+use super::{Depth, PATIENCE, Setting};
+use crate::{
+    check::{self, Chain, Findings, Promise},
+    faults::{Injector, Span},
+    load::{Harvest, Load, News, Scene},
+    machine::{self, Meter},
+    observe::{Observer, Seals},
+    report::{Evidence, Machine, Report},
+    settle::{Claimants, Settler},
+    time::{Clock, MILLISECOND, Micros},
+};
+
+/// How often each process's CPU time and memory are read.
+const LOOK: Micros = 250 * MILLISECOND;
+
+pub struct Run<'a> {
+    setting: &'a Setting<'a>,
+    fleet: &'a Fleet,
+    scene: &'a Scene,
+    settler: &'a Settler,
+    news: watch::Sender<News>,
+    /// By hub.
+    seals: Vec<Mutex<Seals>>,
+    meter: Mutex<Meter>,
+}
+
+/// What the load and the settlement left.
+struct Outcome {
+    harvest: Harvest,
+    faults: Vec<Span>,
+    /// The ledger once everyone is paid, and how long the last claims took. A probe has none.
+    settled: Result<Option<(Chain, Duration)>>,
+}
+
+impl<'a> Run<'a> {
+    pub fn new(
+        setting: &'a Setting<'a>,
+        fleet: &'a Fleet,
+        scene: &'a Scene,
+        settler: &'a Settler,
+        news: watch::Sender<News>,
+    ) -> Self {
+        let seals = scene.routes.iter().map(|_| Mutex::default()).collect();
+        Self { setting, fleet, scene, settler, news, seals, meter: Mutex::default() }
+    }
+
+    pub async fn run(&self, mut load: Load) -> Result<Report> {
+        let verifier = Observer::new(&self.scene.routes[0]).until(|_| true).await.verifier;
+        let injector = select! {
+            prepared = self.prepare(&mut load) => prepared?,
+            error = self.stall() => return Err(error),
+        };
+        let clock = Clock::start();
+        self.news.send_modify(|news| news.clock = Some(clock));
+        let outcome = {
+            // This thread fetches the claims' proofs, which is not for a hub's cores to pay for.
+            let _pinned = machine::Pinned::to(&self.setting.cores.rest);
+            select! {
+                outcome = self.load_and_settle(load, &injector, clock) => outcome?,
+                never = self.watch_seals(clock) => match never {},
+                never = self.measure(clock) => match never {},
+            }
+        };
+        Ok(self.audit(outcome, clock, verifier))
+    }
+
+    /// Ends as an epoch begins, with the resident pairs in an earlier root.
+    async fn prepare(&self, load: &mut Load) -> Result<Injector<'a>> {
+        let Setting { workload, seed, depth, display, .. } = self.setting;
+        let has_residents = workload.resident_pairs > 0;
+        display.stage(if has_residents { "making the resident pairs" } else { "connecting" });
+        load.ready().await?;
+        if has_residents {
+            display.stage("sealing the resident pairs");
+            let sealed = self.observers().map(|mut hub| async move {
+                let epoch = hub.next_seal().await;
+                hub.until(|status| status.posted >= epoch).await;
+            });
+            join_all(sealed).await;
+        }
+        let injector = Injector::prepare(self.fleet, &workload.faults, seed.0).await?;
+        if *depth == Depth::Full {
+            display.stage("waiting for an epoch to begin");
+            join_all(self.observers().map(|mut hub| async move { hub.next_seal().await })).await;
+        }
+        Ok(injector)
+    }
+
+    /// Resolves if a node dies or nothing moves while the run is being prepared.
+    async fn stall(&self) -> Error {
+        let (mut done, mut since) = (0, Instant::now());
+        while since.elapsed() < 2 * self.patience() {
+            sleep(Duration::from_millis(200)).await;
+            if let Err(crash) = self.fleet.crashed() {
+                return crash;
+            }
+            if replace(&mut done, self.scene.progress.done()) != done {
+                since = Instant::now();
+            }
+        }
+        anyhow!("the hubs stopped answering before the run began: look at their logs, with --keep")
+    }
+
+    /// Whatever goes wrong on the ledger, the load runs to its end, so that there is a report.
+    async fn load_and_settle(
+        &self,
+        load: Load,
+        injector: &Injector<'_>,
+        clock: Clock,
+    ) -> Result<Outcome> {
+        let (ended, last_epochs) = oneshot::channel();
+        let mut settling = pin!(maybe_done(self.settle(clock, last_epochs)));
+        let start = clock.instant(self.setting.workload.measured().start);
+        let (harvest, faults) = select! {
+            loaded = async { try_join!(self.load(load, clock), injector.run(start)) } => loaded?,
+            never = async { settling.as_mut().await; pending::<Infallible>().await } => match never {},
+        };
+        let settled = match (self.setting.depth, harvest.unanswered) {
+            (Depth::Probe, _) => Ok(None),
+            (Depth::Full, 0) => {
+                let _ = ended.send(harvest.epochs.clone());
+                settling.as_mut().await;
+                settling.take_output().expect("it is done").map(Some)
+            }
+            // No root could be held against receipts that are missing.
+            (_, count) => Err(anyhow!("{count} vouchers had no answer {PATIENCE:?} after the run")),
+        };
+        Ok(Outcome { harvest, faults, settled })
+    }
+
+    async fn load(&self, load: Load, clock: Clock) -> Result<Harvest> {
+        let Setting { workload, display, .. } = self.setting;
+        display.stage("warming up");
+        sleep_until(clock.instant(workload.measured().start)).await;
+        display.stage(&format!("measuring for {} s", workload.duration_s));
+        sleep_until(clock.instant(workload.measured().end)).await;
+        load.finish().await
+    }
+
+    /// Runs beside the load. `epochs` comes when that has ended: the last that each hub named.
+    async fn settle(
+        &self,
+        clock: Clock,
+        epochs: oneshot::Receiver<Vec<Epoch>>,
+    ) -> Result<(Chain, Duration)> {
+        let (settler, display) = (self.settler, &self.setting.display);
+        let mut claimants = Claimants::new(settler, self.setting.seed);
+        let last_roots = async {
+            let seen = settler.move_money(clock, &self.news).await?;
+            let epochs = epochs.await?;
+            display.stage("waiting for the last roots to be final");
+            let finality = timeout(self.patience(), settler.finality(&epochs, seen)).await;
+            finality.context("the last roots did not become final")?
+        };
+        select! {
+            finality = last_roots => finality?,
+            Err(error) = claimants.keep_claiming() => return Err(error.context("a claim failed")),
+        }
+        display.stage("claiming");
+        let began = Instant::now();
+        let claims = async { claimants.claim_all().await.map(|()| began.elapsed()) };
+        let (took, ()) = try_join!(claims, settler.withdraw())?;
+        Ok((settler.chain().await?, took))
+    }
+
+    fn audit(&self, outcome: Outcome, clock: Clock, verifier: String) -> Report {
+        let Setting { workload, seed, scale, cores, threads, folder, display, .. } = self.setting;
+        let Outcome { mut harvest, faults, settled } = outcome;
+        display.stage("recomputing every root");
+        let records = take(&mut harvest.records);
+        let (mut findings, final_claims) = match &settled {
+            Ok(Some((chain, took))) => {
+                (check::audit(&self.scene.payers, records, chain), Some(*took))
+            }
+            _ => (Findings::unsettled(records), None),
+        };
+        for trouble in self.fleet.crashed().err().into_iter().chain(settled.err()) {
+            findings.violations.add(Promise::TheFleetKeepsGoing, format_args!("{trouble:#}"));
+        }
+        Report::new(Evidence {
+            workload,
+            seed: seed.0,
+            scale: *scale,
+            clock,
+            harvest,
+            findings,
+            seals: self.seals.iter().map(|seals| take(&mut *seals.lock())).collect(),
+            followed: &self.settler.followed.borrow(),
+            final_claims,
+            faults,
+            meter: take(&mut self.meter.lock()),
+            machine: Machine::new(cores, *threads, folder, verifier),
+        })
+    }
+
+    async fn watch_seals(&self, clock: Clock) -> Infallible {
+        let watch = |(hub, mut observer): (usize, Observer)| async move {
+            loop {
+                observer.until(|status| self.seals[hub].lock().note(status, clock)).await;
+                let seals = self.seals[hub].lock().0.values().cloned().collect();
+                self.news.send_modify(|news| news.seals[hub] = seals);
+            }
+        };
+        join_all(self.observers().enumerate().map(watch)).await.remove(0)
+    }
+
+    /// Looks at every process, and in particular when the measured time starts and ends.
+    async fn measure(&self, clock: Clock) -> Infallible {
+        let measured = self.setting.workload.measured();
+        let mut at = measured.start % LOOK;
+        loop {
+            sleep_until(clock.instant(at)).await;
+            let nodes = self.fleet.nodes().iter();
+            let nodes = nodes.filter_map(|node| Some((node.id.to_string(), node.pid()?)));
+            for (name, pid) in nodes.chain([("generator".into(), std::process::id())]) {
+                self.meter.lock().look(name, pid, measured.start < at && at <= measured.end);
+            }
+            at = if at < measured.end { measured.end.min(at + LOOK) } else { at + LOOK };
+        }
+    }
+
+    fn observers(&self) -> impl Iterator<Item = Observer> {
+        self.scene.routes.iter().map(Observer::new)
+    }
+
+    /// How long an open epoch may take to become final.
+    fn patience(&self) -> Duration {
+        PATIENCE + Duration::from_secs_f64(2.0 * self.setting.workload.epoch_s)
+    }
+}

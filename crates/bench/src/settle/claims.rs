@@ -1,0 +1,181 @@
+//! Providers claim what they have earned: from all hubs in one transaction, as far as it holds.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail};
+use futures_util::future::join_all;
+use meterline_client::{Identity, Inquirer};
+use meterline_protocol::{
+    Amount, Epoch, HubId, ProviderId, Root, encode,
+    hub::{Finding, Query},
+    ledger::{Action, ClaimRow, MAX_ROWS, MAX_TRANSACTION},
+};
+use rand::RngExt;
+use tokio::task::JoinSet;
+
+use super::{IN_FLIGHT, PATIENCE, Settler};
+use crate::seed::{Draws, Seed};
+
+/// How many providers fetch their proofs together.
+const PARTY: usize = 256;
+/// While faults may be under way, a hub that gives no proofs for this long is left for later.
+const IMPATIENCE: Duration = Duration::from_secs(3);
+/// More than all of a claim but its rows.
+const ENVELOPE: usize = 256;
+
+pub struct Claimants<'a> {
+    settler: &'a Settler,
+    draws: Draws,
+    /// By hub.
+    inquirers: Vec<Inquirer>,
+    /// By hub, then by provider: what it has claimed so far.
+    claimed: Vec<Vec<Amount>>,
+    sent: JoinSet<Result<()>>,
+}
+
+/// Some providers, and the newest root of each hub that they have claimed against.
+struct Party {
+    providers: Vec<ProviderId>,
+    epochs: Vec<Epoch>,
+}
+
+impl<'a> Claimants<'a> {
+    pub fn new(settler: &'a Settler, seed: Seed) -> Self {
+        let (routes, providers) = (&settler.scene.routes, settler.scene.workload.providers);
+        Self {
+            settler,
+            draws: seed.draws("claims", &[]),
+            inquirers: routes
+                .iter()
+                .map(|to| Inquirer::new(to.clone(), Identity::ANYONE))
+                .collect(),
+            claimed: vec![vec![Amount::ZERO; providers as usize]; routes.len()],
+            sent: JoinSet::new(),
+        }
+    }
+
+    /// The workload's share of providers claim against each root as it becomes final. Never
+    /// returns unless it fails, and is safe to cancel.
+    pub async fn keep_claiming(&mut self) -> Result<std::convert::Infallible> {
+        let share = self.settler.scene.workload.claims.unwrap_or_default().share;
+        let mut parties = self.parties(share);
+        let mut blocks = self.settler.followed.subscribe();
+        loop {
+            for party in &mut parties {
+                self.make_room(IN_FLIGHT).await?;
+                // The last claims are as good as these, so only those must not fail.
+                let _ = self.claim(party, IMPATIENCE).await;
+            }
+            blocks.changed().await?;
+        }
+    }
+
+    /// Every provider claims whatever is left, and waits until it is paid.
+    pub async fn claim_all(&mut self) -> Result<()> {
+        for mut party in self.parties(1.0) {
+            self.make_room(IN_FLIGHT).await?;
+            self.claim(&mut party, PATIENCE).await?;
+        }
+        self.make_room(0).await
+    }
+
+    fn parties(&mut self, share: f64) -> Vec<Party> {
+        let all = (0..self.settler.scene.workload.providers).map(ProviderId);
+        let chosen: Vec<_> = all.filter(|_| self.draws.random_bool(share)).collect();
+        let epochs = vec![Epoch(0); self.inquirers.len()];
+        chosen
+            .chunks(PARTY)
+            .map(|ids| Party { providers: ids.into(), epochs: epochs.clone() })
+            .collect()
+    }
+
+    async fn make_room(&mut self, most: usize) -> Result<()> {
+        while self.sent.len() > most {
+            self.sent.join_next().await.expect("there is a claim")??;
+        }
+        Ok(())
+    }
+
+    /// A hub that gives no proofs does not hold up the claims on the others.
+    async fn claim(&mut self, party: &mut Party, patience: Duration) -> Result<()> {
+        let news = self.inquirers.iter_mut().enumerate().filter_map(|(hub, inquirer)| {
+            let root = self.settler.followed.borrow().newest_final(hub)?.root;
+            let providers = &party.providers;
+            let fetch = async move { (root, fetch(inquirer, root, providers, patience).await) };
+            (root.epoch > party.epochs[hub]).then_some(fetch)
+        });
+        let (mut claims, mut result) = (vec![Vec::new(); party.providers.len()], Ok(()));
+        for (Root { hub: HubId(hub), epoch, .. }, rows) in join_all(news).await {
+            let Ok(rows) = rows.map_err(|error| result = Err(error)) else { continue };
+            party.epochs[usize::from(hub)] = epoch;
+            for ((provider, claim), (row, earned)) in
+                party.providers.iter().zip(&mut claims).zip(rows)
+            {
+                let claimed = &mut self.claimed[usize::from(hub)][provider.0 as usize];
+                if earned > *claimed {
+                    *claimed = earned;
+                    claim.push(row);
+                }
+            }
+        }
+        for (&provider, rows) in party.providers.iter().zip(claims) {
+            split(rows).into_iter().for_each(|rows| self.send(provider, rows));
+        }
+        result
+    }
+
+    /// A repeat is a transaction of its own, so that the ledger cannot know it by its id.
+    fn send(&mut self, provider: ProviderId, rows: Vec<ClaimRow>) {
+        let Settler { scene, ledger, .. } = self.settler;
+        let repeated = self.draws.random_bool(scene.workload.claims.unwrap_or_default().repeated);
+        for action in
+            std::iter::repeat_n(Action::Claim { provider, rows }, 1 + usize::from(repeated))
+        {
+            let (ledger, key) = (ledger.clone(), scene.keys.providers[provider.0 as usize].clone());
+            self.sent.spawn(async move { Ok(ledger.submit(&key, action).await.map(drop)?) });
+        }
+    }
+}
+
+/// Each provider's row for `root`, and what it proves that the provider has earned.
+async fn fetch(
+    inquirer: &mut Inquirer,
+    root: Root,
+    providers: &[ProviderId],
+    patience: Duration,
+) -> Result<Vec<(ClaimRow, Amount)>> {
+    let Root { hub, epoch, .. } = root;
+    let query = |&provider| Query::ProviderProof { epoch, provider };
+    let findings =
+        inquirer.ask_all(&providers.iter().map(query).collect::<Vec<_>>(), patience).await;
+    let findings =
+        findings.with_context(|| format!("hub {hub} gives no proofs for epoch {epoch}"))?;
+    let row = |(provider, finding): (&ProviderId, Finding)| {
+        let Finding::ProviderProof(proof) = finding else {
+            bail!("hub {hub} gave {finding:?} for a provider's proof");
+        };
+        let leaf = proof.verify(&root.providers, provider.0);
+        let leaf =
+            leaf.with_context(|| format!("hub {hub}, epoch {epoch}, provider {provider}"))?;
+        let earned = leaf.map_or(Amount::ZERO, |leaf| leaf.earned());
+        Ok((ClaimRow { hub, epoch, proof }, earned))
+    };
+    providers.iter().zip(findings).map(row).collect()
+}
+
+/// Cuts one provider's rows into transactions that the ledger takes.
+fn split(rows: Vec<ClaimRow>) -> Vec<Vec<ClaimRow>> {
+    let (mut claims, mut room) = (Vec::<Vec<_>>::new(), 0);
+    for row in rows {
+        let size = encode(&row).len();
+        match claims.last_mut() {
+            Some(claim) if size <= room && claim.len() < MAX_ROWS => claim.push(row),
+            _ => {
+                claims.push(vec![row]);
+                room = MAX_TRANSACTION - ENVELOPE;
+            }
+        }
+        room -= size;
+    }
+    claims
+}

@@ -1,0 +1,121 @@
+//! When vouchers are due, and of what kind: Poisson arrivals that the seed alone decides.
+
+use std::{collections::VecDeque, ops::RangeInclusive};
+
+use meterline_protocol::Amount;
+use rand::RngExt;
+use rand_distr::{Distribution, Exp1, weighted::WeightedAliasIndex};
+
+use crate::{
+    seed::Draws,
+    time::{Micros, Tempo},
+    workload::Stream,
+};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Kind {
+    /// Raises its pair's total.
+    Good,
+    Replayed,
+    Lowered,
+    Forged,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Arrival {
+    pub at: Micros,
+    /// Its place among the source's pairs.
+    pub pair: u32,
+    pub kind: Kind,
+    pub amount: Amount,
+}
+
+/// One source's arrivals, in the order of time. A clone yields the same again.
+#[derive(Clone)]
+pub struct Traffic {
+    draws: Draws,
+    tempo: Tempo,
+    rate: f64,
+    load_time: f64,
+    /// When the next voucher for a regular pair is due.
+    regular: Option<Micros>,
+    pick: Pick,
+    amounts: RangeInclusive<u64>,
+    /// A uniform draw below the first is a replay, below the second lowered, below the third forged.
+    bad: [f64; 3],
+    new: VecDeque<(Micros, u32)>,
+}
+
+#[derive(Clone)]
+enum Pick {
+    /// Needs no table, which matters when there are fifty million pairs.
+    Even(u32),
+    Skewed(WeightedAliasIndex<f32>),
+}
+
+impl Traffic {
+    /// `rates` are the regular pairs'. `new` says when each new pair is paid, in order.
+    pub fn new(
+        stream: &Stream,
+        tempo: Tempo,
+        rates: Vec<f64>,
+        new: VecDeque<(Micros, u32)>,
+        draws: Draws,
+    ) -> Self {
+        let rate = rates.iter().sum();
+        let pick = if rates.iter().all(|rate| *rate == rates[0]) {
+            Pick::Even(rates.len() as u32)
+        } else {
+            let shares = rates.iter().map(|own| (own / rate) as f32).collect();
+            Pick::Skewed(WeightedAliasIndex::new(shares).expect("some pair has a share"))
+        };
+        let bad = [stream.replayed, stream.replayed + stream.lowered, stream.bad()];
+        let bad = bad.map(|share| share / (1.0 - stream.new_pairs).max(f64::MIN_POSITIVE));
+        let amounts = stream.amount[0]..=stream.amount[1];
+        let mut traffic =
+            Self { draws, tempo, rate, load_time: 0.0, regular: None, pick, amounts, bad, new };
+        traffic.draw_gap();
+        traffic
+    }
+
+    /// Vouchers a second, bursts aside.
+    pub fn rate(&self) -> f64 {
+        self.rate + self.new.len() as f64 / self.tempo.length().max(f64::MIN_POSITIVE)
+    }
+
+    /// When the next arrival is.
+    pub fn due(&self) -> Option<Micros> {
+        self.regular.into_iter().chain(self.new.front().map(|(at, _)| *at)).min()
+    }
+
+    fn draw_gap(&mut self) {
+        if self.rate > 0.0 {
+            self.load_time += self.draws.sample::<f64, _>(Exp1) / self.rate;
+            self.regular = self.tempo.time(self.load_time);
+        }
+    }
+}
+
+impl Iterator for Traffic {
+    type Item = Arrival;
+
+    fn next(&mut self) -> Option<Arrival> {
+        let at = self.due()?;
+        let amount = Amount(self.draws.random_range(self.amounts.clone()));
+        if let Some((_, pair)) = self.new.pop_front_if(|(due, _)| *due == at) {
+            return Some(Arrival { at, pair, kind: Kind::Good, amount });
+        }
+        let pair = match &self.pick {
+            Pick::Even(count) => self.draws.random_range(0..*count),
+            Pick::Skewed(table) => table.sample(&mut self.draws) as u32,
+        };
+        let kind = match self.draws.random::<f64>() {
+            draw if draw >= self.bad[2] => Kind::Good,
+            draw if draw >= self.bad[1] => Kind::Forged,
+            draw if draw >= self.bad[0] => Kind::Lowered,
+            _ => Kind::Replayed,
+        };
+        self.draw_gap();
+        Some(Arrival { at, pair, kind, amount })
+    }
+}
