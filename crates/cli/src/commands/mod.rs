@@ -1,0 +1,69 @@
+//! The commands that act as a client, each a thin layer over `meterline_client`.
+
+pub mod keys;
+pub mod payer;
+pub mod provider;
+pub mod status;
+
+use std::path::PathBuf;
+
+use anyhow::Result;
+use meterline_client::{Outcome, Reason};
+use meterline_host::keyfile;
+use meterline_protocol::{Amount, SecretKey, Statement, Voucher};
+use serde_json::json;
+
+use crate::report::{Report, units};
+
+#[derive(clap::Args)]
+pub struct KeyFile {
+    /// The file that holds your key
+    #[arg(long, value_name = "FILE", env = "METERLINE_KEY")]
+    key: PathBuf,
+}
+
+impl KeyFile {
+    fn read(&self) -> Result<SecretKey> {
+        Ok(keyfile::read(&self.key)?)
+    }
+}
+
+fn positive(text: &str) -> Result<Amount, String> {
+    let amount = text.parse().ok().filter(|amount| *amount > Amount::ZERO);
+    amount.ok_or_else(|| format!("write a whole number of units, from 1 to {}", Amount::MAX))
+}
+
+fn report_outcome(voucher: Voucher, outcome: Outcome) -> Report {
+    match outcome {
+        Outcome::Paid(receipt) => {
+            let Statement { account, provider, previous, total, epoch, .. } = receipt.statement;
+            let (rise, total) = (units(total.saturating_sub(previous)), units(total));
+            Report::new(
+                format!(
+                    "Account {account} paid provider {provider} {rise}, making {total} in all. \
+                     The receipt is verified, and in epoch {epoch}."
+                ),
+                json!({ "outcome": "paid", "voucher": voucher, "receipt": receipt }),
+            )
+        }
+        Outcome::Refused(reason) => {
+            let mut json = match &reason {
+                Reason::Hub(refusal) => json!(refusal),
+                Reason::Replay(receipt) => json!({ "reason": "replay", "receipt": receipt }),
+                Reason::NotOurs { .. } => json!({ "reason": "not_ours" }),
+                Reason::UnknownHub(_) => json!({ "reason": "unknown_hub" }),
+            };
+            (json["outcome"], json["error"]) = (json!("refused"), json!(reason.to_string()));
+            Report::new(format!("Refused: {reason}."), json).failed()
+        }
+        Outcome::Unknown { submission, why } => Report::new(
+            format!(
+                "The outcome is unknown: {why}.\nThe provider can find out with: accept --attempt {} '{}'",
+                submission.attempt,
+                json!(voucher)
+            ),
+            json!({ "outcome": "unknown", "error": why.to_string(), "submission": submission }),
+        )
+        .unknown(),
+    }
+}

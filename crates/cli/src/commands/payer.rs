@@ -1,0 +1,133 @@
+//! What a payer does.
+
+use std::path::PathBuf;
+
+use anyhow::{Result, ensure};
+use meterline_client::{Client, Error, Keys, Payer};
+use meterline_host::keyfile;
+use meterline_protocol::{AccountId, Amount, HubId, ProviderId};
+use serde_json::json;
+
+use super::{KeyFile, positive, report_outcome};
+use crate::report::{Report, units};
+
+#[derive(clap::Args)]
+struct KeyFiles {
+    #[command(flatten)]
+    owner: KeyFile,
+    /// The key that signs the account's vouchers, if that is another one
+    #[arg(long, value_name = "FILE")]
+    signer: Option<PathBuf>,
+}
+
+impl KeyFiles {
+    fn read(&self) -> Result<Keys> {
+        let owner = self.owner.read()?;
+        let signer = self.signer.as_deref().map(keyfile::read).transpose()?;
+        Ok(Keys { signer: signer.unwrap_or_else(|| owner.clone()), owner })
+    }
+}
+
+#[derive(clap::Args)]
+pub struct Deposit {
+    #[arg(value_parser = positive)]
+    amount: Amount,
+    /// The hub to open the account at, if the key has none yet [default: 0]
+    #[arg(long)]
+    hub: Option<HubId>,
+    #[command(flatten)]
+    keys: KeyFiles,
+}
+
+impl Deposit {
+    pub async fn run(self, client: &Client) -> Result<Report> {
+        let keys = self.keys.read()?;
+        let payer = match Payer::resume(client, keys.clone()).await {
+            Err(Error::NoAccount(_)) => {
+                Payer::open(client, keys, self.hub.unwrap_or_default(), self.amount).await?
+            }
+            resumed => {
+                let payer = resumed?;
+                let hub = payer.account().hub;
+                let fits = self.hub.is_none_or(|wanted| wanted == hub);
+                ensure!(
+                    fits,
+                    "this key's account is at hub {hub}: leave out --hub, or use another key"
+                );
+                payer.deposit(self.amount).await?;
+                payer
+            }
+        };
+        let (account, leaf) = (payer.account(), payer.balance().await?);
+        let (amount, available) = (units(self.amount), units(leaf.available()));
+        Ok(Report::new(
+            format!("Deposited {amount} in account {account}, which can now spend {available}."),
+            json!({ "account": account, "deposited": leaf.deposited, "available": leaf.available() }),
+        ))
+    }
+}
+
+#[derive(clap::Args)]
+pub struct Pay {
+    /// How much to add to what this provider was paid before
+    #[arg(value_parser = positive)]
+    amount: Amount,
+    #[arg(long, value_name = "PROVIDER")]
+    to: ProviderId,
+    /// The account, such as 0/17. With this, --key need only be its signer
+    #[arg(long)]
+    account: Option<AccountId>,
+    /// Only print the voucher, for the provider to accept
+    #[arg(long)]
+    sign_only: bool,
+    #[command(flatten)]
+    keys: KeyFiles,
+}
+
+impl Pay {
+    pub async fn run(self, client: &Client) -> Result<Report> {
+        let payer = match self.account {
+            Some(account) => Payer::attach(client, self.keys.read()?, account).await?,
+            None => Payer::resume(client, self.keys.read()?).await?,
+        };
+        let voucher = payer.pay(self.to, self.amount).await?;
+        Ok(if self.sign_only {
+            Report::new(json!(voucher).to_string(), json!(voucher))
+        } else {
+            report_outcome(voucher, payer.deliver(voucher, self.amount).await)
+        })
+    }
+}
+
+#[derive(clap::Args)]
+pub struct Withdraw {
+    /// The most to take back [default: all that is unspent]
+    #[arg(value_parser = positive)]
+    amount: Option<Amount>,
+    /// Ask for nothing more: only collect what an earlier, interrupted withdrawal released
+    #[arg(long, conflicts_with = "amount")]
+    collect: bool,
+    #[command(flatten)]
+    keys: KeyFiles,
+}
+
+impl Withdraw {
+    pub async fn run(self, client: &Client) -> Result<Report> {
+        let payer = Payer::resume(client, self.keys.read()?).await?;
+        let paid = if self.collect {
+            payer.collect().await?
+        } else {
+            eprintln!("Waiting for a root that releases it to become final...");
+            payer.withdraw(self.amount.unwrap_or(Amount::MAX)).await?
+        };
+        let (account, available) = (payer.account(), payer.balance().await?.available());
+        Ok(Report::new(
+            format!(
+                "Withdrew {}. Account {account} can still spend {}.",
+                units(paid),
+                units(available)
+            ),
+            json!({ "account": account, "paid": paid, "available": available }),
+        ))
+    }
+}

@@ -1,0 +1,156 @@
+//! How the network is doing, or what one key holds in it.
+
+use std::{
+    fmt::Display,
+    path::{Path, PathBuf},
+    time::Duration,
+};
+
+use anyhow::Result;
+use futures_util::future::join_all;
+use meterline_client::{Client, Identity, Inquirer, Network, Route, ledger};
+use meterline_host::{Tls, keyfile};
+use meterline_protocol::{
+    Amount,
+    hub::{Finding, Party, Query},
+    ledger::PostedRoot,
+};
+use serde::Serialize;
+use serde_json::{Value, json};
+use tokio::time::timeout;
+
+use crate::report::{Report, grouped, units};
+
+const ANSWER: Duration = Duration::from_secs(2);
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// Show this key's balance, account and earnings instead
+    #[arg(long, value_name = "FILE")]
+    key: Option<PathBuf>,
+}
+
+impl Args {
+    pub async fn run(self, network: &Network) -> Result<Report> {
+        let client = Client::connect(network);
+        match &self.key {
+            Some(file) => of_key(&client, file).await,
+            None => of_network(&client, network).await,
+        }
+    }
+}
+
+async fn of_key(client: &Client, file: &Path) -> Result<Report> {
+    let (key, ledger) = (keyfile::read(file)?, client.ledger());
+    let public = key.public();
+    let balance = ledger.balance(public).await?;
+    let mut text = format!("key       {public}\nbalance   {}\n", units(balance));
+    let mut json =
+        json!({ "public": public, "balance": balance, "account": null, "provider": null });
+    if let Some(info) = ledger.account_of(public).await? {
+        let (id, deposited, withdrawn) = (info.id, units(info.deposited), units(info.withdrawn));
+        text += &format!("account   {id}: deposited {deposited}, withdrawn {withdrawn}");
+        json["account"] = json!(info);
+        let identity = Identity::new(Party::Payer(id.index), key);
+        let mut hub = Inquirer::new(client.route(id.hub).await?, identity);
+        if let Ok(Finding::Balance(leaf)) =
+            hub.ask(Query::Balance { account: id.index }, ANSWER).await
+        {
+            text +=
+                &format!(", spent {}, available {}\n", units(leaf.spent), units(leaf.available()));
+            json["account"]["spent"] = json!(leaf.spent);
+            json["account"]["available"] = json!(leaf.available());
+        } else {
+            text += "; its hub did not say what is spent\n";
+        }
+    }
+    if let Some(info) = ledger.provider_of(public).await? {
+        let claimed: Amount = info.paid.iter().map(|&(_, paid)| paid).sum();
+        text += &format!("provider  {}: claimed {}\n", info.id, units(claimed));
+        json["provider"] = json!({ "id": info.id, "claimed": claimed });
+    }
+    Ok(Report::new(text, json))
+}
+
+/// Asks the ledger's replicas one by one first, so that it has something to say when none serves.
+async fn of_network(client: &Client, network: &Network) -> Result<Report> {
+    let net = Tls::default();
+    let ask =
+        async |address: &String| match timeout(ANSWER, ledger::status_of(&net, network, address))
+            .await
+        {
+            Ok(answer) => answer.map_err(|error| error.to_string()),
+            Err(_) => Err("it does not answer".into()),
+        };
+    let answers = join_all(network.addresses.iter().map(ask)).await;
+    let serving = answers.iter().flatten().any(|status| status.serving);
+    let mut text = format!("ledger {}\n", network.ledger);
+    let mut replicas = Vec::new();
+    for (address, answer) in network.addresses.iter().zip(answers) {
+        replicas.push(row(&mut text, address, answer, |it| {
+            let role = role(it.replica, it.leader, it.serving, &it.waiting_for);
+            format!(
+                "{role:<9} block {}, {} providers",
+                it.newest.height,
+                grouped(it.providers.into())
+            )
+        }));
+    }
+    let mut hubs = Vec::new();
+    for hub in if serving { client.ledger().hubs().await? } else { Vec::new() } {
+        let epoch = |root: Option<PostedRoot>| root.map_or(0, |posted| posted.root.epoch.0);
+        text += &format!(
+            "hub {}{}: {} accounts, pool {}, epoch {} posted, epoch {} final\n",
+            hub.id,
+            if hub.frozen.is_some() { " (frozen)" } else { "" },
+            grouped(hub.accounts.into()),
+            units(hub.pool),
+            epoch(hub.newest),
+            epoch(hub.newest_final),
+        );
+        let mut json = json!(hub);
+        json["replicas"] = hub_replicas(&mut text, &client.route_to(&hub)).await.into();
+        hubs.push(json);
+    }
+    let json = json!({ "ledger": { "id": network.ledger, "replicas": replicas }, "hubs": hubs });
+    let report = Report::new(text, json);
+    Ok(if serving { report } else { report.failed() })
+}
+
+async fn hub_replicas(text: &mut String, route: &Route) -> Vec<Value> {
+    let answers = join_all((0..route.addresses().len()).map(|at| route.status(at, ANSWER))).await;
+    let rows = route.addresses().zip(answers).map(|(address, answer)| {
+        row(text, address, answer, |it| {
+            let role = role(it.replica, it.leader, it.serving, &it.waiting_for);
+            let (receipts, pairs) = (grouped(it.receipts), grouped(it.pairs));
+            format!("{role:<9} epoch {}, {receipts} receipts, {pairs} pairs", it.epoch)
+        })
+    });
+    rows.collect()
+}
+
+fn row<S: Serialize>(
+    text: &mut String,
+    address: &str,
+    answer: Result<S, impl Display>,
+    describe: impl Fn(&S) -> String,
+) -> Value {
+    let (words, json) = match answer {
+        Ok(status) => (describe(&status), json!({ "address": address, "status": status })),
+        Err(error) => (
+            format!("down      {error}"),
+            json!({ "address": address, "error": error.to_string() }),
+        ),
+    };
+    *text += &format!("  {address:<22} {words}\n");
+    json
+}
+
+fn role(replica: u8, leader: Option<u8>, serving: bool, waiting_for: &[u8]) -> String {
+    match (serving, waiting_for) {
+        (true, _) if leader == Some(replica) => "leader".into(),
+        (true, _) => "follower".into(),
+        (false, []) => "not serving;".into(),
+        (false, others) => format!("waits for replicas {others:?};"),
+    }
+}

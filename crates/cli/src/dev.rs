@@ -1,0 +1,113 @@
+//! `meterline dev`: a local cluster to try things against.
+
+use std::{
+    path::{Path, PathBuf},
+    time::Duration,
+};
+
+use anyhow::{Result, bail};
+use console::style;
+use meterline_cluster::{Fleet, Launch, Layout, Plan};
+use meterline_host::keyfile;
+use meterline_protocol::{Amount, ledger::GenesisAccount};
+
+use crate::{process, report::units};
+
+const FOLDER: &str = ".meterline";
+pub const NETWORK: &str = ".meterline/network.toml";
+const BALANCE: Amount = Amount(1_000_000_000);
+const DEPOSIT: Amount = Amount(100_000_000);
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// Where the cluster lives. One that is there already carries on as it was
+    #[arg(long, default_value = FOLDER)]
+    folder: PathBuf,
+    #[arg(long, default_value_t = 2, value_parser = clap::value_parser!(u16).range(1..=40))]
+    hubs: u16,
+    /// Replicas of each hub: 1, 3 or 5
+    #[arg(long, default_value_t = 3)]
+    replicas: u8,
+    /// How often each hub seals a root
+    #[arg(long, default_value_t = 2000, value_parser = clap::value_parser!(u64).range(100..=60_000))]
+    epoch_ms: u64,
+}
+
+pub async fn run(args: Args) -> Result<()> {
+    tokio::select! {
+        ended = keep_running(&args) => ended,
+        () = process::interrupted()? => Ok(()),
+    }
+}
+
+async fn keep_running(args: &Args) -> Result<()> {
+    let layout = if args.folder.join("network.toml").exists() {
+        eprintln!("Carrying on in {}. Delete it to start afresh.", args.folder.display());
+        Layout::read(&args.folder)?
+    } else {
+        lay_out(args).await?
+    };
+    eprintln!("Starting {} processes...", layout.nodes.len());
+    let fleet = Fleet::start(layout, Launch::this_program()?).await?;
+    println!("{}", welcome(&fleet, &args.folder));
+    // Killing a node to see what happens is half the point, so that ends nothing.
+    while fleet.nodes().iter().any(|node| node.pid().is_some()) {
+        tokio::time::sleep(Duration::from_millis(500)).await;
+        for node in fleet.nodes() {
+            if let Err(error) = node.crashed() {
+                node.kill();
+                let (kind, config) = (node.id.group.kind(), node.config.display());
+                eprintln!("{error}\nTo bring it back: {} {kind} run {config}", program());
+            }
+        }
+    }
+    bail!("every node has exited")
+}
+
+async fn lay_out(args: &Args) -> Result<Layout> {
+    let [payer, provider, spare] = [(); 3].map(|()| keyfile::generate());
+    let mut plan = Plan::local(args.hubs, args.replicas)?;
+    plan.epoch_ms = args.epoch_ms;
+    plan.balances = vec![(payer.public(), BALANCE), (spare.public(), BALANCE)];
+    plan.providers = vec![provider.public()];
+    let (owner, signer) = (payer.public(), payer.public());
+    plan.hubs[0].accounts = vec![GenesisAccount { owner, signer, deposit: DEPOSIT }];
+    let layout = plan.write(&args.folder).await?;
+    for (name, key) in [("payer.key", payer), ("provider.key", provider), ("spare.key", spare)] {
+        keyfile::write(&args.folder.join(name), &key)?;
+    }
+    Ok(layout)
+}
+
+fn welcome(fleet: &Fleet, folder: &Path) -> String {
+    let (program, shown) = (program(), folder.display());
+    let (balance, deposit) = (units(BALANCE), units(DEPOSIT));
+    let node = |node: &meterline_cluster::Node| {
+        format!("  {:<10} pid {:<8} {shown}/{}/log\n", node.id, node.pid().unwrap_or(0), node.id)
+    };
+    let nodes: String = fleet.nodes().iter().map(node).collect();
+    let export = if folder == Path::new(FOLDER) {
+        String::new()
+    } else {
+        format!("  export METERLINE_NETWORK={shown}/network.toml\n")
+    };
+    format!(
+        "{nodes}
+  {shown}/payer.key      began with {balance}, and {deposit} more in account 0/0
+  {shown}/provider.key   is provider 0
+  {shown}/spare.key      began with {balance}, and no account
+
+{} Ctrl-C stops it. In another terminal, try:
+
+{export}  {program} pay 250 --to 0 --key {shown}/payer.key
+  {program} claim --wait --key {shown}/provider.key
+  {program} status
+",
+        style("Ready.").green().bold()
+    )
+}
+
+/// As the user ran it, so that the commands we print can be pasted.
+fn program() -> String {
+    std::env::args().next().unwrap_or_else(|| "meterline".into())
+}

@@ -1,0 +1,132 @@
+//! The `meterline` program. Results go to standard output, and all else to standard error.
+
+mod commands;
+mod demo;
+mod dev;
+mod node;
+mod process;
+mod report;
+
+use std::{path::PathBuf, process::ExitCode};
+
+use anyhow::{Context, Result};
+use clap::{Parser, Subcommand};
+use meterline_client::{Client, Network};
+
+use crate::{
+    commands::{keys, payer, provider, status},
+    report::Report,
+};
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// Pay per request through a fleet of payment hubs. Start with `meterline demo`.
+///
+/// Amounts are whole units, each a millionth of the ledger's currency. The exit code is 0 for
+/// success, 1 for a failure or refusal, 2 for a wrong command line, and 3 for an unknown outcome.
+#[derive(Parser)]
+#[command(version)]
+struct Cli {
+    /// The file that says where the ledger is
+    #[arg(long, global = true, value_name = "FILE", env = "METERLINE_NETWORK")]
+    #[arg(default_value = dev::NETWORK, help_heading = "Global options")]
+    network: PathBuf,
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Start a ledger and two hubs, pay, kill a leader, claim, and balance the books
+    Demo,
+    /// Keep a local cluster running, with funded keys to try the other commands with
+    Dev(dev::Args),
+    /// Make a key, or show one's public half
+    Keys(Reported<keys::Args>),
+    /// Move money on the ledger to another key
+    Transfer(Reported<keys::Transfer>),
+    /// As a payer: open an account, or top it up
+    Deposit(Reported<payer::Deposit>),
+    /// As a payer: sign a voucher and get its receipt
+    Pay(Reported<payer::Pay>),
+    /// As a payer: take back what is unspent
+    Withdraw(Reported<payer::Withdraw>),
+    /// As a provider: register a key on the ledger
+    Register(Reported<provider::Register>),
+    /// As a provider: turn a payer's voucher into a receipt
+    Accept(Reported<provider::Accept>),
+    /// As a provider: claim earnings from every hub
+    Claim(Reported<provider::Claim>),
+    /// As a provider: prove what one account has paid, under a root on the ledger
+    Proof(Reported<provider::Proof>),
+    /// Show the ledger, the hubs and their replicas, or what one key holds
+    Status(Reported<status::Args>),
+    /// Found or run one replica of a hub
+    #[command(subcommand)]
+    Hub(node::Command),
+    /// Found or run one replica of the ledger
+    #[command(subcommand)]
+    Ledger(node::Command),
+}
+
+/// A command whose result can be printed for a person or for a program.
+#[derive(clap::Args)]
+struct Reported<T: clap::Args> {
+    #[command(flatten)]
+    args: T,
+    /// Print the result, or the error, as one line of JSON
+    #[arg(long, global = true)]
+    json: bool,
+}
+
+impl<T: clap::Args> Reported<T> {
+    async fn run(self, run: impl AsyncFnOnce(T) -> Result<Report>) -> Result<ExitCode> {
+        report::print(run(self.args).await, self.json)
+    }
+}
+
+fn main() -> ExitCode {
+    let cli = Cli::parse();
+    process::prepare(matches!(cli.command, Command::Hub(_) | Command::Ledger(_)));
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
+    let ran = runtime.map_err(Into::into).and_then(|runtime| runtime.block_on(run(cli)));
+    ran.unwrap_or_else(|error| {
+        eprintln!("{} {error:#}", console::style("error:").for_stderr().red().bold());
+        ExitCode::FAILURE
+    })
+}
+
+async fn run(Cli { network, command }: Cli) -> Result<ExitCode> {
+    let network = &Whereabouts(network);
+    let done = |()| ExitCode::SUCCESS;
+    match command {
+        Command::Demo => demo::run().await.map(done),
+        Command::Dev(args) => dev::run(args).await.map(done),
+        Command::Keys(it) => it.run(async |args| args.run()).await,
+        Command::Transfer(it) => it.run(async |args| args.run(&network.client()?).await).await,
+        Command::Deposit(it) => it.run(async |args| args.run(&network.client()?).await).await,
+        Command::Pay(it) => it.run(async |args| args.run(&network.client()?).await).await,
+        Command::Withdraw(it) => it.run(async |args| args.run(&network.client()?).await).await,
+        Command::Register(it) => it.run(async |args| args.run(&network.client()?).await).await,
+        Command::Accept(it) => it.run(async |args| args.run(&network.client()?).await).await,
+        Command::Claim(it) => it.run(async |args| args.run(&network.client()?).await).await,
+        Command::Proof(it) => it.run(async |args| args.run(&network.client()?).await).await,
+        Command::Status(it) => it.run(async |args| args.run(&network.read()?).await).await,
+        Command::Hub(command) => command.hub().await.map(done),
+        Command::Ledger(command) => command.ledger().await.map(done),
+    }
+}
+
+/// The network file, read only by the commands that need it.
+struct Whereabouts(PathBuf);
+
+impl Whereabouts {
+    fn read(&self) -> Result<Network> {
+        Network::read(&self.0).context("start `meterline dev`, or give a good --network")
+    }
+
+    fn client(&self) -> Result<Client> {
+        Ok(Client::connect(&self.read()?))
+    }
+}

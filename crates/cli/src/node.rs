@@ -1,0 +1,76 @@
+//! One replica of a hub or of the ledger, from its TOML file.
+
+use std::{
+    env, fs,
+    path::{Path, PathBuf},
+};
+
+use anyhow::{Context, Result};
+use clap::Subcommand;
+use meterline_host::Host;
+use serde::de::DeserializeOwned;
+
+use crate::process;
+
+#[derive(Subcommand)]
+pub enum Command {
+    /// Make the replica's empty folder that of a founding member of a new group
+    ///
+    /// Do this once for each member, before the group first runs. Never do it to replace a lost
+    /// disk: just run the replica, and it fetches the state from the others.
+    Found {
+        /// The replica's configuration. Paths in it are relative to it
+        file: PathBuf,
+    },
+    /// Run the replica. On SIGTERM or Ctrl-C it hands over its leadership and stops
+    Run {
+        /// The replica's configuration. Paths in it are relative to it
+        file: PathBuf,
+        /// Exit at once when standard input closes, so as not to outlive the parent
+        #[arg(long)]
+        tethered: bool,
+    },
+}
+
+impl Command {
+    pub async fn hub(self) -> Result<()> {
+        let config: meterline_hub::Config = self.enter()?;
+        match self {
+            Self::Found { .. } => meterline_cluster::found(&config.folder, &config.replica).await,
+            Self::Run { .. } => {
+                Ok(meterline_hub::run(host(&config.folder)?, config, process::interrupted()?)
+                    .await?)
+            }
+        }
+    }
+
+    pub async fn ledger(self) -> Result<()> {
+        let config: meterline_ledger::Config = self.enter()?;
+        match self {
+            Self::Found { .. } => meterline_cluster::found(&config.folder, &config.replica).await,
+            Self::Run { .. } => {
+                let host = host(&config.folder)?;
+                Ok(meterline_ledger::run(host, config, process::interrupted()?).await?)
+            }
+        }
+    }
+
+    /// Reads the configuration, and moves to its folder.
+    fn enter<C: DeserializeOwned>(&self) -> Result<C> {
+        let (Self::Found { file } | Self::Run { file, .. }) = self;
+        if let Self::Run { tethered: true, .. } = self {
+            process::tether();
+        }
+        let shown = file.display();
+        let text = fs::read_to_string(file).with_context(|| format!("cannot read {shown}"))?;
+        let config = toml::from_str(&text).with_context(|| format!("correct {shown}"))?;
+        if let Some(folder) = std::path::absolute(file)?.parent() {
+            env::set_current_dir(folder)?;
+        }
+        Ok(config)
+    }
+}
+
+fn host(folder: &Path) -> Result<Host> {
+    Host::os(folder).with_context(|| format!("cannot use the folder {}", folder.display()))
+}

@@ -1,0 +1,46 @@
+//! This process and its operating system: limits, logging and signals.
+
+use std::io::{self, IsTerminal};
+
+use anyhow::Result;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use tokio::signal::unix::{SignalKind, signal};
+use tracing_subscriber::EnvFilter;
+
+/// Where the hard limit on descriptors is endless, as on macOS, the kernel still wants a number.
+const MOST_DESCRIPTORS: u64 = 10_240;
+
+/// Sends the log to standard error, filtered by `RUST_LOG`, and allows as many sockets as we may.
+pub fn prepare(is_node: bool) {
+    let default = if is_node { "info,openraft=off" } else { "warn" };
+    tracing_subscriber::fmt()
+        .with_env_filter(EnvFilter::try_from_default_env().unwrap_or_else(|_| default.into()))
+        .with_ansi(io::stderr().is_terminal())
+        .with_writer(io::stderr)
+        .init();
+    let limit = getrlimit(Resource::Nofile);
+    let current = limit.maximum.or(limit.current.map(|current| current.max(MOST_DESCRIPTORS)));
+    if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current, ..limit }) {
+        tracing::warn!(%error, "cannot raise the limit on open files: raise ulimit -n");
+    }
+}
+
+/// Resolves on SIGTERM or Ctrl-C. From this call on, neither ends the process by itself.
+pub fn interrupted() -> Result<impl Future<Output = ()> + Send + 'static> {
+    let mut terminate = signal(SignalKind::terminate())?;
+    let mut interrupt = signal(SignalKind::interrupt())?;
+    Ok(async move {
+        tokio::select! {
+            _ = terminate.recv() => {}
+            _ = interrupt.recv() => {}
+        }
+    })
+}
+
+/// Ends the process as soon as standard input closes, which it does however the parent ends.
+pub fn tether() {
+    std::thread::spawn(|| {
+        let _ = io::copy(&mut io::stdin(), &mut io::sink());
+        std::process::exit(1);
+    });
+}
