@@ -42,6 +42,8 @@ enum Command {
     Demo,
     /// Keep a local cluster running, with funded keys to try the other commands with
     Dev(dev::Args),
+    /// Run a workload against a local cluster, check every answer, and report
+    Bench(meterline_bench::Options),
     /// Make a key, or show one's public half
     Keys(Reported<keys::Args>),
     /// Move money on the ledger to another key
@@ -103,6 +105,11 @@ async fn run(Cli { network, command }: Cli) -> Result<ExitCode> {
     match command {
         Command::Demo => demo::run().await.map(done),
         Command::Dev(args) => dev::run(args).await.map(done),
+        Command::Bench(options) => {
+            let held =
+                tokio::task::spawn_blocking(move || meterline_bench::bench(&options)).await??;
+            Ok(if held { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+        }
         Command::Keys(it) => it.run(async |args| args.run()).await,
         Command::Transfer(it) => it.run(async |args| args.run(&network.client()?).await).await,
         Command::Deposit(it) => it.run(async |args| args.run(&network.client()?).await).await,

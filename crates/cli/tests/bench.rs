@@ -1,0 +1,52 @@
+//! `meterline bench` on real processes. Nothing here depends on how fast they are.
+
+use std::process::{Command, Output};
+
+use serde_json::Value;
+
+fn bench(file: &str, more: &[&str]) -> Output {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_meterline"));
+    let workloads = concat!(env!("CARGO_MANIFEST_DIR"), "/../../workloads");
+    command.current_dir(workloads).args(["bench", file]).args(more).output().unwrap()
+}
+
+fn settles_exactly(file: &str) -> Value {
+    let folder = tempfile::tempdir().unwrap();
+    let json = folder.path().join("report.json");
+    let paths = [&json, folder.path()].map(|path| path.to_str().unwrap());
+    let Output { status, stdout, stderr } = bench(file, &["--json", paths[0], "--data", paths[1]]);
+    let said = String::from_utf8([stderr, stdout].concat()).unwrap();
+    assert!(status.success(), "{said}");
+    let report: Value = serde_json::from_slice(&std::fs::read(json).unwrap()).unwrap();
+    assert_eq!(report["violations"], Value::Array(Vec::new()), "{said}");
+    assert_eq!(report["unserved"], 0, "{said}");
+    assert_eq!(report["receipted"], report["paid"], "{said}");
+    assert!(report["paid"].as_u64() > Some(0) && report["roots_recomputed"].as_u64() > Some(1));
+    assert_eq!(folder.path().read_dir().unwrap().count(), 1, "the nodes' folder is removed");
+    report
+}
+
+#[test]
+fn the_smoke_workload_keeps_every_promise() {
+    let streams = &settles_exactly("smoke.toml")["streams"];
+    assert!(streams["crowd"]["bad"].as_u64() > Some(0));
+    assert!(streams["short"]["unfunded"].as_u64() > Some(0));
+}
+
+#[test]
+fn so_does_one_with_the_formats_other_keys() {
+    assert!(settles_exactly("corners.toml")["leaves_max"].as_u64() > Some(900));
+}
+
+#[test]
+fn a_wrong_request_fails_and_says_why() {
+    for (file, more, why) in [
+        ("nowhere.toml", &[][..], "cannot read the workload nowhere.toml"),
+        ("README.md", &[], "README.md is not a valid workload"),
+        ("smoke.toml", &["--scale", "0"], "the scale must be above 0"),
+        ("smoke.toml", &["--json", "no/where.json"], "cannot write no/where.json"),
+    ] {
+        let Output { status, stderr, .. } = bench(file, more);
+        assert!(!status.success() && String::from_utf8(stderr).unwrap().contains(why), "{why}");
+    }
+}
