@@ -84,6 +84,8 @@ struct State {
     image: Image,
     changes: u64,
     trouble: Trouble,
+    /// Whether a call has failed since the power last did.
+    failed_a_call: bool,
     dice: Dice,
     /// How many more changes the power will last for.
     fuse: Option<u64>,
@@ -128,12 +130,25 @@ impl Drive {
     /// `silence` takes the machine off the network.
     pub(super) fn new(dice: Dice, silence: impl Fn() + Send + 'static) -> Self {
         let (image, trouble, silence) = (Image::default(), Trouble::default(), Box::new(silence));
-        let state = State { image, changes: 0, trouble, dice, fuse: None, blown: None, silence };
+        let state = State {
+            image,
+            changes: 0,
+            trouble,
+            failed_a_call: false,
+            dice,
+            fuse: None,
+            blown: None,
+            silence,
+        };
         Self(Arc::new(Mutex::new(state)))
     }
 
     pub fn trouble(&self, change: impl FnOnce(&mut Trouble)) {
         change(&mut self.0.lock().trouble);
+    }
+
+    pub fn has_failed_a_call(&self) -> bool {
+        self.0.lock().failed_a_call
     }
 
     pub fn image(&self) -> Image {
@@ -156,8 +171,8 @@ impl Drive {
     }
 
     pub(super) fn lose_power(&self) {
-        let State { image, dice, fuse, blown, .. } = &mut *self.0.lock();
-        *fuse = None;
+        let State { image, dice, fuse, blown, failed_a_call, .. } = &mut *self.0.lock();
+        (*fuse, *failed_a_call) = (None, false);
         if let Some(then) = blown.take() {
             *image = then;
         }
@@ -282,15 +297,17 @@ impl File for Handle {
         if fits > 0 {
             state.change_file(self.inode, Change::Write { offset, bytes: bytes[..fits].to_vec() });
         }
+        state.failed_a_call |= fits < bytes.len();
         if fits < bytes.len() { Err(ErrorKind::StorageFull.into()) } else { Ok(()) }
     }
 
     async fn sync(&self) -> io::Result<()> {
         let covered = self.drive.spin().await;
-        let State { image, trouble, .. } = &mut *self.drive.0.lock();
+        let State { image, trouble, failed_a_call, .. } = &mut *self.drive.0.lock();
         let Inode { synced, unsynced, .. } = &mut image.inodes[self.inode];
         let due: Vec<_> = unsynced.extract_if(.., |(stamp, _)| *stamp <= covered).collect();
         if trouble.failing {
+            *failed_a_call = true;
             return Err(io::Error::other("the disk could not save a write"));
         }
         due.iter().for_each(|(_, change)| change.apply(synced));

@@ -13,11 +13,11 @@ mod tests;
 
 use std::sync::Arc;
 
-pub use disk::{Drive, Image, Trouble};
+pub use disk::{Drive, Image};
 use meterline_host::Host;
 pub use network::{Network, Weather};
 use parking_lot::Mutex;
-pub use process::{Clock, Exit};
+pub use process::{Clock, DAWN_UNIX_MS, Exit};
 
 use self::{process::Process, socket::Port};
 use crate::dice::Dice;
@@ -33,8 +33,7 @@ pub struct Machine {
     pub name: String,
     pub drive: Drive,
     pub clock: Clock,
-    /// While above zero, the process stands still.
-    pub pauses: u32,
+    pub paused: bool,
     process: Option<Process>,
 }
 
@@ -68,7 +67,7 @@ impl World {
         let network = self.network.clone();
         let drive = Drive::new(self.dice.fork(), move || network.lock().set_power(id, false));
         let (name, clock) = (name.into(), Clock::default());
-        self.machines.push(Machine { name, drive, clock, pauses: 0, process: None });
+        self.machines.push(Machine { name, drive, clock, paused: false, process: None });
         id
     }
 
@@ -113,7 +112,7 @@ impl World {
             let machine = &mut self.machines[id.0];
             let due = machine.clock.advance(self.tick);
             let Some(process) = &mut machine.process else { continue };
-            if machine.pauses > 0 {
+            if machine.paused {
                 process.miss(due);
                 continue;
             }

@@ -19,7 +19,7 @@ use crate::dice::Dice;
 /// A process that polls this often within one tick is spinning, and time would never move again.
 const MAX_POLLS_IN_A_TICK: u64 = 2_000_000;
 /// The date at which every run begins.
-const DAWN_UNIX_MS: u64 = 1_800_000_000_000;
+pub const DAWN_UNIX_MS: u64 = 1_800_000_000_000;
 
 #[derive(Debug, PartialEq, Eq)]
 pub enum Exit {

@@ -90,9 +90,9 @@ fn a_paused_process_wakes_to_find_that_time_has_passed() {
         Exit::Failed(began.elapsed().as_secs().to_string())
     });
     pass(&mut world, 50);
-    world.machine(id).pauses = 1;
+    world.machine(id).paused = true;
     assert_eq!(pass(&mut world, 7000), []);
-    world.machine(id).pauses = 0;
+    world.machine(id).paused = false;
     assert_eq!(pass(&mut world, 5), [Exit::Failed("7".into())]);
 }
 

@@ -1,0 +1,64 @@
+//! The promises that speak of time: service returns, leases end, and blocks keep their pace.
+
+use meterline_protocol::{
+    HubId,
+    ledger::{BLOCK_INTERVAL, Effect},
+};
+
+use super::{Verdict, demand};
+use crate::{
+    nemesis::{MAX_DATE_ERROR_MS, MAX_DRIFT_PER_MILLE},
+    record::{Closing, Record},
+    scenario::Scenario,
+    world::{DAWN_UNIX_MS, Millis},
+};
+
+/// The brief's limit on a failover.
+const OUTAGE: Millis = 10_000;
+/// A hub whose lease has run out must get two roots into blocks: one that is stale, and a new one.
+const RENEWAL: Millis = 10_000;
+/// A new hub serves once its first root is in a block.
+const FOUNDING: Millis = 6_000;
+
+pub fn check(scenario: &Scenario, record: &Record, closing: &Closing) -> Verdict {
+    let settings = &scenario.settings;
+    let lease = Millis::from(settings.lease_s) * 1000;
+    let healthy_from = if settings.gentle { FOUNDING } else { settings.calm_at };
+    let patience = if lease < settings.calm_at { OUTAGE + RENEWAL } else { OUTAGE };
+    let drift = record.now.ms * MAX_DRIFT_PER_MILLE / 1000;
+    let skew = MAX_DATE_ERROR_MS + drift;
+    for exchange in &record.exchanges {
+        let due = exchange.sent.ms.max(healthy_from) + patience;
+        let answer = exchange.answer.filter(|answer| answer.at.ms <= due);
+        let answer = answer.ok_or_else(|| format!("outage: {exchange:?} was due by {due} ms"))?;
+        if let Ok(statement) = answer.outcome
+            && let Some(sealed) =
+                leased_from(record, closing, statement.account.hub, answer.at.ms + skew)
+        {
+            let in_time = exchange.sent.ms <= sealed + lease + 2 * skew;
+            demand!(
+                in_time,
+                "no lease: it ran for {lease} ms from {sealed} ms, before {exchange:?}"
+            );
+        }
+    }
+    let (blocks, time) = (closing.blocks.len() as u64, record.now.ms);
+    let most = (time + drift) / BLOCK_INTERVAL.as_millis() as u64;
+    demand!(blocks <= most, "hasty ledger: {blocks} blocks in {time} ms");
+    Ok(())
+}
+
+/// The latest that the hub's newest root in a block at time `by` can have been sealed (R14):
+/// a receipt of a later epoch shows that the seal is past.
+fn leased_from(record: &Record, closing: &Closing, hub: HubId, by: Millis) -> Option<Millis> {
+    let blocks = closing.blocks.iter().filter(|block| block.header.unix_ms <= DAWN_UNIX_MS + by);
+    let posted = blocks.flat_map(|block| &block.entries).filter_map(|entry| match entry.outcome {
+        Ok(Effect::RootPosted { hub: poster, epoch }) if poster == hub => Some(epoch),
+        _ => None,
+    });
+    let posted = posted.max().unwrap_or_default();
+    let answers = record.exchanges.iter().filter_map(|exchange| exchange.answer);
+    let later = answers
+        .filter(|answer| answer.outcome.is_ok_and(|it| it.account.hub == hub && it.epoch > posted));
+    later.map(|answer| answer.at.ms).min()
+}

@@ -1,0 +1,175 @@
+//! The real hub and ledger nodes, each on a machine, under a supervisor that restarts them.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use meterline_host::Host;
+use meterline_protocol::SecretKey;
+use meterline_replica::{Member, ReplicaId};
+use tokio::sync::oneshot;
+
+use crate::{
+    dice::Dice,
+    scenario::{Group, Scenario},
+    world::{Exit, MachineId, Millis, World},
+};
+
+const RESTART_AFTER: Millis = 300;
+
+pub struct Fleet {
+    scenario: Arc<Scenario>,
+    nodes: BTreeMap<(Group, usize), Node>,
+}
+
+pub struct Node {
+    pub machine: MachineId,
+    /// While set, it is not restarted.
+    pub held_down: bool,
+    config: meterline_replica::Config,
+    key: SecretKey,
+    restart_at: Millis,
+    /// Present while it runs and has not been asked to stop.
+    stop: Option<oneshot::Sender<()>>,
+}
+
+impl Node {
+    pub fn ask_to_stop(&mut self) {
+        self.stop = None;
+    }
+}
+
+impl Fleet {
+    /// Gives every replica a machine and a founding disk. None is started yet.
+    pub fn found(world: &mut World, scenario: &Arc<Scenario>, mut dice: Dice) -> Self {
+        let (settings, mut nodes) = (scenario.settings, BTreeMap::new());
+        for group in settings.groups() {
+            let keys: Vec<_> = (0..settings.replicas(group)).map(|_| dice.key()).collect();
+            let address = |replica| format!("{}:peers", group.machine(replica));
+            let member =
+                |(n, key): (_, &SecretKey)| Member { address: address(n), key: key.public() };
+            let members: Vec<_> = keys.iter().enumerate().map(member).collect();
+            for (replica, key) in keys.into_iter().enumerate() {
+                let (id, members) = (ReplicaId(replica as u8), members.clone());
+                let mut config = meterline_replica::Config::new(id, address(replica), members);
+                config.tuning = scenario.tuning.clone();
+                let (machine, founding) = (world.add(&group.machine(replica)), config.clone());
+                world.start(machine, async move |host| {
+                    meterline_replica::create(&host, &founding).await.expect("the disk is empty");
+                    Exit::Done
+                });
+                let node =
+                    Node { machine, held_down: false, config, key, restart_at: 0, stop: None };
+                nodes.insert((group, replica), node);
+            }
+        }
+        while nodes.values().any(|node| world.machine(node.machine).is_running()) {
+            world.step();
+        }
+        for node in nodes.values() {
+            world.machine(node.machine).drive.trouble(|disk| disk.sync_ms = settings.sync_ms);
+        }
+        Self { scenario: scenario.clone(), nodes }
+    }
+
+    pub fn node(&mut self, group: Group, replica: usize) -> &mut Node {
+        self.nodes.get_mut(&(group, replica)).expect("the fleet has this node")
+    }
+
+    pub fn machines(&self, group: Group) -> Vec<MachineId> {
+        self.nodes.range((group, 0)..=(group, usize::MAX)).map(|(_, node)| node.machine).collect()
+    }
+
+    /// Starts every node that should be running and is not.
+    pub fn restart(&mut self, world: &mut World) {
+        for (&(group, replica), node) in &mut self.nodes {
+            if node.held_down
+                || node.restart_at > world.now()
+                || world.machine(node.machine).is_running()
+            {
+                continue;
+            }
+            let (stop, stopped) = oneshot::channel();
+            let (scenario, config, key) =
+                (self.scenario.clone(), node.config.clone(), node.key.clone());
+            let (listen, shutdown) = (group.client_address(replica), async { drop(stopped.await) });
+            node.stop = Some(stop);
+            world.start(node.machine, async move |host| {
+                let seat = Seat { host, listen, config, key };
+                let ended = seat.run(&scenario, group, shutdown).await;
+                ended.map_or_else(|error| Exit::Failed(format!("{error:#}")), |()| Exit::Done)
+            });
+        }
+    }
+
+    /// A node may exit only if it was asked to, or its disk has failed it.
+    pub fn exited(&mut self, world: &mut World, id: MachineId, exit: Exit) -> Result<(), String> {
+        let (now, machine) = (world.now(), world.machine(id));
+        tracing::info!(now, "{} exited: {exit:?}", machine.name);
+        let node = self.nodes.values_mut().find(|node| node.machine == id);
+        match (node, &exit) {
+            (None, Exit::Done) => {}
+            (Some(node), Exit::Done) if node.stop.is_none() => {}
+            (Some(node), Exit::PowerFailed) => node.restart_at = now + RESTART_AFTER,
+            (Some(node), Exit::Failed(_)) if machine.drive.has_failed_a_call() => {
+                // What it could not sync is gone when it next looks.
+                world.cut_power(id);
+                node.restart_at = now + RESTART_AFTER;
+            }
+            _ => return Err(format!("crash: {} ended with {exit:?}", machine.name)),
+        }
+        Ok(())
+    }
+}
+
+/// What sets one replica apart from its fellows.
+struct Seat {
+    host: Host,
+    listen: String,
+    config: meterline_replica::Config,
+    key: SecretKey,
+}
+
+impl Seat {
+    async fn run(
+        self,
+        scenario: &Scenario,
+        group: Group,
+        shutdown: impl Future<Output = ()>,
+    ) -> anyhow::Result<()> {
+        let Self { host, listen, config: replica, key } = self;
+        // Keys and genesis are handed over as values, so no path is ever opened.
+        let (folder, key_file, replica_key_file) = Default::default();
+        let Group::Hub(hub) = group else {
+            let config = meterline_ledger::Config {
+                folder,
+                listen,
+                key_file,
+                replica_key_file,
+                replica,
+                genesis_file: Default::default(),
+                max_connections: meterline_ledger::Config::default_max_connections(),
+            };
+            let keys =
+                meterline_ledger::Identity { key: scenario.ledger_key.clone(), replica_key: key };
+            let genesis = scenario.genesis.clone();
+            return Ok(meterline_ledger::run_with(host, config, keys, genesis, shutdown).await?);
+        };
+        let mut config = meterline_hub::Config {
+            hub,
+            folder,
+            listen,
+            key_file,
+            replica_key_file,
+            replica,
+            epoch_ms: scenario.settings.epoch_ms,
+            network: scenario.network(),
+            limits: Default::default(),
+            tuning: Default::default(),
+        };
+        config.limits.retry_horizon = scenario.settings.retry_horizon;
+        let keys = meterline_hub::Keys {
+            hub: scenario.hub_keys[usize::from(hub.0)].clone(),
+            replica: key,
+        };
+        Ok(meterline_hub::run_with_keys(host, config, keys, shutdown).await?)
+    }
+}

@@ -1,0 +1,173 @@
+//! An agent that pays, misbehaves a little, runs dry, tops up and withdraws.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use anyhow::bail;
+use futures_util::future::{join_all, try_join};
+use meterline_protocol::{
+    AccountId, Amount, ProviderId, Refusal, Submission, Voucher,
+    ledger::{Action, Effect},
+};
+use tokio::time::sleep;
+
+use super::{Market, Result, closing::withdraw};
+use crate::{dice::Dice, scenario};
+
+pub struct Payer<'a> {
+    market: &'a Market,
+    keys: &'a scenario::Payer,
+    dice: Dice,
+    /// Each pair's total, as far as the answers have told.
+    totals: BTreeMap<ProviderId, Amount>,
+    /// What the last refusal said was left.
+    available: Option<Amount>,
+    genuine: Vec<Submission>,
+}
+
+/// A submission, and whether it is a forgery.
+type Move = (Submission, bool);
+
+impl<'a> Payer<'a> {
+    pub fn new(market: &'a Market, keys: &'a scenario::Payer, dice: Dice) -> Self {
+        Self { market, keys, dice, totals: BTreeMap::new(), available: None, genuine: Vec::new() }
+    }
+
+    pub async fn run(mut self) -> Result<AccountId> {
+        let account = self.open().await?;
+        let banking = bank(self.market, self.keys, account, self.dice.fork());
+        let paying = async {
+            let pace = self.dice.pick(&[200, 600, 1500]);
+            loop {
+                sleep(Duration::from_millis(self.dice.roll(0..=pace))).await;
+                let last = !self.market.is_open();
+                self.shop(account).await;
+                if last {
+                    return Ok(account);
+                }
+            }
+        };
+        Ok(try_join(paying, banking).await?.0)
+    }
+
+    async fn open(&mut self) -> Result<AccountId> {
+        let scenario::Payer { ref owner, ref signer, hub, deposit, account, .. } = *self.keys;
+        let open = Action::OpenAccount { hub, signer: signer.public(), deposit };
+        let account = match account {
+            Some(account) => account,
+            None => {
+                sleep(Duration::from_millis(self.dice.roll(0..=10_000))).await;
+                match self.market.transact(owner, open, 2).await? {
+                    Ok(Effect::AccountOpened { account, .. }) => account,
+                    outcome => bail!("opening an account led to {outcome:?}"),
+                }
+            }
+        };
+        self.market.record.lock().offered.insert(account, deposit);
+        Ok(account)
+    }
+
+    /// Sends a few vouchers to one provider at once, through one instance or several.
+    async fn shop(&mut self, account: AccountId) {
+        let provider = ProviderId(self.dice.index(self.market.scenario.providers.len()) as u32);
+        let (moves, scattered) = (self.moves(account, provider), self.dice.chance(0.3));
+        let (market, mut till) = (self.market, self.dice.index(3));
+        let exchanges = moves.into_iter().map(|(submission, forged)| {
+            let tills = &market.tills[&(account.hub, submission.voucher.provider)];
+            till += usize::from(scattered);
+            let till = &tills[till % tills.len()];
+            async move {
+                let number = market.record.lock().sent(submission, forged);
+                let (resent, outcome) = till.submit(submission).await;
+                market.record.lock().answered(number, resent, outcome);
+                (submission.voucher.provider, outcome)
+            }
+        });
+        for (provider, outcome) in join_all(exchanges).await {
+            let known = self.totals.entry(provider).or_default();
+            match outcome {
+                Ok(statement) => *known = statement.total.max(*known),
+                Err(
+                    Refusal::Superseded { total }
+                    | Refusal::Early { total }
+                    | Refusal::Underpaid { total },
+                ) => *known = total.max(*known),
+                Err(Refusal::OverLimit { available }) => self.available = Some(available),
+                Err(_) => {}
+            }
+        }
+    }
+
+    fn moves(&mut self, account: AccountId, provider: ProviderId) -> Vec<Move> {
+        let mut total = self.totals.get(&provider).copied().unwrap_or_default();
+        if let Some(left) = self.available.take() {
+            // One unit more than is left, and then exactly what is left.
+            let totals = [total + left + Amount(1), total + left];
+            let wanted = totals.into_iter().filter(|wanted| *wanted > total);
+            return wanted.map(|total| self.sign(account, provider, total, None)).collect();
+        }
+        let (priced, mut moves) = (self.dice.chance(0.5), Vec::new());
+        for _ in 0..self.dice.roll(1..=5) {
+            let price = Amount(self.dice.roll(1..=100));
+            total += price;
+            let named = if self.dice.chance(0.03) { price + Amount(1) } else { price };
+            moves.push(self.sign(account, provider, total, priced.then_some(named)));
+            moves.extend(self.mischief());
+        }
+        moves
+    }
+
+    fn sign(
+        &mut self,
+        id: AccountId,
+        to: ProviderId,
+        total: Amount,
+        price: Option<Amount>,
+    ) -> Move {
+        let voucher = Voucher::sign(&self.keys.signer, self.market.scenario.ledger, id, to, total);
+        let submission = Submission { voucher, attempt: self.dice.any().into(), price };
+        self.genuine.push(submission);
+        (submission, false)
+    }
+
+    /// Now and then: a retry, a replay under a new attempt, or a forgery, of a voucher new or old.
+    fn mischief(&mut self) -> Option<Move> {
+        let reach = self.genuine.len().min(self.dice.pick(&[1, 8, usize::MAX]));
+        let mut copy = self.genuine[self.genuine.len() - 1 - self.dice.index(reach)];
+        match self.dice.roll(0..=19) {
+            0 | 1 => {}
+            2 | 3 => copy.attempt = self.dice.any().into(),
+            4 => copy.voucher.total += Amount(1),
+            _ => return None,
+        }
+        Some((copy, !self.genuine.iter().any(|genuine| genuine.voucher == copy.voucher)))
+    }
+}
+
+/// Moves money in and out through the ledger. Half of all payers never do, so that what is left
+/// of their deposits is known to the unit.
+async fn bank(
+    market: &Market,
+    keys: &scenario::Payer,
+    account: AccountId,
+    mut dice: Dice,
+) -> Result<()> {
+    let banks = dice.chance(0.5);
+    while banks && market.is_open() {
+        sleep(Duration::from_millis(dice.roll(0..=5000))).await;
+        let amount = Amount(dice.roll(1..=2000));
+        let action = match dice.roll(0..=3) {
+            0 if keys.withdraws => Action::RequestWithdrawal { account, amount },
+            1 => {
+                withdraw(market, keys, account).await?;
+                continue;
+            }
+            _ => {
+                *market.record.lock().offered.entry(account).or_default() += amount;
+                Action::Deposit { account, amount }
+            }
+        };
+        // The checker judges the outcome.
+        let _ = market.transact(&keys.owner, action, dice.roll(1..=2)).await?;
+    }
+    Ok(())
+}

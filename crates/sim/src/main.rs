@@ -1,0 +1,85 @@
+//! Runs many seeds, each in a process of its own so that a panic spoils only one, or replays one.
+
+use std::{
+    collections::BTreeMap,
+    io::stderr,
+    process::{Command, ExitCode},
+    sync::atomic::{AtomicU64, Ordering::Relaxed},
+    thread,
+    time::Duration,
+};
+
+use clap::Parser;
+use meterline_sim::{Report, simulate};
+use parking_lot::Mutex;
+use tracing_subscriber::EnvFilter;
+
+/// A seed takes about a second. One that takes this long is in an endless loop.
+const HUNG: Duration = Duration::from_secs(300);
+
+/// Simulates whole fleets under faults, and checks every promise.
+#[derive(Parser)]
+enum Arguments {
+    /// Runs many seeds, and lists those that fail.
+    Run {
+        #[arg(default_value_t = 200)]
+        seeds: u64,
+        /// The first seed.
+        #[arg(long, default_value_t = 0)]
+        from: u64,
+    },
+    /// Runs one seed and prints its report. Set RUST_LOG=info to follow it.
+    Replay { seed: u64 },
+}
+
+fn main() -> ExitCode {
+    let passed = match Arguments::parse() {
+        Arguments::Run { seeds, from } => run(from, seeds),
+        Arguments::Replay { seed } => replay(seed),
+    };
+    if passed { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+}
+
+fn replay(seed: u64) -> bool {
+    let filter = EnvFilter::try_from_default_env().unwrap_or_else(|_| EnvFilter::new("off"));
+    tracing_subscriber::fmt().with_env_filter(filter).without_time().with_writer(stderr).init();
+    thread::spawn(|| {
+        thread::sleep(HUNG);
+        eprintln!("no end after {HUNG:?} of real time");
+        std::process::abort();
+    });
+    let report = simulate(seed);
+    println!("{}", serde_json::to_string(&report).expect("a report is plain data"));
+    report.violation.is_none()
+}
+
+fn run(from: u64, seeds: u64) -> bool {
+    let (started, failed) = (AtomicU64::new(0), AtomicU64::new(0));
+    let totals = Mutex::new(BTreeMap::<String, u64>::new());
+    let work = || {
+        while let Ok(n) = started.fetch_update(Relaxed, Relaxed, |n| (n < seeds).then_some(n + 1)) {
+            let report = apart(from + n);
+            if let Some(violation) = report.violation {
+                println!("seed {}: {violation}", from + n);
+                failed.fetch_add(1, Relaxed);
+            }
+            let mut totals = totals.lock();
+            report.counts.into_iter().for_each(|(kind, n)| *totals.entry(kind).or_default() += n);
+        }
+    };
+    let cores = thread::available_parallelism().map_or(1, usize::from);
+    thread::scope(|scope| (0..cores).for_each(|_| drop(scope.spawn(work))));
+    println!("{} of {} seeds failed", failed.load(Relaxed), started.into_inner());
+    println!("{}", serde_json::to_string(&totals.into_inner()).expect("counts are plain data"));
+    failed.into_inner() == 0
+}
+
+fn apart(seed: u64) -> Report {
+    let mut replay = Command::new(std::env::current_exe().expect("this program has a path"));
+    replay.args(["replay", &seed.to_string()]).env_remove("RUST_LOG").env_remove("RUST_BACKTRACE");
+    let output = replay.output().expect("cannot start this program again");
+    serde_json::from_slice(&output.stdout).unwrap_or_else(|_| {
+        let last_words = String::from_utf8_lossy(&output.stderr).trim().replace('\n', " ");
+        Report { violation: Some(format!("crash: {last_words}")), ..Report::default() }
+    })
+}

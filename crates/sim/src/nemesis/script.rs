@@ -1,0 +1,147 @@
+//! Which faults a seed holds. They come in episodes, each aimed at one group.
+
+use crate::{
+    dice::Dice,
+    scenario::{Group, Settings},
+    world::Millis,
+};
+
+/// What happens to one replica's machine, until it is undone.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Harm {
+    Stop,
+    Kill,
+    PowerLoss,
+    /// The power fails in the middle of the replica's next few changes to its disk.
+    Fuse,
+    Wipe,
+    Rewind,
+    Corrupt,
+    Pause,
+    /// Cut off from its fellow replicas: both ways, one way, or only from the leader.
+    Isolate,
+    Deafen,
+    Mute,
+    CutLeader,
+    /// A hub's replica is cut off from the ledger, or the ledger's from the hubs.
+    CutOutside,
+    CutClients,
+    Reset,
+    SlowDisk,
+    FailingDisk,
+    FullDisk,
+    SkewClock,
+    /// Long delays and heavy loss, everywhere.
+    Storm,
+}
+
+use Harm::*;
+
+const HARMS: [Harm; 20] = [
+    Stop,
+    Kill,
+    PowerLoss,
+    Fuse,
+    Wipe,
+    Rewind,
+    Corrupt,
+    Pause,
+    Isolate,
+    Deafen,
+    Mute,
+    CutLeader,
+    CutOutside,
+    CutClients,
+    Reset,
+    SlowDisk,
+    FailingDisk,
+    FullDisk,
+    SkewClock,
+    Storm,
+];
+
+/// `rank` 0 is whoever leads when the episode begins; the others follow in a random order.
+#[derive(Clone, Copy, Debug)]
+pub struct Blow {
+    pub after: Millis,
+    pub lasts: Millis,
+    pub rank: usize,
+    pub harm: Harm,
+}
+
+#[derive(Debug)]
+pub struct Episode {
+    pub at: Millis,
+    pub group: Group,
+    pub blows: Vec<Blow>,
+}
+
+/// The episodes of a run, in order.
+pub fn draw(settings: &Settings, dice: &mut Dice) -> Vec<Episode> {
+    // Leaving some harms out altogether lets the rest pile up in ways that a fair mix never would.
+    let mut harms: Vec<Harm> = HARMS.into_iter().filter(|_| dice.chance(0.5)).collect();
+    harms.push(dice.pick(&HARMS[..8]));
+    harms.retain(|harm| !(settings.gentle && *harm == Storm));
+    let groups: Vec<Group> = settings.groups().chain(settings.groups().take(1)).collect();
+    let gap = dice.pick(&[1000, 3000, 8000]);
+    let mut at = if settings.gentle { 6000 } else { dice.roll(0..=6000) };
+    let mut episodes = Vec::new();
+    while at < settings.calm_at {
+        let (group, harm) = (dice.pick(&groups), dice.pick(&harms));
+        let size = settings.replicas(group);
+        let blows = match dice.roll(0..=11) {
+            _ if settings.gentle => minority(size, harm, 15_000, dice),
+            0 => blackout(size, dice),
+            1 if size > 1 => amnesia(size, dice),
+            2 => one_by_one(size, harm, dice),
+            3 if dice.chance(0.3) => siege(size, dice),
+            _ => minority(size, harm, dice.pick(&[300, 3000, 3000, 12_000]), dice),
+        };
+        let ends = blows.iter().map(|blow| blow.after + blow.lasts).max().unwrap_or(0);
+        episodes.push(Episode { at, group, blows });
+        at += if settings.gentle { ends + 5000 } else { dice.roll(0..=gap) };
+    }
+    episodes
+}
+
+fn minority(size: usize, harm: Harm, longest: Millis, dice: &mut Dice) -> Vec<Blow> {
+    let (first, count) = (dice.index(size.min(2)), 1 + dice.index((size / 2).max(1)));
+    let lasts = dice.roll(0..=longest);
+    (first..first + count).map(|rank| Blow { after: 0, lasts, rank, harm }).collect()
+}
+
+/// Every replica loses power at once, with much unsynced.
+fn blackout(size: usize, dice: &mut Dice) -> Vec<Blow> {
+    let after = dice.roll(0..=600);
+    let blows = |rank| {
+        let slow = Blow { after: 0, lasts: after, rank, harm: SlowDisk };
+        [slow, Blow { after, lasts: dice.roll(0..=1500), rank, harm: PowerLoss }]
+    };
+    (0..size).flat_map(blows).collect()
+}
+
+/// What the restart gate is for (R7). A bare majority commits while the rest lag. Then one of that
+/// majority forgets, and is left alone with the laggards.
+fn amnesia(size: usize, dice: &mut Dice) -> Vec<Blow> {
+    let (forgetful, after) = (size / 2, dice.roll(300..=2500));
+    let (loss, apart) = (dice.pick(&[Wipe, Rewind, Corrupt]), dice.roll(1500..=5000));
+    let blow = |rank: usize| match rank.cmp(&forgetful) {
+        std::cmp::Ordering::Less => Blow { after, lasts: apart, rank, harm: Isolate },
+        std::cmp::Ordering::Equal => Blow { after, lasts: 0, rank, harm: loss },
+        std::cmp::Ordering::Greater => Blow { after: 0, lasts: after, rank, harm: Kill },
+    };
+    (0..size).map(blow).collect()
+}
+
+/// Keeps hubs and ledger apart, for long enough that a short lease runs out.
+fn siege(size: usize, dice: &mut Dice) -> Vec<Blow> {
+    let lasts = dice.roll(8000..=20_000);
+    (0..size).map(|rank| Blow { after: 0, lasts, rank, harm: CutOutside }).collect()
+}
+
+/// Strikes every replica in turn, and frees them in any order.
+fn one_by_one(size: usize, harm: Harm, dice: &mut Dice) -> Vec<Blow> {
+    let gap = dice.roll(0..=1200);
+    let blow = |rank| Blow { after: rank as u64 * gap, lasts: dice.roll(0..=3000), rank, harm };
+    (0..size).map(blow).collect()
+}

@@ -1,0 +1,125 @@
+//! All that clients sent and got back. The checker sees nothing of a node but this.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use meterline_protocol::{
+    AccountId, Amount, Epoch, HubId, ProviderId, PublicKey, Refusal, Root, Statement, Submission,
+    ledger::{Block, Executed, Transaction},
+};
+use parking_lot::Mutex;
+
+use crate::world::Millis;
+
+pub type Shared = Arc<Mutex<Record>>;
+pub type Pair = (AccountId, ProviderId);
+
+/// Moments are in the order that things truly happened, even within one millisecond.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Moment {
+    pub ms: Millis,
+    pub order: u64,
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct Record {
+    pub now: Moment,
+    pub exchanges: Vec<Exchange>,
+    pub transactions: Vec<(Transaction, Executed)>,
+    /// The blocks as they were seen while they were new.
+    pub blocks: Vec<Block>,
+    /// All the money that each account's payer has so much as tried to deposit.
+    pub offered: BTreeMap<AccountId, Amount>,
+    /// What was wrong at first sight.
+    pub violations: Vec<String>,
+    highest: BTreeMap<Pair, Amount>,
+}
+
+/// One submission, and what became of it.
+#[derive(Clone, Copy, Debug)]
+pub struct Exchange {
+    pub submission: Submission,
+    pub forged: bool,
+    pub sent: Moment,
+    /// The pair's highest total that any client had a receipt for by then.
+    pub floor: Amount,
+    pub answer: Option<Answer>,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Answer {
+    pub at: Moment,
+    /// It went out more than once, so a refusal leaves open what became of the other copies.
+    pub resent: bool,
+    pub outcome: Result<Statement, Refusal>,
+}
+
+impl Exchange {
+    pub fn pair(&self) -> Pair {
+        (self.submission.voucher.account, self.submission.voucher.provider)
+    }
+
+    pub fn total(&self) -> Amount {
+        self.submission.voucher.total
+    }
+
+    pub fn statement(&self) -> Option<Statement> {
+        self.answer?.outcome.ok()
+    }
+}
+
+/// How things stood when all was settled.
+#[derive(Clone, Debug, Default)]
+pub struct Closing {
+    /// Every block after genesis, read afresh.
+    pub blocks: Vec<Block>,
+    pub balances: BTreeMap<PublicKey, Amount>,
+    /// Each pair's newest statement, by its hub's word.
+    pub newest: BTreeMap<Pair, Statement>,
+    pub pools: BTreeMap<HubId, Amount>,
+    pub roots: BTreeMap<(HubId, Epoch), Root>,
+}
+
+impl Record {
+    fn tick(&mut self) -> Moment {
+        self.now.order += 1;
+        self.now
+    }
+
+    /// How many answers there were of each kind.
+    pub fn counts(&self) -> BTreeMap<String, u64> {
+        let mut counts = BTreeMap::from([("seconds".into(), self.now.ms / 1000)]);
+        let variant = |debug: String| debug.split(' ').next().unwrap_or_default().to_owned();
+        let answers = self.exchanges.iter().filter_map(|exchange| exchange.answer).map(|answer| {
+            answer.outcome.map_or_else(|refusal| format!("{refusal:?}"), |_| "Receipted".into())
+        });
+        let effects = self.blocks.iter().flat_map(|block| &block.entries).map(|entry| {
+            entry.outcome.as_ref().map_or("Failed".into(), |effect| format!("{effect:?}"))
+        });
+        answers.chain(effects).for_each(|kind| *counts.entry(variant(kind)).or_default() += 1);
+        counts
+    }
+
+    /// Returns the exchange's number.
+    pub fn sent(&mut self, submission: Submission, forged: bool) -> usize {
+        let pair = (submission.voucher.account, submission.voucher.provider);
+        let (floor, sent) = (self.highest.get(&pair).copied().unwrap_or_default(), self.tick());
+        self.exchanges.push(Exchange { submission, forged, sent, floor, answer: None });
+        self.exchanges.len() - 1
+    }
+
+    /// An overdraft is caught here and now, since a hub would not survive sealing one.
+    pub fn answered(&mut self, exchange: usize, resent: bool, outcome: Result<Statement, Refusal>) {
+        self.exchanges[exchange].answer = Some(Answer { at: self.tick(), resent, outcome });
+        let Ok(Statement { account, provider, total, .. }) = outcome else { return };
+        let highest = self.highest.entry((account, provider)).or_default();
+        *highest = total.max(*highest);
+        let pairs = (account, ProviderId(0))..=(account, ProviderId(u32::MAX));
+        let receipted: Amount = self.highest.range(pairs).map(|(_, total)| *total).sum();
+        let deposited = self.offered.get(&account).copied().unwrap_or_default();
+        if receipted > deposited {
+            self.violations.push(format!(
+                "overdraft: account {account} has receipts for {receipted} of its {deposited}"
+            ));
+        }
+    }
+}

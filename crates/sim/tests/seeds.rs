@@ -1,0 +1,36 @@
+//! The seeds that every change is checked with.
+
+use std::{collections::BTreeMap, process::Command};
+
+fn sim(arguments: &[&str]) -> (bool, String) {
+    let output =
+        Command::new(env!("CARGO_BIN_EXE_meterline-sim")).args(arguments).output().unwrap();
+    (output.status.success(), String::from_utf8(output.stdout).unwrap())
+}
+
+#[test]
+fn every_promise_holds_and_everything_is_tried() {
+    let (passed, printed) = sim(&["run", "200"]);
+    assert!(
+        passed,
+        "replay with `RUST_LOG=info cargo run -p meterline-sim replay SEED`\n{printed}"
+    );
+    let counts: BTreeMap<String, u64> =
+        serde_json::from_str(printed.lines().last().unwrap()).unwrap();
+    let answers = "Receipted Superseded Early Underpaid OverLimit BadSignature";
+    let effects = "AccountOpened Deposited WithdrawalRequested RootPosted Claimed Withdrawn";
+    let harms = "Stop Kill PowerLoss Fuse Wipe Rewind Corrupt Pause Isolate Deafen Mute CutLeader \
+                 CutOutside CutClients Reset SlowDisk FailingDisk FullDisk SkewClock Storm";
+    for kind in [answers, effects, harms].into_iter().flat_map(str::split_whitespace) {
+        assert!(counts.get(kind) >= Some(&20), "too little of {kind} in {counts:?}");
+    }
+}
+
+/// The report holds a hash of every byte that crossed the network, and of when it did.
+#[test]
+fn a_seed_repeats_exactly() {
+    let replay = |seed: u64| sim(&["replay", &seed.to_string()]).1;
+    let reports: Vec<String> = (0..8).map(replay).collect();
+    assert_eq!(reports, (0..8).map(replay).collect::<Vec<_>>());
+    assert!(reports[0].contains("fingerprint") && reports[0] != reports[1]);
+}
