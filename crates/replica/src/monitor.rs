@@ -120,9 +120,11 @@ async fn trim(node: &Node, raft: &Raft) {
     let interval = interval.max(node.config.tuning.checkpoint_floor_bytes);
     let covered = next_index(checkpoint.and_then(|checkpoint| checkpoint.header.last));
 
-    let grown = node.log.with_index(|log| log.weight(covered..node.progress.applied() + 1));
+    // Until more than the founding entry is applied, Raft may not know the members to save.
+    let applied = node.progress.applied();
+    let grown = node.log.with_index(|log| log.weight(covered..applied + 1));
     let peer_is_at_it = node.reports().iter().any(|(_, report)| report.checkpointing);
-    if policy::is_checkpoint_due(node.config.id, grown, interval, peer_is_at_it) {
+    if applied > 0 && policy::is_checkpoint_due(node.config.id, grown, interval, peer_is_at_it) {
         // Ignored while one is under way.
         let _ = raft.trigger().snapshot().await;
     }
