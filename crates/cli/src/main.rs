@@ -12,6 +12,7 @@ use std::{path::PathBuf, process::ExitCode};
 use anyhow::{Context, Result};
 use clap::{Parser, Subcommand};
 use meterline_client::{Client, Network};
+use meterline_host::Host;
 
 use crate::{
     commands::{keys, payer, provider, status},
@@ -70,6 +71,8 @@ enum Command {
     /// Found or run one replica of the ledger
     #[command(subcommand)]
     Ledger(node::Command),
+    #[command(subcommand, hide = true)]
+    FaultyNode(node::Faulty),
 }
 
 /// A command whose result can be printed for a person or for a program.
@@ -90,7 +93,10 @@ impl<T: clap::Args> Reported<T> {
 
 fn main() -> ExitCode {
     let cli = Cli::parse();
-    process::prepare(matches!(cli.command, Command::Hub(_) | Command::Ledger(_)));
+    process::prepare(matches!(
+        cli.command,
+        Command::Hub(_) | Command::Ledger(_) | Command::FaultyNode(_)
+    ));
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
     let ran = runtime.map_err(Into::into).and_then(|runtime| runtime.block_on(run(cli)));
     ran.unwrap_or_else(|error| {
@@ -120,8 +126,9 @@ async fn run(Cli { network, command }: Cli) -> Result<ExitCode> {
         Command::Claim(it) => it.run(async |args| args.run(&network.client()?).await).await,
         Command::Proof(it) => it.run(async |args| args.run(&network.client()?).await).await,
         Command::Status(it) => it.run(async |args| args.run(&network.read()?).await).await,
-        Command::Hub(command) => command.hub().await.map(done),
-        Command::Ledger(command) => command.ledger().await.map(done),
+        Command::Hub(command) => command.hub(Host::os).await.map(done),
+        Command::Ledger(command) => command.ledger(Host::os).await.map(done),
+        Command::FaultyNode(node) => node.run().await.map(done),
     }
 }
 

@@ -1,7 +1,7 @@
 //! One replica of a hub or of the ledger, from its TOML file.
 
 use std::{
-    env, fs,
+    env, fs, io,
     path::{Path, PathBuf},
 };
 
@@ -32,24 +32,45 @@ pub enum Command {
     },
 }
 
+/// A replica under the benchmark's fault layer.
+#[derive(Subcommand)]
+pub enum Faulty {
+    #[command(subcommand)]
+    Hub(Command),
+    #[command(subcommand)]
+    Ledger(Command),
+}
+
+impl Faulty {
+    pub async fn run(self) -> Result<()> {
+        match self {
+            Self::Hub(command) => command.hub(meterline_bench::faulty_host).await,
+            Self::Ledger(command) => command.ledger(meterline_bench::faulty_host).await,
+        }
+    }
+}
+
+/// Gives what a replica with this folder runs on.
+type Open = fn(&Path) -> io::Result<Host>;
+
 impl Command {
-    pub async fn hub(self) -> Result<()> {
+    pub async fn hub(self, open: Open) -> Result<()> {
         let config: meterline_hub::Config = self.enter()?;
         match self {
             Self::Found { .. } => meterline_cluster::found(&config.folder, &config.replica).await,
             Self::Run { .. } => {
-                Ok(meterline_hub::run(host(&config.folder)?, config, process::interrupted()?)
+                Ok(meterline_hub::run(host(open, &config.folder)?, config, process::interrupted()?)
                     .await?)
             }
         }
     }
 
-    pub async fn ledger(self) -> Result<()> {
+    pub async fn ledger(self, open: Open) -> Result<()> {
         let config: meterline_ledger::Config = self.enter()?;
         match self {
             Self::Found { .. } => meterline_cluster::found(&config.folder, &config.replica).await,
             Self::Run { .. } => {
-                let host = host(&config.folder)?;
+                let host = host(open, &config.folder)?;
                 Ok(meterline_ledger::run(host, config, process::interrupted()?).await?)
             }
         }
@@ -71,6 +92,6 @@ impl Command {
     }
 }
 
-fn host(folder: &Path) -> Result<Host> {
-    Host::os(folder).with_context(|| format!("cannot use the folder {}", folder.display()))
+fn host(open: Open, folder: &Path) -> Result<Host> {
+    open(folder).with_context(|| format!("cannot use the folder {}", folder.display()))
 }
