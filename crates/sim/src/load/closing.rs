@@ -29,7 +29,7 @@ pub async fn settle(market: &Market, accounts: &[AccountId]) -> Result<Closing> 
         while !withdraw(market, keys, account).await? {}
         Ok(())
     };
-    let payers = market.scenario.payers.iter().zip(accounts).map(|payer| withdraw_all(payer));
+    let payers = market.scenario.payers.iter().zip(accounts).map(withdraw_all);
     let providers = market.providers().map(|provider| claim_all(market, provider));
     try_join(try_join_all(payers), try_join_all(providers)).await?;
     read_ledger(market, &mut closing).await?;

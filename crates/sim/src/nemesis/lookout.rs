@@ -52,7 +52,7 @@ impl Lookout {
                 sleep(EVERY).await;
             }
         };
-        join_all(scenario.settings.members().map(|member| watch(member))).await;
+        join_all(scenario.settings.members().map(watch)).await;
         Exit::Done
     }
 }
