@@ -26,16 +26,25 @@ pub enum Error {
          and version; when started again it will discard its state and fetch theirs"
     )]
     Diverged(u64),
+    #[error("a sound checkpoint cannot be restored ({0}): run the version that wrote it")]
+    Incompatible(String),
     #[error("Raft stopped: {0}")]
     Raft(String),
 }
 
+impl From<&io::Error> for Error {
+    fn from(error: &io::Error) -> Self {
+        match (error.get_ref().and_then(|inner| inner.downcast_ref::<Self>()), error.kind()) {
+            (Some(ours), _) => ours.clone(),
+            (None, io::ErrorKind::InvalidData) => Self::Damaged(error.to_string()),
+            (None, _) => Self::Disk(error.to_string()),
+        }
+    }
+}
+
 impl From<io::Error> for Error {
     fn from(error: io::Error) -> Self {
-        match error.kind() {
-            io::ErrorKind::InvalidData => Self::Damaged(error.to_string()),
-            _ => Self::Disk(error.to_string()),
-        }
+        Self::from(&error)
     }
 }
 
@@ -76,14 +85,17 @@ impl Alarm {
     pub fn check<T>(&self, result: io::Result<T>) -> io::Result<T> {
         result.inspect_err(|error| {
             if !crate::threads::is_stopping(error) {
-                self.raise(io::Error::new(error.kind(), error.to_string()));
+                self.raise(error);
             }
         })
     }
 
+    pub fn reason(&self) -> Option<Error> {
+        self.0.borrow().clone()
+    }
+
     pub async fn raised(&self) -> Error {
-        let mut reasons = self.0.subscribe();
-        let first = reasons.wait_for(Option::is_some).await.ok().and_then(|first| first.clone());
-        first.expect("we hold a sender, and waited for a reason")
+        let _ = self.0.subscribe().wait_for(Option::is_some).await;
+        self.reason().expect("we hold a sender, and waited for a reason")
     }
 }

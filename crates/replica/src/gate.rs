@@ -128,3 +128,129 @@ impl Gate {
         if self.floor.is_some() { &[] } else { &self.waiting_for }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use meterline_protocol::PublicKey;
+
+    use super::{Step::*, *};
+    use crate::Member;
+
+    fn gate(size: u8, lost_data: bool, is_overridden: bool) -> Gate {
+        let member = |id| Member { address: String::new(), key: PublicKey([id; 32]) };
+        let config = Config::new(ReplicaId(0), String::new(), (0..size).map(member).collect());
+        Gate::new(&Config { skip_restart_gate: is_overridden, ..config }, lost_data)
+    }
+
+    fn ballot(term: u64) -> Ballot {
+        Ballot { term, candidate: ReplicaId(1) }
+    }
+
+    fn at(term: u64, index: u64) -> Option<Position> {
+        Some(Position { leader: ballot(term), index })
+    }
+
+    fn floor(term: u64, last: Option<Position>) -> Floor {
+        Floor { ballot: ballot(term), last }
+    }
+
+    fn up(term: u64, last: Option<Position>) -> Option<Report> {
+        Some(Report { ballot: ballot(term), last, ..Report::default() })
+    }
+
+    fn poll(gate: &mut Gate, reports: &[Option<Report>]) -> Step {
+        gate.polled(&(1..).map(ReplicaId).zip(reports.iter().copied()).collect::<Vec<_>>())
+    }
+
+    #[test]
+    fn a_floor_takes_two_rounds_in_which_everyone_answers_from_the_same_boot() {
+        let (old, new, down) = (up(2, at(1, 9)), up(3, at(2, 5)), None);
+        let rebooted = new.map(|report| Report { boot: 1, ..report });
+        let leader = new.map(|report| Report { leading: true, ..report });
+        let deposed = old.map(|report| Report { leading: true, ..report });
+        let voted = up(4, None);
+        let found = Found(floor(3, at(2, 5)));
+        type Round<'a> = (&'a [Option<Report>], Step);
+        let cases: [(&str, &[Round]); 9] = [
+            ("alone", &[(&[], Confirm), (&[], Found(Floor::default()))]),
+            ("the later log beats the longer", &[(&[old, new], Confirm), (&[old, new], found)]),
+            ("only the second round counts", &[(&[voted, old], Confirm), (&[old, new], found)]),
+            (
+                "the vote and the log may be different members'",
+                &[(&[voted, new], Confirm), (&[voted, new], Found(floor(4, at(2, 5))))],
+            ),
+            (
+                "a restart in between",
+                &[(&[old, new], Confirm), (&[old, rebooted], Confirm), (&[old, rebooted], found)],
+            ),
+            (
+                "a silence in between",
+                &[(&[old, new], Confirm), (&[down, new], Wait), (&[old, new], Confirm)],
+            ),
+            ("three of four", &[(&[new, new, new, down], Wait), (&[new, new, new, down], Wait)]),
+            ("a leader can help", &[(&[old, leader, old, down], AskLeader(ReplicaId(2)))]),
+            ("a deposed one cannot", &[(&[deposed, new, old, down], Wait)]),
+        ];
+        for (case, rounds) in cases {
+            let mut gate = gate(rounds[0].0.len() as u8 + 1, false, false);
+            for (reports, step) in rounds {
+                assert_eq!(poll(&mut gate, reports), *step, "{case}");
+            }
+        }
+    }
+
+    #[test]
+    fn lost_disks_stop_the_gate_only_if_they_are_a_majority_and_nobody_leads() {
+        let intact = up(3, at(2, 5));
+        let leader = intact.map(|report| Report { leading: true, ..report });
+        let lost = Some(Report { lost_data: true, ..Report::default() });
+        let cases: [(bool, &[Option<Report>], bool); 7] = [
+            (true, &[intact, intact], true),
+            (false, &[lost, intact], true),
+            (true, &[lost, intact], false),
+            (false, &[lost, lost], false),
+            (true, &[lost, leader], true),
+            (true, &[lost, intact, intact, intact], true),
+            (true, &[lost, lost, intact, intact], false),
+        ];
+        for (lost_data, reports, passes) in cases {
+            let mut gate = gate(reports.len() as u8 + 1, lost_data, false);
+            poll(&mut gate, reports);
+            let step = if passes { Found(floor(3, at(2, 5))) } else { MajorityLost };
+            assert_eq!(poll(&mut gate, reports), step, "{lost_data} {reports:?}");
+        }
+    }
+
+    #[test]
+    fn it_says_for_whom_it_waits_unless_it_is_overridden() {
+        let reports = [None, up(3, at(2, 5)), None, up(1, None)];
+        let mut waiting = gate(5, true, false);
+        assert_eq!(poll(&mut waiting, &reports), Wait);
+        assert_eq!(waiting.waiting_for(), [ReplicaId(1), ReplicaId(3)]);
+        assert_eq!(poll(&mut gate(5, true, true), &reports), Found(floor(3, at(2, 5))));
+    }
+
+    #[test]
+    fn nothing_below_the_floor_gets_a_vote_or_opens_the_gate() {
+        let mut gate = gate(3, true, false);
+        assert!(!gate.synced(at(9, 9)) && !gate.may_vote_for(at(9, 9)), "there is no floor yet");
+        gate.adopt(floor(3, at(2, 5)));
+        for below in [None, at(1, 99), at(2, 4)] {
+            assert!(!gate.may_vote_for(below) && !gate.synced(below) && gate.lost_data());
+        }
+        assert!(gate.may_vote_for(at(2, 5)) && gate.may_vote_for(at(3, 1)) && !gate.is_open());
+
+        gate.adopt(floor(3, at(2, 4)));
+        assert!(gate.synced(at(2, 4)) && !gate.lost_data(), "a newer floor may be lower");
+        assert!(gate.synced(None) && gate.may_vote_for(None), "from now on Raft is the judge");
+    }
+
+    #[test]
+    fn each_floor_needs_two_rounds_of_its_own() {
+        let (mut gate, reports) = (gate(3, false, false), [up(1, at(1, 1)); 2]);
+        poll(&mut gate, &reports);
+        let Found(floor) = poll(&mut gate, &reports) else { panic!("everyone answered twice") };
+        gate.adopt(floor);
+        assert_eq!(poll(&mut gate, &reports), Confirm);
+    }
+}

@@ -79,7 +79,7 @@ impl Monitor<'_> {
         let committed = metrics.cluster_committed.index().unwrap_or_default();
         let is_lagging = self.lag.look(now, committed, status.applied) >= patience;
         let is_outdone = node.log.slow_for() >= SLOW_DISK
-            && node.reports_within(SLOW_DISK / 2).iter().any(|(_, report)| policy::is_fit(report));
+            && node.reports_within(patience / 2).iter().any(|(_, report)| policy::is_fit(report));
 
         let is_led = has_contact && !in_vain;
         status.leader = leader.filter(|_| is_led);

@@ -64,3 +64,72 @@ pub fn keep_from(
     let bound = log.reach_back(covered, interval.saturating_mul(2));
     needs.filter(|need| *need >= bound).fold(log.reach_back(covered, interval / 8), u64::min)
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::raft::{Head, Kind, Position};
+
+    #[test]
+    fn lag_is_the_age_of_the_oldest_commit_not_applied() {
+        let (start, mut lag) = (Instant::now(), Lag::default());
+        // At this time, with this committed and this applied, the lag is:
+        let looks =
+            [(0, 5, 5, 0), (50, 9, 5, 0), (100, 12, 8, 50), (150, 12, 9, 50), (200, 12, 12, 0)];
+        for (ms, committed, applied, expected) in looks {
+            let now = start + Duration::from_millis(ms);
+            assert_eq!(lag.look(now, committed, applied).as_millis(), expected, "at {ms}");
+        }
+    }
+
+    #[test]
+    fn the_successor_serves_and_has_a_prompt_disk_and_the_longest_log_in_that_order() {
+        let cases: [(&[_], _); 4] = [
+            (&[(true, true, 5), (true, true, 6)], Some(1)),
+            (&[(true, true, 5), (true, false, 6)], Some(0)),
+            (&[(true, false, 5), (false, true, 6)], Some(0)),
+            (&[(false, true, 5)], None),
+        ];
+        for (followers, expected) in cases {
+            let follower = |(id, &(serving, disk_is_prompt, synced))| {
+                (ReplicaId(id), Report { serving, disk_is_prompt, ..Report::default() }, synced)
+            };
+            assert_eq!(successor((0..).zip(followers).map(follower)), expected.map(ReplicaId));
+        }
+    }
+
+    #[test]
+    fn replicas_take_turns_to_checkpoint_but_none_waits_for_ever() {
+        let cases = [
+            (0, 800, false, false),
+            (0, 801, false, true),
+            (1, 801, false, false),
+            (1, 901, false, true),
+            (1, 1600, true, false),
+            (1, 1601, true, true),
+        ];
+        for (id, grown, peer_is_at_it, due) in cases {
+            assert_eq!(is_checkpoint_due(ReplicaId(id), grown, 800, peer_is_at_it), due);
+        }
+    }
+
+    #[test]
+    fn log_is_kept_for_a_follower_within_a_bound() {
+        let mut log = Index::default();
+        for index in 0..100 {
+            let head =
+                Head { position: Position { index, ..Position::default() }, kind: Kind::Blank };
+            assert!(log.push(head, None, None));
+        }
+        let interval = log.weight(0..16);
+        let cases: [(&[u64], u64); 5] =
+            [(&[], 88), (&[95], 88), (&[95, 70], 70), (&[58], 58), (&[57, 80], 80)];
+        for (needs, kept_from) in cases {
+            assert_eq!(
+                keep_from(&log, 90, interval, needs.iter().copied()),
+                kept_from,
+                "{needs:?}"
+            );
+        }
+    }
+}

@@ -91,7 +91,8 @@ impl<M: Machine> Replica<M> {
         };
         let (started, outcome) = oneshot::channel();
         host.spawn("raft", Priority::Foreground, node::run(parts, started, inner.stop.subscribe()));
-        outcome.await.map_err(|_| Error::Raft("its thread ended".into()))??;
+        let outcome = outcome.await.map_err(|_| Error::Raft("its thread ended".into()))?;
+        outcome.map_err(|error| inner.alarm.reason().unwrap_or(error))?;
         Ok(Self(Arc::new(inner)))
     }
 

@@ -9,7 +9,7 @@ use tokio::sync::{mpsc, oneshot, watch};
 
 use super::Jobs;
 use crate::{
-    MAX_CHUNK_BYTES, Machine,
+    Error, MAX_CHUNK_BYTES, Machine,
     checkpoint::Checkpoint,
     lanes::{Item, Lanes, Sessions},
     log::Log,
@@ -161,7 +161,8 @@ impl<M: Machine> Worker<M> {
         self.machine.begin_restore();
         let mut reader = checkpoint.reader();
         while let Some(chunk) = reader.chunk()? {
-            self.machine.restore_chunk(&chunk)?;
+            let restored = self.machine.restore_chunk(&chunk);
+            restored.map_err(|error| io::Error::other(Error::Incompatible(error.to_string())))?;
         }
         self.machine.finish_restore();
         self.chunks = None;

@@ -7,6 +7,8 @@
 pub mod forward;
 pub mod merge;
 mod sessions;
+#[cfg(test)]
+mod tests;
 
 use std::{
     collections::{BTreeSet, VecDeque},

@@ -1,6 +1,6 @@
 //! What the log holds and where, with the newest batches cached. No I/O.
 
-use std::{collections::VecDeque, ops::Range, sync::Arc};
+use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
 use bytes::Bytes;
 
@@ -37,7 +37,8 @@ impl Slot {
 
 #[derive(Default)]
 pub struct Index {
-    slots: VecDeque<Slot>,
+    /// Consecutive. A tree, since an array of millions would stall the log each time it doubled.
+    slots: BTreeMap<u64, Slot>,
     purged: Option<Position>,
     /// No entry below this index is cached.
     cached_from: u64,
@@ -49,59 +50,61 @@ impl Index {
     }
 
     pub fn first(&self) -> Option<&Head> {
-        self.slots.front().map(|slot| &slot.head)
+        self.slots.values().next().map(|slot| &slot.head)
     }
 
     pub fn last(&self) -> Option<Position> {
-        self.slots.back().map(|slot| slot.head.position).or(self.purged)
+        self.slots.values().next_back().map(|slot| slot.head.position).or(self.purged)
     }
 
     /// Adds an entry, unless that would leave a hole.
     #[must_use]
     pub fn push(&mut self, head: Head, batch: Option<Bytes>, place: Option<Place>) -> bool {
-        let follows = self.slots.is_empty() || head.position.index == next_index(self.last());
+        let index = head.position.index;
+        let follows = self.slots.is_empty() || index == next_index(self.last());
         if follows {
-            let start = self.slots.back().map_or(0, Slot::end);
-            self.slots.push_back(Slot { head, batch, place, start });
+            self.slots.insert(index, Slot { head, batch, place, start: self.end() });
         }
         follows
     }
 
     pub fn truncate(&mut self, from: u64) {
-        self.slots.truncate(self.offset(from));
+        self.slots.split_off(&from);
         self.cached_from = self.cached_from.min(from);
     }
 
     pub fn purge(&mut self, upto: Position) {
-        self.slots.drain(..self.offset(next_index(Some(upto))));
+        self.slots = self.slots.split_off(&next_index(Some(upto)));
         self.purged = self.purged.max(Some(upto));
     }
 
     /// Notes where an entry was written, unless it has been truncated or purged since.
     pub fn written(&mut self, position: Position, place: Place) {
-        let offset = self.offset(position.index);
-        if let Some(slot) = self.slots.get_mut(offset).filter(|s| s.head.position == position) {
+        let slot = self.slots.get_mut(&position.index);
+        if let Some(slot) = slot.filter(|slot| slot.head.position == position) {
             slot.place = Some(place);
         }
     }
 
     /// Forgets the oldest cached batches that are on disk, down to `limit`.
     pub fn evict(&mut self, limit: u64) {
-        let end = self.slots.back().map_or(0, Slot::end);
-        let cached = self.slots.range_mut(self.offset(self.cached_from)..);
-        for slot in cached.take_while(|slot| slot.place.is_some() && end - slot.start > limit) {
+        let end = self.end();
+        for (index, slot) in self.slots.range_mut(self.cached_from..) {
+            if slot.place.is_none() || end - slot.start <= limit {
+                break;
+            }
             slot.batch = None;
-            self.cached_from = slot.head.position.index + 1;
+            self.cached_from = index + 1;
         }
     }
 
     /// Those of the entries in `range` that the log holds.
     pub fn slots(&self, range: Range<u64>) -> impl DoubleEndedIterator<Item = &Slot> {
-        self.slots.range(self.offset(range.start)..self.offset(range.end.max(range.start)))
+        self.slots.range(range.start..range.end.max(range.start)).map(|(_, slot)| slot)
     }
 
     pub fn position(&self, index: u64) -> Option<Position> {
-        self.slots(index..index.saturating_add(1)).next().map(|slot| slot.head.position)
+        self.slots.get(&index).map(|slot| slot.head.position)
     }
 
     pub fn weight(&self, range: Range<u64>) -> u64 {
@@ -109,17 +112,21 @@ impl Index {
         slots.next().map_or(0, |first| slots.next_back().unwrap_or(first).end() - first.start)
     }
 
-    /// The lowest index from which the entries up to `end` weigh at most `weight`.
+    /// The lowest index held from which the entries below `end` weigh at most `weight`.
     pub fn reach_back(&self, end: u64, weight: u64) -> u64 {
-        let Some(last) = self.slots(0..end).next_back() else { return end };
-        let offset =
-            self.slots.partition_point(|slot| slot.start.saturating_add(weight) < last.end());
-        self.slots.get(offset).map_or(end, |slot| slot.head.position.index)
+        let (mut low, mut high) = (self.first().map_or(end, |head| head.position.index), end);
+        while low < high {
+            let middle = low.midpoint(high);
+            if self.weight(middle..end) <= weight {
+                high = middle;
+            } else {
+                low = middle + 1;
+            }
+        }
+        high
     }
 
-    /// Where `index` is or would be in `slots`.
-    fn offset(&self, index: u64) -> usize {
-        let first = self.first().map_or(0, |head| head.position.index);
-        index.saturating_sub(first).min(self.slots.len() as u64) as usize
+    fn end(&self) -> u64 {
+        self.slots.values().next_back().map_or(0, Slot::end)
     }
 }

@@ -35,3 +35,33 @@ impl Meter {
         earlier.map_or(Duration::ZERO, |(_, total)| total) + current.unwrap_or_default()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_an_unbroken_run_of_slow_syncs_counts() {
+        // Syncs from and until these times, the last perhaps unfinished; now; the time counted.
+        let cases: [(&[_], _, _); 6] = [
+            (&[(0, 1), (1, 999)], 50, 0),
+            (&[(0, 999)], 150, 150),
+            (&[(0, 200), (210, 410)], 500, 400),
+            (&[(0, 200), (210, 999)], 360, 350),
+            (&[(0, 200), (200, 400), (400, 401)], 402, 0),
+            (&[(0, 200), (200, 400)], 2400, 0),
+        ];
+        let start = Instant::now();
+        let at = |ms| start + Duration::from_millis(ms);
+        for (syncs, now, expected) in cases {
+            let mut meter = Meter::default();
+            for &(from, until) in syncs {
+                meter.begin(at(from));
+                if until <= now {
+                    meter.end(at(until));
+                }
+            }
+            assert_eq!(meter.slow_for(at(now)).as_millis(), expected, "{syncs:?}");
+        }
+    }
+}

@@ -1,9 +1,12 @@
 //! Both ends of the link that carries the log. The leader does not wait for one append to be
 //! synced before it sends the next.
+//!
+//! Followers answer their clients when they apply, so each commit is pushed to them at once. Such
+//! a **notice** has no entries and gets no answer, and it rides on the next append if one is ready.
 
-use std::{io, pin::pin, sync::Arc};
+use std::{collections::VecDeque, io, pin::pin, sync::Arc};
 
-use futures_util::{Stream, StreamExt, stream};
+use futures_util::{FutureExt, Stream, StreamExt, stream};
 use openraft::{
     LogIdOptionExt,
     raft::{AppendEntriesRequest, AppendResult},
@@ -13,6 +16,7 @@ use tokio::{sync::mpsc, task::JoinSet};
 
 use super::{
     Link, Peers, Purpose,
+    link::Writer,
     message::{Append, Appended},
     within,
 };
@@ -26,6 +30,7 @@ use crate::{
 /// Appends sent and not yet answered. When it is full, the next one gathers more entries.
 const WINDOW: usize = 64;
 
+type Request = AppendEntriesRequest<Types>;
 type Answer = io::Result<AppendResult<Types>>;
 
 /// The leader's end.
@@ -45,7 +50,7 @@ impl Pipeline {
     /// The answers, in order, up to the first that is not a success.
     pub fn send<S>(self: &Arc<Self>, requests: S) -> impl Stream<Item = Answer> + use<S>
     where
-        S: Stream<Item = AppendEntriesRequest<Types>> + Send + Unpin + 'static,
+        S: Stream<Item = Request> + Send + Unpin + 'static,
     {
         let (answers, mut received) = mpsc::channel(WINDOW);
         let (this, mut task) = (self.clone(), JoinSet::new());
@@ -62,7 +67,7 @@ impl Pipeline {
 
     async fn run(
         &self,
-        mut requests: impl Stream<Item = AppendEntriesRequest<Types>> + Unpin,
+        requests: impl Stream<Item = Request> + Unpin,
         answers: &mpsc::Sender<Answer>,
     ) -> Result<(), Answer> {
         let idle = self.idle.lock().take();
@@ -71,24 +76,8 @@ impl Pipeline {
             None => self.peers.dial(self.peer, Purpose::Append).await.map_err(Err)?,
         };
         let (window, mut unanswered) = mpsc::channel(WINDOW);
-        let send = async {
-            let window = window;
-            while let Ok(place) = window.reserve().await
-                && let Some(request) = requests.next().await
-            {
-                // Raft would put off purging for as long as a slow follower keeps up a trickle.
-                if !request.entries.is_empty()
-                    && request.prev_log_id.next_index() < self.log.wanted_from()
-                {
-                    return Err(Err(io::Error::other("the follower is too far behind")));
-                }
-                place.send(());
-                let (append, batches) = Append::split(request);
-                writer.send(&append, &batches).await.map_err(Err)?;
-            }
-            Ok(())
-        };
-        let receive = async {
+        let write = async { self.write(requests, &mut writer, window).await.map_err(Err) };
+        let read = async {
             while unanswered.recv().await.is_some() {
                 let frame = within(self.peers.config.tuning.patience(), reader.receive()).await;
                 let (appended, _): (Appended, _) = frame.map_err(Err)?;
@@ -97,8 +86,42 @@ impl Pipeline {
             }
             Ok(())
         };
-        tokio::try_join!(biased; receive, send)?;
+        tokio::try_join!(biased; read, write)?;
         *self.idle.lock() = Some(Link { reader, writer });
+        Ok(())
+    }
+
+    async fn write(
+        &self,
+        requests: impl Stream<Item = Request> + Unpin,
+        writer: &mut Writer,
+        window: mpsc::Sender<()>,
+    ) -> io::Result<()> {
+        // The first of a run may be a probe, which needs its answer even without entries.
+        let (mut requests, mut is_first) = (requests.fuse(), true);
+        while let Ok(place) = window.reserve().await
+            && let Some(mut request) = requests.next().await
+        {
+            if request.entries.is_empty() && !is_first {
+                // The commit made room for another entry, which is a few tasks behind.
+                tokio::task::yield_now().await;
+                request = requests.next().now_or_never().flatten().unwrap_or(request);
+            }
+            let has_entries = !request.entries.is_empty();
+            // Raft would put off purging for as long as a slow follower keeps up a trickle.
+            if has_entries && request.prev_log_id.next_index() < self.log.wanted_from() {
+                return Err(io::Error::other("the follower is too far behind"));
+            }
+            let wants_answer = std::mem::take(&mut is_first) || has_entries;
+            let (append, batches) = Append::split(request);
+            let frame = (wants_answer, append);
+            if wants_answer {
+                place.send(());
+                writer.send(&frame, &batches).await?;
+            } else {
+                within(self.peers.config.tuning.patience(), writer.send(&frame, &[])).await?;
+            }
+        }
         Ok(())
     }
 }
@@ -107,22 +130,26 @@ impl Pipeline {
 pub async fn receive(raft: &Raft, link: Link) -> io::Result<()> {
     let Link { mut reader, mut writer } = link;
     let (requests, mut received) = mpsc::channel(1);
+    let answers_wanted = Mutex::new(VecDeque::new());
     let read = async {
-        loop {
-            let (append, batches) = match reader.receive::<Append>().await {
-                Ok(frame) => frame,
-                Err(error) => return io::Result::<()>::Err(error),
-            };
+        while let Ok(((wants_answer, append), batches)) = reader.receive::<(bool, Append)>().await {
             // After a refusal nobody takes these. We read on until the leader hangs up, since
             // closing first could reset the connection before the refusal has reached it.
-            let _ = requests.send(append.join(batches)?).await;
+            if let Ok(place) = requests.reserve().await {
+                answers_wanted.lock().push_back(wants_answer);
+                place.send(append.join(batches)?);
+            }
         }
+        io::Result::<()>::Err(io::ErrorKind::ConnectionAborted.into())
     };
     let write = async {
         let requests = stream::poll_fn(move |context| received.poll_recv(context));
         let mut results = pin!(raft.stream_append(requests));
         while let Some(result) = results.next().await {
-            writer.send(&Appended::from(result.map_err(|_| stopping())?), &[]).await?;
+            let result = result.map_err(|_| stopping())?;
+            if answers_wanted.lock().pop_front() == Some(true) || result.is_err() {
+                writer.send(&Appended::from(result), &[]).await?;
+            }
         }
         Ok(())
     };

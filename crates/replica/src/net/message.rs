@@ -34,7 +34,7 @@ impl Hello {
 pub enum Purpose {
     /// A [`Call`], its [`Reply`], and so on. Never behind bulk data.
     Calls,
-    /// Pipelined [`Append`]s, each answered by an [`Appended`].
+    /// Pipelined [`Append`]s, answered by an [`Appended`].
     Append,
     /// A follower's commands, to the leader.
     Forward,
