@@ -39,6 +39,9 @@ pub fn interrupted() -> Result<impl Future<Output = ()> + Send + 'static> {
 
 /// Ends the process as soon as standard input closes, which it does however the parent ends.
 pub fn tether() {
+    // A paused process would never notice, so the kernel is to wake it.
+    #[cfg(target_os = "linux")]
+    let _ = rustix::process::set_parent_process_death_signal(Some(rustix::process::Signal::CONT));
     std::thread::spawn(|| {
         let _ = io::copy(&mut io::stdin(), &mut io::sink());
         std::process::exit(1);

@@ -88,7 +88,7 @@ impl Courier {
             Ok(Err(Error::UnknownHub(hub))) => return Outcome::Refused(Reason::UnknownHub(hub)),
             Ok(Err(why)) => why,
             Err(_) => {
-                let trouble = self.links.lock().get(&hub).and_then(|link| link.connection().err());
+                let trouble = self.links.lock().get(&hub).and_then(|link| link.trouble());
                 Error::Hub { hub, trouble: trouble.unwrap_or(Trouble::Silent) }
             }
         };

@@ -212,9 +212,11 @@ impl Search {
         greeted.inspect_err(|trouble| self.failed(replica, trouble))
     }
 
-    /// The replica in use has answered, so the next failure is met promptly.
-    pub fn served(&mut self) {
-        (self.failures, self.silences) = (0, 0);
+    /// The replica in use has answered, so the next failure is met promptly. Returns whether
+    /// that ends a run of failures.
+    pub fn served(&mut self) -> bool {
+        self.silences = 0;
+        std::mem::take(&mut self.failures) > 0
     }
 
     pub fn failed(&mut self, replica: usize, trouble: &Trouble) {

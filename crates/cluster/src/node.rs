@@ -1,8 +1,7 @@
 //! One node's process.
 //!
 //! A node is *tethered*: it exits when its standard input closes, which happens however its
-//! parent ends. It also has a process group of its own, so that Ctrl-C reaches the parent alone,
-//! and so that the kernel hangs up on it if it is orphaned while paused.
+//! parent ends. It also has a process group of its own, so that Ctrl-C reaches the parent alone.
 
 use std::{
     collections::BTreeMap,

@@ -94,7 +94,8 @@ struct Shared<T> {
     queue: VecDeque<Sent<T>>,
     /// Present while the task has room for more.
     waker: Option<Waker>,
-    connection: Result<usize, Trouble>,
+    replica: Option<usize>,
+    trouble: Option<Trouble>,
 }
 
 impl<T: Send + 'static> Link<T> {
@@ -105,8 +106,8 @@ impl<T: Send + 'static> Link<T> {
         limits: Limits,
         sink: impl Sink<Token = T>,
     ) -> Self {
-        let (queue, connection) = (VecDeque::new(), Err(Trouble::Silent));
-        let shared = Arc::new(Mutex::new(Shared { queue, waker: None, connection }));
+        let shared = Shared { queue: VecDeque::new(), waker: None, replica: None, trouble: None };
+        let shared = Arc::new(Mutex::new(shared));
         let task = task::Task::new(Search::new(route, identity), shared.clone(), limits, sink);
         Self { shared, limits, task: tokio::spawn(task.run()) }
     }
@@ -134,7 +135,13 @@ impl<T: Send + 'static> Link<T> {
 
     /// The replica that it is connected to, or why there is none.
     pub fn connection(&self) -> Result<usize, Trouble> {
-        self.shared.lock().connection.clone()
+        let shared = self.shared.lock();
+        shared.replica.ok_or_else(|| shared.trouble.clone().unwrap_or(Trouble::Silent))
+    }
+
+    /// What went wrong last, unless something has been answered since.
+    pub fn trouble(&self) -> Option<Trouble> {
+        self.shared.lock().trouble.clone()
     }
 }
 

@@ -72,7 +72,10 @@ impl<S: Sink> Task<S> {
                 Err(trouble) => trouble,
             };
             self.sink.trouble(&trouble);
-            self.shared.lock().connection = Err(trouble);
+            {
+                let mut shared = self.shared.lock();
+                (shared.replica, shared.trouble) = (None, Some(trouble));
+            }
             self.rewind();
         }
     }
@@ -80,7 +83,7 @@ impl<S: Sink> Task<S> {
     async fn converse(&mut self, mut connection: Connection) -> Trouble {
         loop {
             let (replica, home) = (connection.replica, self.search.home);
-            self.shared.lock().connection = Ok(replica);
+            self.shared.lock().replica = Some(replica);
             let mut talk = Conversation::new(connection);
             if replica != home {
                 let Search { route, identity, .. } = &self.search;
@@ -140,7 +143,9 @@ impl<S: Sink> Task<S> {
                     self.window.answer(route, &answers, proof.as_ref(), &mut self.sink)?;
                     talk.watch.answered();
                     if answers.iter().any(|answer| *answer != Answer::Again) {
-                        self.search.served();
+                        if self.search.served() {
+                            self.shared.lock().trouble = None;
+                        }
                         talk.pauses = 0;
                     }
                 }

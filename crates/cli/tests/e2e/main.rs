@@ -1,0 +1,9 @@
+//! The whole system on real processes, as its users and its enemies meet it.
+
+mod bad_input;
+mod lies;
+mod paying;
+mod program;
+mod restarts;
+mod rig;
+mod security;

@@ -1,0 +1,97 @@
+//! What `Payer` and `Provider` promise.
+
+use std::time::Duration;
+
+use futures_util::future::join_all;
+use meterline_client::{Error, Keys, Outcome, Payer, Reason};
+use meterline_cluster::{Launch, Node, Plan};
+use meterline_host::keyfile;
+use meterline_protocol::{Amount, HubId, ProviderId, Refusal, Submission, ledger::Action};
+
+use crate::rig::{BALANCE, DEPOSIT, HUB, PRICE, PROGRAM, Rig, account, buy};
+
+#[tokio::test]
+async fn one_voucher_buys_work_once_through_instances_that_share_nothing() {
+    let rig = Rig::start(3).await;
+    let (payer, instances) = (rig.payer(0).await, [(); 5].map(|()| rig.provider(0)));
+
+    let voucher = payer.pay(ProviderId(0), PRICE).await.unwrap();
+    let copies = join_all(instances.iter().map(|it| it.accept(voucher, Some(PRICE)))).await;
+    let count = |fits: fn(&&Outcome) -> bool| copies.iter().filter(fits).count();
+    assert_eq!(count(|outcome| matches!(outcome, Outcome::Paid(_))), 1);
+    assert_eq!(count(|outcome| matches!(outcome, Outcome::Refused(Reason::Replay(_)))), 4);
+
+    // Sixty parallel calls arrive last first. All are served, and none pays for another.
+    let vouchers = join_all((0..60).map(|_| payer.pay(ProviderId(0), PRICE))).await;
+    let calls = vouchers.into_iter().rev().zip(instances.iter().cycle());
+    for outcome in join_all(calls.map(|(v, it)| it.accept(v.unwrap(), Some(PRICE)))).await {
+        let Outcome::Paid(receipt) = outcome else { panic!("{outcome:?}") };
+        assert_eq!(receipt.statement.previous + PRICE, receipt.statement.total);
+    }
+
+    // A retry is served from any instance, even after the pair has moved on.
+    let voucher = payer.pay(ProviderId(0), PRICE).await.unwrap();
+    let submission = Submission { voucher, attempt: 7.into(), price: Some(PRICE) };
+    let Outcome::Paid(first) = instances[0].submit(submission).await else { panic!() };
+    buy(&payer, &instances[0]).await;
+    let Outcome::Paid(again) = instances[1].submit(submission).await else { panic!() };
+    assert_eq!(first.statement, again.statement);
+    rig.assert_paid(Amount(630)).await;
+}
+
+#[tokio::test]
+async fn a_payer_that_lost_its_state_or_a_voucher_carries_on() {
+    let rig = Rig::start(1).await;
+    let provider = rig.provider(0);
+    for lives in 1..=3 {
+        let payer = rig.payer(0).await;
+        assert_eq!(buy(&payer, &provider).await.statement.total, Amount(10 * lives));
+        assert_eq!(payer.left(), DEPOSIT - Amount(10 * lives));
+    }
+
+    let payer = rig.payer(0).await;
+    let _lost = payer.pay(provider.id(), PRICE).await.unwrap();
+    let next = payer.pay(provider.id(), PRICE).await.unwrap();
+    let early = Reason::Hub(Refusal::Early { total: Amount(30) });
+    assert_eq!(provider.accept(next, Some(PRICE)).await, Outcome::Refused(early));
+    assert_eq!(payer.resync(provider.id()).await, Ok(Amount(30)));
+    assert_eq!(buy(&payer, &provider).await.statement.total, Amount(40));
+    assert_eq!(payer.left(), DEPOSIT - Amount(50), "a refused voucher stays spendable");
+
+    payer.set_budget(Amount(5));
+    let over = Err(Error::OverBudget { left: Amount(5) });
+    assert_eq!(payer.pay(ProviderId(1), PRICE).await, over);
+    rig.assert_paid(Amount(40)).await;
+    assert_eq!(provider.prove(account(0)).await.unwrap().total, Amount(40));
+    assert_eq!(provider.prove(account(1)).await.unwrap().total, Amount::ZERO);
+}
+
+#[tokio::test]
+async fn a_hub_that_is_down_gives_unknown_and_holds_up_no_other() {
+    let rig = Rig::start_with(Plan::local(2, 1).unwrap(), Launch::new(PROGRAM)).await;
+    let (client, provider) = (rig.client(), rig.provider(0));
+    let keys = Keys { owner: keyfile::generate(), signer: keyfile::generate() };
+    let funding = Action::Transfer { to: keys.owner.public(), amount: BALANCE };
+    client.ledger().execute(&rig.payers[1], funding).await.unwrap();
+    let far = Payer::open(client, keys.clone(), HubId(1), BALANCE).await.unwrap();
+    let far = Payer::attach(client, keys.signer, far.account()).await.unwrap();
+    let near = rig.payer(0).await;
+    let epochs = [buy(&near, &provider).await, buy(&far, &provider).await].map(|it| it.statement);
+    for statement in epochs {
+        client.finality(statement.account.hub, statement.epoch).await.unwrap();
+    }
+
+    rig.fleet.members(HUB).for_each(Node::kill);
+    let claim = provider.claim().await.unwrap();
+    assert_eq!((claim.paid, claim.missed.len(), claim.missed[0].0), (PRICE, 1, HubId(0)));
+    let voucher = near.pay(provider.id(), PRICE).await.unwrap();
+    let hasty = provider.clone().with_patience(Duration::from_millis(300));
+    let Outcome::Unknown { submission, .. } = hasty.accept(voucher, Some(PRICE)).await else {
+        panic!("a timeout is never a refusal");
+    };
+
+    rig.fleet.members(HUB).try_for_each(Node::start).unwrap();
+    rig.fleet.ready().await.unwrap();
+    assert!(matches!(provider.submit(submission).await, Outcome::Paid(_)));
+    rig.assert_paid(Amount(30)).await;
+}

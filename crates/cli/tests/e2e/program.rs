@@ -1,0 +1,174 @@
+//! The `meterline` program, as a person or a script runs it.
+
+use std::{
+    fs,
+    io::{BufRead, BufReader},
+    path::Path,
+    process::{Child, Command, Output, Stdio},
+    time::{Duration, Instant},
+};
+
+use meterline_cluster::Plan;
+use rustix::process::{Pid, Signal, kill_process};
+use serde_json::{Value, json};
+
+use crate::rig::{EVER, PROGRAM};
+
+fn meterline(folder: &Path, line: &str) -> Command {
+    let mut command = Command::new(PROGRAM);
+    command.args(line.split(' ')).current_dir(folder).env("TMPDIR", folder);
+    command.env_remove("METERLINE_NETWORK").env_remove("METERLINE_KEY");
+    command
+}
+
+fn said(output: &Output) -> String {
+    String::from_utf8_lossy(&[&output.stdout[..], &output.stderr].concat()).into()
+}
+
+/// The processes whose command line names something in `folder`.
+fn running_in(folder: &Path) -> Vec<Pid> {
+    let all = Command::new("ps").args(["-Awwo", "pid=,args="]).output().unwrap();
+    let all = String::from_utf8_lossy(&all.stdout);
+    let ours = all.lines().filter(|line| line.contains(folder.to_str().unwrap()));
+    ours.filter_map(|line| Pid::from_raw(line.split_whitespace().next()?.parse().ok()?)).collect()
+}
+
+#[test]
+fn the_demo_balances_and_leaves_nothing_behind() {
+    let folder = tempfile::tempdir().unwrap();
+    let output = meterline(folder.path(), "demo").output().unwrap();
+    let said = said(&output);
+    assert!(output.status.success() && said.contains("The books balance to the unit."), "{said}");
+    assert_eq!(running_in(folder.path()), []);
+    assert_eq!(fs::read_dir(folder.path()).unwrap().count(), 0);
+}
+
+/// Killed when dropped.
+struct Dev {
+    child: Child,
+    suggestions: Vec<String>,
+}
+
+impl Dev {
+    fn start(folder: &Path, line: &str) -> Self {
+        let mut child = meterline(folder, line).stdout(Stdio::piped()).spawn().unwrap();
+        let lines = BufReader::new(child.stdout.as_mut().unwrap()).lines().map(Result::unwrap);
+        let suggested = |line: String| Some(line.trim().strip_prefix(PROGRAM)?.trim().to_string());
+        let suggestions: Vec<String> = lines.filter_map(suggested).take(3).collect();
+        assert_eq!(suggestions.len(), 3, "it suggests what to try");
+        Self { child, suggestions }
+    }
+}
+
+impl Drop for Dev {
+    fn drop(&mut self) {
+        let _ = (self.child.kill(), self.child.wait());
+    }
+}
+
+fn await_none_in(folder: &Path) {
+    let began = Instant::now();
+    while !running_in(folder).is_empty() {
+        assert!(began.elapsed() < EVER, "a process was left behind");
+        std::thread::sleep(Duration::from_millis(50));
+    }
+}
+
+#[test]
+fn what_dev_suggests_works_and_its_nodes_die_with_it() {
+    let folder = tempfile::tempdir().unwrap();
+    let folder = folder.path();
+    let dev = Dev::start(folder, "dev");
+    for (line, words) in dev.suggestions.iter().zip(["250 in all", "was paid 250", "leader"]) {
+        let output = meterline(folder, line).output().unwrap();
+        assert!(output.status.success() && said(&output).contains(words), "{}", said(&output));
+    }
+    let nodes = running_in(folder);
+    assert_eq!(nodes.len(), 9);
+    kill_process(nodes[0], Signal::STOP).unwrap();
+    drop(dev);
+    await_none_in(folder);
+
+    let dev = Dev::start(folder, "dev");
+    let output = meterline(folder, &dev.suggestions[0]).output().unwrap();
+    assert!(said(&output).contains("500 in all"), "it carries on: {}", said(&output));
+}
+
+#[test]
+fn a_script_can_take_new_keys_from_deposit_to_withdrawal() {
+    let folder = tempfile::tempdir().unwrap();
+    let _dev = Dev::start(folder.path(), "dev --replicas 1");
+    let run = |line: &str, code: i32, expected: Value| {
+        let output = meterline(folder.path(), line).arg("--json").output().unwrap();
+        assert_eq!(output.status.code(), Some(code), "{line}: {}", said(&output));
+        let got: Value = serde_json::from_slice(&output.stdout).unwrap();
+        for (pointer, value) in expected.as_object().unwrap() {
+            assert_eq!(got.pointer(pointer), Some(value), "{line}: {got}");
+        }
+        got
+    };
+    let fails = |line: &str, words: &str| {
+        let error = run(line, 1, json!({}))["error"].to_string();
+        assert!(error.contains(words), "{line}: {error}");
+    };
+    let agent = run("keys new agent", 0, json!({}))["public"].clone();
+    run("keys new shop", 0, json!({}));
+    run("keys show agent", 0, json!({ "/public": agent }));
+    fails("keys new agent", "exists");
+    fails("pay 5 --to 0 --key agent", "open one");
+    fails("claim --key shop", "register it");
+    fails("status --network nowhere", "meterline dev");
+
+    let funding =
+        format!("transfer 1000 --key .meterline/spare.key --to {}", agent.as_str().unwrap());
+    run(&funding, 0, json!({}));
+    run("register --key shop", 0, json!({ "/provider": 1 }));
+    fails("deposit 600 --hub 7 --key agent", "no such hub");
+    run("deposit 600 --hub 1 --key agent", 0, json!({ "/account": "1/0", "/available": 600 }));
+    run("deposit 100 --key agent", 0, json!({ "/available": 700 }));
+    run("pay 30 --to 1 --key agent", 0, json!({ "/receipt/statement/total": 30 }));
+    fails("pay 671 --to 1 --key agent", "only 670");
+    run("pay 5 --to 9 --key agent", 1, json!({ "/reason": "unknown_provider" }));
+    let voucher = run("pay 12 --to 1 --sign-only --key agent", 0, json!({ "/total": 42 }));
+    let accept = format!("accept {voucher} --price 12 --key shop");
+    run(&accept, 0, json!({ "/outcome": "paid" }));
+    run(&accept, 1, json!({ "/outcome": "refused", "/reason": "replay" }));
+
+    run("withdraw 58 --key agent", 0, json!({ "/paid": 58, "/available": 600 }));
+    run("withdraw --collect --key agent", 0, json!({ "/paid": 0 }));
+    run("claim --key shop", 0, json!({ "/paid": 42 }));
+    run("proof 1/0 --key shop", 0, json!({ "/total": 42 }));
+    run("status --key agent", 0, json!({ "/balance": 358, "/account/spent": 42 }));
+    run("status --key shop", 0, json!({ "/balance": 42, "/provider/claimed": 42 }));
+    run("status", 0, json!({ "/hubs/1/pool": 600, "/hubs/1/replicas/0/status/receipts": 2 }));
+}
+
+#[tokio::test]
+async fn a_wrong_configuration_is_named() {
+    let folder = tempfile::tempdir().unwrap();
+    Plan::local(1, 3).unwrap().write(folder.path()).await.unwrap();
+    let cases = [
+        ("hub run", "epoch_ms =", "epoch_s =", "unknown field `epoch_s`"),
+        ("hub run", "epoch_ms = 2000", "", "missing field `epoch_ms`"),
+        ("hub run", "epoch_ms = 2000", "epoch_ms = 0", "`epoch_ms` must be"),
+        ("hub run", "hub = 0", "hub = ", "wrong.toml"),
+        ("hub run", "\"hub.key\"", "\"lost.key\"", "key file lost.key"),
+        ("hub run", "\"hub.key\"", "\"node.toml\"", "chmod 600"),
+        ("hub run", "\"replica.key\"", "\"hub.key\"", "key"),
+        ("hub run", "id = 0", "id = 7", "members"),
+        ("hub run", "listen = \"", "listen = \"nowhere", "cannot listen on nowhere"),
+        ("hub found", "", "", "only once"),
+        ("ledger run", "\"genesis.bin\"", "\"node.toml\"", "not a genesis file"),
+        ("ledger run", "\"genesis.bin\"", "\"lost.bin\"", "lost.bin"),
+    ];
+    for (command, from, to, words) in cases {
+        let node = if command.starts_with("hub") { "hub0-0" } else { "ledger-0" };
+        let good = fs::read_to_string(folder.path().join(node).join("node.toml")).unwrap();
+        assert!(good.contains(from));
+        fs::write(folder.path().join(node).join("wrong.toml"), good.replace(from, to)).unwrap();
+        let output = meterline(folder.path(), &format!("{command} {node}/wrong.toml")).output();
+        let output = output.unwrap();
+        assert_eq!(output.status.code(), Some(1), "{}", said(&output));
+        assert!(said(&output).contains(words), "{words}: {}", said(&output));
+    }
+}

@@ -1,0 +1,95 @@
+//! Nodes stop and start while payments flow.
+
+use std::{cell::Cell, fs, path::Path, time::Duration};
+
+use futures_util::future::join_all;
+use meterline_cluster::{Group, Launch, Node, Plan};
+use meterline_protocol::Amount;
+use tokio::time::sleep;
+
+use crate::rig::{HUB, PRICE, PROGRAM, Rig, buy};
+
+/// Pays provider 0 through three instances all the while, and returns what was receipted.
+async fn while_paying(rig: &Rig, faults: impl Future<Output = ()>) -> Amount {
+    let (done, receipted) = (Cell::new(false), Cell::new(Amount::ZERO));
+    let pay = async |payer| {
+        let (payer, instances) = (rig.payer(payer).await, [(); 3].map(|()| rig.provider(0)));
+        for provider in instances.iter().cycle().take_while(|_| !done.get()) {
+            buy(&payer, provider).await;
+            receipted.update(|sum| sum + PRICE);
+            sleep(Duration::from_millis(5)).await;
+        }
+    };
+    let faults = async {
+        sleep(Duration::from_millis(500)).await;
+        faults.await;
+        let before = receipted.get();
+        while receipted.get() < before + Amount(100) {
+            sleep(Duration::from_millis(20)).await;
+        }
+        done.set(true);
+    };
+    tokio::join!(pay(0), pay(1), faults);
+    receipted.get()
+}
+
+#[tokio::test]
+async fn a_rolling_restart_refuses_nothing() {
+    let rig = Rig::start(3).await;
+    let roll = async {
+        for node in rig.fleet.nodes() {
+            node.stop().await.unwrap();
+            node.start().unwrap();
+            rig.fleet.ready().await.unwrap();
+        }
+    };
+    rig.assert_paid(while_paying(&rig, roll).await).await;
+}
+
+#[tokio::test]
+async fn five_replicas_outlive_a_killed_leader_and_a_frozen_one() {
+    let rig = Rig::start(5).await;
+    let faults = async {
+        rig.fleet.leader(HUB).await.unwrap().kill();
+        rig.fleet.leader(HUB).await.unwrap().pause().unwrap();
+        rig.fleet.leader(Group::Ledger).await.unwrap().kill();
+        rig.fleet.leader(HUB).await.unwrap();
+    };
+    rig.assert_paid(while_paying(&rig, faults).await).await;
+}
+
+fn size(folder: &Path) -> u64 {
+    let entries = fs::read_dir(folder).unwrap().flatten();
+    entries.filter_map(|entry| entry.metadata().ok()).map(|file| file.len()).sum()
+}
+
+#[tokio::test]
+async fn every_receipt_survives_killing_all_nodes_after_the_log_was_purged() {
+    const VOUCHERS: u64 = 40_000;
+    for replicas in [1, 3] {
+        let mut plan = Plan::local(1, replicas).unwrap();
+        plan.hub_tuning = toml::toml! {
+            [limits]
+            retry_horizon = 1000
+
+            [replica.tuning]
+            segment_bytes = 65_536
+            checkpoint_floor_bytes = 65_536
+        };
+        let rig = Rig::start_with(plan, Launch::new(PROGRAM)).await;
+        let (payer, provider) = (rig.payer(0).await, rig.provider(0));
+        for _ in 0..VOUCHERS / 200 {
+            join_all((0..200).map(|_| buy(&payer, &provider))).await;
+        }
+        // Each voucher put at least its signature in the log, and the state is small.
+        let purged = |node: &Node| size(&node.data) < VOUCHERS * 64 / 2;
+        assert!(rig.fleet.members(HUB).all(purged), "the log was purged");
+
+        rig.fleet.nodes().iter().for_each(Node::kill);
+        rig.fleet.nodes().iter().try_for_each(Node::start).unwrap();
+        rig.fleet.ready().await.unwrap();
+        let receipted = Amount((VOUCHERS + 1) * PRICE.0);
+        assert_eq!(buy(&rig.payer(0).await, &provider).await.statement.total, receipted);
+        rig.assert_paid(receipted).await;
+    }
+}

@@ -1,0 +1,167 @@
+//! A running fleet with two payers at hub 0 and two providers, and ways to talk to it raw.
+
+use std::{fs, time::Duration};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use meterline_client::{Client, Outcome, Payer, Provider};
+use meterline_cluster::{Fleet, Group, Launch, Node, Plan};
+use meterline_host::{Net, Stream, Tls, frame, keyfile};
+use meterline_protocol::{
+    AccountId, AccountIndex, Amount, HubId, LedgerId, ProviderId, PublicKey, Receipt, SecretKey,
+    VERSION, Voucher,
+    hub::{Hello, Party, Reply, Request},
+    ledger::GenesisAccount,
+};
+use tempfile::TempDir;
+use tokio::{io::AsyncWriteExt, time::timeout};
+
+pub const PROGRAM: &str = env!("CARGO_BIN_EXE_meterline");
+pub const HUB: Group = Group::Hub(HubId(0));
+pub const DEPOSIT: Amount = Amount(1_000_000);
+/// What each payer holds on the ledger besides.
+pub const BALANCE: Amount = Amount(5000);
+pub const PRICE: Amount = Amount(10);
+/// Only a hang takes this long.
+pub const EVER: Duration = Duration::from_secs(120);
+
+pub struct Rig {
+    pub fleet: Fleet,
+    pub payers: [SecretKey; 2],
+    pub providers: [SecretKey; 2],
+    _folder: TempDir,
+}
+
+pub fn account(index: u32) -> AccountId {
+    AccountId { hub: HubId(0), index: AccountIndex(index) }
+}
+
+impl Rig {
+    pub async fn start(replicas: u8) -> Self {
+        Self::start_with(Plan::local(1, replicas).unwrap(), Launch::new(PROGRAM)).await
+    }
+
+    pub async fn start_with(mut plan: Plan, launch: Launch) -> Self {
+        let [payers, providers] = [(); 2].map(|()| [(); 2].map(|()| keyfile::generate()));
+        plan.epoch_ms = 500;
+        plan.providers = providers.iter().map(SecretKey::public).collect();
+        for owner in payers.iter().map(SecretKey::public) {
+            plan.balances.push((owner, BALANCE));
+            plan.hubs[0].accounts.push(GenesisAccount { owner, signer: owner, deposit: DEPOSIT });
+        }
+        let folder = tempfile::tempdir().unwrap();
+        let fleet = Fleet::start(plan.write(folder.path()).await.unwrap(), launch).await.unwrap();
+        Self { fleet, payers, providers, _folder: folder }
+    }
+
+    pub fn client(&self) -> &Client {
+        self.fleet.client()
+    }
+
+    pub fn ledger_id(&self) -> LedgerId {
+        self.fleet.network().ledger
+    }
+
+    /// A new instance each time, which knows nothing of the ones before.
+    pub async fn payer(&self, index: usize) -> Payer {
+        Payer::resume(self.client(), self.payers[index].clone()).await.unwrap()
+    }
+
+    /// A new instance each time, with connections of its own.
+    pub fn provider(&self, id: usize) -> Provider {
+        Provider::new(self.client(), ProviderId(id as u32), self.providers[id].clone())
+    }
+
+    /// By payer 0.
+    pub fn sign(&self, account: AccountId, provider: u32, total: u64) -> Voucher {
+        let ledger = self.ledger_id();
+        Voucher::sign(&self.payers[0], ledger, account, ProviderId(provider), Amount(total))
+    }
+
+    /// Provider 0 claims, and ends up holding exactly `receipted`.
+    pub async fn assert_paid(&self, receipted: Amount) {
+        timeout(EVER, self.client().settled(HubId(0))).await.unwrap().unwrap();
+        let claim = self.provider(0).claim().await.unwrap();
+        assert_eq!(claim.missed, []);
+        assert_eq!(self.fleet.ledger().balance(self.providers[0].public()).await, Ok(receipted));
+        self.fleet.crashed().unwrap();
+    }
+
+    /// The address at which a group's first replica takes clients, and the key it shows them.
+    pub fn door(&self, group: Group) -> (&str, PublicKey) {
+        let (network, hubs) = (self.fleet.network(), &self.fleet.layout().hubs);
+        match group {
+            Group::Ledger => (&network.addresses[0], network.key),
+            Group::Hub(hub) => (&hubs[usize::from(hub.0)].1[0], hubs[usize::from(hub.0)].0),
+        }
+    }
+
+    pub async fn dial(&self, group: Group, key: Option<&SecretKey>) -> Raw {
+        let (address, theirs) = self.door(group);
+        Raw::new(Tls::default().dial(address, theirs, key).await.unwrap())
+    }
+
+    pub fn hello(&self, party: Party) -> Hello {
+        Hello { version: VERSION, ledger: self.ledger_id(), hub: HubId(0), party }
+    }
+
+    pub async fn greet(&self, party: Party, key: Option<&SecretKey>) -> Raw {
+        let mut raw = self.dial(HUB, key).await;
+        assert_eq!(raw.call::<Reply>(&Request::Hello(self.hello(party))).await, Reply::Welcome);
+        raw
+    }
+}
+
+impl Drop for Rig {
+    fn drop(&mut self) {
+        for node in self.fleet.nodes().iter().filter(|_| std::thread::panicking()) {
+            let log = fs::read_to_string(&node.log).unwrap_or_default();
+            let last: Vec<&str> = log.lines().rev().take(15).collect();
+            last.iter().rev().for_each(|line| eprintln!("{}: {line}", node.id));
+        }
+    }
+}
+
+/// One request, which must be receipted as a step of exactly the price.
+pub async fn buy(payer: &Payer, provider: &Provider) -> Receipt {
+    let voucher = payer.pay(provider.id(), PRICE).await.unwrap();
+    let outcome = provider.accept(voucher, Some(PRICE)).await;
+    let Outcome::Paid(receipt) = outcome else { panic!("{voucher:?} got {outcome:?}") };
+    assert_eq!(receipt.statement.previous + PRICE, voucher.total);
+    receipt
+}
+
+pub fn config_of(node: &Node) -> toml::Table {
+    fs::read_to_string(&node.config).unwrap().parse().unwrap()
+}
+
+pub fn framed(message: &impl BorshSerialize) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    frame::put(&mut bytes, message);
+    bytes
+}
+
+/// A connection with no library to keep it polite.
+pub struct Raw {
+    pub stream: Stream,
+    reader: frame::Reader,
+}
+
+impl Raw {
+    pub fn new(stream: Stream) -> Self {
+        Self { stream, reader: frame::Reader::new(1 << 20) }
+    }
+
+    pub async fn write(&mut self, bytes: &[u8]) {
+        self.stream.write_all(bytes).await.unwrap();
+        self.stream.flush().await.unwrap();
+    }
+
+    pub async fn next<T: BorshDeserialize>(&mut self) -> Result<T, frame::Error> {
+        timeout(EVER, self.reader.next(&mut self.stream)).await.unwrap()
+    }
+
+    pub async fn call<T: BorshDeserialize>(&mut self, request: &impl BorshSerialize) -> T {
+        self.write(&framed(request)).await;
+        self.next().await.unwrap()
+    }
+}

@@ -1,0 +1,211 @@
+//! What a stranger cannot do.
+
+use std::{fs, os::unix::fs::PermissionsExt, time::Duration};
+
+use futures_util::future::join_all;
+use meterline_client::ledger::Error;
+use meterline_cluster::{Group, Launch, Node, Plan};
+use meterline_host::{Net, Tls, keyfile};
+use meterline_protocol::{
+    AccountIndex, Amount, Epoch, HubId, ProviderId, Root, Submission, VERSION,
+    hub::{Denied, Goodbye, MAX_REQUEST, Party, Query, Reply, Request},
+    ledger::{Action, Failure, wire},
+};
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    net::TcpStream,
+    time::{sleep, timeout},
+};
+
+use crate::{
+    bad_input::earn,
+    rig::{EVER, HUB, PRICE, PROGRAM, Raw, Rig, account, buy, config_of, framed},
+};
+
+#[tokio::test]
+async fn a_stranger_cannot_read_a_pair_or_a_balance_or_pass_as_its_party() {
+    let rig = Rig::start(1).await;
+    earn(&rig).await;
+    let (account, provider) = (AccountIndex(0), ProviderId(0));
+    let queries = [
+        Query::Balance { account },
+        Query::Pair { account, provider },
+        Query::PairProof { account, provider },
+    ];
+    for (party, key, allowed) in [
+        (Party::Payer(account), Some(&rig.payers[0]), [true, true, false]),
+        (Party::Provider(provider), Some(&rig.providers[0]), [false, true, true]),
+        (Party::Payer(AccountIndex(1)), Some(&rig.payers[1]), [false; 3]),
+        (Party::Provider(ProviderId(1)), Some(&rig.providers[1]), [false; 3]),
+        (Party::Anyone, None, [false; 3]),
+    ] {
+        let mut raw = rig.greet(party, key).await;
+        for (query, allowed) in queries.into_iter().zip(allowed) {
+            let result = loop {
+                match raw.call(&Request::Ask { id: 0, query }).await {
+                    Reply::Found { result: Err(Denied::Again), .. } => {}
+                    Reply::Found { result, .. } => break result,
+                    reply => panic!("{reply:?}"),
+                }
+            };
+            assert_eq!(result.err(), (!allowed).then_some(Denied::NotYours), "{party:?} {query:?}");
+        }
+    }
+    for party in [Party::Payer(account), Party::Provider(provider)] {
+        for key in [None, Some(&rig.providers[1])] {
+            let hello = Request::Hello(rig.hello(party));
+            let reply: Reply = rig.dial(HUB, key).await.call(&hello).await;
+            assert_eq!(reply, Reply::Goodbye(Goodbye::WrongKey));
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_stranger_cannot_post_a_root_or_redirect_a_payout() {
+    let rig = Rig::start(1).await;
+    let (row, ledger, stranger) = (earn(&rig).await, rig.fleet.ledger(), &rig.providers[1]);
+    let last = rig.client().hub(HubId(0)).await.unwrap().newest.unwrap().root;
+    let root = Root { epoch: Epoch(last.epoch.0 + 1), previous: last.id(), ..last };
+    let (posted, withdrawn, claimed) = tokio::join!(
+        ledger.execute(stranger, Action::PostRoot(root)),
+        ledger.execute(stranger, Action::RequestWithdrawal { account: account(0), amount: PRICE }),
+        ledger.execute(stranger, Action::Claim { provider: ProviderId(0), rows: vec![row] }),
+    );
+    assert_eq!(posted, Err(Error::Failed(Failure::NotHub)));
+    assert_eq!(withdrawn, Err(Error::Failed(Failure::NotOwner)));
+    // Anyone may send a claim, but it pays the provider.
+    claimed.unwrap();
+    assert_eq!(ledger.balance(stranger.public()).await, Ok(Amount::ZERO));
+    assert_eq!(ledger.balance(rig.providers[0].public()).await, Ok(PRICE));
+}
+
+#[tokio::test]
+async fn a_stranger_cannot_speak_to_a_group_or_take_a_place_in_it() {
+    let rig = Rig::start(3).await;
+    let stranger = keyfile::generate();
+    for node in rig.fleet.nodes().iter().filter(|node| node.id.replica == 0) {
+        let member = &config_of(node)["replica"]["members"][0];
+        let (address, key) = (member["address"].as_str().unwrap(), member["key"].as_str().unwrap());
+        // Not even the key that the group shows its clients opens this door.
+        let outward = keyfile::read(&node.folder.join(format!("{}.key", node.id.group.kind())));
+        for ours in [None, Some(&stranger), Some(&outward.unwrap())] {
+            let mut stream =
+                Tls::default().dial(address, key.parse().unwrap(), ours).await.unwrap();
+            let mut heard = Vec::new();
+            let _ = timeout(EVER, stream.read_to_end(&mut heard)).await.expect("it hangs up");
+            assert_eq!(heard, b"");
+        }
+    }
+
+    // Two impostors have everything but a replica's key: its address, its disk, the hub's key.
+    // They make a majority and run Raft at the third, which must follow neither.
+    let nodes: Vec<&Node> = rig.fleet.members(HUB).collect();
+    let mut configs: Vec<String> = nodes.iter().map(|it| config_of(it).to_string()).collect();
+    for node in &nodes[1..] {
+        node.kill();
+        let (file, fake) = (node.folder.join("replica.key"), keyfile::generate());
+        let real = keyfile::read(&file).unwrap().public().to_string();
+        fs::remove_file(&file).unwrap();
+        keyfile::write(&file, &fake).unwrap();
+        configs.iter_mut().for_each(|it| *it = it.replace(&real, &fake.public().to_string()));
+    }
+    for (node, config) in nodes.iter().zip(configs).skip(1) {
+        fs::write(&node.config, &config).unwrap();
+        fs::remove_dir_all(&node.data).unwrap();
+        fs::create_dir(&node.data).unwrap();
+        let replica = config_of(node)["replica"].clone().try_into().unwrap();
+        meterline_cluster::found(&node.data, &replica).await.unwrap();
+        node.start().unwrap();
+    }
+    sleep(Duration::from_secs(5)).await;
+    let status = rig.fleet.route(HubId(0)).status(0, EVER).await.unwrap();
+    assert!(!status.serving && status.leader.is_none_or(|leader| leader == 0), "{status:?}");
+    assert_eq!(status.accounts, 2, "its state is its own");
+    nodes[0].crashed().unwrap();
+}
+
+fn resident_mib(node: &Node) -> u64 {
+    let status = fs::read_to_string(format!("/proc/{}/status", node.pid().unwrap())).unwrap();
+    let line = status.lines().find_map(|line| line.strip_prefix("VmRSS:")).unwrap();
+    line.trim().trim_end_matches(" kB").parse::<u64>().unwrap() / 1024
+}
+
+/// Sends `bytes` over and over and reads nothing, until the node stops reading or hangs up.
+async fn flood(mut raw: Raw, bytes: Vec<u8>) -> Raw {
+    let bytes = bytes.repeat(MAX_REQUEST / bytes.len() + 1);
+    for _ in 0..(1 << 30) / bytes.len() {
+        let written = timeout(Duration::from_secs(2), raw.stream.write_all(&bytes)).await;
+        if !matches!(written, Ok(Ok(()))) {
+            return raw;
+        }
+    }
+    panic!("the node took a gibibyte from a connection that reads nothing");
+}
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn silent_slow_and_flooding_connections_do_not_exhaust_memory() {
+    let rig = Rig::start(1).await;
+    let (payer, provider) = (rig.payer(0).await, rig.provider(0));
+    buy(&payer, &provider).await;
+    let before: Vec<u64> = rig.fleet.nodes().iter().map(resident_mib).collect();
+
+    let (mut silent, mut slow, mut floods) = (Vec::new(), Vec::new(), Vec::new());
+    for group in [HUB, Group::Ledger] {
+        for _ in 0..150 {
+            silent.push(TcpStream::connect(rig.door(group).0).await.unwrap());
+            let mut raw = rig.dial(group, None).await;
+            // All of the largest frame but its last byte. The node may hang up sooner.
+            let _ = raw.stream.write_all(&framed(&[0_u8; MAX_REQUEST])[..MAX_REQUEST + 3]).await;
+            slow.push(raw);
+        }
+    }
+    let voucher = rig.sign(account(0), 0, PRICE.0);
+    let replays = Request::Submit(vec![Submission { voucher, attempt: 1.into(), price: None }]);
+    let pair = Query::Pair { account: AccountIndex(0), provider: ProviderId(1) };
+    let asks = [Query::Status, pair].map(|query| Request::Ask { id: 0, query });
+    for request in asks.iter().chain([&replays]) {
+        let raw = rig.greet(Party::Provider(ProviderId(1)), Some(&rig.providers[1])).await;
+        floods.push(flood(raw, framed(request)));
+    }
+    let mut raw = rig.dial(Group::Ledger, None).await;
+    raw.write(&framed(&wire::Request::Hello { version: VERSION, ledger: rig.ledger_id() })).await;
+    let ask = wire::Request::Ask { id: 0, at_least: Default::default(), query: wire::Query::Hubs };
+    floods.push(flood(raw, framed(&ask)));
+    let _still_open = join_all(floods).await;
+
+    for (node, before) in rig.fleet.nodes().iter().zip(before) {
+        let after = resident_mib(node);
+        assert!(after < before + 200, "{} grew from {before} to {after} MiB", node.id);
+    }
+    buy(&payer, &rig.provider(0)).await;
+    rig.assert_paid(PRICE + PRICE).await;
+}
+
+#[tokio::test]
+async fn keys_are_private_and_never_logged() {
+    let mut launch = Launch::new("env");
+    launch.leading_args = vec!["RUST_LOG=trace".into(), PROGRAM.into()];
+    let rig = Rig::start_with(Plan::local(1, 3).unwrap(), launch).await;
+    buy(&rig.payer(0).await, &rig.provider(0)).await;
+    let mut written = String::new();
+    let mut keys = Vec::new();
+    for node in rig.fleet.nodes() {
+        node.stop().await.unwrap();
+        written += &String::from_utf8_lossy(&fs::read(&node.log).unwrap());
+        written += &fs::read_to_string(&node.config).unwrap();
+        for name in [&format!("{}.key", node.id.group.kind()), "replica.key"] {
+            let file = node.folder.join(name);
+            assert_eq!(fs::metadata(&file).unwrap().permissions().mode() & 0o777, 0o600);
+            keys.push(keyfile::read(&file).unwrap());
+        }
+    }
+    assert!(written.contains("DEBUG"), "the logs are at their most talkative");
+    for seed in keys.iter().map(|key| &key.expose_seed()[..16]) {
+        let listed = format!("{seed:?}");
+        for form in [&hex::encode(seed), &hex::encode_upper(seed), listed.trim_matches(['[', ']'])]
+        {
+            assert!(!written.contains(form));
+        }
+    }
+}
