@@ -92,6 +92,7 @@ impl Fleet {
                 (self.scenario.clone(), node.config.clone(), node.key.clone());
             let (listen, shutdown) = (group.client_address(replica), async { drop(stopped.await) });
             node.stop = Some(stop);
+            world.machine(node.machine).drive.forget_failures();
             world.start(node.machine, async move |host| {
                 let seat = Seat { host, listen, config, key };
                 let ended = seat.run(&scenario, group, shutdown).await;
@@ -110,8 +111,6 @@ impl Fleet {
             (Some(node), Exit::Done) if node.stop.is_none() => {}
             (Some(node), Exit::PowerFailed) => node.restart_at = now + RESTART_AFTER,
             (Some(node), Exit::Failed(_)) if machine.drive.has_failed_a_call() => {
-                // What it could not sync is gone when it next looks.
-                world.cut_power(id);
                 node.restart_at = now + RESTART_AFTER;
             }
             _ => return Err(format!("crash: {} ended with {exit:?}", machine.name)),

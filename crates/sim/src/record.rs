@@ -24,6 +24,8 @@ pub struct Moment {
 pub struct Record {
     pub now: Moment,
     pub exchanges: Vec<Exchange>,
+    /// What hubs said, when asked for a pair's newest statement.
+    pub readings: Vec<Statement>,
     pub transactions: Vec<(Transaction, Executed)>,
     /// The blocks as they were seen while they were new.
     pub blocks: Vec<Block>,
@@ -88,6 +90,7 @@ impl Record {
     /// How many answers there were of each kind.
     pub fn counts(&self) -> BTreeMap<String, u64> {
         let mut counts = BTreeMap::from([("seconds".into(), self.now.ms / 1000)]);
+        counts.insert("Read".into(), self.readings.len() as u64);
         let variant = |debug: String| debug.split(' ').next().unwrap_or_default().to_owned();
         let answers = self.exchanges.iter().filter_map(|exchange| exchange.answer).map(|answer| {
             answer.outcome.map_or_else(|refusal| format!("{refusal:?}"), |_| "Receipted".into())
@@ -99,10 +102,15 @@ impl Record {
         counts
     }
 
+    /// The pair's highest total that any client has a receipt for.
+    pub fn floor(&self, pair: Pair) -> Amount {
+        self.highest.get(&pair).copied().unwrap_or_default()
+    }
+
     /// Returns the exchange's number.
     pub fn sent(&mut self, submission: Submission, forged: bool) -> usize {
         let pair = (submission.voucher.account, submission.voucher.provider);
-        let (floor, sent) = (self.highest.get(&pair).copied().unwrap_or_default(), self.tick());
+        let (floor, sent) = (self.floor(pair), self.tick());
         self.exchanges.push(Exchange { submission, forged, sent, floor, answer: None });
         self.exchanges.len() - 1
     }

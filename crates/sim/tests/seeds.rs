@@ -17,7 +17,7 @@ fn every_promise_holds_and_everything_is_tried() {
     );
     let counts: BTreeMap<String, u64> =
         serde_json::from_str(printed.lines().last().unwrap()).unwrap();
-    let answers = "Receipted Superseded Early Underpaid OverLimit BadSignature";
+    let answers = "Read Receipted Superseded Early Underpaid OverLimit BadSignature";
     let effects = "AccountOpened Deposited WithdrawalRequested RootPosted Claimed Withdrawn";
     let harms = "Stop Kill PowerLoss Fuse Wipe Rewind Corrupt Pause Isolate Deafen Mute CutLeader \
                  CutOutside CutClients Reset SlowDisk FailingDisk FullDisk SkewClock Storm";

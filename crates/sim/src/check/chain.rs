@@ -22,6 +22,7 @@ pub fn build<'a>(record: &'a Record, closing: &Closing) -> Result<Chains<'a>, St
         chains.entry(exchange.pair()).or_default().exchanges.push(exchange);
     }
     let returned = record.exchanges.iter().filter_map(Exchange::statement);
+    let returned = returned.chain(record.readings.iter().copied());
     for statement in returned.chain(closing.newest.values().copied()) {
         let chain = chains.entry((statement.account, statement.provider)).or_default();
         let first = *chain.statements.entry(statement.total).or_insert(statement);

@@ -26,7 +26,8 @@ use crate::{
 
 /// Customers carry on for this long after the last fault.
 const ENCORE: Millis = 2000;
-const PROOF_PATIENCE: Duration = Duration::from_secs(3);
+/// For one question to a hub.
+const PATIENCE: Duration = Duration::from_secs(3);
 
 /// An error here is one that a client with endless patience should never see.
 type Result<T> = anyhow::Result<T>;
@@ -109,7 +110,7 @@ impl Market {
     ) -> Result<Option<(Epoch, Finding)>> {
         let Some(posted) = self.client.hub(hub).await?.newest_final else { return Ok(None) };
         let mut inquirer = Inquirer::new(self.routes[&hub].clone(), Identity::ANYONE);
-        let finding = inquirer.ask(query(posted.root.epoch), PROOF_PATIENCE).await;
+        let finding = inquirer.ask(query(posted.root.epoch), PATIENCE).await;
         Ok(finding.ok().map(|finding| (posted.root.epoch, finding)))
     }
 

@@ -2,15 +2,17 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use anyhow::bail;
-use futures_util::future::{join_all, try_join};
+use anyhow::{bail, ensure};
+use futures_util::future::{join_all, try_join3};
+use meterline_client::{Identity, Inquirer};
 use meterline_protocol::{
     AccountId, Amount, ProviderId, Refusal, Submission, Voucher,
+    hub::{Finding, Party, Query},
     ledger::{Action, Effect},
 };
 use tokio::time::sleep;
 
-use super::{Market, Result, closing::withdraw};
+use super::{Market, PATIENCE, Result, closing::withdraw};
 use crate::{dice::Dice, scenario};
 
 pub struct Payer<'a> {
@@ -35,6 +37,7 @@ impl<'a> Payer<'a> {
     pub async fn run(mut self) -> Result<AccountId> {
         let account = self.open().await?;
         let banking = bank(self.market, self.keys, account, self.dice.fork());
+        let reading = read(self.market, self.keys, account, self.dice.fork());
         let paying = async {
             let pace = self.dice.pick(&[200, 600, 1500]);
             loop {
@@ -46,7 +49,7 @@ impl<'a> Payer<'a> {
                 }
             }
         };
-        Ok(try_join(paying, banking).await?.0)
+        Ok(try_join3(paying, banking, reading).await?.0)
     }
 
     async fn open(&mut self) -> Result<AccountId> {
@@ -168,6 +171,30 @@ async fn bank(
         };
         // The checker judges the outcome.
         let _ = market.transact(&keys.owner, action, dice.roll(1..=2)).await?;
+    }
+    Ok(())
+}
+
+/// Asks after its pairs, over a connection that may lead to a replica which has fallen behind.
+async fn read(
+    market: &Market,
+    keys: &scenario::Payer,
+    account: AccountId,
+    mut dice: Dice,
+) -> Result<()> {
+    let identity = Identity::new(Party::Payer(account.index), keys.signer.clone());
+    let mut inquirer = Inquirer::new(market.routes[&account.hub].clone(), identity);
+    while market.is_open() {
+        sleep(Duration::from_millis(dice.roll(0..=1000))).await;
+        let provider = ProviderId(dice.index(market.scenario.providers.len()) as u32);
+        let floor = market.record.lock().floor((account, provider));
+        let asked = inquirer.ask(Query::Pair { account: account.index, provider }, PATIENCE).await;
+        if let Ok(Finding::Pair(pair)) = asked {
+            let newest = pair.map(|pair| pair.1.statement);
+            let total = newest.map_or(Amount::ZERO, |statement| statement.total);
+            ensure!(total >= floor, "stale read: {newest:?}, after a receipt for {floor}");
+            market.record.lock().readings.extend(newest);
+        }
     }
     Ok(())
 }

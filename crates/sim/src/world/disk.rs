@@ -25,7 +25,7 @@ const SECTOR: usize = 512;
 pub struct Trouble {
     /// A sync takes up to this long.
     pub sync_ms: Millis,
-    /// Syncs of files fail, and what they should have saved never will be.
+    /// Syncs fail. What a file's sync should have saved can still be read, but never will be saved.
     pub failing: bool,
     /// Files cannot grow.
     pub full: bool,
@@ -84,7 +84,7 @@ struct State {
     image: Image,
     changes: u64,
     trouble: Trouble,
-    /// Whether a call has failed since the power last did.
+    /// Whether a call has failed lately.
     failed_a_call: bool,
     dice: Dice,
     /// How many more changes the power will last for.
@@ -116,6 +116,12 @@ impl State {
         let stamp = self.stamp();
         change(&mut self.image.names);
         self.image.unsynced_names.push((stamp, self.image.names.clone()));
+    }
+
+    /// How a sync ends.
+    fn synced(&mut self) -> io::Result<()> {
+        self.failed_a_call |= self.trouble.failing;
+        if self.trouble.failing { Err(io::Error::other("the disk failed")) } else { Ok(()) }
     }
 
     fn find(&self, name: &str) -> io::Result<usize> {
@@ -151,6 +157,10 @@ impl Drive {
         self.0.lock().failed_a_call
     }
 
+    pub fn forget_failures(&self) {
+        self.0.lock().failed_a_call = false;
+    }
+
     pub fn image(&self) -> Image {
         self.0.lock().image.clone()
     }
@@ -171,8 +181,8 @@ impl Drive {
     }
 
     pub(super) fn lose_power(&self) {
-        let State { image, dice, fuse, blown, failed_a_call, .. } = &mut *self.0.lock();
-        (*fuse, *failed_a_call) = (None, false);
+        let State { image, dice, fuse, blown, .. } = &mut *self.0.lock();
+        *fuse = None;
         if let Some(then) = blown.take() {
             *image = then;
         }
@@ -257,7 +267,9 @@ impl Disk for Drive {
 
     async fn sync(&self) -> io::Result<()> {
         let covered = self.spin().await;
-        let image = &mut self.0.lock().image;
+        let mut state = self.0.lock();
+        state.synced()?;
+        let image = &mut state.image;
         let safe = image.unsynced_names.extract_if(.., |(stamp, _)| *stamp <= covered);
         if let Some((_, names)) = safe.last() {
             image.synced_names = names;
@@ -303,14 +315,11 @@ impl File for Handle {
 
     async fn sync(&self) -> io::Result<()> {
         let covered = self.drive.spin().await;
-        let State { image, trouble, failed_a_call, .. } = &mut *self.drive.0.lock();
-        let Inode { synced, unsynced, .. } = &mut image.inodes[self.inode];
-        let due: Vec<_> = unsynced.extract_if(.., |(stamp, _)| *stamp <= covered).collect();
-        if trouble.failing {
-            *failed_a_call = true;
-            return Err(io::Error::other("the disk could not save a write"));
-        }
-        due.iter().for_each(|(_, change)| change.apply(synced));
-        Ok(())
+        let mut state = self.drive.0.lock();
+        let outcome = state.synced();
+        let Inode { synced, unsynced, .. } = &mut state.image.inodes[self.inode];
+        let due = unsynced.extract_if(.., |(stamp, _)| *stamp <= covered);
+        due.filter(|_| outcome.is_ok()).for_each(|(_, change)| change.apply(synced));
+        outcome
     }
 }

@@ -1,17 +1,22 @@
 //! A process: one seeded runtime with a paused clock, whose threads are tasks.
 
 use std::{
+    future::poll_fn,
     pin::Pin,
     sync::{
         Arc,
         atomic::{AtomicU64, Ordering::Relaxed},
     },
+    task::ready,
     time::Duration,
 };
 
 use meterline_host::{Job, Priority};
 use parking_lot::Mutex;
-use tokio::runtime::{Builder, RngSeed, Runtime, UnhandledPanic};
+use tokio::{
+    runtime::{Builder, RngSeed, Runtime, UnhandledPanic},
+    time::sleep,
+};
 
 use super::Millis;
 use crate::dice::Dice;
@@ -110,17 +115,32 @@ pub struct System {
     dice: Mutex<Dice>,
     clock: Clock,
     cores: usize,
+    /// How likely a thread is to be kept waiting, each time that it wakes.
+    stalls: f64,
 }
 
 impl System {
     pub fn new(mut dice: Dice, clock: Clock) -> Self {
-        Self { cores: dice.pick(&[1, 2, 4]), dice: Mutex::new(dice), clock }
+        let (cores, stalls) = (dice.pick(&[1, 2, 4]), dice.pick(&[0.0, 0.01, 0.1]));
+        Self { cores, stalls, dice: Mutex::new(dice), clock }
     }
 }
 
 impl meterline_host::System for System {
-    fn spawn(&self, _: &str, _: Priority, job: Job) {
-        tokio::spawn(job);
+    /// A thread may be kept off its core for a while, so that threads fall behind each other.
+    fn spawn(&self, _: &str, priority: Priority, mut job: Job) {
+        let longest = if priority == Priority::Background { 300 } else { 30 };
+        let (mut dice, stalls, mut stall) = (self.dice.lock().fork(), self.stalls, None);
+        tokio::spawn(poll_fn(move |context| {
+            if stall.is_none() && dice.chance(stalls) {
+                stall = Some(Box::pin(sleep(Duration::from_millis(dice.roll(0..=longest)))));
+            }
+            if let Some(timer) = &mut stall {
+                ready!(timer.as_mut().poll(context));
+                stall = None;
+            }
+            job.as_mut().poll(context)
+        }));
     }
 
     fn cores(&self) -> usize {
