@@ -31,7 +31,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result};
 
-pub use crate::faults::faulty_host;
+pub use crate::faults::{faulty_host, lose_unsynced};
 use crate::{run::Depth, seed::Seed, workload::Workload};
 
 #[derive(Clone, Debug, clap::Args)]

@@ -39,6 +39,8 @@ pub enum Faulty {
     Hub(Command),
     #[command(subcommand)]
     Ledger(Command),
+    /// Take out of a killed replica's data folder all that it had not synced
+    LosePower { folder: PathBuf },
 }
 
 impl Faulty {
@@ -46,6 +48,7 @@ impl Faulty {
         match self {
             Self::Hub(command) => command.hub(meterline_bench::faulty_host).await,
             Self::Ledger(command) => command.ledger(meterline_bench::faulty_host).await,
+            Self::LosePower { folder } => Ok(meterline_bench::lose_unsynced(&folder)?),
         }
     }
 }

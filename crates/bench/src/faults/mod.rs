@@ -19,7 +19,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 
 use self::victim::Victim;
 pub use self::{
-    layer::faulty_host,
+    layer::{faulty_host, lose_unsynced},
     spec::{Action, Fault, Scope, Target},
 };
 

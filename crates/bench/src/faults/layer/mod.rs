@@ -19,7 +19,8 @@ use meterline_host::Host;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
-pub(super) use self::undo::{forget, lose_unsynced};
+pub(super) use self::undo::forget;
+pub use self::undo::lose_unsynced;
 
 const POLL: Duration = Duration::from_millis(10);
 const WANTED: &str = "wanted.json";
