@@ -11,7 +11,11 @@ use meterline_protocol::{
     ledger::{wire::*, *},
     *,
 };
-use tokio::{io::AsyncWriteExt, sync::oneshot, task::JoinHandle};
+use tokio::{
+    io::AsyncWriteExt,
+    sync::{Notify, oneshot},
+    task::JoinHandle,
+};
 
 const FUNDS: u64 = 1_000_000;
 
@@ -47,7 +51,8 @@ impl Group {
             let text = format!(
                 "folder = '{folder}/{n}'\n listen = '{listen}'\n max_connections = {max_connections}
                 genesis_file = ''\n key_file = ''\n replica_key_file = ''
-                [replica]\n id = {n}\n listen = '{peer}'\n members = [{members}]"
+                [replica]\n id = {n}\n listen = '{peer}'\n members = [{members}]
+                [replica.tuning]\n checkpoint_floor_bytes = 65536\n segment_bytes = 65536"
             );
             toml::from_str::<Config>(&text).unwrap()
         };
@@ -200,4 +205,42 @@ async fn hostile_connections_are_told_why_and_keep_nobody_out() {
         assert!(sent < 100 << 20, "the replica reads without limit");
     }
     assert_eq!(ledger.balance(key(1).public()).await, Ok(Amount(FUNDS)));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_full_queue_makes_senders_wait_rather_than_fail() {
+    let group = Group::start(1, 64).await;
+    let clients = [(); 3].map(|()| group.client(group.network.addresses.clone()));
+    let (payer, to) = (key(1), key(2).public());
+    // Half as many again as the ordinary lane holds.
+    let senders = clients.iter().flat_map(|ledger| std::iter::repeat_n(ledger, MAX_BLOCK));
+    let pay = || Action::Transfer { to, amount: Amount(1) };
+    let paid = join_all(senders.map(|ledger| ledger.execute(&payer, pay()))).await;
+    assert_eq!(paid.iter().find(|outcome| outcome.is_err()), None);
+    assert_eq!(clients[0].balance(to).await, Ok(Amount(3 * MAX_BLOCK as u64)));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_client_leaves_a_replica_that_freezes_and_sends_again() {
+    let group = Group::start(1, 64).await;
+    // Each connection through this relay falls silent, without closing, when it is told to.
+    let relay = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let ledger = group.client(vec![relay.local_addr().unwrap().to_string()]);
+    let (freeze, replica) = (Arc::new(Notify::new()), group.network.addresses[0].clone());
+    let frozen = freeze.clone();
+    tokio::spawn(async move {
+        let mut held = Vec::new();
+        while let Ok((mut near, _)) = relay.accept().await {
+            let Ok(mut far) = tokio::net::TcpStream::connect(&replica).await else { continue };
+            tokio::select! {
+                _ = tokio::io::copy_bidirectional(&mut near, &mut far) => {}
+                () = frozen.notified() => held.push((near, far)),
+            }
+        }
+    });
+    let to = key(2).public();
+    let transfer = ledger.sign(&key(1), Action::Transfer { to, amount: Amount(1) }).await.unwrap();
+    freeze.notify_one();
+    assert!(ledger.send(&transfer).await.unwrap().outcome.is_ok());
+    assert_eq!(ledger.balance(to).await, Ok(Amount(1)));
 }
