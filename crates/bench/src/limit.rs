@@ -15,7 +15,7 @@ use crate::{
 const PRECISION: f64 = 1.08;
 const MAX_PROBES: usize = 10;
 /// Each full run that does not hold is followed by one at this share of its scale.
-const RETREATS: [f64; 4] = [0.92, 0.85, 0.7, 0.5];
+const RETREATS: [f64; 3] = [0.9, 0.8, 0.6];
 
 type Run<'a> = dyn Fn(&Workload, f64, Depth) -> Result<Report> + 'a;
 

@@ -11,7 +11,11 @@ use meterline_host::{Os, Tls};
 use meterline_protocol::HubId;
 use rayon::prelude::*;
 use tempfile::TempDir;
-use tokio::{select, sync::watch};
+use tokio::{
+    select,
+    signal::unix::{SignalKind, signal},
+    sync::watch,
+};
 
 use self::stages::Run;
 use crate::{
@@ -78,9 +82,12 @@ pub fn run(
     let (folder, display) = (folder.path(), Display::new(depth == Depth::Full));
     let setting = Setting { workload, seed, scale, depth, cores, threads, folder, display };
     runtime.block_on(async {
+        let (mut interrupt, mut terminate) =
+            (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
         select! {
             report = setting.run() => report,
-            _ = tokio::signal::ctrl_c() => bail!("interrupted"),
+            _ = interrupt.recv() => bail!("interrupted"),
+            _ = terminate.recv() => bail!("terminated"),
         }
     })
 }

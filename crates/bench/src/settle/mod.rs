@@ -16,7 +16,10 @@ use meterline_protocol::{
     hub::{Finding, Query},
     ledger::{Action, Block, HubInfo, MAX_BLOCK, PostedRoot},
 };
-use tokio::{sync::watch, time::sleep_until};
+use tokio::{
+    sync::watch,
+    time::{sleep_until, timeout_at},
+};
 
 pub use self::claims::Claimants;
 use crate::{
@@ -116,7 +119,10 @@ impl Settler {
         let heights: Vec<_> = deposits.buffer_unordered(IN_FLIGHT).try_collect().await?;
         let height = heights.into_iter().max().unwrap_or_default();
         let hub = usize::from(hub.0);
-        Observer::new(&self.scene.routes[hub]).until(|status| status.next_block > height).await;
+        let mut observer = Observer::new(&self.scene.routes[hub]);
+        let deadline = clock.instant(workload.measured().end.max(clock.now())) + 2 * PATIENCE;
+        let applied = timeout_at(deadline, observer.until(|status| status.next_block > height));
+        applied.await.with_context(|| format!("hub {hub} never applied block {height}"))?;
         news.send_modify(|news| news.top_ups[hub][stream].end = clock.now());
         Ok(height)
     }
