@@ -1,0 +1,41 @@
+"""Checks a record against PROMISES.md, and reads nothing else: `python checker.py RECORD`."""
+
+import gc
+import sys
+from collections import Counter
+
+from checks import CHECKS, hub, ledger, service  # noqa: F401 (each module enrols its checks)
+from history import read_record
+from model import Model
+
+
+def summary(h):
+    refusals = Counter(call.reply["refusal"]["is"] for call in h.answers("Refused"))
+    unknown = sum(not call.reply or call.reply["is"] == "Again" for call in h.submissions)
+    faults = Counter(event["kind"] for event in h.events["fault"])
+    longest, what = max(service.waits(h))
+    fullest = max((header["transactions"] for header, _ in h.blocks), default=0)
+    return (
+        f"{len(h.submissions)} submissions: {len(h.payments)} payments, {unknown} unknown, refused {dict(refusals)}\n"
+        f"{len(h.hub_asks)} hub queries, {len(h.roots)} roots, {len(h.transactions)} transactions"
+        f" in {len(h.blocks)} blocks (the fullest held {fullest})\n"
+        f"{faults.total()} faults: {dict(faults)}\n"
+        f"longest wait with a majority up: {longest:.1f} s, for {what}"
+    )
+
+
+def main(path):
+    gc.disable()  # nothing here is garbage, and looking for it takes half the time
+    h, broken = Model(read_record(path)), 0
+    for each in CHECKS:
+        violations = list(each(h))
+        broken += bool(violations)
+        print(f"BROKEN, {len(violations)} times:" if violations else "kept:", each.__name__.replace("_", " "))
+        for violation in violations[:3]:
+            print("   ", violation)
+    print(summary(h))
+    return 1 if broken else 0
+
+
+if __name__ == "__main__":
+    sys.exit(main(sys.argv[1]))

@@ -1,0 +1,128 @@
+"""What the ledger said: its blocks, its payouts and its books."""
+
+import bisect
+import itertools
+from collections import Counter
+
+from checks import check
+from model import account_of
+from protocol import signed_by
+from protocol_ledger import transaction_message
+
+BLOCK_MS, BLOCK_TRANSACTIONS = 2000, 6000
+
+
+@check
+def blocks_are_slow_and_small(h):
+    for (before, _), (header, _) in itertools.pairwise(h.blocks):
+        if header["unix_ms"] - before["unix_ms"] < BLOCK_MS or header["transactions"] > BLOCK_TRANSACTIONS:
+            yield f"{header} follows {before}"
+    for call, query, block in h.ledger_findings("Block"):
+        if block["header"]["unix_ms"] / 1000 > h.began_unix_s + call.answered + 0.1:
+            yield f"block {query['height']}, read at {call.answered}, is dated in the future: {block['header']}"
+
+
+@check
+def the_ledger_never_changes_its_story(h):
+    for call, query, block in h.ledger_findings("Block"):
+        for header, entries in h.blocks[query["height"] - 1 : query["height"]]:
+            if block != {"header": header, "entries": entries[query["skip"] :][: len(block["entries"])]}:
+                yield f"block {query['height']} read differently at {call.answered}"
+    for call, query, posted in h.ledger_findings("Root"):
+        first = h.roots.get((query["hub"], query["epoch"]))
+        if not posted or (posted["root"], posted["posted"]) != (first["root"], first["posted"]):
+            yield call
+    heard = sorted((call.answered, call.reply.get("height", 0)) for call in h.ledger_calls if call.reply)
+    highest = [0, *itertools.accumulate((height for _, height in heard), max)]
+    for call in h.ledger_calls:
+        if call.reply and "height" in call.reply:
+            hello = call.request["is"] == "Hello"
+            if call.reply["height"] < (
+                highest[bisect.bisect(heard, (call.sent,))] if hello else call.request["at_least"]
+            ):
+                yield call
+
+
+@check
+def a_queued_transaction_is_executed_exactly_once(h):
+    executed = {}
+    for header, entries in h.blocks:
+        for entry in entries:
+            if entry["id"] in executed:
+                yield f"{entry} is in blocks {executed[entry['id']]['height']} and {header['height']}"
+            executed[entry["id"]] = {"height": header["height"], "outcome": entry["outcome"]}
+    for id, calls in h.transactions.items():
+        body, signature = calls[0].request["transaction"].values()
+        if id in executed and not signed_by(body["sender"], transaction_message(body), signature):
+            yield f"a forgery was executed: {calls[0]}"
+        for call in calls:
+            admitted = call.reply["result"].get("value", {}) if call.reply else {}
+            if "after" in admitted and executed.get(id, {"height": 0})["height"] <= admitted["after"]:
+                yield call
+            if "executed" in admitted and admitted["executed"] != executed.get(id):
+                yield call
+    for call, query, found in h.ledger_findings("Outcome"):
+        truth = executed.get(query["id"])
+        if found != (truth if truth and truth["height"] <= call.reply["height"] else None):
+            yield call
+
+
+@check
+def each_transaction_does_what_the_rules_say(h):
+    for height, entry, expected in h.replay[1]:
+        if entry["outcome"] != expected:
+            yield f"block {height} has {entry}, and the rules give {expected}"
+    for header, entries in h.blocks:
+        for entry in entries:
+            if entry["id"] not in h.transactions and (entry["sender"] not in h.hub_keys or "error" in entry["outcome"]):
+                yield f"block {header['height']} has {entry}, which is neither ours nor a hub's good root"
+
+
+@check
+def the_ledgers_books_match_its_blocks(h):
+    def findings(kind):
+        found = (each for each in h.ledger_findings(kind) if each[0].reply["height"] < len(h.books))
+        return ((call, query, value, h.books[call.reply["height"]]) for call, query, value in found)
+
+    for call, query, balance, books in findings("Balance"):
+        if balance != books.balances[query["key"]]:
+            yield call
+    for call, query, account, books in findings("Account"):
+        if account != books.accounts.get(account_of(query["account"])):
+            yield call
+    for call, _, hub, books in findings("Hub"):
+        final = hub["newest_final"]
+        too_soon = final and not final["posted"] + books.finality == final["finalized"] <= books.height
+        if hub["pool"] != books.pools[hub["id"]] or hub["frozen"] is not None or too_soon:
+            yield call
+
+
+def last_word(h, kind):
+    """What the ledger said at the end, for each query of this kind."""
+    return {str(query): (query, value) for _, query, value in h.ledger_findings(kind)}.values()
+
+
+@check
+def everyone_is_paid_exactly_once(h):
+    """At the end each provider has had its highest receipted totals, and each payer the rest of its deposit."""
+    earned, spent, paid = Counter(), Counter(), Counter()
+    for (hub, index, provider), pair in h.pairs.items():
+        earned[provider, hub] += pair.totals[-1]
+        spent[hub, index] += pair.totals[-1]
+    for _, provider in last_word(h, "Provider"):
+        paid.update({(provider["id"], each["hub"]): each["amount"] for each in provider["paid"]})
+    if paid != earned:
+        yield f"by (provider, hub), {dict(paid - earned)} was overpaid and {dict(earned - paid)} is still owed"
+    for _, account in last_word(h, "Account"):
+        if account["withdrawn"] != account["deposited"] - spent[account_of(account["id"])]:
+            yield f"{account} spent {spent[account_of(account['id'])]}"
+
+
+@check
+def money_is_conserved(h):
+    """At the end every pool is empty, and the balances add up to what genesis made."""
+    made = sum(each["amount"] for each in h.genesis["balances"])
+    held = sum(balance for _, balance in last_word(h, "Balance"))
+    pools = [hub["pool"] for _, hubs in last_word(h, "Hubs") for hub in hubs]
+    if held != made or any(pools):
+        yield f"genesis made {made}; balances hold {held}, and pools {pools}"

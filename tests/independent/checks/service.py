@@ -1,0 +1,67 @@
+"""When a hub must serve, and when it must not."""
+
+import bisect
+import itertools
+import math
+
+from checks import check
+
+LONGEST_GAP_S = 10
+
+
+@check
+def no_receipts_without_a_lease(h):
+    """A lease runs from a root's seal, so it is over by that long after the root's block."""
+    renewed = [[h.made(it["posted"]) for (of, _), it in h.roots.items() if of == hub] for hub in range(len(h.hub_keys))]
+    for call in h.answers("Receipted"):
+        before = bisect.bisect(renewed[call.hub], call.answered)
+        if not before or call.sent > renewed[call.hub][before - 1] + h.genesis["terms"]["lease_s"]:
+            yield call
+
+
+def lease_lasts_until(h, hub, time):
+    """A hub in epoch n has seen root n - 2 in a block, and it sealed that after root n - 3's block."""
+    epoch = max((it["epoch"] for at, it in h.statements_heard if at < time and it["account"]["hub"] == hub), default=0)
+    posted = h.roots.get((hub, epoch - 3))
+    return (h.made(posted["posted"]) if posted else 0) + h.genesis["terms"]["lease_s"]
+
+
+def outages(h, hub):
+    """The spans in which this hub lacked a majority or a lease, or was recovering from that."""
+    healed = {event["fault"]: event["at"] for event in h.events["healed"]}
+    for fault in h.events["fault"]:
+        if fault["group"] == f"hub{hub}" and fault["majority"]:
+            since = max(fault["at"], lease_lasts_until(h, hub, fault["at"]) if fault["kind"] == "isolate" else 0)
+            yield since, healed.get(fault["fault"], math.inf)
+
+
+def waits(h):
+    """(seconds, what for) under load, not counting outages: between a hub's new receipts, and for each verdict."""
+    last = max(events[-1]["at"] for events in h.events.values() if events)  # for a run that was cut short
+    began, ended = (next((event["at"] for event in h.events[name]), last) for name in ("load began", "load ended"))
+    excused = [list(outages(h, hub)) for hub in range(len(h.hub_keys))]
+
+    def wait(hub, start, end):
+        return end - start - sum(max(0, min(end, until) - max(start, since)) for since, until in excused[hub])
+
+    for hub in range(len(h.hub_keys)):
+        times = [each.heard for each in h.payments if each.statement["account"]["hub"] == hub]
+        for start, end in itertools.pairwise([began, *(time for time in times if began < time < ended), ended]):
+            yield wait(hub, start, end), f"a new receipt of hub {hub}, from {start}"
+    for offer, calls in h.offers.items():
+        verdicts = (call.answered for call in calls if call.reply and call.reply["is"] != "Again")
+        yield wait(calls[0].hub, calls[0].sent, min(verdicts, default=math.inf)), f"a verdict on {offer}"
+
+
+@check
+def service_is_back_within_ten_seconds(h):
+    return (f"waited {seconds:.1f} s for {what}" for seconds, what in waits(h) if not seconds <= LONGEST_GAP_S)
+
+
+@check
+def nodes_recover_with_no_operator(h):
+    healed = {event["fault"] for event in h.events["healed"]}
+    yield from (f"never healed: {event}" for event in h.events["fault"] if event["fault"] not in healed)
+    yield from (f"a node stopped unasked: {event}" for event in h.events["exited"])
+    if not h.events["settled"]:
+        yield "the run never settled"

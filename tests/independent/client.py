@@ -1,0 +1,184 @@
+"""Clients of a hub and of the ledger. They carry on through faults and judge nothing: the checker does."""
+
+import asyncio
+import contextlib
+import itertools
+import random
+from dataclasses import dataclass
+
+import protocol
+import protocol_ledger
+from borsh import a
+from connection import LOST, Connection, Record
+
+SILENCE_S = 2
+PAUSE_S = 0.05
+
+
+@dataclass
+class Group:
+    """How to reach the ledger (`hub` is None) or a hub."""
+
+    record: Record
+    ledger: str
+    hub: int | None
+    key: str
+    addresses: list[str]
+    progress: int = 0  # rises with each new receipt or block, so that a fault can last until service is back
+
+    @property
+    def name(self):
+        return "ledger" if self.hub is None else f"hub{self.hub}"
+
+    async def connect(self, replica, key=None):
+        wire = protocol_ledger if self.hub is None else protocol
+        return await Connection.open(self.record, wire, self, self.addresses[replica], key)
+
+    def hello(self, party):
+        return a("Hello", version=protocol.VERSION, ledger=self.ledger, hub=self.hub, party=party)
+
+    async def status(self, replica):
+        """What one replica says of itself, or None if it does not answer."""
+        with contextlib.suppress(*LOST):
+            async with asyncio.timeout(SILENCE_S):
+                with contextlib.closing(await self.connect(replica)) as connection:
+                    if self.hub is None:
+                        connection.send(a("Status", id=0))
+                        return (await hear(connection))["status"]
+                    connection.send(self.hello(a("Anyone")))
+                    await hear(connection)
+                    connection.send(a("Ask", id=0, query=a("Status")))
+                    result = (await hear(connection))["result"]
+                    return result["value"]["status"] if result["is"] == "Ok" else None
+
+
+async def hear(connection):
+    while True:
+        async with asyncio.timeout(SILENCE_S):
+            reply = await connection.receive()
+        if reply["is"] == "Goodbye":
+            raise ConnectionResetError(reply["why"]["is"])
+        if reply["is"] != "SlowDown":
+            return reply
+
+
+class HubLink:
+    """One party's connection to a hub, for one call at a time. It moves on when a replica fails it."""
+
+    def __init__(self, group, party, key, replica):
+        self.group, self.party, self.key, self.replica = group, party, key, replica
+        self.connection = None
+
+    async def submit(self, submissions, per_frame=512):
+        """Sends them all without waiting, and returns their verdicts."""
+        verdicts = []
+        while unanswered := submissions[len(verdicts) :]:
+            try:
+                connection = await self.connect()
+                for first in range(0, len(unanswered), per_frame):
+                    connection.send(a("Submit", submissions=unanswered[first : first + per_frame]))
+                while len(verdicts) < len(submissions):
+                    for answer in (await hear(connection))["answers"]:
+                        if answer["is"] == "Again":
+                            raise ConnectionResetError("Again")
+                        verdicts.append(answer)
+            except LOST:
+                await self.move_on()
+        return verdicts
+
+    async def ask(self, query):
+        """The finding, or None if it is denied."""
+        while True:
+            try:
+                connection = await self.connect()
+                connection.send(a("Ask", id=0, query=query))
+                result = (await hear(connection))["result"]
+                if result.get("error") in (a("Again"), a("NotHeld")):
+                    await self.move_on()
+                if result.get("error") != a("Again"):
+                    return result.get("value")
+            except LOST:
+                await self.move_on()
+
+    async def connect(self):
+        if not self.connection:
+            async with asyncio.timeout(SILENCE_S):
+                self.connection = await self.group.connect(self.replica % len(self.group.addresses), self.key)
+                self.connection.send(self.group.hello(self.party))
+                await hear(self.connection)
+        return self.connection
+
+    async def move_on(self):
+        self.close()
+        self.replica += 1
+        await asyncio.sleep(PAUSE_S)
+
+    def close(self):
+        if self.connection:
+            self.connection.close()
+        self.connection = None
+
+
+class LedgerLink:
+    """A connection to the ledger that any number of calls share, for as long as `run` runs."""
+
+    def __init__(self, group, replica):
+        self.group, self.replica = group, replica
+        self.connection, self.height = None, 0
+        self.ids, self.unanswered = itertools.count(), {}
+
+    async def run(self):
+        for turn in itertools.count(self.replica):
+            with contextlib.suppress(*LOST):
+                async with asyncio.timeout(SILENCE_S):
+                    connection = await self.group.connect(turn % len(self.group.addresses))
+                with contextlib.closing(connection):
+                    await self.converse(connection)
+            self.connection = None
+            await asyncio.sleep(PAUSE_S)
+
+    async def converse(self, connection):
+        connection.send(a("Hello", version=protocol.VERSION, ledger=self.group.ledger))
+        reply = await hear(connection)
+        self.connection = connection
+        for request, _ in self.unanswered.values():
+            connection.send(request)
+        while True:
+            self.height = max(self.height, reply.get("height", 0))
+            self.group.progress = max(self.group.progress, self.height)
+            if "id" in reply and not (answer := self.unanswered.pop(reply["id"])[1]).cancelled():
+                answer.set_result(reply)
+            reply = await hear(connection)
+
+    def call(self, kind, **fields):
+        request, answer = a(kind, id=next(self.ids), **fields), asyncio.Future()
+        self.unanswered[request["id"]] = request, answer
+        if self.connection:
+            self.connection.send(request)
+        return answer
+
+    async def ask(self, query, at_least=0):
+        while True:
+            reply = await self.call("Ask", at_least=max(at_least, self.group.progress), query=query)
+            if reply["is"] == "Found":
+                return reply["finding"]["value"]
+
+    def sign(self, key, action):
+        expires, nonce = self.height + 150, random.getrandbits(64)
+        return protocol_ledger.sign_transaction(key, self.group.ledger, expires, nonce, action)
+
+    async def settle(self, transaction):
+        """Sends it until it is in a block, and returns that block's height and the outcome."""
+        while True:
+            result = (await self.call("Submit", transaction=transaction))["result"]
+            if result["is"] == "Ok":
+                break
+            await self.ask(a("Hubs"), at_least=self.height + 1)
+        query = a("Outcome", id=protocol_ledger.transaction_id(transaction["body"]))
+        executed = result["value"].get("executed")
+        while not executed:
+            executed = await self.ask(query) or await self.ask(query, at_least=self.height + 1)
+        return executed
+
+    async def execute(self, key, action):
+        return await self.settle(self.sign(key, action))

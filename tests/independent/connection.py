@@ -1,0 +1,83 @@
+"""A framed TLS connection to a pinned key. Everything that crosses one goes into the record."""
+
+import asyncio
+import datetime
+import functools
+import itertools
+import json
+import ssl
+import tempfile
+import time
+
+from cryptography import x509
+from cryptography.hazmat.primitives.serialization import Encoding, NoEncryption, PrivateFormat
+
+from borsh import u32
+
+LARGEST_REPLY = 1 << 20
+LOST = (OSError, EOFError, TimeoutError)  # the ways a connection fails, leaving outcomes unknown
+
+
+class Record:
+    """One JSON object to a line, in the order of happening, with the time `at` in seconds."""
+
+    def __init__(self, path):
+        self.file = open(path, "w", buffering=1)
+        self.began = time.monotonic()
+        self.connections = itertools.count()
+
+    def write(self, event, **fields):
+        line = {"at": round(time.monotonic() - self.began, 6), "event": event, **fields}
+        self.file.write(json.dumps(line, separators=(",", ":")) + "\n")
+
+
+@functools.cache
+def tls_context(key):
+    """Speaks for `key`, if any. There is no authority to check; `Connection.open` pins the server."""
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    context.minimum_version = ssl.TLSVersion.TLSv1_3
+    context.check_hostname, context.verify_mode = False, ssl.CERT_NONE
+    if key:
+        name, now = x509.Name.from_rfc4514_string("CN=client"), datetime.datetime.now()
+        certificate = x509.CertificateBuilder(name, name, key.secret.public_key(), 1, now, now).sign(key.secret, None)
+        with tempfile.NamedTemporaryFile() as pem:
+            pem.write(key.secret.private_bytes(Encoding.PEM, PrivateFormat.PKCS8, NoEncryption()))
+            pem.write(certificate.public_bytes(Encoding.PEM))
+            pem.flush()
+            context.load_cert_chain(pem.name)
+    return context
+
+
+class Connection:
+    def __init__(self, record, wire, reader, writer):
+        self.record, self.wire, self.reader, self.writer = record, wire, reader, writer
+        self.id = next(record.connections)
+
+    @classmethod
+    async def open(cls, record, wire, group, address, key):
+        """`wire` is a module with a `Request` and a `Reply`; `group` has a `name` and a public `key`."""
+        host, port = address.rsplit(":", 1)
+        reader, writer = await asyncio.open_connection(host, port, ssl=tls_context(key))
+        certificate = x509.load_der_x509_certificate(writer.get_extra_info("ssl_object").getpeercert(True))
+        if certificate.public_key().public_bytes_raw().hex() != group.key:
+            raise ValueError(f"{address} does not hold the key of {group.name}")
+        self = cls(record, wire, reader, writer)
+        record.write("opened", connection=self.id, group=group.name, address=address, key=key and key.public)
+        return self
+
+    def send(self, request):
+        self.record.write("sent", connection=self.id, message=request)
+        data = self.wire.Request.encode(request)
+        if not self.writer.is_closing():
+            self.writer.write(u32.encode(len(data)) + data)
+
+    async def receive(self):
+        length = u32.decode(await self.reader.readexactly(4))
+        if length > LARGEST_REPLY:
+            raise ValueError(f"a reply of {length} bytes")
+        reply = self.wire.Reply.decode(await self.reader.readexactly(length))
+        self.record.write("received", connection=self.id, message=reply)
+        return reply
+
+    def close(self):
+        self.writer.transport.abort()

@@ -1,0 +1,228 @@
+"""docs/protocol.md in Python: its messages, signatures, receipts and trees."""
+
+import functools
+import hashlib
+
+from cryptography.exceptions import InvalidSignature
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
+
+from borsh import Bool, Choice, List, Option, Result, String, Struct, Type, fixed, u8, u16, u32, u64
+
+VERSION = 1
+Hash, PublicKey, Signature, LedgerId, AttemptId = fixed(32), fixed(32), fixed(64), fixed(8), fixed(8)
+AccountId = Struct(hub=u16, index=u32)
+
+Voucher = Struct(account=AccountId, provider=u32, total=u64, signature=Signature)
+Submission = Struct(voucher=Voucher, attempt=AttemptId, price=Option(u64))
+Statement = Struct(
+    ledger=LedgerId, account=AccountId, provider=u32, previous=u64, total=u64, epoch=u32, attempt=AttemptId
+)
+GroupProof = Struct(size=u16, first=u16, flanks=List(Hash), signature=Signature)
+Receipt = Struct(statement=Statement, proof=GroupProof)
+
+Node = Struct(hash=Hash, sum=u64)
+Root = Struct(ledger=LedgerId, hub=u16, epoch=u32, previous=Hash, seen=u64, accounts=Node, providers=Node)
+
+
+def H(tag, *parts):
+    return hashlib.sha256(bytes([tag]) + b"".join(parts)).digest()
+
+
+def root_id(root):
+    return H(18, Root.encode(root)).hex()
+
+
+# Signatures
+
+
+class Key:
+    def __init__(self, seed):
+        self.secret = Ed25519PrivateKey.from_private_bytes(seed)
+        self.public = self.secret.public_key().public_bytes_raw().hex()
+
+    def sign(self, message):
+        return self.secret.sign(message).hex()
+
+
+@functools.cache
+def signed_by(public, message, signature):
+    try:
+        Ed25519PublicKey.from_public_bytes(bytes.fromhex(public)).verify(bytes.fromhex(signature), message)
+    except InvalidSignature:
+        return False
+    return True
+
+
+# Vouchers and receipts
+
+
+def voucher_message(ledger, voucher):
+    terms = AccountId.encode(voucher["account"]) + u32.encode(voucher["provider"]) + u64.encode(voucher["total"])
+    return b"\x04MLv1" + LedgerId.encode(ledger) + terms
+
+
+def sign_voucher(key, ledger, account, provider, total):
+    voucher = {"account": account, "provider": provider, "total": total}
+    return {**voucher, "signature": key.sign(voucher_message(ledger, voucher))}
+
+
+def statement_of(ledger, voucher, answer):
+    """The statement that a `Receipted` answer stands for."""
+    from_voucher = {name: voucher[name] for name in ("account", "provider", "total")}
+    from_answer = {name: answer[name] for name in ("previous", "epoch", "attempt")}
+    return {"ledger": ledger, **from_voucher, **from_answer}
+
+
+def run_is_signed(hub_key, run, proof):
+    """Whether `proof` shows that the hub signed this run of statements."""
+    start, width = proof["first"], proof["size"]
+    if not run or not start + len(run) <= width <= 1024:
+        return False
+    level = [H(16, Statement.encode(statement)) for statement in run]
+    flanks = map(bytes.fromhex, proof["flanks"])
+    while width > 1:
+        if start % 2 == 1:
+            level, start = [next(flanks, b"")] + level, start - 1
+        if len(level) % 2 == 1 and start + len(level) < width:
+            level = level + [next(flanks, b"")]
+        level = [H(17, *level[i : i + 2]) if i + 1 < len(level) else level[i] for i in range(0, len(level), 2)]
+        start, width = start // 2, (width + 1) // 2
+    message = b"\x04MLr1" + u16.encode(proof["size"]) + level[0]
+    return next(flanks, None) is None and signed_by(hub_key, message, proof["signature"])
+
+
+# Trees
+
+EMPTY = {"hash": H(0).hex(), "sum": 0}
+Step = Struct(bit=u8, sibling=Node)
+
+
+def bit_of(key, bit):
+    return key >> (31 - bit) & 1
+
+
+def join(bit, left, right):
+    hashed = H(1, u8.encode(bit), Node.encode(left), Node.encode(right))
+    return {"hash": hashed.hex(), "sum": left["sum"] + right["sum"]}
+
+
+class Tree:
+    """One of the three kinds of Merkle-sum tree. A proof in an empty tree is None."""
+
+    def __init__(self, tag, leaf_type, sum_of):
+        self.tag, self.Leaf, self.sum_of = tag, leaf_type, sum_of
+        self.Proof = Type(self.encode_proof, self.read_proof)
+
+    def leaf_node(self, key, leaf):
+        total = self.sum_of(leaf)
+        return {"hash": H(self.tag, u32.encode(key), self.Leaf.encode(leaf), u64.encode(total)).hex(), "sum": total}
+
+    def root(self, leaves):
+        """The node over a dict of leaves."""
+        if len(leaves) < 2:
+            return self.leaf_node(*next(iter(leaves.items()))) if leaves else EMPTY
+        bit = 32 - (min(leaves) ^ max(leaves)).bit_length()
+        sides = ({key: leaf for key, leaf in leaves.items() if bit_of(key, bit) == side} for side in (0, 1))
+        return join(bit, *map(self.root, sides))
+
+    def open(self, root, key, proof):
+        """The leaf that `proof` shows at `key`, or None if it shows absence. A bad proof raises ValueError."""
+        node = EMPTY
+        if proof:
+            bits = [step["bit"] for step in proof["steps"]]
+            if bits != sorted(set(bits)) or any(bit >= 32 for bit in bits):
+                raise ValueError("the proof's bits do not rise")
+            node = self.leaf_node(proof["key"], proof["leaf"])
+            for step in reversed(proof["steps"]):
+                sides = (step["sibling"], node) if bit_of(key, step["bit"]) else (node, step["sibling"])
+                node = join(step["bit"], *sides)
+        if node != root:
+            raise ValueError("the proof leads to another root")
+        return proof["leaf"] if proof and proof["key"] == key else None
+
+    def encode_proof(self, proof):
+        if proof is None:
+            return b"\0"
+        steps = u8.encode(len(proof["steps"]) + 1) + b"".join(map(Step.encode, proof["steps"]))
+        return steps + u32.encode(proof["key"]) + self.Leaf.encode(proof["leaf"])
+
+    def read_proof(self, stream):
+        if (count := u8.read(stream)) == 0:
+            return None
+        steps = [Step.read(stream) for _ in range(count - 1)]
+        return {"steps": steps, "key": u32.read(stream), "leaf": self.Leaf.read(stream)}
+
+
+ACCOUNTS = Tree(2, Struct(deposited=u64, spent=u64, released=u64), lambda leaf: leaf["deposited"] - leaf["spent"])
+PROVIDERS = Tree(3, Struct(pairs=Node), lambda leaf: leaf["pairs"]["sum"])
+PAIRS = Tree(4, Struct(total=u64), lambda leaf: leaf["total"])
+PairProof = Struct(provider=PROVIDERS.Proof, pair=PAIRS.Proof)
+
+
+def open_pair(root, index, provider, proof):
+    """The total that a `PairProof` shows in `root`."""
+    earnings = PROVIDERS.open(root["providers"], provider, proof["provider"])
+    leaf = PAIRS.open(earnings["pairs"] if earnings else EMPTY, index, proof["pair"])
+    return leaf["total"] if leaf else 0
+
+
+# Talking to a hub
+
+Party = Choice(Anyone={}, Provider={"provider": u32}, Payer={"index": u32})
+Query = Choice(
+    Status={},
+    Balance={"index": u32},
+    Pair={"index": u32, "provider": u32},
+    AccountProof={"epoch": u32, "index": u32},
+    ProviderProof={"epoch": u32, "provider": u32},
+    PairProof={"index": u32, "provider": u32},
+)
+Request = Choice(
+    Hello={"version": u16, "ledger": LedgerId, "hub": u16, "party": Party},
+    Submit={"submissions": List(Submission)},
+    Ask={"id": u32, "query": Query},
+)
+
+Goodbye = Choice(
+    Elsewhere={},
+    Version={"speaks": u16},
+    WrongHub={"ledger": LedgerId, "hub": u16},
+    UnknownParty={},
+    WrongKey={},
+    Malformed={"why": String},
+    Crowded={},
+)
+Refusal = Choice(
+    WrongHub={"this": u16},
+    UnknownAccount={},
+    BadSignature={},
+    Frozen={},
+    UnknownProvider={},
+    Superseded={"total": u64},
+    Early={"total": u64},
+    Underpaid={"total": u64},
+    OverLimit={"available": u64},
+    TooManyPairs={},
+)
+Answer = Choice(Receipted={"previous": u64, "epoch": u32, "attempt": AttemptId}, Refused={"refusal": Refusal}, Again={})
+Status = Struct(
+    replica=u8, leader=Option(u8), serving=Bool, waiting_for=List(u8),
+    epoch=u32, computed=u32, posted=u32, sealed_at_ms=u64, computed_at_ms=u64,
+    next_block=u64, frozen=Bool, accounts=u32, pairs=u64, receipts=u64, verifier=String,
+)  # fmt: skip
+Finding = Choice(
+    Status={"status": Status},
+    Balance={"leaf": ACCOUNTS.Leaf},
+    Pair={"newest": Option(Struct(voucher=Voucher, receipt=Receipt))},
+    AccountProof={"proof": ACCOUNTS.Proof},
+    ProviderProof={"proof": PROVIDERS.Proof},
+    PairProof={"root": Root, "proof": PairProof},
+)
+Denied = Choice(Again={}, NotYours={}, UnknownAccount={}, NotHeld={}, Frozen={})
+Reply = Choice(
+    Welcome={},
+    Goodbye={"why": Goodbye},
+    Answers={"answers": List(Answer), "proof": Option(GroupProof)},
+    Found={"id": u32, "result": Result(Finding, Denied)},
+    SlowDown={},
+)

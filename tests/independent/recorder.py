@@ -1,0 +1,58 @@
+"""Runs a cluster under load and faults, and writes FOLDER/record.jsonl beside the nodes' folders and logs."""
+
+import argparse
+import asyncio
+import random
+import signal
+import time
+from pathlib import Path
+
+from cluster import Cluster
+from connection import Record
+from faults import Nemesis
+from load import Load
+
+STAGE_S = 120  # for preparing, and for winding up
+
+
+async def play(cluster, rng, seconds):
+    ledger, *hubs = cluster.groups
+    load = Load(random.Random(rng.random()), cluster.bank, ledger, hubs)
+    nemeses = [Nemesis(random.Random(rng.random()), group, cluster.nodes[group.name]) for group in cluster.groups]
+    await asyncio.gather(*(nemesis.whole() for nemesis in nemeses))
+    async with asyncio.TaskGroup() as tasks:
+        servants = [tasks.create_task(each) for each in (load.watch_blocks(), *(it.run() for it in load.ledger_links))]
+        cast = await asyncio.wait_for(load.prepare(), STAGE_S)
+        cluster.record.write("load began")
+        acting = [tasks.create_task(actor) for actor in cast]
+        await asyncio.gather(*(nemesis.run(seconds) for nemesis in nemeses))
+        cluster.record.write("load ended")
+        load.stopping = True
+        async with asyncio.timeout(STAGE_S):
+            await asyncio.gather(*acting)
+            await load.wind_up()
+        for servant in servants:
+            servant.cancel()
+
+
+async def main(options):
+    asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, asyncio.current_task().cancel)
+    rng, record = random.Random(options.seed), Record(options.folder / "record.jsonl")
+    cluster = Cluster(record, options.program, options.folder, rng)
+    record.write("started", seed=options.seed, unix_s=time.time(), genesis=cluster.genesis)
+    try:
+        await cluster.start()
+        await play(cluster, rng, options.seconds)
+    finally:
+        await cluster.end()
+
+
+if __name__ == "__main__":
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("program", type=Path, help="the meterline program")
+    parser.add_argument("folder", type=Path, help="an empty folder")
+    parser.add_argument("--seed", type=int, default=random.getrandbits(32), help="picks the keys, load and faults")
+    parser.add_argument("--seconds", type=float, default=0, help="deal the faults again and again for this long")
+    options = parser.parse_args()
+    print(f"recording with --seed {options.seed} in {options.folder}", flush=True)
+    asyncio.run(main(options))
