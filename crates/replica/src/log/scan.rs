@@ -42,7 +42,11 @@ pub fn scan(disk: &dyn Disk) -> io::Result<Found> {
         let segment = Arc::new(Segment { number, salt, file: disk.open(&name)? });
         let mut bytes = vec![0; segment.file.size()? as usize];
         segment.file.read_at(&mut bytes, 0)?;
-        let follows = found.segments.last().is_none_or(|last| last.segment.number + 1 == number);
+        // Only its opening mark shows that the segment before it was synced. Without one, that
+        // segment is the tail, even if it has its `End`, and must be synced before it is trusted.
+        let is_begun = bytes.starts_with(&segment::mark(salt));
+        let follows =
+            found.segments.last().is_none_or(|last| is_begun && last.segment.number + 1 == number);
         let unread = if follows && !found.unfinished && found.beyond.is_empty() {
             found.replay(segment, &bytes)
         } else {
