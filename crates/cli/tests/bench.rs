@@ -50,3 +50,36 @@ fn a_wrong_request_fails_and_says_why() {
         assert!(!status.success() && String::from_utf8(stderr).unwrap().contains(why), "{why}");
     }
 }
+
+/// A fault may cost time, which is not judged here, but every voucher is served in the end.
+mod faults {
+    fn survives(name: &str, faults: usize) {
+        let report = super::settles_exactly(&format!("faults/{name}.toml"));
+        assert_eq!(report["faults"].as_array().unwrap().len(), faults);
+    }
+
+    #[test]
+    fn every_action_on_a_hub_of_three() {
+        survives("three", 10);
+    }
+
+    #[test]
+    fn every_action_on_a_hub_of_five() {
+        survives("five", 10);
+    }
+
+    #[test]
+    fn every_action_on_the_ledger() {
+        survives("ledger", 9);
+    }
+
+    #[test]
+    fn a_loss_of_power_on_every_replica() {
+        survives("blackout", 5);
+    }
+
+    #[test]
+    fn faults_on_top_of_faults() {
+        survives("overlap", 17);
+    }
+}

@@ -163,6 +163,17 @@ async fn no_flipped_byte_shortens_the_log_in_silence() {
     assert!(noticed > 8 * entry(1, 0).1.len());
 }
 
+/// It may be in the kernel's cache alone, and only the tail is synced on a restart.
+#[tokio::test]
+async fn a_full_segment_is_the_tail_until_the_next_is_begun() {
+    let rig = Rig::new(200).await;
+    rig.append(1, 0..20).await;
+    let (folder, host) = rig.stop().await;
+    segments(&folder, &host)[1..].iter().for_each(|later| fs::write(later, []).unwrap());
+    let found = scan(&*host.disk).unwrap();
+    assert_eq!((found.segments.len(), found.damage), (1, None));
+}
+
 #[tokio::test]
 async fn a_missing_segment_is_damage() {
     let rig = Rig::new(1).await;

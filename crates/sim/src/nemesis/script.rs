@@ -94,6 +94,7 @@ pub fn draw(settings: &Settings, dice: &mut Dice) -> Vec<Episode> {
             0 => blackout(size, dice),
             1 if size > 1 => amnesia(size, dice),
             2 => one_by_one(size, harm, dice),
+            4 => aftershock(size, dice),
             3 if dice.chance(0.3) => siege(size, dice),
             _ => minority(size, harm, dice.pick(&[300, 3000, 3000, 12_000]), dice),
         };
@@ -116,6 +117,18 @@ fn blackout(size: usize, dice: &mut Dice) -> Vec<Blow> {
     let blows = |rank| {
         let slow = Blow { after: 0, lasts: after, rank, harm: SlowDisk };
         [slow, Blow { after, lasts: dice.roll(0..=1500), rank, harm: PowerLoss }]
+    };
+    (0..size).flat_map(blows).collect()
+}
+
+/// Every replica is killed with much unsynced, and reads it back as if it were safe. Then the
+/// power fails.
+fn aftershock(size: usize, dice: &mut Dice) -> Vec<Blow> {
+    let (killed, then) = (dice.roll(0..=1000), dice.roll(0..=2500));
+    let blows = |rank| {
+        let slow = Blow { after: 0, lasts: killed, rank, harm: SlowDisk };
+        let kill = Blow { after: killed, lasts: 0, rank, harm: Kill };
+        [slow, kill, Blow { after: killed + then, lasts: 0, rank, harm: PowerLoss }]
     };
     (0..size).flat_map(blows).collect()
 }
