@@ -180,8 +180,9 @@ impl Tally {
         }
         if let Some(stream) = self.stream(stream, planned) {
             stream.waits.record(wait);
-            self.unfiled.push_back((hub, planned, wait));
         }
+        // In the warm-up too, so that the queue has grown to its size before anything is measured.
+        self.unfiled.push_back((hub, planned, wait));
     }
 
     /// Files the waits that are old enough. `seals` are by hub, in order: from seal to root.
@@ -189,7 +190,7 @@ impl Tally {
         while let Some((hub, planned, wait)) = self.unfiled.pop_front_if(|w| w.1 < now - HINDSIGHT)
         {
             let seal = seals[hub].iter().rfind(|seal| seal.start <= planned);
-            if seal.is_some_and(|seal| planned <= seal.end) {
+            if planned >= self.measured.start && seal.is_some_and(|seal| planned <= seal.end) {
                 self.sealing.record(wait);
             }
         }

@@ -5,6 +5,7 @@ use std::{
     collections::{BinaryHeap, VecDeque, binary_heap::PeekMut, hash_map::Entry},
     hint::black_box,
     mem::{replace, take},
+    ops::Range,
     sync::{Arc, atomic::Ordering::Relaxed},
 };
 
@@ -59,7 +60,7 @@ struct Sender {
 pub struct Shard {
     scene: Arc<Scene>,
     news: watch::Receiver<News>,
-    seals: Vec<Vec<std::ops::Range<Micros>>>,
+    seals: Vec<Vec<Range<Micros>>>,
     clock: Option<Clock>,
     draws: Draws,
     links: Vec<Link<Token>>,

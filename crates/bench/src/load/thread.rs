@@ -12,7 +12,10 @@ use meterline_client::{
 };
 use meterline_protocol::{Refusal, hub::Party};
 use parking_lot::Mutex;
-use tokio::{sync::oneshot, time::sleep};
+use tokio::{
+    sync::oneshot,
+    time::{Instant, sleep},
+};
 
 use super::{
     Harvest, Scene,
@@ -74,8 +77,10 @@ async fn run(
         let wait = (due / TICK + 1) * TICK - clock.now();
         alarm.sleep(Duration::from_micros(wait.max(0) as u64)).await?;
     }
-    let deadline = clock.instant(scene.workload.measured().end) + scene.drain;
-    while shard.lock().is_waiting() && tokio::time::Instant::now() < deadline {
+    // A shard that is done early stays, since closing its connections would disturb the others.
+    let end = clock.instant(scene.workload.measured().end);
+    while (shard.lock().is_waiting() || Instant::now() < end) && Instant::now() < end + scene.drain
+    {
         sleep(POLL).await;
     }
     Ok(())

@@ -1,10 +1,10 @@
 //! Providers claim what they have earned: from all hubs in one transaction, as far as it holds.
 
-use std::time::Duration;
+use std::{convert::Infallible, time::Duration};
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Error, Result, bail};
 use futures_util::future::join_all;
-use meterline_client::{Identity, Inquirer};
+use meterline_client::{Identity, Inquirer, Trouble};
 use meterline_protocol::{
     Amount, Epoch, HubId, ProviderId, Root, encode,
     hub::{Finding, Query},
@@ -56,15 +56,15 @@ impl<'a> Claimants<'a> {
 
     /// The workload's share of providers claim against each root as it becomes final. Never
     /// returns unless it fails, and is safe to cancel.
-    pub async fn keep_claiming(&mut self) -> Result<std::convert::Infallible> {
+    pub async fn keep_claiming(&mut self) -> Result<Infallible> {
         let share = self.settler.scene.workload.claims.unwrap_or_default().share;
         let mut parties = self.parties(share);
         let mut blocks = self.settler.followed.subscribe();
         loop {
             for party in &mut parties {
                 self.make_room(IN_FLIGHT).await?;
-                // The last claims are as good as these, so only those must not fail.
-                let _ = self.claim(party, IMPATIENCE).await;
+                // A hub may be out of reach during a fault, but its proofs are never wrong.
+                self.claim(party, IMPATIENCE).await?;
             }
             blocks.changed().await?;
         }
@@ -74,7 +74,9 @@ impl<'a> Claimants<'a> {
     pub async fn claim_all(&mut self) -> Result<()> {
         for mut party in self.parties(1.0) {
             self.make_room(IN_FLIGHT).await?;
-            self.claim(&mut party, PATIENCE).await?;
+            if let Some(unreached) = self.claim(&mut party, PATIENCE).await? {
+                return Err(unreached);
+            }
         }
         self.make_room(0).await
     }
@@ -96,17 +98,23 @@ impl<'a> Claimants<'a> {
         Ok(())
     }
 
-    /// A hub that gives no proofs does not hold up the claims on the others.
-    async fn claim(&mut self, party: &mut Party, patience: Duration) -> Result<()> {
+    /// A hub that gives no proofs does not hold up the claims on the others, and is returned.
+    async fn claim(&mut self, party: &mut Party, patience: Duration) -> Result<Option<Error>> {
         let news = self.inquirers.iter_mut().enumerate().filter_map(|(hub, inquirer)| {
             let root = self.settler.followed.borrow().newest_final(hub)?.root;
             let providers = &party.providers;
             let fetch = async move { (root, fetch(inquirer, root, providers, patience).await) };
             (root.epoch > party.epochs[hub]).then_some(fetch)
         });
-        let (mut claims, mut result) = (vec![Vec::new(); party.providers.len()], Ok(()));
+        let (mut claims, mut unreached) = (vec![Vec::new(); party.providers.len()], None);
         for (Root { hub: HubId(hub), epoch, .. }, rows) in join_all(news).await {
-            let Ok(rows) = rows.map_err(|error| result = Err(error)) else { continue };
+            let rows = match rows {
+                Err(error) if error.is::<Trouble>() => {
+                    unreached = Some(error);
+                    continue;
+                }
+                rows => rows?,
+            };
             party.epochs[usize::from(hub)] = epoch;
             for ((provider, claim), (row, earned)) in
                 party.providers.iter().zip(&mut claims).zip(rows)
@@ -121,7 +129,7 @@ impl<'a> Claimants<'a> {
         for (&provider, rows) in party.providers.iter().zip(claims) {
             split(rows).into_iter().for_each(|rows| self.send(provider, rows));
         }
-        result
+        Ok(unreached)
     }
 
     /// A repeat is a transaction of its own, so that the ledger cannot know it by its id.
