@@ -15,7 +15,7 @@ use crate::{
 };
 
 /// A replica stops serving after this many heartbeats without a leader, or behind it.
-const PATIENCE: u32 = 8;
+const PATIENCE: u32 = 7;
 
 /// Keeps a fresh report from one peer. It also keeps a link to it warm, for an election.
 pub async fn follow_peer(node: Arc<Node>, peer: ReplicaId) {

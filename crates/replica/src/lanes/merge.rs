@@ -1,15 +1,16 @@
 //! The leader's side of the lanes: merges all that is waiting into one log entry.
 //!
-//! Only a few entries may be uncommitted at once. So a lone command leaves at once, with no timer,
-//! and under load entries grow instead of multiplying.
+//! With nothing uncommitted, a command leaves at once. Otherwise it waits for room and for a short
+//! gap since the last entry, so under load entries grow instead of multiplying. There is no timer:
+//! whatever waits is behind an entry, and leaves with its commit at the latest.
 
-use std::{io, sync::Arc};
+use std::{io, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures_util::{StreamExt, stream::FuturesOrdered};
 use openraft::impls::ProgressResponder;
 use parking_lot::Mutex;
-use tokio::sync::mpsc;
+use tokio::{sync::mpsc, time::Instant};
 
 use super::Item;
 use crate::{
@@ -22,6 +23,8 @@ use crate::{
 
 /// No more pieces join an entry of this size.
 const ENTRY_BYTES: usize = 2 << 20;
+/// An entry costs each replica about 100 µs of CPU whatever its size.
+const ENTRY_GAP: Duration = Duration::from_micros(500);
 const PIECES_WAITING: usize = 128;
 
 /// Where pieces of encoded items go. It is replaced whenever one may have been lost, which tells
@@ -52,24 +55,31 @@ pub async fn run(node: Arc<Node>, raft: Raft) {
 
 /// Returns when an entry was refused or overwritten.
 async fn merge(raft: &Raft, mut pieces: mpsc::Receiver<Bytes>, limit: usize) {
-    let mut uncommitted = FuturesOrdered::new();
+    let (mut uncommitted, mut last_entry) = (FuturesOrdered::new(), Instant::now());
+    let (mut waiting, mut bytes) = (Vec::new(), 0);
     loop {
-        let first = tokio::select! {
+        let mut next = tokio::select! {
             biased;
             Some(committed) = uncommitted.next() => match committed {
-                Ok(_) => continue,
+                Ok(_) => None,
                 Err(_) => return,
             },
-            Some(first) = pieces.recv(), if uncommitted.len() < limit => first,
+            piece = pieces.recv(), if bytes < ENTRY_BYTES => piece,
         };
-        let (mut bytes, mut parts) = (first.len(), vec![first]);
         while bytes < ENTRY_BYTES
-            && let Ok(piece) = pieces.try_recv()
+            && let Some(piece) = next.take().or_else(|| pieces.try_recv().ok())
         {
             bytes += piece.len();
-            parts.push(piece);
+            waiting.push(piece);
         }
-        let batch = if parts.len() == 1 { parts.remove(0) } else { parts.concat().into() };
+        let is_due =
+            uncommitted.is_empty() || bytes >= ENTRY_BYTES || last_entry.elapsed() >= ENTRY_GAP;
+        if waiting.is_empty() || uncommitted.len() == limit || !is_due {
+            continue;
+        }
+        let batch = if waiting.len() == 1 { waiting.remove(0) } else { waiting.concat().into() };
+        waiting.clear();
+        (bytes, last_entry) = (0, Instant::now());
         let (responder, committed, _) = ProgressResponder::new();
         if raft.client_write_ff(Batch(batch), Some(responder)).await.is_err() {
             return;
