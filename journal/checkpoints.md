@@ -1,0 +1,36 @@
+# Checkpoints: whole, paced and taken in turns
+
+## Problem
+
+The log grows by 50 to 200 MB a second and must be purged, and the state may be 6 GB. In earlier measurements, writing 2 GB beside
+the log with one sync at the end pushed commit p99 to a second. Paced, with a sync every 8 MiB, it was 4 ms.
+
+## Choices
+
+**Whole, not incremental.** Increments write less when few pairs change, but need merging, and a rebuild needs a whole one anyway.
+A checkpoint is due only when the log has outgrown the last, so checkpoints at most double what is written, and a restart replays
+about as many bytes as it restores.
+
+**The disk pulls; the machine never waits.** The machine's thread makes a chunk only when there is room in a queue of four, between
+commands. Another thread writes them at a set pace and syncs every 2 MiB. The old file is then shrunk 32 MiB at a time, since
+freeing gigabytes at once holds up the file system's journal.
+
+**Replicas take turns.** A commit needs only two of three disks, so one busy disk is not felt. Different thresholds alone would
+drift into step now and then. So a replica also waits while a peer reports one under way, but not past twice its threshold.
+
+**A checkpoint is read twice at start**, once to check it and once to restore it. One pass looked enough, until we saw that a
+machine that has begun restoring has forgotten its genesis. If the file then proved damaged, replaying the log from the first entry
+would start from the wrong state.
+
+**A received checkpoint goes through the same writer** before Raft hears of it, so it is paced and never in memory. It holds only
+committed state, so it is safe on disk even if Raft then refuses its sender.
+
+**The leader keeps log for those who need it**, up to twice the checkpoint interval. Otherwise a follower could finish receiving one
+checkpoint just as the log after it was purged, for ever. Keeping back to the previous checkpoint on every replica would be simpler,
+and would cost another 6 GB on each at all times.
+
+## Measured
+
+Three processes on one disk, 60 MB/s, a state of 600 MiB, on a busy machine. One follower was killed, wiped and restarted under load.
+It was serving again after 5.3 s. The longest wait on the other two, over 32 s that held this and their own checkpoints, was 76 ms.
+6 GB has not been measured here.
