@@ -60,4 +60,7 @@ We expected a leader's slow disk to be felt, and it is not: the two followers ar
 either follower would then cost 200 ms a commit. It does so only if a peer reports a prompt disk, or a hiccup in a shared disk would
 set all three handing over in turn and none serving.
 
+At first a replica stopped serving after 400 ms without a leader. That is shorter than an election, so every failover sent the clients
+of both followers elsewhere, where there was nothing better. Now a follower keeps them if a majority lost the leader when it did.
+
 With all three replicas, their load and six spinning processes on two cores, 30 seconds passed without an election.

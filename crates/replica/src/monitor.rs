@@ -29,8 +29,7 @@ pub async fn follow_peer(node: Arc<Node>, peer: ReplicaId) {
 }
 
 pub async fn run<O>(node: Arc<Node>, lanes: Arc<Lanes<O>>) {
-    let mut monitor =
-        Monitor { node: &node, lag: Lag::default(), contact: None, handed_over: None };
+    let mut monitor = Monitor { node: &node, lag: Lag::default(), handed_over: None };
     let mut votes = node.log.votes();
     loop {
         let mut status = Status {
@@ -50,8 +49,6 @@ pub async fn run<O>(node: Arc<Node>, lanes: Arc<Lanes<O>>) {
 struct Monitor<'a> {
     node: &'a Node,
     lag: Lag,
-    /// When we last heard from a leader or, as one, from a majority.
-    contact: Option<Instant>,
     handed_over: Option<Instant>,
 }
 
@@ -67,11 +64,12 @@ impl Monitor<'_> {
         let heard = metrics.last_leader_contact.max(metrics.last_quorum_acked);
         let heard = heard.and_then(|heard| now.checked_sub(heard.elapsed()));
         let is_own_majority = is_leader && node.config.majority() == 1;
-        self.contact = self.contact.max(heard).max(is_own_majority.then_some(now));
+        let contact = (*node.contact.lock()).max(heard).max(is_own_majority.then_some(now));
+        *node.contact.lock() = contact;
 
         let patience = node.config.tuning.heartbeats(PATIENCE);
         let reports = node.reports();
-        let has_contact = self.contact.is_some_and(|contact| now - contact < patience);
+        let has_contact = node.silence() < patience;
         let in_vain = reports.iter().any(|(id, report)| Some(*id) == leader && report.stranded);
         let was_heard = metrics.last_quorum_acked.is_some();
         node.is_stranded.store(is_leader && was_heard && !has_contact, Ordering::Relaxed);
@@ -79,12 +77,14 @@ impl Monitor<'_> {
         let committed = metrics.cluster_committed.index().unwrap_or_default();
         let is_lagging = self.lag.look(now, committed, status.applied) >= patience;
         let is_outdone = node.log.slow_for() >= SLOW_DISK
-            && node.reports_within(patience / 2).iter().any(|(_, report)| policy::is_fit(report));
+            && node.reports_within(patience / 2).iter().any(|(.., report)| policy::is_fit(report));
 
         let is_led = has_contact && !in_vain;
         status.leader = leader.filter(|_| is_led);
         status.leading = is_leader && is_led;
-        status.serving = is_led && has_caught_up && !is_lagging && !is_outdone;
+        let is_between_leaders = !has_contact && expects_election(node);
+        status.serving =
+            (is_led || is_between_leaders) && has_caught_up && !is_lagging && !is_outdone;
         status.serving &= node.gate.lock().is_open();
 
         let may_hand_over =
@@ -95,6 +95,16 @@ impl Monitor<'_> {
             hand_over(node, raft).await;
         }
     }
+}
+
+fn expects_election(node: &Node) -> bool {
+    let tuning = &node.config.tuning;
+    let reports = node.reports_within(tuning.heartbeats(PATIENCE - 1));
+    let peers = reports.iter().map(|(_, age, report)| {
+        let silence = Duration::from_millis(report.silence_ms).saturating_add(*age);
+        (report.ballot == node.log.ballot()).then_some(silence)
+    });
+    policy::expects_election(tuning.heartbeats(1), node.config.majority(), node.silence(), peers)
 }
 
 /// Asks the best follower to take over. Returns whether there was one.

@@ -53,6 +53,8 @@ pub struct Node {
     /// Set once the gate has a floor.
     pub raft: OnceLock<Raft>,
     pub inlet: Inlet,
+    /// When we last heard from a leader or, as one, from a majority.
+    pub contact: Mutex<Option<Instant>>,
     pub is_stranded: AtomicBool,
     is_stopping: AtomicBool,
     status: watch::Sender<Status>,
@@ -70,10 +72,15 @@ impl Node {
             lost_data: self.gate.lock().lost_data(),
             leading: self.log.leader() == Some(self.config.id),
             stranded: self.is_stranded.load(Ordering::Relaxed),
+            silence_ms: self.silence().as_millis().try_into().unwrap_or(u64::MAX),
             serving: self.status.borrow().serving,
             disk_is_prompt: self.log.slow_for().is_zero(),
             checkpointing: self.checkpoints.is_building.load(Ordering::Relaxed),
         }
+    }
+
+    pub fn silence(&self) -> Duration {
+        self.contact.lock().map_or(Duration::MAX, |contact| contact.elapsed())
     }
 
     pub fn note_report(&self, peer: ReplicaId, asked: Instant, report: Option<Report>) {
@@ -85,13 +92,15 @@ impl Node {
 
     /// From the peers that are answering.
     pub fn reports(&self) -> Vec<(ReplicaId, Report)> {
-        self.reports_within(self.config.tuning.heartbeats(10))
+        let fresh = self.reports_within(self.config.tuning.heartbeats(10));
+        fresh.into_iter().map(|(peer, _, report)| (peer, report)).collect()
     }
 
-    pub fn reports_within(&self, age: Duration) -> Vec<(ReplicaId, Report)> {
+    /// With the age of each.
+    pub fn reports_within(&self, limit: Duration) -> Vec<(ReplicaId, Duration, Report)> {
         let reports = self.reports.lock();
-        let fresh = reports.iter().filter(|(_, (asked, _))| asked.elapsed() < age);
-        fresh.map(|(peer, (_, report))| (*peer, *report)).collect()
+        let aged = reports.iter().map(|(peer, (asked, report))| (*peer, asked.elapsed(), *report));
+        aged.filter(|(_, age, _)| *age < limit).collect()
     }
 
     pub fn publish(&self, mut status: Status) {
@@ -192,6 +201,7 @@ async fn assemble<M: Machine>(
         gate: Mutex::new(Gate::new(&config, lost_data)),
         raft: OnceLock::new(),
         inlet: Inlet::closed(),
+        contact: Mutex::default(),
         is_stranded: false.into(),
         is_stopping: false.into(),
         reports: Mutex::default(),

@@ -32,6 +32,21 @@ impl Lag {
     }
 }
 
+/// Whether a replica that has had no leader for `silence` should keep its clients.
+///
+/// If a majority has lost the leader together, an election is at hand and there is nowhere better
+/// to go. `peers` are those just heard from: each one's own silence, unless it has voted since.
+pub fn expects_election(
+    heartbeat: Duration,
+    majority: usize,
+    silence: Duration,
+    peers: impl Iterator<Item = Option<Duration>>,
+) -> bool {
+    let still_hears_it = |theirs: Duration| theirs.saturating_add(3 * heartbeat) < silence;
+    let bereft = peers.filter(|theirs| !theirs.is_some_and(still_hears_it)).count();
+    silence < 30 * heartbeat && 1 + bereft >= majority
+}
+
 /// Whether a peer could do our job better than a slow disk lets us. If all disks are slow, nobody
 /// can, and sending clients elsewhere would only add an outage.
 pub fn is_fit(report: &Report) -> bool {
@@ -79,6 +94,24 @@ mod tests {
         for (ms, committed, applied, expected) in looks {
             let now = start + Duration::from_millis(ms);
             assert_eq!(lag.look(now, committed, applied).as_millis(), expected, "at {ms}");
+        }
+    }
+
+    #[test]
+    fn clients_are_kept_through_an_election_but_not_by_a_replica_that_is_cut_off() {
+        let cases: [(&str, _, _, &[_], _); 7] = [
+            ("the leader died", 2, 400, &[Some(420)], true),
+            ("a peer is standing", 2, 600, &[None], true),
+            ("the election drags on", 2, 1500, &[None], false),
+            ("we hear nobody", 2, 400, &[], false),
+            ("only we lost the leader", 2, 400, &[Some(100)], false),
+            ("two of five lost it", 3, 400, &[Some(400), Some(100)], false),
+            ("three of five did", 3, 400, &[Some(400), Some(100), Some(350)], true),
+        ];
+        let ms = Duration::from_millis;
+        for (case, majority, silence, peers, keeps) in cases {
+            let peers = peers.iter().map(|theirs: &Option<u64>| theirs.map(ms));
+            assert_eq!(expects_election(ms(50), majority, ms(silence), peers), keeps, "{case}");
         }
     }
 

@@ -22,8 +22,8 @@ pub struct Status {
     /// The leader, if one has been heard from lately.
     pub leader: Option<ReplicaId>,
     pub leading: bool,
-    /// Past the restart gate, in touch with a leader, and not lagging. Otherwise, clients are
-    /// better off elsewhere. Lanes keep their promises either way.
+    /// Past the restart gate, not lagging, and in touch with a leader or with a majority that is
+    /// about to elect one. Otherwise clients are better off elsewhere, though lanes still work.
     pub serving: bool,
     /// Those whose silence keeps this replica behind the restart gate.
     pub waiting_for: Vec<ReplicaId>,

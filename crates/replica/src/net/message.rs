@@ -95,6 +95,8 @@ pub struct Report {
     pub leading: bool,
     /// Leading, but not heard by a majority.
     pub stranded: bool,
+    /// How long it has been without a leader or, as one, without a majority.
+    pub silence_ms: u64,
     pub serving: bool,
     pub disk_is_prompt: bool,
     pub checkpointing: bool,

@@ -1,6 +1,9 @@
 //! A lane on a follower carries on, without loss or repeat, whatever happens to the leader.
 
-use std::{sync::atomic::Ordering::Relaxed, time::Duration};
+use std::{
+    sync::atomic::Ordering::Relaxed,
+    time::{Duration, Instant},
+};
 
 use meterline_replica::{Broken, Error};
 
@@ -81,12 +84,16 @@ async fn a_leader_that_is_stopped_hands_over_and_finishes_its_commands_first() {
     (0..10).for_each(|count| lane.propose(command(1, count)).unwrap());
     let mut status = group.replica((leader + 1) % 3).status();
     let mut was_leaderless = false;
+    // Left to themselves, followers let 11 heartbeats pass after the last one before any stands.
+    let earliest_election = Instant::now() + 9 * Duration::from_millis(300);
     let succeeded = status.wait_for(|status| {
         was_leaderless |= !status.serving;
         status.leader.is_some_and(|id| usize::from(id.0) != leader)
     });
     let (succeeded, ()) = tokio::join!(
-        async { soon("a successor", succeeded).await.is_ok() },
+        async {
+            soon("a successor", succeeded).await.is_ok() && Instant::now() < earliest_election
+        },
         group.replica(leader).stop()
     );
     assert!(succeeded && !was_leaderless);
