@@ -5,4 +5,5 @@ chose and why, and where we guessed wrong. Entries say what was true when they w
 [ARCHITECTURE.md](../ARCHITECTURE.md) says what is true now.
 
 "Earlier measurements" are from throw-away experiments made before the first commit, on the same
-kind of machine. They cannot be rerun from this repository. All other figures can.
+kind of machine. They cannot be rerun from this repository. Nor can those from a
+"throw-away driver". All other figures can.

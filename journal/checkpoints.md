@@ -31,6 +31,6 @@ and would cost another 6 GB on each at all times.
 
 ## Measured
 
-Three processes on one disk, 60 MB/s, a state of 600 MiB, on a busy machine. One follower was killed, wiped and restarted under load.
+A throw-away driver: three processes on one disk, 60 MB/s, a state of 600 MiB, on a busy machine. One follower was killed, wiped and restarted under load.
 It was serving again after 5.3 s. The longest wait on the other two, over 32 s that held this and their own checkpoints, was 76 ms.
 6 GB has not been measured here.

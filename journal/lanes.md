@@ -28,7 +28,7 @@ not plan: once a replica has applied its own opening, it has applied everything 
 
 An entry costs each replica about 100 µs of CPU whatever its size, mostly in system calls and waking threads. We first limited only
 the entries in flight, to three. The system then made as many entries as the disk allowed, and a fast disk made it *more* expensive.
-Three processes, 18 lanes, 100 MB/s in 17,000 commands a second, logs in memory, on a busy machine (so compare CPU, not waits):
+A throw-away driver: three processes, 18 lanes, 100 MB/s in 17,000 commands a second, logs in memory, on a busy machine (so compare CPU, not waits):
 
 | | Entries a second | Raft thread: leader | follower |
 |---|---|---|---|

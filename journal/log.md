@@ -28,11 +28,18 @@ is only an old disk, and the gate must make those safe anyway.
 
 **Files are reused.** In earlier measurements a 64 KB sync took 0.52 ms on a growing file and 0.27 ms on a reused one. Checksums are
 salted from the file's name, so renaming a file empties it. Another thread does the renaming and keeps the next segment ready; if it
-is late, the current one just grows. Nothing is written in advance, so an idle replica's log is 8 KiB, and the log is a growing file
+is late, the current one just grows. Nothing is written in advance, so an idle replica's log is a few KiB, and the log is a growing file
 until its first purge. Writes are padded to whole blocks, so that the kernel never reads an old block in order to change it.
 
 **After a failed sync the replica exits**, and at the next start rewrites its unmarked tail before trusting it. Linux may drop the
 write and go on showing the bytes.
+
+## Measured
+
+A throw-away driver: three processes sharing one virtual disk with other work, 18 lanes, 100 MB/s, an almost empty machine, timed from
+proposal to output. Before entries were spaced (see [lanes.md](lanes.md)), in four runs of 5 to 10 s with one to three entries in flight,
+p50 was 1.2 to 2.3 ms. p99 was 3 to 15 ms in three of them and 110 ms in the fourth, whose cause we did not find. The writer took
+0.3 cores. At 200 commands a second, p50 was 1.0 ms on the leader and 1.2 to 1.3 on followers. Writing segments in advance has not been tried.
 
 ## Wrong guesses
 

@@ -47,7 +47,7 @@ append. Now they are not, and they ride on the next entry if one is ready.
 ## Failover
 
 openraft waits out the leader's lease (its longest election timeout) and then an election timeout. With 200 to 350 ms, a new
-leader is due after 550 to 700 ms. Three processes, 30 MB/s on 18 lanes, one run each, on a machine with a load of 55 on 32 cores:
+leader is due after 550 to 700 ms. A throw-away driver of three processes, 30 MB/s on 18 lanes, one run each, on a machine with a load of 55 on 32 cores:
 
 | The leader is | Longest wait of a command on a follower |
 |---|---|
