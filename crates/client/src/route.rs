@@ -17,13 +17,20 @@ use meterline_protocol::{
 };
 use meterline_verify::{Check, Key, Verifier};
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::{
+    sync::Semaphore,
+    time::{Instant, sleep},
+};
 
 use crate::Trouble;
 
 /// How long the first try at a connection may take. It doubles after each silence, twice, so
 /// that a hub that is only slow to shake hands is reached in the end.
 const GREETING: Duration = Duration::from_secs(1);
+/// How long a handshake is waited for while the replica is heard from on other connections.
+const BUSY_GREETING: Duration = Duration::from_secs(8);
+/// Handshakes under way with one replica. More would only make each one slower, on both sides.
+const HANDSHAKES: usize = 256;
 /// How long a silent replica is passed over, unless it is heard from sooner.
 const SHUNNED: Duration = Duration::from_secs(10);
 /// A group's answers all arrive within milliseconds, so few groups need be remembered.
@@ -67,6 +74,7 @@ struct Replica {
     pulse: AtomicU64,
     /// When it was last found silent, and its pulse then.
     silent: Mutex<Option<(Instant, u64)>>,
+    handshakes: Semaphore,
 }
 
 /// A connection that a replica has welcomed.
@@ -88,7 +96,12 @@ impl Route {
         addresses: Vec<String>,
     ) -> Arc<Self> {
         assert!(!addresses.is_empty(), "a hub has an address");
-        let replica = |address| Replica { address, pulse: 0.into(), silent: None.into() };
+        let replica = |address| Replica {
+            address,
+            pulse: 0.into(),
+            silent: None.into(),
+            handshakes: Semaphore::new(HANDSHAKES),
+        };
         Arc::new(Self {
             prepared: Key::prepare(&key.0),
             next_home: usize::from(system.random() as u16).into(),
@@ -156,12 +169,19 @@ impl Route {
         Duration::from_micros(half + self.system.random() % (half + 1))
     }
 
+    /// Gives up on a replica that nobody has heard from `within` that time. A handshake that is
+    /// abandoned at a live replica costs it as much as one that is finished, and is then repeated.
     pub(crate) async fn greet(
         &self,
         replica: usize,
         identity: &Identity,
         within: Duration,
     ) -> Result<Connection, Trouble> {
+        let was_shunned = self.is_shunned(replica);
+        let _turn = self.replicas[replica].handshakes.acquire().await;
+        if !was_shunned && self.is_shunned(replica) {
+            return Err(Trouble::Silent);
+        }
         let greet = async {
             let address = &self.replicas[replica].address;
             let mut stream = self.net.dial(address, self.key, identity.key.as_ref()).await?;
@@ -177,7 +197,21 @@ impl Route {
                 _ => Err(Trouble::nonsense("a reply before its welcome")),
             }
         };
-        timeout(within, greet).await.unwrap_or(Err(Trouble::Silent))
+        tokio::select! {
+            biased;
+            greeted = greet => greeted,
+            () = self.silence(replica, within) => Err(Trouble::Silent),
+        }
+    }
+
+    async fn silence(&self, replica: usize, span: Duration) {
+        const LOOKS: u32 = 4;
+        let (began, mut pulse, mut still) = (Instant::now(), self.pulse(replica), 0);
+        while still < LOOKS && began.elapsed() < BUSY_GREETING {
+            sleep(span / LOOKS).await;
+            let before = std::mem::replace(&mut pulse, self.pulse(replica));
+            still = if before == pulse { still + 1 } else { 0 };
+        }
     }
 }
 

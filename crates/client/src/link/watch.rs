@@ -5,18 +5,25 @@
 //! it ignores a probe and no other link hears from it either. Time is counted in ticks that the
 //! link lived through, so a client that was itself paused blames nobody.
 
-use std::time::Duration;
+use std::{
+    mem::{replace, take},
+    time::Duration,
+};
 
 pub const TICK: Duration = Duration::from_millis(200);
 
-/// Other links report a tick late, so their news counts only from this many quiet ticks on.
-const SETTLED: u32 = 2;
-/// Quiet ticks before leaving a replica that nobody hears from.
+/// A replica counts as alive for this many ticks after another link reports hearing from it.
+const FRESH: u32 = 2;
+/// Quiet ticks before leaving a replica that nobody hears from...
 const FROZEN: u32 = 4;
-/// Quiet ticks before leaving one that others hear from, or that asked us to slow down.
-const BUSY: u32 = 10;
+/// ...if another link has left it for that already...
+const SHUNNED: u32 = 2;
+/// ...or if it had asked us to slow down, and so may not be reading our probe.
+const SLOWED: u32 = 10;
+/// Quiet ticks before leaving one that others hear from.
+const BUSY: u32 = 25;
 /// Ticks before leaving one that answers probes but no submission.
-const STUCK: u32 = 25;
+const STUCK: u32 = 40;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Verdict {
@@ -32,7 +39,9 @@ pub struct Watch {
     slowed: bool,
     quiet: u32,
     unanswered: u32,
-    settled_pulse: u64,
+    pulse: u64,
+    /// Ticks since the pulse moved.
+    still: u32,
 }
 
 impl Watch {
@@ -51,15 +60,13 @@ impl Watch {
     /// `pulse` and `shunned` are what all links together know of the replica.
     pub fn tick(&mut self, pulse: u64, shunned: bool) -> Verdict {
         self.unanswered += 1;
-        self.quiet = if std::mem::take(&mut self.heard) { 0 } else { self.quiet + 1 };
-        if self.quiet <= SETTLED {
-            self.settled_pulse = pulse;
-        }
-        let busy = self.slowed || pulse != self.settled_pulse;
-        let limit = match (busy, shunned) {
-            (true, _) => BUSY,
-            (false, false) => FROZEN,
-            (false, true) => SETTLED,
+        self.quiet = if take(&mut self.heard) { 0 } else { self.quiet + 1 };
+        self.still = if replace(&mut self.pulse, pulse) == pulse { self.still + 1 } else { 0 };
+        let limit = match () {
+            () if shunned => SHUNNED,
+            () if self.still < FRESH => BUSY,
+            () if self.slowed => SLOWED,
+            () => FROZEN,
         };
         match self.quiet {
             quiet if quiet >= limit || self.unanswered >= STUCK => Verdict::Leave,
@@ -78,13 +85,14 @@ mod tests {
     fn how_long_a_replica_is_waited_for() {
         /// Acts before each tick, and gives the pulse and whether the replica is shunned.
         type Replica = fn(&mut Watch, u64) -> (u64, bool);
-        let cases: [(&str, Replica, Option<u64>); 7] = [
+        let cases: [(&str, Replica, Option<u64>); 8] = [
             ("frozen", |_, _| (0, false), Some(4)),
             ("frozen, with others' last news late", |_, tick| (tick.min(2), false), Some(4)),
             ("frozen, as another link found", |_, _| (0, true), Some(2)),
-            ("answering only other links", |_, tick| (tick, false), Some(10)),
+            ("answering only other links", |_, tick| (tick, false), Some(25)),
+            ("answering other links, and then frozen", |_, tick| (tick.min(6), false), Some(8)),
             ("slowing us down", |watch, _| (watch.slowed(), (0, false)).1, Some(10)),
-            ("answering only probes", |watch, _| (watch.heard(), (0, false)).1, Some(25)),
+            ("answering only probes", |watch, _| (watch.heard(), (0, false)).1, Some(40)),
             ("answering", |watch, _| (watch.heard(), watch.answered(), (0, true)).2, None),
         ];
         for (name, replica, expected) in cases {

@@ -123,3 +123,16 @@ async fn a_link_outlasts_an_outage_says_when_it_is_full_and_returns_home() {
     rig.submit(7..9);
     rig.expect(7..9).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_throng_of_links_shakes_hands_once_each_and_spreads_evenly() {
+    let (hub, (sender, _deliveries)) = (Hub::default(), mpsc::unbounded_channel());
+    hub.0.lock().moods = [Mood::Thronged; 3];
+    let route = hub.route();
+    let open =
+        |_| Link::open(route.clone(), Identity::ANYONE, Limits::default(), Collect(sender.clone()));
+    let links: Vec<_> = (0..1500).map(open).collect();
+    sleep(Duration::from_secs(16)).await;
+    let at = |replica| links.iter().filter(|link| link.connection() == Ok(replica)).count();
+    assert_eq!((hub.0.lock().dials, [0, 1, 2].map(at)), (1500, [500; 3]));
+}

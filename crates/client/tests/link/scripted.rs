@@ -10,7 +10,11 @@ use meterline_protocol::{
     hub::{Answer, Finding, Goodbye, MAX_REQUEST, Reply, Request, Status, Step},
 };
 use parking_lot::Mutex;
-use tokio::{io::DuplexStream, sync::mpsc, time::sleep};
+use tokio::{
+    io::DuplexStream,
+    sync::mpsc,
+    time::{Instant, sleep},
+};
 
 pub const LEDGER: LedgerId = LedgerId([7; 8]);
 /// The hub refuses a voucher for exactly this total.
@@ -25,6 +29,8 @@ pub enum Mood {
     NotServing,
     /// Answers probes at once, and submissions after three seconds.
     Busy,
+    /// Shakes hands with one client at a time, a hundredth of a second each, gone or not.
+    Thronged,
     Undecided,
     Forging,
     Garbling,
@@ -34,6 +40,7 @@ pub enum Mood {
 pub struct Record {
     pub moods: [Mood; 3],
     pub dials: usize,
+    door_free_at: Option<Instant>,
     pub receipted: Vec<Submission>,
 }
 
@@ -77,6 +84,12 @@ impl Hub {
                 (Mood::Dead, _) => return,
                 (Mood::Frozen, _) => continue,
                 (Mood::NotServing, _) => Reply::Goodbye(Goodbye::Elsewhere),
+                (Mood::Thronged, Request::Hello(_)) => {
+                    let (mut record, now) = (self.0.lock(), Instant::now());
+                    let start = record.door_free_at.unwrap_or(now).max(now);
+                    delay = *record.door_free_at.insert(start + Duration::from_millis(10)) - now;
+                    Reply::Welcome
+                }
                 (_, Request::Hello(_)) => Reply::Welcome,
                 (_, Request::Ask { id, .. }) => {
                     Reply::Found { id, result: Ok(Finding::Status(Status::default())) }
