@@ -195,7 +195,8 @@ impl<S: Sink> Task<S> {
     fn poll_watch(&mut self, talk: &mut Conversation, cx: &mut Context<'_>) -> Result<(), Trouble> {
         let (route, replica) = (&self.search.route, talk.connection.replica);
         if talk.tick.is_none() && self.window.awaits_answers() {
-            talk.tick = Some(Box::pin(sleep(TICK)));
+            // What was heard while idle may be old. Reported now, it would vouch for a frozen replica.
+            (talk.tick, talk.watch) = (Some(Box::pin(sleep(TICK))), Watch::default());
         }
         while let Some(tick) = &mut talk.tick
             && tick.as_mut().poll(cx).is_ready()

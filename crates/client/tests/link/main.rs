@@ -136,3 +136,18 @@ async fn a_throng_of_links_shakes_hands_once_each_and_spreads_evenly() {
     let at = |replica| links.iter().filter(|link| link.connection() == Ok(replica)).count();
     assert_eq!((hub.0.lock().dials, [0, 1, 2].map(at)), (1500, [500; 3]));
 }
+
+#[tokio::test(start_paused = true)]
+async fn old_news_is_no_sign_of_life() {
+    let mut rig = Rig::new(Limits::default()).await;
+    rig.hub.set(rig.home, Mood::Chatty);
+    rig.submit(0..1);
+    rig.expect(0..1).await;
+    sleep(Duration::from_secs(5)).await;
+
+    let began = Instant::now();
+    rig.hub.set(rig.home, Mood::Frozen);
+    rig.submit(1..2);
+    rig.expect(1..2).await;
+    assert!(began.elapsed() < Duration::from_secs(1));
+}

@@ -31,6 +31,8 @@ pub enum Mood {
     Busy,
     /// Shakes hands with one client at a time, a hundredth of a second each, gone or not.
     Thronged,
+    /// Follows each answer, a second later, with a frame that nobody waits for.
+    Chatty,
     Undecided,
     Forging,
     Garbling,
@@ -96,6 +98,10 @@ impl Hub {
                 }
                 (_, Request::Submit(submissions)) => {
                     delay = Duration::from_secs(if mood == Mood::Busy { 3 } else { 0 });
+                    if mood == Mood::Chatty {
+                        let (replies, after) = (replies.clone(), sleep(Duration::from_secs(1)));
+                        tokio::spawn(async move { (after.await, replies.send(Reply::SlowDown)) });
+                    }
                     self.answer(mood, &submissions)
                 }
             };
