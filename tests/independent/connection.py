@@ -5,6 +5,7 @@ import datetime
 import functools
 import itertools
 import json
+import logging
 import ssl
 import tempfile
 import time
@@ -16,6 +17,8 @@ from borsh import u32
 
 LARGEST_REPLY = 1 << 20
 LOST = (OSError, EOFError, TimeoutError)  # the ways a connection fails, leaving outcomes unknown
+
+logging.getLogger("asyncio").setLevel(logging.ERROR)  # it warns of each write to a node that has just been killed
 
 
 class Record:
@@ -68,8 +71,7 @@ class Connection:
     def send(self, request):
         self.record.write("sent", connection=self.id, message=request)
         data = self.wire.Request.encode(request)
-        if not self.writer.is_closing():
-            self.writer.write(u32.encode(len(data)) + data)
+        self.writer.write(u32.encode(len(data)) + data)
 
     async def receive(self):
         length = u32.decode(await self.reader.readexactly(4))

@@ -6,8 +6,10 @@ RECORD names the record, which must be one that the checker passes. `run` sets i
 import copy
 import functools
 import gc
+import multiprocessing
 import os
 import unittest
+from concurrent.futures import ProcessPoolExecutor
 
 import checker
 from borsh import a
@@ -158,9 +160,15 @@ DOCTORED = {
 }
 
 
+def objects(case):
+    check, number = case
+    return any(check(Model(DOCTORED[check.__name__][number]())))
+
+
 class Doctored(unittest.TestCase):
     def test_every_check_objects_to_a_doctored_record(self):
-        for check in checker.CHECKS:
-            for number, doctored in enumerate(DOCTORED[check.__name__]):
-                with self.subTest(check=check.__name__, number=number):
-                    self.assertIsNotNone(next(check(Model(doctored())), None))
+        cases = [(check, number) for check in checker.CHECKS for number in range(len(DOCTORED[check.__name__]))]
+        some_payment()  # worked out once, before the workers fork
+        with ProcessPoolExecutor(4, multiprocessing.get_context("fork")) as workers:
+            missed = [case for case, caught in zip(cases, workers.map(objects, cases)) if not caught]
+        self.assertEqual(missed, [])

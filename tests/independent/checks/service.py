@@ -1,4 +1,4 @@
-"""When a hub must serve, and when it must not."""
+"""When a group must serve, and when it must not."""
 
 import bisect
 import itertools
@@ -27,27 +27,35 @@ def lease_lasts_until(h, hub, time):
 
 
 def outages(h, hub):
-    """The spans in which this hub lacked a majority or a lease, or was recovering from that."""
+    """The spans in which this hub, or the ledger for None, lacked a majority or a lease, or was recovering."""
     healed = {event["fault"]: event["at"] for event in h.events["healed"]}
     for fault in h.events["fault"]:
-        if fault["group"] == f"hub{hub}" and fault["majority"]:
+        if fault["group"] == ("ledger" if hub is None else f"hub{hub}") and fault["majority"]:
             since = max(fault["at"], lease_lasts_until(h, hub, fault["at"]) if fault["kind"] == "isolate" else 0)
             yield since, healed.get(fault["fault"], math.inf)
 
 
+def signs_of_life(h, hub):
+    """When each new receipt of this hub was first heard of, or each new block for None."""
+    if hub is not None:
+        return [each.heard for each in h.payments if each.statement["account"]["hub"] == hub]
+    heard = ((call.answered, call.reply["height"]) for call in h.ledger_calls if "height" in (call.reply or {}))
+    return sorted({height: time for time, height in sorted(heard, reverse=True)}.values())
+
+
 def waits(h):
-    """(seconds, what for) under load, not counting outages: between a hub's new receipts, and for each verdict."""
+    """(seconds, what for) under load, not counting outages: between signs of life, and for each verdict."""
     last = max(events[-1]["at"] for events in h.events.values() if events)  # for a run that was cut short
     began, ended = (next((event["at"] for event in h.events[name]), last) for name in ("load began", "load ended"))
-    excused = [list(outages(h, hub)) for hub in range(len(h.hub_keys))]
+    excused = {hub: list(outages(h, hub)) for hub in (None, *range(len(h.hub_keys)))}
 
     def wait(hub, start, end):
         return end - start - sum(max(0, min(end, until) - max(start, since)) for since, until in excused[hub])
 
-    for hub in range(len(h.hub_keys)):
-        times = [each.heard for each in h.payments if each.statement["account"]["hub"] == hub]
-        for start, end in itertools.pairwise([began, *(time for time in times if began < time < ended), ended]):
-            yield wait(hub, start, end), f"a new receipt of hub {hub}, from {start}"
+    for hub in excused:
+        what = "a new block" if hub is None else f"a new receipt of hub {hub}"
+        for start, end in itertools.pairwise([began, *(t for t in signs_of_life(h, hub) if began < t < ended), ended]):
+            yield wait(hub, start, end), f"{what}, from {start}"
     for offer, calls in h.offers.items():
         verdicts = (call.answered for call in calls if call.reply and call.reply["is"] != "Again")
         yield wait(calls[0].hub, calls[0].sent, min(verdicts, default=math.inf)), f"a verdict on {offer}"
