@@ -9,6 +9,7 @@ pub mod frame;
 pub mod keyfile;
 mod net;
 mod system;
+pub mod thread;
 mod tls;
 
 use std::{io, path::Path, sync::Arc};

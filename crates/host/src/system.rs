@@ -2,7 +2,7 @@
 
 use std::{
     pin::Pin,
-    time::{SystemTime, UNIX_EPOCH},
+    time::{Duration, SystemTime, UNIX_EPOCH},
 };
 
 pub type Job = Pin<Box<dyn Future<Output = ()> + Send>>;
@@ -11,6 +11,9 @@ pub type Job = Pin<Box<dyn Future<Output = ()> + Send>>;
 pub enum Priority {
     /// A receipt may be waiting for it.
     Foreground,
+    /// As foreground, for a thread with many sockets. When it is busy it is woken at most once
+    /// in so long, for all of them at once.
+    Coalesced(Duration),
     /// It gives way to foreground threads.
     Background,
 }
@@ -31,15 +34,7 @@ pub struct Os;
 
 impl System for Os {
     fn spawn(&self, name: &str, priority: Priority, job: Job) {
-        let run = move || {
-            // Only Linux keeps a niceness for each thread. Without it we are slower, not wrong.
-            #[cfg(target_os = "linux")]
-            if priority == Priority::Background {
-                let _ = rustix::process::nice(10);
-            }
-            let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
-            runtime.expect("a thread needs a few descriptors: raise ulimit -n").block_on(job);
-        };
+        let run = move || crate::thread::run(priority, job);
         std::thread::Builder::new().name(name.into()).spawn(run).expect("cannot start a thread");
     }
 

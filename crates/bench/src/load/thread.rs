@@ -10,6 +10,7 @@ use meterline_client::{
     Identity, Trouble,
     link::{Limits, Link, Sent, Sink, Verified},
 };
+use meterline_host::Priority;
 use meterline_protocol::{Refusal, hub::Party};
 use parking_lot::Mutex;
 use tokio::{
@@ -26,6 +27,8 @@ use crate::{machine, plan::Line, time::Micros};
 
 /// Vouchers that fall due within one tick go out together, half a tick late on average.
 const TICK: Micros = 200;
+/// A busy shard works once in this long, which adds about as much to each wait that it measures.
+const BEAT: Duration = Duration::from_micros(500);
 /// How many handshakes a shard has under way. Thousands at once would time each other out.
 const HANDSHAKES: usize = 16;
 /// How many resident pairs a shard has on their way.
@@ -40,8 +43,7 @@ pub fn spawn(
     let ((ready, is_ready), (mut done, is_done)) = (oneshot::channel(), oneshot::channel());
     let thread = move || {
         machine::pin_thread(&cores);
-        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
-        let harvest = runtime.expect("a thread needs a few descriptors").block_on(async {
+        let harvest = meterline_host::thread::run(Priority::Coalesced(BEAT), async {
             let shard = Arc::new(Mutex::new(Shard::new(scene.clone())));
             let ran = tokio::select! {
                 ran = run(&scene, &shard, lines, ready) => ran,

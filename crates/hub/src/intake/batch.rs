@@ -13,9 +13,7 @@ use meterline_verify::{Check, Verifier};
 use super::desk::{Client, Desk};
 use crate::Hub;
 
-/// A batch this large is not worth waiting to add to.
-pub const WORTHWHILE: usize = 128;
-/// One stops growing here, so that the sockets are never left alone for long.
+/// A batch stops growing here, so that the sockets are never left alone for long.
 const FULL: usize = 256;
 /// A group is signed once it has this many statements. Twice as many would halve the signatures,
 /// and add a hash to each proof.
@@ -33,12 +31,16 @@ pub struct Batch {
 impl Batch {
     pub fn gather(desk: &Desk) -> Self {
         let mut batch = Self::default();
-        while batch.submissions.len() < FULL
+        while !batch.is_full()
             && let Some(turn) = desk.next_turn(&mut batch.submissions)
         {
             batch.turns.push(turn);
         }
         batch
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.submissions.len() >= FULL
     }
 
     /// Checks every signature (R1), and returns the command for the log. A wrong hub or a forgery

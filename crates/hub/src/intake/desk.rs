@@ -45,8 +45,6 @@ struct DeskState {
     /// Those with submissions waiting, next turn first.
     line: VecDeque<Arc<Client>>,
     waiting: usize,
-    /// How many waiting submissions the pump wants to hear of.
-    wanted: usize,
 }
 
 /// One connection, as the desk knows it.
@@ -98,16 +96,9 @@ impl Desk {
         })
     }
 
-    /// Waits until so many submissions are waiting. For one caller at a time.
-    pub async fn has_at_least(&self, count: usize) {
-        loop {
-            {
-                let mut state = self.state.lock();
-                if state.waiting >= count {
-                    return;
-                }
-                state.wanted = count;
-            }
+    /// Waits until a submission is waiting. For one caller at a time.
+    pub async fn has_waiting(&self) {
+        while self.state.lock().waiting == 0 {
             self.arrived.notified().await;
         }
     }
@@ -142,13 +133,12 @@ impl Seat<'_> {
         if theirs.waiting.is_empty() {
             desk.line.push_back(self.client.clone());
         }
+        if desk.waiting == 0 {
+            self.desk.arrived.notify_one();
+        }
         desk.waiting += submissions.len();
         theirs.owed += submissions.len();
         theirs.waiting.extend(submissions);
-        if desk.waiting >= desk.wanted {
-            desk.wanted = usize::MAX;
-            self.desk.arrived.notify_one();
-        }
         theirs.owed < desk.window()
     }
 

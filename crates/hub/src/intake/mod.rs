@@ -24,7 +24,6 @@ use meterline_verify::Verifier;
 use tokio::{
     sync::{OwnedSemaphorePermit, mpsc},
     task::JoinSet,
-    time::{Instant, sleep_until},
 };
 
 use self::{batch::Batch, desk::Desk};
@@ -32,9 +31,9 @@ use crate::{Hub, Phase};
 
 /// The most batches that one thread has in the log's hands.
 const IN_FLIGHT: usize = 32;
-/// A busy thread gathers for this long. Each batch costs a signature here and a check of it at
-/// the client, so small ones are dear. A thread with nothing in flight does not wait.
-const GATHER: Duration = Duration::from_micros(500);
+/// A busy thread works once in this long. That is what makes batches, and small ones are dear:
+/// each costs a wake-up, a signature, and a check of that at the client.
+const BEAT: Duration = Duration::from_micros(1000);
 
 type Arrival = (Box<dyn Incoming>, OwnedSemaphorePermit);
 
@@ -42,7 +41,7 @@ type Arrival = (Box<dyn Incoming>, OwnedSemaphorePermit);
 pub async fn run(hub: &Arc<Hub>, mut listener: Box<dyn Listener>) -> Infallible {
     let start = |_| {
         let (thread, arrivals) = mpsc::channel(hub.config.tuning.anonymous_connections);
-        hub.spawn("intake", Priority::Foreground, serve(hub.clone(), arrivals));
+        hub.spawn("intake", Priority::Coalesced(BEAT), serve(hub.clone(), arrivals));
         thread
     };
     let threads: Vec<_> = (0..hub.config.tuning.intake_threads(&hub.host)).map(start).collect();
@@ -82,33 +81,24 @@ async fn work(hub: Arc<Hub>, desk: Arc<Desk>) {
 async fn pump(hub: &Hub, desk: &Desk) {
     let (mut lane, mut verifier) = (hub.replica.lane(), Verifier::new());
     let mut in_flight = VecDeque::<Batch>::new();
-    let mut gather_until = Instant::now();
     loop {
-        let due = async {
-            desk.has_at_least(1).await;
-            if !in_flight.is_empty() {
-                tokio::select! {
-                    biased;
-                    () = desk.has_at_least(batch::WORTHWHILE) => {}
-                    () = sleep_until(gather_until) => {}
-                }
-            }
-        };
         tokio::select! {
             biased;
             verdicts = lane.next() => match verdicts {
                 Ok(verdicts) => in_flight.pop_front().expect("a lane answers only what was proposed").answer(hub, verdicts),
                 Err(_) => return,
             },
-            () = due, if in_flight.len() < IN_FLIGHT => {
-                gather_until = Instant::now() + GATHER;
+            () = desk.has_waiting(), if in_flight.len() < IN_FLIGHT => {
                 let mut batch = Batch::gather(desk);
                 if lane.propose(batch.check(hub, &mut verifier)).is_err() {
                     return;
                 }
+                let was_full = batch.is_full();
                 in_flight.push_back(batch);
-                // Lets the sockets be read and written before the next batch is cut.
-                tokio::task::yield_now().await;
+                if was_full {
+                    // Lets the sockets be read and written before the next batch is cut.
+                    tokio::task::yield_now().await;
+                }
             }
         }
     }
