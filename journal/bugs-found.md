@@ -26,3 +26,15 @@ another was being repaired, so the hub stopped for an operator. A hub of one cou
 Now a segment counts only once it holds its opening mark, which is written after that sync. The
 simulation gained an episode for this shape: kill every replica, let them restart, cut the power.
 With the fix taken out it fails 1 seed in 200, too rare to guard the fix, so the log has a direct test.
+
+## A refusal turned into "the hub does not answer"
+
+*Simulation, seed 5041 at commit 2e57983, alone among about 7,000. Fixed by "End the hold on an
+early voucher before the caller's patience does".*
+
+The client library holds an early voucher and tries it again. After a long outage, the caller's
+patience could run out during that hold. The outcome was then *unknown*, blamed on a silent hub,
+though the hub had been answering "early" for seconds. A caller that retried, as it should, sat
+through a second hold, and got its answer 10.2 s after the last fault. We first took this for a
+fault of the check, which counts the hold as waiting; but the caller did wait, and was misinformed.
+Now the hold ends in time, with the refusal.

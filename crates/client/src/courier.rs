@@ -97,6 +97,8 @@ impl Courier {
 
     async fn decide(&self, submission: Submission) -> Result<Result<Receipt, Refusal>, Error> {
         let hub = submission.voucher.account.hub;
+        // Holding ends in time for its last try to be answered, or a refusal would become unknown.
+        let (began, last_try) = (Instant::now(), self.patience - self.patience / 10);
         let link = self.link(hub).await?;
         let mut standstill: Option<(Amount, Instant)> = None;
         loop {
@@ -106,10 +108,11 @@ impl Courier {
             let Err(Refusal::Early { total }) = answer else { return Ok(answer) };
             standstill = standstill.filter(|&(before, _)| before == total);
             let still_for = standstill.get_or_insert((total, Instant::now())).1.elapsed();
-            if still_for > HOLD {
+            let pause = still_for / 4 + turn(&submission, total);
+            if still_for > HOLD || began.elapsed() + pause > last_try {
                 return Ok(answer);
             }
-            sleep(still_for / 4 + turn(&submission, total)).await;
+            sleep(pause).await;
         }
     }
 
