@@ -38,3 +38,13 @@ though the hub had been answering "early" for seconds. A caller that retried, as
 through a second hold, and got its answer 10.2 s after the last fault. We first took this for a
 fault of the check, which counts the hold as waiting; but the caller did wait, and was misinformed.
 Now the hold ends in time, with the refusal.
+
+## A handshake lost to a power cut was waited on for 8 s
+
+*Simulation, seeds 209, 278, 308, 312, 316, 856 and 893 of about 1,400 at commit d39e9e1; none of
+8,000 had shown it a few commits earlier. Fixed by "Give up a handshake that later ones have overtaken".*
+
+To spare a busy replica, clients had just learned to wait on a handshake for as long as their other
+connections heard from that replica. But a machine that loses power closes nothing. Once it was
+back and answering others, the dead handshake looked merely slow, and its vouchers sat for up to
+8 s after the hub was serving. Now signs of life stop counting once a later handshake is answered.

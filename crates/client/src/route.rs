@@ -75,6 +75,9 @@ struct Replica {
     /// When it was last found silent, and its pulse then.
     silent: Mutex<Option<(Instant, u64)>>,
     handshakes: Semaphore,
+    /// Handshakes are numbered as they begin: the last one begun, and the highest answered.
+    begun: AtomicU64,
+    answered: AtomicU64,
 }
 
 /// A connection that a replica has welcomed.
@@ -101,6 +104,8 @@ impl Route {
             pulse: 0.into(),
             silent: None.into(),
             handshakes: Semaphore::new(HANDSHAKES),
+            begun: 0.into(),
+            answered: 0.into(),
         };
         Arc::new(Self {
             prepared: Key::prepare(&key.0),
@@ -182,6 +187,7 @@ impl Route {
         if !was_shunned && self.is_shunned(replica) {
             return Err(Trouble::Silent);
         }
+        let number = self.replicas[replica].begun.fetch_add(1, Relaxed) + 1;
         let greet = async {
             let address = &self.replicas[replica].address;
             let mut stream = self.net.dial(address, self.key, identity.key.as_ref()).await?;
@@ -191,6 +197,7 @@ impl Route {
             let mut reader = frame::Reader::new(MAX_REPLY);
             let reply = reader.next(&mut stream).await?;
             self.heard_from(replica);
+            self.replicas[replica].answered.fetch_max(number, Relaxed);
             match reply {
                 Reply::Welcome => Ok(Connection { replica, stream, reader }),
                 Reply::Goodbye(goodbye) => Err(goodbye.into()),
@@ -200,17 +207,20 @@ impl Route {
         tokio::select! {
             biased;
             greeted = greet => greeted,
-            () = self.silence(replica, within) => Err(Trouble::Silent),
+            () = self.silence(replica, number, within) => Err(Trouble::Silent),
         }
     }
 
-    async fn silence(&self, replica: usize, span: Duration) {
+    /// Signs of life excuse a slow handshake only until a later one is answered. Then ours is
+    /// probably lost: a machine that lost power says nothing of the connections it had.
+    async fn silence(&self, replica: usize, handshake: u64, span: Duration) {
         const LOOKS: u32 = 4;
         let (began, mut pulse, mut still) = (Instant::now(), self.pulse(replica), 0);
         while still < LOOKS && began.elapsed() < BUSY_GREETING {
             sleep(span / LOOKS).await;
             let before = std::mem::replace(&mut pulse, self.pulse(replica));
-            still = if before == pulse { still + 1 } else { 0 };
+            let overtaken = self.replicas[replica].answered.load(Relaxed) > handshake;
+            still = if before == pulse || overtaken { still + 1 } else { 0 };
         }
     }
 }

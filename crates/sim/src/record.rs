@@ -118,6 +118,10 @@ impl Record {
     /// An overdraft is caught here and now, since a hub would not survive sealing one.
     pub fn answered(&mut self, exchange: usize, resent: bool, outcome: Result<Statement, Refusal>) {
         self.exchanges[exchange].answer = Some(Answer { at: self.tick(), resent, outcome });
+        let asked = &self.exchanges[exchange];
+        let ((account, provider), total) = (asked.pair(), asked.total());
+        let said = outcome.map(|statement| statement.epoch);
+        tracing::debug!(sent = asked.sent.ms, %account, %provider, %total, resent, "{said:?}");
         let Ok(Statement { account, provider, total, .. }) = outcome else { return };
         let highest = self.highest.entry((account, provider)).or_default();
         *highest = total.max(*highest);

@@ -151,3 +151,18 @@ async fn old_news_is_no_sign_of_life() {
     rig.expect(1..2).await;
     assert!(began.elapsed() < Duration::from_secs(1));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_lost_handshake_is_given_up_though_the_replica_answers_later_ones() {
+    let (hub, (sender, _deliveries)) = (Hub::default(), mpsc::unbounded_channel());
+    hub.0.lock().moods = [Mood::Frozen; 3];
+    let route = hub.route();
+    let link = Link::open(route.clone(), Identity::ANYONE, Limits::default(), Collect(sender));
+    sleep(Duration::from_millis(1)).await;
+    hub.0.lock().moods = [Mood::Well; 3];
+    for replica in (0..3).cycle().take(30) {
+        route.status(replica, Duration::from_secs(1)).await.unwrap();
+        sleep(Duration::from_millis(50)).await;
+    }
+    assert!(link.connection().is_ok());
+}
