@@ -1,0 +1,94 @@
+# Eight signatures at once, with a table for each key
+
+**The problem.** Every voucher's signature is checked (R1). At a million vouchers a second, each
+microsecond of checking is a core, out of a budget of 8 to 15 for everything. The baseline used the
+fastest library, `commonware-cryptography-curve25519`. It has three faults for us: it is only fast
+on batches larger than a quiet hub has, one forgery makes a whole batch be checked again one by
+one, and it cannot use the fact that a hub knows its payers' keys in advance.
+
+## The candidates
+
+Microseconds a signature, hashing included: one thread, 75,000 keys in random order, messages of 31
+bytes, from `cargo run --release -p meterline-verify --example compare`. The machine was a shared
+Zen 5 with builds running, where the same code varied by up to 2 times. Ranges span three runs; the
+baseline was run once, with the same program.
+
+| Verifier | Forged | Batch of 1 | 8 | 24 | 64 | 512 |
+|---|---|---|---|---|---|---|
+| commonware (baseline) | none | 17.6 | 17.2 | 6.8 | 7.0 | 4.4 |
+| | 1% | 16.4 | 10.5 | 16.7 | 17.1 | 21.7 |
+| | 50% | 16.5 | 26.2 | 21.9 | 21.5 | 23.8 |
+| **ours** | none | 11-18 | 1.8-2.4 | 1.6-2.7 | 1.9-3.2 | 1.5-2.2 |
+| | 1% | 12-15 | 1.7-1.8 | 1.6-1.8 | 1.5-1.9 | 1.5-1.9 |
+| | 50% | 15-18 | 2.2-2.6 | 2.1-2.6 | 2.0-2.7 | 2.0-2.1 |
+| `ed25519-zebra` on AVX2 (the fallback) | none | 39-41 | 22-35 | 19-30 | 18-29 | 17-24 |
+| | 1% | 39-62 | 24-40 | 28-45 | 36-50 | 55-69 |
+| | 50% | 46-53 | 59-72 | 59-81 | 69-93 | 54-64 |
+
+With the machine nearly idle, ours took 1.3 µs in batches of 64. It pays for eight lanes even when
+they are empty, yet a lone signature is no slower than in either library.
+
+The fallback is zebra and not commonware, because without IFMA commonware was the slower of the two
+(earlier measurements: 41 against 29 µs in batches of 64), and it brings over a hundred crates. On the
+fallback, 500,000 vouchers a second need 9 to 15 cores, and forgeries can triple that. ARM's speed
+has not been measured.
+
+## One rule: exactly ZIP-215
+
+The quick way to check in lanes is to compute s B - k A, encode it and compare the bytes with R.
+That is stricter than ZIP-215, and a library's batch equation cannot copy it, so two replicas on
+different processors could disagree about a crafted voucher. The options:
+
+| | Cost |
+|---|---|
+| Make the strict rule the hub's | The fallback loses batching, and hub and ledger differ |
+| Ask the library whenever a lane says no | Each forgery costs about 40 µs |
+| Always decode R and try the full equation | A square root for each signature: 1.9 µs where the next row took 1.5 |
+| **Compare bytes; on a mismatch, try the full equation in lanes** | Only a group of eight with a forgery in it pays for the square root |
+
+So verdicts are ZIP-215's for any bytes, weak keys included. That also lets the published edge cases
+run through the lanes themselves, instead of being turned away at the door.
+
+## Tables
+
+A signature takes 78 additions and 12 doublings. Figures are the fifth percentile of 400 short
+passes in batches of 64, the best of three or more runs, to see through the noise.
+
+| Variant | µs |
+|---|---|
+| 6 KiB a key, entries fetched a column ahead (kept) | 1.4 |
+| 3.75 KiB a key, 91 additions | 1.5 |
+| 6 KiB, no fetching ahead | 3.3 |
+
+The two sizes could not be told apart with eight processes running. If memory matters more,
+`KeyTable = Table<5>` is the whole change.
+
+A table is built at its key's first check, eight keys at a time. Building them at start-up would cost
+460 MB for 75,000 payers on every replica, whether or not they ever pay through it. A first check
+took 16 to 34 µs in batches of new keys, about half of it the kernel supplying fresh pages.
+Refusing weak keys (`Key::prepare`, 34 to 49 µs) is left to the library, as it is needed once, at registration.
+
+## Wrong guesses
+
+- We expected the multiplications to be all that mattered. In the first version, picking table entries lane
+  by lane and copying points cost about half as much as the curve arithmetic. Picking in vectors and
+  adding in place went from 1.5 to 1.2 µs with keys in cache.
+- We expected to need SHA-512 and the reduction modulo L in lanes. Each is about 11% of the profile,
+  so both stay with their libraries. They are the next 0.2 µs, if it is ever wanted.
+- The baseline first tried its batch equation from four signatures. There it cost 34 µs each, against
+  18 for checking them alone. It now starts at eight.
+
+## Why we trust it
+
+It handles no secrets, and has one `unsafe` call: into the code that needs the processor's features, after
+they have been detected. Limb bounds are derived in `lanes/field.rs`, carried by two types, and asserted in debug builds.
+
+- In the tests: the field against big integers with limbs at their bounds; Wycheproof; the 196 vectors of
+  ZIP-215; every pairing of small, mixed and prime order; s around each power of two and multiple of L;
+  random corrupted batches against zebra and AWS-LC. Signatures go through both verifiers, together and alone.
+- Run once: the 914 vectors of C2SP's CCTV and the 12 of "Taming the many EdDSAs", all as zebra judges them;
+  180,000 random batches of up to 39 signatures and 500,000 field cases, with no disagreement. The fuzzing is
+  random, not guided by coverage. Under Valgrind, which hides AVX-512, the fallback was chosen. The crate compiles for ARM.
+- We planted nine bugs, and the tests missed three. One removed a test that was indeed redundant. Two ignored the flag
+  that says bytes are no point: such a lane held nonsense, which failed by luck rather than by design. It now holds the
+  identity, so every lane is always on the curve, and the tests catch both.
