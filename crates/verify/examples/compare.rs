@@ -1,6 +1,6 @@
 //! Microseconds a signature for each verifier, clean and with forgeries, on one thread.
 //!
-//! `cargo run --release -p meterline-verify --example compare [KEYS]`
+//! `cargo run --release -p meterline-verify --example compare [KEYS [BACKEND]]`
 
 use std::time::Instant;
 
@@ -13,7 +13,9 @@ use rand_chacha::ChaCha8Rng;
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 const BATCHES: [usize; 8] = [1, 4, 8, 16, 24, 64, 128, 512];
-const PASSES: usize = 5;
+/// A figure is the tenth percentile of many short passes, to see through other work on the machine.
+const PASSES: usize = 40;
+const PASS: usize = 512;
 /// As long as a voucher's.
 const MESSAGE: &[u8; 31] = b"\x04MLv1 a voucher of just 31 byte";
 const ALTERED: &[u8; 31] = b"\x04MLv1 a voucher of just 32 byte";
@@ -26,38 +28,38 @@ fn main() {
         (VerificationKeyBytes::from(&signer).into(), signer.sign(MESSAGE).to_bytes())
     }));
     let start = Instant::now();
-    let keys = Vec::from_iter(signed.iter().map(|(key, _)| Key::prepare(key).expect("not weak")));
+    assert!(signed.iter().all(|(key, _)| Key::prepare(key).is_some()));
     println!("{count} keys; prepare {:.1}", start.elapsed().as_secs_f64() * 1e6 / count as f64);
 
-    let check = |(key, (_, signature))| Check { key, message: MESSAGE, signature };
-    let pairs = keys.iter().zip(signed.iter().map(|(key, signature)| (key, signature)));
-    let mut checks = Vec::from_iter(pairs.map(check));
-    println!(
-        "a key's first check, in batches of 64: {:.1}",
-        pass(&mut Verifier::new(), &checks, 64)
-    );
-    checks.shuffle(&mut rng);
+    let only = std::env::args().nth(2);
+    for verifier in Verifier::all().filter(|v| only.as_ref().is_none_or(|name| name == v.backend()))
+    {
+        measure(verifier, &signed, &mut rng);
+    }
+}
 
-    println!("{:<28}{}", "batch", BATCHES.map(|batch| format!("{batch:>7}")).concat());
-    let candidates = [
-        (Verifier::name(), Verifier::new(), count / PASSES),
-        ("portable", Verifier::portable(), 2_048),
-    ];
-    for (name, mut verifier, per_pass) in candidates {
-        for percent in [0, 1, 50] {
-            for check in &mut checks {
-                check.message = if rng.random_ratio(percent, 100) { ALTERED } else { MESSAGE };
-            }
-            let medians = BATCHES.map(|batch| {
-                // Each pass has keys of its own, so that it does not find their tables in cache.
-                let passes = checks.chunks(per_pass).cycle().take(PASSES);
-                let mut times =
-                    Vec::from_iter(passes.map(|checks| pass(&mut verifier, checks, batch)));
-                times.sort_by(f64::total_cmp);
-                format!("{:>7.2}", times[PASSES / 2])
-            });
-            println!("{:<28}{}", format!("{name}, {percent}% forged"), medians.concat());
+fn measure(mut verifier: Verifier, signed: &[([u8; 32], [u8; 64])], rng: &mut ChaCha8Rng) {
+    let keys = Vec::from_iter(signed.iter().map(|(key, _)| Key::registered(key)));
+    let check = |(key, signature)| Check { key, message: MESSAGE, signature };
+    let mut checks = Vec::from_iter(keys.iter().zip(signed.iter().map(|(_, s)| s)).map(check));
+    println!("\n{}", verifier.backend());
+    println!("a key's first check, in batches of 64: {:.1}", pass(&mut verifier, &checks, 64));
+    checks.shuffle(rng);
+
+    println!("{:<12}{}", "batch", BATCHES.map(|batch| format!("{batch:>7}")).concat());
+    for percent in [0, 1, 50] {
+        for check in &mut checks {
+            check.message = if rng.random_ratio(percent, 100) { ALTERED } else { MESSAGE };
         }
+        // Each pass has keys of its own, so that it does not find their tables in cache.
+        let mut passes = checks.chunks(PASS).cycle();
+        let figures = BATCHES.map(|batch| {
+            let passes = passes.by_ref().take(PASSES);
+            let mut times = Vec::from_iter(passes.map(|checks| pass(&mut verifier, checks, batch)));
+            times.sort_by(f64::total_cmp);
+            format!("{:>7.2}", times[PASSES / 10])
+        });
+        println!("{:<12}{}", format!("{percent}% forged"), figures.concat());
     }
 }
 

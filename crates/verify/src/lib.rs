@@ -1,12 +1,11 @@
 //! Many Ed25519 signatures at once, against keys known in advance.
 //!
 //! Every verdict is exactly that of ZIP-215 (R6), whatever the machine and whatever else is in
-//! the batch. A processor with AVX-512 IFMA checks eight signatures side by side, with a table
-//! for each key (`lanes`). Any other uses a library (`portable`).
+//! the batch. With a table for each key, a processor checks eight signatures side by side on
+//! AVX-512 IFMA, four on AVX2, or one at a time (`lanes`). The last resort is a library (`portable`).
 //!
 //! Nothing here is secret, so nothing needs to run in constant time.
 
-#[cfg(target_arch = "x86_64")]
 mod lanes;
 mod portable;
 
@@ -18,7 +17,6 @@ use curve25519_dalek::edwards::CompressedEdwardsY;
 /// and may leave it holding a table of 6 KiB that makes the later ones fast.
 pub struct Key {
     bytes: [u8; 32],
-    #[cfg(target_arch = "x86_64")]
     table: lanes::LazyTable,
 }
 
@@ -36,11 +34,7 @@ impl Key {
     ///
     /// Verdicts are those of ZIP-215 for any bytes at all, but under a weak key they prove little.
     pub fn registered(bytes: &[u8; 32]) -> Key {
-        Key {
-            bytes: *bytes,
-            #[cfg(target_arch = "x86_64")]
-            table: lanes::LazyTable::new(),
-        }
+        Key { bytes: *bytes, table: lanes::LazyTable::new() }
     }
 }
 
@@ -58,48 +52,51 @@ pub struct Check<'a> {
     pub signature: &'a [u8; 64],
 }
 
-/// Checks signatures. It holds scratch space, so keep one for each thread.
-pub struct Verifier(Engine);
+/// Sets the verdicts of the checks that hold.
+type Verify = fn(&[Check], &mut [bool]);
 
-enum Engine {
-    #[cfg(target_arch = "x86_64")]
-    Lanes(lanes::Verifier),
-    Portable,
+/// Checks signatures.
+pub struct Verifier {
+    backend: &'static str,
+    verify: Verify,
 }
 
 impl Verifier {
     /// The fastest that this machine can run.
     pub fn new() -> Verifier {
-        #[cfg(target_arch = "x86_64")]
-        if let Some(lanes) = lanes::Verifier::detect() {
-            return Verifier(Engine::Lanes(lanes));
-        }
-        Verifier::portable()
+        Verifier::all().next().expect("the library runs anywhere")
     }
 
-    /// The one that every machine can run.
-    pub fn portable() -> Verifier {
-        Verifier(Engine::Portable)
+    /// Every one that this machine can run, fastest first, for tests and comparisons.
+    pub fn all() -> impl Iterator<Item = Verifier> {
+        let backends = [
+            #[cfg(target_arch = "x86_64")]
+            ("avx512-ifma", lanes::ifma::detect()),
+            #[cfg(target_arch = "x86_64")]
+            ("avx2", lanes::avx2::detect()),
+            ("serial", lanes::serial()),
+            ("ed25519-zebra", Some(portable::verify as Verify)),
+        ];
+        backends
+            .into_iter()
+            .filter_map(|(backend, verify)| Some(Verifier { backend, verify: verify? }))
     }
 
     /// What [`Verifier::new`] chooses on this machine, for logs and reports.
     pub fn name() -> &'static str {
-        match Verifier::new().0 {
-            #[cfg(target_arch = "x86_64")]
-            Engine::Lanes(_) => "avx512-ifma",
-            Engine::Portable => "ed25519-zebra",
-        }
+        Verifier::new().backend
+    }
+
+    /// What this one runs on.
+    pub fn backend(&self) -> &'static str {
+        self.backend
     }
 
     /// Replaces `verdicts` with one for each check, in order.
     pub fn verify(&mut self, checks: &[Check], verdicts: &mut Vec<bool>) {
         verdicts.clear();
         verdicts.resize(checks.len(), false);
-        match &mut self.0 {
-            #[cfg(target_arch = "x86_64")]
-            Engine::Lanes(lanes) => lanes.verify(checks, verdicts),
-            Engine::Portable => portable::verify(checks, verdicts),
-        }
+        (self.verify)(checks, verdicts);
     }
 }
 
@@ -111,6 +108,6 @@ impl Default for Verifier {
 
 impl fmt::Debug for Verifier {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.debug_struct("Verifier").finish_non_exhaustive()
+        f.debug_tuple("Verifier").field(&self.backend).finish()
     }
 }

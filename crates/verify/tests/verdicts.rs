@@ -1,4 +1,4 @@
-//! Both verifiers against published vectors, against signatures made to be awkward, and against
+//! Every verifier against published vectors, against signatures made to be awkward, and against
 //! two libraries: `ed25519-zebra`, which defines ZIP-215, and AWS-LC, which shares no code with
 //! either. For a long run of the random cases, set `PROPTEST_CASES`.
 
@@ -88,15 +88,19 @@ fn checks<'a>(cases: &'a [Case], keys: &'a [Key]) -> Vec<Check<'a>> {
 /// The verdicts, having seen that they are ZIP-215's from each verifier, together and alone.
 fn verdicts(cases: &[Case]) -> Vec<bool> {
     let expected = Vec::from_iter(cases.iter().map(Case::zebra_accepts));
-    let keys = Vec::from_iter(cases.iter().map(|case| Key::registered(&case.key)));
-    let checks = checks(cases, &keys);
-    for mut verifier in [Verifier::new(), Verifier::portable()] {
+    for mut verifier in Verifier::all() {
+        // New keys, so that each builds its own tables.
+        let keys = Vec::from_iter(cases.iter().map(|case| Key::registered(&case.key)));
+        let checks = checks(cases, &keys);
         let mut verdicts = vec![true];
         verifier.verify(&checks, &mut verdicts);
-        assert_eq!(verdicts, expected);
+        assert_eq!(verdicts, expected, "{verifier:?}");
         for (i, check) in checks.iter().enumerate() {
-            verifier.verify(&[*check], &mut verdicts);
-            assert_eq!(verdicts, [expected[i]], "{:?}", cases[i]);
+            // A lone check never reaches the vectors, but two copies of it do.
+            for copies in [1, 2] {
+                verifier.verify(&[*check].repeat(copies), &mut verdicts);
+                assert_eq!(verdicts, [expected[i]].repeat(copies), "{verifier:?}, {:?}", cases[i]);
+            }
         }
     }
     expected
@@ -182,7 +186,8 @@ fn bytes_that_are_no_point_spoil_only_their_own_check() {
 
 #[test]
 fn a_forgery_anywhere_fails_alone() {
-    for (len, forged) in [0, 1, 3, 8, 9, 17].into_iter().flat_map(|n| (0..=n).map(move |i| (n, i)))
+    for (len, forged) in
+        [0, 1, 3, 4, 5, 8, 9, 17].into_iter().flat_map(|n| (0..=n).map(move |i| (n, i)))
     {
         let mut cases = Vec::from_iter((1..=len as u8).map(Case::honest));
         if let Some(case) = cases.get_mut(forged) {

@@ -5,52 +5,46 @@
 //! for each block, every signed sum of its teeth's points. A column then costs one addition for
 //! each block, and one doubling. Half the sums are negatives of the others, and are not stored.
 
-use std::arch::x86_64::*;
-use std::array;
-
-use bytemuck::must_cast as cast;
-
-use super::field::{LANES, Mask, Words, splat, transpose};
+use super::field::{Field, MAX_LANES, Mask, Words, each_lane, mask};
 use super::point::{Addend, Affine, Point};
 
 const ROWS: usize = 20;
 const COLUMNS: usize = 13;
+const KEY_BLOCKS: usize = 4;
+const BASE_BLOCKS: usize = 2;
 
 /// 64 addends: 6 KiB.
-pub type KeyTable = Table<4>;
+pub type KeyTable = Table<KEY_BLOCKS>;
 /// 1,024 addends: 96 KiB.
-pub type BaseTable = Table<2>;
+pub type BaseTable = Table<BASE_BLOCKS>;
 
 /// Multiples of one point. Row r is tooth r / BLOCKS of block r % BLOCKS.
 pub struct Table<const BLOCKS: usize>(Box<[Addend]>);
 
-/// Eight scalars as rows of signs: bit c of a row is set if its term in column c is a plus.
-pub struct Signs([__m512i; ROWS]);
+/// What a block contributes to a column: twice the place of an addend in its table, plus one if it
+/// is to be subtracted.
+type Pick = u16;
 
-impl Signs {
-    /// Each scalar must be odd.
-    #[target_feature(enable = "avx512dq,avx512ifma")]
-    pub fn of(scalars: &[Words; LANES]) -> Signs {
-        // With b = (n + 2^260 - 1) / 2, n is the sum of (2 b_i - 1) 2^i. For an odd n that b is
-        // n + 2^260, shifted right by one.
-        let [w0, w1, w2, w3] = transpose(scalars.each_ref());
-        let words = [w0, w1, w2, w3, splat(1 << 4)];
-        let mut rows = [splat(0); ROWS];
-        for (r, row) in rows.iter_mut().enumerate() {
-            let (word, bit) = ((r * COLUMNS + 1) / 64, (r * COLUMNS + 1) as u64 % 64);
-            let low = _mm512_srlv_epi64(words[word], splat(bit));
-            *row = _mm512_or_si512(low, _mm512_sllv_epi64(words[word + 1], splat(64 - bit)));
-        }
-        Signs(rows)
-    }
+/// A scalar times a table's point, as the addends that make it up.
+#[derive(Clone, Copy)]
+pub struct Multiple<'a, const BLOCKS: usize> {
+    addends: &'a [Addend],
+    /// By block and column. With three columns to spare, a block's picks are one vector.
+    picks: [[Pick; 16]; BLOCKS],
 }
 
-/// What one block contributes to one column: where each lane's addend is in its table, and the
-/// lanes that subtract theirs.
-#[derive(Clone, Copy, Default)]
-struct Pick {
-    places: [u16; LANES],
-    negative: Mask,
+/// An odd scalar as rows of signs: bit c of a row is set if its term in column c is a plus.
+#[inline(always)]
+fn signs(&[w0, w1, w2, w3]: &Words) -> [u16; ROWS] {
+    // With b = (n + 2^260 - 1) / 2, n is the sum of (2 b_i - 1) 2^i. For an odd n that b is
+    // n + 2^260, shifted right by one.
+    let words = [w0, w1, w2, w3, 1 << 4].map(u128::from);
+    let mut rows = [0; ROWS];
+    for (r, row) in rows.iter_mut().enumerate() {
+        let (word, bit) = ((r * COLUMNS + 1) / 64, (r * COLUMNS + 1) % 64);
+        *row = ((words[word + 1] << 64 | words[word]) >> bit) as u16;
+    }
+    rows
 }
 
 impl<const BLOCKS: usize> Table<BLOCKS> {
@@ -59,8 +53,7 @@ impl<const BLOCKS: usize> Table<BLOCKS> {
     const SUMS: usize = 1 << (Self::TEETH - 1);
 
     /// A table for each of the first `count` lanes.
-    #[target_feature(enable = "avx512dq,avx512ifma")]
-    pub fn build(mut point: Point, count: usize) -> Vec<Self> {
+    pub fn build<F: Field>(mut point: Point<F>, count: usize) -> Vec<Self> {
         let mut rows = [point; ROWS];
         for row in &mut rows[1..] {
             (0..COLUMNS).for_each(|_| point.double());
@@ -80,70 +73,88 @@ impl<const BLOCKS: usize> Table<BLOCKS> {
             }
         }
         let addends = Vec::from_iter(Affine::all(&sums).map(|sum| sum.addends()));
-        (0..count).map(|lane| Table(addends.iter().map(|all| all[lane]).collect())).collect()
+        let table = |lane| {
+            Table(addends.iter().map(|parts| parts.each_ref().map(|x| x.residue(lane))).collect())
+        };
+        (0..count).map(table).collect()
     }
 
-    #[target_feature(enable = "avx512dq,avx512ifma")]
-    fn picks(signs: &Signs) -> [[Pick; BLOCKS]; COLUMNS] {
-        let mut picks = [[Pick::default(); BLOCKS]; COLUMNS];
-        for (column, picks) in picks.iter_mut().enumerate() {
-            for (block, pick) in picks.iter_mut().enumerate() {
-                let minus = |tooth| {
-                    _mm512_testn_epi64_mask(signs.0[tooth * BLOCKS + block], splat(1 << column))
-                };
-                let negative = minus(Self::TEETH - 1);
-                let mut place = splat(0);
-                for tooth in 0..Self::TEETH - 1 {
-                    place = _mm512_mask_or_epi64(place, minus(tooth), place, splat(1 << tooth));
+    /// The scalar must be odd.
+    #[inline(always)]
+    pub fn times(&self, scalar: &Words) -> Multiple<'_, BLOCKS> {
+        let rows = signs(scalar);
+        let mut picks = [[0; 16]; BLOCKS];
+        for (block, picks) in picks.iter_mut().enumerate() {
+            let minus = !rows[ROWS - BLOCKS + block];
+            let mut mark = |columns: u16, bit: usize| {
+                for (column, pick) in picks.iter_mut().enumerate() {
+                    *pick |= Pick::from(columns & 1 << column != 0) << bit;
                 }
+            };
+            mark(minus, 0);
+            for tooth in 0..Self::TEETH - 1 {
                 // Subtracting a sum turns all its signs.
-                place =
-                    _mm512_mask_xor_epi64(place, !negative, place, splat(Self::SUMS as u64 - 1));
-                place = _mm512_add_epi64(place, splat((block * Self::SUMS) as u64));
-                *pick = Pick { places: cast(_mm512_cvtepi64_epi16(place)), negative };
+                mark(rows[tooth * BLOCKS + block] ^ minus, tooth + 1);
             }
+            picks.iter_mut().for_each(|pick| *pick |= (2 * block * Self::SUMS) as Pick);
         }
-        picks
+        Multiple { addends: &self.0, picks }
     }
 }
 
-impl Pick {
-    #[inline]
-    fn addends<'a>(&self, tables: &[&'a [Addend]; LANES]) -> [&'a Addend; LANES] {
-        array::from_fn(|lane| &tables[lane][usize::from(self.places[lane])])
+impl<const BLOCKS: usize> Multiple<'_, BLOCKS> {
+    #[inline(always)]
+    fn addend(&self, block: usize, column: usize) -> &Addend {
+        &self.addends[usize::from(self.picks[block][column] >> 1)]
     }
 
-    /// An addend lies across two cache lines.
-    #[inline]
-    #[target_feature(enable = "avx512dq,avx512ifma")]
-    fn prefetch(&self, tables: &[&[Addend]; LANES]) {
-        for addend in self.addends(tables) {
-            _mm_prefetch::<_MM_HINT_T0>((&raw const addend[0][0]).cast());
-            _mm_prefetch::<_MM_HINT_T0>((&raw const addend[2][3]).cast());
-        }
+    #[inline(always)]
+    fn add_to<F: Field>(
+        sum: &mut Point<F>,
+        lanes: &[&Self; MAX_LANES],
+        block: usize,
+        column: usize,
+    ) {
+        let addends = each_lane::<F, _>(|lane| lanes[lane].addend(block, column));
+        sum.add(&addends, mask::<F>(|lane| lanes[lane].picks[block][column] & 1 == 1));
     }
 }
 
-/// In each lane, `s` times the base's point plus `k` times the key's.
-#[target_feature(enable = "avx512dq,avx512ifma")]
-pub fn combine(s: &Signs, base: &BaseTable, k: &Signs, keys: &[&KeyTable; LANES]) -> Point {
-    let (base, keys) = ([&*base.0; LANES], keys.map(|table| &*table.0));
+/// In each lane, a multiple of the base point plus a multiple of a key.
+pub fn combine<F: Field>(terms: &[(Multiple<BASE_BLOCKS>, Multiple<KEY_BLOCKS>)]) -> Point<F> {
+    // Spare lanes repeat the first.
+    let terms = each_lane::<F, _>(|lane| terms.get(lane).unwrap_or(&terms[0]));
+    let (bases, keys) = (terms.map(|term| &term.0), terms.map(|term| &term.1));
     // A key's table is rarely in cache, so its addends are fetched a column ahead.
-    let from_keys = KeyTable::picks(k);
-    from_keys[COLUMNS - 1].iter().for_each(|pick| pick.prefetch(&keys));
-    let from_base = BaseTable::picks(s);
-    let mut sum = Point::IDENTITY;
+    let fetch = |block, column| {
+        keys[..F::LANES].iter().for_each(|key| prefetch(key.addend(block, column)));
+    };
+    (0..KEY_BLOCKS).for_each(|block| fetch(block, COLUMNS - 1));
+    let mut sum = Point::identity();
     for column in (0..COLUMNS).rev() {
-        for pick in &from_base[column] {
-            sum.add(pick.addends(&base), pick.negative);
+        for block in 0..BASE_BLOCKS {
+            Multiple::add_to(&mut sum, &bases, block, column);
         }
-        for (pick, next) in from_keys[column].iter().zip(&from_keys[column.saturating_sub(1)]) {
-            next.prefetch(&keys);
-            sum.add(pick.addends(&keys), pick.negative);
+        for block in 0..KEY_BLOCKS {
+            fetch(block, column.saturating_sub(1));
+            Multiple::add_to(&mut sum, &keys, block, column);
         }
         if column > 0 {
             sum.double();
         }
     }
     sum
+}
+
+/// An addend lies across two cache lines. Stable Rust has no such hint for other processors.
+#[inline(always)]
+#[cfg_attr(target_arch = "x86_64", expect(unsafe_code))]
+#[cfg_attr(not(target_arch = "x86_64"), expect(unused_variables))]
+fn prefetch(addend: &Addend) {
+    #[cfg(target_arch = "x86_64")]
+    for word in [&addend[0][0], &addend[2][3]] {
+        use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
+        // SAFETY: every x86-64 processor has SSE.
+        unsafe { _mm_prefetch::<_MM_HINT_T0>((&raw const *word).cast()) }
+    }
 }

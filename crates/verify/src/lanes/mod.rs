@@ -1,4 +1,4 @@
-//! Eight signatures side by side, on AVX-512 IFMA.
+//! Signatures side by side, in as many lanes as the processor has.
 //!
 //! ZIP-215 accepts (R, s) if s < L, R and the key A are points, and 8 (s B - k A - R) = 0, where
 //! k = SHA-512(R, A, message). Each lane computes s B - k A for its own signature, so a forgery
@@ -10,16 +10,18 @@ mod field;
 mod point;
 
 use std::array;
-use std::sync::OnceLock;
+use std::sync::{LazyLock, OnceLock};
 
 use bytemuck::must_cast as cast;
 use curve25519_dalek::{Scalar, constants::ED25519_BASEPOINT_COMPRESSED};
 use sha2::{Digest, Sha512};
 
-use self::comb::{BaseTable, KeyTable, Signs, Table};
-use self::field::{LANES, Mask, Words, mask};
+use self::comb::{BaseTable, KeyTable, Table};
+use self::field::{Field, MAX_LANES, Mask, Serial, Words, each_lane, has};
+#[cfg(target_arch = "x86_64")]
+pub use self::field::{avx2, ifma};
 use self::point::{Affine, Point};
-use crate::{Check, Key};
+use crate::{Check, Key, Verify};
 
 /// L, the order of the base point B.
 const ORDER: Words = [0x5812631a5cf5d3ed, 0x14def9dea2f79cd6, 0, 1 << 60];
@@ -27,82 +29,75 @@ const ORDER: Words = [0x5812631a5cf5d3ed, 0x14def9dea2f79cd6, 0, 1 << 60];
 /// Multiples of -A, built at the key's first check. `None` if the key is not a point.
 pub type LazyTable = OnceLock<Option<KeyTable>>;
 
-/// Exists only on a processor that can run it.
-pub struct Verifier {
-    /// The places of the checks that get as far as the equation.
-    candidates: Vec<usize>,
-    /// s B - k A, for each group of eight candidates.
-    points: Vec<Point>,
+static BASE: LazyLock<BaseTable> = LazyLock::new(|| {
+    let (base, _) = Point::<Serial>::decode(&[cast(ED25519_BASEPOINT_COMPRESSED.0)]);
+    Table::build(base, 1).remove(0)
+});
+
+/// One lane, for any processor with 64-bit words in the order of a signature's bytes.
+pub fn serial() -> Option<Verify> {
+    cfg!(all(target_pointer_width = "64", target_endian = "little")).then_some(verify::<Serial>)
 }
 
-fn supported() -> bool {
-    is_x86_feature_detected!("avx512dq") && is_x86_feature_detected!("avx512ifma")
-}
-
-impl Verifier {
-    pub fn detect() -> Option<Verifier> {
-        supported().then(|| Verifier { candidates: Vec::new(), points: Vec::new() })
+/// Sets the verdicts of the checks that hold.
+fn verify<F: Field>(checks: &[Check], verdicts: &mut [bool]) {
+    // Empty lanes cost as much as full ones.
+    if F::LANES > 1 && checks.len() == 1 {
+        return verify::<Serial>(checks, verdicts);
     }
-
-    /// Sets the verdicts of the checks that hold.
-    #[expect(unsafe_code)]
-    pub fn verify(&mut self, checks: &[Check], verdicts: &mut [bool]) {
-        // SAFETY: `detect`, the only constructor, saw that the processor has these features.
-        unsafe { self.verify_in_lanes(checks, verdicts) }
-    }
-
-    #[target_feature(enable = "avx512dq,avx512ifma")]
-    fn verify_in_lanes(&mut self, checks: &[Check], verdicts: &mut [bool]) {
-        build_missing_tables(checks);
-        self.candidates.clear();
-        self.candidates.extend((0..checks.len()).filter(|&i| {
-            let s = halves(&checks[i])[1];
-            table(checks[i].key).is_some() && s.iter().rev().lt(ORDER.iter().rev())
-        }));
-        let groups = self.candidates.chunks(LANES);
-        self.points.clear();
-        self.points.extend(groups.clone().map(|group| expected_r(checks, group)));
-        for ((group, point), affine) in groups.zip(&self.points).zip(Affine::all(&self.points)) {
-            let (claimed, expected) = (fill(group, |&i| halves(&checks[i])[0]), affine.encode());
-            let mut holds = mask(|lane| claimed[lane] == expected[lane]);
-            if holds != Mask::MAX {
-                let (r, is_point) = Point::decode(&claimed);
-                holds = is_point & point.plus(&r.negate(Mask::MAX)).has_small_order();
-            }
-            for (lane, &i) in group.iter().enumerate() {
-                verdicts[i] = holds >> lane & 1 == 1;
-            }
+    build_missing_tables::<F>(checks);
+    let candidates = Vec::from_iter((0..checks.len()).filter(|&i| {
+        let s = halves(&checks[i])[1];
+        table(checks[i].key).is_some() && s.iter().rev().lt(ORDER.iter().rev())
+    }));
+    let groups = candidates.chunks(F::LANES);
+    let points = Vec::from_iter(groups.clone().map(|group| expected_r::<F>(checks, group)));
+    for ((group, point), affine) in groups.zip(&points).zip(Affine::all(&points)) {
+        let claimed = fill::<F, _>(group, |&i| halves(&checks[i])[0]);
+        let mut holds = Mask::MAX;
+        if (0..group.len()).any(|lane| claimed[lane] != affine.encode(lane)) {
+            let (r, is_point) = Point::decode(&claimed);
+            holds = is_point & point.plus(&r.negate(Mask::MAX)).has_small_order();
+        }
+        for (lane, &i) in group.iter().enumerate() {
+            verdicts[i] = has(holds, lane);
         }
     }
 }
 
 /// s B - k A, for the checks whose places are in `group`.
-#[target_feature(enable = "avx512dq,avx512ifma")]
-fn expected_r(checks: &[Check], group: &[usize]) -> Point {
-    static BASE: OnceLock<BaseTable> = OnceLock::new();
-    let base = BASE.get_or_init(|| {
-        let (base, _) = Point::decode(&[cast(ED25519_BASEPOINT_COMPRESSED.0); LANES]);
-        Table::build(base, 1).remove(0)
-    });
-    let keys = fill(group, |&i| table(checks[i].key).expect("a candidate's key is a point"));
-    let s = fill(group, |&i| made_odd(halves(&checks[i])[1]));
-    let k = fill(group, |&i| made_odd(challenge(&checks[i])));
-    comb::combine(&Signs::of(&s), base, &Signs::of(&k), &keys)
+fn expected_r<F: Field>(checks: &[Check], group: &[usize]) -> Point<F> {
+    let mut terms = Vec::with_capacity(group.len());
+    for check in group.iter().map(|&i| &checks[i]) {
+        let key = table(check.key).expect("a candidate's key is a point");
+        let (s, k) = (made_odd(halves(check)[1]), made_odd(challenge(check)));
+        F::with_features(
+            #[inline(always)]
+            || terms.push((BASE.times(&s), key.times(&k))),
+        );
+    }
+    comb::combine(&terms)
 }
 
-#[target_feature(enable = "avx512dq,avx512ifma")]
-fn build_missing_tables(checks: &[Check]) {
+fn build_missing_tables<F: Field>(checks: &[Check]) {
     let keys = checks.iter().map(|check| check.key);
     let mut missing = Vec::from_iter(keys.filter(|key| key.table.get().is_none()));
     missing.sort_unstable_by_key(|&key| &raw const *key);
     missing.dedup_by_key(|key| &raw const **key);
-    for group in missing.chunks(LANES) {
-        let (points, is_point) = Point::decode(&fill(group, |key| cast(key.bytes)));
-        let tables = Table::build(points.negate(Mask::MAX), group.len());
-        for (lane, (key, table)) in group.iter().zip(tables).enumerate() {
-            // Another thread may have got there first, with the same table.
-            key.table.get_or_init(|| (is_point >> lane & 1 == 1).then_some(table));
+    for group in missing.chunks(F::LANES) {
+        match group {
+            [_] => build_tables::<Serial>(group),
+            _ => build_tables::<F>(group),
         }
+    }
+}
+
+fn build_tables<F: Field>(keys: &[&Key]) {
+    let (points, is_point) = Point::<F>::decode(&fill::<F, _>(keys, |key| cast(key.bytes)));
+    let tables = Table::build(points.negate(Mask::MAX), keys.len());
+    for (lane, (key, table)) in keys.iter().zip(tables).enumerate() {
+        // Another thread may have got there first, with the same table.
+        key.table.get_or_init(|| has(is_point, lane).then_some(table));
     }
 }
 
@@ -133,12 +128,7 @@ fn made_odd(scalar: Words) -> Words {
     })
 }
 
-/// A value for each of one to eight items. Spare lanes repeat the first.
-#[inline]
-fn fill<I, T: Copy>(group: &[I], value: impl Fn(&I) -> T) -> [T; LANES] {
-    let mut lanes = [value(&group[0]); LANES];
-    for (lane, item) in lanes.iter_mut().zip(group).skip(1) {
-        *lane = value(item);
-    }
-    lanes
+/// A number for each item, in a lane of its own. Spare lanes repeat the first.
+fn fill<F: Field, T>(group: &[T], number: impl Fn(&T) -> Words) -> [Words; MAX_LANES] {
+    each_lane::<F, _>(|lane| number(group.get(lane).unwrap_or(&group[0])))
 }

@@ -1,139 +1,125 @@
-//! Points of the curve -x^2 + y^2 = 1 + d x^2 y^2, eight at once.
+//! Points of the curve -x^2 + y^2 = 1 + d x^2 y^2, one in each lane.
 //!
 //! The formulas are those of Hisil, Wong, Carter and Dawson (2008). They are complete: any two
 //! points of the curve add correctly, and Z is never zero.
 
-use super::field::{LANES, Loose, Mask, Tight, Words, invert_all, mask};
+use super::field::{Field, Loose, MAX_LANES, Mask, ONE, Words, ZERO, has, invert_all, mask};
 
 /// -121665 / 121666
-const D: Tight = Tight::constant([
-    0x34dca135978a3,
-    0x1a8283b156ebd,
-    0x5e7a26001c029,
-    0x739c663a03cbb,
-    0x52036cee2b6ff,
-]);
-const TWO_D: Tight = Tight::constant([
-    0x69b9426b2f159,
-    0x35050762add7a,
-    0x3cf44c0038052,
-    0x6738cc7407977,
-    0x2406d9dc56dff,
-]);
-const SQRT_MINUS_ONE: Tight = Tight::constant([
-    0x61b274a0ea0b0,
-    0xd5a5fc8f189d,
-    0x7ef5e9cbd0c60,
-    0x78595a6804c9e,
-    0x2b8324804fc1d,
-]);
+const D: Words = [0x75eb4dca135978a3, 0x00700a4d4141d8ab, 0x8cc740797779e898, 0x52036cee2b6ffe73];
+const TWO_D: Words =
+    [0xebd69b9426b2f159, 0x00e0149a8283b156, 0x198e80f2eef3d130, 0x2406d9dc56dffce7];
+const SQRT_MINUS_ONE: Words =
+    [0xc4ee1b274a0ea0b0, 0x2f431806ad2fe478, 0x2b4d00993dfbd7a7, 0x2b8324804fc1df0b];
 
 /// (x, y) = (X / Z, Y / Z), and T = X Y / Z. Each coordinate is no larger than one product.
 #[derive(Clone, Copy)]
-pub struct Point {
-    x: Loose,
-    y: Loose,
-    z: Loose,
-    t: Loose,
+pub struct Point<F: Field> {
+    x: F::Loose,
+    y: F::Loose,
+    z: F::Loose,
+    t: F::Loose,
 }
 
 /// A point with Z = 1.
-pub struct Affine {
-    x: Tight,
-    y: Tight,
+pub struct Affine<F> {
+    x: F,
+    y: F,
 }
 
 /// One point, in the form that is cheapest to add: y + x, y - x and 2 d x y.
 pub type Addend = [Words; 3];
 
-impl Point {
-    pub const IDENTITY: Point = Point {
-        x: Tight::ZERO.loose(),
-        y: Tight::ONE.loose(),
-        z: Tight::ONE.loose(),
-        t: Tight::ZERO.loose(),
-    };
+impl<F: Field> Point<F> {
+    pub fn identity() -> Self {
+        let (zero, one) = (F::splat(&ZERO).loose(), F::splat(&ONE).loose());
+        Point { x: zero, y: one, z: one, t: zero }
+    }
 
     /// The points, and which lanes held one. The rest get the identity, so that no lane is ever off
     /// the curve. As ZIP-215 requires, y may be p or more, and x may be a negative zero. Otherwise
     /// this is RFC 8032, section 5.1.3.
-    #[target_feature(enable = "avx512dq,avx512ifma")]
-    pub fn decode(encodings: &[Words; LANES]) -> (Point, Mask) {
-        let (y, one) = (Tight::load(encodings.each_ref()), Tight::ONE.loose());
+    pub fn decode(encodings: &[Words]) -> (Self, Mask) {
+        let (y, one) = (F::load(|lane| &encodings[lane]), F::splat(&ONE).loose());
         let u = y.square().sub(&one).tighten();
-        let v = y.times(&y).mul(&D).add(&one).tighten();
+        let v = y.times(&y).mul(&F::splat(&D)).add(&one).tighten();
         let v2 = v.times(&v);
         let uv3 = u.times(&v).times(&v2);
         let x = uv3.times(&uv3.times(&v2).times(&v2).pow_p58());
         let vx2 = v.mul(&x.times(&x));
         let (right, turned) = (vx2.sub(&u.loose()).is_zero(), vx2.add(&u.loose()).is_zero());
         let is_point = right | turned;
-        let x = x.replace(turned, &x.times(&SQRT_MINUS_ONE)).replace(!is_point, &Tight::ZERO);
-        let y = y.replace(!is_point, &Tight::ONE);
-        let residues = x.store();
-        let wrong_sign = mask(|lane| residues[lane][0] & 1 != encodings[lane][3] >> 63);
+        let x = x
+            .replace(turned, &x.times(&F::splat(&SQRT_MINUS_ONE)))
+            .replace(!is_point, &F::splat(&ZERO));
+        let y = y.replace(!is_point, &F::splat(&ONE));
+        let wrong_sign = mask::<F>(|lane| x.residue(lane)[0] & 1 != encodings[lane][3] >> 63);
         let point = Point { x: x.loose(), y: y.loose(), z: one, t: x.mul(&y) };
         (point.negate(wrong_sign), is_point)
     }
 
     /// Negates the lanes of `mask`.
-    #[target_feature(enable = "avx512dq,avx512ifma")]
-    pub fn negate(&self, mask: Mask) -> Point {
+    pub fn negate(&self, mask: Mask) -> Self {
         Point { x: self.x.negate(mask), t: self.t.negate(mask), ..*self }
     }
 
-    #[target_feature(enable = "avx512dq,avx512ifma")]
     pub fn double(&mut self) {
-        let (xx, yy) = (self.x.tighten().square(), self.y.tighten().square());
-        let zz = self.z.tighten().square();
-        let (g, h) = (yy.sub(&xx), yy.add(&xx));
-        let e = self.x.add(&self.y).tighten().square().sub(&h);
-        // The most products ever summed: four.
-        let f = zz.add(&zz).sub(&g);
-        self.complete(e, f, g, h);
+        F::with_features(
+            #[inline(always)]
+            || {
+                let (xx, yy) = (self.x.tighten().square(), self.y.tighten().square());
+                let zz = self.z.tighten().square();
+                let (g, h) = (yy.sub(&xx), yy.add(&xx));
+                let e = self.x.add(&self.y).tighten().square().sub(&h);
+                // The most products ever summed: four.
+                let f = zz.add(&zz).sub(&g);
+                self.complete(e, f, g, h);
+            },
+        )
     }
 
-    #[target_feature(enable = "avx512dq,avx512ifma")]
-    pub fn plus(&self, other: &Point) -> Point {
-        let a = self.y.sub(&self.x).tighten().mul(&other.y.sub(&other.x).tighten());
-        let b = self.y.add(&self.x).tighten().mul(&other.y.add(&other.x).tighten());
-        let c = self.t.tighten().mul(&other.t.tighten().times(&TWO_D));
-        let d = self.z.tighten().mul(&other.z.add(&other.z).tighten());
-        let mut sum = *self;
-        sum.complete(b.sub(&a), d.sub(&c), d.add(&c), b.add(&a));
-        sum
+    pub fn plus(&self, other: &Self) -> Self {
+        F::with_features(
+            #[inline(always)]
+            || {
+                let a = self.y.sub(&self.x).tighten().mul(&other.y.sub(&other.x).tighten());
+                let b = self.y.add(&self.x).tighten().mul(&other.y.add(&other.x).tighten());
+                let c = self.t.tighten().mul(&other.t.tighten().times(&F::splat(&TWO_D)));
+                let d = self.z.tighten().mul(&other.z.add(&other.z).tighten());
+                let mut sum = *self;
+                sum.complete(b.sub(&a), d.sub(&c), d.add(&c), b.add(&a));
+                sum
+            },
+        )
     }
 
     /// Adds each lane's addend, or in the lanes of `negative` subtracts it. This is `plus` where
     /// the other Z is 1, and most of a signature's cost.
-    #[target_feature(enable = "avx512dq,avx512ifma")]
-    pub fn add(&mut self, addends: [&Addend; LANES], negative: Mask) {
+    pub fn add(&mut self, addends: &[&Addend; MAX_LANES], negative: Mask) {
         // Negating a point swaps y + x with y - x.
-        let (mut sums, mut differences, mut products) =
-            ([&[0; 4]; LANES], [&[0; 4]; LANES], [&[0; 4]; LANES]);
-        for (lane, addend) in addends.into_iter().enumerate() {
-            let swap = usize::from(negative >> lane & 1);
-            (sums[lane], differences[lane], products[lane]) =
-                (&addend[swap], &addend[swap ^ 1], &addend[2]);
-        }
-        let a = self.y.sub(&self.x).tighten().mul(&Tight::load(differences));
-        let b = self.y.add(&self.x).tighten().mul(&Tight::load(sums));
-        let c = self.t.tighten().mul(&Tight::load(products)).negate(negative);
-        let d = self.z.add(&self.z);
-        self.complete(b.sub(&a), d.sub(&c), d.add(&c), b.add(&a));
+        let sums = |lane: usize| &addends[lane][usize::from(has(negative, lane))];
+        let differences = |lane: usize| &addends[lane][usize::from(!has(negative, lane))];
+        F::with_features(
+            #[inline(always)]
+            || {
+                let a = self.y.sub(&self.x).tighten().mul(&F::load(differences));
+                let b = self.y.add(&self.x).tighten().mul(&F::load(sums));
+                let c = self.t.tighten().mul(&F::load(|lane| &addends[lane][2])).negate(negative);
+                let d = self.z.add(&self.z);
+                self.complete(b.sub(&a), d.sub(&c), d.add(&c), b.add(&a));
+            },
+        )
     }
 
     /// Becomes (e / g, h / f), which is how both adding and doubling end.
-    #[inline]
-    #[target_feature(enable = "avx512dq,avx512ifma")]
-    fn complete(&mut self, e: Loose, f: Loose, g: Loose, h: Loose) {
+    #[inline(always)]
+    fn complete(&mut self, e: F::Loose, f: F::Loose, g: F::Loose, h: F::Loose) {
         let (e, f, g, h) = (e.tighten(), f.tighten(), g.tighten(), h.tighten());
         (self.x, self.y) = (e.mul(&f), g.mul(&h));
         (self.t, self.z) = (e.mul(&h), f.mul(&g));
     }
 
     /// The lanes in which eight times the point is the identity.
-    #[target_feature(enable = "avx512dq,avx512ifma")]
     pub fn has_small_order(mut self) -> Mask {
         self.double();
         self.double();
@@ -142,10 +128,9 @@ impl Point {
     }
 }
 
-impl Affine {
+impl<F: Field> Affine<F> {
     /// Divides out every Z, with one inversion in all.
-    #[target_feature(enable = "avx512dq,avx512ifma")]
-    pub fn all(points: &[Point]) -> impl Iterator<Item = Affine> {
+    pub fn all(points: &[Point<F>]) -> impl Iterator<Item = Self> {
         let mut inverses = Vec::from_iter(points.iter().map(|point| point.z.tighten()));
         invert_all(&mut inverses);
         points.iter().zip(inverses).map(|(point, inverse)| Affine {
@@ -154,20 +139,15 @@ impl Affine {
         })
     }
 
-    #[target_feature(enable = "avx512dq,avx512ifma")]
-    pub fn encode(&self) -> [Words; LANES] {
-        let mut encodings = self.y.store();
-        for (encoding, x) in encodings.iter_mut().zip(self.x.store()) {
-            encoding[3] |= x[0] << 63;
-        }
-        encodings
+    pub fn encode(&self, lane: usize) -> Words {
+        let mut encoding = self.y.residue(lane);
+        encoding[3] |= self.x.residue(lane)[0] << 63;
+        encoding
     }
 
-    #[target_feature(enable = "avx512dq,avx512ifma")]
-    pub fn addends(&self) -> [Addend; LANES] {
+    /// The three parts of each lane's [`Addend`].
+    pub fn addends(&self) -> [F; 3] {
         let (x, y) = (self.x.loose(), self.y.loose());
-        let (sums, differences) = (y.add(&x).tighten().store(), y.sub(&x).tighten().store());
-        let products = self.x.times(&self.y).times(&TWO_D).store();
-        std::array::from_fn(|lane| [sums[lane], differences[lane], products[lane]])
+        [y.add(&x).tighten(), y.sub(&x).tighten(), self.x.times(&self.y).times(&F::splat(&TWO_D))]
     }
 }
