@@ -48,3 +48,12 @@ To spare a busy replica, clients had just learned to wait on a handshake for as 
 connections heard from that replica. But a machine that loses power closes nothing. Once it was
 back and answering others, the dead handshake looked merely slow, and its vouchers sat for up to
 8 s after the hub was serving. Now signs of life stop counting once a later handshake is answered.
+
+## A stranger could keep a hub's door shut
+
+*Hostile review. Fixed by "Make silent callers give way at a hub's door".*
+
+A replica lets 1,024 callers shake hands at once, and gave each 5 s. So bare TCP connections that
+said nothing held every place: 3,500 of them delayed a provider's first receipt by 14.8 s, which in
+a failover breaks the promise of 10. Memory was bounded, which was all that the tests had asked.
+Now, when the porch is full, whoever has been on it longest makes way after 0.4 s.

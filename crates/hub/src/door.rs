@@ -7,7 +7,10 @@ use meterline_protocol::{
     hub::{Goodbye, Hello, Party},
 };
 use parking_lot::Mutex;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::{
+    sync::{Notify, OwnedSemaphorePermit, Semaphore},
+    time::sleep,
+};
 
 use crate::{Hub, Tuning};
 
@@ -15,9 +18,14 @@ use crate::{Hub, Tuning};
 /// turning clients away at once would only have them shake hands with each in turn.
 const PATIENCE: Duration = Duration::from_millis(300);
 
+/// How long a place on the porch is safe, however many are waiting for one.
+const GRACE: Duration = Duration::from_millis(400);
+
 pub struct Door {
     /// Places for those who have not said who they are, so that they cannot crowd out the rest.
     porch: Arc<Semaphore>,
+    /// Tells whoever has lingered there longest to make way.
+    porch_is_full: Notify,
     inside: Arc<Mutex<Inside>>,
 }
 
@@ -39,12 +47,23 @@ impl Door {
     pub fn new(tuning: &Tuning) -> Self {
         Self {
             porch: Arc::new(Semaphore::new(tuning.anonymous_connections)),
+            porch_is_full: Notify::new(),
             inside: Arc::default(),
         }
     }
 
     pub async fn place_on_porch(&self) -> OwnedSemaphorePermit {
+        if self.porch.available_permits() == 0 {
+            self.porch_is_full.notify_one();
+        }
         self.porch.clone().acquire_owned().await.expect("the porch is never closed")
+    }
+
+    /// Resolves when a caller who is slow to say hello must give up its place. Otherwise a
+    /// stranger could keep the door shut with connections that say nothing.
+    pub async fn must_make_way(&self) {
+        sleep(GRACE).await;
+        self.porch_is_full.notified().await;
     }
 
     fn enter(&self, party: Party, tuning: &Tuning) -> Option<Pass> {
@@ -112,6 +131,20 @@ mod tests {
     use meterline_protocol::ProviderId;
 
     use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn silent_callers_make_way_for_the_next() {
+        let door = Arc::new(Door::new(&Tuning { anonymous_connections: 10, ..Tuning::default() }));
+        let start = tokio::time::Instant::now();
+        for _ in 0..=30 {
+            let (place, door) = (door.place_on_porch().await, door.clone());
+            tokio::spawn(async move {
+                let _ = tokio::time::timeout(GRACE * 100, door.must_make_way()).await;
+                drop(place);
+            });
+        }
+        assert_eq!(start.elapsed(), GRACE * 3);
+    }
 
     #[test]
     fn each_cap_holds_and_leaving_makes_room() {

@@ -29,10 +29,12 @@ pub async fn run(
     porch: OwnedSemaphorePermit,
 ) {
     let mut frames = frame::Reader::new(MAX_REQUEST);
-    let Ok(Some((stream, pass))) = timeout(GREETING, greet(&hub, incoming, &mut frames)).await
-    else {
-        return;
+    let greeted = tokio::select! {
+        biased;
+        greeted = timeout(GREETING, Box::pin(greet(&hub, incoming, &mut frames))) => greeted,
+        () = hub.door.must_make_way() => return,
     };
+    let Ok(Some((stream, pass))) = greeted else { return };
     drop(porch);
     let client = Client::new(pass);
     let seat = (client.pass.party != Party::Anyone).then(|| desk.seat(&client));
