@@ -6,8 +6,10 @@
 //!               '---> genesis -> ledger <-> settle -> check (audit)
 //! ```
 //!
-//! `plan`, `traffic`, `tally` and `check` are pure. `run` takes one run through its stages.
+//! `plan`, `traffic`, `tally` and `check` are pure. `run` takes one run through its stages
+//! on this machine, and `apart` plays one part of a run that is spread over many.
 
+mod apart;
 mod check;
 mod display;
 mod faults;
@@ -27,12 +29,18 @@ mod time;
 mod traffic;
 mod workload;
 
-use std::path::PathBuf;
+use std::{
+    fs::File,
+    path::{Path, PathBuf},
+};
 
 use anyhow::{Context, Result};
 
-pub use crate::faults::{faulty_host, lose_unsynced};
-use crate::{run::Depth, seed::Seed, workload::Workload};
+pub use crate::{
+    apart::Part,
+    faults::{faulty_host, lose_unsynced},
+};
+use crate::{report::Report, run::Depth, seed::Seed, workload::Workload};
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct Options {
@@ -65,11 +73,7 @@ pub struct Options {
 /// must not be called on one.
 pub fn bench(options: &Options) -> Result<bool> {
     let workload = Workload::read(&options.file)?;
-    // A path that cannot be written should fail now, and not after the run.
-    let create = |path: &PathBuf| {
-        std::fs::File::create(path).with_context(|| format!("cannot write {}", path.display()))
-    };
-    let json = options.json.as_ref().map(create).transpose()?;
+    let json = options.json.as_deref().map(create).transpose()?;
     // Small enough to survive any JSON reader.
     let seed = Seed(options.seed.unwrap_or_else(|| rand::random::<u32>().into()));
     let run = |workload: &Workload, scale, depth| run::run(options, workload, seed, scale, depth);
@@ -77,8 +81,17 @@ pub fn bench(options: &Options) -> Result<bool> {
         true => limit::find(&workload, options.scale, run)?,
         false => run(&workload, options.scale, Depth::Full)?,
     };
+    publish(&report, json)
+}
+
+/// Called early: a path that cannot be written should fail before a run, and not after it.
+fn create(path: &Path) -> Result<File> {
+    File::create(path).with_context(|| format!("cannot write {}", path.display()))
+}
+
+fn publish(report: &Report, json: Option<File>) -> Result<bool> {
     if let Some(file) = json {
-        serde_json::to_writer_pretty(std::io::BufWriter::new(file), &report)?;
+        serde_json::to_writer_pretty(std::io::BufWriter::new(file), report)?;
     }
     print!("{report}");
     Ok(report.violations.is_empty())

@@ -4,14 +4,25 @@
 
 use std::{
     collections::BTreeMap,
+    convert::Infallible,
     fs::read_to_string,
+    ops::Range,
     path::{Path, PathBuf},
 };
 
+use borsh::{BorshDeserialize, BorshSerialize};
+use parking_lot::Mutex;
 use rustix::process::{Resource, getrlimit};
 use serde::Serialize;
+use tokio::time::sleep_until;
 
-use crate::workload::Workload;
+use crate::{
+    time::{Clock, MILLISECOND, Micros},
+    workload::Workload,
+};
+
+/// How often each process's CPU time and memory are read.
+const LOOK: Micros = 250 * MILLISECOND;
 
 /// Who runs on which cores.
 pub struct Cores {
@@ -132,6 +143,7 @@ pub fn temporary_disk() -> PathBuf {
 
 /// What one node used, over all the processes that it has been.
 #[derive(Clone, Copy, Debug, Default, Serialize)]
+#[derive(BorshSerialize, BorshDeserialize)]
 pub struct Usage {
     /// In the measured time.
     pub cpu_s: f64,
@@ -147,8 +159,25 @@ pub struct Usage {
 pub struct Meter(pub BTreeMap<String, Usage>);
 
 impl Meter {
+    /// Looks at the `processes` often, and in particular when the `measured` time starts and ends.
+    pub async fn follow(
+        meter: &Mutex<Self>,
+        clock: Clock,
+        measured: Range<Micros>,
+        processes: impl Fn() -> Vec<(String, u32)>,
+    ) -> Infallible {
+        let mut at = measured.start % LOOK;
+        loop {
+            sleep_until(clock.instant(at)).await;
+            for (name, pid) in processes() {
+                meter.lock().look(name, pid, measured.start < at && at <= measured.end);
+            }
+            at = if at < measured.end { measured.end.min(at + LOOK) } else { at + LOOK };
+        }
+    }
+
     /// `counts` says whether the time since the last look was measured.
-    pub fn look(&mut self, name: String, pid: u32, counts: bool) {
+    fn look(&mut self, name: String, pid: u32, counts: bool) {
         let Some((cpu_s, rss_gib)) = cpu_s(pid).zip(peak_gib(pid)) else { return };
         let usage = self.0.entry(name).or_default();
         if counts {

@@ -1,14 +1,21 @@
 //! Watches a hub from outside: when it seals, and how far it has got.
 
-use std::{collections::BTreeMap, ops::Range, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, convert::Infallible, ops::Range, sync::Arc, time::Duration};
 
+use borsh::{BorshDeserialize, BorshSerialize};
+use futures_util::future::join_all;
 use meterline_client::{Identity, Inquirer, Route};
 use meterline_protocol::{
     Epoch,
     hub::{Finding, Query, Status},
 };
+use parking_lot::Mutex;
+use tokio::sync::watch;
 
-use crate::time::{Clock, Micros};
+use crate::{
+    load::News,
+    time::{Clock, Micros},
+};
 
 const POLL: Duration = Duration::from_millis(50);
 const PATIENCE: Duration = Duration::from_secs(5);
@@ -36,10 +43,35 @@ impl Observer {
         self.until(|status| status.epoch > open).await;
         open
     }
+
+    /// Waits until all that has been receipted is in a posted root.
+    pub async fn next_root(&mut self) {
+        let epoch = self.next_seal().await;
+        self.until(|status| status.posted >= epoch).await;
+    }
+}
+
+/// Keeps `seals`, which are by hub, up to date for the hubs at `routes`, and tells the load.
+pub async fn watch_seals(
+    routes: impl Iterator<Item = &Arc<Route>>,
+    seals: &[Mutex<Seals>],
+    news: &watch::Sender<News>,
+    clock: Clock,
+) -> Infallible {
+    let watch = async |route: &Arc<Route>| {
+        let (hub, mut observer) = (usize::from(route.hub().0), Observer::new(route));
+        loop {
+            observer.until(|status| seals[hub].lock().note(status, clock)).await;
+            let seals = seals[hub].lock().0.values().cloned().collect();
+            news.send_modify(|news| news.seals[hub] = seals);
+        }
+    };
+    join_all(routes.map(watch)).await.remove(0)
 }
 
 /// For each epoch of one hub: from its seal to its root being ready, or for ever if it is not.
 #[derive(Clone, Default)]
+#[derive(BorshSerialize, BorshDeserialize)]
 pub struct Seals(pub BTreeMap<Epoch, Range<Micros>>);
 
 impl Seals {

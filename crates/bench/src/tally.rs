@@ -4,8 +4,9 @@
 //! A good voucher is counted as *due* when it is planned, and its wait when its receipt comes.
 //! So one that is shed, overtaken or never answered is left over: unserved, an endless wait.
 
-use std::{collections::VecDeque, ops::Range};
+use std::{collections::VecDeque, io, ops::Range};
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use hdrhistogram::Histogram;
 use serde::Serialize;
 
@@ -61,8 +62,27 @@ impl Waits {
     }
 }
 
+impl BorshSerialize for Waits {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let steps = self.0.iter_recorded().map(|it| (it.value_iterated_to(), it.count_at_value()));
+        BorshSerialize::serialize(&(self.0.sigfig(), steps.collect::<Vec<_>>()), writer)
+    }
+}
+
+impl BorshDeserialize for Waits {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (digits, steps) = <(u8, Vec<(u64, u64)>)>::deserialize_reader(reader)?;
+        let mut waits = Histogram::new(digits).map_err(io::Error::other)?;
+        for (wait, count) in steps {
+            waits.record_n(wait, count).map_err(io::Error::other)?;
+        }
+        Ok(Self(waits))
+    }
+}
+
 /// Of vouchers planned in the measured time, but `receipts` by when they came.
 #[derive(Clone)]
+#[derive(BorshSerialize, BorshDeserialize)]
 pub struct StreamTally {
     pub receipts: u64,
     pub due: u64,
@@ -81,7 +101,7 @@ impl StreamTally {
         self.due - self.waits.count()
     }
 
-    fn merge(&mut self, other: &Self) {
+    pub fn merge(&mut self, other: &Self) {
         self.receipts += other.receipts;
         self.due += other.due;
         self.unfunded += other.unfunded;
@@ -93,6 +113,7 @@ impl StreamTally {
 
 /// One second of the run, warm-up included.
 #[derive(Clone)]
+#[derive(BorshSerialize, BorshDeserialize)]
 pub struct Second {
     pub receipts: u64,
     pub due: u64,
@@ -101,6 +122,7 @@ pub struct Second {
 
 /// Of one hub's vouchers that were planned in one slot.
 #[derive(Clone, Copy, Default)]
+#[derive(BorshSerialize, BorshDeserialize)]
 struct Slot {
     due: u32,
     served: u32,
@@ -116,6 +138,7 @@ pub struct Place {
     pub planned: Micros,
 }
 
+#[derive(BorshSerialize, BorshDeserialize)]
 pub struct Tally {
     pub measured: Range<Micros>,
     pub streams: Vec<StreamTally>,

@@ -21,6 +21,10 @@ pub fn seconds(micros: Micros) -> f64 {
     micros as f64 / 1e6
 }
 
+pub fn unix_now() -> Micros {
+    SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_micros() as Micros
+}
+
 impl Workload {
     /// The run's time for one of the file's, which count from the end of the warm-up.
     pub(crate) fn time(&self, after_warmup_s: f64) -> Micros {
@@ -41,8 +45,14 @@ pub struct Clock {
 
 impl Clock {
     pub fn start() -> Self {
-        let unix = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
-        Self { zero: Instant::now(), zero_unix: unix.as_micros() as Micros }
+        Self { zero: Instant::now(), zero_unix: unix_now() }
+    }
+
+    /// One that starts at a date, which machines can agree on. It stands at 0 until then.
+    pub fn starting_at(zero_unix: Micros) -> Self {
+        let Self { zero: now, zero_unix: unix } = Self::start();
+        let apart = Duration::from_micros(zero_unix.abs_diff(unix));
+        Self { zero: if zero_unix > unix { now + apart } else { now - apart }, zero_unix }
     }
 
     pub fn now(&self) -> Micros {

@@ -3,6 +3,7 @@
 mod commands;
 mod demo;
 mod dev;
+mod fleet;
 mod node;
 mod process;
 mod report;
@@ -45,6 +46,12 @@ enum Command {
     Dev(dev::Args),
     /// Run a workload against a local cluster, check every answer, and report
     Bench(meterline_bench::Options),
+    /// Play one part of a benchmark whose nodes and generators are on separate machines
+    #[command(subcommand)]
+    BenchPart(meterline_bench::Part),
+    /// Turn a fleet file into each node's folder, or add a hub to a running fleet
+    #[command(subcommand)]
+    Fleet(fleet::Command),
     /// Make a key, or show one's public half
     Keys(Reported<keys::Args>),
     /// Move money on the ledger to another key
@@ -111,11 +118,9 @@ async fn run(Cli { network, command }: Cli) -> Result<ExitCode> {
     match command {
         Command::Demo => demo::run().await.map(done),
         Command::Dev(args) => dev::run(args).await.map(done),
-        Command::Bench(options) => {
-            let held =
-                tokio::task::spawn_blocking(move || meterline_bench::bench(&options)).await??;
-            Ok(if held { ExitCode::SUCCESS } else { ExitCode::FAILURE })
-        }
+        Command::Bench(options) => bench(move || meterline_bench::bench(&options)).await,
+        Command::BenchPart(part) => bench(move || part.play()).await,
+        Command::Fleet(command) => command.run(network).await.map(done),
         Command::Keys(it) => it.run(async |args| args.run()).await,
         Command::Transfer(it) => it.run(async |args| args.run(&network.client()?).await).await,
         Command::Deposit(it) => it.run(async |args| args.run(&network.client()?).await).await,
@@ -130,6 +135,12 @@ async fn run(Cli { network, command }: Cli) -> Result<ExitCode> {
         Command::Ledger(command) => command.ledger(Host::os).await.map(done),
         Command::FaultyNode(node) => node.run().await.map(done),
     }
+}
+
+/// The benchmark starts runtimes of its own, and says whether every promise held.
+async fn bench(run: impl FnOnce() -> Result<bool> + Send + 'static) -> Result<ExitCode> {
+    let held = tokio::task::spawn_blocking(run).await??;
+    Ok(if held { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
 
 /// The network file, read only by the commands that need it.

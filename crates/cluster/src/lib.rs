@@ -11,11 +11,13 @@
 //! ```
 
 mod fleet;
+mod founding;
 mod layout;
 mod node;
 mod plan;
 
 pub use fleet::Fleet;
-pub use layout::{Group, Layout, NodeId, found};
+pub use founding::{Founding, found};
+pub use layout::{Group, Layout, NodeId};
 pub use node::{Launch, Node};
 pub use plan::{HubPlan, Plan, Site};

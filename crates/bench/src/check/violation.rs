@@ -2,6 +2,7 @@
 
 use std::{collections::BTreeMap, fmt::Display};
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use serde::Serialize;
 
 /// One bug can break a promise millions of times. This many cases are kept, and all are counted.
@@ -9,6 +10,7 @@ const EXAMPLES: usize = 5;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 #[serde(rename_all = "snake_case")]
+#[derive(BorshSerialize, BorshDeserialize)]
 pub enum Promise {
     /// A receipt is signed by its hub, for the voucher that was sent (R2).
     ReceiptsVerify,
@@ -38,6 +40,7 @@ pub enum Promise {
 }
 
 #[derive(Clone, Debug, Serialize)]
+#[derive(BorshSerialize, BorshDeserialize)]
 pub struct Violation {
     pub promise: Promise,
     pub count: u64,
@@ -45,6 +48,7 @@ pub struct Violation {
 }
 
 #[derive(Clone, Debug, Default)]
+#[derive(BorshSerialize, BorshDeserialize)]
 pub struct Violations(BTreeMap<Promise, Violation>);
 
 impl Violations {

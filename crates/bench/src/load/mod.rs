@@ -1,7 +1,7 @@
 //! The load generator: open loop, on threads that share nothing they write.
 //!
 //! A pair belongs to one provider, so to one connection, so to one *shard*: a thread that signs,
-//! sends, checks and counts for its own connections. Shards' results add up, so they could as
+//! sends, checks and counts for its own connections. Shards' results add up, so they can as
 //! well be on different machines.
 
 mod alarm;
@@ -18,6 +18,7 @@ use std::{
 };
 
 use anyhow::{Context, Result};
+use borsh::{BorshDeserialize, BorshSerialize};
 use meterline_client::Route;
 use meterline_protocol::{Amount, Epoch};
 use tokio::sync::{oneshot, watch};
@@ -86,6 +87,7 @@ impl Progress {
 }
 
 /// What some shards saw.
+#[derive(BorshSerialize, BorshDeserialize)]
 pub struct Harvest {
     pub tally: Tally,
     /// By hub.
@@ -100,7 +102,7 @@ pub struct Harvest {
 }
 
 impl Harvest {
-    fn merge(mut self, other: Self) -> Self {
+    pub fn merge(mut self, other: Self) -> Self {
         self.tally.merge(other.tally);
         self.records.iter_mut().zip(other.records).for_each(|(ours, theirs)| ours.merge(theirs));
         self.epochs.iter_mut().zip(other.epochs).for_each(|(ours, new)| *ours = new.max(*ours));
@@ -144,7 +146,7 @@ impl Load {
 
 /// Deals the lines out so that the threads have equal work. A busy line batches, so its vouchers
 /// cost less each: the shape of that curve matters here, and its exact figures do not.
-fn deal(mut lines: Vec<Line>, threads: usize) -> Vec<Vec<Line>> {
+pub fn deal(mut lines: Vec<Line>, threads: usize) -> Vec<Vec<Line>> {
     let cost = |line: &Line| 1.0 + line.rate() + 10.0 * line.rate().min(1_000.0);
     lines.sort_by(|a, b| cost(b).total_cmp(&cost(a)));
     let mut hands: Vec<_> = (0..threads.min(lines.len())).map(|_| (0.0, Vec::new())).collect();

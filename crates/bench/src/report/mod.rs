@@ -4,7 +4,10 @@ mod text;
 
 use std::{collections::BTreeMap, path::Path, time::Duration};
 
-use meterline_protocol::{Amount, Epoch, HubId, ledger::Effect};
+use meterline_protocol::{
+    Amount, Epoch, HubId,
+    ledger::{Block, Effect},
+};
 use serde::Serialize;
 
 use crate::{
@@ -13,7 +16,6 @@ use crate::{
     load::Harvest,
     machine::{self, Cores, Meter, Usage},
     observe::Seals,
-    settle::Followed,
     tally::{Percentiles, StreamTally, Tally},
     time::{Clock, Micros, SECOND, seconds},
     workload::Workload,
@@ -32,12 +34,29 @@ pub struct Evidence<'a> {
     pub findings: Findings,
     /// By hub.
     pub seals: Vec<Seals>,
-    pub followed: &'a Followed,
+    pub blocks: &'a [Block],
     /// `None` if the run was not settled.
     pub final_claims: Option<Duration>,
-    pub faults: Vec<Span>,
+    pub faults: Vec<Struck>,
     pub meter: Meter,
     pub machine: Machine,
+}
+
+/// A fault, whoever dealt it.
+pub struct Struck {
+    pub what: String,
+    /// Those whose service it could disturb.
+    pub hubs: Vec<HubId>,
+    /// Its start and its end.
+    pub events: [Micros; 2],
+}
+
+impl Struck {
+    pub fn new(span: &Span, clock: Clock) -> Self {
+        let what = format!("{:?} {}", span.action, span.nodes.join(" "));
+        let events = [span.began, span.ended].map(|at| clock.of_instant(at));
+        Self { what, hubs: span.hubs.clone(), events }
+    }
 }
 
 /// Times are in seconds from the end of the warm-up, as in the workload.
@@ -67,6 +86,11 @@ pub struct Report {
     pub slow_downs: u64,
     pub machine: Machine,
     pub processes: BTreeMap<String, Usage>,
+    /// On separate machines: each hub's own figures, and what each part of the run was on.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub hubs: Vec<StreamReport>,
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub machines: BTreeMap<String, String>,
     pub duration_s: f64,
     /// Every run that `--find-limit` made. The last is this one.
     pub search: Vec<Try>,
@@ -88,7 +112,7 @@ pub struct StreamReport {
     pub bad: u64,
 }
 
-#[derive(Serialize)]
+#[derive(Default, Serialize)]
 pub struct Machine {
     pub processor: Option<String>,
     pub cores: usize,
@@ -199,6 +223,8 @@ impl Report {
             slow_downs: harvest.slow_downs,
             machine: Machine { generator_late_ms: Some(tally.lateness.percentiles(0)), ..machine },
             processes: meter.0,
+            hubs: Vec::new(),
+            machines: BTreeMap::new(),
             duration_s: workload.duration_s,
             search: Vec::new(),
             faults,
@@ -219,7 +245,7 @@ impl Report {
     }
 }
 
-fn stream(workload: &Workload, tally: &StreamTally) -> StreamReport {
+pub fn stream(workload: &Workload, tally: &StreamTally) -> StreamReport {
     let (&StreamTally { shed, unfunded, bad, .. }, unserved) = (tally, tally.unserved());
     let receipts_per_s = tally.receipts as f64 / workload.duration_s;
     let wait_ms = tally.waits.percentiles(unserved);
@@ -245,7 +271,7 @@ impl Evidence<'_> {
     /// The seals since the warm-up began.
     fn seal_reports(&self) -> Vec<SealReport> {
         let mut posted = BTreeMap::new();
-        for block in &self.followed.blocks {
+        for block in self.blocks {
             for entry in &block.entries {
                 if let Ok(Effect::RootPosted { hub, epoch }) = entry.outcome {
                     posted
@@ -269,17 +295,16 @@ impl Evidence<'_> {
     }
 
     fn fault_reports(&self) -> Vec<FaultReport> {
-        let events = |fault: &Span| [fault.began, fault.ended].map(|at| self.clock.of_instant(at));
         let outage = |hub: &HubId, event: Micros| {
             let faults = self.faults.iter().filter(|fault| fault.hubs.contains(hub));
-            let next = faults.flat_map(events).filter(|&other| other > event).min();
+            let next = faults.flat_map(|fault| fault.events).filter(|&other| other > event).min();
             self.harvest.tally.outage(hub.0.into(), event, next)
         };
-        let report = |fault: &Span| FaultReport {
-            what: format!("{:?} {}", fault.action, fault.nodes.join(" ")),
-            began_s: self.since_warmup(events(fault)[0]),
-            ended_s: self.since_warmup(events(fault)[1]),
-            outage_s: events(fault).map(|event| {
+        let report = |fault: &Struck| FaultReport {
+            what: fault.what.clone(),
+            began_s: self.since_warmup(fault.events[0]),
+            ended_s: self.since_warmup(fault.events[1]),
+            outage_s: fault.events.map(|event| {
                 fault
                     .hubs
                     .iter()

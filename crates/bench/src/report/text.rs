@@ -99,9 +99,13 @@ impl Report {
         let count = |count: u64| HumanCount(count).to_string();
         writeln!(f, "\n{:14} receipts/s  unserved   p50 ms      p99    p99.9      max", "")?;
         let streams = self.streams.iter().filter(|_| self.streams.len() > 1);
-        let streams = streams.map(|(name, s)| (&**name, s.receipts_per_s, s.unserved, s.wait_ms));
-        let all = ("all", self.receipts_per_s, self.unserved, self.wait_ms);
-        for (name, rate, unserved, waits) in streams.chain([all]) {
+        let streams =
+            streams.map(|(name, s)| (name.clone(), s.receipts_per_s, s.unserved, s.wait_ms));
+        let hubs = self.hubs.iter().enumerate().filter(|_| self.hubs.len() > 1);
+        let hubs =
+            hubs.map(|(at, s)| (format!("hub{at}"), s.receipts_per_s, s.unserved, s.wait_ms));
+        let all = ("all".into(), self.receipts_per_s, self.unserved, self.wait_ms);
+        for (name, rate, unserved, waits) in hubs.chain(streams).chain([all]) {
             writeln!(f, "{name:14}{:>11}{:>10}{waits}", count(rate as u64), count(unserved))?;
         }
         if self.sealing_receipts > 0 {

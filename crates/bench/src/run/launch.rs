@@ -4,14 +4,17 @@ use std::{path::Path, sync::Arc};
 
 use anyhow::Result;
 use meterline_cluster::{Fleet, Group, Launch, NodeId, Plan};
-use meterline_protocol::{AccountId, AccountIndex, Amount, HubId, ledger::GenesisAccount};
+use meterline_protocol::{
+    AccountId, AccountIndex, Amount, HubId,
+    ledger::{GenesisAccount, Terms},
+};
 use rayon::prelude::*;
 
 use crate::{faults, keys::Keys, machine::Cores, plan::Payer, workload::Workload};
 
 /// `payers` are by hub.
-pub fn plan(workload: &Workload, keys: &Keys, payers: &[Arc<[Payer]>]) -> Result<Plan> {
-    let mut plan = Plan::local(workload.hubs, workload.replicas)?;
+pub fn populate(mut plan: Plan, workload: &Workload, keys: &Keys, payers: &[Arc<[Payer]>]) -> Plan {
+    plan.terms = Terms::local();
     plan.epoch_ms = (workload.epoch_s * 1e3).round() as u64;
     // A hub must not run out of lease, or look dead, merely because its epochs are long.
     let (terms, times) = (&mut plan.terms, (workload.epoch_s / 120.0).ceil() as u32);
@@ -29,7 +32,7 @@ pub fn plan(workload: &Workload, keys: &Keys, payers: &[Arc<[Payer]>]) -> Result
         let spare = planned.accounts.iter().zip(payers.iter()).map(|(a, p)| (a.owner, p.top_up));
         plan.balances.extend(spare.filter(|(_, top_up)| *top_up > Amount::ZERO));
     }
-    Ok(plan)
+    plan
 }
 
 pub async fn start(workload: &Workload, plan: Plan, cores: &Cores, folder: &Path) -> Result<Fleet> {

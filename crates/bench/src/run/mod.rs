@@ -1,13 +1,12 @@
 //! One run: plans it, starts its fleet and its load, and hands them to [`stages`].
 
-mod launch;
+pub mod launch;
 mod stages;
 
 use std::{path::Path, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, bail, ensure};
-use meterline_client::ledger::Remote;
-use meterline_host::{Os, Tls};
+use meterline_cluster::Plan;
 use meterline_protocol::HubId;
 use rayon::prelude::*;
 use tempfile::TempDir;
@@ -33,7 +32,14 @@ use crate::{
 };
 
 /// How long anything may stand still, beyond its epochs and faults, before the run gives up on it.
-const PATIENCE: Duration = Duration::from_secs(120);
+pub const PATIENCE: Duration = Duration::from_secs(120);
+
+impl Workload {
+    /// How long an open epoch may take to become final.
+    pub(crate) fn patience(&self) -> Duration {
+        PATIENCE + Duration::from_secs_f64(2.0 * self.epoch_s)
+    }
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Depth {
@@ -113,7 +119,8 @@ impl Setting<'_> {
         });
         let (payers, lines): (Vec<_>, Vec<Vec<Line>>) = plans.unzip();
         let keys = Keys::new(workload, *seed);
-        let plan = launch::plan(workload, &keys, &payers)?;
+        let plan = Plan::local(workload.hubs, workload.replicas)?;
+        let plan = launch::populate(plan, workload, &keys, &payers);
         display.stage("starting the ledger and the hubs");
         let fleet = launch::start(workload, plan, cores, self.folder).await?;
         let (network, news) = (fleet.network(), watch::Sender::new(News::new(workload)));
@@ -127,9 +134,7 @@ impl Setting<'_> {
             drain: if *depth == Depth::Full { PATIENCE } else { Duration::from_secs(1) },
             progress: Progress::default(),
         });
-        let outage = Duration::from_secs_f64(workload.duration_s) + PATIENCE;
-        let ledger = Remote::with_patience(Arc::new(Tls::default()), Arc::new(Os), network, outage);
-        let settler = Settler::new(scene.clone(), Arc::new(ledger));
+        let settler = Settler::new(scene.clone(), network);
         let lines = lines.into_iter().flatten().collect();
         let load = Load::start(&scene, lines, self.threads, &cores.rest);
         let run = Run::new(self, &fleet, &scene, &settler, news);

@@ -8,15 +8,14 @@ use std::{
     time::{Duration, Instant},
 };
 
-use anyhow::{Context, Error, Result, anyhow};
+use anyhow::{Error, Result, anyhow};
 use futures_util::future::{join_all, maybe_done};
 use meterline_cluster::Fleet;
-use meterline_protocol::Epoch;
 use parking_lot::Mutex;
 use tokio::{
     select,
     sync::{oneshot, watch},
-    time::{sleep, sleep_until, timeout},
+    time::{sleep, sleep_until},
     try_join,
 };
 
@@ -26,14 +25,11 @@ use crate::{
     faults::{Injector, Span},
     load::{Harvest, Load, News, Scene},
     machine::{self, Meter},
-    observe::{Observer, Seals},
-    report::{Evidence, Machine, Report},
-    settle::{Claimants, Settler},
-    time::{Clock, MILLISECOND, Micros},
+    observe::{Observer, Seals, watch_seals},
+    report::{Evidence, Machine, Report, Struck},
+    settle::Settler,
+    time::Clock,
 };
-
-/// How often each process's CPU time and memory are read.
-const LOOK: Micros = 250 * MILLISECOND;
 
 pub struct Run<'a> {
     setting: &'a Setting<'a>,
@@ -79,7 +75,7 @@ impl<'a> Run<'a> {
             let _pinned = machine::Pinned::to(&self.setting.cores.rest);
             select! {
                 outcome = self.load_and_settle(load, &injector, clock) => outcome?,
-                never = self.watch_seals(clock) => match never {},
+                never = watch_seals(self.scene.routes.iter(), &self.seals, &self.news, clock) => match never {},
                 never = self.measure(clock) => match never {},
             }
         };
@@ -94,11 +90,7 @@ impl<'a> Run<'a> {
         load.ready().await?;
         if has_residents {
             display.stage("sealing the resident pairs");
-            let sealed = self.observers().map(|mut hub| async move {
-                let epoch = hub.next_seal().await;
-                hub.until(|status| status.posted >= epoch).await;
-            });
-            join_all(sealed).await;
+            join_all(self.observers().map(|mut hub| async move { hub.next_root().await })).await;
         }
         let injector = Injector::prepare(self.fleet, &workload.faults, seed.0).await?;
         if *depth == Depth::Full {
@@ -111,7 +103,7 @@ impl<'a> Run<'a> {
     /// Resolves if a node dies or nothing moves while the run is being prepared.
     async fn stall(&self) -> Error {
         let (mut done, mut since) = (0, Instant::now());
-        while since.elapsed() < 2 * self.patience() {
+        while since.elapsed() < 2 * self.setting.workload.patience() {
             sleep(Duration::from_millis(200)).await;
             if let Err(crash) = self.fleet.crashed() {
                 return crash;
@@ -131,7 +123,10 @@ impl<'a> Run<'a> {
         clock: Clock,
     ) -> Result<Outcome> {
         let (ended, last_epochs) = oneshot::channel();
-        let mut settling = pin!(maybe_done(self.settle(clock, last_epochs)));
+        let Setting { seed, display, .. } = self.setting;
+        let last_epochs = async { Ok(last_epochs.await?) };
+        let settling = self.settler.settle(clock, *seed, &self.news, last_epochs, display);
+        let mut settling = pin!(maybe_done(settling));
         let start = clock.instant(self.setting.workload.measured().start);
         let (harvest, faults) = select! {
             loaded = async { try_join!(self.load(load, clock), injector.run(start)) } => loaded?,
@@ -159,32 +154,6 @@ impl<'a> Run<'a> {
         load.finish().await
     }
 
-    /// Runs beside the load. `epochs` comes when that has ended: the last that each hub named.
-    async fn settle(
-        &self,
-        clock: Clock,
-        epochs: oneshot::Receiver<Vec<Epoch>>,
-    ) -> Result<(Chain, Duration)> {
-        let (settler, display) = (self.settler, &self.setting.display);
-        let mut claimants = Claimants::new(settler, self.setting.seed);
-        let last_roots = async {
-            let seen = settler.move_money(clock, &self.news).await?;
-            let epochs = epochs.await?;
-            display.stage("waiting for the last roots to be final");
-            let finality = timeout(self.patience(), settler.finality(&epochs, seen)).await;
-            finality.context("the last roots did not become final")?
-        };
-        select! {
-            finality = last_roots => finality?,
-            Err(error) = claimants.keep_claiming() => return Err(error.context("a claim failed")),
-        }
-        display.stage("claiming");
-        let began = Instant::now();
-        let claims = async { claimants.claim_all().await.map(|()| began.elapsed()) };
-        let (took, ()) = try_join!(claims, settler.withdraw())?;
-        Ok((settler.chain().await?, took))
-    }
-
     fn audit(&self, outcome: Outcome, clock: Clock, verifier: String) -> Report {
         let Setting { workload, seed, scale, cores, threads, folder, display, .. } = self.setting;
         let Outcome { mut harvest, faults, settled } = outcome;
@@ -207,46 +176,25 @@ impl<'a> Run<'a> {
             harvest,
             findings,
             seals: self.seals.iter().map(|seals| take(&mut *seals.lock())).collect(),
-            followed: &self.settler.followed.borrow(),
+            blocks: &self.settler.followed.borrow().blocks,
             final_claims,
-            faults,
+            faults: faults.iter().map(|span| Struck::new(span, clock)).collect(),
             meter: take(&mut self.meter.lock()),
             machine: Machine::new(cores, *threads, folder, verifier),
         })
     }
 
-    async fn watch_seals(&self, clock: Clock) -> Infallible {
-        let watch = |(hub, mut observer): (usize, Observer)| async move {
-            loop {
-                observer.until(|status| self.seals[hub].lock().note(status, clock)).await;
-                let seals = self.seals[hub].lock().0.values().cloned().collect();
-                self.news.send_modify(|news| news.seals[hub] = seals);
-            }
-        };
-        join_all(self.observers().enumerate().map(watch)).await.remove(0)
-    }
-
     /// Looks at every process, and in particular when the measured time starts and ends.
     async fn measure(&self, clock: Clock) -> Infallible {
-        let measured = self.setting.workload.measured();
-        let mut at = measured.start % LOOK;
-        loop {
-            sleep_until(clock.instant(at)).await;
+        let processes = || {
             let nodes = self.fleet.nodes().iter();
             let nodes = nodes.filter_map(|node| Some((node.id.to_string(), node.pid()?)));
-            for (name, pid) in nodes.chain([("generator".into(), std::process::id())]) {
-                self.meter.lock().look(name, pid, measured.start < at && at <= measured.end);
-            }
-            at = if at < measured.end { measured.end.min(at + LOOK) } else { at + LOOK };
-        }
+            nodes.chain([("generator".into(), std::process::id())]).collect()
+        };
+        Meter::follow(&self.meter, clock, self.setting.workload.measured(), processes).await
     }
 
     fn observers(&self) -> impl Iterator<Item = Observer> {
         self.scene.routes.iter().map(Observer::new)
-    }
-
-    /// How long an open epoch may take to become final.
-    fn patience(&self) -> Duration {
-        PATIENCE + Duration::from_secs_f64(2.0 * self.setting.workload.epoch_s)
     }
 }

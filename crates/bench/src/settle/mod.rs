@@ -10,23 +10,31 @@ use futures_util::{
     future::{try_join, try_join_all},
     stream,
 };
-use meterline_client::{Identity, Inquirer, ledger::Ledger};
+use meterline_client::{
+    Identity, Inquirer, Network,
+    ledger::{Ledger, Remote},
+};
+use meterline_host::{Os, Tls};
 use meterline_protocol::{
     AccountId, AccountIndex, Amount, Epoch, Height, HubId,
     hub::{Finding, Query},
     ledger::{Action, Block, HubInfo, MAX_BLOCK, PostedRoot},
 };
 use tokio::{
+    select,
     sync::watch,
-    time::{sleep_until, timeout_at},
+    time::{Instant, sleep_until, timeout, timeout_at},
 };
 
-pub use self::claims::Claimants;
+use self::claims::Claimants;
 use crate::{
     check::Chain,
+    display::Display,
     load::{News, Scene},
     observe::Observer,
     plan::Payer,
+    run,
+    seed::Seed,
     time::Clock,
 };
 
@@ -56,8 +64,39 @@ pub struct Settler {
 }
 
 impl Settler {
-    pub fn new(scene: Arc<Scene>, ledger: Arc<dyn Ledger>) -> Self {
-        Self { scene, ledger, followed: watch::Sender::default() }
+    pub fn new(scene: Arc<Scene>, network: &Network) -> Self {
+        let outage = Duration::from_secs_f64(scene.workload.duration_s) + run::PATIENCE;
+        let ledger = Remote::with_patience(Arc::new(Tls::default()), Arc::new(Os), network, outage);
+        Self { scene, ledger: Arc::new(ledger), followed: watch::Sender::default() }
+    }
+
+    /// Runs beside the load. `epochs` comes when that has ended: each hub's last with a receipt.
+    /// Gives the ledger once everyone is paid, and how long the last claims took.
+    pub async fn settle(
+        &self,
+        clock: Clock,
+        seed: Seed,
+        news: &watch::Sender<News>,
+        epochs: impl Future<Output = Result<Vec<Epoch>>>,
+        display: &Display,
+    ) -> Result<(Chain, Duration)> {
+        let mut claimants = Claimants::new(self, seed);
+        let last_roots = async {
+            let seen = self.move_money(clock, news).await?;
+            let epochs = epochs.await?;
+            display.stage("waiting for the last roots to be final");
+            let finality = timeout(self.scene.workload.patience(), self.finality(&epochs, seen));
+            finality.await.context("the last roots did not become final")?
+        };
+        select! {
+            finality = last_roots => finality?,
+            Err(error) = claimants.keep_claiming() => return Err(error.context("a claim failed")),
+        }
+        display.stage("claiming");
+        let began = Instant::now();
+        let claims = async { claimants.claim_all().await.map(|()| began.elapsed()) };
+        let (took, ()) = try_join(claims, self.withdraw()).await?;
+        Ok((self.chain().await?, took))
     }
 
     /// Reads every block as it is made, since the ledger keeps only the recent ones.
@@ -84,7 +123,7 @@ impl Settler {
     }
 
     /// Makes the top-ups and withdrawal requests, each at its time. Gives the last one's block.
-    pub async fn move_money(&self, clock: Clock, news: &watch::Sender<News>) -> Result<Height> {
+    async fn move_money(&self, clock: Clock, news: &watch::Sender<News>) -> Result<Height> {
         let streams = 0..self.scene.workload.streams.len();
         let streams = self.hubs().flat_map(|hub| streams.clone().map(move |stream| (hub, stream)));
         let top_ups = streams.map(|(hub, stream)| self.top_up(hub, stream, clock, news));
@@ -133,7 +172,7 @@ impl Settler {
     }
 
     /// Waits until each hub has a final root for its epoch in `epochs` that has `seen` this block.
-    pub async fn finality(&self, epochs: &[Epoch], seen: Height) -> Result<()> {
+    async fn finality(&self, epochs: &[Epoch], seen: Height) -> Result<()> {
         let is_final = |followed: &Followed| {
             epochs.iter().enumerate().all(|(hub, &epoch)| {
                 followed
@@ -146,7 +185,7 @@ impl Settler {
     }
 
     /// Takes out what the hubs' newest final roots have released.
-    pub async fn withdraw(&self) -> Result<()> {
+    async fn withdraw(&self) -> Result<()> {
         try_join_all(self.hubs().map(|hub| self.withdraw_from(hub))).await.map(drop)
     }
 
@@ -170,7 +209,7 @@ impl Settler {
     }
 
     /// Everything that the checker needs from the ledger, as of now.
-    pub async fn chain(&self) -> Result<Chain> {
+    async fn chain(&self) -> Result<Chain> {
         let hubs = self.ledger.hubs().await?;
         let tip = self.ledger.reach(Height(0)).await?.0 as usize;
         let mut followed = self.followed.subscribe();

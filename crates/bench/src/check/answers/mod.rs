@@ -10,6 +10,7 @@ use std::{
     sync::Arc,
 };
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use foldhash::HashMap;
 use meterline_protocol::{AccountIndex, Amount, Epoch, ProviderId, Refusal, Statement, Submission};
 
@@ -74,6 +75,7 @@ pub enum Verdict {
 
 /// A pair's total at some time in an epoch. The highest for an epoch is what its root must hold.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(BorshSerialize, BorshDeserialize)]
 pub struct Change {
     pub provider: ProviderId,
     pub epoch: Epoch,
@@ -83,6 +85,7 @@ pub struct Change {
 
 /// What only the whole run can judge, for one hub.
 #[derive(Default)]
+#[derive(BorshSerialize, BorshDeserialize)]
 pub struct Record {
     pub violations: Violations,
     pub(super) changes: Vec<Vec<Change>>,

@@ -2,6 +2,7 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use meterline_protocol::{
     Amount, Root,
     ledger::{Block, Effect},
@@ -21,6 +22,7 @@ const TRANSACTION_BYTES: u64 = 32 << 10;
 
 /// The ledger, once everything is settled.
 #[derive(Clone, Default)]
+#[derive(BorshSerialize, BorshDeserialize)]
 pub struct Chain {
     /// All since genesis.
     pub blocks: Vec<Block>,

@@ -1,0 +1,156 @@
+//! One report from the files of all parts. It refuses a set that is not whole.
+
+use std::{
+    collections::BTreeMap,
+    mem::take,
+    path::{Path, PathBuf},
+};
+
+use anyhow::{Context, Result, ensure};
+use meterline_protocol::HubId;
+use rayon::prelude::*;
+use serde::Deserialize;
+
+use super::{
+    Setting, Share,
+    notes::{Notes, Seen, Settlement},
+};
+use crate::{
+    check::{self, Findings, Promise},
+    load::Harvest,
+    machine::{self, Meter},
+    report::{self, Evidence, Machine, Report, Struck},
+    time::{Clock, Micros, SECOND, micros},
+};
+
+/// What the parts saw, sorted by kind.
+struct Gathered {
+    start: Micros,
+    loads: BTreeMap<Share, Harvest>,
+    settlement: Settlement,
+    meter: Meter,
+    machines: BTreeMap<String, String>,
+    /// The first hub replica's.
+    machine: Machine,
+}
+
+pub fn merge(setting: &Setting, parts: &[PathBuf], faults: Option<&Path>) -> Result<Report> {
+    let Setting { workload, seed, scale, .. } = setting;
+    let Gathered { start, loads, settlement, meter, machines, machine } = gather(setting, parts)?;
+    let faults = read_faults(setting, faults, start)?;
+    let mut hubs = Vec::new();
+    for hub in 0..workload.hubs {
+        let shares: Vec<_> = loads.iter().filter(|(share, _)| share.hub == hub).collect();
+        let is_whole = shares.iter().all(|(share, _)| usize::from(share.of) == shares.len());
+        let totals = shares.iter().map(|(_, harvest)| harvest.tally.total());
+        let total = totals.filter(|_| is_whole).reduce(|mut total, other| {
+            total.merge(&other);
+            total
+        });
+        let total = total.with_context(|| format!("a generator's file of hub {hub} is missing"))?;
+        hubs.push(report::stream(workload, &total));
+    }
+    let mut harvest = loads.into_values().reduce(Harvest::merge).expect("there is a hub");
+    let findings = audit(setting, &mut harvest, &settlement);
+    let mut report = Report::new(Evidence {
+        workload,
+        seed: seed.0,
+        scale: *scale,
+        clock: Clock::starting_at(start),
+        harvest,
+        findings,
+        final_claims: settlement.final_claims(),
+        seals: settlement.seals,
+        blocks: &settlement.blocks,
+        faults,
+        meter,
+        machine: Machine { verifier: settlement.verifier, ..machine },
+    });
+    let watched = report.processes.keys().filter(|name| name.starts_with("hub")).count();
+    if watched < usize::from(workload.hubs) * usize::from(workload.replicas) {
+        (report.cpu_us_per_receipt, report.rss_gib_max) = (None, None);
+    }
+    Ok(Report { hubs, machines, ..report })
+}
+
+fn audit(setting: &Setting, harvest: &mut Harvest, settlement: &Settlement) -> Findings {
+    let records = take(&mut harvest.records);
+    let trouble = match (&settlement.settled, harvest.unanswered) {
+        (Ok((chain, _)), 0) => return check::audit(&setting.payers(), records, chain),
+        (Err(trouble), 0) => trouble.clone(),
+        // No root could be held against receipts that are missing.
+        (_, count) => format!("{count} vouchers never had an answer"),
+    };
+    let mut findings = Findings::unsettled(records);
+    findings.violations.add(Promise::TheFleetKeepsGoing, trouble);
+    findings
+}
+
+fn gather(setting: &Setting, parts: &[PathBuf]) -> Result<Gathered> {
+    let mut parts = parts.par_iter().map(|path| Notes::read(path)).collect::<Result<Vec<_>>>()?;
+    parts.sort_by(|a, b| a.name.cmp(&b.name));
+    let (mut loads, mut machines, mut settlement) = (BTreeMap::new(), BTreeMap::new(), None);
+    let (first_start, mut meter) = (parts[0].start, Meter::default());
+    let pinning = "none, on separate machines".into();
+    let mut machine = Machine { pinning, optimised: !cfg!(debug_assertions), ..Machine::default() };
+    for Notes { digest, start, name, usage, processor, cores, seen } in parts {
+        ensure!(
+            (digest, start) == (setting.digest, first_start),
+            "{name} had another workload, fleet file, seed, scale or start"
+        );
+        ensure!(meter.0.insert(name.clone(), usage).is_none(), "{name} is given twice");
+        let described = format!("{}, {cores} cores", processor.as_deref().unwrap_or("unknown"));
+        match seen {
+            Seen::Load { share, threads, harvest } => {
+                machine.generator_threads += threads;
+                loads.insert(share, harvest);
+            }
+            Seen::Ledger(seen) => settlement = Some(seen),
+            Seen::Node { file_system } if machine.cores == 0 && name.starts_with("hub") => {
+                let real_disk = file_system.as_deref().map(|kind| !machine::is_memory(kind));
+                machine = Machine { processor, cores, file_system, real_disk, ..machine };
+            }
+            Seen::Node { .. } => {}
+        }
+        machines.insert(name, described);
+    }
+    let settlement = settlement.context("the file of `bench-part settle` is missing")?;
+    let start = Micros::from(first_start) * SECOND;
+    Ok(Gathered { start, loads, settlement, meter, machines, machine })
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Diary {
+    fault: Vec<Dealt>,
+}
+
+/// A fault that whoever has the machines dealt. Its dates are in Unix seconds.
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Dealt {
+    what: String,
+    hubs: Vec<HubId>,
+    began: f64,
+    ended: f64,
+}
+
+fn read_faults(setting: &Setting, diary: Option<&Path>, start: Micros) -> Result<Vec<Struck>> {
+    let read = |path: &Path| -> Result<Diary> {
+        toml::from_str(&super::read_text(path)?)
+            .with_context(|| format!("correct {}", path.display()))
+    };
+    let (dealt, workload) =
+        (diary.map(read).transpose()?.map_or(Vec::new(), |diary| diary.fault), &setting.workload);
+    ensure!(
+        dealt.len() >= workload.faults.len(),
+        "the workload has faults, which no part deals: say with --faults when you dealt them"
+    );
+    let struck = |Dealt { what, hubs, began, ended }| {
+        let events = [began, ended].map(|date| micros(date).saturating_sub(start));
+        ensure!(0 <= events[0] && events[0] <= events[1], "`{what}` is not within the run");
+        ensure!(hubs.iter().all(|hub| hub.0 < workload.hubs), "`{what}` names an unknown hub");
+        Ok(Struck { what, hubs, events })
+    };
+    dealt.into_iter().map(struck).collect()
+}

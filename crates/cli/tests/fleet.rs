@@ -1,0 +1,165 @@
+//! Fleets that come from a fleet file, with each node and part a command of its own.
+
+use std::{
+    fs,
+    path::Path,
+    process::{Child, Command, Stdio},
+    time::{SystemTime, UNIX_EPOCH},
+};
+
+use meterline_cluster::{Plan, Site};
+use serde_json::Value;
+
+const WORKLOAD: &str = "name = 'apart'\nhubs = 2\nreplicas = 1\nproviders = 20\nconnections = 6\n\
+    epoch_s = 2\nwarmup_s = 1\nduration_s = 5\nclaims = { share = 1.0 }\n\
+    [[stream]]\nname = 'crowd'\nrate = 500\npayers = 30\npayer_skew = 0.8\nforged = 0.01\n\
+    providers_per_payer = 4\nprovider_skew = 1.0\namount = [1, 9]\nfunded = 0.9\nwithdraw = 0.1\n";
+
+fn meterline(folder: &Path, line: &str) -> Command {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_meterline"));
+    command.args(line.split(' ')).current_dir(folder).env_remove("METERLINE_NETWORK");
+    command
+}
+
+/// What it printed, or else its complaint.
+fn run(folder: &Path, line: &str) -> Result<String, String> {
+    let output = meterline(folder, line).output().unwrap();
+    let text = |bytes: &[u8]| String::from_utf8_lossy(bytes).into_owned();
+    match output.status.success() {
+        true => Ok(text(&output.stdout)),
+        false => Err(text(&output.stdout) + &text(&output.stderr)),
+    }
+}
+
+/// It ends when this is dropped.
+fn start(folder: &Path, node: &str) -> Child {
+    let kind = if node.starts_with("hub") { "hub" } else { "ledger" };
+    let mut command = meterline(folder, &format!("{kind} run {node}/node.toml --tethered"));
+    command.stdin(Stdio::piped()).stderr(Stdio::null()).spawn().unwrap()
+}
+
+fn sites(sites: &[Site]) -> String {
+    let site = |it: &Site| format!("{{ clients = '{}', peers = '{}' }}", it.clients, it.peers);
+    format!("[{}]", sites.iter().map(site).collect::<Vec<_>>().join(", "))
+}
+
+fn fleet_file(plan: &Plan, hubs: usize, more: &str) -> String {
+    let hubs = plan.hubs[..hubs].iter();
+    let hubs = hubs.map(|hub| format!("[[hub]]\nreplicas = {}\n", sites(&hub.replicas)));
+    let ledger = sites(&plan.ledger);
+    format!("epoch_ms = 2000\nledger = {ledger}\n{more}\n{}", hubs.collect::<String>())
+}
+
+#[test]
+fn the_parts_of_a_run_merge_into_one_report_only_if_all_are_there() {
+    let folder = tempfile::tempdir().unwrap();
+    let folder = folder.path();
+    fs::write(folder.join("f"), fleet_file(&Plan::local(2, 1).unwrap(), 2, "")).unwrap();
+    fs::write(folder.join("w"), WORKLOAD).unwrap();
+    let script = "w --fleet f --seed 7";
+    let _nodes = ["ledger-0", "ledger-1", "ledger-2", "hub0-0", "hub1-0"].map(|node| {
+        run(folder, &format!("bench-part lay-out {script} --node {node} --into .")).unwrap();
+        start(folder, node)
+    });
+    let date = SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_secs() + 25;
+    let parts = [
+        "settle --out s",
+        "generate --hub 0 --share 0 --of 2 --threads 1 --out a",
+        "generate --hub 0 --share 1 --of 2 --threads 1 --out b",
+        "generate --hub 1 --threads 2 --out c",
+    ];
+    std::thread::scope(|scope| {
+        for part in parts {
+            let line = format!("bench-part {part} {script} --start {date}");
+            scope.spawn(move || run(folder, &line).unwrap());
+        }
+    });
+
+    run(folder, &format!("bench-part merge {script} --json report --parts s a b c")).unwrap();
+    let report: Value = serde_json::from_slice(&fs::read(folder.join("report")).unwrap()).unwrap();
+    assert_eq!((&report["unserved"], &report["receipted"]), (&0.into(), &report["paid"]));
+    assert!(report["paid"].as_u64() > Some(0) && report["roots_recomputed"].as_u64() > Some(3));
+    assert_eq!(report["hubs"].as_array().unwrap().len(), 2);
+    for (more, why) in [
+        ("--parts s a c", "hub 0 is missing"),
+        ("--parts s a b", "hub 1 is missing"),
+        ("--parts a b c", "settle` is missing"),
+        ("--parts s a a b c", "given twice"),
+        ("--parts s a b w", "not written by this version"),
+        ("--scale 2 --parts s a b c", "had another workload"),
+    ] {
+        let said = run(folder, &format!("bench-part merge {script} {more}")).unwrap_err();
+        assert!(said.contains(why), "{more}: {said}");
+    }
+}
+
+#[test]
+fn no_folder_holds_another_groups_secret() {
+    let folder = tempfile::tempdir().unwrap();
+    let example = concat!(env!("CARGO_MANIFEST_DIR"), "/../../deploy/fleet.toml");
+    fs::copy(example, folder.path().join("f")).unwrap();
+    let nodes = run(folder.path(), "fleet write f out").unwrap();
+    let files = nodes.lines().flat_map(|node| {
+        let paths = folder.path().join(node).read_dir().unwrap().map(|it| it.unwrap().path());
+        paths.filter(|path| path.is_file()).map(move |path| (node, fs::read(&path).unwrap(), path))
+    });
+    let files: Vec<_> = files.collect();
+    let keys = files.iter().filter(|(_, _, path)| path.extension() == Some("key".as_ref()));
+    assert_eq!(keys.clone().count(), 2 * 9);
+    for (node, secret, path) in keys {
+        let secret = secret.trim_ascii();
+        let holders = files.iter().filter(|file| file.1.windows(64).any(|part| part == secret));
+        let group = &node[..node.len() - 1];
+        let expected = match path.ends_with("replica.key") {
+            true => vec![node.to_string()],
+            false => (0..3).map(|replica| format!("{group}{replica}")).collect(),
+        };
+        assert_eq!(holders.map(|file| file.0).collect::<Vec<_>>(), expected);
+    }
+    assert!(run(folder.path(), "fleet write f out").unwrap_err().contains("holds one already"));
+}
+
+#[test]
+fn a_wrong_fleet_file_is_refused_with_the_reason() {
+    let folder = tempfile::tempdir().unwrap();
+    let plan = Plan::local(1, 1).unwrap();
+    let (good, Site { clients, peers }) = (fleet_file(&plan, 1, ""), &plan.ledger[0]);
+    for (file, why) in [
+        (fleet_file(&plan, 1, "colour = 1"), "colour"),
+        (fleet_file(&plan, 1, "terms.finality = 0"), "finality"),
+        (fleet_file(&Plan::local(1, 2).unwrap(), 1, ""), "1, 3 or 5"),
+        (good.replace(peers, clients), "given twice"),
+        (good.replace(peers, "somewhere"), "host:port"),
+    ] {
+        fs::write(folder.path().join("f"), file).unwrap();
+        assert!(run(folder.path(), "fleet write f out").unwrap_err().contains(why), "{why}");
+        assert!(!folder.path().join("out").exists());
+    }
+}
+
+#[test]
+fn a_hub_joins_a_running_fleet_and_takes_a_payment() {
+    let folder = tempfile::tempdir().unwrap();
+    let folder = folder.path();
+    let [hub, payer, _] = ["hub", "payer", "provider"].map(|name| {
+        let key = meterline_host::keyfile::generate();
+        meterline_host::keyfile::write(&folder.join(name), &key).unwrap();
+        key.public()
+    });
+    let plan = Plan::local(2, 1).unwrap();
+    let more = format!("terms.bond = 500\nbalances = [['{hub}', 500], ['{payer}', 90]]");
+    fs::write(folder.join("f"), fleet_file(&plan, 1, &more)).unwrap();
+    let nodes = run(folder, "fleet write f .").unwrap();
+    let _nodes: Vec<_> = nodes.lines().map(|node| start(folder, &node[2..])).collect();
+    let ask = |line: &str| run(folder, &format!("{line} --network network.toml"));
+    ask("register --key provider").unwrap();
+
+    assert!(ask("fleet add-hub f . --key hub").unwrap_err().contains("registered already"));
+    fs::write(folder.join("f"), fleet_file(&plan, 2, &more)).unwrap();
+    assert!(ask("fleet add-hub f . --key payer").unwrap_err().contains("does not register"));
+    assert_eq!(ask("fleet add-hub f . --key hub").unwrap(), "./hub1-0\n");
+    let _newcomer = start(folder, "hub1-0");
+    ask("deposit 90 --hub 1 --key payer").unwrap();
+    ask("pay 7 --to 0 --key payer").unwrap();
+    assert!(ask("status --key payer").unwrap().contains("account   1/0"));
+}
