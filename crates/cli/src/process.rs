@@ -18,6 +18,8 @@ pub fn prepare(is_node: bool) {
         .with_ansi(io::stderr().is_terminal())
         .with_writer(io::stderr)
         .init();
+    // Handing freed memory back, and faulting it in again, stalls a thread for milliseconds.
+    mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, -1);
     let limit = getrlimit(Resource::Nofile);
     let current = limit.maximum.or(limit.current.map(|current| current.max(MOST_DESCRIPTORS)));
     if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current, ..limit }) {

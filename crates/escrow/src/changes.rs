@@ -14,7 +14,7 @@ impl<K: Copy + BorshSerialize, V: Copy + BorshSerialize> Changes<K, V> {
         self.0.iter().copied()
     }
 
-    pub(crate) fn len(&self) -> u32 {
+    pub fn count(&self) -> u32 {
         self.0.len()
     }
 

@@ -126,7 +126,7 @@ impl Escrow {
         };
         let epochs = &mut self.head.epochs;
         (epochs.open, epochs.seal, epochs.attested) = (epoch.next(), seal, Vec::new());
-        self.head.record([epoch.0.into(), self.changed_pairs.len().into()]);
+        self.head.record([epoch.0.into(), self.changed_pairs.count().into()]);
         Some(Sealed {
             seal,
             accounts: take(&mut self.changed_accounts),

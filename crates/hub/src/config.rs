@@ -65,7 +65,7 @@ impl Tuning {
     }
 
     pub(crate) fn sealer_threads(&self, host: &Host) -> usize {
-        self.sealer_threads.unwrap_or((host.system.cores() / 2).clamp(1, 4))
+        self.sealer_threads.unwrap_or((host.system.cores() / 4).clamp(1, 4))
     }
 }
 

@@ -18,6 +18,10 @@ const FINAL_ROOTS_KEPT: u32 = 4;
 /// And for this many in all, at a few megabytes each.
 const ROOTS_KEPT: usize = 256;
 
+/// Fewer changed pairs than this take one thread a few seconds at most. More threads would have
+/// the root sooner, and make receipts wait meanwhile.
+const LARGE_SEAL: u32 = 4_000_000;
+
 pub enum Work {
     Seal(Box<Sealed>),
     /// The state was replaced by a checkpoint. The next seal has every leaf.
@@ -95,12 +99,15 @@ pub async fn run(hub: Arc<Hub>, mut seals: mpsc::Receiver<Work>) {
     }
 }
 
-/// Lends each share to a thread of its own.
+/// Lends each share to a thread of its own, if the seal is large.
 async fn seal_pairs(
     hub: &Hub,
     shares: &mut Vec<PairTrees>,
     sealed: &Arc<Sealed>,
 ) -> Vec<(u32, ProviderLeaf)> {
+    if sealed.pairs.count() < LARGE_SEAL {
+        return shares.iter_mut().flat_map(|share| share.seal(sealed)).collect();
+    }
     let lend = |mut share: PairTrees| {
         let (sealed, (give_back, returned)) = (sealed.clone(), oneshot::channel());
         hub.host.spawn("sealer", Priority::Background, async move {

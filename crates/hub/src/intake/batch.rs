@@ -1,11 +1,11 @@
 //! One thread's submissions on their way through the log: checked going in, signed coming out.
 
-use std::{ops::Range, sync::Arc};
+use std::sync::Arc;
 
 use bytes::Bytes;
 use meterline_escrow::{Checked, Command};
 use meterline_protocol::{
-    Group, Hash, Refusal, Submission, Voucher, encode,
+    Group, Refusal, Submission, Voucher, encode,
     hub::{Answer, Reply},
 };
 use meterline_verify::{Check, Verifier};
@@ -13,11 +13,9 @@ use meterline_verify::{Check, Verifier};
 use super::desk::{Client, Desk};
 use crate::Hub;
 
-/// A batch stops growing here, so that the sockets are never left alone for long.
+/// A batch stops growing here, so that the sockets are never left alone for long. Its receipts
+/// share one signature.
 const FULL: usize = 256;
-/// A group is signed once it has this many statements. Twice as many would halve the signatures,
-/// and add a hash to each proof.
-const GROUP: usize = 64;
 
 #[derive(Default)]
 pub struct Batch {
@@ -83,57 +81,30 @@ impl Batch {
     /// receipt can be made for a voucher that a majority has not synced (R2).
     pub fn answer(self, hub: &Hub, verdicts: Vec<Answer>) {
         let (leased, mut verdicts) = (hub.holds_lease(), verdicts.into_iter());
-        let mut answers = self.submissions.iter().zip(self.refused).map(|(submission, refused)| {
+        let mut statements = Vec::with_capacity(self.submissions.len());
+        let answer = |(submission, refused): (&Submission, Option<Refusal>)| {
             let answer = refused.map(Answer::Refused).or_else(|| verdicts.next());
             match answer.expect("the escrow answers every voucher") {
-                Answer::Receipted(_) if !leased => (submission, Answer::Again),
-                answer => (submission, answer),
+                Answer::Receipted(step) if leased => {
+                    let statement = step.statement(hub.config.network.ledger, &submission.voucher);
+                    statements.push(statement.hash());
+                    Answer::Receipted(step)
+                }
+                Answer::Receipted(_) => Answer::Again,
+                answer => answer,
             }
-        });
-        let mut group = Unsigned::default();
-        for (client, count) in self.turns {
-            group.add(hub, client, answers.by_ref().take(count));
-            if group.statements.len() >= GROUP {
-                group.sign_and_send(hub);
-            }
-        }
-        group.sign_and_send(hub);
-    }
-}
-
-/// Answers that will share a signature. Each client's statements lie together, so they share a
-/// proof as well.
-#[derive(Default)]
-struct Unsigned {
-    statements: Vec<Hash>,
-    replies: Vec<(Arc<Client>, Vec<Answer>, Range<usize>)>,
-}
-
-impl Unsigned {
-    fn add<'a>(
-        &mut self,
-        hub: &Hub,
-        client: Arc<Client>,
-        answers: impl Iterator<Item = (&'a Submission, Answer)>,
-    ) {
-        let first = self.statements.len();
-        let note = |(submission, answer): (&Submission, Answer)| {
-            if let Answer::Receipted(step) = answer {
-                self.statements
-                    .push(step.statement(hub.config.network.ledger, &submission.voucher).hash());
-            }
-            answer
         };
-        let answers = answers.map(note).collect();
-        self.replies.push((client, answers, first..self.statements.len()));
-    }
+        let answers: Vec<_> = self.submissions.iter().zip(self.refused).map(answer).collect();
+        let group = (!statements.is_empty()).then(|| Group::sign(&statements, &hub.key));
 
-    fn sign_and_send(&mut self, hub: &Hub) {
-        let group = (!self.statements.is_empty()).then(|| Group::sign(&self.statements, &hub.key));
-        for (client, answers, run) in self.replies.drain(..) {
-            let proof = group.as_ref().filter(|_| !run.is_empty()).map(|group| group.prove(run));
+        // Each client's statements lie together in the group, so they share a proof as well.
+        let (mut answers, mut run) = (answers.into_iter(), 0..0);
+        for (client, count) in self.turns {
+            let answers: Vec<_> = answers.by_ref().take(count).collect();
+            let receipts = answers.iter().filter(|answer| matches!(answer, Answer::Receipted(_)));
+            run = run.end..run.end + receipts.count();
+            let proof = group.as_ref().filter(|_| !run.is_empty()).map(|it| it.prove(run.clone()));
             client.reply(&Reply::Answers { answers, proof });
         }
-        self.statements.clear();
     }
 }
