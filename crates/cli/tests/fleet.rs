@@ -31,11 +31,18 @@ fn run(folder: &Path, line: &str) -> Result<String, String> {
     }
 }
 
-/// It ends when this is dropped.
-fn start(folder: &Path, node: &str) -> Child {
+struct Running(Child);
+
+impl Drop for Running {
+    fn drop(&mut self) {
+        let _ = (self.0.kill(), self.0.wait());
+    }
+}
+
+fn start(folder: &Path, node: &str) -> Running {
     let kind = if node.starts_with("hub") { "hub" } else { "ledger" };
     let mut command = meterline(folder, &format!("{kind} run {node}/node.toml --tethered"));
-    command.stdin(Stdio::piped()).stderr(Stdio::null()).spawn().unwrap()
+    Running(command.stdin(Stdio::piped()).stderr(Stdio::null()).spawn().unwrap())
 }
 
 fn sites(sites: &[Site]) -> String {
