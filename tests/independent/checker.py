@@ -14,13 +14,15 @@ def summary(h):
     unknown = sum(not call.reply or call.reply["is"] == "Again" for call in h.submissions)
     faults = Counter(event["kind"] for event in h.events["fault"])
     longest, what = max(service.waits(h))
+    syncs = sorted(((event["seconds"], round(event["at"])) for event in h.events["slow sync"]), reverse=True)
     fullest = max((header["transactions"] for header, _ in h.blocks), default=0)
     return (
         f"{len(h.submissions)} submissions: {len(h.payments)} payments, {unknown} unknown, refused {dict(refusals)}\n"
         f"{len(h.hub_asks)} hub queries, {len(h.roots)} roots, {len(h.transactions)} transactions"
         f" in {len(h.blocks)} blocks (the fullest held {fullest})\n"
         f"{faults.total()} faults: {dict(faults)}\n"
-        f"longest wait with a majority up: {longest:.1f} s, for {what}"
+        f"longest wait with a majority up: {longest:.1f} s, for {what}\n"
+        f"{len(syncs)} slow syncs on this machine's disk; the worst, as (seconds, at): {syncs[:5]}"
     )
 
 

@@ -69,6 +69,7 @@ class Pair:
         self.totals = [0, *(payment.statement["total"] for payment in self.payments)]
         self.heard = lowest_from_here_on([payment.heard for payment in self.payments])
         self.offered = lowest_from_here_on([payment.offered for payment in self.payments])
+        self.epochs = lowest_from_here_on([payment.statement["epoch"] for payment in self.payments])
 
     def at_least(self, time):
         return self.totals[bisect.bisect_left(self.heard, time)]
@@ -83,7 +84,7 @@ class Pair:
         )
 
     def in_epoch(self, epoch):
-        return max((each.statement["total"] for each in self.payments if each.statement["epoch"] <= epoch), default=0)
+        return self.totals[bisect.bisect_right(self.epochs, epoch)]
 
 
 def lowest_from_here_on(times):

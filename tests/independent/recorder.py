@@ -2,6 +2,7 @@
 
 import argparse
 import asyncio
+import os
 import random
 import signal
 import time
@@ -15,13 +16,30 @@ from load import Load
 STAGE_S = 120  # for preparing, and for winding up
 
 
+def time_a_sync(path):
+    began = time.monotonic()
+    with open(path, "ab", buffering=0) as file:
+        file.write(b".")
+        os.fdatasync(file.fileno())
+    return time.monotonic() - began
+
+
+async def watch_disk(cluster):
+    """All replicas share one disk, so if it stalls they all do. This excuses nothing, but it tells the reader."""
+    while True:
+        if (seconds := await asyncio.to_thread(time_a_sync, cluster.folder / "probe")) > 0.1:
+            cluster.record.write("slow sync", seconds=round(seconds, 2))
+        await asyncio.sleep(0.25)
+
+
 async def play(cluster, rng, seconds):
     ledger, *hubs = cluster.groups
     load = Load(random.Random(rng.random()), cluster.bank, ledger, hubs)
     nemeses = [Nemesis(random.Random(rng.random()), group, cluster.nodes[group.name]) for group in cluster.groups]
     await asyncio.gather(*(nemesis.whole() for nemesis in nemeses))
     async with asyncio.TaskGroup() as tasks:
-        servants = [tasks.create_task(each) for each in (load.watch_blocks(), *(it.run() for it in load.ledger_links))]
+        chores = [watch_disk(cluster), load.watch_blocks(), *(link.run() for link in load.ledger_links)]
+        servants = [tasks.create_task(chore) for chore in chores]
         cast = await asyncio.wait_for(load.prepare(), STAGE_S)
         cluster.record.write("load began")
         acting = [tasks.create_task(actor) for actor in cast]
