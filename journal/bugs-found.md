@@ -57,3 +57,10 @@ A replica lets 1,024 callers shake hands at once, and gave each 5 s. So bare TCP
 said nothing held every place: 3,500 of them delayed a provider's first receipt by 14.8 s, which in
 a failover breaks the promise of 10. Memory was bounded, which was all that the tests had asked.
 Now, when the porch is full, whoever has been on it longest makes way after 0.4 s.
+
+## Four clusters stalled for 13 to 19 s at once (open)
+
+*Independent check, seeds 17 to 20, run side by side. Nothing was changed.*
+
+No answer was wrong, but the 10 s promise was broken. The likely cause is a benchmark that was
+starving the machine's cores and disk in those same seconds. See [independent-check.md](independent-check.md).
