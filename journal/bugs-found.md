@@ -64,3 +64,13 @@ Now, when the porch is full, whoever has been on it longest makes way after 0.4 
 
 No answer was wrong, but the 10 s promise was broken. The likely cause is a benchmark that was
 starving the machine's cores and disk in those same seconds. See [independent-check.md](independent-check.md).
+
+## A repaired replica still counted as damaged
+
+*Simulation, seed 6866 at commit 70e90f4, alone among about 8,000. Fixed by "Remove the note of
+lost data before serving".*
+
+A replica that has lost data keeps a note of that on disk until it is repaired. It began to serve
+first and removed the note a moment later. Killed in between, it came back whole but with the note.
+When a second disk was then wiped, as an operator who had seen the first one serving might do, the
+hub believed that a majority was damaged and waited for ever. Now the note goes before the gate opens.

@@ -99,9 +99,14 @@ impl Gate {
         self.waiting_for.clear();
     }
 
+    /// Whether there is a floor, and a log that ends at `last` is not below it.
+    pub fn is_reached_by(&self, last: Option<Position>) -> bool {
+        self.floor.is_some_and(|floor| last >= floor.last)
+    }
+
     /// Takes the end of this replica's synced log. Returns whether the gate is open.
     pub fn synced(&mut self, last: Option<Position>) -> bool {
-        if self.floor.is_some_and(|floor| last >= floor.last) {
+        if self.is_reached_by(last) {
             self.is_open = true;
             self.lost_data = false;
             self.waiting_for.clear();
@@ -116,7 +121,7 @@ impl Gate {
 
     /// Whether Raft may be asked to vote, or pre-vote, for a log that ends at `last`.
     pub fn may_vote_for(&self, last: Option<Position>) -> bool {
-        self.is_open || self.floor.is_some_and(|floor| last >= floor.last)
+        self.is_open || self.is_reached_by(last)
     }
 
     pub fn lost_data(&self) -> bool {

@@ -1,6 +1,6 @@
 //! Takes a replica through the restart gate (R7), and starts Raft on the way.
 
-use std::{sync::Arc, time::Duration};
+use std::{convert::Infallible, sync::Arc, time::Duration};
 
 use futures_util::future::join_all;
 use openraft::raft::VoteRequest;
@@ -48,17 +48,21 @@ pub async fn catch_up(node: &Node, raft: &Raft) -> Result<(), Error> {
     let lost_data = node.gate.lock().lost_data();
     let mut synced = node.log.synced();
     let reached = async {
-        while !node.gate.lock().synced(*synced.borrow_and_update()) {
+        loop {
+            let last = *synced.borrow_and_update();
+            if node.gate.lock().is_reached_by(last) {
+                return last;
+            }
             // With a timeout, since a new floor may be lower.
             let _ = tokio::time::timeout(node.config.tuning.heartbeats(1), synced.changed()).await;
         }
     };
-    tokio::select! {
+    let last = tokio::select! {
         biased;
-        () = reached => {}
-        () = renew_floor(node, raft) => {}
-    }
-    raft.runtime_config().elect(true);
+        last = reached => last,
+        never = renew_floor(node, raft) => match never {},
+    };
+    // The note goes first, so that a replica which has served is never again counted as damaged.
     if lost_data {
         let disk = node.host.disk.clone();
         node.disk
@@ -67,11 +71,13 @@ pub async fn catch_up(node: &Node, raft: &Raft) -> Result<(), Error> {
             .await?;
         tracing::info!("this replica has been repaired");
     }
+    let is_open = node.gate.lock().synced(last);
+    raft.runtime_config().elect(is_open);
     Ok(())
 }
 
 /// The floor may name an entry that was never committed and that no leader will send.
-async fn renew_floor(node: &Node, raft: &Raft) {
+async fn renew_floor(node: &Node, raft: &Raft) -> Infallible {
     loop {
         sleep(NEW_FLOOR_EVERY).await;
         let floor = find_floor(node).await;

@@ -121,7 +121,7 @@ impl State {
     /// How a sync ends.
     fn synced(&mut self) -> io::Result<()> {
         self.failed_a_call |= self.trouble.failing;
-        if self.trouble.failing { Err(io::Error::other("the disk failed")) } else { Ok(()) }
+        if self.trouble.failing { Err(io::Error::other("input/output error")) } else { Ok(()) }
     }
 
     fn find(&self, name: &str) -> io::Result<usize> {
