@@ -13,10 +13,9 @@ use tokio::sync::{RwLock, mpsc, oneshot, watch};
 use crate::Hub;
 
 /// Proofs are served for this many roots before the newest final one, since a claimant's news of
-/// the ledger may be older than ours.
+/// the ledger may be older than ours. Every later root is kept too, at a few megabytes each, or it
+/// could not be claimed against in its turn. There is one at most for each block of the window.
 const FINAL_ROOTS_KEPT: u32 = 4;
-/// And for this many in all, at a few megabytes each.
-const ROOTS_KEPT: usize = 256;
 
 /// Fewer changed pairs than this take one thread a few seconds at most. More threads would have
 /// the root sooner, and make receipts wait meanwhile.
@@ -69,9 +68,8 @@ impl Roots {
         self.newest.send_replace(Some(computed.clone()));
         let mut recent = self.recent.lock();
         recent.push_back(computed);
-        let wanted =
+        let outdated =
             recent.partition_point(|old| old.root.epoch.0 + FINAL_ROOTS_KEPT < claimable.0);
-        let outdated = wanted.max(recent.len().saturating_sub(ROOTS_KEPT));
         // Freed after the lock is let go, since intake threads take it too.
         let _outdated: Vec<_> = recent.drain(..outdated).collect();
         drop(recent);
@@ -124,4 +122,31 @@ async fn seal_pairs(
         providers.extend(leaves);
     }
     providers
+}
+
+#[cfg(test)]
+mod tests {
+    use meterline_protocol::{Node, ledger::Terms};
+
+    use super::*;
+
+    #[test]
+    fn the_newest_final_root_can_be_proven_even_with_a_root_in_every_block() {
+        let (roots, finality) = (Roots::new(1), Terms::default().finality);
+        for epoch in 1..3 * finality {
+            let root = Root {
+                ledger: Default::default(),
+                hub: Default::default(),
+                epoch: Epoch(epoch),
+                previous: Default::default(),
+                seen: Default::default(),
+                accounts: Node::EMPTY,
+                providers: Node::EMPTY,
+            };
+            let claimable = Epoch(epoch.saturating_sub(finality + 1));
+            roots.keep(Computed { root, trees: PublicTrees::default(), at_ms: 0 }, claimable);
+            assert!(claimable == Epoch(0) || roots.get(claimable).is_some(), "at epoch {epoch}");
+            assert!(roots.recent.lock().len() as u32 <= finality + FINAL_ROOTS_KEPT + 2);
+        }
+    }
 }
