@@ -2,7 +2,9 @@
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use meterline_protocol::{Amount, HubId, ProviderId, Receipt, Refusal, Submission, Voucher};
+use meterline_protocol::{
+    Amount, HubId, ProviderId, Receipt, Refusal, Statement, Submission, Voucher,
+};
 use parking_lot::Mutex;
 use tokio::{
     sync::oneshot,
@@ -80,7 +82,7 @@ impl Courier {
     pub async fn submit(&self, submission: Submission) -> Outcome {
         let hub = submission.voucher.account.hub;
         let why = match timeout(self.patience, self.decide(submission)).await {
-            Ok(Ok(Ok(receipt))) if receipt.statement.attempt == submission.attempt => {
+            Ok(Ok(Ok(receipt))) if is_paid(&submission, &receipt.statement) => {
                 return Outcome::Paid(receipt);
             }
             Ok(Ok(Ok(receipt))) => return Outcome::Refused(Reason::Replay(receipt)),
@@ -124,6 +126,15 @@ impl Courier {
         let open = || Arc::new(Link::open(route, self.identity.clone(), Limits::default(), Wake));
         Ok(self.links.lock().entry(hub).or_insert_with(open).clone())
     }
+}
+
+/// A repeat gets its original statement whatever price it names. So the attempt id is not enough:
+/// a payer that knew it could have gone ahead of us with a smaller step.
+fn is_paid(submission: &Submission, statement: &Statement) -> bool {
+    let rise = statement.total.saturating_sub(statement.previous);
+    statement.attempt == submission.attempt
+        && rise > Amount::ZERO
+        && submission.price.is_none_or(|price| price == rise)
 }
 
 /// An early voucher waits longer the further ahead it is. So a burst that arrived shuffled comes

@@ -6,7 +6,11 @@ use futures_util::future::join_all;
 use meterline_client::{Error, Keys, Outcome, Payer, Reason};
 use meterline_cluster::{Launch, Node, Plan};
 use meterline_host::keyfile;
-use meterline_protocol::{Amount, HubId, ProviderId, Refusal, Submission, ledger::Action};
+use meterline_protocol::{
+    Amount, HubId, ProviderId, Refusal, Submission,
+    hub::{Party, Reply, Request},
+    ledger::Action,
+};
 
 use crate::rig::{BALANCE, DEPOSIT, HUB, PRICE, PROGRAM, Rig, account, buy};
 
@@ -37,6 +41,19 @@ async fn one_voucher_buys_work_once_through_instances_that_share_nothing() {
     let Outcome::Paid(again) = instances[1].submit(submission).await else { panic!() };
     assert_eq!(first.statement, again.statement);
     rig.assert_paid(Amount(630)).await;
+}
+
+#[tokio::test]
+async fn a_payer_that_knows_the_attempt_id_still_pays_the_price() {
+    let rig = Rig::start(1).await;
+    let (voucher, attempt) = (rig.sign(account(0), 0, 1), 7.into());
+    let unpriced = Submission { voucher, attempt, price: None };
+    let mut payer = rig.greet(Party::Payer(account(0).index), Some(&rig.payers[0])).await;
+    let reply: Reply = payer.call(&Request::Submit(vec![unpriced])).await;
+    assert!(matches!(reply, Reply::Answers { proof: Some(_), .. }), "{reply:?}");
+
+    let outcome = rig.provider(0).submit(Submission { price: Some(PRICE), ..unpriced }).await;
+    assert!(matches!(outcome, Outcome::Refused(Reason::Replay(_))), "{outcome:?}");
 }
 
 #[tokio::test]

@@ -14,7 +14,7 @@ use meterline_protocol::{
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::TcpStream,
-    time::{sleep, timeout},
+    time::{Instant, sleep, timeout},
 };
 
 use crate::{
@@ -41,9 +41,12 @@ async fn a_stranger_cannot_read_a_pair_or_a_balance_or_pass_as_its_party() {
     ] {
         let mut raw = rig.greet(party, key).await;
         for (query, allowed) in queries.into_iter().zip(allowed) {
+            let began = Instant::now();
             let result = loop {
                 match raw.call(&Request::Ask { id: 0, query }).await {
-                    Reply::Found { result: Err(Denied::Again), .. } => {}
+                    // While a seal is hashed. A stranger is told no at once, whatever the state.
+                    Reply::Found { result: Err(Denied::Again), .. }
+                        if allowed && began.elapsed() < EVER => {}
                     Reply::Found { result, .. } => break result,
                     reply => panic!("{reply:?}"),
                 }
@@ -180,6 +183,24 @@ async fn silent_slow_and_flooding_connections_do_not_exhaust_memory() {
     }
     buy(&payer, &rig.provider(0)).await;
     rig.assert_paid(PRICE + PRICE).await;
+}
+
+#[tokio::test]
+async fn strangers_who_take_every_anonymous_place_do_not_stop_a_claim() {
+    const PLACES: usize = 8;
+    let mut plan = Plan::local(1, 1).unwrap();
+    plan.hub_tuning = toml::toml! { tuning = { anonymous_connections = PLACES } };
+    let rig = Rig::start_with(plan, Launch::new(PROGRAM)).await;
+    buy(&rig.payer(0).await, &rig.provider(0)).await;
+    rig.client().settled(HubId(0)).await.unwrap();
+    let mut squatters = Vec::new();
+    for _ in 0..PLACES {
+        squatters.push(rig.greet(Party::Anyone, None).await);
+    }
+    let hello = Request::Hello(rig.hello(Party::Anyone));
+    let reply: Reply = rig.dial(HUB, None).await.call(&hello).await;
+    assert_eq!(reply, Reply::Goodbye(Goodbye::Crowded));
+    rig.assert_paid(PRICE).await;
 }
 
 #[tokio::test]

@@ -24,6 +24,7 @@ const SLOWED: u32 = 10;
 const BUSY: u32 = 25;
 /// Ticks before leaving one that answers probes but no submission.
 const STUCK: u32 = 40;
+const _: () = assert!(STUCK as u128 * TICK.as_millis() <= 8000, "leaves 2 s of the promised 10");
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Verdict {

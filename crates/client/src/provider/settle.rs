@@ -5,12 +5,12 @@ use std::time::Duration;
 use futures_util::future::join_all;
 use meterline_protocol::{
     AccountId, Amount, Epoch, HubId, PairProof, Root, encode,
-    hub::{Finding, Query},
+    hub::{Finding, Goodbye, Query},
     ledger::{Action, BadRow, ClaimRow, Effect, Failure, HubInfo, MAX_ROWS, MAX_TRANSACTION},
 };
 
 use super::Provider;
-use crate::{Error, Identity, Inquirer, ledger};
+use crate::{Error, Identity, Inquirer, Trouble, ledger};
 
 /// How long a claim waits for one hub. What it misses can be claimed at any later time.
 const PROOF_PATIENCE: Duration = Duration::from_secs(5);
@@ -95,14 +95,25 @@ impl Provider {
             return Ok(None);
         };
         let (hub, Root { epoch, providers, .. }) = (info.id, posted.root);
-        let mut inquirer = Inquirer::new(self.client.route_to(info), Identity::ANYONE);
-        let found = inquirer.ask(Query::ProviderProof { epoch, provider: self.id }, PROOF_PATIENCE);
+        let found = self.ask_publicly(info, Query::ProviderProof { epoch, provider: self.id });
         let Finding::ProviderProof(proof) = found.await.map_err(Error::at(hub))? else {
             return Err(Error::off_topic(hub));
         };
         let leaf = proof.verify(&providers, self.id.0);
         let leaf = leaf.map_err(|_| Error::nonsense(hub, "a false proof"))?;
         Ok(leaf.map(|leaf| leaf.earned()).map(|earned| (ClaimRow { hub, epoch, proof }, earned)))
+    }
+
+    /// Anyone is let in even where a replica is not serving, but strangers can take all the places
+    /// for that. Then we say who we are.
+    async fn ask_publicly(&self, hub: &HubInfo, query: Query) -> Result<Finding, Trouble> {
+        let ask = async |identity| {
+            Inquirer::new(self.client.route_to(hub), identity).ask(query, PROOF_PATIENCE).await
+        };
+        match ask(Identity::ANYONE).await {
+            Err(Trouble::Goodbye(Goodbye::Crowded)) => ask(self.courier.identity.clone()).await,
+            found => found,
+        }
     }
 
     /// Proves what `account` has paid us, under its hub's newest root. Waits for that root to
