@@ -29,7 +29,8 @@ pub async fn follow_peer(node: Arc<Node>, peer: ReplicaId) {
 }
 
 pub async fn run<O>(node: Arc<Node>, lanes: Arc<Lanes<O>>) {
-    let mut monitor = Monitor { node: &node, lag: Lag::default(), handed_over: None };
+    let mut monitor =
+        Monitor { node: &node, lag: Lag::default(), handed_over: None, unheard_since: None };
     let mut votes = node.log.votes();
     loop {
         let mut status = Status {
@@ -50,6 +51,8 @@ struct Monitor<'a> {
     node: &'a Node,
     lag: Lag,
     handed_over: Option<Instant>,
+    /// Since when the leader, though we hear it, has not answered our calls.
+    unheard_since: Option<Instant>,
 }
 
 impl Monitor<'_> {
@@ -86,6 +89,12 @@ impl Monitor<'_> {
         status.serving =
             (is_led || is_between_leaders) && has_caught_up && !is_lagging && !is_outdone;
         status.serving &= node.gate.lock().is_open();
+
+        // Commands travel on connections that we make, and a firewall can cut just those.
+        let is_heard = is_leader || !is_led || reports.iter().any(|(id, _)| Some(*id) == leader);
+        self.unheard_since = self.unheard_since.or(Some(now)).filter(|_| !is_heard);
+        status.serving &=
+            self.unheard_since.is_none_or(|at| now - at < node.config.tuning.patience());
 
         let may_hand_over =
             self.handed_over.is_none_or(|at| now - at > node.config.tuning.patience());

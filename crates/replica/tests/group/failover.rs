@@ -5,7 +5,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use meterline_replica::{Broken, Error};
+use meterline_replica::{Broken, Error, Status};
 
 use crate::{
     harness::{Group, Writer, soon},
@@ -44,6 +44,19 @@ async fn the_leader_is_cut_off_with_commands_of_its_own_in_flight() {
     group.nodes[leader].faults.toggle_network();
     stranded.makes_progress().await;
     group.expect(&[writer.finish().await, stranded.finish().await]).await;
+}
+
+#[tokio::test]
+async fn a_follower_that_hears_the_leader_but_cannot_call_it_stops_serving() {
+    let (group, leader, writer) = busy_group(3).await;
+    let follower = (leader + 1) % 3;
+    group.nodes[follower].faults.cannot_call.store(true, Relaxed);
+    let is_led_but_away = |status: &Status| status.leader.is_some() && !status.serving;
+    group.until_status(follower, "giving up", is_led_but_away).await;
+    group.nodes[follower].faults.cannot_call.store(false, Relaxed);
+    group.until_status(follower, "serving", |status| status.serving).await;
+    writer.makes_progress().await;
+    group.expect(&[writer.finish().await]).await;
 }
 
 #[tokio::test]

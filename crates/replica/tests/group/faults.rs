@@ -21,6 +21,8 @@ pub struct Faults {
     pub slow_disk: AtomicBool,
     pub full_disk: AtomicBool,
     pub failing_sync: AtomicBool,
+    /// The connections that it makes are silent, while those made to it still work.
+    pub cannot_call: AtomicBool,
     /// Odd while cut off. A stream works only in the era it was opened in, and then falls silent.
     era: AtomicU32,
 }
@@ -112,7 +114,7 @@ impl Net for Faulty<Tls> {
         theirs: PublicKey,
         ours: Option<&SecretKey>,
     ) -> io::Result<Stream> {
-        Ok(Wire::around(self.0.dial(to, theirs, ours).await?, &self.1))
+        Ok(Wire::around(self.0.dial(to, theirs, ours).await?, &self.1, true))
     }
 }
 
@@ -127,7 +129,7 @@ impl Listener for Faulty<Box<dyn Listener>> {
 impl Incoming for Faulty<Box<dyn Incoming>> {
     async fn secure(self: Box<Self>) -> io::Result<(Stream, Option<PublicKey>)> {
         let (stream, key) = self.0.secure().await?;
-        Ok((Wire::around(stream, &self.1), key))
+        Ok((Wire::around(stream, &self.1, false), key))
     }
 }
 
@@ -135,15 +137,18 @@ struct Wire {
     stream: Stream,
     faults: Arc<Faults>,
     era: u32,
+    is_outgoing: bool,
 }
 
 impl Wire {
-    fn around(stream: Stream, faults: &Arc<Faults>) -> Stream {
-        Box::new(Self { stream, faults: faults.clone(), era: faults.era.load(Relaxed) & !1 })
+    fn around(stream: Stream, faults: &Arc<Faults>, is_outgoing: bool) -> Stream {
+        let era = faults.era.load(Relaxed) & !1;
+        Box::new(Self { stream, faults: faults.clone(), era, is_outgoing })
     }
 
     fn live(&mut self) -> Poll<Pin<&mut Stream>> {
-        let is_live = self.faults.era.load(Relaxed) == self.era;
+        let is_barred = self.is_outgoing && self.faults.cannot_call.load(Relaxed);
+        let is_live = self.faults.era.load(Relaxed) == self.era && !is_barred;
         if is_live { Poll::Ready(Pin::new(&mut self.stream)) } else { Poll::Pending }
     }
 }
