@@ -14,6 +14,8 @@ use meterline_protocol::{Amount, AttemptId, Epoch, hub::Step};
 const PAGE: usize = 8192;
 /// The mean length of a chain. Searches are rare, and a smaller index stays nearer the processor.
 const CHAIN: u32 = 8;
+/// The index is made all at once, on the word of a setting or a checkpoint. This is 64 MiB of it.
+const MAX_CHAINS: u32 = 1 << 24;
 
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
 pub struct Overtaken {
@@ -63,7 +65,7 @@ impl History {
     }
 
     fn with_hasher(hasher: FixedState, horizon: u32) -> Self {
-        let heads = vec![0; (horizon / CHAIN).next_power_of_two() as usize];
+        let heads = vec![0; (horizon / CHAIN).min(MAX_CHAINS).next_power_of_two() as usize];
         Self {
             full: VecDeque::new(),
             filling: Page::default(),

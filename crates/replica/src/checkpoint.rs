@@ -51,7 +51,7 @@ pub struct Header {
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
-enum Part {
+pub enum Part {
     Header(Header),
     /// Followed, within the record, by its bytes.
     Chunk,

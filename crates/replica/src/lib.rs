@@ -23,6 +23,8 @@ mod audit;
 mod checkpoint;
 mod config;
 mod error;
+#[cfg(test)]
+mod fuzz;
 mod gate;
 mod lanes;
 mod log;

@@ -6,7 +6,7 @@
 mod index;
 mod meter;
 mod scan;
-mod segment;
+pub mod segment;
 mod store;
 #[cfg(test)]
 mod tests;

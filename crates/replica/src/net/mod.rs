@@ -6,7 +6,7 @@
 mod append;
 mod client;
 mod link;
-mod message;
+pub mod message;
 pub mod server;
 mod transfer;
 
