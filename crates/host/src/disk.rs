@@ -69,6 +69,13 @@ impl Folder {
     }
 }
 
+impl Drop for Folder {
+    /// Closing is not enough: a program that another thread is starting has a copy of the handle.
+    fn drop(&mut self) {
+        let _ = self.handle.unlock();
+    }
+}
+
 #[async_trait]
 impl Disk for Folder {
     fn list(&self) -> io::Result<Vec<String>> {

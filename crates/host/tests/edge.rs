@@ -48,6 +48,17 @@ fn a_folder_has_one_user() {
 }
 
 #[test]
+fn a_folder_is_let_go_even_while_another_thread_starts_programs() {
+    let folder = tempfile::tempdir().unwrap();
+    let start = || (0..100).all(|_| std::process::Command::new("true").status().is_ok());
+    let starter = std::thread::spawn(start);
+    while !starter.is_finished() {
+        Folder::open(folder.path()).unwrap();
+    }
+    assert!(starter.join().unwrap());
+}
+
+#[test]
 fn a_key_stays_private() {
     let (folder, key) = (tempfile::tempdir().unwrap(), keyfile::generate());
     let path = folder.path().join("key");
