@@ -79,6 +79,11 @@ mod faults {
     }
 
     #[test]
+    fn a_loss_of_power_on_a_hub_of_one() {
+        survives("alone", 3);
+    }
+
+    #[test]
     fn faults_on_top_of_faults() {
         survives("overlap", 17);
     }
