@@ -1,4 +1,4 @@
-# Eight signatures at once, with a table for each key
+# Several signatures at once, with a table for each key
 
 **The problem.** Every voucher's signature is checked (R1). At a million vouchers a second, each
 microsecond of checking is a core, out of a budget of 8 to 15 for everything. The baseline used the
@@ -18,7 +18,7 @@ baseline was run once, with the same program.
 | commonware (baseline) | none | 17.6 | 17.2 | 6.8 | 7.0 | 4.4 |
 | | 1% | 16.4 | 10.5 | 16.7 | 17.1 | 21.7 |
 | | 50% | 16.5 | 26.2 | 21.9 | 21.5 | 23.8 |
-| **ours** | none | 11-18 | 1.8-2.4 | 1.6-2.7 | 1.9-3.2 | 1.5-2.2 |
+| **ours**, on AVX-512 IFMA | none | 11-18 | 1.8-2.4 | 1.6-2.7 | 1.9-3.2 | 1.5-2.2 |
 | | 1% | 12-15 | 1.7-1.8 | 1.6-1.8 | 1.5-1.9 | 1.5-1.9 |
 | | 50% | 15-18 | 2.2-2.6 | 2.1-2.6 | 2.0-2.7 | 2.0-2.1 |
 | `ed25519-zebra` on AVX2 (the fallback) | none | 39-41 | 22-35 | 19-30 | 18-29 | 17-24 |
@@ -30,8 +30,8 @@ they are empty, yet a lone signature is no slower than in either library.
 
 The fallback is zebra and not commonware, because without IFMA commonware was the slower of the two
 (earlier measurements: 41 against 29 µs in batches of 64), and it brings over a hundred crates. On the
-fallback, 500,000 vouchers a second need 9 to 15 cores, and forgeries can triple that. ARM's speed
-has not been measured.
+fallback, 500,000 vouchers a second need 9 to 15 cores, and forgeries can triple that; see
+[Without AVX-512](#without-avx-512).
 
 ## One rule: exactly ZIP-215
 
@@ -61,7 +61,7 @@ passes in batches of 64, the best of three or more runs, to see through the nois
 | 6 KiB, no fetching ahead | 3.3 |
 
 The two sizes could not be told apart with eight processes running. If memory matters more,
-`KeyTable = Table<5>` is the whole change.
+`KEY_BLOCKS = 5` is the whole change.
 
 A table is built at its key's first check, eight keys at a time. Building them at start-up would cost
 460 MB for 75,000 payers on every replica, whether or not they ever pay through it. A first check
@@ -74,19 +74,67 @@ Refusing weak keys (`Key::prepare`, 34 to 49 µs) is left to the library, as it 
   by lane and copying points cost about half as much as the curve arithmetic. Picking in vectors and
   adding in place went from 1.5 to 1.2 µs with keys in cache.
 - We expected to need SHA-512 and the reduction modulo L in lanes. Each is about 11% of the profile,
-  so both stay with their libraries. They are the next 0.2 µs, if it is ever wanted.
+  so both stayed with their libraries at first. The hash still does.
 - The baseline first tried its batch equation from four signatures. There it cost 34 µs each, against
   18 for checking them alone. It now starts at eight.
 
+## Without AVX-512
+
+Our quiet benchmark machine turned out to be a Zen 3, with no AVX-512. There the fallback took 25 to 35 µs
+and held a hub near 500,000 a second, with every core busy. We wanted 6 µs, and 12 for a client's lone check.
+
+Points, combs and the driver are now generic over a `Field`, with three backends, chosen at run time. Tables
+hold plain 256-bit numbers, so any backend can use any other's. The library is left for 32-bit and big-endian
+processors, and as the tests' oracle.
+
+Figures here are from the shared Zen 5 at a load average of 60 to 100, **not from a Zen 3**. Each is the tenth
+percentile of 40 short passes, from `compare KEYS BACKEND`, and differences under 10% are noise.
+
+| Field | Lanes | Instructions in a point addition | Batches of 64, µs | With 50% forged |
+|---|---|---|---|---|
+| Ten limbs, `vpmuludq`, as the compiler arranged it | 4 | 3,500 | 6.8 | 8.9 at best |
+| The same, with barriers to keep the sums in registers | 4 | 3,100 | 5.4-5.7 | 7.8-8.1 |
+| **Five limbs, multiplied as doubles by FMA** (`avx2`) | 4 | 2,300 | 4.6-5.9 | 5.9-6.5 |
+| **Five signed limbs in ordinary registers** (`serial`) | 1 | | 9.8-14.8 | 11.5-12.9 |
+| Four full words in ordinary registers | 1 | | 8.3 at best | 10.5 at best |
+
+FMA won on speed, needs no barriers, and has the shape of the IFMA code, as a double's 53 bits give both halves of a
+product of 51-bit limbs. LLVM's model of a Zen 3 puts its addition of four points at 690 cycles; a signature takes
+about 90 such steps, shared by four. Four full words were about a tenth faster than five limbs in batches, but
+no faster on a lone check (11.1 against 11.3 µs), and cannot take a vector's lane as it is. ARM's speed has not been measured.
+
+A forgery still costs its group a square root, which is about a quarter more when half of all signatures are forged.
+A key's first check costs 50 to 55 µs on AVX2.
+
+**A lone check.** We first sent it to `serial`, which took 11 to 13 µs: no better than seven empty IFMA lanes. Now its
+six blocks are dealt out to the lanes, for 13 additions on IFMA and 26 on AVX2 instead of 78. That took 7.6 µs on
+IFMA and 10.3 to 12.8 on AVX2. Every batch's one inversion is done by `serial`, since it is a chain that lanes cannot shorten.
+
+**Keeping IFMA as fast.** The generic code was at first 18% slower there (1.73 against 1.46 µs). Picking table entries
+had been written in AVX-512, and the compiler vectorised the plain version badly; looking the bits up in a table
+recovered half. The rest came from the reduction modulo L: a comb takes any residue that fits 256 bits, which needs
+far less than the library's least one. Run by turns in one process, new over old is now 0.97 to 0.99 in batches of 8 to 128,
+and 0.55 alone.
+
+**Larger combs.** 24 rows of 11 columns (66 additions, 12 KiB a key, 384 KiB for the base point) took 4.6 to 4.7 µs on AVX2
+where ours took 5.3 to 5.6. That is not worth another 460 MB for 75,000 keys, but `ROWS` and `COLUMNS` are the whole change.
+The base point alone has no useful next size: one block of 20 teeth would be 48 MiB.
+
+**Wrong guesses.** We expected the barriers that helped `vpmuludq` to help FMA too. Of seven arrangements, none
+shortened a multiplication by more than 6%. And we expected ordinary registers to come close to four lanes, but half
+of the compiled instructions only move values about.
+
 ## Why we trust it
 
-It handles no secrets, and has one `unsafe` call: into the code that needs the processor's features, after
-they have been detected. Limb bounds are derived in `lanes/field.rs`, carried by two types, and asserted in debug builds.
+It handles no secrets, and has two `unsafe` blocks: a prefetch, and the call into code that needs the processor's
+features, after they have been detected. Limb bounds are derived in each backend under `lanes/field/`, carried by two
+types, and asserted in debug builds.
 
-- In the tests: the field against big integers with limbs at their bounds; Wycheproof; the 196 vectors of
+- In the tests: each backend's field against big integers with limbs at their bounds; Wycheproof; the 196 vectors of
   ZIP-215; every pairing of small, mixed and prime order; s around each power of two and multiple of L;
-  random corrupted batches against zebra and AWS-LC. Signatures go through both verifiers, together and alone.
-- Run once: the 914 vectors of C2SP's CCTV and the 12 of "Taming the many EdDSAs", all as zebra judges them;
+  random corrupted batches against zebra and AWS-LC. Signatures go through every verifier that the machine can run,
+  together, alone and in pairs, with tables that it built itself.
+- Run once, when IFMA was the only backend: the 914 vectors of C2SP's CCTV and the 12 of "Taming the many EdDSAs", all as zebra judges them;
   180,000 random batches of up to 39 signatures and 500,000 field cases, with no disagreement. The fuzzing is
   random, not guided by coverage. Under Valgrind, which hides AVX-512, the fallback was chosen. The crate compiles for ARM.
 - We planted nine bugs, and the tests missed three. One removed a test that was indeed redundant. Two ignored the flag

@@ -1,4 +1,4 @@
-//! Verification by a library, for any processor: a batch is tried as one equation, and only if
+//! Verification by a library, for processors that `lanes` does not suit: a batch is tried as one equation, and only if
 //! that fails is each signature checked alone.
 
 use ed25519_zebra::batch;

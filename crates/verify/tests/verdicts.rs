@@ -96,7 +96,7 @@ fn verdicts(cases: &[Case]) -> Vec<bool> {
         verifier.verify(&checks, &mut verdicts);
         assert_eq!(verdicts, expected, "{verifier:?}");
         for (i, check) in checks.iter().enumerate() {
-            // A lone check never reaches the vectors, but two copies of it do.
+            // A lone check is spread over the lanes, while two copies take one each.
             for copies in [1, 2] {
                 verifier.verify(&[*check].repeat(copies), &mut verdicts);
                 assert_eq!(verdicts, [expected[i]].repeat(copies), "{verifier:?}, {:?}", cases[i]);

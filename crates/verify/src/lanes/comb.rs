@@ -5,7 +5,9 @@
 //! for each block, every signed sum of its teeth's points. A column then costs one addition for
 //! each block, and one doubling. Half the sums are negatives of the others, and are not stored.
 
-use super::field::{Field, MAX_LANES, Mask, Words, each_lane, mask};
+use bytemuck::must_cast as cast;
+
+use super::field::{Field, MAX_LANES, Mask, ONE, Serial, Words, ZERO, each_lane, mask};
 use super::point::{Addend, Affine, Point};
 
 const ROWS: usize = 20;
@@ -26,7 +28,6 @@ pub struct Table<const BLOCKS: usize>(Box<[Addend]>);
 type Pick = u16;
 
 /// A scalar times a table's point, as the addends that make it up.
-#[derive(Clone, Copy)]
 pub struct Multiple<'a, const BLOCKS: usize> {
     addends: &'a [Addend],
     /// By block and column. With three columns to spare, a block's picks are one vector.
@@ -38,13 +39,31 @@ pub struct Multiple<'a, const BLOCKS: usize> {
 fn signs(&[w0, w1, w2, w3]: &Words) -> [u16; ROWS] {
     // With b = (n + 2^260 - 1) / 2, n is the sum of (2 b_i - 1) 2^i. For an odd n that b is
     // n + 2^260, shifted right by one.
-    let words = [w0, w1, w2, w3, 1 << 4].map(u128::from);
+    let words = [w0, w1, w2, w3, 1 << (ROWS * COLUMNS - 256)].map(u128::from);
     let mut rows = [0; ROWS];
     for (r, row) in rows.iter_mut().enumerate() {
         let (word, bit) = ((r * COLUMNS + 1) / 64, (r * COLUMNS + 1) % 64);
         *row = ((words[word + 1] << 64 | words[word]) >> bit) as u16;
     }
     rows
+}
+
+/// Shifts bit c of `row` into the pick of column c. Looking the bits up, a byte at a time, is what
+/// lets the compiler use vectors.
+#[inline(always)]
+fn append_bits(picks: &mut [Pick; 16], row: u16) {
+    static BITS: [[Pick; 8]; 256] = {
+        let (mut bits, mut i) = ([[0; 8]; 256], 0);
+        while i < 256 * 8 {
+            bits[i / 8][i % 8] = (i / 8) as Pick >> (i % 8) & 1;
+            i += 1;
+        }
+        bits
+    };
+    let [low, high] = row.to_le_bytes().map(|byte| BITS[usize::from(byte)]);
+    for (pick, bit) in picks.iter_mut().zip(cast::<_, [Pick; 16]>([low, high])) {
+        *pick = *pick << 1 | bit;
+    }
 }
 
 impl<const BLOCKS: usize> Table<BLOCKS> {
@@ -85,18 +104,13 @@ impl<const BLOCKS: usize> Table<BLOCKS> {
         let rows = signs(scalar);
         let mut picks = [[0; 16]; BLOCKS];
         for (block, picks) in picks.iter_mut().enumerate() {
+            *picks = [block as Pick; 16];
             let minus = !rows[ROWS - BLOCKS + block];
-            let mut mark = |columns: u16, bit: usize| {
-                for (column, pick) in picks.iter_mut().enumerate() {
-                    *pick |= Pick::from(columns & 1 << column != 0) << bit;
-                }
-            };
-            mark(minus, 0);
-            for tooth in 0..Self::TEETH - 1 {
+            for tooth in (0..Self::TEETH - 1).rev() {
                 // Subtracting a sum turns all its signs.
-                mark(rows[tooth * BLOCKS + block] ^ minus, tooth + 1);
+                append_bits(picks, rows[tooth * BLOCKS + block] ^ minus);
             }
-            picks.iter_mut().for_each(|pick| *pick |= (2 * block * Self::SUMS) as Pick);
+            append_bits(picks, minus);
         }
         Multiple { addends: &self.0, picks }
     }
@@ -109,6 +123,11 @@ impl<const BLOCKS: usize> Multiple<'_, BLOCKS> {
     }
 
     #[inline(always)]
+    fn is_negative(&self, block: usize, column: usize) -> bool {
+        self.picks[block][column] & 1 == 1
+    }
+
+    #[inline(always)]
     fn add_to<F: Field>(
         sum: &mut Point<F>,
         lanes: &[&Self; MAX_LANES],
@@ -116,12 +135,15 @@ impl<const BLOCKS: usize> Multiple<'_, BLOCKS> {
         column: usize,
     ) {
         let addends = each_lane::<F, _>(|lane| lanes[lane].addend(block, column));
-        sum.add(&addends, mask::<F>(|lane| lanes[lane].picks[block][column] & 1 == 1));
+        sum.add(&addends, mask::<F>(|lane| lanes[lane].is_negative(block, column)));
     }
 }
 
-/// In each lane, a multiple of the base point plus a multiple of a key.
-pub fn combine<F: Field>(terms: &[(Multiple<BASE_BLOCKS>, Multiple<KEY_BLOCKS>)]) -> Point<F> {
+/// A multiple of the base point and a multiple of a key.
+pub type Terms<'a> = (Multiple<'a, BASE_BLOCKS>, Multiple<'a, KEY_BLOCKS>);
+
+/// The sum of each lane's terms.
+pub fn combine<F: Field>(terms: &[Terms]) -> Point<F> {
     // Spare lanes repeat the first.
     let terms = each_lane::<F, _>(|lane| terms.get(lane).unwrap_or(&terms[0]));
     let (bases, keys) = (terms.map(|term| &term.0), terms.map(|term| &term.1));
@@ -136,7 +158,9 @@ pub fn combine<F: Field>(terms: &[(Multiple<BASE_BLOCKS>, Multiple<KEY_BLOCKS>)]
             Multiple::add_to(&mut sum, &bases, block, column);
         }
         for block in 0..KEY_BLOCKS {
-            fetch(block, column.saturating_sub(1));
+            if column > 0 {
+                fetch(block, column - 1);
+            }
             Multiple::add_to(&mut sum, &keys, block, column);
         }
         if column > 0 {
@@ -144,6 +168,32 @@ pub fn combine<F: Field>(terms: &[(Multiple<BASE_BLOCKS>, Multiple<KEY_BLOCKS>)]
         }
     }
     sum
+}
+
+/// The sum of one check's terms. Empty lanes cost as much as full ones, so its blocks are dealt out
+/// to the lanes, whose sums are added at the end.
+pub fn combine_alone<F: Field>((base, key): &Terms) -> Point<Serial> {
+    const BLOCKS: usize = KEY_BLOCKS + BASE_BLOCKS;
+    let pick = |block: usize, column| match block {
+        ..KEY_BLOCKS => (key.addend(block, column), key.is_negative(block, column)),
+        KEY_BLOCKS..BLOCKS => {
+            (base.addend(block - KEY_BLOCKS, column), base.is_negative(block - KEY_BLOCKS, column))
+        }
+        // The identity.
+        _ => (&[ONE, ONE, ZERO], false),
+    };
+    let mut sum = Point::<F>::identity();
+    for column in (0..COLUMNS).rev() {
+        (0..BLOCKS).for_each(|block| prefetch(pick(block, column.saturating_sub(1)).0));
+        for first in (0..BLOCKS).step_by(F::LANES) {
+            let picks = each_lane::<F, _>(|lane| pick(first + lane, column));
+            sum.add(&picks.map(|(addend, _)| addend), mask::<F>(|lane| picks[lane].1));
+        }
+        if column > 0 {
+            sum.double();
+        }
+    }
+    (1..F::LANES.min(BLOCKS)).fold(sum.lane(0), |total, lane| total.plus(&sum.lane(lane)))
 }
 
 /// An addend lies across two cache lines. Stable Rust has no such hint for other processors.

@@ -2,8 +2,8 @@
 //!
 //! There is a backend for each kind of processor, and each states the bounds of its limbs. Two
 //! types keep them there: a [`Field`] number can be multiplied, and a [`Loose`] one added. The one
-//! duty left to callers is to add or subtract at most four products (or `Field` numbers) before
-//! tightening, which debug builds check.
+//! duty left to callers is to add or subtract at most four products between one multiplication and
+//! the next, which debug builds check.
 
 /// An array of limbs, written out: a loop might not be unrolled, nor a closure inlined.
 macro_rules! unrolled {

@@ -8,23 +8,21 @@
 mod comb;
 mod field;
 mod point;
+mod scalar;
 
-use std::array;
 use std::sync::{LazyLock, OnceLock};
 
 use bytemuck::must_cast as cast;
-use curve25519_dalek::{Scalar, constants::ED25519_BASEPOINT_COMPRESSED};
+use curve25519_dalek::constants::ED25519_BASEPOINT_COMPRESSED;
 use sha2::{Digest, Sha512};
 
-use self::comb::{BaseTable, KeyTable, Table};
+use self::comb::{BaseTable, KeyTable, Table, Terms};
 use self::field::{Field, MAX_LANES, Mask, Serial, Words, each_lane, has};
 #[cfg(target_arch = "x86_64")]
 pub use self::field::{avx2, ifma};
 use self::point::{Affine, Point};
+use self::scalar::{is_below_order, made_odd, reduced};
 use crate::{Check, Key, Verify};
-
-/// L, the order of the base point B.
-const ORDER: Words = [0x5812631a5cf5d3ed, 0x14def9dea2f79cd6, 0, 1 << 60];
 
 /// Multiples of -A, built at the key's first check. `None` if the key is not a point.
 pub type LazyTable = OnceLock<Option<KeyTable>>;
@@ -41,18 +39,30 @@ pub fn serial() -> Option<Verify> {
 
 /// Sets the verdicts of the checks that hold.
 fn verify<F: Field>(checks: &[Check], verdicts: &mut [bool]) {
-    // Empty lanes cost as much as full ones.
-    if F::LANES > 1 && checks.len() == 1 {
-        return verify::<Serial>(checks, verdicts);
-    }
     build_missing_tables::<F>(checks);
     let candidates = Vec::from_iter((0..checks.len()).filter(|&i| {
         let s = halves(&checks[i])[1];
-        table(checks[i].key).is_some() && s.iter().rev().lt(ORDER.iter().rev())
+        table(checks[i].key).is_some() && is_below_order(&s)
     }));
+    if let [only] = candidates[..] {
+        let point = comb::combine_alone::<F>(&terms::<F>(&checks[only]));
+        return judge(checks, &candidates, &[point], verdicts);
+    }
+    let points = Vec::from_iter(candidates.chunks(F::LANES).map(|group| {
+        comb::combine::<F>(&Vec::from_iter(group.iter().map(|&i| terms::<F>(&checks[i]))))
+    }));
+    judge(checks, &candidates, &points, verdicts);
+}
+
+/// Compares R with s B - k A, which `points` holds for the checks whose places are in `candidates`.
+fn judge<F: Field>(
+    checks: &[Check],
+    candidates: &[usize],
+    points: &[Point<F>],
+    verdicts: &mut [bool],
+) {
     let groups = candidates.chunks(F::LANES);
-    let points = Vec::from_iter(groups.clone().map(|group| expected_r::<F>(checks, group)));
-    for ((group, point), affine) in groups.zip(&points).zip(Affine::all(&points)) {
+    for ((group, point), affine) in groups.zip(points).zip(Affine::all(points)) {
         let claimed = fill::<F, _>(group, |&i| halves(&checks[i])[0]);
         let mut holds = Mask::MAX;
         if (0..group.len()).any(|lane| claimed[lane] != affine.encode(lane)) {
@@ -65,18 +75,14 @@ fn verify<F: Field>(checks: &[Check], verdicts: &mut [bool]) {
     }
 }
 
-/// s B - k A, for the checks whose places are in `group`.
-fn expected_r<F: Field>(checks: &[Check], group: &[usize]) -> Point<F> {
-    let mut terms = Vec::with_capacity(group.len());
-    for check in group.iter().map(|&i| &checks[i]) {
-        let key = table(check.key).expect("a candidate's key is a point");
-        let (s, k) = (made_odd(halves(check)[1]), made_odd(challenge(check)));
-        F::with_features(
-            #[inline(always)]
-            || terms.push((BASE.times(&s), key.times(&k))),
-        );
-    }
-    comb::combine(&terms)
+/// s B and -k A.
+fn terms<'a, F: Field>(check: &Check<'a>) -> Terms<'a> {
+    let key = table(check.key).expect("a candidate's key is a point");
+    let (s, k) = (made_odd(halves(check)[1]), made_odd(challenge(check)));
+    F::with_features(
+        #[inline(always)]
+        || (BASE.times(&s), key.times(&k)),
+    )
 }
 
 fn build_missing_tables<F: Field>(checks: &[Check]) {
@@ -110,22 +116,11 @@ fn halves(check: &Check) -> [Words; 2] {
     cast(*check.signature)
 }
 
-/// k, reduced modulo L.
+/// k, modulo L.
 fn challenge(Check { key, message, signature }: &Check) -> Words {
     let hash =
         Sha512::new().chain_update(&signature[..32]).chain_update(key.bytes).chain_update(message);
-    cast(Scalar::from_bytes_mod_order_wide(&hash.finalize().into()).to_bytes())
-}
-
-/// Combs need odd scalars, so an even one gets L added. That changes its multiple of a point by
-/// at most a point of small order, which the equation ignores.
-fn made_odd(scalar: Words) -> Words {
-    let (even, mut carry) = (!scalar[0] & 1, false);
-    array::from_fn(|i| {
-        let word;
-        (word, carry) = scalar[i].carrying_add(ORDER[i] * even, carry);
-        word
-    })
+    reduced(cast::<[u8; 64], _>(hash.finalize().into()))
 }
 
 /// A number for each item, in a lane of its own. Spare lanes repeat the first.

@@ -3,7 +3,9 @@
 //! The formulas are those of Hisil, Wong, Carter and Dawson (2008). They are complete: any two
 //! points of the curve add correctly, and Z is never zero.
 
-use super::field::{Field, Loose, MAX_LANES, Mask, ONE, Words, ZERO, has, invert_all, mask};
+use super::field::{
+    Field, Loose, MAX_LANES, Mask, ONE, Serial, Words, ZERO, has, invert_all, mask,
+};
 
 /// -121665 / 121666
 const D: Words = [0x75eb4dca135978a3, 0x00700a4d4141d8ab, 0x8cc740797779e898, 0x52036cee2b6ffe73];
@@ -56,6 +58,11 @@ impl<F: Field> Point<F> {
         let wrong_sign = mask::<F>(|lane| x.residue(lane)[0] & 1 != encodings[lane][3] >> 63);
         let point = Point { x: x.loose(), y: y.loose(), z: one, t: x.mul(&y) };
         (point.negate(wrong_sign), is_point)
+    }
+
+    pub fn lane(&self, lane: usize) -> Point<Serial> {
+        let [x, y, z, t] = [&self.x, &self.y, &self.z, &self.t].map(|c| c.tighten().lane(lane));
+        Point { x, y, z, t }
     }
 
     /// Negates the lanes of `mask`.

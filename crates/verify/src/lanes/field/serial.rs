@@ -1,13 +1,14 @@
 //! One number, in ordinary 64-bit registers.
 //!
 //! A number is five signed limbs, of weights 2^0, 2^51, ... 2^204. A product's are of size at most
-//! P = 2^51 + 2^16. Limbs of size 4 P can be multiplied as they are, so one type is both tight and
-//! loose. Nothing overflows: the arithmetic is wrapping only to spare it the checks.
+//! P = 2^51 + 2^18, and so are those of a vector's lane. Limbs of size 4 P can be multiplied as they
+//! are, so one type is both tight and loose, and a tightened sum still counts as all its terms.
+//! Nothing overflows: the arithmetic is wrapping only to spare it the checks.
 
 use super::{Field, Loose, Mask, Words, has};
 
 const LOW_51: i64 = (1 << 51) - 1;
-const PRODUCT_BOUND: i64 = (1 << 51) + (1 << 16);
+const PRODUCT_BOUND: i64 = (1 << 51) + (1 << 18);
 
 #[derive(Clone, Copy)]
 pub struct Serial([i64; 5]);
@@ -69,7 +70,8 @@ impl Field for Serial {
     const LANES: usize = 1;
     type Loose = Serial;
 
-    #[inline(always)]
+    /// One copy of each point formula fits the processor's cache of decoded instructions.
+    #[inline(never)]
     fn with_features<T>(work: impl FnOnce() -> T) -> T {
         work()
     }
