@@ -140,3 +140,5 @@ types, and asserted in debug builds.
 - We planted nine bugs, and the tests missed three. One removed a test that was indeed redundant. Two ignored the flag
   that says bytes are no point: such a lane held nonsense, which failed by luck rather than by design. It now holds the
   identity, so every lane is always on the curve, and the tests catch both.
+- We planted five more in the new backends and scalars. The tests missed one, a subtraction that goes negative for
+  about one hash in 2^64, and now try every mix of extreme words. Under Valgrind, `avx2` is now chosen.

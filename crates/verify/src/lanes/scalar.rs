@@ -68,14 +68,24 @@ mod tests {
 
     use super::*;
 
+    fn check(words: [u64; 8]) {
+        let ours = made_odd(reduced(cast(words)));
+        let theirs = Scalar::from_bytes_mod_order_wide(&cast(words));
+        assert_eq!((ours[0] & 1, Scalar::from_bytes_mod_order(cast(ours))), (1, theirs));
+    }
+
+    /// A hash never comes near these. At 2^255, nothing is left to take the excess from.
+    #[test]
+    fn residues_are_right_for_every_mix_of_extreme_words() {
+        for mix in 0..1 << 16 {
+            check(array::from_fn(|i| [0, 1, 1 << 63, u64::MAX][mix >> (2 * i) & 3]));
+        }
+    }
+
     proptest! {
         #[test]
-        fn residues_are_odd_and_agree_with_the_library(
-            words in prop::array::uniform8(prop_oneof![Just(0), Just(u64::MAX), any::<u64>()]),
-        ) {
-            let ours = made_odd(reduced(cast(words)));
-            let theirs = Scalar::from_bytes_mod_order_wide(&cast(words));
-            prop_assert_eq!((ours[0] & 1, Scalar::from_bytes_mod_order(cast(ours))), (1, theirs));
+        fn residues_are_right_for_any_words(words: [u64; 8]) {
+            check(words);
         }
     }
 }
