@@ -6,9 +6,12 @@ use std::sync::{Arc, OnceLock};
 
 use meterline_escrow::{AccountKeys, Escrow};
 use meterline_protocol::{AccountIndex, ProviderId, PublicKey, hub::Party};
-use meterline_verify::Key;
+use meterline_verify::{Key, Verifier};
 
 use crate::machine::View;
+
+/// A key's table takes 6 KiB, so accounts beyond these get theirs only if they are used.
+const PREPARED_AHEAD: u32 = 200_000;
 
 #[derive(Default)]
 pub struct Directory {
@@ -64,15 +67,19 @@ impl Directory {
     }
 }
 
-/// Prepares each signer's key as its account appears, so that its first voucher need not.
+/// Prepares each signer's key as its account appears. Otherwise a replica that has just started
+/// would spend its first seconds on tables, while vouchers pile up.
 pub async fn prepare_ahead(view: Arc<View>) {
-    let (mut head, mut next) = (view.head.subscribe(), 0);
+    let (mut head, mut verifier, mut next) = (view.head.subscribe(), Verifier::new(), 0);
     loop {
-        while let Some(account) = view.directory.account(AccountIndex(next)) {
-            account.signer();
-            next += 1;
-            tokio::task::consume_budget().await;
+        let end = view.directory.account_count().min(PREPARED_AHEAD).min(next + 64);
+        if next == end {
+            head.changed().await.expect("the view holds the sender");
+            continue;
         }
-        head.changed().await.expect("the view holds the sender");
+        let signer = |index| view.directory.account(AccountIndex(index))?.signer();
+        verifier.warm(&Vec::from_iter((next..end).filter_map(signer)));
+        next = end;
+        tokio::task::consume_budget().await;
     }
 }

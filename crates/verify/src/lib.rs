@@ -92,6 +92,13 @@ impl Verifier {
         self.backend
     }
 
+    /// Does now what each key's first check would do, for those who have time to spare.
+    pub fn warm(&mut self, keys: &[&Key]) {
+        // This scalar is out of range, so the checks end once they have their tables.
+        let check = |&key| Check { key, message: &[], signature: &[0xff; 64] };
+        self.verify(&Vec::from_iter(keys.iter().map(check)), &mut Vec::new());
+    }
+
     /// Replaces `verdicts` with one for each check, in order.
     pub fn verify(&mut self, checks: &[Check], verdicts: &mut Vec<bool>) {
         verdicts.clear();
