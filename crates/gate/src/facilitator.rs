@@ -1,0 +1,116 @@
+//! The three calls by which an x402 middleware hands its payments to us.
+
+use std::sync::Arc;
+
+use anyhow::Result;
+use hyper::{Method, StatusCode};
+use meterline_protocol::Amount;
+use serde::Deserialize;
+use serde_json::json;
+use tokio::net::TcpListener;
+
+use crate::{
+    Till,
+    failure::Failure,
+    http::{self, Request, Response},
+    x402::{self, Payload, Payment, Requirements, Settlement},
+};
+
+const MOST_CONNECTIONS: usize = 4096;
+
+/// Settles for the one provider whose till it has.
+pub struct Facilitator {
+    till: Till,
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "camelCase")]
+struct Call {
+    payment_payload: serde_json::Value,
+    payment_requirements: Requirements,
+}
+
+impl Facilitator {
+    pub fn new(till: Till) -> Self {
+        Self { till }
+    }
+
+    pub async fn serve(self, on: TcpListener, shutdown: impl Future<Output = ()>) -> Result<()> {
+        let this = Arc::new(self);
+        let till = &this.clone().till;
+        let answer = move |request| this.clone().answer(request);
+        till.beside(http::serve(on, MOST_CONNECTIONS, answer, shutdown)).await
+    }
+
+    async fn answer(self: Arc<Self>, request: Request) -> Response {
+        let settling = match (request.method(), request.uri().path()) {
+            (&Method::GET, "/supported") => return self.supported(),
+            (&Method::POST, "/verify") => false,
+            (&Method::POST, "/settle") => true,
+            _ => {
+                let message = "there are only GET /supported, POST /verify and POST /settle";
+                return http::error(StatusCode::NOT_FOUND, "no_route", message);
+            }
+        };
+        let body = http::read(request.into_body(), http::BUFFER).await;
+        let call = body.and_then(|body| serde_json::from_slice(&body).map_err(|it| it.to_string()));
+        let status = if call.is_ok() { StatusCode::OK } else { StatusCode::BAD_REQUEST };
+        let order = call.map_err(Failure::Malformed).and_then(|call| self.order(call));
+        if settling {
+            http::json(status, &self.settle(order).await)
+        } else {
+            http::json(status, &self.verify(order).await)
+        }
+    }
+
+    fn supported(&self) -> Response {
+        let kind = json!({
+            "x402Version": x402::VERSION,
+            "scheme": x402::SCHEME,
+            "network": x402::network(self.till.ledger()),
+            "extra": {"paymentFlow": x402::FLOW, "payTo": self.till.provider().to_string()},
+        });
+        http::json(StatusCode::OK, &json!({"kinds": [kind], "extensions": [], "signers": {}}))
+    }
+
+    /// The payment and its price. The middleware sets the price; all other terms are ours.
+    fn order(&self, call: Call) -> Result<(Payload, Amount), Failure> {
+        let payment = Payment::from_json(call.payment_payload)?;
+        let price = call.payment_requirements.amount.0;
+        let terms = Requirements::new(self.till.ledger(), self.till.provider(), price, None);
+        terms.check(&call.payment_requirements)?;
+        terms.check(&payment.accepted)?;
+        Ok((payment.payload, price))
+    }
+
+    async fn settle(&self, order: Result<(Payload, Amount), Failure>) -> Settlement {
+        let (payload, price) = match order {
+            Ok(order) => order,
+            Err(failure) => return failure.settlement(self.till.ledger(), None),
+        };
+        match self.till.buy(payload, price).await {
+            Ok((mut funds, sale)) => {
+                funds.spend(price);
+                drop(funds);
+                self.till.settlement(&sale)
+            }
+            Err(failure) => failure.settlement(self.till.ledger(), Some(payload)),
+        }
+    }
+
+    async fn verify(&self, order: Result<(Payload, Amount), Failure>) -> serde_json::Value {
+        let verify = async {
+            let voucher = order?.0.voucher;
+            self.till.inspect(voucher.into()).await.map(|()| voucher.account)
+        };
+        match verify.await {
+            Ok(payer) => json!({"isValid": true, "payer": payer}),
+            Err(failure) => json!({
+                "isValid": false,
+                "invalidReason": failure.code(),
+                "invalidMessage": failure.to_string(),
+                "extra": failure.settlement(self.till.ledger(), None).extra,
+            }),
+        }
+    }
+}

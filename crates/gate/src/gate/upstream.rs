@@ -1,0 +1,123 @@
+//! The provider's API, behind the gate.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use hyper::{
+    HeaderMap, StatusCode, Uri, Version,
+    body::Incoming,
+    header::{self, HeaderName, HeaderValue},
+};
+use hyper_rustls::{HttpsConnector, HttpsConnectorBuilder};
+use hyper_util::{
+    client::legacy::{Client, connect::HttpConnector},
+    rt::{TokioExecutor, TokioTimer},
+};
+use meterline_protocol::AccountId;
+use tokio::time::timeout;
+
+use super::Config;
+use crate::{
+    http::{self, Body, Response},
+    x402,
+};
+
+/// Tells the API who is paying. An agent cannot set it.
+const PAYER: HeaderName = HeaderName::from_static("meterline-payer");
+/// Below the 5 s after which Node and uvicorn close an idle connection, so we never race them.
+const IDLE: Duration = Duration::from_secs(4);
+
+pub struct Upstream {
+    client: Client<HttpsConnector<HttpConnector>, Body>,
+    /// With no slash at its end.
+    base: String,
+    headers: HeaderMap,
+    pub patience: Duration,
+}
+
+/// The API gave no answer.
+pub struct Silence(StatusCode);
+
+impl Upstream {
+    pub fn new(config: &Config) -> Result<Self> {
+        let advice = "`upstream` must be an address such as http://127.0.0.1:8000";
+        let uri: Uri = config.upstream.parse().context(advice)?;
+        ensure!(
+            matches!(uri.scheme_str(), Some("http" | "https")) && uri.query().is_none(),
+            advice
+        );
+        let tls = if uri.scheme_str() == Some("https") {
+            HttpsConnectorBuilder::new().with_native_roots().context("no root certificates")?
+        } else {
+            let nobody = rustls::RootCertStore::empty();
+            let unused = rustls::ClientConfig::builder().with_root_certificates(nobody);
+            HttpsConnectorBuilder::new().with_tls_config(unused.with_no_client_auth())
+        };
+        let mut tcp = HttpConnector::new();
+        tcp.enforce_http(false);
+        tcp.set_nodelay(true);
+        let client = Client::builder(TokioExecutor::new())
+            .pool_timer(TokioTimer::new())
+            .pool_idle_timeout(IDLE)
+            .http1_max_buf_size(http::BUFFER)
+            .build(tls.https_or_http().enable_http1().wrap_connector(tcp));
+        let header = |(name, value): (&String, &String)| {
+            let header = name.parse::<HeaderName>().ok().zip(value.parse::<HeaderValue>().ok());
+            header.with_context(|| format!("`upstream_headers`: {name} is not a lawful header"))
+        };
+        Ok(Self {
+            client,
+            base: config.upstream.trim_end_matches('/').into(),
+            headers: config.upstream_headers.iter().map(header).collect::<Result<_>>()?,
+            patience: Duration::from_secs(config.upstream_timeout_s.get().into()),
+        })
+    }
+
+    pub async fn call(
+        &self,
+        mut request: hyper::Request<Body>,
+        payer: Option<AccountId>,
+    ) -> Result<hyper::Response<Incoming>, Silence> {
+        let target = request.uri().path_and_query().map_or("/", |target| target.as_str());
+        let uri = format!("{}{target}", self.base).parse();
+        *request.uri_mut() = uri.map_err(|_| Silence(StatusCode::URI_TOO_LONG))?;
+        *request.version_mut() = Version::HTTP_11;
+        let headers = request.headers_mut();
+        strip_hop(headers);
+        for name in [header::HOST, header::EXPECT, x402::SIGNATURE, PAYER] {
+            headers.remove(name);
+        }
+        headers.extend(self.headers.clone());
+        let text = |payer: AccountId| payer.to_string().try_into().expect("digits and a slash");
+        headers.extend(payer.map(|payer| (PAYER, text(payer))));
+        let mut response = match timeout(self.patience, self.client.request(request)).await {
+            Ok(Ok(response)) => response,
+            Ok(Err(error)) => {
+                tracing::warn!(error = format!("{:#}", anyhow::Error::from(error)), "upstream");
+                return Err(Silence(StatusCode::BAD_GATEWAY));
+            }
+            Err(_) => return Err(Silence(StatusCode::GATEWAY_TIMEOUT)),
+        };
+        strip_hop(response.headers_mut());
+        *response.version_mut() = Version::HTTP_11;
+        Ok(response)
+    }
+}
+
+impl From<Silence> for Response {
+    fn from(Silence(status): Silence) -> Self {
+        http::error(status, "upstream_failed", "the API did not answer; any payment is now credit")
+    }
+}
+
+/// Removes the headers that concern only one connection.
+fn strip_hop(headers: &mut HeaderMap) {
+    let lists = headers.get_all(header::CONNECTION).iter().filter_map(|list| list.to_str().ok());
+    let named: Vec<String> =
+        lists.flat_map(|it| it.split(',')).map(|it| it.trim().into()).collect();
+    let always = ["connection", "keep-alive", "proxy-authorization", "proxy-connection", "te"];
+    let framing = ["trailer", "transfer-encoding", "upgrade"];
+    for name in named.iter().map(String::as_str).chain(always).chain(framing) {
+        headers.remove(name);
+    }
+}

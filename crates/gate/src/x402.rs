@@ -1,0 +1,221 @@
+//! The JSON of x402 version 2, with Meterline's scheme filled in.
+
+use base64::{Engine, prelude::BASE64_STANDARD};
+use hyper::header::{HeaderName, HeaderValue};
+use meterline_protocol::{AccountId, Amount, LedgerId, ProviderId, Signature, Voucher};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+
+use crate::failure::Failure;
+
+pub const VERSION: u64 = 2;
+pub const SCHEME: &str = "batch-settlement";
+pub const FLOW: &str = "upfront";
+const ASSET: &str = "meterline";
+const MAX_TIMEOUT_SECONDS: u64 = 30;
+
+pub const REQUIRED: HeaderName = HeaderName::from_static("payment-required");
+pub const SIGNATURE: HeaderName = HeaderName::from_static("payment-signature");
+pub const RESPONSE: HeaderName = HeaderName::from_static("payment-response");
+
+pub fn network(ledger: LedgerId) -> String {
+    format!("meterline:{ledger}")
+}
+
+pub fn to_header(message: &impl Serialize) -> HeaderValue {
+    let json = serde_json::to_vec(message).expect("our messages have string keys");
+    BASE64_STANDARD.encode(json).try_into().expect("base64 is fit for a header")
+}
+
+pub fn from_header<T: DeserializeOwned>(header: &HeaderValue) -> Result<T, String> {
+    let json = BASE64_STANDARD.decode(header).map_err(|error| format!("not base64: {error}"))?;
+    serde_json::from_slice(&json).map_err(|error| error.to_string())
+}
+
+/// A number written as a string, since JavaScript rounds large ones.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Text<T>(pub T);
+
+impl<T: std::fmt::Display> Serialize for Text<T> {
+    fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.collect_str(&self.0)
+    }
+}
+
+impl<'de, T: std::str::FromStr> Deserialize<'de> for Text<T> {
+    fn deserialize<D: serde::Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let text = String::deserialize(deserializer)?;
+        let number = text.parse().ok().filter(|_| text.bytes().all(|byte| byte.is_ascii_digit()));
+        let wrong = || serde::de::Error::custom("expected a whole number in a string");
+        number.map(Self).ok_or_else(wrong)
+    }
+}
+
+/// What a route costs, and whom to pay.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub struct Requirements {
+    pub scheme: String,
+    pub network: String,
+    pub asset: String,
+    pub amount: Text<Amount>,
+    pub pay_to: String,
+    #[serde(default)]
+    pub max_timeout_seconds: u64,
+    #[serde(default)]
+    pub extra: Terms,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub struct Terms {
+    pub payment_flow: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub tokens_per_unit: Option<u64>,
+}
+
+impl Requirements {
+    pub fn new(ledger: LedgerId, to: ProviderId, amount: Amount, tokens: Option<u64>) -> Self {
+        Self {
+            scheme: SCHEME.into(),
+            network: network(ledger),
+            asset: ASSET.into(),
+            amount: Text(amount),
+            pay_to: to.to_string(),
+            max_timeout_seconds: MAX_TIMEOUT_SECONDS,
+            extra: Terms { payment_flow: Some(FLOW.into()), tokens_per_unit: tokens },
+        }
+    }
+
+    /// Refuses terms that are not these, naming the first difference.
+    pub(crate) fn check(&self, theirs: &Self) -> Result<(), Failure> {
+        let differences = [
+            ("scheme", self.scheme != theirs.scheme),
+            ("network", self.network != theirs.network),
+            ("asset", self.asset != theirs.asset),
+            ("payTo", self.pay_to != theirs.pay_to),
+            ("amount", self.amount != theirs.amount),
+            ("extra", self.extra != theirs.extra),
+        ];
+        let Some((field, _)) = differences.into_iter().find(|(_, differs)| *differs) else {
+            return Ok(());
+        };
+        let ours = serde_json::json!(self);
+        Err(Failure::Terms(format!("`{field}` must be {}", ours[field])))
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub struct Payment {
+    pub x402_version: u64,
+    pub accepted: Requirements,
+    pub payload: Payload,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Payload {
+    pub voucher: JsonVoucher,
+    /// By how much the voucher raises the pair's total.
+    pub step: Text<Amount>,
+}
+
+impl Payment {
+    pub(crate) fn from_header(header: &HeaderValue) -> Result<Self, Failure> {
+        Self::from_json(from_header(header).map_err(Failure::Malformed)?)
+    }
+
+    /// The version is looked at first, since another version has other fields.
+    pub(crate) fn from_json(json: serde_json::Value) -> Result<Self, Failure> {
+        if json["x402Version"].as_u64().is_some_and(|version| version != VERSION) {
+            return Err(Failure::Version);
+        }
+        let payment: Self =
+            serde_json::from_value(json).map_err(|error| Failure::Malformed(error.to_string()))?;
+        let Payload { voucher, step } = payment.payload;
+        if step.0 == Amount::ZERO || step.0 > voucher.total.0 {
+            return Err(Failure::Malformed("`step` must be from 1 to the voucher's total".into()));
+        }
+        Ok(payment)
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct JsonVoucher {
+    pub account: AccountId,
+    pub provider: Text<ProviderId>,
+    pub total: Text<Amount>,
+    pub signature: Signature,
+}
+
+impl JsonVoucher {
+    /// The commitment's identifier.
+    pub(crate) fn id(&self) -> String {
+        format!("{}:{}:{}", self.account, self.provider.0, self.total.0)
+    }
+}
+
+impl From<Voucher> for JsonVoucher {
+    fn from(Voucher { account, provider, total, signature }: Voucher) -> Self {
+        Self { account, provider: Text(provider), total: Text(total), signature }
+    }
+}
+
+impl From<JsonVoucher> for Voucher {
+    fn from(JsonVoucher { account, provider, total, signature }: JsonVoucher) -> Self {
+        Self { account, provider: provider.0, total: total.0, signature }
+    }
+}
+
+/// What became of a payment.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub struct Settlement {
+    pub success: bool,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub error_reason: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub error_message: Option<String>,
+    pub transaction: String,
+    pub network: String,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub payer: Option<AccountId>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub amount: Option<Text<Amount>>,
+    pub extra: Standing,
+}
+
+/// Where the pair stands, as far as this answer tells.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Standing {
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub total: Option<Text<Amount>>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub credit: Option<Text<Amount>>,
+    /// What is left of the deposit.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub available: Option<Text<Amount>>,
+    /// The pair's newest, by which an agent can check `total`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub voucher: Option<JsonVoucher>,
+    /// Borsh, in hex.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub receipt: Option<String>,
+}
+
+/// The data of a `payment-need-voucher` event.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub struct Need {
+    pub url: String,
+    pub amount: Text<Amount>,
+    pub tokens: u64,
+    pub paid_tokens: u64,
+}
+
+/// The data of a `payment-receipt` event.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Bill {
+    pub tokens: u64,
+    pub charged: Text<Amount>,
+    pub credit: Text<Amount>,
+}
