@@ -7,6 +7,7 @@ mod fleet;
 mod node;
 mod process;
 mod report;
+mod serve;
 
 use std::{path::PathBuf, process::ExitCode};
 
@@ -14,6 +15,7 @@ use anyhow::{Context, Result};
 use clap::{Parser, Subcommand};
 use meterline_client::{Client, Network};
 use meterline_host::Host;
+use tokio::runtime::Builder;
 
 use crate::{
     commands::{keys, payer, provider, status},
@@ -70,6 +72,10 @@ enum Command {
     Claim(Reported<provider::Claim>),
     /// As a provider: prove what one account has paid, under a root on the ledger
     Proof(Reported<provider::Proof>),
+    /// As a provider: charge for an HTTP API, from a reverse proxy in front of it
+    Gate(serve::GateArgs),
+    /// As a provider: settle payments for an x402 middleware
+    Facilitator(serve::FacilitatorArgs),
     /// Show the ledger, the hubs and their replicas, or what one key holds
     Status(Reported<status::Args>),
     /// Found or run one replica of a hub
@@ -100,11 +106,12 @@ impl<T: clap::Args> Reported<T> {
 
 fn main() -> ExitCode {
     let cli = Cli::parse();
-    process::prepare(matches!(
-        cli.command,
-        Command::Hub(_) | Command::Ledger(_) | Command::FaultyNode(_)
-    ));
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
+    let serves_http = matches!(cli.command, Command::Gate(_) | Command::Facilitator(_));
+    let is_node =
+        matches!(cli.command, Command::Hub(_) | Command::Ledger(_) | Command::FaultyNode(_));
+    process::prepare(serves_http || is_node);
+    let builder = if serves_http { Builder::new_multi_thread } else { Builder::new_current_thread };
+    let runtime = builder().enable_all().build();
     let ran = runtime.map_err(Into::into).and_then(|runtime| runtime.block_on(run(cli)));
     ran.unwrap_or_else(|error| {
         eprintln!("{} {error:#}", console::style("error:").for_stderr().red().bold());
@@ -130,6 +137,8 @@ async fn run(Cli { network, command }: Cli) -> Result<ExitCode> {
         Command::Accept(it) => it.run(async |args| args.run(&network.client()?).await).await,
         Command::Claim(it) => it.run(async |args| args.run(&network.client()?).await).await,
         Command::Proof(it) => it.run(async |args| args.run(&network.client()?).await).await,
+        Command::Gate(args) => args.run().await.map(done),
+        Command::Facilitator(args) => args.run(network.client()?).await.map(done),
         Command::Status(it) => it.run(async |args| args.run(&network.read()?).await).await,
         Command::Hub(command) => command.hub(Host::os).await.map(done),
         Command::Ledger(command) => command.ledger(Host::os).await.map(done),

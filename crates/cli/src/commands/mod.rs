@@ -23,7 +23,7 @@ pub struct KeyFile {
 }
 
 impl KeyFile {
-    fn read(&self) -> Result<SecretKey> {
+    pub fn read(&self) -> Result<SecretKey> {
         Ok(keyfile::read(&self.key)?)
     }
 }

@@ -14,6 +14,7 @@ use hyper_util::{
     rt::{TokioExecutor, TokioTimer},
 };
 use meterline_protocol::AccountId;
+use rustls::{ClientConfig, RootCertStore, crypto::aws_lc_rs};
 use tokio::time::timeout;
 
 use super::Config;
@@ -46,12 +47,15 @@ impl Upstream {
             matches!(uri.scheme_str(), Some("http" | "https")) && uri.query().is_none(),
             advice
         );
+        let (tls, crypto) = (HttpsConnectorBuilder::new(), aws_lc_rs::default_provider());
         let tls = if uri.scheme_str() == Some("https") {
-            HttpsConnectorBuilder::new().with_native_roots().context("no root certificates")?
+            tls.with_provider_and_native_roots(crypto).context("no root certificates")?
         } else {
-            let nobody = rustls::RootCertStore::empty();
-            let unused = rustls::ClientConfig::builder().with_root_certificates(nobody);
-            HttpsConnectorBuilder::new().with_tls_config(unused.with_no_client_auth())
+            // A machine with no root certificates can still reach a plain upstream.
+            let unused = ClientConfig::builder_with_provider(crypto.into())
+                .with_safe_default_protocol_versions()?
+                .with_root_certificates(RootCertStore::empty());
+            tls.with_tls_config(unused.with_no_client_auth())
         };
         let mut tcp = HttpConnector::new();
         tcp.enforce_http(false);

@@ -1,0 +1,73 @@
+//! `meterline gate` and `meterline facilitator`: a provider's two ways to charge over HTTP.
+
+use std::{path::PathBuf, time::Duration};
+
+use anyhow::{Context, Result};
+use meterline_client::Client;
+use meterline_gate::{Config, Facilitator, Gate, Till};
+use tokio::net::{TcpListener, TcpSocket, lookup_host};
+
+use crate::{commands::KeyFile, process};
+
+/// Room for a thousand agents that connect at once.
+const BACKLOG: u32 = 4096;
+
+#[derive(clap::Args)]
+pub struct GateArgs {
+    /// The API's address, its prices, and where the network file and the key are
+    #[arg(default_value = "gate.toml")]
+    file: PathBuf,
+}
+
+impl GateArgs {
+    pub async fn run(self) -> Result<()> {
+        let config = Config::read(&self.file)?;
+        let listener = listen(&config.listen).await?;
+        let gate = Gate::open(config).await?;
+        let shutdown = ready(&listener)?;
+        gate.serve(listener, shutdown).await
+    }
+}
+
+#[derive(clap::Args)]
+pub struct FacilitatorArgs {
+    #[command(flatten)]
+    key: KeyFile,
+    /// Keep it private: only your own service needs to reach it
+    #[arg(long, default_value = "127.0.0.1:8403", value_name = "ADDRESS")]
+    listen: String,
+    /// Where this instance keeps receipts and credit
+    #[arg(long, default_value = "facilitator-data")]
+    folder: PathBuf,
+    /// How often to claim earnings
+    #[arg(long, default_value_t = 60, value_parser = clap::value_parser!(u32).range(1..))]
+    claim_every_s: u32,
+}
+
+impl FacilitatorArgs {
+    pub async fn run(self, client: Client) -> Result<()> {
+        let listener = listen(&self.listen).await?;
+        let claim_every = Duration::from_secs(self.claim_every_s.into());
+        let till = Till::open(client, self.key.read()?, &self.folder, claim_every).await?;
+        let shutdown = ready(&listener)?;
+        Facilitator::new(till).serve(listener, shutdown).await
+    }
+}
+
+async fn listen(address: &str) -> Result<TcpListener> {
+    let listen = async {
+        let address = lookup_host(address).await?.next().context("it names no address")?;
+        let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+        socket.set_reuseaddr(true)?;
+        socket.bind(address)?;
+        anyhow::Ok(socket.listen(BACKLOG)?)
+    };
+    listen.await.with_context(|| format!("cannot listen on {address}"))
+}
+
+/// Says where we are, and gives the signal to stop.
+fn ready(listener: &TcpListener) -> Result<impl Future<Output = ()> + use<>> {
+    let shutdown = process::interrupted()?;
+    println!("listening on http://{}", listener.local_addr()?);
+    Ok(shutdown)
+}
