@@ -122,7 +122,7 @@ impl Meter {
         }
     }
 
-    /// Sees to the units that `tokens` need: from payments, from credit, or else by asking.
+    /// Sees to the money for `tokens`: from payments, from credit, or else by asking for a unit.
     fn provide_for(&mut self, tokens: u64) {
         while self.paid_tokens() < tokens {
             if let Ok(word) = self.inbox.words.try_recv() {
@@ -132,13 +132,15 @@ impl Meter {
             if self.funding() < self.asked {
                 return;
             }
-            self.asked = Amount((self.funding().0 / self.price.0 + 1).saturating_mul(self.price.0));
-            self.funds.fill(self.asked - self.spent);
-            if self.funding() < self.asked {
-                let (url, amount) = (self.inbox.url.clone(), Text(self.asked - self.funding()));
+            let had = self.funds.amount();
+            self.funds.fill(had.checked_add(self.price).unwrap_or(Amount::MAX));
+            if self.funds.amount() == had {
+                self.asked = self.funding().checked_add(self.price).unwrap_or(Amount::MAX);
+                let (url, amount) = (self.inbox.url.clone(), Text(self.price));
                 let need =
                     Need { url, amount, tokens: self.tokens, paid_tokens: self.paid_tokens() };
                 put(&mut self.out, "event: payment-need-voucher\n", &need);
+                return;
             }
         }
     }

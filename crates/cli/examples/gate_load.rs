@@ -1,0 +1,120 @@
+//! Measures what a gate on one core adds to paying streams. Linux only.
+//!
+//! ```sh
+//! cargo build --release && cargo run --release --example gate_load -- --streams 1000
+//! ```
+//!
+//! A real hub of three replicas, the API and the agents run on this machine too. The same load
+//! goes to the API directly first, to show how much of each wait is the tool's own.
+
+#[allow(dead_code, reason = "the tests use the rest")]
+#[path = "../tests/gate/world/mod.rs"]
+mod world;
+
+use std::{fs, process::Command, time::Duration};
+
+use clap::Parser;
+use hdrhistogram::Histogram;
+use serde_json::json;
+use tokio::time::{Instant, sleep_until};
+use world::{Shop, UNIT_PRICE, api::Prompt};
+
+#[derive(Clone, Copy, Parser)]
+struct Options {
+    /// How many streams are open at once, each of another payer
+    #[arg(long, default_value_t = 1000)]
+    streams: u32,
+    #[arg(long, default_value_t = 100)]
+    tokens_per_s: u64,
+    /// The length of each answer
+    #[arg(long, default_value_t = 550)]
+    tokens: u64,
+    /// How many answers each payer asks for, one after another
+    #[arg(long, default_value_t = 4)]
+    answers: u32,
+    #[arg(long, default_value_t = 20)]
+    ask_ahead_tokens: u64,
+    /// The core to confine the gate to
+    #[arg(long, default_value_t = 1)]
+    core: usize,
+}
+
+#[tokio::main(worker_threads = 4)]
+async fn main() {
+    let options = Options::parse();
+    let program = std::env::current_exe().unwrap().ancestors().nth(2).unwrap().join("meterline");
+    let shop = Shop::start(program, 3, options.streams as usize).await;
+    println!("{:<40}{:>9}{:>9}{:>9}{:>9}", "milliseconds", "count", "p50", "p99", "max");
+    run(&shop, None, options).await;
+
+    let gate = shop.gate("gate", &format!("ask_ahead_tokens = {}", options.ask_ahead_tokens));
+    let (pid, core) = (gate.process.id().to_string(), options.core.to_string());
+    assert!(Command::new("taskset").args(["-apc", &core, &pid]).output().unwrap().status.success());
+    let before = cpu(&pid);
+    run(&shop, Some(&gate.url), options).await;
+
+    let tokens = u64::from(options.streams * options.answers) * options.tokens;
+    let each = (cpu(&pid) - before).as_secs_f64() / tokens as f64;
+    let load = each * f64::from(options.streams) * options.tokens_per_s as f64;
+    let status = fs::read_to_string(format!("/proc/{pid}/status")).unwrap();
+    let peak = status.lines().find_map(|line| line.strip_prefix("VmHWM:")).unwrap().trim();
+    println!(
+        "gate: {:.1} us a token, {:.0}% of its core, {peak} at most",
+        each * 1e6,
+        load * 100.0
+    );
+}
+
+/// Answers start on a fixed schedule, and a wait counts from the planned start.
+async fn run(shop: &Shop, gate: Option<&str>, options: Options) {
+    let Options { streams, tokens, answers, .. } = options;
+    let gap_us = 1_000_000 / options.tokens_per_s;
+    let prompt = Prompt { stream: true, tokens, gap_us, breaks: false };
+    let (began, length) = (Instant::now(), Duration::from_micros(gap_us * tokens));
+    let (origin, paying) = (gate.unwrap_or(&shop.api.url), gate.is_some());
+    let mut tasks = Vec::new();
+    for payer in 0..streams {
+        let (agent, terms) = (shop.agent(payer as usize), shop.terms(UNIT_PRICE, Some(100)));
+        for answer in 0..answers {
+            let (agent, terms, origin) = (agent.clone(), terms.clone(), origin.to_string());
+            let planned = began + length * answer + length * payer / streams;
+            tasks.push(tokio::spawn(async move {
+                sleep_until(planned).await;
+                let mut reader = if paying {
+                    agent.chat(&origin, &terms, prompt).await
+                } else {
+                    let line = format!("POST {origin}/chat");
+                    agent.reader(&origin, &terms, agent.call(&line, None, &json!(prompt)).await)
+                };
+                reader.read_to(1).await;
+                let first = planned.elapsed();
+                reader.read_to(tokens as usize).await;
+                if paying {
+                    assert_eq!(reader.end().await.1, "[DONE]");
+                }
+                (answer, first, reader.delays)
+            }));
+        }
+    }
+    let mut waits = [(); 4].map(|()| Histogram::<u64>::new(3).unwrap());
+    for done in futures_util::future::join_all(tasks).await {
+        let (answer, first, delays) = done.unwrap();
+        let mut note = |row: usize, wait: &Duration| waits[row] += wait.as_micros() as u64;
+        note(usize::from(answer > 0), &first);
+        delays.iter().step_by(100).skip(1).for_each(|delay| note(2, delay));
+        delays.iter().for_each(|delay| note(3, delay));
+    }
+    let rows = ["first token, new payer", "first token", "each later unit's first", "any token"];
+    for (row, waits) in rows.iter().zip(waits) {
+        let [p50, p99, max] = [0.5, 0.99, 1.0].map(|at| waits.value_at_quantile(at) as f64 / 1e3);
+        let name = format!("{}: {row}", if paying { "gate" } else { "direct" });
+        println!("{name:<40}{:>9}{p50:>9.2}{p99:>9.2}{max:>9.2}", waits.len());
+    }
+}
+
+/// User and system time so far, which Linux gives in hundredths of a second.
+fn cpu(pid: &str) -> Duration {
+    let stat = fs::read_to_string(format!("/proc/{pid}/stat")).unwrap();
+    let ticks = stat.split(' ').skip(13).take(2).map(|ticks| ticks.parse::<u64>().unwrap());
+    Duration::from_millis(10 * ticks.sum::<u64>())
+}

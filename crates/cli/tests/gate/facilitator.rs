@@ -1,0 +1,77 @@
+//! The calls of an x402 middleware.
+
+use futures_util::future::join_all;
+use meterline_cluster::Group;
+use meterline_gate::x402::{Payment, Requirements};
+use meterline_protocol::HubId;
+use serde_json::{Value, json};
+
+use crate::{
+    shop,
+    world::{PRICE, Server, Shop},
+};
+
+fn start(shop: &Shop) -> Server {
+    let files = "--network network.toml --key provider.key --folder data";
+    shop.server(&format!("facilitator {files} --listen 127.0.0.1:0 --claim-every-s 1"))
+}
+
+async fn post(shop: &Shop, url: &str, payment: &Payment, terms: &Requirements) -> Value {
+    let call = json!({"x402Version": 2, "paymentPayload": payment, "paymentRequirements": terms});
+    let answer = shop.agent(0).call(&format!("POST {url}"), None, &call).await;
+    assert_eq!(answer.status(), 200);
+    answer.json().await
+}
+
+#[tokio::test]
+async fn a_payment_succeeds_once() {
+    let shop = shop(1).await;
+    let (server, agent, terms) = (start(&shop), shop.agent(0), shop.terms(PRICE, None));
+    let [supported, verify, settle] =
+        ["supported", "verify", "settle"].map(|call| format!("{}/{call}", server.url));
+    let kinds = agent.call(&format!("GET {supported}"), None, &Value::Null).await.json().await;
+    assert_eq!(kinds["kinds"][0]["network"], terms.network);
+    assert_eq!(agent.call(&format!("POST {settle}"), None, &json!({})).await.status(), 400);
+
+    let payment = agent.payment(&terms, PRICE, PRICE);
+    let mut work_first = terms.clone();
+    work_first.extra.payment_flow = Some("authorization".into());
+    for wrong in [work_first, shop.terms(PRICE + 1, None)] {
+        let answer = post(&shop, &settle, &payment, &wrong).await;
+        assert_eq!(answer["errorReason"], "invalid_payment_requirements");
+    }
+    let valid = post(&shop, &verify, &payment, &terms).await;
+    assert_eq!(valid, json!({"isValid": true, "payer": "0/0"}));
+
+    let answers = join_all((0..10).map(|_| post(&shop, &settle, &payment, &terms))).await;
+    let (paid, refused): (Vec<_>, Vec<_>) = answers.iter().partition(|it| it["success"] == true);
+    assert_eq!((paid.len(), &paid[0]["transaction"]), (1, &json!("0/0:0:10")));
+    for answer in refused {
+        assert_eq!(answer["errorReason"], "meterline_replay");
+        assert_eq!(answer["extra"]["voucher"], json!(payment.payload.voucher));
+    }
+    assert_eq!(post(&shop, &verify, &payment, &terms).await["isValid"], false);
+    let cheap = post(&shop, &settle, &agent.payment(&terms, PRICE + 1, 1), &terms).await;
+    assert_eq!(cheap["errorReason"], "meterline_short");
+    shop.assert_earned(PRICE + 1).await;
+}
+
+#[tokio::test]
+async fn the_retry_of_an_unknown_outcome_succeeds_once() {
+    let shop = shop(1).await;
+    let (server, agent, terms) = (start(&shop), shop.agent(0), shop.terms(PRICE, None));
+    let settle = format!("{}/settle", server.url);
+    let [first, second] = [1, 2].map(|n| agent.payment(&terms, n * PRICE, PRICE));
+    assert_eq!(post(&shop, &settle, &first, &terms).await["success"], true);
+
+    let hub = shop.fleet.members(Group::Hub(HubId(0))).next().unwrap();
+    hub.pause().unwrap();
+    let pending = post(&shop, &settle, &second, &terms).await;
+    assert_eq!(pending["errorReason"], "settlement_pending");
+    assert_eq!(pending["transaction"], "0/0:0:20");
+    hub.resume().unwrap();
+
+    let retries = join_all((0..5).map(|_| post(&shop, &settle, &second, &terms))).await;
+    assert_eq!(retries.iter().filter(|answer| answer["success"] == true).count(), 1, "{retries:?}");
+    shop.assert_earned(2 * PRICE).await;
+}

@@ -1,0 +1,176 @@
+//! Routes that are priced by the request.
+
+use std::time::Duration;
+
+use futures_util::future::join_all;
+use meterline_cluster::Group;
+use meterline_gate::x402::{self, Payment};
+use meterline_protocol::{HubId, Receipt};
+use serde_json::{Value::Null, json};
+use tokio::time::{sleep, timeout};
+
+use crate::{
+    shop,
+    world::{DEPOSIT, EVER, PRICE},
+};
+
+#[tokio::test]
+async fn a_request_is_served_after_its_receipt_and_bad_ones_cause_no_work() {
+    let shop = shop(1).await;
+    let (gate, agent, terms) = (shop.gate("a", ""), shop.agent(0), shop.terms(PRICE, None));
+    let work = format!("{}/work/1?q=2", gate.url);
+    let offer = agent.call(&format!("GET {work}"), None, &Null).await;
+    let required: serde_json::Value =
+        x402::from_header(&offer.0.headers()[x402::REQUIRED]).unwrap();
+    assert_eq!((offer.status(), &required["accepts"]), (402, &json!([terms])));
+
+    let changed = |pointer: &str, value| {
+        let mut payment = json!(agent.payment(&terms, PRICE, PRICE));
+        *payment.pointer_mut(pointer).unwrap() = value;
+        x402::to_header(&payment)
+    };
+    let too_much = agent.payment(&terms, DEPOSIT + 1, DEPOSIT + 1);
+    let cases = [
+        ("%%%".parse().unwrap(), 400, "invalid_payload"),
+        (x402::to_header(&json!([])), 400, "invalid_payload"),
+        (changed("/x402Version", json!(1)), 400, "invalid_x402_version"),
+        (changed("/payload/step", json!("0")), 400, "invalid_payload"),
+        (changed("/payload/step", json!("11")), 400, "invalid_payload"),
+        (changed("/payload/voucher/total", json!(10)), 400, "invalid_payload"),
+        (changed("/accepted/amount", json!("9")), 402, "invalid_payment_requirements"),
+        (changed("/accepted/network", json!("eip155:1")), 402, "invalid_payment_requirements"),
+        (changed("/payload/voucher/total", json!("20")), 402, "meterline_bad_signature"),
+        (changed("/payload/voucher/account", json!("0/1")), 402, "meterline_bad_signature"),
+        (changed("/payload/voucher/account", json!("0/99")), 402, "meterline_unknown_account"),
+        (changed("/payload/voucher/account", json!("9/0")), 402, "meterline_unknown_account"),
+        (changed("/payload/voucher/provider", json!("1")), 402, "meterline_refused"),
+        (x402::to_header(&too_much), 402, "insufficient_funds"),
+    ];
+    for (header, status, reason) in cases {
+        let answer = agent.call(&format!("POST {work}"), Some(header), &Null).await;
+        assert_eq!((answer.status(), answer.reason()), (status, reason.into()));
+        assert_eq!(answer.settlement().extra.total, None, "{reason}");
+        assert_eq!(answer.json().await["error"]["code"], reason);
+    }
+    for (path, status) in
+        [("/other", 404), ("/free/../work", 400), ("/.meterline/b/streams/1", 421)]
+    {
+        assert_eq!(
+            agent.call(&format!("GET {}{path}", gate.url), None, &Null).await.status(),
+            status
+        );
+    }
+    assert_eq!(shop.api.calls(), 0);
+
+    let answer = agent.buy(&work, &terms, PRICE, &json!(7)).await;
+    let receipt = hex::decode(answer.settlement().extra.receipt.unwrap()).unwrap();
+    let receipt: Receipt = borsh::from_slice(&receipt).unwrap();
+    assert_eq!(receipt.verify(&shop.fleet.layout().hubs[0].0), Ok(()));
+    let seen = json!({
+        "target": "/work/1?q=2", "payer": "0/0", "payment": null, "authorization": "ours", "body": "7",
+    });
+    assert_eq!(answer.json().await, seen);
+    let free = agent.call(&format!("GET {}/free", gate.url), None, &Null).await;
+    assert_eq!(free.json().await["payer"], Null);
+    shop.assert_earned(PRICE).await;
+}
+
+#[tokio::test]
+async fn two_gates_that_share_nothing_serve_each_payment_once() {
+    let shop = shop(3).await;
+    let (gates, terms) = (["a", "b"].map(|name| shop.gate(name, "")), shop.terms(PRICE, None));
+    let urls = gates.each_ref().map(|gate| format!("{}/work", gate.url));
+    let (agent, url) = (shop.agent(0), |call: usize| &urls[call % 2]);
+
+    let payment = agent.payment(&terms, PRICE, PRICE);
+    let copies = join_all((0..10).map(|call| agent.send(url(call), &payment, &Null))).await;
+    let mut reasons: Vec<_> = copies.iter().map(|answer| answer.reason()).collect();
+    reasons.sort();
+    assert_eq!(reasons, [vec![""], vec!["meterline_replay"; 9]].concat());
+    assert_eq!(shop.api.calls(), 1);
+
+    // In the worst order, and with no second try.
+    let payments: Vec<Payment> = (2..22).map(|n| agent.payment(&terms, n * PRICE, PRICE)).collect();
+    let calls =
+        payments.iter().enumerate().rev().map(|(call, it)| agent.send(url(call), it, &Null));
+    assert!(join_all(calls).await.iter().all(|answer| answer.status() == 200));
+    assert_eq!(shop.api.calls(), 21);
+
+    // It never heard those answers, so it starts from 0, as after losing its state.
+    let calls = join_all((0..20).map(|call| agent.buy(url(call), &terms, PRICE, &Null))).await;
+    assert!(calls.iter().all(|answer| answer.status() == 200));
+    assert_eq!((shop.api.calls(), agent.settled()), (41, 41 * PRICE));
+
+    let lost = agent.sign(&terms, PRICE);
+    let behind_a_gap =
+        join_all((0..5).map(|call| agent.buy(url(call), &terms, PRICE, &Null))).await;
+    assert!(behind_a_gap.iter().all(|answer| answer.status() == 200));
+    assert_eq!(agent.send(url(0), &lost, &Null).await.reason(), "meterline_superseded");
+    assert_eq!(shop.api.calls(), 46);
+    shop.assert_earned(46 * PRICE).await;
+}
+
+#[tokio::test]
+async fn a_failed_request_is_credit_that_survives_a_crash_and_only_its_payer_can_spend() {
+    let shop = shop(1).await;
+    let (gate, agent, terms) = (shop.gate("a", ""), shop.agent(0), shop.terms(PRICE, None));
+    let mut used = Vec::new();
+    for (n, path, status) in [(1, "fail", 500), (2, "cut", 502)] {
+        used.push(agent.payment(&terms, n * PRICE, PRICE));
+        let url = format!("{}/work/{path}", gate.url);
+        let answer = agent.send(&url, used.last().unwrap(), &Null).await;
+        assert_eq!((answer.status(), answer.credit()), (status, n * PRICE));
+    }
+    drop(gate);
+    let (gate, other) = (shop.gate("a", ""), shop.gate("b", ""));
+    let (work, elsewhere) = (format!("{}/work", gate.url), format!("{}/work", other.url));
+    for (mut copy, reason) in used.into_iter().zip(["meterline_superseded", "meterline_replay"]) {
+        copy.payload.step.0.0 = 1;
+        let answer = agent.send(&work, &copy, &Null).await;
+        assert_eq!((answer.reason(), answer.credit()), (reason.into(), 2 * PRICE));
+    }
+    let (stranger, short) = (shop.agent(1), "meterline_short");
+    let story = [
+        ("another payer has none", &stranger, &work, 1, short, 1),
+        ("nor has another instance", &agent, &elsewhere, 1, short, 1),
+        ("a small step draws on it", &agent, &work, 1, "", 11),
+        ("and again", &agent, &work, 1, "", 2),
+        ("too small a step is kept", &agent, &work, 7, short, 9),
+        ("and so is too large a one", &agent, &work, 12, "", 11),
+    ];
+    for (name, agent, url, step, reason, credit) in story {
+        let answer = agent.buy(url, &terms, step, &Null).await;
+        assert_eq!((answer.reason(), answer.credit()), (reason.into(), credit), "{name}");
+    }
+    assert_eq!(shop.api.calls(), 2 + 3);
+    shop.assert_earned(3 * PRICE + 11 + 1 + 1).await;
+}
+
+#[tokio::test]
+async fn a_payment_whose_gate_died_before_the_hub_answered_becomes_credit() {
+    let shop = shop(1).await;
+    let (gate, agent, terms) = (shop.gate("a", ""), shop.agent(0), shop.terms(PRICE, None));
+    let work = format!("{}/work", gate.url);
+    let first = agent.payment(&terms, PRICE, PRICE);
+    assert_eq!(agent.send(&work, &first, &Null).await.status(), 200);
+    let hub = shop.fleet.members(Group::Hub(HubId(0))).next().unwrap();
+    hub.pause().unwrap();
+    let second = agent.payment(&terms, 2 * PRICE, PRICE);
+    let pending = agent.send(&work, &second, &Null).await;
+    assert_eq!((pending.status(), pending.reason()), (503, "settlement_pending".into()));
+    drop(gate);
+    hub.resume().unwrap();
+
+    let gate = shop.gate("a", "");
+    let work = format!("{}/work", gate.url);
+    let credited = async {
+        while agent.send(&work, &first, &Null).await.credit() != PRICE {
+            sleep(Duration::from_millis(200)).await;
+        }
+    };
+    timeout(EVER, credited).await.unwrap();
+    assert_eq!(agent.send(&work, &second, &Null).await.reason(), "meterline_replay");
+    assert_eq!(agent.buy(&work, &terms, 1, &Null).await.status(), 200);
+    assert_eq!(shop.api.calls(), 2);
+    shop.assert_earned(2 * PRICE + 1).await;
+}

@@ -1,0 +1,226 @@
+//! An agent that does what `docs/x402.md` says, and can be made to do otherwise.
+
+use std::{sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use http_body_util::{BodyExt, Full};
+use hyper::{Request, Response, body::Incoming, header::HeaderValue};
+use hyper_util::{
+    client::legacy::{Client, connect::HttpConnector},
+    rt::TokioExecutor,
+};
+use meterline_gate::x402::{self, Bill, Need, Payload, Payment, Requirements, Settlement, Text};
+use meterline_protocol::{AccountId, Amount, LedgerId, ProviderId, SecretKey, Voucher};
+use parking_lot::Mutex;
+use serde_json::{Value, json};
+
+use super::api::{DAWN, Prompt};
+
+#[derive(Clone)]
+pub struct Agent {
+    ledger: LedgerId,
+    pub account: AccountId,
+    pub key: SecretKey,
+    pair: Arc<Mutex<Pair>>,
+    http: Client<HttpConnector, Full<Bytes>>,
+}
+
+#[derive(Default)]
+struct Pair {
+    settled: u64,
+    /// From and to, in the order signed.
+    open: Vec<(u64, u64)>,
+}
+
+pub struct Answer(pub Response<Incoming>);
+
+impl Agent {
+    pub fn new(ledger: LedgerId, account: AccountId, key: SecretKey) -> Self {
+        let mut tcp = HttpConnector::new();
+        tcp.set_nodelay(true);
+        let http = Client::builder(TokioExecutor::new()).build(tcp);
+        Self { ledger, account, key, pair: Arc::default(), http }
+    }
+
+    /// The highest total that it knows the hub to have.
+    pub fn settled(&self) -> u64 {
+        self.pair.lock().settled
+    }
+
+    /// Exactly this voucher, whatever came before.
+    pub fn payment(&self, terms: &Requirements, total: u64, step: u64) -> Payment {
+        let voucher =
+            Voucher::sign(&self.key, self.ledger, self.account, ProviderId(0), Amount(total));
+        let payload = Payload { voucher: voucher.into(), step: Text(Amount(step)) };
+        Payment { x402_version: 2, accepted: terms.clone(), payload }
+    }
+
+    /// The pair's next voucher.
+    pub fn sign(&self, terms: &Requirements, step: u64) -> Payment {
+        let mut pair = self.pair.lock();
+        let mut from = pair.settled;
+        while let Some(&(_, to)) = pair.open.iter().rfind(|step| step.0 == from) {
+            from = to;
+        }
+        pair.open.push((from, from + step));
+        self.payment(terms, from + step, step)
+    }
+
+    fn answered(&self, payment: &Payment, settlement: &Settlement) {
+        let (to, mut pair) = (payment.payload.voucher.total.0.0, self.pair.lock());
+        let step = (to - payment.payload.step.0.0, to);
+        let place = pair.open.iter().position(|&open| open == step).unwrap();
+        pair.open.remove(place);
+        let newest = settlement.extra.voucher.map(Voucher::from);
+        let ours = newest.filter(|newest| newest.is_signed_by(&self.key.public(), self.ledger));
+        let known = if settlement.success { to } else { ours.map_or(0, |ours| ours.total.0) };
+        pair.settled = pair.settled.max(known);
+        let lost = pair.open[..place].iter().position(|step| step.0 == pair.settled);
+        if let (Some(lost), Some("meterline_early")) = (lost, settlement.error_reason.as_deref()) {
+            pair.open.remove(lost);
+        }
+    }
+
+    pub async fn call(&self, line: &str, header: Option<HeaderValue>, body: &Value) -> Answer {
+        let (method, url) = line.split_once(' ').unwrap();
+        let mut request = Request::builder().method(method).uri(url);
+        request.headers_mut().unwrap().extend(header.map(|header| (x402::SIGNATURE, header)));
+        let request = request.header("meterline-payer", "forged");
+        let body = if body.is_null() { String::new() } else { body.to_string() };
+        Answer(self.http.request(request.body(body.into()).unwrap()).await.unwrap())
+    }
+
+    pub async fn send(&self, url: &str, payment: &Payment, body: &Value) -> Answer {
+        self.call(&format!("POST {url}"), Some(x402::to_header(payment)), body).await
+    }
+
+    /// Pays `step`, and signs again after each correction.
+    pub async fn buy(&self, url: &str, terms: &Requirements, step: u64, body: &Value) -> Answer {
+        for _ in 0..5 {
+            let payment = self.sign(terms, step);
+            let answer = self.send(url, &payment, body).await;
+            self.answered(&payment, &answer.settlement());
+            let reason = answer.reason();
+            if !["replay", "superseded", "underpaid", "early"].iter().any(|it| reason.ends_with(it))
+            {
+                return answer;
+            }
+        }
+        panic!("corrected five times");
+    }
+
+    /// Opens a stream, paying in full.
+    pub async fn chat(&self, origin: &str, terms: &Requirements, prompt: Prompt) -> Reader {
+        let url = format!("{origin}/chat");
+        let answer = self.buy(&url, terms, terms.amount.0.0, &json!(prompt)).await;
+        self.reader(origin, terms, answer)
+    }
+
+    pub fn reader(&self, origin: &str, terms: &Requirements, answer: Answer) -> Reader {
+        assert_eq!(answer.status(), 200, "{}", answer.reason());
+        let (agent, origin, terms) = (self.clone(), origin.into(), terms.clone());
+        let (body, text) = (answer.0.into_body(), String::new());
+        Reader { agent, origin, terms, body, text, delays: Vec::new(), paying: Vec::new() }
+    }
+}
+
+impl Answer {
+    pub fn status(&self) -> u16 {
+        self.0.status().as_u16()
+    }
+
+    pub fn settlement(&self) -> Settlement {
+        x402::from_header(&self.0.headers()[x402::RESPONSE]).unwrap()
+    }
+
+    pub fn reason(&self) -> String {
+        self.settlement().error_reason.unwrap_or_default()
+    }
+
+    pub fn credit(&self) -> u64 {
+        self.settlement().extra.credit.unwrap().0.0
+    }
+
+    pub async fn json(self) -> Value {
+        serde_json::from_slice(&self.0.collect().await.unwrap().to_bytes()).unwrap()
+    }
+}
+
+/// Reads a stream, and insists that its tokens come once each and in order.
+pub struct Reader {
+    agent: Agent,
+    origin: String,
+    terms: Requirements,
+    body: Incoming,
+    text: String,
+    /// For each token so far, how long after it was made it was read.
+    pub delays: Vec<Duration>,
+    paying: Vec<tokio::task::JoinHandle<()>>,
+}
+
+#[derive(Debug)]
+pub enum Event {
+    Token,
+    Need(Need),
+    Bill(Bill),
+    /// `[DONE]`, or an error's code.
+    End(String),
+}
+
+impl Reader {
+    pub async fn next(&mut self) -> Event {
+        while !self.text.contains("\n\n") {
+            let data = self.body.frame().await.unwrap().unwrap().into_data().unwrap();
+            self.text.push_str(str::from_utf8(&data).unwrap());
+        }
+        let event: String = self.text.drain(..self.text.find("\n\n").unwrap() + 2).collect();
+        let (name, data) = event.trim().split_once("data: ").unwrap();
+        match (name.trim(), data.split(['<', '>']).nth(1)) {
+            ("event: payment-need-voucher", _) => Event::Need(serde_json::from_str(data).unwrap()),
+            ("event: payment-receipt", _) => Event::Bill(serde_json::from_str(data).unwrap()),
+            (_, Some(token)) => {
+                let (number, made) = token.split_once(' ').unwrap();
+                assert_eq!(number.parse(), Ok(self.delays.len()));
+                self.delays.push(DAWN.elapsed() - Duration::from_micros(made.parse().unwrap()));
+                Event::Token
+            }
+            _ => {
+                let error = serde_json::from_str::<Value>(data).unwrap_or_default();
+                Event::End(error["error"]["code"].as_str().unwrap_or(data).into())
+            }
+        }
+    }
+
+    /// Pays beside the reading.
+    pub fn pay(&mut self, need: Need) {
+        let (agent, terms) = (self.agent.clone(), self.terms.clone());
+        let url = format!("{}{}", self.origin, need.url);
+        self.paying.push(tokio::spawn(async move {
+            let answer = agent.buy(&url, &terms, need.amount.0.0, &Value::Null).await;
+            assert_eq!(answer.json().await["success"], true);
+        }));
+    }
+
+    /// Pays for and reads the stream until it has had `tokens`.
+    pub async fn read_to(&mut self, tokens: usize) {
+        while self.delays.len() < tokens {
+            match self.next().await {
+                Event::Token => {}
+                Event::Need(need) => self.pay(need),
+                other => panic!("{other:?} after {} tokens", self.delays.len()),
+            }
+        }
+    }
+
+    /// Reads the end, which must come next, and waits for the payments under way.
+    pub async fn end(&mut self) -> (Bill, String) {
+        let ending = (self.next().await, self.next().await);
+        let (Event::Bill(bill), Event::End(end)) = ending else { panic!("{ending:?}") };
+        assert!(self.body.frame().await.is_none());
+        assert_eq!(bill.tokens, self.delays.len() as u64);
+        for paying in self.paying.drain(..) {
+            paying.await.unwrap();
+        }
+        (bill, end)
+    }
+}

@@ -1,0 +1,124 @@
+//! A provider's API, which knows nothing of payment.
+
+use std::{
+    io,
+    sync::{
+        Arc, LazyLock,
+        atomic::{AtomicU64, Ordering::SeqCst},
+    },
+    time::Duration,
+};
+
+use bytes::Bytes;
+use futures_util::{StreamExt, stream};
+use http_body_util::{BodyExt, Full, StreamBody, combinators::UnsyncBoxBody};
+use hyper::{
+    Request, Response,
+    body::{Frame, Incoming},
+    server::conn::http1,
+    service::service_fn,
+};
+use hyper_util::rt::TokioIo;
+use serde::{Deserialize, Serialize};
+use serde_json::json;
+use tokio::{
+    net::TcpSocket,
+    time::{Instant, sleep, sleep_until},
+};
+
+/// Tokens are stamped with the microseconds since this.
+pub static DAWN: LazyLock<Instant> = LazyLock::new(Instant::now);
+
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub struct Prompt {
+    pub stream: bool,
+    pub tokens: u64,
+    pub gap_us: u64,
+    /// Whether the connection is cut where `[DONE]` should come.
+    pub breaks: bool,
+}
+
+pub struct Api {
+    pub url: String,
+    calls: Arc<AtomicU64>,
+}
+
+impl Api {
+    pub async fn start() -> Self {
+        LazyLock::force(&DAWN);
+        let socket = TcpSocket::new_v4().unwrap();
+        socket.bind(([127, 0, 0, 1], 0).into()).unwrap();
+        let (listener, calls) = (socket.listen(4096).unwrap(), Arc::<AtomicU64>::default());
+        let api = Self { url: format!("http://{}", listener.local_addr().unwrap()), calls };
+        let calls = api.calls.clone();
+        let service = service_fn(move |request| {
+            calls.fetch_add(1, SeqCst);
+            answer(request)
+        });
+        tokio::spawn(async move {
+            while let Ok((stream, _)) = listener.accept().await {
+                stream.set_nodelay(true).unwrap();
+                let stream = TokioIo::new(stream);
+                tokio::spawn(http1::Builder::new().serve_connection(stream, service.clone()));
+            }
+        });
+        api
+    }
+
+    pub fn calls(&self) -> u64 {
+        self.calls.load(SeqCst)
+    }
+}
+
+type Body = UnsyncBoxBody<Bytes, io::Error>;
+
+/// `/chat` streams. Anything else echoes the request, and fails if its path says so.
+async fn answer(request: Request<Incoming>) -> io::Result<Response<Body>> {
+    let (head, body) = request.into_parts();
+    let body = body.collect().await.map_err(io::Error::other)?.to_bytes();
+    let (status, kind) = match head.uri.path() {
+        "/chat" => {
+            let response = Response::builder().header("content-type", "text/event-stream");
+            return Ok(response.body(chat(serde_json::from_slice(&body)?)).unwrap());
+        }
+        "/work/cut" => return Err(io::Error::other("no answer")),
+        "/work/fail" => (500, "application/json"),
+        _ => (200, "application/json"),
+    };
+    let header = |name| head.headers.get(name).map(|value| value.to_str().unwrap());
+    let echo = json!({
+        "target": head.uri.to_string(),
+        "payer": header("meterline-payer"),
+        "payment": header("payment-signature"),
+        "authorization": header("authorization"),
+        "body": String::from_utf8_lossy(&body),
+    });
+    let body = Full::from(echo.to_string()).map_err(|never| match never {}).boxed_unsync();
+    Ok(Response::builder().status(status).header("content-type", kind).body(body).unwrap())
+}
+
+/// Each token is its number and the time at which it was made.
+fn chat(prompt: Prompt) -> Body {
+    let began = Instant::now();
+    let token = move |number| async move {
+        if number * prompt.gap_us > 0 {
+            sleep_until(began + Duration::from_micros(number * prompt.gap_us)).await;
+        }
+        let made = DAWN.elapsed().as_micros();
+        Ok(format!(
+            "data: {{\"id\":\"chatcmpl-1\",\"object\":\"chat.completion.chunk\",\"created\":1,\
+             \"model\":\"counter\",\"choices\":[{{\"index\":0,\"finish_reason\":null,\
+             \"delta\":{{\"content\":\"<{number} {made}>\"}}}}]}}\n\n"
+        ))
+    };
+    let end = async move {
+        if prompt.breaks {
+            // Lets the tokens be flushed first.
+            sleep(Duration::from_millis(100)).await;
+            return Err(io::Error::other("broken"));
+        }
+        Ok("data: [DONE]\n\n".to_string())
+    };
+    let events = stream::iter(0..prompt.tokens).then(token).chain(stream::once(end));
+    StreamBody::new(events.map(|event| event.map(|it| Frame::data(it.into())))).boxed_unsync()
+}

@@ -1,0 +1,123 @@
+//! A cluster with one provider and some payers, an API, and servers in front of it.
+
+pub mod agent;
+pub mod api;
+
+use std::{
+    fs,
+    io::{BufRead, BufReader},
+    path::PathBuf,
+    process::{Child, Command, Stdio},
+    time::Duration,
+};
+
+use meterline_client::keyfile;
+use meterline_cluster::{Fleet, Launch, Plan};
+use meterline_gate::x402::Requirements;
+use meterline_protocol::{
+    AccountId, AccountIndex, Amount, HubId, ProviderId, SecretKey, ledger::GenesisAccount,
+};
+use tempfile::TempDir;
+use tokio::time::{sleep, timeout};
+
+use self::{agent::Agent, api::Api};
+
+pub const DEPOSIT: u64 = 1_000_000;
+/// Of anything below `/work`.
+pub const PRICE: u64 = 10;
+/// Of 100 tokens from `/chat`. Not a round price for one token, so that rounding is tested.
+pub const UNIT_PRICE: u64 = 150;
+/// Only a hang takes this long.
+pub const EVER: Duration = Duration::from_secs(120);
+
+pub struct Shop {
+    pub fleet: Fleet,
+    pub api: Api,
+    program: PathBuf,
+    provider: SecretKey,
+    payers: Vec<SecretKey>,
+    folder: TempDir,
+}
+
+/// Dropping it is a crash.
+pub struct Server {
+    pub url: String,
+    pub process: Child,
+}
+
+impl Shop {
+    pub async fn start(program: PathBuf, replicas: u8, payers: usize) -> Self {
+        let (provider, folder) = (keyfile::generate(), tempfile::tempdir().unwrap());
+        let payers: Vec<_> = (0..payers).map(|_| keyfile::generate()).collect();
+        let account = |owner| GenesisAccount { owner, signer: owner, deposit: Amount(DEPOSIT) };
+        let mut plan = Plan::local(1, replicas).unwrap();
+        plan.epoch_ms = 500;
+        plan.providers = vec![provider.public()];
+        plan.hubs[0].accounts = payers.iter().map(SecretKey::public).map(account).collect();
+        let layout = plan.write(folder.path()).await.unwrap();
+        keyfile::write(&folder.path().join("provider.key"), &provider).unwrap();
+        let fleet = Fleet::start(layout, Launch::new(&program)).await.unwrap();
+        Self { fleet, api: Api::start().await, program, provider, payers, folder }
+    }
+
+    /// A gate of the same name carries on in the same folder.
+    pub fn gate(&self, name: &str, settings: &str) -> Server {
+        let file = format!(
+            "listen = '127.0.0.1:0'
+            upstream = '{}'
+            upstream_headers = {{ authorization = 'ours' }}
+            network_file = 'network.toml'
+            key_file = 'provider.key'
+            folder = '{name}'
+            claim_every_s = 1
+            {settings}
+            route = [
+                {{ path = '/chat', per_100_tokens = {UNIT_PRICE} }},
+                {{ path = '/work/*', per_request = {PRICE} }},
+                {{ path = '/free', per_request = 0 }},
+            ]",
+            self.api.url
+        );
+        fs::write(self.folder.path().join("gate.toml"), file).unwrap();
+        self.server("gate")
+    }
+
+    pub fn server(&self, arguments: &str) -> Server {
+        let mut command = Command::new(&self.program);
+        command.args(arguments.split(' ')).current_dir(self.folder.path()).env("RUST_LOG", "warn");
+        let mut process = command.stdout(Stdio::piped()).spawn().unwrap();
+        let mut line = String::new();
+        BufReader::new(process.stdout.take().unwrap()).read_line(&mut line).unwrap();
+        Server { url: line.trim().trim_start_matches("listening on ").into(), process }
+    }
+
+    /// A new one each time, which knows nothing of the ones before.
+    pub fn agent(&self, index: usize) -> Agent {
+        let account = AccountId { hub: HubId(0), index: AccountIndex(index as u32) };
+        Agent::new(self.fleet.network().ledger, account, self.payers[index].clone())
+    }
+
+    pub fn terms(&self, amount: u64, tokens: Option<u64>) -> Requirements {
+        Requirements::new(self.fleet.network().ledger, ProviderId(0), Amount(amount), tokens)
+    }
+
+    /// The hub has receipted exactly `amount`, and the servers claim it with no help.
+    pub async fn assert_earned(&self, amount: u64) {
+        let root = timeout(EVER, self.fleet.client().settled(HubId(0))).await.unwrap().unwrap();
+        assert_eq!(root.providers.sum, amount);
+        let claimed = async {
+            while self.fleet.ledger().balance(self.provider.public()).await != Ok(Amount(amount)) {
+                sleep(Duration::from_millis(100)).await;
+            }
+        };
+        timeout(EVER, claimed).await.unwrap();
+        self.fleet.crashed().unwrap();
+    }
+}
+
+impl Drop for Server {
+    fn drop(&mut self) {
+        let _ = self.process.kill();
+        let _ = self.process.wait();
+    }
+}
