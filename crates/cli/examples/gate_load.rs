@@ -1,4 +1,4 @@
-//! Measures what a gate on one core adds to paying streams. Linux only.
+//! Measures what a gate adds to paying streams, and what they cost it. Linux only.
 //!
 //! ```sh
 //! cargo build --release && cargo run --release --example gate_load -- --streams 1000
@@ -11,10 +11,11 @@
 #[path = "../tests/gate/world/mod.rs"]
 mod world;
 
-use std::{fs, process::Command, time::Duration};
+use std::{fs, time::Duration};
 
 use clap::Parser;
 use hdrhistogram::Histogram;
+use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 use serde_json::json;
 use tokio::time::{Instant, sleep_until};
 use world::{Shop, UNIT_PRICE, api::Prompt};
@@ -34,9 +35,11 @@ struct Options {
     answers: u32,
     #[arg(long, default_value_t = 20)]
     ask_ahead_tokens: u64,
-    /// The core to confine the gate to
+    /// How many cores the gate may use
     #[arg(long, default_value_t = 1)]
-    core: usize,
+    cores: usize,
+    #[arg(long, default_value_t = 0)]
+    first_core: usize,
 }
 
 #[tokio::main(worker_threads = 4)]
@@ -47,9 +50,13 @@ async fn main() {
     println!("{:<40}{:>9}{:>9}{:>9}{:>9}", "milliseconds", "count", "p50", "p99", "max");
     run(&shop, None, options).await;
 
+    // The gate inherits this thread's cores, and starts a worker for each.
+    let (all, mut its) = (sched_getaffinity(None).unwrap(), CpuSet::new());
+    (options.first_core..).take(options.cores).for_each(|core| its.set(core));
+    sched_setaffinity(None, &its).unwrap();
     let gate = shop.gate("gate", &format!("ask_ahead_tokens = {}", options.ask_ahead_tokens));
-    let (pid, core) = (gate.process.id().to_string(), options.core.to_string());
-    assert!(Command::new("taskset").args(["-apc", &core, &pid]).output().unwrap().status.success());
+    sched_setaffinity(None, &all).unwrap();
+    let pid = gate.process.id().to_string();
     let before = cpu(&pid);
     run(&shop, Some(&gate.url), options).await;
 
@@ -58,11 +65,7 @@ async fn main() {
     let load = each * f64::from(options.streams) * options.tokens_per_s as f64;
     let status = fs::read_to_string(format!("/proc/{pid}/status")).unwrap();
     let peak = status.lines().find_map(|line| line.strip_prefix("VmHWM:")).unwrap().trim();
-    println!(
-        "gate: {:.1} us a token, {:.0}% of its core, {peak} at most",
-        each * 1e6,
-        load * 100.0
-    );
+    println!("gate: {:.1} us a token, {:.0}% of a core, {peak} at most", each * 1e6, load * 100.0);
 }
 
 /// Answers start on a fixed schedule, and a wait counts from the planned start.

@@ -3,14 +3,18 @@
 //! The upstream is read only when all that it sent before has been released, and only as fast as
 //! the agent reads. So a stream that waits for money holds one read's worth of bytes.
 
-use std::{sync::Arc, time::Duration};
+use std::{sync::Arc, task::Poll, time::Duration};
 
 use bytes::Bytes;
+use futures_util::{FutureExt, StreamExt};
 use http_body_util::{BodyExt, StreamBody};
 use hyper::body::{Frame, Incoming};
 use meterline_protocol::Amount;
 use serde::Serialize;
-use tokio::time::{Instant, timeout};
+use tokio::{
+    sync::mpsc,
+    time::{Instant, timeout},
+};
 
 use super::{
     Gate,
@@ -25,6 +29,8 @@ use crate::{
 
 /// How many tokens are paid for at a time.
 pub const UNIT: u64 = 100;
+/// How much may be gathered for one write.
+const BATCH: usize = 8 << 10;
 /// How often a paused stream looks for credit, which is where a payment that lost its way ends up.
 const LOOK: Duration = Duration::from_millis(250);
 
@@ -71,15 +77,30 @@ impl Meter {
             asked: price,
             tokens: 0,
         };
-        let frames = futures_util::stream::unfold(Some(Box::new(meter)), async |meter| {
-            let mut meter = meter?;
-            let (bytes, meter) = match meter.advance().await {
-                Ok(()) => (std::mem::take(&mut meter.out), Some(meter)),
-                Err(end) => (meter.finish(end).await, None),
+        let (reader, mut batches) = mpsc::channel(1);
+        tokio::spawn(meter.run(reader));
+        let batches = futures_util::stream::poll_fn(move |context| batches.poll_recv(context));
+        StreamBody::new(batches.map(|batch| Ok(Frame::data(batch.into())))).boxed_unsync()
+    }
+
+    /// Ends with the stream, or as soon as the agent hangs up.
+    async fn run(mut self, reader: mpsc::Sender<Vec<u8>>) {
+        let run = async {
+            let end = loop {
+                // Room first, so that an agent that stops reading is charged no further.
+                let room = reader.reserve().await.ok()?;
+                match self.advance().await {
+                    Ok(()) => room.send(std::mem::take(&mut self.out)),
+                    Err(end) => break end,
+                }
             };
-            Some((Ok(Frame::data(bytes.into())), meter))
-        });
-        StreamBody::new(frames).boxed_unsync()
+            reader.send(self.finish(end).await).await.ok()
+        };
+        tokio::select! {
+            biased;
+            _ = run => {}
+            () = reader.closed() => {}
+        }
     }
 
     /// Goes on until there is something to send.
@@ -87,9 +108,16 @@ impl Meter {
         loop {
             self.release()?;
             match &self.unpaid {
-                _ if !self.out.is_empty() => return Ok(()),
-                Some((_, since)) => self.await_money(*since).await?,
-                None => self.read().await?,
+                None if self.out.is_empty() => self.read().await?,
+                Some((_, since)) if self.out.is_empty() => self.await_money(*since).await?,
+                None if self.out.len() < BATCH => {
+                    // What has arrived already shares one write, so a busy gate gets cheaper by
+                    // the token and catches up. Hyper hands it over a chunk at a time.
+                    take_turns().await;
+                    let Some(read) = self.read().now_or_never() else { return Ok(()) };
+                    read?;
+                }
+                _ => return Ok(()),
             }
         }
     }
@@ -186,7 +214,7 @@ impl Meter {
     }
 
     /// The last bytes: what was released, the bill, and the end.
-    async fn finish(mut self: Box<Self>, end: End) -> Vec<u8> {
+    async fn finish(mut self, end: End) -> Vec<u8> {
         let (gate, payer, mut out) =
             (self.gate.clone(), self.funds.account(), std::mem::take(&mut self.out));
         let (tokens, charged) = (self.tokens, Text(self.cost()));
@@ -228,6 +256,19 @@ impl Drop for Meter {
     fn drop(&mut self) {
         self.charge();
     }
+}
+
+/// Lets the tasks that are ready run first. Tokio's own yield would also cost a system call.
+async fn take_turns() {
+    let mut first = true;
+    let turn = |context: &mut std::task::Context| {
+        if !std::mem::take(&mut first) {
+            return Poll::Ready(());
+        }
+        context.waker().wake_by_ref();
+        Poll::Pending
+    };
+    std::future::poll_fn(turn).await
 }
 
 fn put(out: &mut Vec<u8>, head: &str, data: &impl Serialize) {
