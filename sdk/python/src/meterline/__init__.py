@@ -1,0 +1,20 @@
+"""Pay for HTTP requests and token streams through Meterline's hubs.
+
+The plug-ins for the official x402 packages are in `meterline.x402`.
+"""
+
+from .messages import PaymentError
+from .transport import AsyncPayingTransport, PayingTransport, async_paying_client, paying_client
+from .voucher import Signer, Voucher
+from .wallet import Wallet
+
+__all__ = [
+    "AsyncPayingTransport",
+    "PayingTransport",
+    "PaymentError",
+    "Signer",
+    "Voucher",
+    "Wallet",
+    "async_paying_client",
+    "paying_client",
+]

@@ -1,0 +1,74 @@
+"""The test vectors of the protocol, and the wallet's rules."""
+
+import json
+from pathlib import Path
+
+import pytest
+
+from meterline import PaymentError, Signer, Wallet
+from meterline.messages import Settlement, Terms
+
+SDK = Path(__file__).parents[2]
+VECTORS = json.loads((SDK.parent / "docs/vectors.json").read_text())
+LEDGER = bytes.fromhex(VECTORS["ledger"])
+SEED = bytes.fromhex(VECTORS["payments"]["signer"]["seed"])
+SIGNER = Signer(SEED, "2/5")
+CASES = (SDK / "wallet-cases.txt").read_text().strip().split("\n\n")[1:]
+
+
+def test_a_voucher_matches_the_vectors():
+    expected = VECTORS["payments"]["voucher"]["value"]
+    assert vars(SIGNER.sign(LEDGER, 7, 200)) == expected
+    assert SIGNER.signed(LEDGER, 7, 200, expected["signature"])
+    for other in [(bytes(8), 7, 200), (LEDGER, 8, 200), (LEDGER, 7, 201)]:
+        assert not SIGNER.signed(*other, expected["signature"])
+    assert not SIGNER.signed(LEDGER, 7, 200, "not hex")
+
+
+@pytest.mark.parametrize("case", CASES, ids=lambda case: case.splitlines()[0][2:])
+def test_rules(case):
+    _, (_, budget, per_provider), *lines = (line.split() for line in case.splitlines())
+    wallet, steps = Wallet(SIGNER, budget=int(budget), per_provider=int(per_provider)), {}
+    for words in lines:
+        options = dict(word.split("=") for word in words if "=" in word)
+        match words:
+            case ["spent", amount]:
+                assert wallet.spent == int(amount)
+            case ["sign", name, price, *_, expected]:
+                terms = Terms(f"meterline:{LEDGER.hex()}", int(options.get("provider", 7)), int(price), None, {})
+                try:
+                    step = steps[name] = wallet.sign(terms, options.get("origin", ""), int(options.get("amount", 0)))
+                    assert f"{step.start}..{step.voucher.total}" == expected
+                except PaymentError as error:
+                    assert error.code == expected
+            case [name, answer, *_]:
+                wallet.close(steps[name], None if answer == "lost" else settlement(answer, options))
+
+
+def settlement(answer, extra):
+    for option, signer in [("newest", SIGNER), ("forged", Signer(bytes(32), "2/5"))]:
+        if option in extra:
+            extra["voucher"] = signer.sign(LEDGER, 7, int(extra[option])).to_json()
+    return Settlement.parse({"success": answer == "paid", "errorReason": answer, "extra": extra})
+
+
+def test_a_wallet_for_one_ledger_signs_for_no_other():
+    wallet = Wallet(SIGNER, budget=10, network="meterline:0000000000000000")
+    with pytest.raises(PaymentError, match="unsupported_terms"):
+        wallet.sign(Terms(f"meterline:{LEDGER.hex()}", 7, 1, None, {}), "")
+
+
+@pytest.mark.parametrize(
+    "digits, mode, account, complaint",
+    [
+        (SEED.hex(), 0o644, "0/1", "chmod 600"),
+        (SEED.hex()[1:], 0o600, "0/1", "64 hex digits"),
+        (SEED.hex(), 0o600, "1", "an account looks like"),
+        (SEED.hex(), 0o600, "65536/1", "an account looks like"),
+    ],
+)
+def test_a_bad_key_file_or_account_is_explained(tmp_path, digits, mode, account, complaint):
+    (tmp_path / "key").write_text(digits)
+    (tmp_path / "key").chmod(mode)
+    with pytest.raises((OSError, ValueError), match=complaint):
+        Wallet.from_key_file(tmp_path / "key", account=account, budget=1)

@@ -1,0 +1,7 @@
+// Pay for HTTP requests and token streams through Meterline's hubs.
+// The plug-ins for the official x402 packages are in "meterline/x402".
+
+export { payingFetch } from "./fetch.js";
+export { PaymentError } from "./messages.js";
+export { Signer, type Voucher } from "./voucher.js";
+export { Wallet, type WalletOptions } from "./wallet.js";

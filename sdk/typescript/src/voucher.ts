@@ -1,0 +1,64 @@
+// Vouchers, and the key that signs them. The bytes are specified in docs/protocol.md.
+
+import { createPrivateKey, type KeyObject, sign, verify } from "node:crypto";
+import { readFileSync, statSync } from "node:fs";
+
+/** What precedes an Ed25519 seed in PKCS #8, which is how Node takes one. */
+const PKCS8_PREFIX = Buffer.from("302e020100300506032b657004220420", "hex");
+
+/** A signed statement of all that `account` has ever paid `provider`. */
+export interface Voucher {
+  readonly account: string;
+  readonly provider: number;
+  readonly total: bigint;
+  readonly signature: string;
+}
+
+/** An account, such as "0/17", and the key that signs its vouchers. */
+export class Signer {
+  readonly account: string;
+  readonly #hub: number;
+  readonly #index: number;
+  readonly #key: KeyObject;
+
+  constructor(seed: Uint8Array, account: string) {
+    const match = /^(\d{1,5})\/(\d{1,10})$/.exec(account);
+    [this.#hub, this.#index] = [Number(match?.[1]), Number(match?.[2])];
+    if (!(this.#hub < 2 ** 16 && this.#index < 2 ** 32)) {
+      throw new RangeError(`an account looks like "0/17", as \`meterline deposit\` prints it, not "${account}"`);
+    }
+    if (seed.length !== 32) throw new RangeError("a key's seed is 32 bytes long");
+    this.account = account;
+    this.#key = createPrivateKey({ key: Buffer.concat([PKCS8_PREFIX, seed]), format: "der", type: "pkcs8" });
+  }
+
+  /** Reads a key that `meterline keys new` wrote. */
+  static fromFile(path: string, account: string): Signer {
+    if (process.platform !== "win32" && statSync(path).mode & 0o077) {
+      throw new Error(`key file ${path}: others can read it: run chmod 600 on it`);
+    }
+    const digits = readFileSync(path, "latin1").trim();
+    if (!/^[0-9a-f]{64}$/i.test(digits)) throw new Error(`key file ${path}: it must hold 64 hex digits`);
+    return new Signer(Buffer.from(digits, "hex"), account);
+  }
+
+  /** Signs outside any budget. An agent should leave this to a `Wallet`. */
+  sign(ledger: Uint8Array, provider: number, total: bigint): Voucher {
+    const signature = sign(null, this.#message(ledger, provider, total), this.#key).toString("hex");
+    return { account: this.account, provider, total, signature };
+  }
+
+  /** Whether this is our own signature on that total. */
+  signed(ledger: Uint8Array, provider: number, total: bigint, signature: string): boolean {
+    return verify(null, this.#message(ledger, provider, total), this.#key, Buffer.from(signature, "hex"));
+  }
+
+  #message(ledger: Uint8Array, provider: number, total: bigint): Buffer {
+    const numbers = Buffer.alloc(18);
+    numbers.writeUInt16LE(this.#hub, 0);
+    numbers.writeUInt32LE(this.#index, 2);
+    numbers.writeUInt32LE(provider, 6);
+    numbers.writeBigUInt64LE(total, 10);
+    return Buffer.concat([Buffer.from("\x04MLv1"), ledger, numbers]);
+  }
+}

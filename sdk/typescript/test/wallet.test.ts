@@ -1,0 +1,86 @@
+// The test vectors of the protocol, and the wallet's rules.
+
+import assert from "node:assert/strict";
+import { chmodSync, mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
+import { tmpdir } from "node:os";
+import { test } from "node:test";
+
+import { PaymentError, Signer, Wallet } from "../src/index.js";
+import { type Json, parseSettlement, type Terms } from "../src/messages.js";
+import type { Step } from "../src/wallet.js";
+
+const read = (path: string) => readFileSync(new URL(`../../../../${path}`, import.meta.url), "utf8");
+const vectors = JSON.parse(read("docs/vectors.json"));
+const ledger = Buffer.from(vectors.ledger, "hex");
+const seed: string = vectors.payments.signer.seed;
+const signer = new Signer(Buffer.from(seed, "hex"), "2/5");
+
+function terms(provider: number, price: bigint): Terms {
+  return { network: `meterline:${vectors.ledger}`, ledger, provider, price, accepted: {} };
+}
+
+test("a voucher matches the vectors", () => {
+  const expected = vectors.payments.voucher.value;
+  assert.deepEqual(signer.sign(ledger, 7, 200n), { ...expected, total: BigInt(expected.total) });
+  assert(signer.signed(ledger, 7, 200n, expected.signature));
+  assert(!signer.signed(Buffer.alloc(8), 7, 200n, expected.signature));
+  assert(!signer.signed(ledger, 8, 200n, expected.signature));
+  assert(!signer.signed(ledger, 7, 201n, expected.signature));
+  assert(!signer.signed(ledger, 7, 200n, "not hex"));
+});
+
+for (const rules of read("sdk/wallet-cases.txt").trim().split("\n\n").slice(1)) {
+  const [title, limits, ...lines] = rules.split("\n");
+  test(title!.slice(2), () => {
+    const [, budget, perProvider] = limits!.split(" ");
+    const wallet = new Wallet(signer, { budget: Number(budget), perProvider: Number(perProvider) });
+    const steps = new Map<string, Step>();
+    for (const words of lines.map((line) => line.split(" "))) {
+      const [first = "", second = "", price = ""] = words;
+      const options = Object.fromEntries(words.map((word) => word.split("=")).filter((pair) => pair.length === 2));
+      if (first === "spent") {
+        assert.equal(wallet.spent, BigInt(second));
+      } else if (first === "sign") {
+        try {
+          const amount = options.amount && BigInt(options.amount);
+          const step = wallet.sign(terms(Number(options.provider ?? 7), BigInt(price)), options.origin ?? "", amount);
+          steps.set(second, step);
+          assert.equal(`${step.start}..${step.voucher.total}`, words.at(-1));
+        } catch (error) {
+          if (!(error instanceof PaymentError)) throw error;
+          assert.equal(error.code, words.at(-1));
+        }
+      } else {
+        wallet.close(steps.get(first)!, second === "lost" ? undefined : settlement(second, options));
+      }
+    }
+  });
+}
+
+function settlement(answer: string, extra: Json) {
+  const total = (extra.newest ?? extra.forged) as string | undefined;
+  const author = extra.forged ? new Signer(Buffer.alloc(32), "2/5") : signer;
+  const voucher = total && { ...author.sign(ledger, 7, BigInt(total)), total };
+  return parseSettlement({ success: answer === "paid", errorReason: answer, extra: { ...extra, voucher } });
+}
+
+test("a wallet for one ledger signs for no other", () => {
+  const wallet = new Wallet(signer, { budget: 10, network: "meterline:0000000000000000" });
+  assert.throws(() => wallet.sign(terms(7, 1n), ""), /unsupported_terms/);
+});
+
+test("a bad key file or account is explained", (context) => {
+  const folder = mkdtempSync(`${tmpdir()}/meterline-`);
+  context.after(() => rmSync(folder, { recursive: true }));
+  for (const [digits, mode, account, complaint] of [
+    [seed, 0o644, "0/1", /chmod 600/],
+    [seed.slice(1), 0o600, "0/1", /64 hex digits/],
+    [seed, 0o600, "1", /an account looks like/],
+    [seed, 0o600, "65536/1", /an account looks like/],
+  ] as const) {
+    const path = `${folder}/${mode}`;
+    writeFileSync(path, digits);
+    chmodSync(path, mode);
+    assert.throws(() => Wallet.fromKeyFile(path, { account, budget: 1 }), complaint);
+  }
+});
