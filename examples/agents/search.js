@@ -1,0 +1,14 @@
+// The official x402 client, paying for five calls at once. docs/agents.md starts what it needs.
+
+import { wrapFetchWithPayment, x402Client } from "@x402/fetch";
+import { Wallet } from "meterline";
+import { ANY_LEDGER, ClientScheme } from "meterline/x402";
+
+const wallet = Wallet.fromKeyFile(".meterline/payer.key", { account: "0/0", budget: 10_000 });
+const paying = wrapFetchWithPayment(fetch, new x402Client().register(ANY_LEDGER, new ClientScheme(wallet)));
+
+const provider = process.env.PROVIDER ?? "http://127.0.0.1:8402";
+for (const response of await Promise.all([..."abcde"].map((q) => paying(`${provider}/search?q=${q}`)))) {
+  console.log(response.status, (await response.text()).trim());
+}
+console.log(`Spent at most ${wallet.spent} of ${wallet.budget}.`);

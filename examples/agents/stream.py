@@ -1,0 +1,16 @@
+"""The official `openai` client, paying as it streams. docs/agents.md starts what it needs."""
+
+import os
+
+from openai import OpenAI
+
+from meterline import Wallet, paying_client
+
+wallet = Wallet.from_key_file(".meterline/payer.key", account="0/0", budget=int(os.getenv("BUDGET", "10000")))
+provider = os.getenv("PROVIDER", "http://127.0.0.1:8402")
+client = OpenAI(base_url=f"{provider}/v1", api_key="unused", http_client=paying_client(wallet))
+
+messages = [{"role": "user", "content": "Count for me."}]
+for chunk in client.chat.completions.create(model="counter", messages=messages, max_tokens=250, stream=True):
+    print(chunk.choices[0].delta.content or "", end="", flush=True)
+print(f"\nSpent at most {wallet.spent} of {wallet.budget}.")

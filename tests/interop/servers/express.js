@@ -1,0 +1,20 @@
+// The stock Express middleware in front of the upstream's /work. Arguments: facilitator, upstream.
+
+import { HTTPFacilitatorClient } from "@x402/core/server";
+import { paymentMiddleware, x402ResourceServer } from "@x402/express";
+import express from "express";
+import { ANY_LEDGER, ServerScheme } from "meterline/x402";
+
+const [url, upstream] = process.argv.slice(2);
+const facilitator = new HTTPFacilitatorClient({ url });
+const [{ scheme, network, extra }] = (await facilitator.getSupported()).kinds;
+const routes = { "GET /work": { accepts: { scheme, network, payTo: extra.payTo, price: "$0.00025" } } };
+
+const app = express();
+app.use(paymentMiddleware(routes, new x402ResourceServer(facilitator).register(ANY_LEDGER, new ServerScheme())));
+app.get("/work", async (request, response) => {
+  const work = await fetch(upstream + request.url);
+  response.status(work.status).send(await work.text());
+});
+const server = app.listen(0, "127.0.0.1", () => console.log(`listening on http://127.0.0.1:${server.address().port}`));
+server.keepAliveTimeout = 0;

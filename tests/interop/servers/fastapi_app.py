@@ -1,0 +1,33 @@
+"""The stock FastAPI middleware in front of the upstream's /work. Arguments: facilitator, upstream."""
+
+import socket
+import sys
+
+import httpx
+import uvicorn
+from fastapi import FastAPI, Request, Response
+from x402 import x402ResourceServer
+from x402.http import FacilitatorConfig, HTTPFacilitatorClient, PaymentOption, RouteConfig
+from x402.http.middleware.fastapi import PaymentMiddlewareASGI
+
+from meterline.x402 import ANY_LEDGER, ServerScheme
+
+facilitator = HTTPFacilitatorClient(FacilitatorConfig(url=sys.argv[1]))
+upstream = httpx.AsyncClient(base_url=sys.argv[2], timeout=60)
+[kind] = facilitator.get_supported().kinds
+price = PaymentOption(scheme=kind.scheme, network=kind.network, pay_to=kind.extra["payTo"], price="$0.00025")
+
+app = FastAPI()
+server = x402ResourceServer(facilitator).register(ANY_LEDGER, ServerScheme())
+app.add_middleware(PaymentMiddlewareASGI, routes={"GET /work": RouteConfig(accepts=price)}, server=server)
+
+
+@app.get("/work")
+async def work(request: Request) -> Response:
+    done = await upstream.get(f"/work?{request.url.query}")
+    return Response(done.content, done.status_code)
+
+
+listener = socket.create_server(("127.0.0.1", 0))
+print(f"listening on http://127.0.0.1:{listener.getsockname()[1]}", flush=True)
+uvicorn.Server(uvicorn.Config(app, log_level="warning", timeout_keep_alive=600)).run([listener])

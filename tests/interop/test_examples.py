@@ -1,0 +1,47 @@
+"""The programs in examples/, as they are. They have a provider and an account outside the other tests' books."""
+
+import os
+import subprocess
+import sys
+
+import pytest
+
+from processes import PATIENCE_S
+from world import GATE, HERE, PROGRAM
+
+EXAMPLES = HERE.parents[1] / "examples"
+
+
+def command(example):
+    return [sys.executable if example.endswith(".py") else "node", EXAMPLES / example]
+
+
+@pytest.fixture(scope="module")
+def providers(world):
+    world.run("keys", "new", "examples.key")
+    config = GATE.format(upstream=world.upstream, key="examples.key", name="examples-gate")
+    (world.folder / "examples.toml").write_text(config.replace("/work", "/search"))
+    gate = world.spawn("examples-gate", PROGRAM, "gate", "examples.toml").url
+    options = ["--key=examples.key", "--folder=examples-facilitator", "--listen=127.0.0.1:0"]
+    facilitator = world.spawn("examples-facilitator", PROGRAM, "facilitator", *options).url
+    env = {**os.environ, "FACILITATOR": facilitator, "PORT": "0"}
+    return {
+        "gate": gate,
+        "express": world.spawn("examples-express", *command("middleware/express.js"), env=env).url,
+        "fastapi": world.spawn("examples-fastapi", *command("middleware/fastapi_app.py"), env=env).url,
+    }
+
+
+@pytest.mark.parametrize(
+    "example, provider, expected, times",
+    [
+        ("stream.py", "gate", "é", 250),
+        ("stream.js", "gate", "é", 250),
+        ("search.py", "express", '200 {"asked"', 5),
+        ("search.js", "fastapi", '200 {"asked"', 5),
+    ],
+)
+def test_an_example_runs(world, providers, example, provider, expected, times):
+    env = {**os.environ, "PROVIDER": providers[provider]}
+    output = subprocess.check_output(command(f"agents/{example}"), cwd=world.folder, env=env, timeout=PATIENCE_S)
+    assert output.decode().count(expected) == times

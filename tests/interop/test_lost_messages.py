@@ -1,0 +1,32 @@
+"""A payment, or its answer, is lost between the agent and the provider."""
+
+from world import PRICE, Result, numbered
+
+
+def test_a_payment_that_never_arrived_costs_nothing(world, agent, account, tag):
+    url = f"{world.gate}/work?tag={tag}"
+    assert agent.get(url, lose=["request"])[0].error
+
+    assert agent.get(url)[0].served
+    assert world.charged(account) == PRICE
+    # A stock x402 client does not report the loss, so its wallet had signed past the gap before filling it.
+    assert agent.spent == (2 * PRICE if agent.name.startswith("x402") else PRICE)
+
+    assert agent.get(url)[0].served
+    assert world.charged(account) == agent.spent == 2 * PRICE
+
+
+def test_a_payment_whose_answer_was_lost_is_not_taken_for_the_next(world, agent, account, tag):
+    url = f"{world.gate}/work?tag={tag}"
+    assert agent.get(url, lose=["answer"])[0].error
+
+    assert agent.get(url)[0].served
+    assert world.charged(account) == agent.spent == 2 * PRICE
+    assert world.work(tag)["calls"] == 2
+
+
+def test_a_stream_outlives_lost_payments_and_answers(world, streamer, account, tag):
+    lose = [None, "request", None, "answer"]
+    assert streamer.stream(world.gate, tag, 950, lose=lose) == [Result(numbered(950))]
+    # The unit whose answer was lost is paid again, and the stream goes on to use it.
+    assert 1000 <= world.charged(account) == streamer.spent <= 1100

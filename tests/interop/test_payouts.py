@@ -1,0 +1,20 @@
+"""Runs last, and closes the books of all the tests before it."""
+
+from processes import until
+
+
+def test_what_each_provider_is_finally_paid_equals_its_receipts(world, account, tag):
+    agent = world.agents["x402-typescript"].begin(account)
+    assert all(result.served for result in agent.get(*(f"{urls[0]}/work?tag={tag}" for urls in world.servers.values())))
+
+    earned = world.receipts.earnings()
+    assert sum(map(world.charged, world.accounts)) == earned.total()
+    # Nobody runs `meterline claim`: the gates and facilitators do that by themselves.
+    for provider, key in enumerate(world.provider_keys):
+
+        def balance(key=key):
+            return world.run("status", "--key", key)["balance"]
+
+        until(lambda due=earned[provider]: balance() >= due, f"provider {provider} to be paid {earned[provider]}")
+        assert world.run("claim", "--wait", "--key", key)["paid"] == 0
+        assert balance() == earned[provider] > 0

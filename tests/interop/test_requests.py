@@ -1,0 +1,136 @@
+"""Paying by the request: every client, against Express, FastAPI and the gate."""
+
+import base64
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from meterline import Signer
+from receipts import decode, encode
+from world import PRICE
+
+
+def payment(world, account, url, total=PRICE):
+    """A header for one step up to `total`, made by hand."""
+    [terms] = decode(world.http.get(url).headers["payment-required"])["accepts"]
+    ledger = bytes.fromhex(world.network.removeprefix("meterline:"))
+    voucher = Signer.from_file(account.key, account.id).sign(ledger, int(terms["payTo"]), total)
+    return {"x402Version": 2, "accepted": terms, "payload": {"voucher": voucher.to_json(), "step": str(PRICE)}}
+
+
+def test_an_agent_pays_and_goes_on_after_losing_its_state(world, agent, account, urls, tag):
+    for _ in range(2):
+        assert agent.get(urls[0])[0].served
+    assert world.charged(account) == agent.spent == 2 * PRICE
+
+    # The other instance has never seen this agent, so the total can only have come from the hub.
+    assert agent.begin(account, budget=PRICE).get(urls[1])[0].served
+    assert agent.spent == PRICE
+    assert (world.charged(account), world.work(tag)["calls"]) == (3 * PRICE, 3)
+
+
+def test_one_payment_sent_10_times_at_once_is_served_once(world, account, urls, tag):
+    header = encode(payment(world, account, urls[0]))
+    with ThreadPoolExecutor(10) as threads:
+        responses = list(threads.map(world.get, urls * 5, [header] * 10))
+
+    outcomes = sorted((it.status_code, decode(it.headers["payment-response"]).get("errorReason")) for it in responses)
+    assert outcomes == [(200, None)] + [(402, "meterline_replay")] * 9
+    assert (world.charged(account), world.work(tag)["calls"]) == (PRICE, 1)
+
+
+def test_20_parallel_calls_through_two_instances_cost_20_times_the_price(world, agent, account, urls, tag):
+    # No call is answered until all 20 are at work together, so they take the time of one, on any machine.
+    results = agent.get(*[f"{url}&together=20" for url in urls * 10])
+
+    assert [result for result in results if not result.served] == []
+    assert world.charged(account) == agent.spent == 20 * PRICE
+    assert world.work(tag)["calls"] == 20
+
+    # And by the clock, for whoever runs this with -s.
+    for count in (1, 20):
+        began = time.monotonic()
+        assert all(result.served for result in agent.get(*[f"{url}&ms=100" for url in urls * 10][:count]))
+        print(f"{agent.name}: {count} of 100 ms took {(time.monotonic() - began) * 1000:.0f} ms", end="; ")
+    assert world.charged(account) == agent.spent == 41 * PRICE
+
+
+def test_20_parallel_calls_are_exact_just_after_the_state_was_lost(world, agent, account, tag):
+    # The worst case: the old total lies among the new wallet's first guesses, and matches none of them.
+    paid = world.run("pay", 700, "--to=0", "--key", account.key)["receipt"]["statement"]
+    world.receipts.statements.add((account.id, 0, paid["previous"], paid["total"]))
+    results = agent.get(*[f"{gate}/work?tag={tag}" for gate in world.servers["gate"] * 10])
+
+    assert [result for result in results if not result.served] == []
+    assert (world.charged(account), world.work(tag)["calls"]) == (700 + 20 * PRICE, 20)
+
+
+@pytest.mark.deposit(2 * PRICE - 1)
+def test_an_empty_deposit_is_a_clear_error(world, agent, account, urls, tag):
+    [first], [second] = agent.get(urls[0]), agent.get(urls[0])
+
+    assert first.served and second.status == 402
+    assert "insufficient_funds" in second.complaint
+    assert (world.charged(account), world.work(tag)["calls"]) == (PRICE, 1)
+
+
+def test_a_spent_budget_is_a_clear_error(world, agent, account, tag):
+    gate, express, fastapi = (f"{world.servers[kind][0]}/work?tag={tag}" for kind in ("gate", "express", "fastapi"))
+    agent.begin(account, budget=3 * PRICE, per_provider=2 * PRICE)
+
+    assert agent.get(express)[0].served and agent.get(fastapi)[0].served
+    assert "budget_spent" in (complaint := agent.get(express)[0].complaint) and "for provider 1" in complaint
+    assert agent.get(gate)[0].served
+    assert "budget_spent" in (complaint := agent.get(gate)[0].complaint) and "total budget" in complaint
+    assert not any(exchange["paid"] for exchange in agent.exchanges)
+    assert (world.charged(account), world.work(tag)["calls"]) == (3 * PRICE, 3)
+
+
+def test_a_malformed_header_is_a_clear_error(world, account, urls, tag):
+    good = payment(world, account, urls[0])
+    voucher = good["payload"]["voucher"]
+
+    def spoilt(step=str(PRICE), **changes):
+        return encode({**good, "payload": {"voucher": {**voucher, **changes}, "step": step}})
+
+    for header, reason in [
+        (encode({**good, "payload": {}}), "invalid_payload"),
+        (spoilt(signature="00"), "invalid_payload"),
+        (spoilt(total="-250"), "invalid_payload"),
+        (spoilt(total=str(2**64)), "invalid_payload"),
+        (spoilt(account="nobody"), "invalid_payload"),
+        (spoilt(step="0"), "invalid_payload"),
+        (spoilt(total="500"), "meterline_bad_signature"),
+        (spoilt(account="0/999999"), "meterline_unknown_account"),
+    ]:
+        response = world.get(urls[0], header)
+        settlement = decode(response.headers["payment-response"])
+        assert response.status_code in (400, 402)
+        assert (settlement["errorReason"], bool(settlement["errorMessage"])) == (reason, True), decode(header)
+
+    # A stock middleware never shows these to us. It asks for payment, as if there were no header.
+    for header in ["%%%", base64.b64encode(b"not json").decode(), encode(good)[:-40]]:
+        response = world.get(urls[0], header)
+        if urls[0].startswith(world.gate):
+            assert (response.status_code, response.json()["error"]["code"]) == (400, "invalid_payload")
+        else:
+            assert response.status_code == 402 and decode(response.headers["payment-required"])["accepts"]
+
+    assert (world.charged(account), world.work(tag)["calls"]) == (0, 0)
+
+
+def test_the_price_of_a_failed_request_carries_over(world, agent, account, tag):
+    url = f"{world.gate}/work?tag={tag}"
+    assert agent.get(f"{url}&status=418")[0].status == 418
+
+    assert agent.get(url)[0].served
+    assert world.charged(account) == PRICE + 1
+    assert agent.get(url)[0].served
+    assert world.charged(account) == 2 * PRICE
+
+
+def test_a_known_route_is_paid_on_the_first_request(streamer, urls):
+    streamer.get(urls[0])
+    assert streamer.get(urls[0])[0].served
+    assert [exchange["paid"] for exchange in streamer.exchanges] == [True]

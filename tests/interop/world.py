@@ -1,0 +1,192 @@
+"""A real cluster, the providers that charge through it, and the agents that pay them.
+
+Provider 0 runs two gates. Provider 1 runs two facilitators, each serving one Express and one FastAPI
+service. The two instances of a kind share nothing but their key, and the upstream that counts their work.
+"""
+
+import json
+import os
+import re
+import signal
+import subprocess
+import sys
+import threading
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass
+from pathlib import Path
+
+import httpx
+
+from processes import PATIENCE_S, Process
+from receipts import Receipts, decode
+
+HERE = Path(__file__).parent
+PROGRAM = os.environ["METERLINE"]
+PRICE = 250
+GATE = """
+listen = "127.0.0.1:0"
+upstream = "{upstream}"
+network_file = ".meterline/network.toml"
+key_file = "{key}"
+folder = "{name}"
+claim_every_s = 2
+route = [{{ path = "/work", per_request = 250 }}, {{ path = "/v1/chat/completions", per_100_tokens = 100 }}]
+"""
+
+
+def numbered(tokens):
+    """What the upstream streams."""
+    return "".join(f"{token}é" for token in range(tokens))
+
+
+@dataclass(frozen=True)
+class Account:
+    id: str
+    key: Path
+
+
+class World:
+    def __init__(self, folder: Path):
+        self.folder = folder
+        self.processes = []
+        self.accounts = []
+        self.http = httpx.Client(timeout=PATIENCE_S)
+
+    def start(self):
+        self.dev = self.spawn("dev", PROGRAM, "dev", "--hubs=2", "--epoch-ms=500")
+        self.dev.prints("Ready")
+        status = self.run("status")
+        self.network = f"meterline:{status['ledger']['id']}"
+        self.receipts = Receipts(status["ledger"]["id"], {hub["id"]: hub["key"] for hub in status["hubs"]})
+        self.provider_keys = [self.folder / ".meterline/provider.key", self.folder / "provider-1.key"]
+        self.run("keys", "new", self.provider_keys[1])
+        self.run("register", "--key", self.provider_keys[1])
+
+        self.upstream = self.spawn("upstream", "node", HERE / "servers/upstream.js").url
+        self.dishonest = self.spawn("dishonest", "node", HERE / "servers/dishonest.js", self.network).url
+        instances = [self._start_instance(index) for index in range(2)]
+        self.servers = {kind: [instance[kind].url for instance in instances] for kind in instances[0]}
+        self.gate = self.servers["gate"][0]
+        python, node = [sys.executable, HERE / "agents/agent.py"], ["node", HERE / "agents/agent.js"]
+        self.agents = {
+            name: Agent(self, name, self.spawn(name, *command, stdin=subprocess.PIPE, stdout=subprocess.PIPE))
+            for name, command in {
+                "x402-python": [*python, "x402"],
+                "x402-typescript": [*node, "x402"],
+                "openai-python": [*python, "openai"],
+                "openai-python-async": [*python, "async-openai"],
+                "openai-typescript": [*node, "openai"],
+            }.items()
+        }
+
+    def _start_instance(self, index):
+        gate, facilitator = f"gate-{index}", f"facilitator-{index}"
+        config = GATE.format(upstream=self.upstream, key=self.provider_keys[0], name=gate)
+        (self.folder / f"{gate}.toml").write_text(config)
+        options = ["--key", self.provider_keys[1], "--folder", facilitator, "--listen=127.0.0.1:0", "--claim-every-s=2"]
+        urls = [self.spawn(facilitator, PROGRAM, "facilitator", *options).url, self.upstream]
+        return {
+            "gate": self.spawn(gate, PROGRAM, "gate", f"{gate}.toml"),
+            "express": self.spawn(f"express-{index}", "node", HERE / "servers/express.js", *urls),
+            "fastapi": self.spawn(f"fastapi-{index}", sys.executable, HERE / "servers/fastapi_app.py", *urls),
+        }
+
+    def stop(self):
+        for process in reversed(self.processes):
+            process.stop()
+
+    def spawn(self, name, *command, **options):
+        self.processes.append(Process(self.folder / f"{name}.log", *command, cwd=self.folder, **options))
+        return self.processes[-1]
+
+    def run(self, *arguments):
+        command = [PROGRAM, *map(str, arguments), "--json"]
+        done = subprocess.run(command, cwd=self.folder, capture_output=True, text=True, timeout=PATIENCE_S)
+        assert done.returncode == 0, f"{command}: {done.stdout} {done.stderr}"
+        return json.loads(done.stdout)
+
+    def open_accounts(self, deposits, hub=0):
+        """All at once, since each takes two blocks."""
+
+        def open_one(number, deposit):
+            key = self.folder / f"payer-{number}.key"
+            public = self.run("keys", "new", key)["public"]
+            self.run("transfer", deposit, "--to", public, "--key", ".meterline/spare.key")
+            return Account(self.run("deposit", deposit, "--hub", hub, "--key", key)["account"], key)
+
+        first = len(self.accounts)
+        with ThreadPoolExecutor(64) as threads:
+            self.accounts += threads.map(open_one, range(first, first + len(deposits)), deposits)
+        return self.accounts[first:]
+
+    def charged(self, account):
+        """On the hub's own word."""
+        return self.run("status", "--key", account.key)["account"]["spent"]
+
+    def work(self, tag):
+        return self.http.get(f"{self.upstream}/count", params={"tag": tag}).json()
+
+    def get(self, url, payment):
+        """Sends a payment header as it is, with no SDK to put anything right."""
+        response = self.http.get(url, headers={"PAYMENT-SIGNATURE": payment})
+        self.receipts.note(response.headers.get("payment-response"))
+        return response
+
+    def leader(self, hub):
+        statuses = (replica.get("status", {}) for replica in self.run("status")["hubs"][hub]["replicas"])
+        return next((it["replica"] for it in statuses if it and it["leader"] == it["replica"]), None)
+
+    def kill(self, hub, replica):
+        os.kill(int(re.search(rf"hub{hub}-{replica} +pid (\d+)", self.dev.log.read_text())[1]), signal.SIGKILL)
+
+
+class Agent:
+    """One of the programs in agents/."""
+
+    def __init__(self, world, name, process):
+        self.world, self.name, self.process = world, name, process
+
+    def begin(self, account, budget=1_000_000, per_provider=None):
+        """Forgets all that it knew, as after a crash."""
+        self._do(
+            wallet={"key": str(account.key), "account": account.id, "budget": budget, "per_provider": per_provider}
+        )
+        return self
+
+    def get(self, *urls, lose=()):
+        return self._do(gets=urls, lose=lose)
+
+    def stream(self, url, tag, tokens, count=1, lose=(), **metadata):
+        stream = {"url": url, "model": tag, "max_tokens": tokens, "metadata": metadata}
+        return self._do(streams=[stream] * count, lose=lose)
+
+    def _do(self, **job):
+        child = self.process.child
+        print(json.dumps(job), file=child.stdin, flush=True)
+        watchdog = threading.Timer(PATIENCE_S, child.kill)
+        watchdog.start()
+        line = child.stdout.readline()
+        watchdog.cancel()
+        assert line, f"the agent hung or ended:\n{self.process.log.read_text()}"
+        answer = json.loads(line)
+        self.spent, self.exchanges = answer["spent"], answer["exchanges"]
+        for exchange in self.exchanges:
+            self.world.receipts.note(exchange.get("settlement"))
+        return [Result(**result) for result in answer["results"]]
+
+
+@dataclass(frozen=True)
+class Result:
+    text: str
+    status: int | None = None
+    settlement: str | None = None
+    error: str | None = None
+
+    @property
+    def served(self):
+        return (self.status, self.text) == (200, "work")
+
+    @property
+    def complaint(self):
+        """All that the agent's author is told: an exception, a body or a settlement, depending on the client."""
+        return f"{self.error} {self.text} {decode(self.settlement)}"
