@@ -1,5 +1,7 @@
 """Runs last, and closes the books of all the tests before it."""
 
+from concurrent.futures import ThreadPoolExecutor
+
 from processes import until
 
 
@@ -8,7 +10,8 @@ def test_what_each_provider_is_finally_paid_equals_its_receipts(world, account, 
     assert all(result.served for result in agent.get(*(f"{urls[0]}/work?tag={tag}" for urls in world.servers.values())))
 
     earned = world.receipts.earnings()
-    assert sum(map(world.charged, world.accounts)) == earned.total()
+    with ThreadPoolExecutor(8) as threads:
+        assert sum(threads.map(world.charged, world.accounts)) == earned.total()
     # Nobody runs `meterline claim`: the gates and facilitators do that by themselves.
     for provider, key in enumerate(world.provider_keys):
 
