@@ -19,6 +19,8 @@ use crate::{
 /// How long an early voucher waits while its pair's total stands still. A failover can keep its
 /// predecessor, on another instance's link, for about this long.
 const HOLD: Duration = Duration::from_secs(3);
+/// A tiny step behind a large one looks hundreds of steps ahead, so long turns must be earned by waiting.
+const FIRST_TURN: Duration = Duration::from_millis(40);
 
 #[must_use = "serve only if it is `Paid`"]
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -110,7 +112,8 @@ impl Courier {
             let Err(Refusal::Early { total }) = answer else { return Ok(answer) };
             standstill = standstill.filter(|&(before, _)| before == total);
             let still_for = standstill.get_or_insert((total, Instant::now())).1.elapsed();
-            let pause = still_for / 4 + turn(&submission, total);
+            let turn = turn(&submission, total).min(FIRST_TURN + began.elapsed());
+            let pause = still_for / 4 + turn;
             if still_for > HOLD || began.elapsed() + pause > last_try {
                 return Ok(answer);
             }
