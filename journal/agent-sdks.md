@@ -1,0 +1,67 @@
+# The SDKs: what an agent may believe
+
+An agent talks only to providers, and any of them may lie. The official x402 clients add limits of
+their own: they retry a payment once, and never tell a plug-in about a network error.
+
+All timings here are from a 32-core machine at a load average of 60 to 100. Read them as rough.
+
+## Parallel calls
+
+Earlier measurements, with 20 calls at once: signing on from the last total overpaid in 5 runs of 6,
+and a queue for each pair was exact but took 2.3 s for calls of 100 ms. The wallet instead signs
+consecutive exact steps, and the servers sort them. `tests/interop` proves the overlap without a clock:
+the upstream answers nobody until all 20 are inside it. By the clock (`tests/interop/run -s`; five
+clients against three servers, two runs), one call took 110 to 174 ms and twenty took 174 to 956 ms,
+with a median of about 240. So twenty cost about two calls' time here, not one. We have not separated
+the sorting from the clients' own work.
+
+## State: none on disk
+
+We considered a file of totals. It needs locking, it can be stale, and recovery must work without it
+anyway. So every start is a recovery, at one refused request for each provider. The cost is that a
+budget ends with its process, which the guide says in bold.
+
+We also considered letting a new wallet's first call go alone, to learn the total. The answer comes
+only after the work, so that would double the time of every first burst. It proved needless: with the
+old total at 700 and 20 guesses in steps of 250, all are served within the stock clients' one retry.
+
+## Two holes in the first rules
+
+Both were found by asking what a liar could do, and both are rows in `sdk/wallet-cases.txt`, which the
+two languages share.
+
+- **Anyone can claim success.** A server may name an honest provider as `payTo`, and say that it was
+  paid without submitting anything. The wallet's total is then above the hub's, and every later call to
+  the honest provider is early, for ever. Now an early refusal may *lower* the total. That needs no
+  signature, since signing lower costs nothing.
+- **Forgiving old spending can renew a budget.** After a restart, guesses below the old total cost
+  nothing, so they are refunded to the budget. Were that done at each correction, a provider could show
+  two agents on one account each other's vouchers without end. It is done once for each pair.
+
+## Wrong guesses
+
+- We first counted a stream's tokens exactly as the gate does. The gate's rule then changed, and ours
+  would have called honest streams overcharged. Exactness bought nothing, as a cheat can send empty
+  words. The wallet now uses an upper bound: each event, or each of its choices.
+- We expected a lost request to leave `spent` at one price. Under a stock client it is two: the loss is
+  not reported, so the next call signs past the gap, and waits 3 s. The hub charges one.
+- We expected `spent` to be exact after a restart. Trying the guide gave 2,050 for 1,250 charged: the
+  old total, 800, lay below the highest guess, so nothing proved it old. It errs on the safe side.
+
+## Credit made early vouchers slow
+
+An early voucher is retried after 2 ms for each step that it is ahead, reckoned in its own steps. But an
+agent with credit signs steps as small as 1. In a throw-away script, with the predecessor 15 ms late,
+a step of 250 took 31 ms (median of 9) and a step of 1 took 514 ms. The pause is now at most 40 ms plus
+the time already waited, and the same step took 76 ms. Under a mixed load the change was lost in the noise.
+
+## Errors are answers
+
+The TypeScript `openai` client takes whatever its `fetch` throws for a network error, retries, and then
+says "Connection error". So a spent budget becomes a 402 in OpenAI's shape, and mid-stream the wallet's
+reason replaces the gate's `payment_declined`.
+
+## Can the tests fail?
+
+We broke the Python SDK in four ways: accept any signature, never lower a total, pay three units ahead,
+and offer the `authorization` flow. The interop test meant for each one failed.
