@@ -74,3 +74,20 @@ A replica that has lost data keeps a note of that on disk until it is repaired. 
 first and removed the note a moment later. Killed in between, it came back whole but with the note.
 When a second disk was then wiped, as an operator who had seen the first one serving might do, the
 hub believed that a majority was damaged and waited for ever. Now the note goes before the gate opens.
+
+## The gate's fault tests, read by someone who did not write them
+
+*No bug found, and nothing loosened.*
+
+One expectation in `test_a_payment_that_never_arrived_costs_nothing` was changed before it first
+passed: under a stock x402 client the wallet counts two prices as signed, though one was charged.
+That is sound. A signed voucher stays spendable (R3), the hub's charge is still asserted exactly,
+and the two figures must agree after the next call. It did not count the upstream's work; now it does.
+
+The leader-kill tests compare every token and every unit of money exactly. What they do not show:
+
+- They bound the pause only by the limit for a hang, so "a short pause" rests on the hub's own checks.
+- In the interop one, the streams may already be idle when the leader dies. Only the Rust one, with
+  twelve paced streams and three kills, makes a payment in flight likely, and neither asserts it.
+- A stream that loses an answer may be charged 1,000 to 1,100 for 950 tokens. That the excess is
+  credit is asserted in the Rust tests, and not through the SDKs.

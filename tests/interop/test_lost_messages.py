@@ -14,6 +14,7 @@ def test_a_payment_that_never_arrived_costs_nothing(world, agent, account, tag):
 
     assert agent.get(url)[0].served
     assert world.charged(account) == agent.spent == 2 * PRICE
+    assert world.work(tag)["calls"] == 2
 
 
 def test_a_payment_whose_answer_was_lost_is_not_taken_for_the_next(world, agent, account, tag):

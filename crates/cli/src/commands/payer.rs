@@ -42,7 +42,12 @@ pub struct Deposit {
 impl Deposit {
     pub async fn run(self, client: &Client) -> Result<Report> {
         let keys = self.keys.read()?;
-        let payer = match Payer::resume(client, keys.clone()).await {
+        // A signer that is named must be the account's, lest its owner think it was replaced.
+        let found = match self.keys.signer {
+            Some(_) => Payer::resume(client, keys.clone()).await,
+            None => Payer::manage(client, keys.owner.clone()).await,
+        };
+        let payer = match found {
             Err(Error::NoAccount(_)) => {
                 Payer::open(client, keys, self.hub.unwrap_or_default(), self.amount).await?
             }
@@ -108,12 +113,12 @@ pub struct Withdraw {
     #[arg(long, conflicts_with = "amount")]
     collect: bool,
     #[command(flatten)]
-    keys: KeyFiles,
+    owner: KeyFile,
 }
 
 impl Withdraw {
     pub async fn run(self, client: &Client) -> Result<Report> {
-        let payer = Payer::resume(client, self.keys.read()?).await?;
+        let payer = Payer::manage(client, self.owner.read()?).await?;
         let paid = if self.collect {
             payer.collect().await?
         } else {

@@ -143,6 +143,26 @@ fn a_script_can_take_new_keys_from_deposit_to_withdrawal() {
     run("status", 0, json!({ "/hubs/1/pool": 600, "/hubs/1/replicas/0/status/receipts": 2 }));
 }
 
+#[test]
+fn an_owner_needs_the_signers_key_only_to_pay() {
+    let folder = tempfile::tempdir().unwrap();
+    let _dev = Dev::start(folder.path(), "dev --hubs 1 --replicas 1");
+    for (line, succeeds, words) in [
+        ("keys new hot", true, ""),
+        ("deposit 50 --signer hot", true, "spend 50"),
+        ("deposit 20", true, "spend 70"),
+        ("deposit 20 --signer .meterline/payer.key", false, "sign"),
+        ("pay 5 --to 0", false, "sign"),
+        ("pay 5 --to 0 --signer hot", true, "5 in all"),
+        ("withdraw", true, "Withdrew 65"),
+    ] {
+        let mut command = meterline(folder.path(), line);
+        let output = command.env("METERLINE_KEY", ".meterline/spare.key").output().unwrap();
+        assert_eq!(output.status.success(), succeeds, "{line}: {}", said(&output));
+        assert!(said(&output).contains(words), "{line}: {}", said(&output));
+    }
+}
+
 #[tokio::test]
 async fn a_wrong_configuration_is_named() {
     let folder = tempfile::tempdir().unwrap();

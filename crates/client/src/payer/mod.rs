@@ -3,7 +3,7 @@
 mod purse;
 
 use meterline_protocol::{
-    AccountId, AccountLeaf, Amount, Height, HubId, ProviderId, Root, SecretKey, Voucher,
+    AccountId, AccountLeaf, Amount, Height, HubId, ProviderId, PublicKey, Root, SecretKey, Voucher,
     hub::{Finding, Party, Query},
     ledger::{AccountInfo, Action, Effect},
 };
@@ -36,6 +36,8 @@ pub struct Payer {
     client: Client,
     account: AccountId,
     keys: Keys,
+    /// As the ledger has it. An owner may be here without it.
+    signer: PublicKey,
     purse: Mutex<Purse>,
     hub: tokio::sync::Mutex<Inquirer>,
     courier: Courier,
@@ -65,6 +67,13 @@ impl Payer {
         Self::attach(client, keys, info.id).await
     }
 
+    /// As [`Self::resume`], without the signer's key: for anything but signing vouchers.
+    pub async fn manage(client: &Client, owner: SecretKey) -> Result<Self, Error> {
+        let public = owner.public();
+        let info = client.ledger().account_of(public).await?.ok_or(Error::NoAccount(public))?;
+        Self::connect(client, owner.into(), info).await
+    }
+
     /// Carries on with an account by its id. To pay, the signer's key alone will do.
     pub async fn attach(
         client: &Client,
@@ -76,11 +85,16 @@ impl Payer {
         if info.signer != keys.signer.public() {
             return Err(Error::WrongSigner(info.signer));
         }
+        Self::connect(client, keys, info).await
+    }
+
+    async fn connect(client: &Client, keys: Keys, info: AccountInfo) -> Result<Self, Error> {
+        let AccountInfo { id: account, signer, .. } = info;
         let identity = Identity::new(Party::Payer(account.index), keys.signer.clone());
         let courier = Courier::new(client, identity.clone());
         let hub = Inquirer::new(client.route(account.hub).await?, identity).into();
         let (client, purse) = (client.clone(), Purse::new().into());
-        let payer = Self { client, account, keys, purse, hub, courier };
+        let payer = Self { client, account, keys, signer, purse, hub, courier };
         payer.balance().await?;
         Ok(payer)
     }
@@ -92,6 +106,9 @@ impl Payer {
     /// Signs the pair's next voucher, `price` above the last. Only the first call for a provider
     /// waits for the hub. Calls may overlap, and their vouchers may arrive in any order (R5).
     pub async fn pay(&self, provider: ProviderId, price: Amount) -> Result<Voucher, Error> {
+        if self.keys.signer.public() != self.signer {
+            return Err(Error::WrongSigner(self.signer));
+        }
         if !self.purse.lock().knows(provider) {
             let total = self.total_at_hub(provider).await?;
             let mut purse = self.purse.lock();
@@ -211,7 +228,7 @@ impl Payer {
             Finding::Pair(None) => Ok(Amount::ZERO),
             Finding::Pair(Some(pair)) => {
                 let ours = Voucher { account, provider, ..pair.0 };
-                let signed = ours.is_signed_by(&self.keys.signer.public(), ledger);
+                let signed = ours.is_signed_by(&self.signer, ledger);
                 let forged = || Error::nonsense(account.hub, "a voucher that we never signed");
                 signed.then_some(ours.total).ok_or_else(forged)
             }
