@@ -75,6 +75,80 @@ first and removed the note a moment later. Killed in between, it came back whole
 When a second disk was then wiped, as an operator who had seen the first one serving might do, the
 hub believed that a majority was damaged and waited for ever. Now the note goes before the gate opens.
 
+## Told elsewhere
+
+| Bug | Found by | Where |
+|---|---|---|
+| Handshakes with a busy replica were abandoned and repeated, by the tens of thousands | 16,000 links under faults | [client-link.md](client-link.md#frozen-or-busy) |
+| Old news from an idle link vouched for a frozen replica | The same | [client-link.md](client-link.md#frozen-or-busy) |
+| Followers sent all their clients away at every election | The same | [client-link.md](client-link.md#frozen-or-busy) |
+| A paused node outlived a parent that was killed | A test on real processes | [local-clusters.md](local-clusters.md) |
+
+# Bugs that a hostile review found
+
+Someone who had written none of it read the rules, both nodes, the replica, the client and the
+AVX-512 verifier. Each test below failed before its fix. The review found no way to lose a receipt,
+overdraw a deposit or stop a node from outside. What it found and left is in
+[the known limits](../docs/guarantees.md#known-limits). The hub's door, above, is also its find; after
+that fix the same 3,500 sockets cost 1.1 s.
+
+## With short epochs, nothing could ever be claimed
+
+A replica kept the trees of its newest 256 roots. The default window of finality is 300 blocks, so
+with an epoch under about 2.3 s every root was forgotten before it became final, and no claim or
+withdrawal could get a proof. No check saw it, because local clusters shorten the window. Now every
+root that is not yet final is kept.
+Test: `the_newest_final_root_can_be_proven_even_with_a_root_in_every_block`.
+
+## A follower that could not call its leader went on serving
+
+Heartbeats come on the leader's connections, and commands go on the follower's. With only the
+follower's cut, as by a firewall, it looked healthy, answered probes and receipted nothing. By the
+link's rules each client would wait 8 s, leave, and come home to it again. Now it stops serving once the
+leader has ignored its calls for 20 heartbeats.
+Test: `a_follower_that_hears_the_leader_but_cannot_call_it_stops_serving`.
+
+## A payer that knew the attempt id could pay one unit
+
+A repeat gets its original statement whatever price it names, and `Provider` took its own attempt id
+as proof of payment. `accept` draws ids at random, but `submit` takes the caller's, which might come
+from a request's id. The payer could submit a step of 1 under that id first, and be served. Now `Paid`
+also needs a step of the price. Test: `a_payer_that_knows_the_attempt_id_still_pays_the_price`.
+
+## A stranger could stop all claims
+
+`Provider` fetched its proofs anonymously, and anyone can hold all of a replica's anonymous places.
+Now it says who it is when those are full.
+Test: `strangers_who_take_every_anonymous_place_do_not_stop_a_claim`.
+
+## A folder stayed locked after it was let go
+
+A test failed once with "another node has it". The lock lasts while any copy of the handle is open, and
+a program that another thread is just starting has a copy. Now it is unlocked, not merely closed.
+Test: `a_folder_is_let_go_even_while_another_thread_starts_programs`.
+
+## 194 bytes of checkpoint asked for 2 GiB
+
+*Fuzzing.* The index of retries was sized by the horizon that a checkpoint states. Only a member, or a
+wild setting, can bring that about. It is now at most 64 MiB. After that fix a run with
+`METERLINE_FUZZ=200`, which is a million inputs for each kind of message and took 9 minutes, found nothing more.
+
+# Tests that were replaced
+
+A changed fault test is checked by someone who did not change it: was the old one wrong, and is the
+new one as strict?
+
+| Test, and the change | Verdict |
+|---|---|
+| `a_leader_that_is_stopped_…` gained a deadline, before which no election can have been held | **Stricter.** Nothing was removed. With the handover taken out, it fails. |
+| `how_long_a_replica_is_waited_for`: a busy replica from 2 s to 5, a stuck one from 5 s to 8 | **Weaker in time, and the old rows were not wrong:** the design changed, for a [measured reason](client-link.md). A killed, frozen or cut-off replica takes neither path, so its 3 s stand. Each path is within 10 s alone, but not twice in a row. One lasting way into the 8 s path was real, and is the follower above. The build now fails if that limit rises. |
+| `a_stranger_cannot_read_a_pair_…` retries on `Denied::Again` | **The old one was wrong,** since a proof is lawfully put off during a seal. The retry was too wide: it had no end, and covered strangers. Now only a party that may ask retries, for a bounded time. |
+| `every_receipt_survives_…_purged`: from 64 bytes a voucher to 32, with a short retry horizon | **Stricter.** The old bound counted the retry history as log. This is only the precondition; what must survive is unchanged. |
+| The garbling hub sends 1,000 answers too many, not one | **The old one was wrong:** one more was a lawful answer to the next frame. The limits are the same. An excess of exactly one is not tried. |
+| The simulation, up to "Remove the note of lost data before serving" | **Nothing was loosened.** Checks and faults were only added, and one constant renamed. |
+| The independent model: a proof of absence in a claim is a `BadProof` | **As strict.** It still demands one exact outcome, no money moves either way, and the specification now says so. |
+| The interoperation test of a payment that never arrived: a stock x402 client has signed for two prices | **As strict on money.** The hub must still charge exactly one. The old expectation went against R3, by which a signed voucher counts. |
+
 ## The gate's fault tests, read by someone who did not write them
 
 *No bug found, and nothing loosened.*
