@@ -49,3 +49,21 @@ replica was asked.
 
 The horizon counts statements, not seconds, since the state machine has no clock. The default of
 16.7 million is 33 s at 500,000 a second, and 8 s at 2,000,000: raise it for a hub that fast.
+
+## Measured
+
+`cargo run --release -p meterline-escrow --example decide [PAIRS]`, one run each on a Zen 5 that was
+doing other work. "Old pairs" are 20 million vouchers spread evenly over 1.2 million pairs.
+
+| | 1.2 million pairs | 50 million | 1.2 million, without reading ahead |
+|---|---|---|---|
+| A voucher for an old pair | 307 ns | 396 ns | 765 ns |
+| A voucher for a new pair | 182 ns | 533 ns | 623 ns |
+| The seal itself | 1.5 µs | 8 µs | |
+| Beginning a checkpoint | 72 µs | 481 µs | |
+| Encoding it | 681 MB in 0.15 s | 6,147 MB in 1.4 s | |
+| The slowest batch of 64 | 8 ms | 18 ms | 19 ms |
+
+A second run of the first column gave 470 ns, so reading ahead gains between 1.6 and 2.5 times.
+The last row was a surprise, since nothing here doubles. It is the kernel, clearing a fresh huge page:
+see [memory.md](memory.md).

@@ -2,13 +2,12 @@
 //!
 //! A key never changes and an id is never reused, so the directory may be short but never wrong.
 
-use std::sync::{Arc, OnceLock};
+use std::sync::OnceLock;
 
-use meterline_escrow::{AccountKeys, Escrow};
+use meterline_escrow::{AccountKeys, Escrow, Head};
 use meterline_protocol::{AccountIndex, ProviderId, PublicKey, hub::Party};
 use meterline_verify::{Key, Verifier};
-
-use crate::machine::View;
+use tokio::sync::watch;
 
 /// A key's table takes 6 KiB, so accounts beyond these get theirs only if they are used.
 const PREPARED_AHEAD: u32 = 200_000;
@@ -69,15 +68,15 @@ impl Directory {
 
 /// Prepares each signer's key as its account appears. Otherwise a replica that has just started
 /// would spend its first seconds on tables, while vouchers pile up.
-pub async fn prepare_ahead(view: Arc<View>) {
-    let (mut head, mut verifier, mut next) = (view.head.subscribe(), Verifier::new(), 0);
+pub async fn prepare_ahead(directory: &Directory, mut head: watch::Receiver<Head>) {
+    let (mut verifier, mut next) = (Verifier::new(), 0);
     loop {
-        let end = view.directory.account_count().min(PREPARED_AHEAD).min(next + 64);
+        let end = directory.account_count().min(PREPARED_AHEAD).min(next + 64);
         if next == end {
-            head.changed().await.expect("the view holds the sender");
+            head.changed().await.expect("the sender outlives the directory");
             continue;
         }
-        let signer = |index| view.directory.account(AccountIndex(index))?.signer();
+        let signer = |index| directory.account(AccountIndex(index))?.signer();
         verifier.warm(&Vec::from_iter((next..end).filter_map(signer)));
         next = end;
         tokio::task::consume_budget().await;

@@ -101,7 +101,10 @@ pub async fn run_with_keys(
         view,
     });
     hub.spawn("sealer", Priority::Background, sealer::run(hub.clone(), seals));
-    hub.spawn("keys", Priority::Background, directory::prepare_ahead(hub.view.clone()));
+    let view = hub.view.clone();
+    hub.spawn("keys", Priority::Background, async move {
+        directory::prepare_ahead(&view.directory, view.head.subscribe()).await;
+    });
     let result = tokio::select! {
         biased;
         error = hub.replica.failed() => Err(error.into()),
