@@ -41,6 +41,16 @@ We also took "3 s after a leader fails" for something the simulation could deman
 links only, and one fault at a time on a minority, all 200 seeds had every answer within 3 s. That
 was an experiment; the standing check is the brief's 10 s, with the hold counted as waiting.
 
+## The long run
+
+**Seeds 0 to 19,999 all pass** at commit ad1e8f1 with the fix of 30cd462 applied, in the release
+build. That took 19 minutes on a busy machine, or 0.64 core-seconds a seed. It was the fifth try:
+each of the others was stopped by a bug.
+
+| Simulated time | Receipts returned | Roots recomputed | Power cuts | Kills | Disks wiped, rewound or corrupted |
+|---|---|---|---|---|---|
+| 228 hours | 7,191,228 | over 274,000 | 292,878 | 179,827 | 60,924 |
+
 ## Planted bugs
 
 They could have been `cfg` switches in the product. We keep them as substitutions, applied to a
