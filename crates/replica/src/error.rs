@@ -28,6 +28,10 @@ pub enum Error {
     Diverged(u64),
     #[error("a sound checkpoint cannot be restored ({0}): run the version that wrote it")]
     Incompatible(String),
+    #[error(
+        "this folder is in {found}, and this program knows only {known}: run the version that wrote it"
+    )]
+    Format { found: String, known: &'static str },
     #[error("Raft stopped: {0}")]
     Raft(String),
 }

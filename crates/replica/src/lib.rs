@@ -23,6 +23,7 @@ mod audit;
 mod checkpoint;
 mod config;
 mod error;
+mod format;
 #[cfg(test)]
 mod fuzz;
 mod gate;

@@ -10,6 +10,7 @@ use meterline_host::{Disk, Host};
 use crate::{
     Config, Error,
     checkpoint::{self, Checkpoint},
+    format,
     log::{self, Found},
     raft::Kind,
     threads::Helper,
@@ -24,9 +25,12 @@ pub const DIVERGED: &str = "diverged";
 /// Never run it to replace a member. An empty folder is filled from the others by itself.
 pub async fn create(host: &Host, config: &Config) -> Result<(), Error> {
     config.check()?;
-    if host.disk.list()?.iter().any(|name| is_state(name) || name == LOST) {
+    let names = host.disk.list()?;
+    format::check(&names)?;
+    if names.iter().any(|name| is_state(name) || name == LOST) {
         return Err(Error::AlreadyCreated);
     }
+    format::mark(&*host.disk, &names)?;
     Ok(log::found(host, config.ids().collect()).await?)
 }
 
@@ -38,6 +42,7 @@ pub struct Recovered {
 
 pub async fn recover(disk: &dyn Disk, config: &Config, chores: Helper) -> Result<Recovered, Error> {
     let names = disk.list()?;
+    format::check(&names)?;
     let has = |wanted| names.iter().any(|name| name == wanted);
     let log = log::scan(disk)?;
     let checkpoint = match Checkpoint::find(disk, chores) {
@@ -71,6 +76,7 @@ pub async fn recover(disk: &dyn Disk, config: &Config, chores: Helper) -> Result
     for name in names.iter().filter(|name| is_litter(name) || ruin.is_some() && is_state(name)) {
         disk.remove(name)?;
     }
+    format::mark(disk, &names)?;
     disk.sync().await?;
     if has(DIVERGED) {
         remove_note(disk, DIVERGED).await?;

@@ -158,3 +158,14 @@ async fn a_replica_that_was_cut_off_for_long_is_sent_a_checkpoint_and_its_lanes_
     assert!(matches!(soon("an outcome", lane.next()).await, Ok(0) | Err(Broken)));
     group.expect(&[(1, written), (2, 1)]).await;
 }
+
+#[tokio::test]
+async fn a_folder_of_another_version_is_refused_and_not_taken_for_damage() {
+    let mut group = Group::created(3).await;
+    let ours = group.files(0, "format-").remove(0);
+    std::fs::rename(&ours, ours.with_file_name("format-99")).unwrap();
+    std::fs::write(&group.files(0, "log-")[0], "what a later version writes").unwrap();
+    let files = group.files(0, "");
+    assert!(matches!(group.try_start(0).await, Err(Error::Format { .. })));
+    assert_eq!(group.files(0, ""), files);
+}
