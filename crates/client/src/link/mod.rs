@@ -9,6 +9,7 @@
 //! refusal. A link never gives up on its own. [`crate::Provider`] is the friendly way in; this
 //! is for those who count microseconds, so it spends no channel or timer on a voucher.
 
+mod pace;
 mod task;
 mod watch;
 mod window;

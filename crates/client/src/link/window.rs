@@ -1,4 +1,4 @@
-//! The submissions that a link has taken on and not yet delivered. No socket, no clock.
+//! The submissions that a link has taken on and not yet delivered. No socket, no timer.
 
 use std::collections::VecDeque;
 
@@ -7,8 +7,9 @@ use meterline_protocol::{
     Group, GroupProof, Hash, Submission,
     hub::{Answer, MAX_SUBMISSIONS, Request},
 };
+use tokio::time::Instant;
 
-use super::{Sent, Sink, Verified};
+use super::{Sent, Sink, Verified, pace::Pace};
 use crate::{Route, Trouble};
 
 pub struct Window<T> {
@@ -16,6 +17,7 @@ pub struct Window<T> {
     /// In the order of submission. The first `sent` are on their way.
     open: VecDeque<Sent<T>>,
     sent: usize,
+    pace: Pace,
     /// Answered "again". They are older than all that are open, so nothing is sent past them.
     again: Vec<Sent<T>>,
     batch: Vec<Submission>,
@@ -24,8 +26,8 @@ pub struct Window<T> {
 
 impl<T> Window<T> {
     pub fn new(limit: usize) -> Self {
-        let (again, batch, hashes) = Default::default();
-        Self { limit, open: VecDeque::new(), sent: 0, again, batch, hashes }
+        let (pace, again, batch, hashes) = Default::default();
+        Self { limit, open: VecDeque::new(), sent: 0, pace, again, batch, hashes }
     }
 
     pub fn awaits_answers(&self) -> bool {
@@ -49,15 +51,21 @@ impl<T> Window<T> {
         }
     }
 
+    /// A full window cannot gather more, so it does not wait.
+    fn may_send(&self) -> bool {
+        self.pace.allows(self.open.len() - self.sent) || !self.has_room()
+    }
+
     /// Appends the frames for all that may be sent now.
     pub fn send(&mut self, out: &mut Vec<u8>) {
-        while !self.is_held() && self.sent < self.open.len() {
+        while !self.is_held() && self.sent < self.open.len() && self.may_send() {
             let mut batch = std::mem::take(&mut self.batch);
             batch.clear();
             batch.extend(
                 self.open.range(self.sent..).take(MAX_SUBMISSIONS).map(|open| open.submission),
             );
             self.sent += batch.len();
+            self.pace.sent(batch.len(), Instant::now());
             let request = Request::Submit(batch);
             frame::put(out, &request);
             if let Request::Submit(batch) = request {
@@ -71,7 +79,7 @@ impl<T> Window<T> {
         self.open.range_mut(..self.sent).for_each(|open| open.resent = true);
         self.again.drain(..).rev().for_each(|again| self.open.push_front(again));
         self.open.retain(|open| wanted(&open.token));
-        self.sent = 0;
+        (self.sent, self.pace) = (0, Pace::default());
     }
 
     /// Delivers a frame's answers: all of them, or none if its receipts do not hold.
@@ -85,6 +93,7 @@ impl<T> Window<T> {
         let group = self.verify(route, answers, proof)?;
         let mut place = proof.map_or(0, |proof| usize::from(proof.first));
         self.sent -= answers.len();
+        self.pace.answered(answers.len(), Instant::now());
         for (answer, sent) in answers.iter().zip(self.open.drain(..answers.len())) {
             match *answer {
                 Answer::Receipted(step) => {
