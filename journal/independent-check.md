@@ -58,7 +58,7 @@ this check can fail on a machine that is starved.
 s, were not kept, because those runs passed. In a third, a voucher was answered only 6.4 s after its
 hub's leader was killed. In a fourth, in memory and so with no disk to blame, three replicas of five
 in turn failed to answer for 3 s *after* a paused leader had come back and all had said that they were
-serving. A busy machine may be all there is to it. It is worth a look on a quiet one.
+serving. A busy machine may be all there is to it. The cause was [found later](#the-check-repeated).
 
 **The documents were enough.** The client agreed with every vector that it was tried on, and ran
 against the cluster, at the first try. Three things were missing:
@@ -67,3 +67,49 @@ against the cluster, at the first try. Three things were missing:
   with nothing due is not bad. That is intended, so the page and the checker's model now say it.
 - `[replica.tuning]` and `skip_restart_gate` were in no document. They are now in `docs/replicas.md`.
 - How to cut the power of a `faulty-node` had to be asked. It is `faulty-node lose-power`.
+
+## The check repeated
+
+Someone else repeated it after the review's fixes, with a release build of c645d5f, at low priority,
+on the same machine at a load average of about 100. Two of three fresh seeds **broke the 10 s promise**.
+
+| Relays | Seed | Longest wait | Result |
+|---|---|---|---|
+| In the recorder | 31 | 8.0 s | all kept |
+| | 32, 33 | 29.5 and 21.4 s | the 10 s promise broken; all else kept |
+| *To find the cause, these four side by side:* | | | |
+| In the recorder | 32, 33 | 61 and 47 s | a group did not heal in 60 s, and the runs broke off |
+| In a process of their own | 32, 33 | 4.2 and 3.4 s | all kept |
+
+**The cause was in the check.** The disk was idle. The nodes' logs showed one leader being lost and
+found again several times a second, mostly with no election: its heartbeats were late. They all passed
+through the relays, which shared one Python event loop with all the clients. When replicas send their
+clients elsewhere, the clients shake hands again and again; that fills the loop; heartbeats queue
+behind it; so the replicas send their clients elsewhere. In the two runs that broke off, the loop was
+late for about 4 s of every 5, for a minute. That is a slow network between all replicas, which no fault
+had asked for, and it fits the earlier waits too, though those were not traced.
+
+So the relays now have their own process. No limit, fault, load or check changed, and a cut is confirmed
+before the fault goes on. The recorder also notes when it is late, which excuses nothing.
+
+The runs that broke off also failed the checks that need a finished run: nobody had been paid. Among
+them were 15 refusals that the checker could not confirm. Each account had vouchers whose answers were
+never collected, and the one `Superseded` names such a voucher's total.
+
+**What is left over 3 s.** The 3.4 s was a client that gave a paused replica its 2 s, and was then itself
+kept waiting during its next handshake; the hub had a new leader after 0.7 s. The 4.2 s was between
+blocks, which are 2 s apart anyway, with all the ledger's replicas killed and then one wiped.
+
+**What it taught us about the system.** We put a fixed delay on every link of an idle ledger, with the
+default heartbeat of 50 ms, and asked 100 times in about 20 s whether a replica was serving:
+
+| Round trip, ms | 0 | 60 | 120 | 180 | 250 | 400 |
+|---|---|---|---|---|---|---|
+| Serving | 100 | 100 | 100 | 70 | 32 | 0, and no block |
+
+The settings already said to keep `heartbeat_ms` above the round trip. The promise did not, and now does.
+
+**A second opinion on the proof of absence.** The model's `BadProof` is right, and as strict as before: it
+demands one exact outcome, and the same money moves. The ledger's protocol now says so. Seeds 31 to 33
+each sent 25 or more such claims, so the rule is exercised. But the page and the model were both
+changed to fit the program, so here the check guards against change, and confirms nothing independently.

@@ -16,13 +16,15 @@ def summary(h):
     longest, what = max(service.waits(h))
     syncs = sorted(((event["seconds"], round(event["at"])) for event in h.events["slow sync"]), reverse=True)
     fullest = max((header["transactions"] for header, _ in h.blocks), default=0)
+    late = [event["seconds"] for event in h.events["late"]]
     return (
         f"{len(h.submissions)} submissions: {len(h.payments)} payments, {unknown} unknown, refused {dict(refusals)}\n"
         f"{len(h.hub_asks)} hub queries, {len(h.roots)} roots, {len(h.transactions)} transactions"
         f" in {len(h.blocks)} blocks (the fullest held {fullest})\n"
         f"{faults.total()} faults: {dict(faults)}\n"
         f"longest wait with a majority up: {longest:.1f} s, for {what}\n"
-        f"{len(syncs)} slow syncs on this machine's disk; the worst, as (seconds, at): {syncs[:5]}"
+        f"{len(syncs)} slow syncs on this machine's disk; the worst, as (seconds, at): {syncs[:5]}\n"
+        f"the recorder was kept waiting for {sum(late):.0f} s in all, and {max(late, default=0)} s at worst"
     )
 
 

@@ -97,14 +97,14 @@ class Cluster:
 
     async def start(self):
         for group, key in zip(self.groups, self.keys):
-            await self.found(group, key)
+            self.found(group, key)
         for node in itertools.chain(*self.nodes.values()):
             await node.start()
 
     async def end(self):
         await asyncio.gather(*(node.end() for node in itertools.chain(*self.nodes.values())))
 
-    async def found(self, group, key):
+    def found(self, group, key):
         role = "ledger" if group.hub is None else "hub"
         members = [(next(self.addresses), each) for each in self.new_keys(len(group.addresses))]
         self.nodes[group.name] = []
@@ -112,7 +112,7 @@ class Cluster:
             node = Node(self.record, self.program, role, self.folder / f"{group.name}-{replica}")
             self.nodes[group.name].append(node)
             node.folder.mkdir()
-            node.relays = {peer: await Relay.start(address) for peer, (address, _) in enumerate(members)}
+            node.relays = {peer: Relay(address) for peer, (address, _) in enumerate(members)}
             peers = [
                 {"address": node.relays[peer].address, "key": each.public} for peer, (_, each) in enumerate(members)
             ]
@@ -122,7 +122,7 @@ class Cluster:
                 "key_file": "group.key",
                 "replica_key_file": "replica.key",
                 "replica": {"id": replica, "listen": listen, "members": peers, "tuning": TUNING},
-                **await self.settings_of(group, node),
+                **self.settings_of(group, node),
             }
             (node.folder / "node.toml").write_text("".join(f"{name} = {toml(each)}\n" for name, each in config.items()))
             (node.folder / "genesis.bin").write_bytes(genesis_file(self.genesis))
@@ -132,10 +132,10 @@ class Cluster:
                 [self.program, role, "found", node.folder / "node.toml"], check=True, stdout=subprocess.DEVNULL
             )
 
-    async def settings_of(self, group, node):
+    def settings_of(self, group, node):
         if group.hub is None:
             return {"genesis_file": "genesis.bin"}
         ledger = self.groups[0]
-        node.ledger_relays = [await Relay.start(address) for address in ledger.addresses]
+        node.ledger_relays = [Relay(address) for address in ledger.addresses]
         network = {"ledger": ledger.ledger, "key": ledger.key, "addresses": [it.address for it in node.ledger_relays]}
         return {"hub": group.hub, "epoch_ms": EPOCH_MS, "network": network}

@@ -88,7 +88,7 @@ class Nemesis:
         """Parts these nodes from the rest of their group, or heals it if there are none. Clients reach them all."""
         for node in self.nodes:
             for peer, relay in node.relays.items():
-                (relay.whole.set if (node in nodes) == (self.nodes[peer] in nodes) else relay.whole.clear)()
+                relay.keep(whole=(node in nodes) == (self.nodes[peer] in nodes))
 
     # Faults of a minority
 
@@ -163,10 +163,10 @@ class Nemesis:
         """Cuts a whole hub off from the ledger for longer than its lease. It must serve until then, and no longer."""
         relays = [relay for node in victims for relay in node.ledger_relays]
         for relay in relays:
-            relay.whole.clear()
+            relay.keep(whole=False)
         await asyncio.sleep(LEASE_S + 3)
         for relay in relays:
-            relay.whole.set()
+            relay.keep(whole=True)
 
 
 def replace_folder(folder, source):

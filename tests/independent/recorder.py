@@ -32,13 +32,23 @@ async def watch_disk(cluster):
         await asyncio.sleep(0.25)
 
 
+async def watch_self(record):
+    """A recorder that is kept waiting makes its clients wait. This too excuses nothing."""
+    while True:
+        due = time.monotonic() + 0.05
+        await asyncio.sleep(0.05)
+        if (seconds := time.monotonic() - due) > 0.05:
+            record.write("late", seconds=round(seconds, 2))
+
+
 async def play(cluster, rng, seconds):
     ledger, *hubs = cluster.groups
     load = Load(random.Random(rng.random()), cluster.bank, ledger, hubs)
     nemeses = [Nemesis(random.Random(rng.random()), group, cluster.nodes[group.name]) for group in cluster.groups]
     await asyncio.gather(*(nemesis.whole() for nemesis in nemeses))
     async with asyncio.TaskGroup() as tasks:
-        chores = [watch_disk(cluster), load.watch_blocks(), *(link.run() for link in load.ledger_links)]
+        chores = [watch_disk(cluster), watch_self(cluster.record)]
+        chores += [load.watch_blocks(), *(link.run() for link in load.ledger_links)]
         servants = [tasks.create_task(chore) for chore in chores]
         cast = await asyncio.wait_for(load.prepare(), STAGE_S)
         cluster.record.write("load began")
