@@ -39,7 +39,7 @@ run 20,000 after changing the replica or the link.
 We also took "3 s after a leader fails" for something the simulation could demand as it stood, and
 199 of 200 seeds failed. The client library holds an early voucher for 3 s on purpose. With bare
 links only, and one fault at a time on a minority, all 200 seeds had every answer within 3 s. That
-was an experiment; the standing check is the brief's 10 s, with the hold counted as waiting.
+was an experiment; the standing check is the promised 10 s, with the hold counted as waiting.
 
 ## The long run
 

@@ -40,7 +40,7 @@ impl Group {
 
 #[derive(Clone, Copy, Debug)]
 pub struct Settings {
-    /// One fault at a time, on a minority, so that the brief's 10 s must hold throughout.
+    /// One fault at a time, on a minority, so that the promised 10 s must hold throughout.
     pub gentle: bool,
     pub tick: Millis,
     pub weather: Weather,

@@ -13,7 +13,7 @@ use crate::{
     world::{DAWN_UNIX_MS, Millis},
 };
 
-/// The brief's limit on a failover.
+/// The promised limit on a failover.
 const OUTAGE: Millis = 10_000;
 /// A hub whose lease has run out must get two roots into blocks: one that is stale, and a new one.
 const RENEWAL: Millis = 10_000;
