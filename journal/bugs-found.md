@@ -133,6 +133,15 @@ Test: `a_folder_is_let_go_even_while_another_thread_starts_programs`.
 wild setting, can bring that about. It is now at most 64 MiB. After that fix a run with
 `METERLINE_FUZZ=200`, which is a million inputs for each kind of message and took 9 minutes, found nothing more.
 
+## A mistyped name was attested
+
+*Found by trying wrong settings by hand.* A hub replica that was restarted with the wrong `hub` or
+`network.ledger` put that name in its root, attested it, and was told to empty its folder, which was
+sound. Only a leader checked its name against the ledger. The same slip on a majority would have agreed
+on a root that no ledger takes, and an attestation cannot be taken back. The name is now in the log, and a
+replica that disagrees stops first, and says which setting to correct:
+`a_group_restarted_under_a_wrong_name_stops_and_comes_to_no_harm`.
+
 # Tests that were replaced
 
 A changed fault test is checked by someone who did not change it: was the old one wrong, and is the

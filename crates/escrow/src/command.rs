@@ -2,7 +2,8 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use meterline_protocol::{
-    AccountIndex, Amount, AttemptId, Epoch, ProviderId, Root, Signature, Submission, feed::Page,
+    AccountIndex, Amount, AttemptId, Epoch, HubId, LedgerId, ProviderId, Root, Signature,
+    Submission, feed::Page,
 };
 use serde::{Deserialize, Serialize};
 
@@ -58,6 +59,9 @@ pub struct Terms {
     pub limits: Limits,
     /// How long the hub may go on after the seal of its newest posted root. The ledger sets it.
     pub lease_ms: u64,
+    /// Whose state this is, once the ledger has confirmed it. Each replica holds its own
+    /// configuration to this.
+    pub name: Option<(LedgerId, HubId)>,
 }
 
 /// What bounds a hub's memory.

@@ -32,7 +32,15 @@ async fn attest(hub: &Hub) -> Error {
     let (replica, replicas) = (hub.config.replica.id.0, hub.config.replica.members.len());
     let (mut head, mut newest) = (hub.view.head.subscribe(), hub.roots.newest.subscribe());
     loop {
-        let epochs = head.borrow_and_update().epochs.clone();
+        let Head { epochs, terms, .. } = head.borrow_and_update().clone();
+        // A root bears the configured name, and an attestation cannot be taken back.
+        if let Some((ledger, id)) = terms.name
+            && (ledger, id) != (hub.config.network.ledger, hub.config.hub)
+        {
+            return Error::Config(format!(
+                "`hub` must be {id} and `network.ledger` {ledger}, as they are in this group's log"
+            ));
+        }
         let ours = newest.borrow_and_update().as_ref().map(|computed| computed.root);
         if let Some(root) = ours.filter(|root| root.epoch == epochs.seal.epoch) {
             if epochs.agreed(replicas).is_some_and(|agreed| *agreed != root) {
@@ -107,7 +115,7 @@ async fn terms(hub: &Hub, ledger: &dyn Ledger) -> Result<Terms, Error> {
                     );
                     return Err(Error::Config(rule));
                 }
-                return Ok(Terms { limits, lease_ms });
+                return Ok(Terms { limits, lease_ms, name: Some((hub.config.network.ledger, id)) });
             }
             Ok((None, _)) => complain(format!("hub {id} is not registered yet")).await,
             Err(error) => complain(error).await,

@@ -5,9 +5,9 @@ use std::{cell::Cell, fs, path::Path, time::Duration};
 use futures_util::future::join_all;
 use meterline_cluster::{Group, Launch, Node, Plan};
 use meterline_protocol::Amount;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
-use crate::rig::{HUB, PRICE, PROGRAM, Rig, buy};
+use crate::rig::{EVER, HUB, PRICE, PROGRAM, Rig, buy};
 
 /// Pays provider 0 through three instances all the while, and returns what was receipted.
 async fn while_paying(rig: &Rig, faults: impl Future<Output = ()>) -> Amount {
@@ -44,6 +44,39 @@ async fn a_rolling_restart_refuses_nothing() {
         }
     };
     rig.assert_paid(while_paying(&rig, roll).await).await;
+}
+
+#[tokio::test]
+async fn a_group_restarted_under_a_wrong_name_stops_and_comes_to_no_harm() {
+    let rig = Rig::start(3).await;
+    let nodes: Vec<&Node> = rig.fleet.nodes().iter().filter(|node| node.id.group == HUB).collect();
+    let ledger = rig.fleet.network().ledger.to_string();
+    let misname = async {
+        for (right, wrong) in [("hub = 0", "hub = 1"), (&ledger, "0123456789abcdef")] {
+            let rewrite = |from, to| {
+                for node in &nodes {
+                    node.kill();
+                    let text = fs::read_to_string(&node.config).unwrap();
+                    fs::write(&node.config, text.replace(from, to)).unwrap();
+                }
+                nodes.iter().for_each(|node| node.start().unwrap());
+            };
+            rewrite(right, wrong);
+            let stopped = async {
+                loop {
+                    match nodes.iter().find_map(|node| node.crashed().err()) {
+                        Some(error) => break error.to_string(),
+                        None => sleep(Duration::from_millis(50)).await,
+                    }
+                }
+            };
+            let error = timeout(EVER, stopped).await.expect("a replica stops");
+            assert!(error.contains(&format!("must be 0 and `network.ledger` {ledger}")), "{error}");
+            rewrite(wrong, right);
+            rig.fleet.ready().await.unwrap();
+        }
+    };
+    rig.assert_paid(while_paying(&rig, misname).await).await;
 }
 
 #[tokio::test]

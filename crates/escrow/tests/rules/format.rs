@@ -1,6 +1,6 @@
 //! What a hub leaves on disk. If this changes, so must the version in the replica's `format.rs`.
 
-use meterline_protocol::{Epoch, Hash, encode};
+use meterline_protocol::{Epoch, Hash, HubId, LedgerId, encode};
 
 use super::*;
 
@@ -20,6 +20,7 @@ fn the_bytes_of_commands_and_checkpoints_never_change() {
         Command::Terms(meterline_escrow::Terms {
             limits: meterline_escrow::Limits { pairs: 9, pairs_per_account: 10, retry_horizon: 11 },
             lease_ms: 12,
+            name: Some((LedgerId([13; 8]), HubId(14))),
         }),
     ];
     hub.escrow.begin_checkpoint();
@@ -28,8 +29,8 @@ fn the_bytes_of_commands_and_checkpoints_never_change() {
     assert_eq!(
         digests,
         [
-            "123bb998e005ff3d38f42716d53497c0d521435740fd72dce133d00700908809",
-            "74d0fe53692d21ef293123088022629171cc4498528f64ca93ccba973df1aff5"
+            "feb0cb2dbad8b51ee3f25a9ce953454c250e77b1967d2d4b7fefe7ec6d8dad2b",
+            "6196cab08da17025b1617f49b30d3faf5554b5b7278f072ae8944c7d0e722262"
         ]
     );
 }

@@ -24,7 +24,9 @@ fn check(rows: &[Row]) {
         match *row {
             Pay(payment, expected) => assert_eq!(hub.pay(payment), expected, "row {number}"),
             Ledger(event) => hub.block(vec![event]),
-            Limit(limits) => drop(hub.escrow.apply(&Command::Terms(Terms { limits, lease_ms: 0 }))),
+            Limit(limits) => {
+                drop(hub.escrow.apply(&Command::Terms(Terms { limits, ..Terms::default() })))
+            }
         }
     }
 }

@@ -60,7 +60,7 @@ fn commands() {
 fn escrow() -> Escrow {
     let (mut escrow, key) = (Escrow::new(1), PublicKey::default());
     let limits = Limits { retry_horizon: 8, ..Limits::default() };
-    escrow.apply(&Command::Terms(Terms { limits, lease_ms: 1 }));
+    escrow.apply(&Command::Terms(Terms { limits, lease_ms: 1, name: None }));
     let providers = (0..3).map(|id| Event::ProviderRegistered { provider: ProviderId(id), key });
     let accounts = (0..).zip([0, 300, u64::MAX - 300]).map(|(index, deposit)| {
         let (account, deposit) = (AccountIndex(index), Amount(deposit));
