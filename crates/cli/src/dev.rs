@@ -1,11 +1,12 @@
 //! `meterline dev`: a local cluster to try things against.
 
 use std::{
+    fs::File,
     path::{Path, PathBuf},
     time::Duration,
 };
 
-use anyhow::{Result, bail};
+use anyhow::{Result, bail, ensure};
 use console::style;
 use meterline_cluster::{Fleet, Launch, Layout, Plan};
 use meterline_host::keyfile;
@@ -23,6 +24,7 @@ pub struct Args {
     /// Where the cluster lives. One that is there already carries on as it was
     #[arg(long, default_value = FOLDER)]
     folder: PathBuf,
+    /// How many hubs
     #[arg(long, default_value_t = 2, value_parser = clap::value_parser!(u16).range(1..=40))]
     hubs: u16,
     /// Replicas of each hub: 1, 3 or 5
@@ -47,6 +49,13 @@ async fn keep_running(args: &Args) -> Result<()> {
     } else {
         lay_out(args).await?
     };
+    // Or we would take the first one's nodes for ours, and say that all is ready.
+    let lock = File::open(layout.network_file())?;
+    let shown = args.folder.display();
+    ensure!(
+        lock.try_lock().is_ok(),
+        "{shown} is running already: use it, or give another --folder"
+    );
     eprintln!("Starting {} processes...", layout.nodes.len());
     let fleet = Fleet::start(layout, Launch::this_program()?).await?;
     println!("{}", welcome(&fleet, &args.folder));

@@ -62,7 +62,7 @@ impl Command {
         match self {
             Self::Found { .. } => meterline_cluster::found(&config.folder, &config.replica).await,
             Self::Run { .. } => {
-                Ok(meterline_hub::run(host(open, &config.folder)?, config, process::interrupted()?)
+                Ok(meterline_hub::run(open(&config.folder)?, config, process::interrupted()?)
                     .await?)
             }
         }
@@ -73,7 +73,7 @@ impl Command {
         match self {
             Self::Found { .. } => meterline_cluster::found(&config.folder, &config.replica).await,
             Self::Run { .. } => {
-                let host = host(open, &config.folder)?;
+                let host = open(&config.folder)?;
                 Ok(meterline_ledger::run(host, config, process::interrupted()?).await?)
             }
         }
@@ -93,8 +93,4 @@ impl Command {
         }
         Ok(config)
     }
-}
-
-fn host(open: Open, folder: &Path) -> Result<Host> {
-    open(folder).with_context(|| format!("cannot use the folder {}", folder.display()))
 }

@@ -36,5 +36,10 @@ pub fn read(path: &Path) -> io::Result<SecretKey> {
 }
 
 fn about(path: &Path, error: io::Error) -> io::Error {
-    io::Error::new(error.kind(), format!("key file {}: {error}", path.display()))
+    let advice = match error.kind() {
+        io::ErrorKind::NotFound => ": check the path",
+        io::ErrorKind::AlreadyExists => ": a key is never overwritten, so choose another name",
+        _ => "",
+    };
+    io::Error::new(error.kind(), format!("key file {}: {error}{advice}", path.display()))
 }

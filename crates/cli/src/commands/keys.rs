@@ -20,9 +20,15 @@ pub struct Args {
 #[derive(clap::Subcommand)]
 enum Command {
     /// Write a new key to a file that only you can read, and print its public half
-    New { file: PathBuf },
+    New {
+        /// It must not exist yet
+        file: PathBuf,
+    },
     /// Print the public half of the key in a file
-    Show { file: PathBuf },
+    Show {
+        /// The key's file
+        file: PathBuf,
+    },
 }
 
 impl Args {
@@ -38,6 +44,7 @@ impl Args {
 
 #[derive(clap::Args)]
 pub struct Transfer {
+    /// How much to move
     #[arg(value_parser = positive)]
     amount: Amount,
     /// The public key that gets it

@@ -40,7 +40,7 @@ fn report_outcome(voucher: Voucher, outcome: Outcome) -> Report {
             let (rise, total) = (units(total.saturating_sub(previous)), units(total));
             Report::new(
                 format!(
-                    "Account {account} paid provider {provider} {rise}, making {total} in all. \
+                    "Account {account} paid {rise} to provider {provider}, making {total} in all. \
                      The receipt is verified, and in epoch {epoch}."
                 ),
                 json!({ "outcome": "paid", "voucher": voucher, "receipt": receipt }),

@@ -30,6 +30,7 @@ impl KeyFiles {
 
 #[derive(clap::Args)]
 pub struct Deposit {
+    /// How much of the key's balance to lock
     #[arg(value_parser = positive)]
     amount: Amount,
     /// The hub to open the account at, if the key has none yet [default: 0]
@@ -77,6 +78,7 @@ pub struct Pay {
     /// How much to add to what this provider was paid before
     #[arg(value_parser = positive)]
     amount: Amount,
+    /// The provider's number, as `register` prints it
     #[arg(long, value_name = "PROVIDER")]
     to: ProviderId,
     /// The account, such as 0/17. With this, --key need only be its signer

@@ -28,7 +28,9 @@ impl Register {
 #[derive(clap::Args)]
 pub struct Accept {
     /// As `pay --sign-only` prints it
-    #[arg(value_parser = |text: &str| serde_json::from_str::<Voucher>(text))]
+    #[arg(value_parser = |text: &str| serde_json::from_str::<Voucher>(text).map_err(|error| {
+        format!("give the JSON that `pay --sign-only` prints, in single quotes ({error})")
+    }))]
     voucher: Voucher,
     /// Take it only as a step of exactly this much
     #[arg(long, value_parser = positive)]
@@ -111,7 +113,7 @@ impl Proof {
         let (account, provider) = (self.account, provider.id());
         Ok(Report::new(
             format!(
-                "Verified: by epoch {}, account {account} had paid provider {provider} {}.\n\
+                "Verified: by epoch {}, account {account} had paid {} to provider {provider}.\n\
                  Root {} is on the ledger. --json prints the proof.",
                 root.epoch,
                 units(total),

@@ -83,6 +83,8 @@ fn what_dev_suggests_works_and_its_nodes_die_with_it() {
         let output = meterline(folder, line).output().unwrap();
         assert!(output.status.success() && said(&output).contains(words), "{}", said(&output));
     }
+    let second = meterline(folder, "dev").output().unwrap();
+    assert!(said(&second).contains("running already"), "{}", said(&second));
     let nodes = running_in(folder);
     assert_eq!(nodes.len(), 9);
     kill_process(nodes[0], Signal::STOP).unwrap();
