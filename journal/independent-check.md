@@ -100,6 +100,17 @@ never collected, and the one `Superseded` names such a voucher's total.
 kept waiting during its next handshake; the hub had a new leader after 0.7 s. The 4.2 s was between
 blocks, which are 2 s apart anyway, with all the ledger's replicas killed and then one wiped.
 
+**Fresh seeds since,** with debug builds:
+
+| Commit | Seed | Longest wait | Result |
+|---|---|---|---|
+| Just before bf4ce58, with its fix | 41 | 2.3 s | all kept |
+| | 42 | | **broke off:** a paused replica died of SIGHUP, and nothing restarts it |
+| b0c55e7 | 43, 44, 45 | 3.7, 3.2 and 2.7 s | all kept. Both waits over 3 s were between blocks, across a kill of the whole ledger |
+
+Seed 42 had been started in the background, and its shell ended in that very second. A paused `sleep`
+died in the same way when we tried it, and a running one did not. The seed was not run again. Keep the shell open.
+
 **What it taught us about the system.** We put a fixed delay on every link of an idle ledger, with the
 default heartbeat of 50 ms, and asked 100 times in about 20 s whether a replica was serving:
 
