@@ -18,7 +18,7 @@ use meterline_host::Host;
 use tokio::runtime::Builder;
 
 use crate::{
-    commands::{keys, payer, provider, status},
+    commands::{keys, payer, provider, statement, status, verify},
     report::Report,
 };
 
@@ -76,6 +76,10 @@ enum Command {
     Gate(serve::GateArgs),
     /// As a provider: settle payments for an x402 middleware
     Facilitator(serve::FacilitatorArgs),
+    /// Reconcile what is receipted, sealed, claimable and paid, for a provider or a payer
+    Statement(Reported<statement::Args>),
+    /// Check a receipt or a proof, offline
+    Verify(Reported<verify::Args>),
     /// Show the ledger, the hubs and their replicas, or what one key holds
     Status(Reported<status::Args>),
     /// Found or run one replica of a hub
@@ -139,6 +143,8 @@ async fn run(Cli { network, command }: Cli) -> Result<ExitCode> {
         Command::Proof(it) => it.run(async |args| args.run(&network.client()?).await).await,
         Command::Gate(args) => args.run().await.map(done),
         Command::Facilitator(args) => args.run(network.client()?).await.map(done),
+        Command::Statement(it) => it.run(async |args| args.run(&network.client()?).await).await,
+        Command::Verify(it) => it.run(async |args| args.run()).await,
         Command::Status(it) => it.run(async |args| args.run(&network.read()?).await).await,
         Command::Hub(command) => command.hub(Host::os).await.map(done),
         Command::Ledger(command) => command.ledger(Host::os).await.map(done),

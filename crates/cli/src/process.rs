@@ -12,7 +12,7 @@ const MOST_DESCRIPTORS: u64 = 10_240;
 
 /// Sends the log to standard error, filtered by `RUST_LOG`, and allows as many sockets as we may.
 pub fn prepare(is_node: bool) {
-    let default = if is_node { "info,openraft=off" } else { "warn" };
+    let default = if is_node { "info,openraft=off" } else { "warn,meterline_keeper=info" };
     tracing_subscriber::fmt()
         .with_env_filter(EnvFilter::try_from_default_env().unwrap_or_else(|_| default.into()))
         .with_ansi(io::stderr().is_terminal())

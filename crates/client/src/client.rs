@@ -2,6 +2,7 @@
 
 use std::{collections::BTreeMap, fs, io, path::Path, sync::Arc};
 
+use futures_util::future::join_all;
 use meterline_host::{Net, Os, System, Tls};
 use meterline_protocol::{
     Epoch, Height, HubId, Root,
@@ -9,7 +10,10 @@ use meterline_protocol::{
 };
 use parking_lot::Mutex;
 
-use crate::{Error, Ledger, Network, Route, ledger::Remote};
+use crate::{Error, Ledger, Network, PATIENCE, Route, ledger::Remote};
+
+/// Blocks without a root that a usual epoch and a failover do not explain.
+const QUIET: u64 = 12;
 
 /// A handle on one Meterline network. Clones share their connections.
 #[derive(Clone)]
@@ -87,6 +91,32 @@ impl Client {
         let now = self.ledger.reach(Height(0)).await?;
         // A root that has seen a later block was sealed later.
         self.await_root(hub, |hub| hub.newest_final.filter(|last| last.root.seen > now)).await
+    }
+
+    /// Resolves once the hub has posted nothing for a while, and no replica of it serves. Race it
+    /// against a wait for a root, which otherwise lasts until the hub is frozen.
+    pub async fn outage(&self, hub: HubId) -> Error {
+        let watch = async {
+            let (mut height, silence) = (Height(0), self.ledger.status().await?.terms.silence);
+            loop {
+                height = Height(self.ledger.reach(height).await?.0 + 1);
+                let info = self.hub(hub).await?;
+                let (posted, seen) =
+                    info.newest.map_or((0, 0), |last| (last.posted.0, last.root.seen.0));
+                if info.frozen.is_some() {
+                    return Ok(Error::Frozen(hub));
+                } else if height.0 > posted + QUIET && !self.serves(&info).await {
+                    return Ok(Error::Down { hub, from: Height(seen + u64::from(silence) + 1) });
+                }
+            }
+        };
+        watch.await.unwrap_or_else(|error| error)
+    }
+
+    async fn serves(&self, hub: &HubInfo) -> bool {
+        let route = self.route_to(hub);
+        let asked = (0..hub.addresses.len()).map(|replica| route.status(replica, PATIENCE / 5));
+        join_all(asked).await.iter().flatten().any(|status| status.serving)
     }
 
     /// Looks at the hub after each block, until `pick` finds a root or none can come any more.

@@ -44,6 +44,9 @@ pub enum Reason {
     NotOurs { ours: ProviderId },
     #[error("the ledger knows no hub {0}: check the account")]
     UnknownHub(HubId),
+    /// The provider's own limit (R16). The hub was not asked.
+    #[error("the provider takes at most {room} more through this hub just now: pay less, or later")]
+    OverCap { room: Amount },
 }
 
 type Waiter = oneshot::Sender<Result<Receipt, Refusal>>;

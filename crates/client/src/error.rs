@@ -1,6 +1,6 @@
 //! Why a payer or a provider could not do what it was asked.
 
-use meterline_protocol::{AccountId, Amount, HubId, PublicKey};
+use meterline_protocol::{AccountId, Amount, Epoch, Height, HubId, PublicKey};
 
 use crate::{Trouble, ledger};
 
@@ -22,6 +22,12 @@ pub enum Error {
     WrongSigner(PublicKey),
     #[error("only {left} may still be signed for: top up the deposit, or raise the budget")]
     OverBudget { left: Amount },
+    #[error("hub {hub} is down: wait for it, or exit once it can be frozen, from block {from}")]
+    Down { hub: HubId, from: Height },
+    #[error("hub {0} has its fill of receipts that are not final: try again after its next root")]
+    AtCap(HubId),
+    #[error("hub {hub} dated a receipt in epoch {epoch}, far ahead of its roots: do not serve yet")]
+    Implausible { hub: HubId, epoch: Epoch },
     #[error("hub {0} is frozen: present receipts and take refunds on the ledger")]
     Frozen(HubId),
 }

@@ -39,6 +39,7 @@ mod inquirer;
 pub mod ledger;
 pub mod link;
 mod payer;
+mod proofs;
 mod provider;
 mod route;
 mod trouble;

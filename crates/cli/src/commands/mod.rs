@@ -3,13 +3,16 @@
 pub mod keys;
 pub mod payer;
 pub mod provider;
+pub mod statement;
 pub mod status;
+pub mod verify;
 
 use std::path::PathBuf;
 
 use anyhow::Result;
-use meterline_client::{Outcome, Reason};
+use meterline_client::{Client, Outcome, Provider, Reason};
 use meterline_host::keyfile;
+use meterline_keeper::{Keeper, Policy};
 use meterline_protocol::{Amount, SecretKey, Statement, Voucher};
 use serde_json::json;
 
@@ -25,6 +28,23 @@ pub struct KeyFile {
 impl KeyFile {
     pub fn read(&self) -> Result<SecretKey> {
         Ok(keyfile::read(&self.key)?)
+    }
+}
+
+#[derive(clap::Args)]
+pub struct ProviderFiles {
+    #[command(flatten)]
+    key: KeyFile,
+    /// Where a provider's receipts are kept [default: the key's file, ending in .receipts]
+    #[arg(long, value_name = "FILE", env = "METERLINE_RECEIPTS")]
+    receipts: Option<PathBuf>,
+}
+
+impl ProviderFiles {
+    async fn open(&self, client: &Client, policy: Policy) -> Result<Keeper> {
+        let provider = Provider::resume(client, self.key.read()?).await?;
+        let file = self.receipts.clone().unwrap_or_else(|| self.key.key.with_extension("receipts"));
+        Ok(Keeper::open(provider, &file, policy)?)
     }
 }
 
@@ -52,6 +72,7 @@ fn report_outcome(voucher: Voucher, outcome: Outcome) -> Report {
                 Reason::Replay(receipt) => json!({ "reason": "replay", "receipt": receipt }),
                 Reason::NotOurs { .. } => json!({ "reason": "not_ours" }),
                 Reason::UnknownHub(_) => json!({ "reason": "unknown_hub" }),
+                Reason::OverCap { room } => json!({ "reason": "over_cap", "room": room }),
             };
             (json["outcome"], json["error"]) = (json!("refused"), json!(reason.to_string()));
             Report::new(format!("Refused: {reason}."), json).failed()

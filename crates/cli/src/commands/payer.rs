@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use meterline_client::{Client, Error, Keys, Payer};
 use meterline_host::keyfile;
 use meterline_protocol::{AccountId, Amount, HubId, ProviderId};
@@ -125,7 +125,12 @@ impl Withdraw {
             payer.collect().await?
         } else {
             eprintln!("Waiting for a root that releases it to become final...");
-            payer.withdraw(self.amount.unwrap_or(Amount::MAX)).await?
+            tokio::select! {
+                paid = payer.withdraw(self.amount.unwrap_or(Amount::MAX)) => paid?,
+                why = client.outage(payer.account().hub) => {
+                    bail!("{why}\nIf the hub comes back, finish with `withdraw --collect`")
+                }
+            }
         };
         let (account, available) = (payer.account(), payer.balance().await?.available());
         Ok(Report::new(

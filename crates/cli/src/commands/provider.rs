@@ -1,13 +1,19 @@
 //! What a provider does.
 
+use std::{collections::BTreeMap, time::Duration};
+
 use anyhow::Result;
 use futures_util::future::join_all;
-use meterline_client::{Client, Earnings, Inclusion, Provider};
-use meterline_protocol::{AccountId, Amount, AttemptId, Submission, Voucher};
+use meterline_client::{Client, Earnings, Error, Inclusion, Provider};
+use meterline_keeper::Policy;
+use meterline_protocol::{AccountId, Amount, AttemptId, HubId, Submission, Voucher};
 use serde_json::json;
 
-use super::{KeyFile, positive, report_outcome};
-use crate::report::{Report, units};
+use super::{KeyFile, ProviderFiles, positive, report_outcome};
+use crate::{
+    process,
+    report::{Report, units},
+};
 
 #[derive(clap::Args)]
 pub struct Register {
@@ -38,17 +44,20 @@ pub struct Accept {
     /// Repeat the attempt whose outcome was unknown
     #[arg(long)]
     attempt: Option<AttemptId>,
+    /// The most to have receipted at one hub and not yet in a final root
+    #[arg(long, value_parser = positive, default_value_t = Policy::default().cap)]
+    cap: Amount,
     #[command(flatten)]
-    key: KeyFile,
+    files: ProviderFiles,
 }
 
 impl Accept {
     pub async fn run(self, client: &Client) -> Result<Report> {
-        let Self { voucher, price, attempt, key } = self;
-        let provider = Provider::resume(client, key.read()?).await?;
+        let Self { voucher, price, attempt, cap, files } = self;
+        let keeper = files.open(client, Policy { cap, ..Policy::default() }).await?;
         let outcome = match attempt {
-            Some(attempt) => provider.submit(Submission { voucher, attempt, price }).await,
-            None => provider.accept(voucher, price).await,
+            Some(attempt) => keeper.submit(Submission { voucher, attempt, price }).await?,
+            None => keeper.accept(voucher, price).await?,
         };
         Ok(report_outcome(voucher, outcome))
     }
@@ -59,19 +68,27 @@ pub struct Claim {
     /// First wait until all that is receipted by now is in a final root
     #[arg(long)]
     wait: bool,
+    /// Keep running: check every root against the kept receipts, and claim when enough is due
+    #[arg(long, conflicts_with = "wait")]
+    watch: bool,
+    /// With --watch: claim once this much is due, from all hubs together
+    #[arg(long, requires = "watch", value_parser = positive)]
+    #[arg(default_value_t = Policy::default().threshold)]
+    threshold: Amount,
+    /// With --watch: claim whatever has been due for this many seconds
+    #[arg(long, requires = "watch", default_value_t = Policy::default().age.as_secs())]
+    age_s: u64,
     #[command(flatten)]
-    key: KeyFile,
+    files: ProviderFiles,
 }
 
 impl Claim {
     pub async fn run(self, client: &Client) -> Result<Report> {
-        let provider = Provider::resume(client, self.key.read()?).await?;
-        if self.wait {
-            eprintln!("Waiting for every hub's next root to become final...");
-            let hubs = client.ledger().hubs().await?;
-            // A hub that fails here is named by the claim, which goes on without it.
-            join_all(hubs.iter().map(|hub| client.settled(hub.id))).await;
+        if self.watch {
+            return self.keep_claiming(client).await;
         }
+        let provider = Provider::resume(client, self.files.key.read()?).await?;
+        let unsettled = if self.wait { await_roots(client).await? } else { Vec::new() };
         let claim = provider.claim().await?;
         let mut lines = vec![format!("Provider {} was paid {}.", provider.id(), units(claim.paid))];
         let (mut rows, mut missed) = (Vec::new(), Vec::new());
@@ -83,7 +100,9 @@ impl Claim {
             ));
             rows.push(json!({ "hub": hub, "epoch": epoch, "earned": earned, "due": due }));
         }
-        for (hub, error) in &claim.missed {
+        let mut troubles: BTreeMap<HubId, Error> = claim.missed.into_iter().collect();
+        troubles.extend(unsettled);
+        for (hub, error) in &troubles {
             lines.push(format!("  Claim again later for hub {hub}. {error}"));
             missed.push(json!({ "hub": hub, "error": error.to_string() }));
         }
@@ -94,8 +113,34 @@ impl Claim {
         }
         let json = json!({ "paid": claim.paid, "rows": rows, "missed": missed });
         let report = Report::new(lines.join("\n"), json);
-        Ok(if claim.missed.is_empty() { report } else { report.failed() })
+        Ok(if troubles.is_empty() { report } else { report.failed() })
     }
+
+    async fn keep_claiming(self, client: &Client) -> Result<Report> {
+        let (threshold, age) = (self.threshold, Duration::from_secs(self.age_s));
+        let interrupted = process::interrupted()?;
+        let keeper =
+            self.files.open(client, Policy { threshold, age, ..Policy::default() }).await?;
+        eprintln!("Watching every hub for provider {}. Ctrl-C stops.", keeper.provider().id());
+        tokio::select! {
+            error = keeper.watch() => Err(error.into()),
+            () = interrupted => Ok(Report::new("Stopped.", json!({ "stopped": true }))),
+        }
+    }
+}
+
+/// Waits until all that is receipted by now is final. Returns the hubs at which it will not be.
+async fn await_roots(client: &Client) -> Result<Vec<(HubId, Error)>> {
+    eprintln!("Waiting for every hub's next root to become final...");
+    let wait = async |hub| {
+        tokio::select! {
+            settled = client.settled(hub) => settled.err().map(|error| (hub, error)),
+            error = client.outage(hub) => Some((hub, error)),
+        }
+    };
+    let hubs = client.ledger().hubs().await?;
+    let live = hubs.iter().filter(|hub| hub.frozen.is_none());
+    Ok(join_all(live.map(|hub| wait(hub.id))).await.into_iter().flatten().collect())
 }
 
 #[derive(clap::Args)]

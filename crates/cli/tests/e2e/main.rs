@@ -1,6 +1,7 @@
 //! The whole system on real processes, as its users and its enemies meet it.
 
 mod bad_input;
+mod claiming;
 mod lies;
 mod paying;
 mod program;

@@ -14,14 +14,14 @@ use serde_json::{Value, json};
 
 use crate::rig::{EVER, PROGRAM};
 
-fn meterline(folder: &Path, line: &str) -> Command {
+pub fn meterline(folder: &Path, line: &str) -> Command {
     let mut command = Command::new(PROGRAM);
     command.args(line.split(' ')).current_dir(folder).env("TMPDIR", folder);
     command.env_remove("METERLINE_NETWORK").env_remove("METERLINE_KEY");
     command
 }
 
-fn said(output: &Output) -> String {
+pub fn said(output: &Output) -> String {
     String::from_utf8_lossy(&[&output.stdout[..], &output.stderr].concat()).into()
 }
 
@@ -44,8 +44,10 @@ fn the_demo_balances_and_leaves_nothing_behind() {
 }
 
 /// Killed when dropped.
+pub struct Running(pub Child);
+
 struct Dev {
-    child: Child,
+    _running: Running,
     suggestions: Vec<String>,
 }
 
@@ -56,13 +58,13 @@ impl Dev {
         let suggested = |line: String| Some(line.trim().strip_prefix(PROGRAM)?.trim().to_string());
         let suggestions: Vec<String> = lines.filter_map(suggested).take(3).collect();
         assert_eq!(suggestions.len(), 3, "it suggests what to try");
-        Self { child, suggestions }
+        Self { _running: Running(child), suggestions }
     }
 }
 
-impl Drop for Dev {
+impl Drop for Running {
     fn drop(&mut self) {
-        let _ = (self.child.kill(), self.child.wait());
+        let _ = (self.0.kill(), self.0.wait());
     }
 }
 

@@ -3,7 +3,7 @@
 mod purse;
 
 use meterline_protocol::{
-    AccountId, AccountLeaf, Amount, Height, HubId, ProviderId, PublicKey, Root, SecretKey, Voucher,
+    AccountId, AccountLeaf, Amount, Height, HubId, ProviderId, PublicKey, SecretKey, Voucher,
     hub::{Finding, Party, Query},
     ledger::{AccountInfo, Action, Effect},
 };
@@ -203,18 +203,13 @@ impl Payer {
         let Some(posted) = self.client.hub(hub).await?.newest_final else {
             return Ok(Amount::ZERO);
         };
-        let Root { epoch, accounts, .. } = posted.root;
-        let query = Query::AccountProof { epoch, account: account.index };
-        let Finding::AccountProof(proof) = self.ask(query).await? else {
-            return Err(Error::off_topic(hub));
-        };
-        let leaf = proof.verify(&accounts, account.index.0);
-        let leaf = leaf.map_err(|_| Error::nonsense(hub, "a false proof"))?;
+        let (leaf, proof) =
+            self.client.account_leaf(&posted.root, account.index, &self.courier.identity).await?;
         let withdrawn = account_info(&self.client, account).await?.withdrawn;
         if leaf.is_none_or(|leaf| leaf.released <= withdrawn) {
             return Ok(Amount::ZERO);
         }
-        let action = Action::Withdraw { account, epoch, proof };
+        let action = Action::Withdraw { account, epoch: posted.root.epoch, proof };
         match self.client.ledger().execute(&self.keys.owner, action).await? {
             Effect::Withdrawn { paid, .. } => Ok(paid),
             _ => Err(ledger::Error::Nonsense.into()),

@@ -64,13 +64,22 @@ impl Provider {
         self.id
     }
 
+    pub fn client(&self) -> &Client {
+        &self.client
+    }
+
+    /// A first attempt at `voucher`, for [`Self::submit`].
+    pub fn attempt(&self, voucher: Voucher, price: Option<Amount>) -> Submission {
+        self.courier.attempt(voucher, price)
+    }
+
     /// Has the voucher's hub check and save it.
     ///
     /// With a `price`, the voucher counts only as a step of exactly that much, and one that has
     /// overtaken its predecessor waits for it; so parallel calls all succeed and none overpays.
     /// Without, any rise counts, and the receipt says how much it was.
     pub async fn accept(&self, voucher: Voucher, price: Option<Amount>) -> Outcome {
-        self.submit(self.courier.attempt(voucher, price)).await
+        self.submit(self.attempt(voucher, price)).await
     }
 
     /// As [`Self::accept`], under an attempt id of the caller's. Every call with the attempt

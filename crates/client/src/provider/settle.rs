@@ -1,19 +1,15 @@
 //! Turning receipts into money, and proving that a root holds them.
 
-use std::time::Duration;
-
 use futures_util::future::join_all;
 use meterline_protocol::{
-    AccountId, Amount, Epoch, HubId, PairProof, Root, encode,
-    hub::{Finding, Goodbye, Query},
+    AccountId, Amount, Epoch, HubId, PairProof, ProviderLeaf, Root, encode,
+    hub::{Finding, Query},
     ledger::{Action, BadRow, ClaimRow, Effect, Failure, HubInfo, MAX_ROWS, MAX_TRANSACTION},
 };
 
 use super::Provider;
-use crate::{Error, Identity, Inquirer, Trouble, ledger};
+use crate::{Error, Inquirer, ledger, proofs::Proven};
 
-/// How long a claim waits for one hub. What it misses can be claimed at any later time.
-const PROOF_PATIENCE: Duration = Duration::from_secs(5);
 /// Room for a transaction's fields other than its rows.
 const ENVELOPE: usize = 256;
 
@@ -94,26 +90,14 @@ impl Provider {
         let Some(posted) = info.newest_final.filter(|last| last.root.providers.sum > 0) else {
             return Ok(None);
         };
-        let (hub, Root { epoch, providers, .. }) = (info.id, posted.root);
-        let found = self.ask_publicly(info, Query::ProviderProof { epoch, provider: self.id });
-        let Finding::ProviderProof(proof) = found.await.map_err(Error::at(hub))? else {
-            return Err(Error::off_topic(hub));
-        };
-        let leaf = proof.verify(&providers, self.id.0);
-        let leaf = leaf.map_err(|_| Error::nonsense(hub, "a false proof"))?;
+        let (hub, epoch) = (info.id, posted.root.epoch);
+        let (leaf, proof) = self.leaf(&posted.root).await?;
         Ok(leaf.map(|leaf| leaf.earned()).map(|earned| (ClaimRow { hub, epoch, proof }, earned)))
     }
 
-    /// Anyone is let in even where a replica is not serving, but strangers can take all the places
-    /// for that. Then we say who we are.
-    async fn ask_publicly(&self, hub: &HubInfo, query: Query) -> Result<Finding, Trouble> {
-        let ask = async |identity| {
-            Inquirer::new(self.client.route_to(hub), identity).ask(query, PROOF_PATIENCE).await
-        };
-        match ask(Identity::ANYONE).await {
-            Err(Trouble::Goodbye(Goodbye::Crowded)) => ask(self.courier.identity.clone()).await,
-            found => found,
-        }
+    /// Our leaf in a root that is on the ledger, with its proof. `None` if it is proven absent.
+    pub async fn leaf(&self, root: &Root) -> Result<Proven<ProviderLeaf>, Error> {
+        self.client.provider_leaf(root, self.id, &self.courier.identity).await
     }
 
     /// Proves what `account` has paid us, under its hub's newest root. Waits for that root to

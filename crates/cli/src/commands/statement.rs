@@ -1,0 +1,107 @@
+//! `meterline statement`: a key's money at each stage, as a table, CSV or JSON.
+
+use std::path::PathBuf;
+
+use anyhow::{Result, ensure};
+use meterline_client::Client;
+use meterline_host::keyfile;
+use meterline_keeper::{Policy, statement};
+use meterline_protocol::{Amount, HubId};
+use serde_json::{Value, json};
+
+use super::ProviderFiles;
+use crate::report::{Report, units};
+
+const COLUMNS: [&str; 5] = ["deposited", "receipted", "sealed", "claimable", "paid"];
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// Print the table as CSV
+    #[arg(long, conflicts_with = "json")]
+    csv: bool,
+    #[command(flatten)]
+    files: ProviderFiles,
+    /// The key that signs a payer's vouchers, if that is another one
+    #[arg(long, value_name = "FILE")]
+    signer: Option<PathBuf>,
+}
+
+struct Line {
+    role: &'static str,
+    hub: HubId,
+    amounts: [Option<Amount>; COLUMNS.len()],
+    trouble: Option<String>,
+}
+
+impl Args {
+    pub async fn run(self, client: &Client) -> Result<Report> {
+        let lines = self.lines(client).await?;
+        let text = if self.csv { csv(&lines) } else { table(&lines) };
+        let report =
+            Report::new(text, json!({ "lines": Vec::from_iter(lines.iter().map(object)) }));
+        let troubles: Vec<_> = lines.iter().filter_map(|line| line.trouble.as_ref()).collect();
+        troubles.iter().for_each(|trouble| eprintln!("{trouble}"));
+        Ok(if troubles.is_empty() { report } else { report.failed() })
+    }
+
+    /// One key may be both a provider and a payer.
+    async fn lines(&self, client: &Client) -> Result<Vec<Line>> {
+        let (key, mut lines) = (self.files.key.read()?, Vec::new());
+        let provider = client.ledger().provider_of(key.public()).await?;
+        let account = client.ledger().account_of(key.public()).await?;
+        let known = provider.is_some() || account.is_some();
+        ensure!(known, "this key is no provider and owns no account: register, or deposit");
+        if provider.is_some() {
+            for it in self.files.open(client, Policy::default()).await?.statement().await? {
+                let amounts = [None, Some(it.receipted), it.sealed, it.claimable, Some(it.paid)];
+                lines.push(Line { role: "provider", hub: it.hub, amounts, trouble: it.trouble });
+            }
+        }
+        if let Some(account) = account {
+            let signer = self.signer.as_deref().map(keyfile::read).transpose()?.unwrap_or(key);
+            let it = statement::of_payer(client, &account, signer).await?;
+            let amounts =
+                [Some(it.deposited), it.receipted, it.sealed, it.claimable, Some(it.paid)];
+            lines.push(Line { role: "payer", hub: it.hub, amounts, trouble: it.trouble });
+        }
+        Ok(lines)
+    }
+}
+
+fn object(line: &Line) -> Value {
+    let mut object = json!({ "role": line.role, "hub": line.hub, "trouble": line.trouble });
+    for (column, amount) in COLUMNS.iter().zip(line.amounts) {
+        object[column] = json!(amount);
+    }
+    object
+}
+
+fn csv(lines: &[Line]) -> String {
+    let row = |Line { role, hub, amounts, .. }: &Line| {
+        let cells = amounts.map(|amount| amount.map(|it| it.to_string()).unwrap_or_default());
+        format!("{role},{hub},{}\n", cells.join(","))
+    };
+    format!("role,hub,{}\n{}", COLUMNS.join(","), String::from_iter(lines.iter().map(row)))
+}
+
+fn table(lines: &[Line]) -> String {
+    let row = |role: &str, hub: &str, cells: [String; COLUMNS.len()]| {
+        format!("{role:<8} {hub:>3}{}\n", cells.map(|cell| format!(" {cell:>14}")).concat())
+    };
+    let cell = |amount: Option<Amount>| amount.map_or("-".into(), units);
+    let mut table = row("", "hub", COLUMNS.map(Into::into));
+    for lines in lines.chunk_by(|a, b| a.role == b.role) {
+        for Line { role, hub, amounts, .. } in lines {
+            table += &row(role, &hub.to_string(), amounts.map(cell));
+        }
+        if lines.len() > 1 {
+            let add = |column: usize| {
+                lines
+                    .iter()
+                    .try_fold(Amount::ZERO, |sum, line| sum.checked_add(line.amounts[column]?))
+            };
+            table += &row("", "all", std::array::from_fn(add).map(cell));
+        }
+    }
+    table
+}
