@@ -4,6 +4,7 @@
 //! `docs/protocol.md` is the specification; this crate knows no socket, disk or clock.
 
 mod amount;
+pub mod archive;
 pub mod feed;
 pub mod hub;
 mod ids;
@@ -17,7 +18,7 @@ mod voucher;
 pub use amount::Amount;
 pub use ids::{AccountId, AccountIndex, AttemptId, Epoch, Height, HubId, LedgerId, ProviderId};
 pub use keys::{Domain, PublicKey, SecretKey, Signature};
-pub use meterline_sumtree::{Hash, Node, Proof};
+pub use meterline_sumtree::{Hash, Node, Opening, PAGE, Proof};
 pub use receipt::{BadReceipt, Group, GroupProof, MAX_GROUP, Receipt, Statement};
 pub use refusal::Refusal;
 pub use root::{AccountLeaf, PairLeaf, PairProof, ProviderLeaf, Root};

@@ -99,6 +99,13 @@ impl Chain {
             Query::AccountOf(owner) => Finding::Account(book.account_of(&owner)),
             Query::Provider(provider) => Finding::Provider(book.provider(provider)),
             Query::ProviderOf(key) => Finding::Provider(book.provider_of(&key)),
+            Query::Freeze(hub) => Finding::Freeze(book.freeze(hub).map(Box::new)),
+            Query::Demands(hub) => Finding::Demands(book.open_demands(hub)),
+            Query::Demand(demand) => Finding::Demand(book.demand(demand)),
+            Query::Answer { demand, page } => {
+                Finding::Answer(book.answer(demand, page).cloned().map(Box::new))
+            }
+            Query::Recovered { hub, provider } => Finding::Recovered(book.recovered(hub, provider)),
         }
     }
 

@@ -10,17 +10,19 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use imbl::OrdMap;
 use meterline_protocol::{
     HubId,
-    ledger::{MAX_BLOCK, MAX_HUBS, Queued},
+    ledger::{ANSWER_RATE, MAX_BLOCK, MAX_HUBS, Queued},
 };
 
 use crate::{Checked, table::Table};
 
-const HUB_LANE: usize = 16;
-const _: () = assert!(HUB_LANE * MAX_HUBS < MAX_BLOCK);
+const HUB_LANE: usize = 2 * ANSWER_RATE as usize;
+const _: () = assert!((HUB_LANE + 1) * MAX_HUBS < MAX_BLOCK);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub(crate) enum Lane {
     Hub(HubId),
+    /// One proof of a lie is enough, and no flood may keep it out.
+    Challenge(HubId),
     Disputes,
     Ordinary,
     /// Payouts have no deadline, so they are the ones that may flood.
@@ -31,6 +33,7 @@ impl Lane {
     fn capacity(self) -> usize {
         match self {
             Self::Hub(_) => HUB_LANE,
+            Self::Challenge(_) => 1,
             Self::Disputes | Self::Ordinary => 2 * MAX_BLOCK,
             Self::Claims => 4 * MAX_BLOCK,
         }
@@ -57,7 +60,9 @@ impl Queue {
     /// Removes the next block's transactions, in the order in which they are to be executed.
     pub fn take_block(&mut self) -> Vec<Arc<Checked>> {
         let mut block = Vec::new();
-        while let Some(&((lane @ Lane::Hub(_), _), _)) = self.waiting.get_min() {
+        while let Some(&((lane @ (Lane::Hub(_) | Lane::Challenge(_)), _), _)) =
+            self.waiting.get_min()
+        {
             block.extend(self.pop(lane));
         }
         let mut turns = [Lane::Disputes, Lane::Ordinary, Lane::Claims].into_iter().cycle();

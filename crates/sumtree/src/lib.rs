@@ -13,10 +13,12 @@
 
 mod hash;
 mod node;
+mod opening;
 mod proof;
 mod tree;
 
 pub use hash::Hash;
 pub use node::{Leaf, Node};
+pub use opening::{Opening, PAGE};
 pub use proof::{BadProof, Proof};
 pub use tree::Tree;

@@ -57,18 +57,28 @@ impl<L: Leaf> Proof<L> {
         if !self.is_walk() {
             return Err(BadProof::NotAWalk);
         }
-        let mut node = match &self.end {
+        let node = match &self.end {
             Some((key, leaf)) => Node::leaf(*key, leaf).ok_or(BadProof::MalformedLeaf)?,
             None => Node::EMPTY,
         };
-        for Step { bit, sibling } in self.steps.iter().rev() {
-            let parent = match side(key, *bit) {
-                0 => Node::inner(*bit, &node, sibling),
-                _ => Node::inner(*bit, sibling, &node),
-            };
-            node = parent.ok_or(BadProof::Overflow)?;
-        }
+        let node = climb(node, &self.steps, key)?;
         Ok((node, self.end.as_ref().filter(|(found, _)| *found == key).map(|(_, leaf)| leaf)))
+    }
+}
+
+/// The node at the top of `key`'s walk down to `bottom`.
+pub(crate) fn climb(bottom: Node, steps: &[Step], key: u32) -> Result<Node, BadProof> {
+    let parent = |node, Step { bit, sibling }: &Step| match side(key, *bit) {
+        0 => Node::inner(*bit, &node, sibling),
+        _ => Node::inner(*bit, sibling, &node),
+    };
+    steps.iter().rev().try_fold(bottom, parent).ok_or(BadProof::Overflow)
+}
+
+/// The proof for any key in the empty tree.
+impl<L> Default for Proof<L> {
+    fn default() -> Self {
+        Proof { steps: Vec::new(), end: None }
     }
 }
 

@@ -9,8 +9,9 @@ use meterline_protocol::{
     AccountId, Amount, Epoch, Height, HubId, LedgerId, ProviderId, PublicKey, SecretKey,
     feed::{Cursor, Page},
     ledger::{
-        AccountInfo, Action, Block, Effect, Executed, Failure, HubInfo, PostedRoot, ProviderInfo,
-        Rejection, Status, Transaction, wire::Goodbye,
+        AccountInfo, Action, Answer, Block, Demand, DemandInfo, Effect, Executed, Failure, Freeze,
+        HubInfo, PostedRoot, ProviderInfo, Recovered, Rejection, Status, Transaction,
+        wire::Goodbye,
     },
 };
 use serde::{Deserialize, Serialize};
@@ -82,6 +83,14 @@ pub trait Ledger: Send + Sync {
     async fn account_of(&self, owner: PublicKey) -> Result<Option<AccountInfo>, Error>;
     async fn provider(&self, provider: ProviderId) -> Result<Option<ProviderInfo>, Error>;
     async fn provider_of(&self, key: PublicKey) -> Result<Option<ProviderInfo>, Error>;
+    /// `None` while the hub is not frozen.
+    async fn freeze(&self, hub: HubId) -> Result<Option<Freeze>, Error>;
+    /// The hub's most urgent open demands, in the order in which it must answer them.
+    async fn demands(&self, hub: HubId) -> Result<Vec<DemandInfo>, Error>;
+    async fn demand(&self, demand: Demand) -> Result<Option<DemandInfo>, Error>;
+    async fn answer(&self, demand: Demand, page: u32) -> Result<Option<Answer>, Error>;
+    /// What a provider got from a frozen hub, besides its claims.
+    async fn recovered(&self, hub: HubId, provider: ProviderId) -> Result<Recovered, Error>;
     /// The terms, the queue and who leads.
     async fn status(&self) -> Result<Status, Error>;
 }

@@ -8,8 +8,9 @@ use meterline_protocol::{
     AccountId, Amount, Epoch, Height, HubId, LedgerId, ProviderId, PublicKey, SecretKey, encode,
     feed::{Cursor, Page},
     ledger::{
-        AccountInfo, Action, Block, Executed, HubInfo, MAX_LIFETIME, MAX_TRANSACTION, PostedRoot,
-        ProviderInfo, Rejection, Status, Transaction,
+        AccountInfo, Action, Answer, Block, Demand, DemandInfo, Executed, Freeze, HubInfo,
+        MAX_LIFETIME, MAX_TRANSACTION, PostedRoot, ProviderInfo, Recovered, Rejection, Status,
+        Transaction,
         wire::{Admitted, Finding, MAX_UNANSWERED, Query, Reply, Request},
     },
 };
@@ -210,6 +211,26 @@ impl Ledger for Remote {
 
     async fn provider_of(&self, key: PublicKey) -> Result<Option<ProviderInfo>, Error> {
         Ok(find!(self, Query::ProviderOf(key), Provider))
+    }
+
+    async fn freeze(&self, hub: HubId) -> Result<Option<Freeze>, Error> {
+        Ok(find!(self, Query::Freeze(hub), Freeze).map(|freeze| *freeze))
+    }
+
+    async fn demands(&self, hub: HubId) -> Result<Vec<DemandInfo>, Error> {
+        Ok(find!(self, Query::Demands(hub), Demands))
+    }
+
+    async fn demand(&self, demand: Demand) -> Result<Option<DemandInfo>, Error> {
+        Ok(find!(self, Query::Demand(demand), Demand))
+    }
+
+    async fn answer(&self, demand: Demand, page: u32) -> Result<Option<Answer>, Error> {
+        Ok(find!(self, Query::Answer { demand, page }, Answer).map(|answer| *answer))
+    }
+
+    async fn recovered(&self, hub: HubId, provider: ProviderId) -> Result<Recovered, Error> {
+        Ok(find!(self, Query::Recovered { hub, provider }, Recovered))
     }
 
     async fn status(&self) -> Result<Status, Error> {

@@ -3,6 +3,8 @@
 //! `docs/protocol-ledger.md` is the specification.
 
 mod block;
+mod demand;
+mod freeze;
 mod genesis;
 mod outcome;
 mod terms;
@@ -13,6 +15,8 @@ pub mod wire;
 use std::time::Duration;
 
 pub use block::{Block, Entry, Header};
+pub use demand::{ANSWER_RATE, Answer, Demand, DemandInfo, LISTED_ROWS, ListedPair, Subject};
+pub use freeze::{Cause, Evidence, Freeze, PresentedRow, Recovered};
 pub use genesis::{BadGenesis, Genesis, GenesisAccount, GenesisHub};
 pub use outcome::{BadRow, Effect, Executed, Failure, Outcome, Rejection};
 pub use terms::{BadTerms, Terms};

@@ -4,8 +4,10 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use super::{MAX_ADDRESS, MAX_ADDRESSES, MAX_HUBS, MAX_LIFETIME, MAX_ROWS, MAX_TRANSACTION};
-use crate::{AccountId, Amount, Epoch, Height, HubId, LedgerId, ProviderId, PublicKey};
+use super::{
+    Cause, Demand, MAX_ADDRESS, MAX_ADDRESSES, MAX_HUBS, MAX_LIFETIME, MAX_ROWS, MAX_TRANSACTION,
+};
+use crate::{AccountId, Amount, Epoch, Height, HubId, LedgerId, PAGE, ProviderId, PublicKey};
 
 pub type Outcome = Result<Effect, Failure>;
 
@@ -54,6 +56,34 @@ pub enum Effect {
         account: AccountId,
         paid: Amount,
     },
+    Frozen {
+        hub: HubId,
+        cause: Cause,
+    },
+    Demanded {
+        demand: Demand,
+        fee: Amount,
+        deadline: Height,
+    },
+    Answered {
+        demand: Demand,
+        page: u32,
+    },
+    /// `short` is what was due and could not be paid, which happens only if the hub lied.
+    Presented {
+        provider: ProviderId,
+        paid: Amount,
+        short: Amount,
+        bad_rows: Vec<(u8, BadRow)>,
+    },
+    Refunded {
+        account: AccountId,
+        paid: Amount,
+    },
+    Compensated {
+        provider: ProviderId,
+        paid: Amount,
+    },
 }
 
 /// Why one row paid less than it asked for. The other rows stand (R9).
@@ -69,6 +99,10 @@ pub enum BadRow {
     BadProof,
     #[error("the hub's pool ran out, so its roots were false: the rest stays due")]
     PoolEmpty,
+    #[error("the receipt is not this hub's, for this provider on this ledger")]
+    BadReceipt,
+    #[error("the voucher is not the account signer's, for the receipt's total")]
+    BadVoucher,
 }
 
 /// Why a transaction in a block changed nothing.
@@ -122,6 +156,30 @@ pub enum Failure {
     EarningsFell { earned: Amount },
     #[error("{row}")]
     Row { row: BadRow },
+    #[error("the hub is not silent: it may be frozen from block {from}, if it posts no newer root")]
+    NotSilent { from: Height },
+    #[error("the evidence is genuine, but shows no fault")]
+    NoFault,
+    #[error("the hub is not frozen: claim and withdraw against its roots")]
+    NotFrozen,
+    #[error("receipts could be presented only up to block {closes}")]
+    WindowClosed { closes: Height },
+    #[error("receipts may be presented up to block {closes}: send this after it")]
+    WindowOpen { closes: Height },
+    #[error("only the provider's own key may demand its pairs")]
+    NotProvider,
+    #[error("that root takes no more demands: name a newer one")]
+    TooLate,
+    #[error("that was demanded already: look up its answer")]
+    AlreadyDemanded,
+    #[error("a page of leaves starts at a multiple of {PAGE}")]
+    NotAPage,
+    #[error("this demand has 1 to {most} pages")]
+    BadPages { most: u32 },
+    #[error("there is no such demand, or no such page of it is open")]
+    NoDemand,
+    #[error("the answer does not show what was demanded, under that root")]
+    BadAnswer,
 }
 
 /// Why a transaction was not queued.

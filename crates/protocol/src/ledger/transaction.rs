@@ -8,6 +8,7 @@ use std::fmt;
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
+use super::{Answer, Demand, Evidence, PresentedRow};
 use crate::{
     AccountId, AccountLeaf, Amount, Domain, Epoch, Hash, Height, HubId, LedgerId, Proof,
     ProviderId, ProviderLeaf, PublicKey, Root, SecretKey, Signature, encode, encode_array,
@@ -35,6 +36,27 @@ pub enum Action {
     Claim { provider: ProviderId, rows: Vec<ClaimRow> },
     /// By anyone. Pays the owner what a final root shows as released, less what it has withdrawn.
     Withdraw { account: AccountId, epoch: Epoch, proof: Proof<AccountLeaf> },
+    /// By anyone. Freezes a hub whose roots have seen none of the newest blocks.
+    Freeze { hub: HubId },
+    /// By anyone. Freezes a hub that the evidence shows to have lied.
+    Challenge { hub: HubId, evidence: Box<Evidence> },
+    /// Makes a hub show part of a root, in `pages` answers at most. The fee for them is burned.
+    Demand { demand: Demand, pages: u32 },
+    /// By the hub's key. Pages count from 0, and may come in any order. A repeat does nothing.
+    Answer { demand: Demand, page: u32, answer: Box<Answer> },
+    /// By anyone, in the window after a freeze. Pays receipts that the frozen root lacks (R12).
+    /// `proof` is the provider's in that root.
+    Present {
+        hub: HubId,
+        hub_key: PublicKey,
+        provider: ProviderId,
+        proof: Proof<ProviderLeaf>,
+        rows: Vec<PresentedRow>,
+    },
+    /// By anyone, after that window. Pays the owner all that is left. `proof` is in the frozen root.
+    Refund { account: AccountId, proof: Proof<AccountLeaf> },
+    /// By anyone, after that window. Pays the provider's shortfall from the bond, pro rata (R16).
+    Compensate { hub: HubId, provider: ProviderId },
 }
 
 /// A provider's leaf in one of a hub's final roots.

@@ -76,7 +76,7 @@ pub struct Status {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 #[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 pub struct Queued {
-    /// Roots and answers, from hubs.
+    /// Roots and answers from hubs, and proofs that one has lied.
     pub hubs: u32,
     pub disputes: u32,
     pub ordinary: u32,

@@ -7,8 +7,8 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::{
-    AccountInfo, Entry, Executed, Header, HubInfo, PostedRoot, ProviderInfo, Rejection, Status,
-    TransactionId,
+    AccountInfo, Answer, Demand, DemandInfo, Entry, Executed, Freeze, Header, HubInfo, PostedRoot,
+    ProviderInfo, Recovered, Rejection, Status, TransactionId,
 };
 use crate::{
     AccountId, Amount, Epoch, Height, HubId, LedgerId, ProviderId, PublicKey,
@@ -126,6 +126,18 @@ pub enum Query {
     AccountOf(PublicKey),
     Provider(ProviderId),
     ProviderOf(PublicKey),
+    Freeze(HubId),
+    /// The hub's open demands, most urgent first, [`MAX_ENTRIES`] at most.
+    Demands(HubId),
+    Demand(Demand),
+    Answer {
+        demand: Demand,
+        page: u32,
+    },
+    Recovered {
+        hub: HubId,
+        provider: ProviderId,
+    },
 }
 
 /// `None` means that the ledger has no such thing.
@@ -141,4 +153,9 @@ pub enum Finding {
     Root(Option<PostedRoot>),
     Account(Option<AccountInfo>),
     Provider(Option<ProviderInfo>),
+    Freeze(Option<Box<Freeze>>),
+    Demands(Vec<DemandInfo>),
+    Demand(Option<DemandInfo>),
+    Answer(Option<Box<Answer>>),
+    Recovered(Recovered),
 }

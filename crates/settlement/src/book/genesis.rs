@@ -1,7 +1,7 @@
 //! Block 0, made by the same rules as any other, out of money that is minted for the purpose.
 
 use meterline_protocol::{
-    Amount, Height, HubId, PublicKey,
+    Amount, HubId, PublicKey,
     ledger::{BadGenesis, Failure, Genesis, GenesisAccount, Outcome, addresses_fit},
 };
 
@@ -12,7 +12,7 @@ impl Book {
     pub fn new(genesis: &Genesis) -> Result<Self, BadGenesis> {
         genesis.terms.check()?;
         supply(genesis).ok_or(BadGenesis::TooMuchMoney)?;
-        let head = Head { ledger: genesis.id(), terms: genesis.terms, now: Height(0) };
+        let head = Head { ledger: genesis.id(), terms: genesis.terms, ..Head::default() };
         let mut book = Self { head, ..Self::default() };
         for &key in &genesis.providers {
             blame(key, strong(key).and_then(|()| book.register_provider(key)))?;

@@ -17,6 +17,11 @@ impl Book {
         self.head.terms
     }
 
+    /// The fees of all demands.
+    pub fn burned(&self) -> Amount {
+        self.head.burned
+    }
+
     pub fn balance(&self, key: &PublicKey) -> Amount {
         self.balances.get(key).copied().unwrap_or_default()
     }
@@ -32,7 +37,7 @@ impl Book {
             accounts: hub.accounts,
             newest: self.root(id, hub.newest),
             newest_final: self.root(id, hub.newest_final),
-            frozen: hub.frozen,
+            frozen: hub.frozen.map(|frozen| frozen.height),
         })
     }
 
@@ -45,8 +50,8 @@ impl Book {
     }
 
     pub fn account(&self, id: AccountId) -> Option<AccountInfo> {
-        let &Account { owner, signer, deposited, withdrawn } = self.accounts.get(&id)?;
-        Some(AccountInfo { id, owner, signer, deposited, withdrawn })
+        let &Account { owner, signer, told, withdrawn } = self.accounts.get(&id)?;
+        Some(AccountInfo { id, owner, signer, deposited: told.deposited, withdrawn })
     }
 
     pub fn account_of(&self, owner: &PublicKey) -> Option<AccountInfo> {

@@ -1,9 +1,12 @@
 //! Who has what, and the rules by which that changes.
 //!
-//! Money is in a balance, a hub's pool or a hub's bond, and only ever moves between them. Genesis
-//! bounds its sum, so no amount held can overflow. Every rule makes all its checks before its
-//! first change.
+//! Money is in a balance, a hub's pool or a hub's bond, and only ever moves between them or is
+//! burned as a fee. Genesis bounds its sum, so no amount held can overflow. Every rule makes all
+//! its checks before its first change.
 
+mod challenges;
+mod demands;
+mod exits;
 mod genesis;
 mod lookup;
 mod parties;
@@ -15,9 +18,14 @@ use imbl::OrdMap;
 use meterline_protocol::{
     AccountId, Amount, Epoch, Height, HubId, LedgerId, ProviderId, PublicKey,
     feed::Event,
-    ledger::{Failure, Outcome, PostedRoot, Terms},
+    ledger::{Cause, Effect, Failure, Outcome, PostedRoot, Terms},
 };
 
+use self::{
+    challenges::Told,
+    demands::Demands,
+    exits::{Exits, Frozen},
+};
 use crate::{
     Operation,
     check::Op,
@@ -43,6 +51,10 @@ pub struct Book {
     roots: OrdMap<(HubId, Epoch), PostedRoot>,
     /// What claims have been paid. A provider's rows are neighbours, as one claim touches them all.
     paid: OrdMap<(ProviderId, HubId), Amount>,
+    /// What had been told of an account before each block that changed that.
+    told_before: OrdMap<(AccountId, Height), Told>,
+    demands: Demands,
+    exits: Exits,
     feed: Feed,
 }
 
@@ -52,6 +64,7 @@ struct Head {
     terms: Terms,
     /// The block that is being made.
     now: Height,
+    burned: Amount,
 }
 
 impl Single for Head {}
@@ -66,14 +79,14 @@ struct Hub {
     accounts: u32,
     newest: Epoch,
     newest_final: Epoch,
-    frozen: Option<Height>,
+    frozen: Option<Frozen>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 struct Account {
     owner: PublicKey,
     signer: PublicKey,
-    deposited: Amount,
+    told: Told,
     withdrawn: Amount,
 }
 
@@ -91,22 +104,49 @@ impl Book {
             Op::PostRoot(ref root) => self.post_root(sender, root),
             Op::Claim { provider, ref rows } => self.claim(provider, rows),
             Op::Withdraw { account, epoch, ref leaf } => self.withdraw(account, epoch, leaf),
+            Op::Freeze { hub } => self.freeze_silent(hub),
+            Op::Challenge { hub, ref charge } => self.challenge(hub, charge),
+            Op::Demand { demand, pages } => self.make_demand(sender, demand, pages),
+            Op::Answer { demand, page, ref shows, ref answer } => {
+                self.take_answer(sender, (demand, page), shows, answer)
+            }
+            Op::Present { hub, hub_key, provider, ref rows } => {
+                self.present((hub, hub_key), provider, rows)
+            }
+            Op::Refund { account, ref leaf } => self.refund(account, leaf),
+            Op::Compensate { hub, provider } => self.compensate(hub, provider),
         }
     }
 
     /// Finishes the block that is being made, and begins the next.
     pub fn end_block(&mut self) {
         for hub in (0..self.hubs.len() as u16).map(HubId) {
+            if self.live_hub(hub).is_ok() && self.demands.overdue(hub, self.head.now) {
+                self.freeze_hub(hub, Cause::Unanswered);
+            }
             self.finalize_roots(hub);
+            self.return_bond(hub);
         }
         self.head.now.0 += 1;
     }
 
+    /// Transactions cost nothing, so a place in a lane for disputes takes one that would work now.
     pub(crate) fn lane(&self, sender: &PublicKey, operation: &Operation) -> Lane {
+        let would_work = || match self.clone().execute(*sender, operation) {
+            Ok(Effect::Presented { paid, short, .. }) => paid.max(short) > Amount::ZERO,
+            outcome => outcome.is_ok(),
+        };
         let is_hub = |hub| self.hubs.get(&hub).is_some_and(|hub| hub.key == *sender);
         match &operation.0 {
             Op::PostRoot(root) if is_hub(root.hub) => Lane::Hub(root.hub),
-            Op::Claim { .. } | Op::Withdraw { .. } => Lane::Claims,
+            Op::Answer { demand, .. } if is_hub(demand.hub) => Lane::Hub(demand.hub),
+            Op::Challenge { hub, .. } if would_work() => Lane::Challenge(*hub),
+            Op::Freeze { .. } | Op::Demand { .. } | Op::Present { .. } if would_work() => {
+                Lane::Disputes
+            }
+            Op::Claim { .. } | Op::Withdraw { .. } | Op::Refund { .. } | Op::Compensate { .. } => {
+                Lane::Claims
+            }
             _ => Lane::Ordinary,
         }
     }
@@ -148,7 +188,8 @@ impl Book {
             &mut self.roots,
             &mut self.paid,
             self.feed.table(),
+            &mut self.told_before,
         ];
-        tables.into_iter()
+        tables.into_iter().chain(self.demands.tables()).chain(self.exits.tables())
     }
 }

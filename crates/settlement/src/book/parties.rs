@@ -6,7 +6,7 @@ use meterline_protocol::{
     ledger::{Effect, Failure, MAX_HUBS, Outcome},
 };
 
-use super::{Account, Book, Hub};
+use super::{Account, Book, Hub, Told};
 
 fn positive(amount: Amount) -> Result<(), Failure> {
     if amount == Amount::ZERO { Err(Failure::ZeroAmount) } else { Ok(()) }
@@ -81,8 +81,9 @@ impl Book {
         self.hubs[&hub].accounts += 1;
         self.accounts.insert(
             account,
-            Account { owner, signer, deposited: deposit, withdrawn: Amount::ZERO },
+            Account { owner, signer, told: Told::default(), withdrawn: Amount::ZERO },
         );
+        self.amend(account, |told| told.deposited = deposit);
         self.owners.insert(owner, account);
         self.tell(hub, Event::AccountOpened { account: index, owner, signer, deposit });
         Ok(Effect::AccountOpened { account, deposit })
@@ -97,7 +98,7 @@ impl Book {
         self.live_account(account)?;
         positive(amount)?;
         self.fill_pool(from, account.hub, amount)?;
-        self.accounts[&account].deposited += amount;
+        self.amend(account, |told| told.deposited += amount);
         self.tell(account.hub, Event::Deposited { account: account.index, amount });
         Ok(Effect::Deposited { account, amount })
     }
@@ -113,11 +114,12 @@ impl Book {
             return Err(Failure::NotOwner);
         }
         positive(amount)?;
+        self.amend(account, |told| told.request(amount));
         self.tell(account.hub, Event::WithdrawalRequested { account: account.index, amount });
         Ok(Effect::WithdrawalRequested { account, amount })
     }
 
-    fn live_account(&self, id: AccountId) -> Result<&Account, Failure> {
+    pub(super) fn live_account(&self, id: AccountId) -> Result<&Account, Failure> {
         let account = self.accounts.get(&id).ok_or(Failure::UnknownAccount)?;
         self.live_hub(id.hub).map(|_| account)
     }

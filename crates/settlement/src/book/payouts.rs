@@ -42,11 +42,12 @@ impl Book {
         epoch: Epoch,
         leaf: &Shown<AccountLeaf>,
     ) -> Outcome {
-        let account = *self.accounts.get(&id).ok_or(Failure::UnknownAccount)?;
+        // At a frozen hub, presented receipts come first, and the refund includes what was released.
+        let account = *self.live_account(id)?;
         let root = self.final_root(id.hub, epoch).map_err(|row| Failure::Row { row })?;
         let leaf = leaf.under(&root.accounts).ok_or(Failure::Row { row: BadRow::BadProof })?;
         // Whatever a leaf says, no owner gets back more than went into its account.
-        let due = leaf.released.min(account.deposited).saturating_sub(account.withdrawn);
+        let due = leaf.released.min(account.told.deposited).saturating_sub(account.withdrawn);
         let paid = self.draw(id.hub, due);
         self.accounts[&id].withdrawn += paid;
         self.credit(account.owner, paid);
@@ -54,7 +55,7 @@ impl Book {
     }
 
     /// Takes `due` from the hub's pool, or all there is. Only a hub that lied can run short.
-    fn draw(&mut self, hub: HubId, due: Amount) -> Amount {
+    pub(super) fn draw(&mut self, hub: HubId, due: Amount) -> Amount {
         let pool = &mut self.hubs[&hub].pool;
         let drawn = due.min(*pool);
         *pool -= drawn;

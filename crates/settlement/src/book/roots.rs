@@ -55,12 +55,19 @@ impl Book {
     pub(super) fn finalize_roots(&mut self, hub: HubId) {
         while let Ok(epoch) = self.live_hub(hub).map(|hub| hub.newest_final.next())
             && let Some(pending) = self.root(hub, epoch)
-            && pending.posted.0 + u64::from(self.head.terms.finality) <= self.head.now.0
+            && self.window_end(pending.posted) <= self.head.now
+            && !self.demands.hold(hub, Epoch(epoch.0 - 1), self.head.now)
+            && !self.demands.hold(hub, epoch, self.head.now)
         {
             self.roots[&(hub, epoch)].finalized = Some(self.head.now);
             self.hubs[&hub].newest_final = epoch;
             self.tell(hub, Event::RootFinal { epoch });
         }
+    }
+
+    /// The last block in which something that was shown in block `shown` can still be stopped.
+    pub(super) fn window_end(&self, shown: Height) -> Height {
+        Height(shown.0 + u64::from(self.head.terms.finality))
     }
 
     pub(super) fn final_root(&self, hub: HubId, epoch: Epoch) -> Result<&Root, BadRow> {

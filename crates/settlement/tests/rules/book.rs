@@ -62,7 +62,10 @@ fn joining_and_depositing() {
         assert_eq!(money(&book), SUPPLY, "{action:?}");
     }
     for action in [RegisterProvider, hub(1, all), open(0, key(RICH), Amount::ZERO)] {
-        assert_eq!(book().execute(WEAK, &Operation::of(WEAK, action)), Err(WeakKey));
+        assert_eq!(
+            book().execute(WEAK, &Operation::of(genesis().id(), WEAK, action)),
+            Err(WeakKey)
+        );
     }
 }
 
@@ -183,7 +186,7 @@ fn a_feed_holds_every_event_of_finished_blocks_once_and_in_order() {
     let mut book = book();
     let top_up = |hub| Action::Deposit { account: account(hub, 1), amount: Amount(1) };
     let request = Action::RequestWithdrawal { account: account(0, 0), amount: Amount(3) };
-    let request = Operation::of(key(OWNERS[0][0]), request);
+    let request = Operation::of(book.ledger(), key(OWNERS[0][0]), request);
     for _ in 0..MAX_PAGE {
         book.execute(key(OWNERS[0][0]), &request).unwrap();
     }

@@ -2,6 +2,10 @@
 
 mod book;
 mod chain;
+mod disputes;
+mod evidence;
+mod exhaustive;
+mod exits;
 mod model;
 mod vectors;
 mod world;

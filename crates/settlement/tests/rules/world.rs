@@ -51,7 +51,7 @@ pub fn genesis() -> Genesis {
 /// Executes one action. If it fails, it must have changed nothing.
 pub fn act(book: &mut Book, sender: usize, action: Action) -> Outcome {
     let before = book.clone();
-    let outcome = book.execute(key(sender), &Operation::of(key(sender), action));
+    let outcome = book.execute(key(sender), &Operation::of(book.ledger(), key(sender), action));
     assert!(outcome.is_ok() || *book == before, "{outcome:?} changed the book");
     outcome
 }
@@ -63,7 +63,8 @@ pub fn pass(book: &mut Book, blocks: u32) {
 /// All the money that the book shows, wherever it is.
 pub fn money(book: &Book) -> u64 {
     let balances = KEYS.iter().map(|key| book.balance(&key.public()));
-    balances.chain(book.hubs().iter().map(|hub| hub.pool + hub.bond)).sum::<Amount>().0
+    let held: Amount = balances.chain(book.hubs().iter().map(|hub| hub.pool + hub.bond)).sum();
+    (held + book.burned()).0
 }
 
 /// What a hub says under one root, true or not.

@@ -4,17 +4,24 @@
 //! later compares with the root that was posted. So a claim of 29 KB is 2 KB by the time it is
 //! logged and queued.
 
+mod disputes;
+
+use std::sync::Arc;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use meterline_protocol::{
     AccountId, AccountLeaf, Amount, Epoch, Height, HubId, LedgerId, Node, Proof, ProviderId,
     PublicKey, Root,
     ledger::{
-        Action, Body, ClaimRow, Failure, MAX_ROWS, MAX_TRANSACTION, Rejection, Transaction,
-        TransactionId, addresses_fit,
+        Action, Answer, BadRow, Body, ClaimRow, Demand, Failure, MAX_ROWS, MAX_TRANSACTION,
+        Rejection, Transaction, TransactionId, addresses_fit,
     },
 };
 use meterline_sumtree::Leaf;
 use meterline_verify::Key;
+
+use self::disputes::{About, account_leaf};
+pub(crate) use self::disputes::{Charge, Presented, Shows, Side};
 
 /// A transaction that its sender signed for this ledger.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -67,6 +74,38 @@ pub(crate) enum Op {
         epoch: Epoch,
         leaf: Shown<AccountLeaf>,
     },
+    Freeze {
+        hub: HubId,
+    },
+    Challenge {
+        hub: HubId,
+        charge: Box<Charge>,
+    },
+    Demand {
+        demand: Demand,
+        pages: u32,
+    },
+    /// The answer stays whole, since its purpose is to be read.
+    Answer {
+        demand: Demand,
+        page: u32,
+        shows: Box<Shows>,
+        answer: Arc<Answer>,
+    },
+    Present {
+        hub: HubId,
+        hub_key: PublicKey,
+        provider: ProviderId,
+        rows: Vec<Result<Presented, BadRow>>,
+    },
+    Refund {
+        account: AccountId,
+        leaf: Shown<AccountLeaf>,
+    },
+    Compensate {
+        hub: HubId,
+        provider: ProviderId,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -98,7 +137,12 @@ pub fn check(this: LedgerId, bytes: &[u8]) -> Result<Checked, Rejection> {
     let Transaction { body, signature } =
         borsh::from_slice(bytes).map_err(|_| Rejection::Malformed)?;
     let Body { ledger, sender, expires, action, .. } = body;
-    if matches!(&action, Action::Claim { rows, .. } if rows.len() > MAX_ROWS) {
+    let rows = match &action {
+        Action::Claim { rows, .. } => rows.len(),
+        Action::Present { rows, .. } => rows.len(),
+        _ => 0,
+    };
+    if rows > MAX_ROWS {
         return Err(Rejection::TooLarge);
     }
     if ledger != this {
@@ -109,7 +153,7 @@ pub fn check(this: LedgerId, bytes: &[u8]) -> Result<Checked, Rejection> {
     if !sender.verifies(&id.message(), &signature) {
         return Err(Rejection::BadSignature);
     }
-    let operation = Operation::of(sender, action);
+    let operation = Operation::of(ledger, sender, action);
     Ok(Checked { id, sender, expires, bytes: bytes.len() as u32, operation })
 }
 
@@ -119,7 +163,8 @@ pub(crate) fn is_weak(key: &PublicKey) -> bool {
 
 impl Operation {
     /// For a `sender` who is known to have signed `action`.
-    pub fn of(sender: PublicKey, action: Action) -> Self {
+    pub fn of(ledger: LedgerId, sender: PublicKey, action: Action) -> Self {
+        let about = |hub| About { ledger, hub };
         Self(match action {
             Action::RegisterHub { .. } | Action::RegisterProvider if is_weak(&sender) => {
                 Op::Doomed(Failure::WeakKey)
@@ -152,6 +197,20 @@ impl Operation {
                 let leaf = Shown::by(&proof, account.index.0, |leaf| leaf.copied());
                 Op::Withdraw { account, epoch, leaf }
             }
+            Action::Freeze { hub } => Op::Freeze { hub },
+            Action::Challenge { hub, evidence } => about(hub).challenge(*evidence),
+            Action::Demand { demand, pages } => Op::Demand { demand, pages },
+            Action::Answer { demand, page, answer } => {
+                about(demand.hub).answer(demand, page, *answer)
+            }
+            Action::Present { hub, hub_key, provider, proof, rows } => {
+                let reduce = |row| about(hub).presented(&hub_key, (provider, &proof), row);
+                Op::Present { hub, hub_key, provider, rows: rows.iter().map(reduce).collect() }
+            }
+            Action::Refund { account, proof } => {
+                Op::Refund { account, leaf: account_leaf(&proof, account.index) }
+            }
+            Action::Compensate { hub, provider } => Op::Compensate { hub, provider },
         })
     }
 }

@@ -1,0 +1,197 @@
+//! What a hub stores outside itself before it posts a root, so that it can die (R13).
+//!
+//! ```text
+//! <ledger>/<hub>/roots/<epoch>   a Summary: every account and provider leaf.   Public.
+//! <ledger>/<hub>/pairs/<hash>    a Part: a run of the pairs that changed.      Not public.
+//! ```
+//!
+//! One summary is enough for every claim, withdrawal, refund and audit of its root. A provider's
+//! pairs take a walk back through summaries. Nothing here is trusted: the root on the ledger
+//! vouches for the leaves, and parts are named by their hashes, so two leaders never clash.
+
+use std::collections::BTreeMap;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use meterline_sumtree::{Leaf, Tree};
+
+use crate::{
+    AccountIndex, AccountLeaf, Amount, Epoch, Hash, HubId, LedgerId, Node, PairLeaf, ProviderId,
+    ProviderLeaf, Root, encode,
+};
+
+const SUMMARY_MAGIC: [u8; 8] = *b"MLsumma1";
+const PART_MAGIC: [u8; 8] = *b"MLpairs1";
+/// The most pairs in a part, which is then 4 MiB.
+pub const PART_ROWS: usize = 1 << 18;
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum BadArchive {
+    #[error("the archive's object is damaged, or of another version: try another copy")]
+    Damaged,
+    #[error("the archive's leaves are not those of this root: demand them on the ledger")]
+    WrongLeaves,
+}
+
+/// Stored after all its parts, so that whoever finds it finds them.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Summary {
+    pub root: Root,
+    pub accounts: Vec<(u32, AccountLeaf)>,
+    pub providers: Vec<(u32, ProviderLeaf)>,
+    /// The parts hold every pair that changed after this earlier epoch. With 0, that is every pair.
+    pub since: Epoch,
+    pub parts: Vec<PartName>,
+}
+
+/// A part's hash, and the first and last provider that it has pairs of.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct PartName {
+    pub hash: Hash,
+    pub first: ProviderId,
+    pub last: ProviderId,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct PairRow {
+    pub provider: ProviderId,
+    pub account: AccountIndex,
+    pub total: Amount,
+}
+
+impl Summary {
+    pub fn path(ledger: LedgerId, hub: HubId, epoch: Epoch) -> String {
+        format!("{ledger}/{hub}/roots/{:010}", epoch.0)
+    }
+
+    pub fn to_bytes(&self) -> Vec<u8> {
+        encode(&(SUMMARY_MAGIC, self))
+    }
+
+    pub fn from_bytes(bytes: &[u8]) -> Result<Self, BadArchive> {
+        // Each step back must get somewhere, or a walk would never end.
+        let sound = |summary: &Self| summary.since < summary.root.epoch;
+        decode(SUMMARY_MAGIC, bytes).ok().filter(sound).ok_or(BadArchive::Damaged)
+    }
+
+    /// The trees under `root`, which the caller has from the ledger.
+    pub fn trees(
+        &self,
+        root: &Root,
+    ) -> Result<(Tree<AccountLeaf>, Tree<ProviderLeaf>), BadArchive> {
+        Ok((rebuild(&self.accounts, root.accounts)?, rebuild(&self.providers, root.providers)?))
+    }
+
+    pub fn parts_of(&self, provider: ProviderId) -> impl Iterator<Item = &PartName> {
+        self.parts.iter().filter(move |part| (part.first..=part.last).contains(&provider))
+    }
+}
+
+impl PartName {
+    /// Encodes up to [`PART_ROWS`] rows, sorted by provider and account. `None` if there are none.
+    pub fn pack(rows: &[PairRow]) -> Option<(Self, Vec<u8>)> {
+        let (first, last) = (rows.first()?.provider, rows.last()?.provider);
+        let bytes = encode(&(PART_MAGIC, rows));
+        Some((Self { hash: Hash::of(&[&bytes]), first, last }, bytes))
+    }
+
+    pub fn path(&self, ledger: LedgerId, hub: HubId) -> String {
+        format!("{ledger}/{hub}/pairs/{}", self.hash)
+    }
+
+    pub fn unpack(&self, bytes: &[u8]) -> Result<Vec<PairRow>, BadArchive> {
+        if Hash::of(&[bytes]) != self.hash {
+            return Err(BadArchive::Damaged);
+        }
+        decode(PART_MAGIC, bytes)
+    }
+}
+
+/// Gathers one provider's pairs, from a root's parts and then from those of each `since` in turn.
+#[derive(Clone, Debug)]
+pub struct Pairs {
+    provider: ProviderId,
+    leaves: BTreeMap<u32, PairLeaf>,
+}
+
+impl Pairs {
+    pub fn of(provider: ProviderId) -> Self {
+        Self { provider, leaves: BTreeMap::new() }
+    }
+
+    /// Adds rows that are no newer than those added before.
+    pub fn add(&mut self, rows: &[PairRow]) {
+        for row in rows.iter().filter(|row| row.provider == self.provider) {
+            self.leaves.entry(row.account.0).or_insert(PairLeaf { total: row.total });
+        }
+    }
+
+    /// The tree under the provider's leaf. The walk back can stop as soon as this succeeds.
+    pub fn tree(&self, leaf: &ProviderLeaf) -> Result<Tree<PairLeaf>, BadArchive> {
+        rebuild(&Vec::from_iter(self.leaves.clone()), leaf.pairs)
+    }
+}
+
+fn decode<T: BorshDeserialize>(magic: [u8; 8], bytes: &[u8]) -> Result<T, BadArchive> {
+    let body = bytes.strip_prefix(&magic).ok_or(BadArchive::Damaged)?;
+    borsh::from_slice(body).map_err(|_| BadArchive::Damaged)
+}
+
+fn rebuild<L: Leaf>(leaves: &[(u32, L)], top: Node) -> Result<Tree<L>, BadArchive> {
+    if Node::root_of(leaves) != Some(top) {
+        return Err(BadArchive::WrongLeaves);
+    }
+    let mut tree = Tree::new();
+    tree.update(leaves);
+    Ok(tree)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Height, PairProof};
+
+    fn part(rows: &[(u32, u32, u64)]) -> (PartName, Vec<u8>) {
+        let row = |&(provider, account, total)| PairRow {
+            provider: ProviderId(provider),
+            account: AccountIndex(account),
+            total: Amount(total),
+        };
+        PartName::pack(&Vec::from_iter(rows.iter().map(row))).unwrap()
+    }
+
+    #[test]
+    fn a_proof_can_be_built_from_the_archive_alone_and_a_false_archive_is_noticed() {
+        let (older, newer) = (part(&[(1, 0, 5), (1, 4, 2), (2, 0, 9)]), part(&[(1, 0, 7)]));
+        let pairs =
+            [(0, 7), (4, 2)].map(|(index, total)| (index, PairLeaf { total: Amount(total) }));
+        let leaf = ProviderLeaf { pairs: Node::root_of(&pairs).unwrap() };
+        let root = Root {
+            ledger: LedgerId([1; 8]),
+            hub: HubId(3),
+            epoch: Epoch(2),
+            previous: Hash::default(),
+            seen: Height(0),
+            accounts: Node::EMPTY,
+            providers: Node::root_of(&[(1, leaf)]).unwrap(),
+        };
+        let (providers, parts) = (vec![(1, leaf)], vec![newer.0]);
+        let summary = Summary { root, accounts: vec![], providers, since: Epoch(1), parts };
+        assert_eq!(Summary::from_bytes(&summary.to_bytes()).as_ref(), Ok(&summary));
+        assert_eq!([1, 2].map(|id| summary.parts_of(ProviderId(id)).count()), [1, 0]);
+
+        let mut gathered = Pairs::of(ProviderId(1));
+        for (name, bytes) in [&newer, &older] {
+            assert_eq!(gathered.tree(&leaf).err(), Some(BadArchive::WrongLeaves));
+            gathered.add(&name.unpack(bytes).unwrap());
+        }
+        let provider = summary.trees(&root).unwrap().1.prove(1);
+        let proof = PairProof { provider, pair: gathered.tree(&leaf).unwrap().prove(0) };
+        assert_eq!(proof.verify(&root, AccountIndex(0), ProviderId(1)), Ok(Amount(7)));
+
+        assert_eq!(newer.0.unpack(&older.1), Err(BadArchive::Damaged));
+        let endless = Summary { since: root.epoch, ..summary.clone() };
+        assert_eq!(Summary::from_bytes(&endless.to_bytes()), Err(BadArchive::Damaged));
+        let doubled = Summary { providers: vec![(1, leaf); 2], ..summary };
+        assert_eq!(doubled.trees(&root).err(), Some(BadArchive::WrongLeaves));
+    }
+}
