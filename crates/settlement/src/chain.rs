@@ -10,7 +10,12 @@ use meterline_protocol::{
     },
 };
 
-use crate::{Book, Checked, Chunks, history::History, queue::Queue, table::Table};
+use crate::{
+    Book, Checked, Chunks,
+    history::History,
+    queue::{Lane, Queue},
+    table::Table,
+};
 
 /// The default is no ledger at all, only something to [`Chain::load`] into.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -45,7 +50,7 @@ impl Chain {
     }
 
     /// Queues a transaction, which is then certain to be executed. A repeat does nothing (R9).
-    pub fn admit(&mut self, transaction: Checked) -> Result<Admitted, Rejection> {
+    pub fn admit(&mut self, mut transaction: Checked) -> Result<Admitted, Rejection> {
         let (Checked { id, sender, expires, .. }, height) = (&transaction, self.newest().height);
         if self.history.knows(id) {
             let executed = self.history.executed(id);
@@ -61,6 +66,9 @@ impl Chain {
             return Err(if would_know { Rejection::Expired } else { Rejection::Forgotten });
         }
         let (id, lane) = (*id, self.book.lane(sender, &transaction.operation));
+        if lane == Lane::Ordinary {
+            transaction.operation.shed_answer();
+        }
         if !self.queue.push(lane, transaction) {
             return Err(Rejection::QueueFull);
         }

@@ -162,6 +162,14 @@ pub(crate) fn is_weak(key: &PublicKey) -> bool {
 }
 
 impl Operation {
+    /// For an operation that is not from a hub. An answer is the one kind that is still large
+    /// once checked, and there is no need to keep one that must fail.
+    pub(crate) fn shed_answer(&mut self) {
+        if let Op::Answer { .. } = self.0 {
+            self.0 = Op::Doomed(Failure::NotHub);
+        }
+    }
+
     /// For a `sender` who is known to have signed `action`.
     pub fn of(ledger: LedgerId, sender: PublicKey, action: Action) -> Self {
         let about = |hub| About { ledger, hub };
