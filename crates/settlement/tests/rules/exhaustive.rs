@@ -307,6 +307,11 @@ impl World {
 
     /// The hub dies here. Plays on to the end, and returns the first promise that was broken.
     fn broken_promise(mut self) -> Option<&'static str> {
+        // Receipts that are newer than a root are the best material for framing an honest hub.
+        for epoch in 1..=if self.lied { 0 } else { self.roots.len() as u32 } {
+            self.roots[epoch as usize - 1].vetted = false;
+            self.watch(epoch);
+        }
         let framed = !self.lied && self.book.freeze(HUB).is_some();
         self.answers = false;
         while self.book.freeze(HUB).is_none() {
