@@ -1,0 +1,51 @@
+# A dead or lying hub: the ledger's rules
+
+**The problem.** Whatever a hub does, an honest party that acts within the windows must lose no more than R16 admits, and nobody may freeze a hub that is honest and up.
+[disputes-elsewhere.md](disputes-elsewhere.md) says where the outline came from. Working it through changed three parts of the first design. All three were found by reasoning, before the model ran.
+
+## What changed, and why
+
+**A listing carries a proof for each pair.** At first a hub only listed an account's totals with vouchers, and each row then counted as a receipt that anyone could hold against the root.
+But a hub can charge a payer for a real voucher, credit the money to a friend, and leave that pair's leaf empty. After a freeze the provider presents its receipt, and the payer pays twice.
+To stop that the payer needs the pair's proof, which the hub need not give, in a second round of demands that the window has no time for. With the proof in the row there is one round,
+and no new kind of evidence. The price is 10 rows to a page instead of nearly 400.
+
+**A deadline stretches; a demand is never refused for load.** At first a demand was admitted only if its answer fitted a fixed deadline. A lying hub could then fill that room with demands on itself
+until its root was final. Now each deadline allows a block for every 8 pages owed, so the answer still always fits. Fees are burned, unused pages too, or stretching its own deadlines would be free.
+Demands can therefore delay finality, at a price. They cannot make a false root final.
+
+**One listing for each account and root,** not one at a time for each account. A hub could sit on its answer about one root while the next root's window for demands closed.
+
+## Smaller decisions
+
+- **Keys travel with what they signed.** Signatures are then checked on any core without state, and the state machine only compares keys.
+- **A presented receipt brings its account's leaf,** and is paid only from that account's remainder. Paying from the pool is simpler, but lets a liar spend other payers' deposits.
+- **Withdrawals stop at a freeze,** and the refund includes what was released. Otherwise an owner would race the receipts against its account.
+- **An ignored withdrawal is provable from one leaf.** The ledger cannot know how much was unspent when the hub heard a request. But a hub that releases less than was asked has used up the deposit, and that leaves a floor under `spent + released` for ever.
+- **The archive holds every account and provider leaf of each root, and only changed pairs.** Changes alone would make each refund replay the hub's whole history. It holds no signatures: providers keep their own vouchers, and a hub's newest one answers any listing.
+- **Only a dispute that would succeed gets a dispute's lane.** The state is cheap to copy, so admission tries it. Copies of one good demand can still crowd that lane, since transactions are free; a true challenge has a lane that they cannot.
+
+## The default windows
+
+| Window | Blocks | Why |
+|---|---|---|
+| `answer` | 150 (5 min) | 30 times the longest failover |
+| `finality` | 300 (10 min) | Time for a watcher to restart, fetch a root's leaves and get through a full queue. It is also how long a provider waits for its money |
+| lease | 300 (10 min) | A hub outlasts that long an outage of the ledger |
+| `silence` | 1,800 (1 h) | Six leases: an operator can repair a hub long after it has stopped serving |
+| `backlog` | 900 | At about 16 rows a transaction and a third of each block, some 29 million pairs. All 50 million need the whole lane, or the slack below |
+| `presentation` | 1,800 (1 h) | The lease and the backlog, and 600 blocks to spare |
+
+These are judgement and arithmetic, not measurements.
+
+## The exhaustive model
+
+`crates/settlement/tests/rules/exhaustive.rs` plays every history of one hub, two accounts and two providers on the real state machine: up to two roots and a few deeds, from genesis and from a busy final root.
+A deed is a payment, a top-up, a withdrawal request or one of 66 lies. The hub dies in every state, and the game is played to the last refund, with its friends always first.
+Two deeds are 34,261 states, and run with the tests. Three are 834,453, run once, in 445 s. Neither broke a promise.
+
+It can fail. Leaving out any one of the five things that honest parties do gives a counterexample, and a test keeps that so. We also planted five bugs in the rules:
+ignoring the frozen leaf, paying past a remainder, not holding finality for a demand, paying out before the window closed, and accepting a newer receipt against an older root.
+**The model missed the last,** because parties tried their charges only when a root was new, before any newer receipt existed. It now tries again at the end, and catches all five.
+
+It does not cover the queue, honest parties who act at the last moment, listings of several pages, or building proofs from answers. Table tests do.
