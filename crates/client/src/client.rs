@@ -3,6 +3,7 @@
 use std::{collections::BTreeMap, fs, io, path::Path, sync::Arc};
 
 use futures_util::future::join_all;
+use meterline_archive::{self as archive, Archive, Store};
 use meterline_host::{Net, Os, System, Tls};
 use meterline_protocol::{
     Epoch, Height, HubId, Root,
@@ -21,17 +22,22 @@ pub struct Client {
     net: Arc<dyn Net>,
     pub(crate) system: Arc<dyn System>,
     ledger: Arc<dyn Ledger>,
+    store: Result<Arc<dyn Store>, archive::Error>,
     routes: Arc<Mutex<BTreeMap<HubId, Arc<Route>>>>,
 }
 
 impl Network {
-    /// Reads a `network.toml`.
+    /// Reads a `network.toml`. An archive's folder is relative to it.
     pub fn read(path: impl AsRef<Path>) -> io::Result<Self> {
         let read = || {
-            let network: Self =
+            let mut network: Self =
                 toml::from_str(&fs::read_to_string(&path)?).map_err(io::Error::other)?;
             if network.addresses.is_empty() {
                 return Err(io::Error::other("`addresses` is empty: list the ledger's replicas"));
+            }
+            if let Some(folder) = network.archive.as_mut().filter(|at| !at.contains("://")) {
+                let beside = std::path::absolute(&path)?.with_file_name("").join(&folder);
+                *folder = beside.to_string_lossy().into();
             }
             Ok(network)
         };
@@ -46,12 +52,25 @@ impl Client {
     /// Connects in the background, on the calling Tokio runtime.
     pub fn connect(network: &Network) -> Self {
         let (net, system) = (Arc::new(Tls::default()), Arc::new(Os));
-        Self::new(net.clone(), system.clone(), Arc::new(Remote::connect(net, system, network)))
+        let ledger = Arc::new(Remote::connect(net.clone(), system.clone(), network));
+        let location = network.archive.as_deref().ok_or(archive::Error::Unknown);
+        let store = location.and_then(|location| Ok(archive::open(location)?));
+        Self { store, ..Self::new(net, system, ledger) }
     }
 
     /// For another ledger, or a simulated network.
     pub fn new(net: Arc<dyn Net>, system: Arc<dyn System>, ledger: Arc<dyn Ledger>) -> Self {
-        Self { net, system, ledger, routes: Arc::default() }
+        Self { net, system, ledger, store: Err(archive::Error::Unknown), routes: Arc::default() }
+    }
+
+    /// Reads hubs' leaves from `store`, whatever the network file says.
+    pub fn with_archive(self, store: Arc<dyn Store>) -> Self {
+        Self { store: Ok(store), ..self }
+    }
+
+    /// The hub's leaves, which are there whether or not the hub is.
+    pub fn archive(&self, hub: HubId) -> Result<Archive, archive::Error> {
+        Ok(Archive::new(self.store.clone()?, self.ledger.id(), hub))
     }
 
     pub fn ledger(&self) -> &Arc<dyn Ledger> {

@@ -8,6 +8,8 @@ use crate::{Trouble, ledger};
 pub enum Error {
     #[error(transparent)]
     Ledger(#[from] ledger::Error),
+    #[error(transparent)]
+    Archive(#[from] meterline_archive::Error),
     #[error("hub {hub}: {trouble}")]
     Hub { hub: HubId, trouble: Trouble },
     #[error("the ledger knows no hub {0}: list the hubs to find its id")]

@@ -49,6 +49,7 @@ pub use courier::{Outcome, Reason};
 pub use error::Error;
 pub use inquirer::Inquirer;
 pub use ledger::{Ledger, Network};
+pub use meterline_archive as archive;
 pub use meterline_host::keyfile;
 pub use meterline_protocol as protocol;
 pub use payer::{Keys, Payer};

@@ -50,9 +50,10 @@ impl Plan {
         let write = async {
             let founding = self.with_keys(|_| keyfile::generate())?;
             let (network, genesis) = (founding.network.clone(), &founding.genesis);
-            let layout = Layout::new(std::path::absolute(folder)?, network, genesis);
+            let mut layout = Layout::new(std::path::absolute(folder)?, network, genesis);
             ensure!(!layout.network_file().exists(), "it holds one already: choose another folder");
             founding.write(folder, &layout.nodes).await?;
+            layout.network = Network::read(layout.network_file())?;
             Ok(layout)
         };
         write.await.with_context(|| format!("cannot lay out a fleet in {}", folder.display()))
@@ -81,8 +82,8 @@ impl Plan {
             balances: take(&mut self.balances),
             providers: take(&mut self.providers),
         };
-        let addresses = clients(&self.ledger);
-        let network = Network { ledger: genesis.id(), key: ledger_key, addresses };
+        let (addresses, archive) = (clients(&self.ledger), Some(self.archive.clone()));
+        let network = Network { ledger: genesis.id(), key: ledger_key, addresses, archive };
         Ok(Founding { network, genesis, plan: self, crews })
     }
 
@@ -135,9 +136,13 @@ impl Plan {
         let (own, tuning) = match crew.group {
             Group::Ledger => (toml! { genesis_file = GENESIS }, &self.ledger_tuning),
             Group::Hub(HubId(hub)) => {
+                let beside =
+                    !self.archive.contains("://") && Path::new(&self.archive).is_relative();
+                let network = Network { archive: None, ..network.clone() };
                 let own = toml! {
                     hub = (i64::from(hub))
                     epoch_ms = (i64::try_from(self.epoch_ms)?)
+                    archive = (format!("{}{}", if beside { "../" } else { "" }, self.archive))
                     network = (Table::try_from(network)?)
                 };
                 (own, &self.hub_tuning)

@@ -26,6 +26,10 @@ pub struct Plan {
     /// What nodes bind to, if not the hosts that others call them by.
     pub listen: Option<IpAddr>,
     pub epoch_ms: u64,
+    /// Where hubs keep their leaves (R13): `s3://bucket/prefix`, or a folder that all replicas of a
+    /// hub share. A relative one lies beside the nodes' folders.
+    #[serde(default = "default_archive")]
+    pub archive: String,
     #[serde(default)]
     pub terms: Terms,
     /// Who holds money at genesis, besides the deposits in `hubs`.
@@ -97,6 +101,7 @@ impl Plan {
             hubs: (0..hubs).map(hub).collect::<Result<_>>()?,
             listen: None,
             epoch_ms: 2000,
+            archive: default_archive(),
             terms: Terms::local(),
             balances: Vec::new(),
             providers: Vec::new(),
@@ -104,6 +109,10 @@ impl Plan {
             ledger_tuning: toml::Table::new(),
         })
     }
+}
+
+fn default_archive() -> String {
+    "archive".into()
 }
 
 pub(crate) fn port(address: &str) -> Result<u16> {

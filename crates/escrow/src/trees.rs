@@ -49,10 +49,13 @@ impl PairTrees {
             .collect()
     }
 
-    pub fn prove(shares: &[Self], account: AccountIndex, provider: ProviderId) -> Proof<PairLeaf> {
+    pub fn of(shares: &[Self], provider: ProviderId) -> Option<&Tree<PairLeaf>> {
         let provider = provider.0 as usize;
-        let tree = shares[provider % shares.len()].trees.get(provider / shares.len());
-        tree.unwrap_or(&Tree::new()).prove(account.0)
+        shares[provider % shares.len()].trees.get(provider / shares.len())
+    }
+
+    pub fn prove(shares: &[Self], account: AccountIndex, provider: ProviderId) -> Proof<PairLeaf> {
+        Self::of(shares, provider).unwrap_or(&Tree::new()).prove(account.0)
     }
 }
 

@@ -22,6 +22,9 @@ pub struct Config {
     pub replica_key_file: PathBuf,
     /// How long an epoch lasts, if the root before it has reached a block by then.
     pub epoch_ms: u64,
+    /// Where it stores each root's leaves (R13): a folder, or `s3://bucket/prefix`. It must be the
+    /// same for all replicas, and outlive them all.
+    pub archive: String,
     pub replica: meterline_replica::Config,
     pub network: Network,
     /// The leader's apply to all.
@@ -44,6 +47,10 @@ pub struct Tuning {
     pub connections_per_party: usize,
     /// Of those who speak for nobody, and again of those who have not said yet.
     pub anonymous_connections: usize,
+    /// How fast pairs are archived. A burst could hold up the log, on a disk or a link.
+    pub archive_bytes_per_s: u64,
+    /// Every pair is archived once in so many epochs, which bounds how far back a reader walks.
+    pub archive_all_every: u32,
 }
 
 impl Default for Tuning {
@@ -54,6 +61,8 @@ impl Default for Tuning {
             connections: 17_000,
             connections_per_party: 256,
             anonymous_connections: 1024,
+            archive_bytes_per_s: 64 << 20,
+            archive_all_every: 64,
         }
     }
 }
@@ -80,6 +89,9 @@ impl Config {
                 !self.network.addresses.is_empty(),
                 "`network.addresses` must list the ledger's replicas",
             ),
+            (!self.archive.is_empty(), "`archive` must be a folder, or s3://bucket/prefix"),
+            (tuning.archive_bytes_per_s > 0, "`tuning.archive_bytes_per_s` must be above 0"),
+            (tuning.archive_all_every > 0, "`tuning.archive_all_every` must be above 0"),
             (threads(tuning.intake_threads), "`tuning.intake_threads` must be from 1 to 256"),
             (threads(tuning.sealer_threads), "`tuning.sealer_threads` must be from 1 to 256"),
             (

@@ -6,29 +6,36 @@
 //!                sign receipts)                     '--seal--> sealer --> trees, proofs
 //!                                                                 |
 //!  ledger <---> steward: follows blocks, calls seals, posts roots <'
+//!               |- archivist: stores a root's leaves first
+//!               '- answers: meets demands, from the archive
 //! ```
 
+mod answers;
+mod archivist;
 mod config;
 mod directory;
 mod door;
 mod intake;
 mod machine;
 mod queries;
+mod recall;
 mod sealer;
 mod steward;
 
 use std::{io, sync::Arc, time::Duration};
 
+use meterline_archive::{Archive, Store};
 use meterline_client::ledger::Remote;
 use meterline_host::{Host, Priority};
 use meterline_protocol::{Epoch, SecretKey};
 use meterline_replica::Replica;
-use tokio::sync::watch;
+use tokio::sync::{oneshot, watch};
 
 pub use self::config::{Config, Keys, Tuning};
 use self::{
     door::Door,
     machine::{Machine, View},
+    recall::Recall,
     sealer::Roots,
 };
 
@@ -55,6 +62,8 @@ struct Hub {
     replica: Replica<Machine>,
     view: Arc<View>,
     roots: Roots,
+    archive: Archive,
+    recall: Recall,
     door: Door,
     phase: watch::Sender<Phase>,
 }
@@ -74,14 +83,17 @@ pub async fn run(
     shutdown: impl Future<Output = ()>,
 ) -> Result<(), Error> {
     let keys = Keys::read(&config)?;
-    run_with_keys(host, config, keys, shutdown).await
+    config.check().map_err(Error::Config)?;
+    let store = meterline_archive::open(&config.archive)?;
+    run_with(host, config, keys, store, shutdown).await
 }
 
-/// As [`run`], for those who keep keys elsewhere than in files.
-pub async fn run_with_keys(
+/// As [`run`], for those who bring their own keys and archive.
+pub async fn run_with(
     host: Host,
     config: Config,
     keys: Keys,
+    store: Arc<dyn Store>,
     shutdown: impl Future<Output = ()>,
 ) -> Result<(), Error> {
     config.check().map_err(Error::Config)?;
@@ -90,7 +102,10 @@ pub async fn run_with_keys(
     let replica =
         Replica::start(host.clone(), config.replica.clone(), keys.replica, machine).await?;
     let ledger = Remote::connect(host.net.clone(), host.system.clone(), &config.network);
+    let (recall, recalls) = Recall::new();
     let hub = Arc::new(Hub {
+        archive: Archive::new(store, config.network.ledger, config.hub),
+        recall,
         roots: Roots::new(config.tuning.sealer_threads(&host)),
         door: Door::new(&config.tuning),
         phase: watch::Sender::new(Phase::Away),
@@ -101,6 +116,7 @@ pub async fn run_with_keys(
         view,
     });
     hub.spawn("sealer", Priority::Background, sealer::run(hub.clone(), seals));
+    hub.spawn("recall", Priority::Background, recall::run(hub.clone(), recalls));
     let view = hub.view.clone();
     hub.spawn("keys", Priority::Background, async move {
         directory::prepare_ahead(&view.directory, view.head.subscribe()).await;
@@ -134,6 +150,23 @@ impl Hub {
                 () = job => {}
             }
         });
+    }
+
+    /// Does `job` on a background thread, for as long as the caller waits for it.
+    async fn aside<T: Send + 'static>(
+        &self,
+        name: &str,
+        job: impl Future<Output = T> + Send + 'static,
+    ) -> T {
+        let (mut done, result) = oneshot::channel();
+        self.host.spawn(name, Priority::Background, async move {
+            tokio::select! {
+                biased;
+                () = done.closed() => {}
+                value = job => drop(done.send(value)),
+            }
+        });
+        result.await.expect("the thread runs to its end")
     }
 
     /// Whether a receipt may leave at this instant (R14).

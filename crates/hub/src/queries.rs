@@ -8,7 +8,7 @@ use meterline_protocol::{
 };
 use meterline_verify::Verifier;
 
-use crate::{Hub, Phase};
+use crate::{Hub, Phase, recall};
 
 fn may_ask(party: Party, query: Query) -> bool {
     match query {
@@ -25,7 +25,7 @@ pub async fn answer(hub: &Hub, party: Party, query: Query) -> Result<Finding, De
     if !may_ask(party, query) {
         return Err(Denied::NotYours);
     }
-    let trees = |epoch| hub.roots.get(epoch).ok_or(Denied::NotHeld);
+    let trees = |epoch| recall::root(hub, epoch);
     Ok(match query {
         Query::Status => Finding::Status(status(hub)),
         Query::Balance { account } => {
@@ -34,10 +34,10 @@ pub async fn answer(hub: &Hub, party: Party, query: Query) -> Result<Finding, De
         }
         Query::Pair { account, provider } => pair(hub, account, provider).await?,
         Query::AccountProof { epoch, account } => {
-            Finding::AccountProof(trees(epoch)?.trees.accounts.prove(account.0))
+            Finding::AccountProof(trees(epoch).await?.trees.accounts.prove(account.0))
         }
         Query::ProviderProof { epoch, provider } => {
-            Finding::ProviderProof(trees(epoch)?.trees.providers.prove(provider.0))
+            Finding::ProviderProof(trees(epoch).await?.trees.providers.prove(provider.0))
         }
         Query::PairProof { account, provider } => Finding::PairProof(Box::new(
             hub.roots.prove_pair(account, provider).ok_or(Denied::Again)?,

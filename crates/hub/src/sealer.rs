@@ -2,11 +2,16 @@
 //!
 //! Every replica does this, so a new leader has nothing to rebuild and any replica serves proofs.
 
-use std::{collections::VecDeque, sync::Arc};
+use std::{
+    collections::VecDeque,
+    sync::{Arc, atomic::Ordering::Relaxed},
+};
 
 use meterline_escrow::{PairTrees, PublicTrees, Sealed};
 use meterline_host::Priority;
-use meterline_protocol::{AccountIndex, Epoch, PairProof, ProviderId, ProviderLeaf, Root};
+use meterline_protocol::{
+    AccountIndex, Epoch, PairLeaf, PairProof, ProviderId, ProviderLeaf, Root, archive::PairRow,
+};
 use parking_lot::Mutex;
 use tokio::sync::{RwLock, mpsc, oneshot, watch};
 
@@ -39,12 +44,15 @@ pub struct Roots {
     recent: Mutex<VecDeque<Arc<Computed>>>,
     /// Too large to keep for any root but the newest, which changes only under the write lock.
     pairs: RwLock<Vec<PairTrees>>,
+    /// What the newest seal changed, for the archive. Not kept if that is most pairs.
+    changes: Mutex<Option<Arc<Sealed>>>,
 }
 
 impl Roots {
     pub fn new(threads: usize) -> Self {
         let pairs = RwLock::new(PairTrees::shares(threads as u32));
-        Self { newest: watch::Sender::new(None), recent: Mutex::default(), pairs }
+        let (recent, changes) = Default::default();
+        Self { newest: watch::Sender::new(None), recent, pairs, changes }
     }
 
     pub fn get(&self, epoch: Epoch) -> Option<Arc<Computed>> {
@@ -61,6 +69,22 @@ impl Roots {
         let newest = self.newest.borrow().clone()?;
         let pair = PairTrees::prove(&pairs, account, provider);
         Some((newest.root, PairProof { provider: newest.trees.providers.prove(provider.0), pair }))
+    }
+
+    pub fn changes(&self, epoch: Epoch) -> Option<Arc<Sealed>> {
+        self.changes.lock().clone().filter(|sealed| sealed.seal.epoch == epoch)
+    }
+
+    /// A provider's pairs, if the root of `epoch` is still the newest.
+    pub async fn pairs_of(&self, epoch: Epoch, provider: ProviderId) -> Option<Vec<PairRow>> {
+        let pairs = self.pairs.read().await;
+        self.newest.borrow().as_ref().filter(|newest| newest.root.epoch == epoch)?;
+        let row = |(account, leaf): (u32, &PairLeaf)| PairRow {
+            provider,
+            account: AccountIndex(account),
+            total: leaf.total,
+        };
+        Some(PairTrees::of(&pairs, provider)?.iter().map(row).collect())
     }
 
     fn keep(&self, computed: Computed, claimable: Epoch) {
@@ -92,6 +116,8 @@ pub async fn run(hub: Arc<Hub>, mut seals: mpsc::Receiver<Work>) {
         let root = trees.seal(hub.config.network.ledger, hub.config.hub, &sealed, providers);
         tracing::debug!(epoch = %root.epoch, id = %root.id(), "computed a root");
         let computed = Computed { root, trees: trees.clone(), at_ms: hub.host.system.unix_ms() };
+        let few = (sealed.pairs.iter().count() as u64) < hub.view.pairs.load(Relaxed) / 2;
+        let _older = std::mem::replace(&mut *hub.roots.changes.lock(), few.then_some(sealed));
         let claimable = hub.view.head.borrow().epochs.claimable;
         hub.roots.keep(computed, claimable);
     }

@@ -4,14 +4,14 @@
 //! machine and the ledger ignore repeats, so a change of leader needs no hand-over: the old one
 //! drops its duties wherever they stand, and the new one starts them afresh.
 
-use std::{convert::Infallible, time::Duration};
+use std::{convert::Infallible, sync::Arc, time::Duration};
 
 use meterline_client::ledger::Ledger;
 use meterline_escrow::{Command, Head, Terms};
 use meterline_protocol::{Epoch, encode, ledger::Action};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
-use crate::{Error, Hub};
+use crate::{Error, Hub, answers, archivist};
 
 /// Between a try that did not work and the next.
 const PAUSE: Duration = Duration::from_millis(250);
@@ -19,7 +19,7 @@ const PAUSE: Duration = Duration::from_millis(250);
 const POST_PATIENCE: Duration = Duration::from_secs(10);
 
 /// Returns only if the replica must stop.
-pub async fn run(hub: &Hub, ledger: &dyn Ledger) -> Error {
+pub async fn run(hub: &Arc<Hub>, ledger: &dyn Ledger) -> Error {
     tokio::select! {
         biased;
         error = attest(hub) => error,
@@ -59,7 +59,7 @@ async fn attest(hub: &Hub) -> Error {
     }
 }
 
-async fn lead(hub: &Hub, ledger: &dyn Ledger) -> Error {
+async fn lead(hub: &Arc<Hub>, ledger: &dyn Ledger) -> Error {
     let mut status = hub.replica.status();
     loop {
         // Until it serves, a new leader may still be applying old seals.
@@ -70,6 +70,7 @@ async fn lead(hub: &Hub, ledger: &dyn Ledger) -> Error {
             biased;
             _ = status.wait_for(|status| !status.leading) => {}
             never = post(hub, ledger) => match never {},
+            never = answers::run(hub, ledger) => match never {},
             never = seal(hub) => match never {},
             error = follow(hub, ledger) => return error,
         }
@@ -138,9 +139,9 @@ async fn seal(hub: &Hub) -> Infallible {
     }
 }
 
-/// Posts each root that a majority has computed.
-async fn post(hub: &Hub, ledger: &dyn Ledger) -> Infallible {
-    let replicas = hub.config.replica.members.len();
+/// Posts each root that a majority has computed, once its leaves are in the archive (R13).
+async fn post(hub: &Arc<Hub>, ledger: &dyn Ledger) -> Infallible {
+    let (replicas, mut archived) = (hub.config.replica.members.len(), Epoch(0));
     loop {
         let unposted = |head: &Head| {
             head.epochs
@@ -149,6 +150,15 @@ async fn post(hub: &Hub, ledger: &dyn Ledger) -> Infallible {
                 .copied()
         };
         let root = when(hub, unposted).await;
+        if archived < root.epoch {
+            match hub.aside("archivist", archivist::store(hub.clone(), root)).await {
+                Ok(()) => archived = root.epoch,
+                Err(error) => {
+                    complain(format!("cannot archive epoch {}: {error}", root.epoch)).await;
+                    continue;
+                }
+            }
+        }
         match ledger.execute(&hub.key, Action::PostRoot(root)).await {
             Ok(_) => {
                 tracing::info!(epoch = %root.epoch, earned = root.providers.sum, "posted a root");
@@ -180,7 +190,7 @@ async fn propose(hub: &Hub, command: Command) {
     }
 }
 
-async fn complain(trouble: impl std::fmt::Display) {
+pub async fn complain(trouble: impl std::fmt::Display) {
     tracing::warn!("settlement lags: {trouble}");
     sleep(PAUSE * 4).await;
 }

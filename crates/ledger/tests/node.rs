@@ -57,7 +57,8 @@ impl Group {
             toml::from_str::<Config>(&text).unwrap()
         };
         let configs = Vec::from_iter((0..size.into()).map(config));
-        let network = Network { ledger: genesis().id(), key: key(99).public(), addresses };
+        let network =
+            Network { ledger: genesis().id(), key: key(99).public(), addresses, archive: None };
         let running = configs.iter().map(|_| None).collect();
         let mut group = Self { network, configs, running, _folder: folder };
         for n in 0..size.into() {

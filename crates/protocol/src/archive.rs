@@ -9,13 +9,11 @@
 //! pairs take a walk back through summaries. Nothing here is trusted: the root on the ledger
 //! vouches for the leaves, and parts are named by their hashes, so two leaders never clash.
 
-use std::collections::BTreeMap;
-
 use borsh::{BorshDeserialize, BorshSerialize};
 use meterline_sumtree::{Leaf, Tree};
 
 use crate::{
-    AccountIndex, AccountLeaf, Amount, Epoch, Hash, HubId, LedgerId, Node, PairLeaf, ProviderId,
+    AccountIndex, AccountLeaf, Amount, Epoch, Hash, HubId, LedgerId, Node, ProviderId,
     ProviderLeaf, Root, encode,
 };
 
@@ -80,10 +78,6 @@ impl Summary {
     ) -> Result<(Tree<AccountLeaf>, Tree<ProviderLeaf>), BadArchive> {
         Ok((rebuild(&self.accounts, root.accounts)?, rebuild(&self.providers, root.providers)?))
     }
-
-    pub fn parts_of(&self, provider: ProviderId) -> impl Iterator<Item = &PartName> {
-        self.parts.iter().filter(move |part| (part.first..=part.last).contains(&provider))
-    }
 }
 
 impl PartName {
@@ -106,92 +100,17 @@ impl PartName {
     }
 }
 
-/// Gathers one provider's pairs, from a root's parts and then from those of each `since` in turn.
-#[derive(Clone, Debug)]
-pub struct Pairs {
-    provider: ProviderId,
-    leaves: BTreeMap<u32, PairLeaf>,
-}
-
-impl Pairs {
-    pub fn of(provider: ProviderId) -> Self {
-        Self { provider, leaves: BTreeMap::new() }
-    }
-
-    /// Adds rows that are no newer than those added before.
-    pub fn add(&mut self, rows: &[PairRow]) {
-        for row in rows.iter().filter(|row| row.provider == self.provider) {
-            self.leaves.entry(row.account.0).or_insert(PairLeaf { total: row.total });
-        }
-    }
-
-    /// The tree under the provider's leaf. The walk back can stop as soon as this succeeds.
-    pub fn tree(&self, leaf: &ProviderLeaf) -> Result<Tree<PairLeaf>, BadArchive> {
-        rebuild(&Vec::from_iter(self.leaves.clone()), leaf.pairs)
-    }
-}
-
 fn decode<T: BorshDeserialize>(magic: [u8; 8], bytes: &[u8]) -> Result<T, BadArchive> {
     let body = bytes.strip_prefix(&magic).ok_or(BadArchive::Damaged)?;
     borsh::from_slice(body).map_err(|_| BadArchive::Damaged)
 }
 
-fn rebuild<L: Leaf>(leaves: &[(u32, L)], top: Node) -> Result<Tree<L>, BadArchive> {
+/// The tree of `leaves`, if its root is `top`.
+pub fn rebuild<L: Leaf>(leaves: &[(u32, L)], top: Node) -> Result<Tree<L>, BadArchive> {
     if Node::root_of(leaves) != Some(top) {
         return Err(BadArchive::WrongLeaves);
     }
     let mut tree = Tree::new();
     tree.update(leaves);
     Ok(tree)
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::{Height, PairProof};
-
-    fn part(rows: &[(u32, u32, u64)]) -> (PartName, Vec<u8>) {
-        let row = |&(provider, account, total)| PairRow {
-            provider: ProviderId(provider),
-            account: AccountIndex(account),
-            total: Amount(total),
-        };
-        PartName::pack(&Vec::from_iter(rows.iter().map(row))).unwrap()
-    }
-
-    #[test]
-    fn a_proof_can_be_built_from_the_archive_alone_and_a_false_archive_is_noticed() {
-        let (older, newer) = (part(&[(1, 0, 5), (1, 4, 2), (2, 0, 9)]), part(&[(1, 0, 7)]));
-        let pairs =
-            [(0, 7), (4, 2)].map(|(index, total)| (index, PairLeaf { total: Amount(total) }));
-        let leaf = ProviderLeaf { pairs: Node::root_of(&pairs).unwrap() };
-        let root = Root {
-            ledger: LedgerId([1; 8]),
-            hub: HubId(3),
-            epoch: Epoch(2),
-            previous: Hash::default(),
-            seen: Height(0),
-            accounts: Node::EMPTY,
-            providers: Node::root_of(&[(1, leaf)]).unwrap(),
-        };
-        let (providers, parts) = (vec![(1, leaf)], vec![newer.0]);
-        let summary = Summary { root, accounts: vec![], providers, since: Epoch(1), parts };
-        assert_eq!(Summary::from_bytes(&summary.to_bytes()).as_ref(), Ok(&summary));
-        assert_eq!([1, 2].map(|id| summary.parts_of(ProviderId(id)).count()), [1, 0]);
-
-        let mut gathered = Pairs::of(ProviderId(1));
-        for (name, bytes) in [&newer, &older] {
-            assert_eq!(gathered.tree(&leaf).err(), Some(BadArchive::WrongLeaves));
-            gathered.add(&name.unpack(bytes).unwrap());
-        }
-        let provider = summary.trees(&root).unwrap().1.prove(1);
-        let proof = PairProof { provider, pair: gathered.tree(&leaf).unwrap().prove(0) };
-        assert_eq!(proof.verify(&root, AccountIndex(0), ProviderId(1)), Ok(Amount(7)));
-
-        assert_eq!(newer.0.unpack(&older.1), Err(BadArchive::Damaged));
-        let endless = Summary { since: root.epoch, ..summary.clone() };
-        assert_eq!(Summary::from_bytes(&endless.to_bytes()), Err(BadArchive::Damaged));
-        let doubled = Summary { providers: vec![(1, leaf); 2], ..summary };
-        assert_eq!(doubled.trees(&root).err(), Some(BadArchive::WrongLeaves));
-    }
 }

@@ -160,6 +160,7 @@ impl Seat {
             replica_key_file,
             replica,
             epoch_ms: scenario.settings.epoch_ms,
+            archive: "simulated".into(),
             network: scenario.network(),
             limits: Default::default(),
             tuning: Default::default(),
@@ -169,6 +170,6 @@ impl Seat {
             hub: scenario.hub_keys[usize::from(hub.0)].clone(),
             replica: key,
         };
-        Ok(meterline_hub::run_with_keys(host, config, keys, shutdown).await?)
+        Ok(meterline_hub::run_with(host, config, keys, scenario.archive.clone(), shutdown).await?)
     }
 }

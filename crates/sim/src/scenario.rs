@@ -1,5 +1,8 @@
 //! What a seed decides before the run begins: the fleet, its settings and its customers.
 
+use std::sync::Arc;
+
+use meterline_archive::Memory;
 use meterline_client::Network;
 use meterline_protocol::{
     AccountId, AccountIndex, Amount, HubId, LedgerId, SecretKey,
@@ -122,6 +125,7 @@ pub struct Scenario {
     pub hub_keys: Vec<SecretKey>,
     pub providers: Vec<SecretKey>,
     pub payers: Vec<Payer>,
+    pub archive: Arc<Memory>,
 }
 
 impl Scenario {
@@ -160,12 +164,13 @@ impl Scenario {
             hub_keys,
             providers,
             payers,
+            archive: Arc::default(),
         }
     }
 
     pub fn network(&self) -> Network {
         let addresses = self.settings.client_addresses(Group::Ledger);
-        Network { ledger: self.ledger, key: self.ledger_key.public(), addresses }
+        Network { ledger: self.ledger, key: self.ledger_key.public(), addresses, archive: None }
     }
 }
 

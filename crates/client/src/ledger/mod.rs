@@ -27,6 +27,9 @@ pub struct Network {
     pub key: PublicKey,
     /// Where its replicas take clients: `host:port`.
     pub addresses: Vec<String>,
+    /// Where its hubs keep their leaves (R13): a folder, or `s3://bucket/prefix`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub archive: Option<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

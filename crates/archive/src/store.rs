@@ -1,0 +1,92 @@
+//! Where an archive's objects are kept.
+
+use std::{collections::BTreeMap, io, path::Path, sync::Arc};
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use object_store::{
+    ObjectStore, ObjectStoreExt,
+    aws::{AmazonS3Builder, AmazonS3ConfigKey},
+    client::ClientConfigKey,
+    local::LocalFileSystem,
+    prefix::PrefixStore,
+};
+use parking_lot::Mutex;
+
+/// A summary of thirty million accounts. Whoever writes the archive may be lying.
+const MAX_OBJECT: u64 = 1 << 30;
+
+#[async_trait]
+pub trait Store: Send + Sync {
+    /// `None` if there is no such object.
+    async fn get(&self, path: &str) -> io::Result<Option<Bytes>>;
+    /// Replaces the object in one step. Once this returns, it is durable.
+    async fn put(&self, path: &str, bytes: Bytes) -> io::Result<()>;
+}
+
+/// Opens a folder, or `s3://bucket/prefix`, without touching it yet. S3's endpoint, region and
+/// credentials come from the usual `AWS_*` variables, so that no file holds a secret.
+pub fn open(location: &str) -> io::Result<Arc<dyn Store>> {
+    let store: Box<dyn ObjectStore> = match location.split_once("://") {
+        None => {
+            let folder = object_store::path::Path::from_absolute_path(resolve(location.as_ref())?);
+            let disk = LocalFileSystem::new().with_fsync(true);
+            Box::new(PrefixStore::new(disk, folder.map_err(io::Error::other)?))
+        }
+        Some(("s3", rest)) => {
+            let (bucket, prefix) = rest.split_once('/').unwrap_or((rest, ""));
+            // A kept connection would die with the thread that opened it, under another's feet.
+            let kept = AmazonS3ConfigKey::Client(ClientConfigKey::PoolMaxIdlePerHost);
+            let s3 = AmazonS3Builder::from_env().with_bucket_name(bucket).with_config(kept, "0");
+            Box::new(PrefixStore::new(s3.build()?, prefix))
+        }
+        Some(_) => {
+            let rule = format!("the archive {location} must be a folder, or s3://bucket/prefix");
+            return Err(io::Error::new(io::ErrorKind::InvalidInput, rule));
+        }
+    };
+    Ok(Arc::new(Objects(store)))
+}
+
+/// The real path of a folder that need not exist yet.
+fn resolve(folder: &Path) -> io::Result<std::path::PathBuf> {
+    let folder = std::path::absolute(folder)?;
+    match (folder.canonicalize(), folder.parent().zip(folder.file_name())) {
+        (Err(_), Some((parent, name))) => Ok(resolve(parent)?.join(name)),
+        (found, _) => found,
+    }
+}
+
+struct Objects(Box<dyn ObjectStore>);
+
+#[async_trait]
+impl Store for Objects {
+    async fn get(&self, path: &str) -> io::Result<Option<Bytes>> {
+        match self.0.get(&path.into()).await {
+            Ok(found) if found.meta.size > MAX_OBJECT => Err(io::ErrorKind::FileTooLarge.into()),
+            Ok(found) => Ok(Some(found.bytes().await?)),
+            Err(object_store::Error::NotFound { .. }) => Ok(None),
+            Err(error) => Err(error.into()),
+        }
+    }
+
+    async fn put(&self, path: &str, bytes: Bytes) -> io::Result<()> {
+        Ok(self.0.put(&path.into(), bytes.into()).await.map(drop)?)
+    }
+}
+
+/// A store for tests and the simulation.
+#[derive(Default)]
+pub struct Memory(Mutex<BTreeMap<String, Bytes>>);
+
+#[async_trait]
+impl Store for Memory {
+    async fn get(&self, path: &str) -> io::Result<Option<Bytes>> {
+        Ok(self.0.lock().get(path).cloned())
+    }
+
+    async fn put(&self, path: &str, bytes: Bytes) -> io::Result<()> {
+        self.0.lock().insert(path.into(), bytes);
+        Ok(())
+    }
+}
