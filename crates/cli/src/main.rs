@@ -18,7 +18,7 @@ use meterline_host::Host;
 use tokio::runtime::Builder;
 
 use crate::{
-    commands::{keys, payer, provider, statement, status, verify},
+    commands::{audit, keys, payer, provider, statement, status, verify},
     report::Report,
 };
 
@@ -80,6 +80,8 @@ enum Command {
     Statement(Reported<statement::Args>),
     /// Check a receipt or a proof, offline
     Verify(Reported<verify::Args>),
+    /// Check every root that hubs post, and freeze a hub that lies or falls silent
+    Audit(audit::Args),
     /// Show the ledger, the hubs and their replicas, or what one key holds
     Status(Reported<status::Args>),
     /// Found or run one replica of a hub
@@ -145,6 +147,7 @@ async fn run(Cli { network, command }: Cli) -> Result<ExitCode> {
         Command::Facilitator(args) => args.run(network.client()?).await.map(done),
         Command::Statement(it) => it.run(async |args| args.run(&network.client()?).await).await,
         Command::Verify(it) => it.run(async |args| args.run()).await,
+        Command::Audit(args) => args.run(&network.client()?).await.map(done),
         Command::Status(it) => it.run(async |args| args.run(&network.read()?).await).await,
         Command::Hub(command) => command.hub(Host::os).await.map(done),
         Command::Ledger(command) => command.ledger(Host::os).await.map(done),

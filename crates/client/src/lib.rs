@@ -3,6 +3,7 @@
 //! A [`Payer`] locks a deposit and signs vouchers against it. A [`Provider`] turns each voucher
 //! into a receipt before it serves, and claims its earnings whenever it likes. Both find their
 //! hubs on the ledger, follow failovers, and believe nothing that they have not verified.
+//! An [`Auditor`] checks what a hub posts, and has it frozen if it lies or dies.
 //!
 //! ```no_run
 //! use meterline_client::{Client, Network, Outcome, Payer, Provider, keyfile};
@@ -32,6 +33,7 @@
 //! Beneath them are the [`link`] that carries vouchers to one hub, the [`Inquirer`] that asks it
 //! questions, and the [`Ledger`] interface.
 
+mod auditor;
 mod client;
 mod courier;
 mod error;
@@ -44,6 +46,7 @@ mod provider;
 mod route;
 mod trouble;
 
+pub use auditor::{Auditor, Sighting};
 pub use client::Client;
 pub use courier::{Outcome, Reason};
 pub use error::Error;

@@ -24,6 +24,7 @@ pub struct Config {
     pub epoch_ms: u64,
     /// Where it stores each root's leaves (R13): a folder, or `s3://bucket/prefix`. It must be the
     /// same for all replicas, and outlive them all.
+    #[serde(default = "default_archive")]
     pub archive: String,
     pub replica: meterline_replica::Config,
     pub network: Network,
@@ -32,6 +33,11 @@ pub struct Config {
     pub limits: Limits,
     #[serde(default)]
     pub tuning: Tuning,
+}
+
+/// Replicas whose folders lie side by side share it.
+fn default_archive() -> String {
+    "../archive".into()
 }
 
 /// Settings that change speed and memory, and never a verdict.

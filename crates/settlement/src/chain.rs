@@ -113,6 +113,7 @@ impl Chain {
             Query::Answer { demand, page } => {
                 Finding::Answer(book.answer(demand, page).cloned().map(Box::new))
             }
+            Query::Told { hub, seen, from } => Finding::Told(book.told(hub, seen, from)),
             Query::Recovered { hub, provider } => Finding::Recovered(book.recovered(hub, provider)),
         }
     }

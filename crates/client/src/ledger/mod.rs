@@ -6,11 +6,12 @@ mod session;
 
 use async_trait::async_trait;
 use meterline_protocol::{
-    AccountId, Amount, Epoch, Height, HubId, LedgerId, ProviderId, PublicKey, SecretKey,
+    AccountId, AccountIndex, Amount, Epoch, Height, HubId, LedgerId, ProviderId, PublicKey,
+    SecretKey,
     feed::{Cursor, Page},
     ledger::{
         AccountInfo, Action, Answer, Block, Demand, DemandInfo, Effect, Executed, Failure, Freeze,
-        HubInfo, PostedRoot, ProviderInfo, Recovered, Rejection, Status, Transaction,
+        HubInfo, PostedRoot, ProviderInfo, Recovered, Rejection, Status, Told, Transaction,
         wire::Goodbye,
     },
 };
@@ -94,6 +95,9 @@ pub trait Ledger: Send + Sync {
     async fn answer(&self, demand: Demand, page: u32) -> Result<Option<Answer>, Error>;
     /// What a provider got from a frozen hub, besides its claims.
     async fn recovered(&self, hub: HubId, provider: ProviderId) -> Result<Recovered, Error>;
+    /// What the leaves of a root that has `seen` that block must show, for some accounts from
+    /// `from` on. Empty past the last.
+    async fn told(&self, hub: HubId, seen: Height, from: AccountIndex) -> Result<Vec<Told>, Error>;
     /// The terms, the queue and who leads.
     async fn status(&self) -> Result<Status, Error>;
 }

@@ -5,12 +5,13 @@ use std::{sync::Arc, time::Duration};
 use async_trait::async_trait;
 use meterline_host::{Net, System};
 use meterline_protocol::{
-    AccountId, Amount, Epoch, Height, HubId, LedgerId, ProviderId, PublicKey, SecretKey, encode,
+    AccountId, AccountIndex, Amount, Epoch, Height, HubId, LedgerId, ProviderId, PublicKey,
+    SecretKey, encode,
     feed::{Cursor, Page},
     ledger::{
         AccountInfo, Action, Answer, Block, Demand, DemandInfo, Executed, Freeze, HubInfo,
         MAX_LIFETIME, MAX_TRANSACTION, PostedRoot, ProviderInfo, Recovered, Rejection, Status,
-        Transaction,
+        Told, Transaction,
         wire::{Admitted, Finding, MAX_UNANSWERED, Query, Reply, Request},
     },
 };
@@ -231,6 +232,10 @@ impl Ledger for Remote {
 
     async fn recovered(&self, hub: HubId, provider: ProviderId) -> Result<Recovered, Error> {
         Ok(find!(self, Query::Recovered { hub, provider }, Recovered))
+    }
+
+    async fn told(&self, hub: HubId, seen: Height, from: AccountIndex) -> Result<Vec<Told>, Error> {
+        Ok(find!(self, Query::Told { hub, seen, from }, Told))
     }
 
     async fn status(&self) -> Result<Status, Error> {

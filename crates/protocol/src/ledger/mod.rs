@@ -8,6 +8,7 @@ mod freeze;
 mod genesis;
 mod outcome;
 mod terms;
+mod told;
 mod transaction;
 mod view;
 pub mod wire;
@@ -20,6 +21,7 @@ pub use freeze::{Cause, Evidence, Freeze, PresentedRow, Recovered};
 pub use genesis::{BadGenesis, Genesis, GenesisAccount, GenesisHub};
 pub use outcome::{BadRow, Effect, Executed, Failure, Outcome, Rejection};
 pub use terms::{BadTerms, Terms};
+pub use told::Told;
 pub use transaction::{Action, Body, ClaimRow, Transaction, TransactionId};
 pub use view::{AccountInfo, HubInfo, PostedRoot, ProviderInfo, Queued, Status};
 

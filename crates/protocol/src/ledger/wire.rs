@@ -8,10 +8,10 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::{
     AccountInfo, Answer, Demand, DemandInfo, Entry, Executed, Freeze, Header, HubInfo, PostedRoot,
-    ProviderInfo, Recovered, Rejection, Status, TransactionId,
+    ProviderInfo, Recovered, Rejection, Status, Told, TransactionId,
 };
 use crate::{
-    AccountId, Amount, Epoch, Height, HubId, LedgerId, ProviderId, PublicKey,
+    AccountId, AccountIndex, Amount, Epoch, Height, HubId, LedgerId, ProviderId, PublicKey,
     feed::{Cursor, Page},
 };
 
@@ -138,6 +138,11 @@ pub enum Query {
         hub: HubId,
         provider: ProviderId,
     },
+    Told {
+        hub: HubId,
+        seen: Height,
+        from: AccountIndex,
+    },
 }
 
 /// `None` means that the ledger has no such thing.
@@ -158,4 +163,5 @@ pub enum Finding {
     Demand(Option<DemandInfo>),
     Answer(Option<Box<Answer>>),
     Recovered(Recovered),
+    Told(Vec<Told>),
 }

@@ -2,45 +2,13 @@
 //!
 //! None can be met by a hub that is honest and up (R15). A lie counts even in a final root.
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use meterline_protocol::{
-    AccountId, AccountLeaf, Amount, Epoch, Height, HubId,
-    ledger::{BadRow, Cause, Failure, Outcome},
+    AccountId, AccountIndex, Epoch, Height, HubId,
+    ledger::{BadRow, Cause, Failure, Outcome, Told, wire::MAX_ENTRIES},
 };
 
 use super::Book;
 use crate::check::{Charge, Shown, Side};
-
-/// What the ledger has told a hub about one account, and so what its leaf must show.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub(super) struct Told {
-    pub deposited: Amount,
-    /// The sum of its withdrawal requests, as far as that fits.
-    requested: Amount,
-    /// A hub releases less than was asked only if that uses up the deposit. If it ever did,
-    /// `spent + released` is at least this: the deposit then, and each request since.
-    floor: Amount,
-}
-
-impl Told {
-    pub fn request(&mut self, amount: Amount) {
-        let raised = |total: Amount| total.checked_add(amount).unwrap_or(Amount::MAX);
-        let before = if self.requested == Amount::ZERO { Amount::MAX } else { self.floor };
-        self.floor = raised(before).min(self.deposited);
-        self.requested = raised(self.requested);
-    }
-
-    fn fault_in(self, leaf: AccountLeaf) -> Option<Cause> {
-        if leaf.deposited != self.deposited {
-            return Some(Cause::Misstated);
-        }
-        match leaf.spent.checked_add(leaf.released).filter(|used| *used <= leaf.deposited) {
-            None => Some(Cause::Overdrawn),
-            Some(used) => (leaf.released < self.requested && used < self.floor)
-                .then_some(Cause::IgnoredWithdrawal),
-        }
-    }
-}
 
 impl Book {
     /// Changes what an account's hub is told, and remembers what it was before this block.
@@ -59,6 +27,13 @@ impl Book {
             Some(((of, _), told)) if *of == account => *told,
             _ => self.accounts.get(&account).map(|account| account.told).unwrap_or_default(),
         }
+    }
+
+    /// The same for the hub's accounts from `from` on, as many as fit a reply.
+    pub fn told(&self, hub: HubId, seen: Height, from: AccountIndex) -> Vec<Told> {
+        let last = AccountId { hub, index: AccountIndex(u32::MAX) };
+        let accounts = self.accounts.range(AccountId { hub, index: from }..=last);
+        accounts.take(MAX_ENTRIES).map(|(id, _)| self.told_by(*id, seen)).collect()
     }
 
     pub(super) fn freeze_silent(&mut self, id: HubId) -> Outcome {

@@ -18,11 +18,10 @@ use imbl::OrdMap;
 use meterline_protocol::{
     AccountId, Amount, Epoch, Height, HubId, LedgerId, ProviderId, PublicKey,
     feed::Event,
-    ledger::{Cause, Effect, Failure, Outcome, PostedRoot, Terms},
+    ledger::{Cause, Effect, Failure, Outcome, PostedRoot, Terms, Told},
 };
 
 use self::{
-    challenges::Told,
     demands::Demands,
     exits::{Exits, Frozen},
 };

@@ -1,0 +1,58 @@
+//! The two ways to a root's leaves: the archive, and failing that a demand.
+
+use meterline_archive::{self as archive, Archive};
+use meterline_protocol::{
+    Epoch, Height,
+    ledger::{Action, Answer, BLOCK_INTERVAL, Demand, Failure, Subject},
+};
+use tokio::time::timeout;
+
+use super::Auditor;
+use crate::{Error, ledger};
+
+impl Auditor {
+    /// `None` if the archive fails, or takes so long that it might get too late to demand.
+    pub(super) async fn try_archive<T, F>(
+        &self,
+        read: impl FnOnce(Archive) -> F,
+    ) -> Result<Option<T>, Error>
+    where
+        F: Future<Output = Result<T, archive::Error>>,
+    {
+        let window = BLOCK_INTERVAL * self.client.ledger().status().await?.terms.finality;
+        let read = async { read(self.client.archive(self.hub)?).await };
+        let late = |_| Err(archive::Error::Store("it is too slow".into()));
+        let found = timeout(window / 4, read).await.unwrap_or_else(late);
+        Ok(found.inspect_err(|error| tracing::warn!(hub = %self.hub, "{error}")).ok())
+    }
+
+    /// Waits for the whole answer, which the ledger has checked, and returns its first page.
+    /// Fails with [`Error::Frozen`] if the hub does not give it.
+    pub(super) async fn demand(
+        &self,
+        epoch: Epoch,
+        subject: Subject,
+        pages: u32,
+    ) -> Result<Answer, Error> {
+        let (ledger, demand) = (self.client.ledger(), Demand { hub: self.hub, epoch, subject });
+        let (mut height, mut failure) = (Height(0), None);
+        if ledger.demand(demand).await?.is_none() {
+            // It may fail because another has just made it, whose answer is as good.
+            failure =
+                ledger.submit(&self.key, Action::Demand { demand, pages }).await?.outcome.err();
+        }
+        loop {
+            height = Height(ledger.reach(height).await?.0 + 1);
+            let info = ledger.demand(demand).await?;
+            if info.is_some_and(|info| info.closed.is_some()) {
+                return Ok(ledger.answer(demand, 0).await?.ok_or(ledger::Error::Nonsense)?);
+            }
+            if ledger.freeze(self.hub).await?.is_some() {
+                return Err(Error::Frozen(self.hub));
+            }
+            if info.is_none() {
+                return Err(ledger::Error::Failed(failure.unwrap_or(Failure::NoDemand)).into());
+            }
+        }
+    }
+}
