@@ -85,6 +85,11 @@ impl Archive {
         Ok(self.store.put(&path, summary.to_bytes().into()).await?)
     }
 
+    /// Whether the store answers at all.
+    pub async fn reach(&self) -> Result<(), Error> {
+        Ok(self.store.get(&Summary::path(self.ledger, self.hub, Epoch(0))).await.map(drop)?)
+    }
+
     /// What the hub says of an epoch, unchecked.
     pub async fn summary(&self, epoch: Epoch) -> Result<Summary, Error> {
         let bytes = self.get(Summary::path(self.ledger, self.hub, epoch)).await?;

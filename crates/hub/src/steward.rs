@@ -17,6 +17,10 @@ use crate::{Error, Hub, answers, archivist};
 const PAUSE: Duration = Duration::from_millis(250);
 /// A posted root shows in the feed a moment after its block. Post it again if it does not.
 const POST_PATIENCE: Duration = Duration::from_secs(10);
+/// A leader looks this often whether it can reach the ledger and the archive, and lets another try
+/// after so long without. That outlasts a failover of the ledger.
+const TOUCH_EVERY: Duration = Duration::from_secs(4);
+const OUT_OF_TOUCH: Duration = Duration::from_secs(16);
 
 /// Returns only if the replica must stop.
 pub async fn run(hub: &Arc<Hub>, ledger: &dyn Ledger) -> Error {
@@ -71,8 +75,28 @@ async fn lead(hub: &Arc<Hub>, ledger: &dyn Ledger) -> Error {
             _ = status.wait_for(|status| !status.leading) => {}
             never = post(hub, ledger) => match never {},
             never = answers::run(hub, ledger) => match never {},
+            never = keep_in_touch(hub, ledger) => match never {},
             never = seal(hub) => match never {},
             error = follow(hub, ledger) => return error,
+        }
+    }
+}
+
+/// Only the leader posts and answers. One that is cut off from the outside, but not from its
+/// fellows, would otherwise sit there until the hub was frozen (R15).
+async fn keep_in_touch(hub: &Hub, ledger: &dyn Ledger) -> Infallible {
+    loop {
+        let touch = async {
+            while ledger.hub(hub.config.hub).await.is_err() || hub.archive.reach().await.is_err() {
+                sleep(PAUSE * 4).await;
+            }
+        };
+        match timeout(OUT_OF_TOUCH, touch).await {
+            Ok(()) => sleep(TOUCH_EVERY).await,
+            Err(_) => {
+                tracing::warn!("cannot reach the ledger or the archive: letting another lead");
+                hub.replica.step_aside();
+            }
         }
     }
 }

@@ -103,6 +103,12 @@ impl Monitor<'_> {
             self.handed_over = Some(now);
             hand_over(node, raft).await;
         }
+        if node.stepping_aside.swap(false, Ordering::Relaxed) && status.leading {
+            let serving = reports.iter().filter(|(_, report)| report.serving).map(|(id, _)| *id);
+            if let Some(next) = serving.min_by_key(|id| id.0.wrapping_sub(node.config.id.0)) {
+                let _ = raft.trigger().transfer_leader(next).await;
+            }
+        }
     }
 }
 

@@ -56,6 +56,7 @@ pub struct Node {
     /// When we last heard from a leader or, as one, from a majority.
     pub contact: Mutex<Option<Instant>>,
     pub is_stranded: AtomicBool,
+    pub stepping_aside: Arc<AtomicBool>,
     is_stopping: AtomicBool,
     status: watch::Sender<Status>,
     /// Each peer's last answer to a poll, and when it was asked.
@@ -126,6 +127,7 @@ pub struct Parts<M: Machine> {
     pub peeks: mpsc::Receiver<Peek<M>>,
     pub barriers: mpsc::Receiver<Barrier>,
     pub status: watch::Sender<Status>,
+    pub stepping_aside: Arc<AtomicBool>,
     pub alarm: Alarm,
 }
 
@@ -183,8 +185,9 @@ async fn assemble<M: Machine>(
     threads: &Threads,
     tasks: &mut JoinSet<()>,
 ) -> Result<Arc<Node>, Error> {
-    let Parts { host, config, key, machine, lanes, progress, peeks, barriers, status, alarm } =
-        parts;
+    let Parts {
+        host, config, key, machine, lanes, progress, peeks, barriers, status, alarm, ..
+    } = parts;
     let disk = DiskThreads::start(threads, alarm.clone());
     let (log, checkpoints, lost_data) = open_disk(&host, &config, threads, &disk).await?;
     let listener = host.net.listen(&config.listen, &key).await;
@@ -203,6 +206,7 @@ async fn assemble<M: Machine>(
         inlet: Inlet::closed(),
         contact: Mutex::default(),
         is_stranded: false.into(),
+        stepping_aside: parts.stepping_aside,
         is_stopping: false.into(),
         reports: Mutex::default(),
         host,

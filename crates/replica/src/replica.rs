@@ -1,6 +1,12 @@
 //! The handle through which a node uses its replica.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use bytes::Bytes;
 use meterline_host::{Host, Priority};
@@ -43,6 +49,7 @@ struct Inner<M: Machine> {
     barriers: mpsc::Sender<Barrier>,
     status: watch::Sender<Status>,
     alarm: Alarm,
+    stepping_aside: Arc<AtomicBool>,
     stop: watch::Sender<()>,
 }
 
@@ -75,9 +82,11 @@ impl<M: Machine> Replica<M> {
             barriers,
             status: watch::Sender::default(),
             alarm: Alarm::default(),
+            stepping_aside: Arc::default(),
             stop: watch::Sender::default(),
         };
         let parts = Parts {
+            stepping_aside: inner.stepping_aside.clone(),
             host: host.clone(),
             config: Arc::new(config),
             key,
@@ -135,6 +144,12 @@ impl<M: Machine> Replica<M> {
 
     pub fn status(&self) -> watch::Receiver<Status> {
         self.0.status.subscribe()
+    }
+
+    /// If this replica leads, it asks the next member that serves to take over. Members take their
+    /// turns in a ring, so one that can do the job is reached, however many cannot.
+    pub fn step_aside(&self) {
+        self.0.stepping_aside.store(true, Relaxed);
     }
 
     /// Hands over leadership, lets commands in flight finish, and waits for every thread to end.

@@ -2,7 +2,9 @@
 
 mod bad_input;
 mod claiming;
+mod honest_hub;
 mod lies;
+mod lying_hub;
 mod paying;
 mod program;
 mod restarts;
