@@ -18,7 +18,7 @@ use meterline_host::Host;
 use tokio::runtime::Builder;
 
 use crate::{
-    commands::{audit, keys, payer, provider, statement, status, verify},
+    commands::{audit, exit, keys, payer, provider, statement, status, verify},
     report::Report,
 };
 
@@ -43,7 +43,11 @@ struct Cli {
 #[derive(Subcommand)]
 enum Command {
     /// Start a ledger and two hubs, pay, kill a leader, claim, and balance the books
-    Demo,
+    Demo {
+        /// Play another story instead
+        #[arg(long)]
+        scenario: Option<demo::Scenario>,
+    },
     /// Keep a local cluster running, with funded keys to try the other commands with
     Dev(dev::Args),
     /// Run a workload against a local cluster, check every answer, and report
@@ -76,6 +80,8 @@ enum Command {
     Gate(serve::GateArgs),
     /// As a provider: settle payments for an x402 middleware
     Facilitator(serve::FacilitatorArgs),
+    /// As a provider or a payer: get your money out of a hub that is dead or frozen
+    Exit(Reported<exit::Args>),
     /// Reconcile what is receipted, sealed, claimable and paid, for a provider or a payer
     Statement(Reported<statement::Args>),
     /// Check a receipt or a proof, offline
@@ -129,7 +135,7 @@ async fn run(Cli { network, command }: Cli) -> Result<ExitCode> {
     let network = &Whereabouts(network);
     let done = |()| ExitCode::SUCCESS;
     match command {
-        Command::Demo => demo::run().await.map(done),
+        Command::Demo { scenario } => demo::run(scenario).await.map(done),
         Command::Dev(args) => dev::run(args).await.map(done),
         Command::Bench(options) => bench(move || meterline_bench::bench(&options)).await,
         Command::BenchPart(part) => bench(move || part.play()).await,
@@ -145,6 +151,7 @@ async fn run(Cli { network, command }: Cli) -> Result<ExitCode> {
         Command::Proof(it) => it.run(async |args| args.run(&network.client()?).await).await,
         Command::Gate(args) => args.run().await.map(done),
         Command::Facilitator(args) => args.run(network.client()?).await.map(done),
+        Command::Exit(it) => it.run(async |args| args.run(&network.client()?).await).await,
         Command::Statement(it) => it.run(async |args| args.run(&network.client()?).await).await,
         Command::Verify(it) => it.run(async |args| args.run()).await,
         Command::Audit(args) => args.run(&network.client()?).await.map(done),

@@ -24,6 +24,8 @@ pub enum Error {
     WrongSigner(PublicKey),
     #[error("only {left} may still be signed for: top up the deposit, or raise the budget")]
     OverBudget { left: Amount },
+    #[error("hub {0} is posting roots, so it cannot be frozen: claim or withdraw as usual")]
+    Alive(HubId),
     #[error("hub {hub} is down: wait for it, or exit once it can be frozen, from block {from}")]
     Down { hub: HubId, from: Height },
     #[error("hub {0} has its fill of receipts that are not final: try again after its next root")]

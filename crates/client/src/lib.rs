@@ -37,6 +37,7 @@ mod auditor;
 mod client;
 mod courier;
 mod error;
+mod exit;
 mod inquirer;
 pub mod ledger;
 pub mod link;
@@ -56,7 +57,7 @@ pub use meterline_archive as archive;
 pub use meterline_host::keyfile;
 pub use meterline_protocol as protocol;
 pub use payer::{Keys, Payer};
-pub use provider::{Claim, Earnings, Inclusion, Provider};
+pub use provider::{Claim, Earnings, Exit, Inclusion, Provider};
 pub use route::{Identity, Route};
 pub use trouble::Trouble;
 

@@ -2,7 +2,7 @@
 //!
 //! A [`Keeper`] takes vouchers as a [`Provider`] does, but saves each receipt before it says
 //! `Paid`, and limits what a lying hub could cost (R16). Beside it, [`Keeper::watch`] checks every
-//! root against those receipts, and claims.
+//! root against those receipts, and claims. If a hub lies or dies, it gets them paid on the ledger.
 //!
 //! ```no_run
 //! use meterline_client::{Outcome, Provider, protocol::{Amount, Voucher}};
@@ -20,6 +20,7 @@
 //! # }
 //! ```
 
+mod guard;
 mod risk;
 pub mod statement;
 mod store;
@@ -71,6 +72,8 @@ impl Default for Policy {
 pub enum Error {
     #[error("cannot keep receipts in {}: {why}", file.display())]
     Store { file: PathBuf, why: String },
+    #[error("that is not a hub's receipt for a payer's voucher to this provider: do not serve")]
+    NoEvidence,
     #[error(transparent)]
     Client(#[from] meterline_client::Error),
 }
@@ -91,6 +94,8 @@ pub struct Keeper {
     /// Ends with the last clone.
     _following: Arc<JoinSet<()>>,
     standings: Arc<Mutex<BTreeMap<HubId, Standing>>>,
+    /// The ledger's term of that name.
+    silence: tokio::sync::OnceCell<u32>,
 }
 
 impl Keeper {
@@ -99,8 +104,8 @@ impl Keeper {
         let owner = (provider.client().ledger().id(), provider.id());
         let store = Store::open(file, owner, policy.sync)?;
         let ((tell, news), mut task) = (tokio::sync::watch::channel(Vec::new()), JoinSet::new());
-        let (_following, standings) = Default::default();
-        let keeper = Self { provider, policy, store, news, _following, standings };
+        let (_following, standings, silence) = Default::default();
+        let keeper = Self { provider, policy, store, news, _following, standings, silence };
         task.spawn(keeper.clone().follow_ledger(tell));
         Ok(Self { _following: task.into(), ..keeper })
     }
@@ -118,6 +123,22 @@ impl Keeper {
     /// outcome is unknown, where [`Self::accept`] would refuse.
     pub async fn submit(&self, submission: Submission) -> Result<Outcome, Error> {
         self.decide(submission, false).await
+    }
+
+    /// Keeps a receipt that came another way, as from a payer who took its voucher to the hub.
+    pub async fn add(&self, voucher: Voucher, receipt: &Receipt) -> Result<(), Error> {
+        let (ledger, said) = (self.client().ledger(), receipt.statement);
+        let hub = self.client().hub(said.account.hub).await?;
+        let signer = ledger.account(said.account).await?.map(|account| account.signer);
+        let ours = (ledger.id(), voucher.account, self.provider.id(), voucher.total);
+        if (said.ledger, said.account, said.provider, said.total) != ours
+            || voucher.provider != said.provider
+            || receipt.verify(&hub.key).is_err()
+            || !signer.is_some_and(|signer| voucher.is_signed_by(&signer, said.ledger))
+        {
+            return Err(Error::NoEvidence);
+        }
+        self.keep(voucher, receipt, self.standing(hub.id).await?).await.map(drop)
     }
 
     async fn decide(&self, submission: Submission, first: bool) -> Result<Outcome, Error> {

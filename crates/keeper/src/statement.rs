@@ -22,6 +22,7 @@ pub struct Earned {
     pub sealed: Option<Amount>,
     /// Earned by the newest final root, and not paid.
     pub claimable: Option<Amount>,
+    /// By claims, and after a freeze for presented receipts and from the bond.
     pub paid: Amount,
     pub trouble: Option<String>,
 }
@@ -52,22 +53,22 @@ impl Keeper {
         try_join_all(hubs.iter().map(|hub| self.line(hub, paid(hub.id)))).await
     }
 
-    async fn line(&self, info: &HubInfo, paid: Amount) -> Result<Earned, Error> {
+    async fn line(&self, info: &HubInfo, claimed: Amount) -> Result<Earned, Error> {
         let earned = async |posted: Option<PostedRoot>| {
             let Some(posted) = posted else { return Ok(Amount::ZERO) };
             let (leaf, _) = self.provider.leaf(&posted.root).await?;
             Ok::<_, meterline_client::Error>(leaf.map_or(Amount::ZERO, |leaf| leaf.earned()))
         };
-        let (sealed, last_final) = tokio::join!(earned(info.newest), earned(info.newest_final));
+        let (sealed, last_final) = tokio::join!(earned(newest(info)), earned(info.newest_final));
         let kept = self.store.highest(info.id, Epoch(u32::MAX)).await?;
         let sum_by = |epoch: Epoch| {
             let by_then = kept.iter().filter(|(_, receipt)| receipt.statement.epoch <= epoch);
             Amount(by_then.fold(0, |sum, (voucher, _)| voucher.total.0.saturating_add(sum)))
         };
-        let owed = info.newest.map_or(Amount::ZERO, |posted| sum_by(posted.root.epoch));
+        let owed = newest(info).map_or(Amount::ZERO, |posted| sum_by(posted.root.epoch));
         let trouble = match (&sealed, &last_final) {
             (Err(error), _) | (_, Err(error)) => Some(error.to_string()),
-            (Ok(sealed), _) if *sealed < owed => Some(format!(
+            (Ok(sealed), _) if *sealed < owed && info.frozen.is_none() => Some(format!(
                 "hub {}: its newest root is {} short of our receipts",
                 info.id,
                 owed - *sealed
@@ -75,7 +76,9 @@ impl Keeper {
             _ => None,
         };
         let (receipted, sealed) = (sum_by(Epoch(u32::MAX)), sealed.ok());
-        let claimable = last_final.ok().map(|earned| earned.saturating_sub(paid));
+        let claimable = last_final.ok().map(|earned| earned.saturating_sub(claimed));
+        let recovered = self.client().ledger().recovered(info.id, self.provider.id()).await?;
+        let paid = claimed + recovered.paid + recovered.compensated;
         Ok(Earned { hub: info.id, receipted, sealed, claimable, paid, trouble })
     }
 }
@@ -94,16 +97,28 @@ pub async fn of_payer(
             .0
             .unwrap_or_default())
     };
-    let now = async { Payer::attach(client, signer, account.id).await?.balance().await };
-    let (now, sealed, last_final) = tokio::join!(now, leaf(info.newest), leaf(info.newest_final));
-    let trouble = [&now, &sealed, &last_final].into_iter().find_map(|leaf| leaf.as_ref().err());
+    let live = info.frozen.is_none();
+    let now = async {
+        if !live {
+            return Ok(None);
+        }
+        Payer::attach(client, signer, account.id).await?.balance().await.map(|it| Some(it.spent))
+    };
+    let (now, sealed, last_final) = tokio::join!(now, leaf(newest(&info)), leaf(info.newest_final));
+    let trouble = now.as_ref().err().or(sealed.as_ref().err()).or(last_final.as_ref().err());
+    let released = last_final.as_ref().ok().filter(|_| live).map(|leaf| leaf.released);
     Ok(Spent {
         hub: info.id,
         deposited: account.deposited,
         trouble: trouble.map(ToString::to_string),
-        receipted: now.ok().map(|leaf| leaf.spent),
+        receipted: now.ok().flatten(),
         sealed: sealed.ok().map(|leaf| leaf.spent),
-        claimable: last_final.ok().map(|leaf| leaf.released.saturating_sub(account.withdrawn)),
+        claimable: released.map(|released| released.saturating_sub(account.withdrawn)),
         paid: account.withdrawn,
     })
+}
+
+/// A freeze makes pending roots void.
+fn newest(hub: &HubInfo) -> Option<PostedRoot> {
+    if hub.frozen.is_some() { hub.newest_final } else { hub.newest }
 }

@@ -5,10 +5,10 @@
 
 use std::{collections::BTreeMap, convert::Infallible, time::Duration};
 
-use futures_util::{StreamExt, stream::FuturesUnordered};
+use futures_util::{StreamExt, future::try_join, stream::FuturesUnordered};
 use meterline_host::{Os, System};
 use meterline_protocol::{
-    Amount, Epoch, Height, HubId, Root,
+    Amount, Epoch, Height, HubId,
     ledger::{BLOCK_INTERVAL, HubInfo},
 };
 use parking_lot::Mutex;
@@ -71,44 +71,17 @@ impl Keeper {
         }
     }
 
-    async fn follow(
-        &self,
-        hub: usize,
-        mut news: News,
-        earned: &Earned,
-    ) -> Result<Infallible, Error> {
-        loop {
-            let info = news.borrow_and_update()[hub].clone();
-            outlast("check a root", self.check_roots(&info).await).await?;
-            outlast("see what is due", self.note_final(&info, earned).await).await?;
-            news.changed().await.expect("the sender outlives us");
-        }
-    }
-
-    async fn check_roots(&self, info: &HubInfo) -> Result<(), Error> {
-        let Standing { hub, posted, last_final, .. } = Standing::of(info);
-        let checked = self.store.with(move |db| tables::checked(db, hub)).await?;
-        for epoch in (checked.next().max(last_final).0..=posted.0).map(Epoch) {
-            if let Some(posted) = self.client().ledger().root(hub, epoch).await? {
-                self.check(&posted.root).await?;
-                self.store.with(move |db| tables::note_checked(db, hub, epoch)).await?;
+    async fn follow(&self, place: usize, mut news: News, earned: &Earned) -> Result<(), Error> {
+        let hub = news.borrow()[place].id;
+        let guards = try_join(self.check_roots(hub, news.clone()), self.recover(hub, news.clone()));
+        let finals = async {
+            loop {
+                let info = news.borrow_and_update()[place].clone();
+                outlast("see what is due", self.note_final(&info, earned).await).await?;
+                news.changed().await.expect("the sender outlives us");
             }
-        }
-        Ok(())
-    }
-
-    async fn check(&self, root: &Root) -> Result<(), Error> {
-        let kept = self.store.highest(root.hub, root.epoch).await?;
-        if kept.is_empty() {
-            return Ok(());
-        }
-        let receipted: u128 = kept.iter().map(|(voucher, _)| u128::from(voucher.total.0)).sum();
-        let (leaf, _) = self.provider.leaf(root).await?;
-        let earned = leaf.map_or(Amount::ZERO, |leaf| leaf.earned());
-        if u128::from(earned.0) < receipted {
-            tracing::error!(hub = %root.hub, epoch = %root.epoch, %earned, receipted, "a root is short");
-        }
-        Ok(())
+        };
+        try_join(guards, finals).await.map(|(_, ())| ())
     }
 
     async fn note_final(&self, info: &HubInfo, earned: &Earned) -> Result<(), Error> {
@@ -160,7 +133,7 @@ impl Keeper {
 }
 
 /// Passes on a failure of the file. Any other is tried again, a block later.
-async fn outlast(what: &str, result: Result<(), Error>) -> Result<(), Error> {
+pub async fn outlast(what: &str, result: Result<(), Error>) -> Result<(), Error> {
     if let Err(Error::Client(error)) = &result {
         tracing::warn!(%error, "cannot {what} just now");
         sleep(BLOCK_INTERVAL).await;

@@ -1,23 +1,32 @@
 //! The reconciliation: what the receipts say, beside what the ledger paid.
 
+use std::cell::Cell;
+
 use anyhow::{Result, ensure};
 use console::style;
+use meterline_client::Client;
 use meterline_protocol::Amount;
 
-use super::{Cast, FUNDS};
+use super::{Actor, FUNDS};
 use crate::report::units;
 
-pub async fn reconcile(cast: &Cast) -> Result<()> {
-    let ledger = cast.client.ledger();
+/// `receipted` is by agent and seller.
+pub async fn reconcile<A, S>(
+    client: &Client,
+    agents: &[Actor<A>; 2],
+    sellers: &[Actor<S>; 2],
+    receipted: &[[Cell<Amount>; 2]; 2],
+) -> Result<()> {
+    let ledger = client.ledger();
     println!();
     line(["", "before", "receipts", "expected", "on ledger"].map(|title| style(title).dim()));
     let mut rows = Vec::new();
-    for (agent, receipted) in cast.agents.iter().zip(&cast.receipted) {
+    for (agent, receipted) in agents.iter().zip(receipted) {
         let spent: Amount = receipted.iter().map(|pair| pair.get()).sum();
         rows.push((agent.name, agent.key.public(), FUNDS, ('-', spent), FUNDS - spent));
     }
-    for (place, seller) in cast.sellers.iter().enumerate() {
-        let earned: Amount = cast.receipted.iter().map(|pairs| pairs[place].get()).sum();
+    for (place, seller) in sellers.iter().enumerate() {
+        let earned: Amount = receipted.iter().map(|pairs| pairs[place].get()).sum();
         rows.push((seller.name, seller.key.public(), Amount::ZERO, ('+', earned), earned));
     }
     let (mut sums, mut agree) = ([Amount::ZERO; 3], true);

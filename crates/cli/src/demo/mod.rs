@@ -1,6 +1,7 @@
 //! `meterline demo`: the whole life of a deposit, on real processes, with every step checked.
 
 mod books;
+mod dead_hub;
 mod story;
 
 use std::{cell::Cell, path::Path, time::Duration};
@@ -28,7 +29,7 @@ const FUNDS: Amount = Amount(10_000_000);
 const DEPOSITS: [Amount; 2] = [Amount(5_000_000), Amount(2_000_000)];
 const PRICE: Amount = Amount(250);
 const PAIRS: [(usize, usize); 4] = [(0, 0), (0, 1), (1, 0), (1, 1)];
-/// So that it cannot hang. It needs well under a minute.
+/// So that it cannot hang. It needs a minute at most.
 const LIMIT: Duration = Duration::from_secs(300);
 
 struct Actor<T> {
@@ -46,11 +47,23 @@ struct Cast {
     receipted: [[Cell<Amount>; 2]; 2],
 }
 
-pub async fn run() -> Result<()> {
+#[derive(Clone, Copy, clap::ValueEnum)]
+pub enum Scenario {
+    /// Every replica of a hub is destroyed under load, and everyone is still paid exactly
+    DeadHub,
+}
+
+pub async fn run(scenario: Option<Scenario>) -> Result<()> {
     let (began, folder) =
         (Instant::now(), tempfile::Builder::new().prefix("meterline-").tempdir()?);
+    let story = async {
+        match scenario {
+            None => play(folder.path()).await,
+            Some(Scenario::DeadHub) => dead_hub::play(folder.path()).await,
+        }
+    };
     let played = tokio::select! {
-        played = timeout(LIMIT, play(folder.path())) => played,
+        played = timeout(LIMIT, story) => played,
         () = process::interrupted()? => bail!("interrupted"),
     };
     if let Err(error) = played.unwrap_or_else(|_| Err(anyhow!("not done after {LIMIT:?}"))) {
@@ -111,7 +124,7 @@ async fn play(folder: &Path) -> Result<()> {
     story
         .chapter("Reconcile", "Each balance as the receipts predict it, and as the ledger has it.");
     fleet.crashed()?;
-    books::reconcile(&cast).await
+    books::reconcile(&cast.client, &cast.agents, &cast.sellers, &cast.receipted).await
 }
 
 impl Cast {

@@ -24,7 +24,8 @@ impl Desk {
         let folder = tempfile::tempdir().unwrap();
         keyfile::write(&folder.path().join("shop"), &rig.providers[0]).unwrap();
         keyfile::write(&folder.path().join("agent"), &rig.payers[0]).unwrap();
-        fs::copy(rig.fleet.layout().network_file(), folder.path().join("net")).unwrap();
+        fs::write(folder.path().join("net"), toml::to_string(rig.fleet.network()).unwrap())
+            .unwrap();
         Self(folder)
     }
 

@@ -2,6 +2,7 @@
 
 mod bad_input;
 mod claiming;
+mod exits;
 mod honest_hub;
 mod lies;
 mod lying_hub;

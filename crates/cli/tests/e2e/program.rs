@@ -35,8 +35,17 @@ fn running_in(folder: &Path) -> Vec<Pid> {
 
 #[test]
 fn the_demo_balances_and_leaves_nothing_behind() {
+    balances_and_leaves_nothing_behind("demo");
+}
+
+#[test]
+fn everyone_is_paid_exactly_when_a_hub_is_destroyed_under_load() {
+    balances_and_leaves_nothing_behind("demo --scenario dead-hub");
+}
+
+fn balances_and_leaves_nothing_behind(line: &str) {
     let folder = tempfile::tempdir().unwrap();
-    let output = meterline(folder.path(), "demo").output().unwrap();
+    let output = meterline(folder.path(), line).output().unwrap();
     let said = said(&output);
     assert!(output.status.success() && said.contains("The books balance to the unit."), "{said}");
     assert_eq!(running_in(folder.path()), []);

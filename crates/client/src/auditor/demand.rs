@@ -10,6 +10,9 @@ use tokio::time::timeout;
 use super::Auditor;
 use crate::{Error, ledger};
 
+/// With the shortest windows, a busy machine must not be reason enough to pay for a demand.
+const LEAST_PATIENCE: std::time::Duration = BLOCK_INTERVAL.saturating_mul(2);
+
 impl Auditor {
     /// `None` if the archive fails, or takes so long that it might get too late to demand.
     pub(super) async fn try_archive<T, F>(
@@ -22,7 +25,7 @@ impl Auditor {
         let window = BLOCK_INTERVAL * self.client.ledger().status().await?.terms.finality;
         let read = async { read(self.client.archive(self.hub)?).await };
         let late = |_| Err(archive::Error::Store("it is too slow".into()));
-        let found = timeout(window / 4, read).await.unwrap_or_else(late);
+        let found = timeout((window / 4).max(LEAST_PATIENCE), read).await.unwrap_or_else(late);
         Ok(found.inspect_err(|error| tracing::warn!(hub = %self.hub, "{error}")).ok())
     }
 

@@ -1,5 +1,6 @@
 //! The seller's side: vouchers in, receipts out, and claims later.
 
+mod recover;
 mod settle;
 
 use std::time::Duration;
@@ -10,7 +11,10 @@ use meterline_protocol::{
     ledger::{Action, Effect, Failure},
 };
 
-pub use self::settle::{Claim, Earnings, Inclusion};
+pub use self::{
+    recover::Exit,
+    settle::{Claim, Earnings, Inclusion},
+};
 use crate::{Client, Error, Identity, Outcome, Reason, courier::Courier, ledger};
 
 /// Takes vouchers from the payers of every hub. Clones share one link to each hub. Instances

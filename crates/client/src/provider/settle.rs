@@ -1,5 +1,6 @@
 //! Turning receipts into money, and proving that a root holds them.
 
+use borsh::BorshSerialize;
 use futures_util::future::join_all;
 use meterline_protocol::{
     AccountId, Amount, Epoch, HubId, PairProof, ProviderLeaf, Root, encode,
@@ -69,7 +70,7 @@ impl Provider {
                 Err(error) => claim.missed.push((hub.id, error)),
             }
         }
-        for rows in transactions(rows) {
+        for rows in transactions(rows, 0) {
             let hubs: Vec<HubId> = rows.iter().map(|row| row.hub).collect();
             let action = Action::Claim { provider: self.id, rows };
             let Effect::Claimed { paid, bad_rows, .. } = ledger.execute(&self.key, action).await?
@@ -121,16 +122,20 @@ impl Provider {
     }
 }
 
-/// Packs rows into as few transactions as the ledger's limits allow (R10).
-fn transactions(rows: Vec<ClaimRow>) -> Vec<Vec<ClaimRow>> {
-    let (mut all, mut room): (Vec<Vec<ClaimRow>>, usize) = (Vec::new(), 0);
+/// Packs rows into as few transactions as the ledger's limits allow (R10), each of which has
+/// `beside` bytes of something else.
+pub(super) fn transactions<R: BorshSerialize>(
+    rows: impl IntoIterator<Item = R>,
+    beside: usize,
+) -> Vec<Vec<R>> {
+    let (mut all, mut room): (Vec<Vec<R>>, usize) = (Vec::new(), 0);
     for row in rows {
         let size = encode(&row).len();
         match all.last_mut().filter(|rows| size <= room && rows.len() < MAX_ROWS) {
             Some(rows) => rows.push(row),
             None => {
                 all.push(vec![row]);
-                room = MAX_TRANSACTION - ENVELOPE;
+                room = MAX_TRANSACTION - ENVELOPE - beside;
             }
         }
         room -= size;

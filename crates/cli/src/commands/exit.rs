@@ -1,0 +1,67 @@
+//! `meterline exit`: gets a key's money out of a hub that is dead or frozen.
+
+use anyhow::{Context, Result, ensure};
+use meterline_client::{Client, Exit};
+use meterline_keeper::Policy;
+use meterline_protocol::{AccountId, Amount, HubId};
+use serde_json::json;
+
+use super::ProviderFiles;
+use crate::report::{Report, units};
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The hub to leave [default: that of the key's account]
+    #[arg(long)]
+    hub: Option<HubId>,
+    /// The account to refund, such as 0/17, if it is not the key's newest
+    #[arg(long, conflicts_with = "hub")]
+    account: Option<AccountId>,
+    #[command(flatten)]
+    files: ProviderFiles,
+}
+
+impl Args {
+    pub async fn run(self, client: &Client) -> Result<Report> {
+        let (key, ledger) = (self.files.key.read()?, client.ledger());
+        let account = self.account.or(ledger.account_of(key.public()).await?.map(|it| it.id));
+        let hub = self.hub.or(account.map(|it| it.hub)).context("name the hub with --hub")?;
+        let account = account.filter(|account| account.hub == hub);
+        let is_provider = ledger.provider_of(key.public()).await?.is_some();
+        ensure!(
+            is_provider || account.is_some(),
+            "this key is no provider, and its account is not at hub {hub}: name one with --account"
+        );
+        if client.hub(hub).await?.frozen.is_none() {
+            let blocks = ledger.status().await?.terms.silence;
+            eprintln!(
+                "Waiting until hub {hub} has been silent for {blocks} blocks, to freeze it..."
+            );
+        }
+        let freeze = client.freeze(&key, hub).await?;
+        let mut text = format!("Hub {hub} is frozen, as {}.\n", freeze.cause);
+        let (mut json, mut whole) = (json!({ "hub": hub, "freeze": freeze }), true);
+        eprintln!("Receipts count up to block {}. Refunds and the bond come after.", freeze.closes);
+        if is_provider {
+            let keeper = self.files.open(client, Policy::default()).await?;
+            let Exit { claimed, presented, compensated, unpaid } = keeper.exit(hub).await?;
+            json["provider"] = json!({
+                "claimed": claimed, "presented": presented, "compensated": compensated, "unpaid": unpaid,
+            });
+            whole = unpaid == Amount::ZERO;
+            let [claimed, presented, compensated, unpaid] =
+                [claimed, presented, compensated, unpaid].map(units);
+            text += &format!(
+                "It has paid {claimed} for claims, {presented} for newer receipts and \
+                 {compensated} from its bond. Of the kept receipts, {unpaid} is unpaid.\n"
+            );
+        }
+        if let Some(account) = account {
+            let paid = client.refund(&key, account).await?;
+            json["payer"] = json!({ "account": account, "refunded": paid });
+            text += &format!("Account {account} is refunded {}.\n", units(paid));
+        }
+        let report = Report::new(text, json);
+        Ok(if whole { report } else { report.failed() })
+    }
+}

@@ -1,0 +1,60 @@
+//! Getting out of a hub that is dead or frozen, with no help from it (R12).
+//!
+//! Every step can be repeated, and then pays nothing more. So after any error, begin again.
+
+use meterline_protocol::{
+    AccountId, Amount, Height, HubId, Proof, SecretKey,
+    ledger::{Action, Effect, Failure, Freeze},
+};
+
+use crate::{Client, Error, Identity, ledger};
+
+impl Client {
+    /// Waits out the hub's silence, and freezes it unless another has. Fails if it posts a root
+    /// meanwhile. Any key will do.
+    pub async fn freeze(&self, key: &SecretKey, hub: HubId) -> Result<Freeze, Error> {
+        let ledger = self.ledger();
+        let silence = u64::from(ledger.status().await?.terms.silence);
+        let seen =
+            async || Ok::<_, Error>(self.hub(hub).await?.newest.map(|newest| newest.root.seen));
+        let first = seen().await?;
+        let mut from = Height(first.map_or(0, |seen| seen.0) + silence + 1);
+        let mut next = Height(0);
+        loop {
+            next = Height(ledger.reach(next).await?.0 + 1);
+            if let Some(freeze) = ledger.freeze(hub).await? {
+                return Ok(freeze);
+            } else if seen().await? != first {
+                return Err(Error::Alive(hub));
+            } else if next >= from
+                // A new hub's silence counts from its registration, which only the ledger knows.
+                && let Err(Failure::NotSilent { from: later }) =
+                    ledger.submit(key, Action::Freeze { hub }).await?.outcome
+            {
+                from = later;
+            }
+        }
+    }
+
+    /// Freezes the account's hub if need be, waits while providers present their receipts, and
+    /// has the owner paid all that is left. Returns what that was. Any key will do.
+    pub async fn refund(&self, key: &SecretKey, account: AccountId) -> Result<Amount, Error> {
+        self.ledger().account(account).await?.ok_or(Error::UnknownAccount(account))?;
+        let Freeze { root, closes, .. } = self.freeze(key, account.hub).await?;
+        self.ledger().reach(closes).await?;
+        let found = match root {
+            Some(root) => self
+                .account_leaf(&root, account.index, &Identity::ANYONE)
+                .await
+                .map(|(_, proof)| proof),
+            None => Ok(Proof::default()),
+        };
+        // An account that is newer than the frozen root needs no proof, so try in any case.
+        let proof = found.clone().unwrap_or_default();
+        match self.ledger().execute(key, Action::Refund { account, proof }).await {
+            Ok(Effect::Refunded { paid, .. }) => Ok(paid),
+            Ok(_) => Err(ledger::Error::Nonsense.into()),
+            Err(error) => Err(found.err().unwrap_or(error.into())),
+        }
+    }
+}
