@@ -17,7 +17,7 @@ use meterline_protocol::{
 pub use meterline_sumtree::Tree;
 
 pub use self::{
-    store::{Memory, Store, open},
+    store::{Copying, Memory, Store, open},
     walk::{Totals, Wanted, Whose},
 };
 

@@ -75,6 +75,28 @@ impl Store for Objects {
     }
 }
 
+/// Reads `source` through a copy of its own, so that a hub cannot take back what it has shown.
+pub struct Copying {
+    pub source: Arc<dyn Store>,
+    pub copy: Arc<dyn Store>,
+}
+
+#[async_trait]
+impl Store for Copying {
+    async fn get(&self, path: &str) -> io::Result<Option<Bytes>> {
+        if let Some(bytes) = self.copy.get(path).await? {
+            return Ok(Some(bytes));
+        }
+        let Some(bytes) = self.source.get(path).await? else { return Ok(None) };
+        self.copy.put(path, bytes.clone()).await?;
+        Ok(Some(bytes))
+    }
+
+    async fn put(&self, path: &str, bytes: Bytes) -> io::Result<()> {
+        self.copy.put(path, bytes).await
+    }
+}
+
 /// A store for tests and the simulation.
 #[derive(Default)]
 pub struct Memory(Mutex<BTreeMap<String, Bytes>>);

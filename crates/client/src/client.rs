@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, fs, io, path::Path, sync::Arc};
 
 use futures_util::future::join_all;
-use meterline_archive::{self as archive, Archive, Store};
+use meterline_archive::{self as archive, Archive, Copying, Store};
 use meterline_host::{Net, Os, System, Tls};
 use meterline_protocol::{
     Epoch, Height, HubId, Root,
@@ -66,6 +66,12 @@ impl Client {
     /// Reads hubs' leaves from `store`, whatever the network file says.
     pub fn with_archive(self, store: Arc<dyn Store>) -> Self {
         Self { store: Ok(store), ..self }
+    }
+
+    /// Keeps in `copy` whatever it reads from the archive, which a hub that lies may later empty.
+    pub fn keeping(self, copy: Arc<dyn Store>) -> Self {
+        let store = self.store.clone().map(|source| Arc::new(Copying { source, copy }) as _);
+        Self { store, ..self }
     }
 
     /// The hub's leaves, which are there whether or not the hub is.

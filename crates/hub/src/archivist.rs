@@ -6,7 +6,7 @@
 use std::{mem::take, sync::Arc, time::Duration};
 
 use futures_util::future::try_join_all;
-use meterline_archive as archive;
+use meterline_archive::{self as archive, Archive};
 use meterline_escrow::Sealed;
 use meterline_protocol::{
     Epoch, ProviderId, Root,
@@ -37,7 +37,7 @@ pub async fn store(hub: Arc<Hub>, root: Root) -> Result<(), Error> {
     let computed = computed.filter(|computed| computed.root == root).ok_or(Error::Outdated)?;
     let trees = &computed.trees;
 
-    let mut parts = Parts { hub: &hub, due: Instant::now(), rows: Vec::new(), names: Vec::new() };
+    let mut parts = Parts::new(&hub.archive, hub.config.tuning.archive_bytes_per_s);
     let since = match changes(&hub, &root).await? {
         Some(sealed) => {
             let row = |((provider, account), total)| PairRow { provider, account, total };
@@ -82,14 +82,19 @@ async fn changes(hub: &Hub, root: &Root) -> Result<Option<Arc<Sealed>>, Error> {
 
 /// Cuts sorted rows into parts, and stores them.
 struct Parts<'a> {
-    hub: &'a Hub,
+    archive: &'a Archive,
+    bytes_per_s: u64,
     /// When the next part may leave.
     due: Instant,
     rows: Vec<PairRow>,
     names: Vec<PartName>,
 }
 
-impl Parts<'_> {
+impl<'a> Parts<'a> {
+    fn new(archive: &'a Archive, bytes_per_s: u64) -> Self {
+        Self { archive, bytes_per_s, due: Instant::now(), rows: Vec::new(), names: Vec::new() }
+    }
+
     async fn add(&mut self, mut rows: &[PairRow]) -> Result<(), Error> {
         const FULL: usize = ROWS_IN_A_PART * PARTS_AT_ONCE;
         while let Some(more) = rows.split_off(..FULL - self.rows.len()) {
@@ -101,19 +106,51 @@ impl Parts<'_> {
     }
 
     async fn flush(&mut self) -> Result<(), Error> {
-        let (hub, rows) = (self.hub, take(&mut self.rows));
+        let (archive, rows) = (self.archive, take(&mut self.rows));
         let mut puts = Vec::new();
         for part in rows.chunks(ROWS_IN_A_PART) {
             // Time that a slow store took is not made up for with a burst.
             let leaves = self.due.max(Instant::now());
-            let seconds = size_of_val(part) as f64 / hub.config.tuning.archive_bytes_per_s as f64;
+            let seconds = size_of_val(part) as f64 / self.bytes_per_s as f64;
             self.due = leaves + Duration::from_secs_f64(seconds);
             puts.push(async move {
                 sleep_until(leaves).await;
-                hub.archive.put_part(part).await
+                archive.put_part(part).await
             });
         }
         self.names.extend(try_join_all(puts).await?.into_iter().flatten());
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use meterline_archive::{Memory, Store};
+    use meterline_protocol::{AccountIndex, Amount, HubId, LedgerId};
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn rows_leave_in_order_one_part_at_a_time_and_at_the_set_pace() {
+        let (store, ledger, hub) = (Arc::new(Memory::default()), LedgerId([1; 8]), HubId(0));
+        let (archive, began) = (Archive::new(store.clone(), ledger, hub), Instant::now());
+        let row = |n: u32| PairRow {
+            provider: ProviderId(n / 1000),
+            account: AccountIndex(n % 1000),
+            total: Amount(n.into()),
+        };
+        let rows = Vec::from_iter((0..9 * ROWS_IN_A_PART as u32 + 1).map(row));
+        let mut parts = Parts::new(&archive, 1 << 20);
+        for run in [&rows[..7], &rows[7..7], &rows[7..580_000], &rows[580_000..]] {
+            parts.add(run).await.unwrap();
+        }
+        parts.flush().await.unwrap();
+        assert_eq!((parts.names.len(), began.elapsed().as_secs()), (10, 9));
+        let mut stored = Vec::new();
+        for name in parts.names {
+            let bytes = store.get(&name.path(ledger, hub)).await.unwrap().unwrap();
+            stored.extend(name.unpack(&bytes).unwrap());
+        }
+        assert!(stored == rows);
     }
 }

@@ -14,7 +14,7 @@ use tokio::sync::{mpsc, oneshot};
 use crate::{Hub, sealer::Computed};
 
 const WAITING: usize = 32;
-/// The newest are kept, so that asking for ancient roots cannot push out the claimable one.
+/// Those nearest to the newest final root are kept, so that asking for others cannot push it out.
 const KEPT: usize = 8;
 
 pub type Request = (Epoch, oneshot::Sender<Option<Arc<Computed>>>);
@@ -62,10 +62,12 @@ pub async fn load(hub: &Hub, epoch: Epoch) -> Result<Arc<Computed>, archive::Err
     let (accounts, providers) = summary.trees(&root)?;
     let computed = Arc::new(Computed { root, trees: PublicTrees { accounts, providers }, at_ms });
     // Freed after the lock is let go, since intake threads take it too.
+    let claimable = hub.view.head.borrow().epochs.claimable;
     let _outdated = {
         let mut kept = hub.recall.kept.lock();
         kept.insert(epoch, computed.clone());
-        (kept.len() > KEPT).then(|| kept.pop_first())
+        let farthest = kept.keys().copied().max_by_key(|epoch| epoch.0.abs_diff(claimable.0));
+        farthest.filter(|_| kept.len() > KEPT).and_then(|epoch| kept.remove(&epoch))
     };
     Ok(computed)
 }

@@ -18,9 +18,11 @@ use tokio::sync::{RwLock, mpsc, oneshot, watch};
 use crate::Hub;
 
 /// Proofs are served for this many roots before the newest final one, since a claimant's news of
-/// the ledger may be older than ours. Every later root is kept too, at a few megabytes each, or it
-/// could not be claimed against in its turn. There is one at most for each block of the window.
+/// the ledger may be older than ours. Later roots are kept too, at a few megabytes each.
 const FINAL_ROOTS_KEPT: u32 = 4;
+/// Demands can put off finality for as long as someone pays. Past this many roots, those in the
+/// middle are dropped, and come back from the archive in their turn.
+const ROOTS_KEPT: usize = 256;
 
 /// Fewer changed pairs than this take one thread a few seconds at most. More threads would have
 /// the root sooner, and make receipts wait meanwhile.
@@ -96,6 +98,7 @@ impl Roots {
             recent.partition_point(|old| old.root.epoch.0 + FINAL_ROOTS_KEPT < claimable.0);
         // Freed after the lock is let go, since intake threads take it too.
         let _outdated: Vec<_> = recent.drain(..outdated).collect();
+        let _surplus = (recent.len() > ROOTS_KEPT).then(|| recent.remove(ROOTS_KEPT / 2));
         drop(recent);
     }
 }

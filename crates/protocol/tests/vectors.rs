@@ -1,5 +1,6 @@
-//! Pins the bytes in `docs/protocol.md`. A change of format shows as a change to
-//! `docs/vectors.json`, which `UPDATE_VECTORS=1 cargo test` rewrites.
+//! Pins the bytes in `docs/protocol.md` and `docs/protocol-disputes.md`. A change of format shows
+//! as a change to `docs/vectors.json` or `docs/vectors-disputes.json`, which
+//! `UPDATE_VECTORS=1 cargo test` rewrites.
 
 use meterline_protocol::{hub::*, *};
 use meterline_sumtree::Tree;
@@ -93,12 +94,157 @@ fn trees() -> Value {
     })
 }
 
+/// Account 5 has a receipt for 300 to provider 7, and the root shows 200.
+struct Disputed {
+    root: Root,
+    accounts: Tree<AccountLeaf>,
+    providers: Tree<ProviderLeaf>,
+    pairs: Tree<PairLeaf>,
+    voucher: Voucher,
+    receipt: Receipt,
+    signer: PublicKey,
+    hub_key: PublicKey,
+}
+
+fn disputed() -> Disputed {
+    let (signer, hub) = (SecretKey::from_seed([1; 32]), SecretKey::from_seed([2; 32]));
+    let (mut pairs, mut providers, mut accounts) = (Tree::new(), Tree::new(), Tree::new());
+    let leaf = |spent| AccountLeaf { deposited: Amount(1000), spent, released: Amount::ZERO };
+    accounts.update(&[(5, leaf(Amount(200))), (512, leaf(Amount::ZERO))]);
+    pairs.update(&[(5, PairLeaf { total: Amount(200) })]);
+    providers.update(&[(PROVIDER.0, ProviderLeaf { pairs: pairs.root() })]);
+    let root = Root {
+        ledger: LEDGER,
+        hub: ACCOUNT.hub,
+        epoch: Epoch(3),
+        previous: Hash::default(),
+        seen: Height(9),
+        accounts: accounts.root(),
+        providers: providers.root(),
+    };
+    let voucher = Voucher::sign(&signer, LEDGER, ACCOUNT, PROVIDER, Amount(300));
+    let step = Step { previous: Amount(200), epoch: root.epoch, attempt: 1002.into() };
+    let statement = step.statement(LEDGER, &voucher);
+    let receipt = Receipt { statement, proof: Group::sign(&[statement.hash()], &hub).prove(0..1) };
+    let (signer, hub_key) = (signer.public(), hub.public());
+    Disputed { root, accounts, providers, pairs, voucher, receipt, signer, hub_key }
+}
+
+fn challenges(it: &Disputed) -> Value {
+    use ledger::{Action, Evidence};
+    let (account, provider, epoch) = (ACCOUNT.index, PROVIDER, it.root.epoch);
+    let pair = PairProof { provider: it.providers.prove(7), pair: it.pairs.prove(5) };
+    fn twice<P: Clone>(proof: P) -> [(Epoch, P); 2] {
+        [(Epoch(3), proof.clone()), (Epoch(4), proof)]
+    }
+    let action =
+        |evidence| bytes(&Action::Challenge { hub: ACCOUNT.hub, evidence: Box::new(evidence) });
+    let (hub_key, receipt) = (it.hub_key, it.receipt.clone());
+    json!({
+        "shorted, by the receipt": action(Evidence::Shorted { hub_key, receipt, epoch, proof: pair.clone() }),
+        "account 5": action(Evidence::Account { account, epoch, proof: it.accounts.prove(5) }),
+        "account 5 fell, with the same proof for epochs 3 and 4":
+            action(Evidence::AccountFell { account, proofs: twice(it.accounts.prove(5)) }),
+        "provider 7 fell, likewise":
+            action(Evidence::ProviderFell { provider, proofs: twice(it.providers.prove(7)) }),
+        "their pair fell, likewise": action(Evidence::PairFell { account, provider, proofs: twice(pair) }),
+    })
+}
+
+fn demands(it: &Disputed) -> Value {
+    use ledger::{Action, Answer, Demand, ListedPair, Subject};
+    let exchange = |subject, answer| {
+        let demand = Demand { hub: ACCOUNT.hub, epoch: it.root.epoch, subject };
+        json!({
+            "demand": demand,
+            "demand one page": bytes(&Action::Demand { demand, pages: 1 }),
+            "answer page 0": bytes(&Action::Answer { demand, page: 0, answer: Box::new(answer) }),
+        })
+    };
+    let accounts = |from| {
+        exchange(
+            Subject::Accounts { from: AccountIndex(from) },
+            Answer::Accounts(it.accounts.open(from)),
+        )
+    };
+    let proof = PairProof { provider: it.providers.prove(7), pair: it.pairs.prove(5) };
+    let Voucher { provider, total: signed, signature: voucher, .. } = it.voucher;
+    let rows = vec![ListedPair { provider, signed, voucher, proof }];
+    json!([
+        accounts(0),
+        accounts(2 * PAGE),
+        exchange(
+            Subject::Providers { from: ProviderId(0) },
+            Answer::Providers(it.providers.open(0))
+        ),
+        exchange(
+            Subject::Pairs { provider, from: AccountIndex(0) },
+            Answer::Pairs { provider: it.providers.prove(7), pairs: it.pairs.open(0) },
+        ),
+        exchange(
+            Subject::Listing { account: ACCOUNT.index },
+            Answer::Listing { signer: it.signer, account: it.accounts.prove(5), rows },
+        ),
+    ])
+}
+
+fn disputes() -> Value {
+    use {archive::*, ledger::*};
+    let (it, hub, provider) = (disputed(), ACCOUNT.hub, PROVIDER);
+    let Disputed { root, signer, hub_key, .. } = it;
+    let row = PairRow { provider, account: ACCOUNT.index, total: Amount(200) };
+    let (name, part) = PartName::pack(&[row]).unwrap();
+    let summary = Summary {
+        root,
+        accounts: it.accounts.iter().map(|(index, leaf)| (index, *leaf)).collect(),
+        providers: it.providers.iter().map(|(id, leaf)| (id, *leaf)).collect(),
+        since: Epoch(0),
+        parts: vec![name],
+    };
+    let (pair, account) = (it.pairs.prove(5), it.accounts.prove(5));
+    let (receipt, voucher) = (it.receipt.clone(), it.voucher.signature);
+    let rows = vec![PresentedRow { receipt, signer, voucher, pair, account: account.clone() }];
+    let freeze = Freeze {
+        height: Height(20),
+        cause: Cause::Shorted,
+        root: Some(root),
+        closes: Height(1820),
+    };
+    json!({
+        "ledger": LEDGER,
+        "signer": signer,
+        "hub": hub_key,
+        "accounts": summary.accounts,
+        "pairs of provider 7": [(5, PairLeaf { total: row.total })],
+        "root": both(&root),
+        "voucher": both(&it.voucher),
+        "receipt": both(&it.receipt),
+        "challenges": challenges(&it),
+        "demands": demands(&it),
+        "freeze": both(&freeze),
+        "winding up": {
+            "freeze hub 2": bytes(&Action::Freeze { hub }),
+            "present the receipt":
+                bytes(&Action::Present { hub, hub_key, provider, proof: it.providers.prove(7), rows }),
+            "refund account 5": bytes(&Action::Refund { account: ACCOUNT, proof: account }),
+            "compensate provider 7": bytes(&Action::Compensate { hub, provider }),
+        },
+        "archive": {
+            Summary::path(LEDGER, hub, root.epoch): hex::encode(summary.to_bytes()),
+            name.path(LEDGER, hub): hex::encode(part),
+        },
+    })
+}
+
 #[test]
 fn the_published_vectors_are_true() {
-    let path = concat!(env!("CARGO_MANIFEST_DIR"), "/../../docs/vectors.json");
     let vectors = json!({ "ledger": LEDGER, "payments": payments(), "trees": trees() });
-    if std::env::var_os("UPDATE_VECTORS").is_some() {
-        std::fs::write(path, format!("{vectors:#}\n")).unwrap();
+    for (name, vectors) in [("vectors", vectors), ("vectors-disputes", disputes())] {
+        let path = format!("{}/../../docs/{name}.json", env!("CARGO_MANIFEST_DIR"));
+        if std::env::var_os("UPDATE_VECTORS").is_some() {
+            std::fs::write(&path, format!("{vectors:#}\n")).unwrap();
+        }
+        let published: Value = serde_json::from_slice(&std::fs::read(path).unwrap()).unwrap();
+        assert_eq!(published, vectors);
     }
-    assert_eq!(serde_json::from_slice::<Value>(&std::fs::read(path).unwrap()).unwrap(), vectors);
 }

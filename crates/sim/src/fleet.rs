@@ -2,12 +2,14 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
+use meterline_archive::Store;
 use meterline_host::Host;
 use meterline_protocol::SecretKey;
 use meterline_replica::{Member, ReplicaId};
 use tokio::sync::oneshot;
 
 use crate::{
+    archive::Distant,
     dice::Dice,
     scenario::{Group, Scenario},
     world::{Exit, MachineId, Millis, World},
@@ -76,6 +78,16 @@ impl Fleet {
 
     pub fn machines(&self, group: Group) -> Vec<MachineId> {
         self.nodes.range((group, 0)..=(group, usize::MAX)).map(|(_, node)| node.machine).collect()
+    }
+
+    /// Keeps every hub's replicas without power, or lets them start again.
+    pub fn bury_hubs(&mut self, world: &mut World, buried: bool) {
+        for (_, node) in self.nodes.iter_mut().filter(|((group, _), _)| *group != Group::Ledger) {
+            node.held_down = buried;
+            if buried && world.machine(node.machine).is_running() {
+                world.cut_power(node.machine);
+            }
+        }
     }
 
     /// Starts every node that should be running and is not.
@@ -166,10 +178,16 @@ impl Seat {
             tuning: Default::default(),
         };
         config.limits.retry_horizon = scenario.settings.retry_horizon;
+        let mut store: Arc<dyn Store> = scenario.archive.clone();
+        if scenario.settings.dies_at.is_some() {
+            let mut dice = Dice::new(host.system.random());
+            config.tuning.archive_all_every = dice.pick(&[1, 3, 64]);
+            store = Arc::new(Distant { objects: scenario.archive.clone(), dice: dice.into() });
+        }
         let keys = meterline_hub::Keys {
             hub: scenario.hub_keys[usize::from(hub.0)].clone(),
             replica: key,
         };
-        Ok(meterline_hub::run_with(host, config, keys, scenario.archive.clone(), shutdown).await?)
+        Ok(meterline_hub::run_with(host, config, keys, store, shutdown).await?)
     }
 }

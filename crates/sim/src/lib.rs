@@ -7,6 +7,7 @@
 //!                     load (real clients) -> record -> check
 //! ```
 
+mod archive;
 mod check;
 mod dice;
 mod fleet;
@@ -20,6 +21,7 @@ use std::{cell::RefCell, collections::BTreeMap, rc::Rc, sync::Arc};
 
 use serde::{Deserialize, Serialize};
 
+pub use self::scenario::Story;
 use self::{
     dice::Dice,
     fleet::Fleet,
@@ -46,9 +48,9 @@ pub struct Report {
 }
 
 /// Runs one seed. A node that panics takes the caller with it.
-pub fn simulate(seed: u64) -> Report {
-    let mut run = Run::new(Dice::new(seed));
-    let violation = run.play().and_then(|closing| run.judge(closing)).err();
+pub fn simulate(story: Story, seed: u64) -> Report {
+    let mut run = Run::new(story, Dice::new(seed));
+    let violation = run.play().and_then(|closing| closing.map_or(Ok(()), |it| run.judge(it))).err();
     let (record, fingerprint) = (run.record.lock(), run.world.network.lock().fingerprint());
     // A lost receipt often shows first as a hub that is stuck, but it is the better explanation.
     let violation = violation.map(|first| check::receipts(&record).err().unwrap_or(first));
@@ -57,6 +59,9 @@ pub fn simulate(seed: u64) -> Report {
     Report { violation, fingerprint, counts }
 }
 
+/// What the clients leave to be judged, if they have not judged it themselves, or what they found.
+type Ending = Result<Option<Closing>, String>;
+
 struct Run {
     scenario: Arc<Scenario>,
     world: World,
@@ -64,12 +69,12 @@ struct Run {
     nemesis: Nemesis,
     lookout: Lookout,
     record: Shared,
-    closing: Rc<RefCell<Option<Closing>>>,
+    ending: Rc<RefCell<Option<Ending>>>,
 }
 
 impl Run {
-    fn new(mut dice: Dice) -> Self {
-        let (scenario, record) = (Arc::new(Scenario::draw(&mut dice)), Shared::default());
+    fn new(story: Story, mut dice: Dice) -> Self {
+        let (scenario, record) = (Arc::new(Scenario::draw(story, &mut dice)), Shared::default());
         let settings = scenario.settings;
         tracing::info!("{settings:?}");
         let mut world = World::new(dice.fork(), settings.tick);
@@ -78,24 +83,32 @@ impl Run {
 
         let (lookout, tower) = (Lookout::default(), world.add("lookout"));
         world.start(tower, |host| lookout.clone().run(host, scenario.clone(), record.clone()));
-        let (clients, closing) = (world.add("clients"), Rc::new(RefCell::new(None)));
-        let (trade, result) = ((scenario.clone(), record.clone()), closing.clone());
-        world.start(clients, async move |host| match load::run(host, trade.0, trade.1).await {
-            Ok(closing) => {
-                result.replace(Some(closing));
-                Exit::Done
-            }
-            Err(error) => Exit::Failed(format!("{error:#}")),
+        let (clients, ending) = (world.add("clients"), Rc::new(RefCell::new(None)));
+        let (trade, result) = ((scenario.clone(), record.clone()), ending.clone());
+        world.start(clients, async move |host| {
+            let ended = match story {
+                Story::Faults => match load::run(host, trade.0, trade.1).await {
+                    Ok(closing) => Ok(Some(closing)),
+                    Err(error) => return Exit::Failed(format!("{error:#}")),
+                },
+                Story::DeadHub => load::dead_hub::run(host, trade.0, trade.1).await.map(|()| None),
+            };
+            result.replace(Some(ended.map_err(|error| format!("{error:#}"))));
+            Exit::Done
         });
         let nemesis = Nemesis::new(settings, dice.fork(), lookout.clone(), clients);
-        Self { scenario, world, fleet, nemesis, lookout, record, closing }
+        Self { scenario, world, fleet, nemesis, lookout, record, ending }
     }
 
     /// Steps the world until the clients have settled.
-    fn play(&mut self) -> Result<Closing, String> {
+    fn play(&mut self) -> Ending {
         let settings = self.scenario.settings;
-        while self.world.now() < settings.calm_at + SETTLING {
+        while self.world.now() < settings.haunts_at().unwrap_or(settings.calm_at) + SETTLING {
             self.nemesis.act(&mut self.world, &mut self.fleet);
+            let now = Some(self.world.now());
+            if settings.dies_at.is_some() && settings.dies_at <= now {
+                self.fleet.bury_hubs(&mut self.world, now < settings.haunts_at());
+            }
             self.fleet.restart(&mut self.world);
             self.record.lock().now.ms = self.world.now() + settings.tick;
             for (machine, exit) in self.world.step() {
@@ -104,8 +117,8 @@ impl Run {
             if let Some(violation) = self.record.lock().violations.first() {
                 return Err(violation.clone());
             }
-            if let Some(closing) = self.closing.take() {
-                return Ok(closing);
+            if let Some(ending) = self.ending.take() {
+                return ending;
             }
         }
         let record = self.record.lock();

@@ -9,8 +9,8 @@ use std::{
     time::Duration,
 };
 
-use clap::Parser;
-use meterline_sim::{Report, simulate};
+use clap::{Parser, Subcommand, ValueEnum};
+use meterline_sim::{Report, Story, simulate};
 use parking_lot::Mutex;
 use tracing_subscriber::EnvFilter;
 
@@ -19,7 +19,16 @@ const HUNG: Duration = Duration::from_secs(300);
 
 /// Simulates whole fleets under faults, and checks every promise.
 #[derive(Parser)]
-enum Arguments {
+struct Arguments {
+    /// What the runs are about.
+    #[arg(long, global = true, value_enum, default_value_t = Story::Faults)]
+    story: Story,
+    #[command(subcommand)]
+    task: Task,
+}
+
+#[derive(Subcommand)]
+enum Task {
     /// Runs many seeds, and lists those that fail.
     Run {
         #[arg(default_value_t = 200)]
@@ -33,14 +42,15 @@ enum Arguments {
 }
 
 fn main() -> ExitCode {
-    let passed = match Arguments::parse() {
-        Arguments::Run { seeds, from } => run(from, seeds),
-        Arguments::Replay { seed } => replay(seed),
+    let Arguments { story, task } = Arguments::parse();
+    let passed = match task {
+        Task::Run { seeds, from } => run(story, from, seeds),
+        Task::Replay { seed } => replay(story, seed),
     };
     if passed { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }
 
-fn replay(seed: u64) -> bool {
+fn replay(story: Story, seed: u64) -> bool {
     let filter = EnvFilter::try_from_default_env().unwrap_or_else(|_| EnvFilter::new("off"));
     tracing_subscriber::fmt().with_env_filter(filter).without_time().with_writer(stderr).init();
     thread::spawn(|| {
@@ -48,17 +58,17 @@ fn replay(seed: u64) -> bool {
         eprintln!("no end after {HUNG:?} of real time");
         std::process::abort();
     });
-    let report = simulate(seed);
+    let report = simulate(story, seed);
     println!("{}", serde_json::to_string(&report).expect("a report is plain data"));
     report.violation.is_none()
 }
 
-fn run(from: u64, seeds: u64) -> bool {
+fn run(story: Story, from: u64, seeds: u64) -> bool {
     let (started, failed) = (AtomicU64::new(0), AtomicU64::new(0));
     let totals = Mutex::new(BTreeMap::<String, u64>::new());
     let work = || {
         while let Ok(n) = started.fetch_update(Relaxed, Relaxed, |n| (n < seeds).then_some(n + 1)) {
-            let report = apart(from + n);
+            let report = apart(story, from + n);
             if let Some(violation) = report.violation {
                 println!("seed {}: {violation}", from + n);
                 failed.fetch_add(1, Relaxed);
@@ -74,9 +84,10 @@ fn run(from: u64, seeds: u64) -> bool {
     failed.into_inner() == 0
 }
 
-fn apart(seed: u64) -> Report {
+fn apart(story: Story, seed: u64) -> Report {
     let mut replay = Command::new(std::env::current_exe().expect("this program has a path"));
     replay.args(["replay", &seed.to_string()]).env_remove("RUST_LOG").env_remove("RUST_BACKTRACE");
+    replay.args(["--story", story.to_possible_value().expect("no story is hidden").get_name()]);
     let output = replay.output().expect("cannot start this program again");
     serde_json::from_slice(&output.stdout).unwrap_or_else(|_| {
         let last_words = String::from_utf8_lossy(&output.stderr).trim().replace('\n', " ");

@@ -34,6 +34,7 @@ pub struct Record {
     /// What was wrong at first sight.
     pub violations: Vec<String>,
     highest: BTreeMap<Pair, Amount>,
+    tallies: BTreeMap<String, u64>,
 }
 
 /// One submission, and what became of it.
@@ -87,9 +88,15 @@ impl Record {
         self.now
     }
 
+    /// Counts something that no answer or block shows.
+    pub fn tally(&mut self, kind: String) {
+        *self.tallies.entry(kind).or_default() += 1;
+    }
+
     /// How many answers there were of each kind.
     pub fn counts(&self) -> BTreeMap<String, u64> {
         let mut counts = BTreeMap::from([("seconds".into(), self.now.ms / 1000)]);
+        counts.extend(self.tallies.clone());
         counts.insert("Read".into(), self.readings.len() as u64);
         let variant = |debug: String| debug.split(' ').next().unwrap_or_default().to_owned();
         let answers = self.exchanges.iter().filter_map(|exchange| exchange.answer).map(|answer| {

@@ -20,6 +20,15 @@ pub const PURSE: Amount = Amount(1 << 40);
 /// A retry horizon that no run reaches.
 pub const ENDLESS_HORIZON: u32 = 1 << 16;
 
+/// What a run is about.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum Story {
+    /// Every promise holds through faults.
+    Faults,
+    /// One hub meets demands through faults, and then dies for good.
+    DeadHub,
+}
+
 /// A set of replicas.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Group {
@@ -56,6 +65,8 @@ pub struct Settings {
     pub retry_horizon: u32,
     /// When the last fault has ended.
     pub calm_at: Millis,
+    /// When the hub dies for good, if it does.
+    pub dies_at: Option<Millis>,
 }
 
 impl Settings {
@@ -79,7 +90,33 @@ impl Settings {
             lease_s,
             retry_horizon: dice.pick(&[2, 40, ENDLESS_HORIZON, ENDLESS_HORIZON]),
             calm_at: dice.roll(15_000..=if gentle { 60_000 } else { 40_000 }),
+            dies_at: None,
         }
+    }
+
+    /// The hub has half a minute after the faults to answer what it owes.
+    fn with_a_death(self, dice: &mut Dice) -> Self {
+        let dies_at = Some(self.calm_at + dice.roll(30_000..=34_000));
+        Self { hubs: 1, lease_s: dice.pick(&[8, 20]), dies_at, ..self }
+    }
+
+    pub fn terms(&self) -> Terms {
+        let terms = Terms { lease_s: self.lease_s, ..Terms::local() };
+        // A hub with most replicas down is not up, so the windows outlast faults that are not gentle.
+        let (answer, silence) = if self.gentle { (15, 20) } else { (30, 35) };
+        // Demands are free, so that balances show payments alone.
+        let (backlog, presentation, page_fee) = (2, 12, Amount::ZERO);
+        match self.dies_at {
+            Some(_) => {
+                Terms { finality: 3, answer, silence, backlog, presentation, page_fee, ..terms }
+            }
+            None => terms,
+        }
+    }
+
+    /// When the dead hub's replicas start again, well after its freeze.
+    pub fn haunts_at(&self) -> Option<Millis> {
+        Some(self.dies_at? + Millis::from(self.terms().silence) * 2000 + 10_000)
     }
 
     pub fn groups(&self) -> impl Iterator<Item = Group> + use<> {
@@ -129,12 +166,15 @@ pub struct Scenario {
 }
 
 impl Scenario {
-    pub fn draw(dice: &mut Dice) -> Self {
-        let settings = Settings::draw(dice);
+    pub fn draw(story: Story, dice: &mut Dice) -> Self {
+        let settings = match story {
+            Story::Faults => Settings::draw(dice),
+            Story::DeadHub => Settings::draw(dice).with_a_death(dice),
+        };
         let hub_keys: Vec<_> = settings.hub_ids().map(|_| dice.key()).collect();
         let providers: Vec<_> = (0..dice.roll(1..=4)).map(|_| dice.key()).collect();
         let payers: Vec<_> = settings.hub_ids().flat_map(|hub| payers(hub, dice)).collect();
-        let terms = Terms { lease_s: settings.lease_s, ..Terms::local() };
+        let terms = settings.terms();
         let hub = |(hub, key): (HubId, &SecretKey)| GenesisHub {
             key: key.public(),
             addresses: settings.client_addresses(Group::Hub(hub)),

@@ -26,6 +26,22 @@ fn every_promise_holds_and_everything_is_tried() {
     }
 }
 
+#[test]
+fn a_hub_answers_through_faults_and_its_death_costs_nobody_a_unit() {
+    let (passed, printed) = sim(&["run", "40", "--story", "dead-hub"]);
+    assert!(
+        passed,
+        "replay with `cargo run -p meterline-sim replay SEED --story dead-hub`\n{printed}"
+    );
+    let counts: BTreeMap<String, u64> =
+        serde_json::from_str(printed.lines().last().unwrap()).unwrap();
+    for kind in
+        "Answered Presented Refunded Withdrawn FrozenBySilence FrozenByUnanswered".split(' ')
+    {
+        assert!(counts.get(kind) >= Some(&5), "too little of {kind} in {counts:?}");
+    }
+}
+
 /// The report holds a hash of every byte that crossed the network, and of when it did.
 #[test]
 fn a_seed_repeats_exactly() {

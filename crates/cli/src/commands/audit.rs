@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use futures_util::{StreamExt, stream::FuturesUnordered};
-use meterline_client::{Auditor, Client, Error, Sighting};
+use meterline_client::{Auditor, Client, Error, Sighting, archive};
 use meterline_protocol::{HubId, SecretKey, ledger::BLOCK_INTERVAL};
 use serde_json::{Value, json};
 use tokio::time::{interval, sleep};
@@ -20,6 +20,9 @@ pub struct Args {
     /// Audit only this hub, and stop once it is frozen. By default: every hub, until interrupted
     #[arg(long)]
     hub: Option<HubId>,
+    /// Keep a copy of the leaves here, in case a hub empties its archive: a folder, or s3://...
+    #[arg(long, value_name = "ARCHIVE")]
+    keep: Option<String>,
     /// Print each finding as one line of JSON
     #[arg(long)]
     json: bool,
@@ -28,6 +31,10 @@ pub struct Args {
 impl Args {
     pub async fn run(self, client: &Client) -> Result<()> {
         let key = self.key.read()?;
+        let client = &match &self.keep {
+            Some(copy) => client.clone().keeping(archive::open(copy)?),
+            None => client.clone(),
+        };
         // Without it, every leaf of every root would be demanded and paid for.
         client.archive(HubId(0))?;
         let fee = client.ledger().status().await?.terms.page_fee;

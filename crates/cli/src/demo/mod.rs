@@ -2,6 +2,7 @@
 
 mod books;
 mod dead_hub;
+mod lying_hub;
 mod story;
 
 use std::{cell::Cell, path::Path, time::Duration};
@@ -51,6 +52,8 @@ struct Cast {
 pub enum Scenario {
     /// Every replica of a hub is destroyed under load, and everyone is still paid exactly
     DeadHub,
+    /// A short root is caught before it is final, and the provider is still paid
+    LyingHub,
 }
 
 pub async fn run(scenario: Option<Scenario>) -> Result<()> {
@@ -59,6 +62,7 @@ pub async fn run(scenario: Option<Scenario>) -> Result<()> {
     let story = async {
         match scenario {
             None => play(folder.path()).await,
+            Some(Scenario::LyingHub) => lying_hub::play(folder.path()).await,
             Some(Scenario::DeadHub) => dead_hub::play(folder.path()).await,
         }
     };

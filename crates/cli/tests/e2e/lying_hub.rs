@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, process::Command, sync::Mutex};
 
 use futures_util::future::join_all;
-use meterline_client::{Auditor, Client, Error, Sighting};
+use meterline_client::{Auditor, Client, Error, Sighting, archive};
 use meterline_cluster::{Fleet, Launch, Plan};
 use meterline_host::keyfile;
 use meterline_liar::{Books, Liar};
@@ -170,10 +170,10 @@ fn misstate(books: &mut Books) {
     books.account(BOB).deposited += Amount(1);
 }
 
-#[tokio::test]
-async fn each_lie_freezes_its_hub_before_it_is_final_and_the_truth_does_not() {
+/// What a root does, who looks at it, and what the hub is then frozen for.
+const LIES: [(&str, Lie, Watcher, Option<Cause>); 13] = {
     use {Cause::*, Watcher::*};
-    let lies: [(&str, Lie, Watcher, Option<Cause>); 13] = [
+    [
         ("is true", |_| {}, Auditor, None),
         ("is true", |_| {}, Search, None),
         ("shorts a provider", |it| set(it, &[(ALICE, SEARCH, 199)]), Search, Some(Shorted)),
@@ -232,10 +232,15 @@ async fn each_lie_freezes_its_hub_before_it_is_final_and_the_truth_does_not() {
             Auditor,
             Some(Misstated),
         ),
-    ];
+    ]
+};
+
+#[tokio::test]
+async fn each_lie_freezes_its_hub_before_it_is_final_and_the_truth_does_not() {
+    use {Cause::*, Watcher::*};
     let mut rows = Vec::new();
     for shown in [Shown::InTheArchive, Shown::OnDemand] {
-        rows.extend(lies.map(|(name, lie, watcher, cause)| (name, lie, shown, watcher, cause)));
+        rows.extend(LIES.map(|(name, lie, watcher, cause)| (name, lie, shown, watcher, cause)));
     }
     rows.push(("is true", |_| {}, Shown::InTheArchive, Alice, None));
     for watcher in [Auditor, Search, Alice] {
@@ -250,13 +255,15 @@ async fn each_lie_freezes_its_hub_before_it_is_final_and_the_truth_does_not() {
 }
 
 #[tokio::test]
-async fn the_audit_command_raises_the_dispute_by_itself() {
+async fn the_audit_command_raises_the_dispute_by_itself_and_keeps_the_leaves() {
     let town = Town::start().await;
     let play = town.play(misstate, Shown::InTheArchive).await;
     let key = town.folder.path().join("auditor.key");
     keyfile::write(&key, &town.rich).unwrap();
     let mut audit = Command::new(PROGRAM);
     audit.args(["audit", "--json", "--hub", &play.liar.id.to_string(), "--key"]).arg(key);
+    let copy = town.folder.path().join("copy");
+    audit.arg("--keep").arg(&copy);
     audit.arg("--network").arg(town.fleet.layout().network_file());
     let output = tokio::task::spawn_blocking(move || audit.output()).await.unwrap().unwrap();
     assert!(output.status.success(), "{output:?}");
@@ -265,4 +272,14 @@ async fn the_audit_command_raises_the_dispute_by_itself() {
     let [sound, frozen] = &lines[..] else { panic!("{lines:?}") };
     assert_eq!((&sound["finding"], &sound["epoch"]), (&"sound".into(), &1.into()));
     assert_eq!(frozen["freeze"]["cause"], "misstated");
+
+    let kept = town.client().clone().with_archive(archive::open(copy.to_str().unwrap()).unwrap());
+    kept.archive(play.liar.id).unwrap().trees(&play.second).await.unwrap();
+}
+
+#[test]
+fn the_demo_catches_a_short_root_and_pays_the_provider() {
+    let demo = Command::new(PROGRAM).args(["demo", "--scenario", "lying-hub"]).output().unwrap();
+    let said = String::from_utf8_lossy(&demo.stdout);
+    assert!(demo.status.success() && said.contains("balance to the unit"), "{demo:?}");
 }

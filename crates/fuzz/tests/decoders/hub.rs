@@ -5,6 +5,7 @@ use meterline_fuzz::{Dice, bounded, cases, decoder};
 use meterline_protocol::{
     AccountIndex, Amount, Epoch, Group, Hash, Height, PairProof, ProviderId, PublicKey, Receipt,
     Root,
+    archive::{PairRow, Summary},
     feed::{Cursor, Event, Page},
     hub::{Finding, Reply, Request},
 };
@@ -49,6 +50,12 @@ fn receipts_and_proofs_as_json() {
             }
         });
     });
+}
+
+#[test]
+fn the_archive() {
+    decoder::<Vec<PairRow>>(drop);
+    decoder(|summary: Summary| drop(summary.trees(&summary.root)));
 }
 
 #[test]

@@ -1,6 +1,7 @@
 //! The customers: payers and providers on the real client library, who write down all they see.
 
 mod closing;
+pub mod dead_hub;
 mod payer;
 mod till;
 
@@ -60,7 +61,8 @@ impl Market {
         let (net, system) = (host.net, host.system);
         let network = scenario.network();
         let ledger = Remote::with_patience(net.clone(), system.clone(), &network, Duration::MAX);
-        let client = Client::new(net, system, Arc::new(ledger));
+        let client =
+            Client::new(net, system, Arc::new(ledger)).with_archive(scenario.archive.clone());
         let (mut routes, mut tills) = (BTreeMap::new(), BTreeMap::new());
         for hub in scenario.settings.hub_ids() {
             let route = client.route(hub).await?;

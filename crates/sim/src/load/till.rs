@@ -16,7 +16,7 @@ pub enum Till {
     /// A bare link, which says exactly what it sent.
     Link(Link<oneshot::Sender<Told>>),
     /// What applications use. It holds early vouchers back and tries them again.
-    Library(Provider),
+    Library(Box<Provider>),
 }
 
 struct Tell;
@@ -34,7 +34,7 @@ impl Till {
         let identity = Identity::new(Party::Provider(id), key.clone());
         let link =
             || Self::Link(Link::open(route.clone(), identity.clone(), Limits::default(), Tell));
-        vec![link(), link(), Self::Library(Provider::new(client, id, key.clone()))]
+        vec![link(), link(), Self::Library(Provider::new(client, id, key.clone()).into())]
     }
 
     /// Never gives up.

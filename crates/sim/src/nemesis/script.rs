@@ -1,5 +1,7 @@
 //! Which faults a seed holds. They come in episodes, each aimed at one group.
 
+use meterline_protocol::HubId;
+
 use crate::{
     dice::Dice,
     scenario::{Group, Settings},
@@ -78,6 +80,11 @@ pub struct Episode {
 
 /// The episodes of a run, in order.
 pub fn draw(settings: &Settings, dice: &mut Dice) -> Vec<Episode> {
+    // A leader that only its fellows can hear must not keep the hub from answering (R15).
+    if settings.dies_at.is_some() && settings.gentle && dice.chance(0.4) {
+        let blows = vec![Blow { after: 0, lasts: settings.calm_at, rank: 0, harm: CutOutside }];
+        return vec![Episode { at: 6000, group: Group::Hub(HubId(0)), blows }];
+    }
     // Leaving some harms out altogether lets the rest pile up in ways that a fair mix never would.
     let mut harms: Vec<Harm> = HARMS.into_iter().filter(|_| dice.chance(0.5)).collect();
     harms.push(dice.pick(&HARMS[..8]));
