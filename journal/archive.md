@@ -54,3 +54,10 @@ therefore goes round, at the price of a hand-over every 16 s.
 - **A payer checks its pairs, not their sum.** A root that gives its money to the wrong provider has the right sum.
 - A first draft awaited the ledger inside a `select!` arm, while audits that queue for the same connection were not polled.
   That can deadlock under hundreds of demands. It was seen in reading, and the two now run side by side.
+
+## How it was checked
+
+The simulation's dead-hub story ran 660 seeds with no violation: some 19,000 pages answered through faults, then 353 freezes
+by silence and 307 by a missed answer. (Its clients left through a stand-in for the exit code, which was not written yet.)
+It can fail: posting a root that could not be archived was caught by seed 9, and a cut-off leader that stays by seed 18.
+Both bugs are kept in `tests/planted`. The S3 server is moto, which checks no credentials; Amazon's own has not been tried.
