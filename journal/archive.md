@@ -48,6 +48,8 @@ therefore goes round, at the price of a hand-over every 16 s.
 ## The auditor
 
 - **It audits all roots at once.** In order, a hub could stall on one root's demand until it was too late to demand the next.
+  At first it also reported in any order. Under load a test saw the second of two roots finish first, which could have
+  called a root sound before it was compared with the one before. Challenges still go at once, but reports wait their turn.
 - **It asks the ledger what each leaf must show.** The plan was to follow the hub's feed, but a page of the feed spans
   blocks without saying where they end, so an auditor that was catching up could not place a withdrawal request before or
   after a root. One new query makes it exact and stateless, for 24 bytes an account and root.

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use futures_util::future::join_all;
-use meterline_client::{Error, Keys, Outcome, Payer, Reason};
+use meterline_client::{Client, Error, Keys, Network, Outcome, Payer, Provider, Reason};
 use meterline_cluster::{Launch, Node, Plan};
 use meterline_host::keyfile;
 use meterline_protocol::{
@@ -99,8 +99,12 @@ async fn a_hub_that_is_down_gives_unknown_and_holds_up_no_other() {
     }
 
     rig.fleet.members(HUB).for_each(Node::kill);
-    let claim = provider.claim().await.unwrap();
+    let no_archive = Client::connect(&Network { archive: None, ..rig.fleet.network().clone() });
+    let blind = Provider::new(&no_archive, provider.id(), rig.providers[0].clone());
+    let claim = blind.claim().await.unwrap();
     assert_eq!((claim.paid, claim.missed.len(), claim.missed[0].0), (PRICE, 1, HubId(0)));
+    let claim = provider.claim().await.unwrap();
+    assert_eq!((claim.paid, claim.missed), (PRICE, vec![]));
     let voucher = near.pay(provider.id(), PRICE).await.unwrap();
     let hasty = provider.clone().with_patience(Duration::from_millis(300));
     let Outcome::Unknown { submission, .. } = hasty.accept(voucher, Some(PRICE)).await else {

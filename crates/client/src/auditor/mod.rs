@@ -92,23 +92,21 @@ impl Auditor {
         trail: &Mutex<Trail>,
         tell: &impl Fn(Sighting),
     ) -> Result<(), Error> {
-        let audited = self.audit(epoch).await;
-        trail.lock().pending.remove(&epoch);
-        match audited {
-            Ok((public, fault)) => {
-                let (sound, fell) = (public.sighting(), trail.lock().add(public));
-                match fault.or(fell) {
-                    Some(evidence) => self.challenge(evidence).await?,
-                    None => tell(sound),
-                }
-            }
+        let evidence = match self.audit(epoch).await {
+            Ok((public, fault)) => trail.lock().add(public, fault),
             Err(why @ Error::Ledger(ledger::Error::Failed(_))) => {
-                tell(Sighting::Unchecked { epoch, why });
+                trail.lock().untold.insert(epoch, Sighting::Unchecked { epoch, why });
+                None
             }
-            Err(Error::Frozen(_)) => {}
+            Err(Error::Frozen(_)) => return Ok(()),
             Err(error) => return Err(error),
+        };
+        let sightings = trail.lock().finish(epoch);
+        sightings.into_values().for_each(tell);
+        match evidence {
+            Some(evidence) => self.challenge(evidence).await,
+            None => Ok(()),
         }
-        Ok(())
     }
 
     /// A root's leaves, and the first account whose leaf is not what the ledger told the hub.
@@ -154,26 +152,41 @@ impl Auditor {
     }
 }
 
-/// The audited roots that some other root has yet to be compared with.
+/// Audits end in any order, but a root is sound only once it is compared with the one before.
 #[derive(Default)]
 struct Trail {
-    held: BTreeMap<Epoch, Public>,
     pending: BTreeSet<Epoch>,
+    /// The audited roots that some other root has yet to be compared with.
+    held: BTreeMap<Epoch, Public>,
+    untold: BTreeMap<Epoch, Sighting>,
 }
 
 impl Trail {
-    /// Returns a leaf that fell between this root and a neighbour.
-    fn add(&mut self, public: Public) -> Option<Evidence> {
+    /// Returns the root's own `fault`, or else a leaf that fell between it and a neighbour.
+    fn add(&mut self, public: Public, fault: Option<Evidence>) -> Option<Evidence> {
         let epoch = public.epoch;
-        let before = self.held.range(..epoch).next_back().and_then(|(_, old)| old.fell(&public));
-        let after = self.held.range(epoch..).next().and_then(|(_, new)| public.fell(new));
+        let before = self.held.range(..epoch).next_back();
+        let ours = fault.or_else(|| before?.1.fell(&public));
+        if ours.is_none() {
+            self.untold.insert(epoch, public.sighting());
+        }
+        let theirs = self.held.range(epoch..).next().and_then(|(later, leaves)| {
+            public.fell(leaves).inspect(|_| drop(self.untold.remove(later)))
+        });
         self.held.insert(epoch, public);
+        ours.or(theirs)
+    }
+
+    /// Ends a root's audit, and returns what can now be told.
+    fn finish(&mut self, epoch: Epoch) -> BTreeMap<Epoch, Sighting> {
+        self.pending.remove(&epoch);
         let epochs = Vec::from_iter([Epoch(0)].into_iter().chain(self.held.keys().copied()));
         for &[before, middle, after] in epochs.array_windows() {
             if self.pending.range(before..after).next().is_none() {
                 self.held.remove(&middle);
             }
         }
-        before.or(after)
+        let later = self.pending.first().map(|first| self.untold.split_off(first));
+        std::mem::replace(&mut self.untold, later.unwrap_or_default())
     }
 }
