@@ -174,3 +174,7 @@ The leader-kill tests compare every token and every unit of money exactly. What 
   twelve paced streams and three kills, makes a payment in flight likely, and neither asserts it.
 - A stream that loses an answer may be charged 1,000 to 1,100 for 950 tokens. That the excess is
   credit is asserted in the Rust tests, and not through the SDKs.
+
+**An exit took a dead hub for a live one.** `exit_pays_a_provider_and_a_payer_exactly_and_only_once` failed under load with
+"hub 0 is posting roots". The hub's last root was still on its way to a block when the exit began. A hub has at most one root
+on its way, so now only a second counts as a sign of life.

@@ -10,21 +10,23 @@ use meterline_protocol::{
 use crate::{Client, Error, Identity, ledger};
 
 impl Client {
-    /// Waits out the hub's silence, and freezes it unless another has. Fails if it posts a root
-    /// meanwhile. Any key will do.
+    /// Waits out the hub's silence, and freezes it unless another has. Fails if it posts two roots
+    /// meanwhile: one may have been on its way when it died. Any key will do.
     pub async fn freeze(&self, key: &SecretKey, hub: HubId) -> Result<Freeze, Error> {
         let ledger = self.ledger();
         let silence = u64::from(ledger.status().await?.terms.silence);
-        let seen =
-            async || Ok::<_, Error>(self.hub(hub).await?.newest.map(|newest| newest.root.seen));
-        let first = seen().await?;
-        let mut from = Height(first.map_or(0, |seen| seen.0) + silence + 1);
+        let newest = async || {
+            let root = self.hub(hub).await?.newest.map(|newest| newest.root);
+            Ok::<_, Error>(root.map_or((0, 0), |root| (root.epoch.0, root.seen.0)))
+        };
+        let (epoch, seen) = newest().await?;
+        let mut from = Height(seen + silence + 1);
         let mut next = Height(0);
         loop {
             next = Height(ledger.reach(next).await?.0 + 1);
             if let Some(freeze) = ledger.freeze(hub).await? {
                 return Ok(freeze);
-            } else if seen().await? != first {
+            } else if newest().await?.0 > epoch + 1 {
                 return Err(Error::Alive(hub));
             } else if next >= from
                 // A new hub's silence counts from its registration, which only the ledger knows.

@@ -22,7 +22,7 @@ use crate::Hub;
 const FINAL_ROOTS_KEPT: u32 = 4;
 /// Demands can put off finality for as long as someone pays. Past this many roots, those in the
 /// middle are dropped, and come back from the archive in their turn.
-const ROOTS_KEPT: usize = 256;
+const ROOTS_KEPT: usize = 512;
 
 /// Fewer changed pairs than this take one thread a few seconds at most. More threads would have
 /// the root sooner, and make receipts wait meanwhile.
