@@ -178,3 +178,7 @@ The leader-kill tests compare every token and every unit of money exactly. What 
 **An exit took a dead hub for a live one.** `exit_pays_a_provider_and_a_payer_exactly_and_only_once` failed under load with
 "hub 0 is posting roots". The hub's last root was still on its way to a block when the exit began. A hub has at most one root
 on its way, so now only a second counts as a sign of life.
+
+**A node that restarted at once could find its folder taken.** `what_dev_suggests_works_and_its_nodes_die_with_it` failed so
+under load, when the old process had already left the list of processes. Our reading is that the system had not yet closed
+its files. A node now waits 2 s for the lock.

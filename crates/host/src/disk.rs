@@ -8,9 +8,13 @@ use std::{
     os::unix::fs::{FileExt, OpenOptionsExt},
     path::{Path, PathBuf},
     sync::Arc,
+    time::{Duration, Instant},
 };
 
 use async_trait::async_trait;
+
+/// A process that has exited can keep its lock while the system is still closing its files.
+const DYING: Duration = Duration::from_secs(2);
 
 /// Creating, renaming and removing files survive a loss of power only after [`Disk::sync`].
 #[async_trait]
@@ -56,9 +60,14 @@ impl Folder {
             fs::File::open(path)
         });
         let handle = opened.map_err(|error| explain(error.kind(), &error))?;
-        handle.try_lock().map_err(|_| {
-            explain(io::ErrorKind::ResourceBusy, &"another node has it; stop that first")
-        })?;
+        let began = Instant::now();
+        while handle.try_lock().is_err() {
+            if began.elapsed() > DYING {
+                let why = "another node has it; stop that first";
+                return Err(explain(io::ErrorKind::ResourceBusy, &why));
+            }
+            std::thread::sleep(DYING / 100);
+        }
         Ok(Self { path: path.into(), handle })
     }
 
