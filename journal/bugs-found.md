@@ -157,6 +157,8 @@ new one as strict?
 | The simulation, up to "Remove the note of lost data before serving" | **Nothing was loosened.** Checks and faults were only added, and one constant renamed. |
 | The independent model: a proof of absence in a claim is a `BadProof` | **As strict.** It still demands one exact outcome, no money moves either way, and the specification now says so. |
 | The interoperation test of a payment that never arrived: a stock x402 client has signed for two prices | **As strict on money.** The hub must still charge exactly one. The old expectation went against R3, by which a signed voucher counts. |
+| The independent check's relays moved to a process of their own | **The old one was wrong, and this is as strict.** It slowed every link between replicas whenever its clients were busy, which no fault had asked for ([how we know](independent-check.md#the-check-repeated)). Limits, faults, load and checks are unchanged, and a cut holds before the fault goes on. |
+| `a_hub_that_is_down_…` claims once without an archive, and once with | **Stricter.** The old assertion stands, and one was added. |
 
 ## The gate's fault tests, read by someone who did not write them
 
