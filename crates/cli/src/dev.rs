@@ -2,6 +2,8 @@
 
 use std::{
     fs::File,
+    future::pending,
+    net::SocketAddr,
     path::{Path, PathBuf},
     time::Duration,
 };
@@ -12,7 +14,7 @@ use meterline_cluster::{Fleet, Launch, Layout, Plan};
 use meterline_host::keyfile;
 use meterline_protocol::{Amount, ledger::GenesisAccount};
 
-use crate::{process, report::units};
+use crate::{process, report::units, serve};
 
 const FOLDER: &str = ".meterline";
 pub const NETWORK: &str = ".meterline/network.toml";
@@ -33,6 +35,9 @@ pub struct Args {
     /// How often each hub seals a root
     #[arg(long, default_value_t = 2000, value_parser = clap::value_parser!(u64).range(100..=60_000))]
     epoch_ms: u64,
+    /// Where to serve the status page. Port 0 takes any that is free
+    #[arg(long, default_value = "127.0.0.1:0", value_name = "ADDRESS")]
+    page: String,
 }
 
 pub async fn run(args: Args) -> Result<()> {
@@ -43,6 +48,7 @@ pub async fn run(args: Args) -> Result<()> {
 }
 
 async fn keep_running(args: &Args) -> Result<()> {
+    let page = serve::listen(&args.page).await?;
     let layout = if args.folder.join("network.toml").exists() {
         eprintln!("Carrying on in {}. Delete it to start afresh.", args.folder.display());
         Layout::read(&args.folder)?
@@ -58,7 +64,8 @@ async fn keep_running(args: &Args) -> Result<()> {
     );
     eprintln!("Starting {} processes...", layout.nodes.len());
     let fleet = Fleet::start(layout, Launch::this_program()?).await?;
-    println!("{}", welcome(&fleet, &args.folder));
+    println!("{}", welcome(&fleet, &args.folder, page.local_addr()?));
+    tokio::spawn(meterline_monitor::serve_page(page, fleet.network().clone(), pending()));
     // Killing a node to see what happens is half the point, so that ends nothing.
     while fleet.nodes().iter().any(|node| node.pid().is_some()) {
         tokio::time::sleep(Duration::from_millis(500)).await;
@@ -88,7 +95,7 @@ async fn lay_out(args: &Args) -> Result<Layout> {
     Ok(layout)
 }
 
-fn welcome(fleet: &Fleet, folder: &Path) -> String {
+fn welcome(fleet: &Fleet, folder: &Path, page: SocketAddr) -> String {
     let (program, shown) = (program(), folder.display());
     let (balance, deposit) = (units(BALANCE), units(DEPOSIT));
     let node = |node: &meterline_cluster::Node| {
@@ -105,6 +112,8 @@ fn welcome(fleet: &Fleet, folder: &Path) -> String {
   {shown}/payer.key      began with {balance}, and {deposit} more in account 0/0
   {shown}/provider.key   is provider 0
   {shown}/spare.key      began with {balance}, and no account
+
+The status page is at http://{page}
 
 {} Ctrl-C stops it. In another terminal, try:
 

@@ -19,6 +19,7 @@ use tokio::runtime::Builder;
 
 use crate::{
     commands::{audit, exit, keys, payer, provider, statement, status, verify},
+    process::LogFormat,
     report::Report,
 };
 
@@ -36,6 +37,10 @@ struct Cli {
     #[arg(long, global = true, value_name = "FILE", env = "METERLINE_NETWORK")]
     #[arg(default_value = dev::NETWORK, help_heading = "Global options")]
     network: PathBuf,
+    /// How the log is written to standard error
+    #[arg(long, global = true, value_name = "FORMAT", env = "METERLINE_LOG")]
+    #[arg(default_value = "text", help_heading = "Global options")]
+    log: LogFormat,
     #[command(subcommand)]
     command: Command,
 }
@@ -90,6 +95,8 @@ enum Command {
     Audit(audit::Args),
     /// Show the ledger, the hubs and their replicas, or what one key holds
     Status(Reported<status::Args>),
+    /// Serve a live status page of the ledger and the hubs
+    Monitor(serve::MonitorArgs),
     /// Found or run one replica of a hub
     #[command(subcommand)]
     Hub(node::Command),
@@ -121,17 +128,23 @@ fn main() -> ExitCode {
     let serves_http = matches!(cli.command, Command::Gate(_) | Command::Facilitator(_));
     let is_node =
         matches!(cli.command, Command::Hub(_) | Command::Ledger(_) | Command::FaultyNode(_));
-    process::prepare(serves_http || is_node);
+    process::prepare(serves_http || is_node, cli.log);
     let builder = if serves_http { Builder::new_multi_thread } else { Builder::new_current_thread };
+    let log = cli.log;
     let runtime = builder().enable_all().build();
     let ran = runtime.map_err(Into::into).and_then(|runtime| runtime.block_on(run(cli)));
     ran.unwrap_or_else(|error| {
-        eprintln!("{} {error:#}", console::style("error:").for_stderr().red().bold());
+        match log {
+            LogFormat::Json => tracing::error!("{error:#}"),
+            LogFormat::Text => {
+                eprintln!("{} {error:#}", console::style("error:").for_stderr().red().bold());
+            }
+        }
         ExitCode::FAILURE
     })
 }
 
-async fn run(Cli { network, command }: Cli) -> Result<ExitCode> {
+async fn run(Cli { network, command, .. }: Cli) -> Result<ExitCode> {
     let network = &Whereabouts(network);
     let done = |()| ExitCode::SUCCESS;
     match command {
@@ -156,6 +169,7 @@ async fn run(Cli { network, command }: Cli) -> Result<ExitCode> {
         Command::Verify(it) => it.run(async |args| args.run()).await,
         Command::Audit(args) => args.run(&network.client()?).await.map(done),
         Command::Status(it) => it.run(async |args| args.run(&network.read()?).await).await,
+        Command::Monitor(args) => args.run(network.read()?).await.map(done),
         Command::Hub(command) => command.hub(Host::os).await.map(done),
         Command::Ledger(command) => command.ledger(Host::os).await.map(done),
         Command::FaultyNode(node) => node.run().await.map(done),

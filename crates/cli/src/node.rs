@@ -7,10 +7,11 @@ use std::{
 
 use anyhow::{Context, Result};
 use clap::Subcommand;
-use meterline_host::Host;
+use meterline_host::{Host, Probe};
+use meterline_monitor::Vitals;
 use serde::de::DeserializeOwned;
 
-use crate::process;
+use crate::{process, serve};
 
 #[derive(Subcommand)]
 pub enum Command {
@@ -29,6 +30,9 @@ pub enum Command {
         /// Exit at once when standard input closes, so as not to outlive the parent
         #[arg(long)]
         tethered: bool,
+        /// Serve /metrics, /healthz and /readyz here, such as 127.0.0.1:7002
+        #[arg(long, value_name = "ADDRESS")]
+        http: Option<String>,
     },
 }
 
@@ -62,8 +66,8 @@ impl Command {
         match self {
             Self::Found { .. } => meterline_cluster::found(&config.folder, &config.replica).await,
             Self::Run { .. } => {
-                Ok(meterline_hub::run(open(&config.folder)?, config, process::interrupted()?)
-                    .await?)
+                let (probe, host) = (self.expose().await?, open(&config.folder)?);
+                Ok(meterline_hub::run(host, config, probe, process::interrupted()?).await?)
             }
         }
     }
@@ -73,10 +77,21 @@ impl Command {
         match self {
             Self::Found { .. } => meterline_cluster::found(&config.folder, &config.replica).await,
             Self::Run { .. } => {
-                let host = open(&config.folder)?;
-                Ok(meterline_ledger::run(host, config, process::interrupted()?).await?)
+                let (probe, host) = (self.expose().await?, open(&config.folder)?);
+                Ok(meterline_ledger::run(host, config, probe, process::interrupted()?).await?)
             }
         }
+    }
+
+    /// Serves the node's metrics and health, if asked to, from before the node has started.
+    async fn expose<V: Vitals>(&self) -> Result<Probe<V>> {
+        let probe = Probe::default();
+        if let Self::Run { http: Some(address), .. } = self {
+            let listener = serve::listen(address).await?;
+            tracing::info!(address = %listener.local_addr()?, "serving metrics and health");
+            tokio::spawn(meterline_monitor::expose(listener, probe.clone()));
+        }
+        Ok(probe)
     }
 
     /// Reads the configuration, and moves to its folder.

@@ -10,14 +10,23 @@ use tracing_subscriber::EnvFilter;
 /// Where the hard limit on descriptors is endless, as on macOS, the kernel still wants a number.
 const MOST_DESCRIPTORS: u64 = 10_240;
 
+#[derive(Clone, Copy, clap::ValueEnum)]
+pub enum LogFormat {
+    Text,
+    /// One object on each line
+    Json,
+}
+
 /// Sends the log to standard error, filtered by `RUST_LOG`, and allows as many sockets as we may.
-pub fn prepare(is_node: bool) {
+pub fn prepare(is_node: bool, format: LogFormat) {
     let default = if is_node { "info,openraft=off" } else { "warn,meterline_keeper=info" };
-    tracing_subscriber::fmt()
+    let log = tracing_subscriber::fmt()
         .with_env_filter(EnvFilter::try_from_default_env().unwrap_or_else(|_| default.into()))
-        .with_ansi(io::stderr().is_terminal())
-        .with_writer(io::stderr)
-        .init();
+        .with_writer(io::stderr);
+    match format {
+        LogFormat::Text => log.with_ansi(io::stderr().is_terminal()).init(),
+        LogFormat::Json => log.json().flatten_event(true).init(),
+    }
     // Handing freed memory back, and faulting it in again, stalls a thread for milliseconds.
     mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, -1);
     let limit = getrlimit(Resource::Nofile);

@@ -1,9 +1,9 @@
-//! `meterline gate` and `meterline facilitator`: a provider's two ways to charge over HTTP.
+//! The commands that serve HTTP: a provider's two ways to charge, and the status page.
 
 use std::{path::PathBuf, time::Duration};
 
 use anyhow::{Context, Result};
-use meterline_client::Client;
+use meterline_client::{Client, Network};
 use meterline_gate::{Config, Facilitator, Gate, Till};
 use tokio::net::{TcpListener, TcpSocket, lookup_host};
 
@@ -54,7 +54,23 @@ impl FacilitatorArgs {
     }
 }
 
-async fn listen(address: &str) -> Result<TcpListener> {
+#[derive(clap::Args)]
+pub struct MonitorArgs {
+    /// It shows only what is public, and holds no key
+    #[arg(long, default_value = "127.0.0.1:8400", value_name = "ADDRESS")]
+    listen: String,
+}
+
+impl MonitorArgs {
+    pub async fn run(self, network: Network) -> Result<()> {
+        let listener = listen(&self.listen).await?;
+        let shutdown = ready(&listener)?;
+        meterline_monitor::serve_page(listener, network, shutdown).await;
+        Ok(())
+    }
+}
+
+pub async fn listen(address: &str) -> Result<TcpListener> {
     let listen = async {
         let address = lookup_host(address).await?.next().context("it names no address")?;
         let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;

@@ -4,7 +4,7 @@
 use std::{sync::Arc, time::Duration};
 
 use meterline_host::frame;
-use meterline_protocol::hub::{Denied, Finding, Query, Reply, Request, Status};
+use meterline_protocol::hub::{Denied, Finding, Query, Reply, Request, Status, Traffic};
 use tokio::{
     io::AsyncWriteExt,
     time::{Instant, timeout, timeout_at},
@@ -84,16 +84,39 @@ impl Inquirer {
 impl Route {
     /// How the replica at this place among [`Self::addresses`] says it is doing.
     pub async fn status(&self, replica: usize, within: Duration) -> Result<Status, Trouble> {
-        let mut found = [None];
-        let ask = async {
-            let mut connection = self.greet(replica, &Identity::ANYONE, within).await?;
-            ask_missing(&mut connection, &[Query::Status], &mut found).await
-        };
-        timeout(within, ask).await.map_err(|_| Trouble::Silent)??;
-        match found {
+        match self.ask_replica(replica, [Query::Status], within).await? {
             [Some(Finding::Status(status))] => Ok(status),
             _ => Err(Trouble::nonsense("an answer to another question")),
         }
+    }
+
+    /// As [`Self::status`], and what the replica has answered since it started.
+    pub async fn vitals(
+        &self,
+        replica: usize,
+        within: Duration,
+    ) -> Result<(Status, Traffic), Trouble> {
+        match self.ask_replica(replica, [Query::Status, Query::Traffic], within).await? {
+            [Some(Finding::Status(status)), Some(Finding::Traffic(traffic))] => {
+                Ok((status, *traffic))
+            }
+            _ => Err(Trouble::nonsense("an answer to another question")),
+        }
+    }
+
+    async fn ask_replica<const N: usize>(
+        &self,
+        replica: usize,
+        queries: [Query; N],
+        within: Duration,
+    ) -> Result<[Option<Finding>; N], Trouble> {
+        let mut found = [const { None }; N];
+        let ask = async {
+            let mut connection = self.greet(replica, &Identity::ANYONE, within).await?;
+            ask_missing(&mut connection, &queries, &mut found).await
+        };
+        timeout(within, ask).await.map_err(|_| Trouble::Silent)??;
+        Ok(found)
     }
 }
 

@@ -8,6 +8,7 @@ mod disk;
 pub mod frame;
 pub mod keyfile;
 mod net;
+mod probe;
 mod system;
 pub mod thread;
 mod tls;
@@ -16,6 +17,7 @@ use std::{io, path::Path, sync::Arc};
 
 pub use disk::{Disk, File, Folder};
 pub use net::{Incoming, Listener, Net, Socket, Stream};
+pub use probe::Probe;
 pub use system::{Job, Os, Priority, System};
 pub use tls::Tls;
 

@@ -21,13 +21,17 @@ mod queries;
 mod recall;
 mod sealer;
 mod steward;
+mod tally;
 
 use std::{io, sync::Arc, time::Duration};
 
 use meterline_archive::{Archive, Store};
 use meterline_client::ledger::Remote;
-use meterline_host::{Host, Priority};
-use meterline_protocol::{Epoch, SecretKey};
+use meterline_host::{Host, Priority, Probe};
+use meterline_protocol::{
+    Epoch, SecretKey,
+    hub::{Status, Traffic},
+};
 use meterline_replica::Replica;
 use tokio::sync::{oneshot, watch};
 
@@ -37,6 +41,7 @@ use self::{
     machine::{Machine, View},
     recall::Recall,
     sealer::Roots,
+    tally::Tally,
 };
 
 #[derive(Debug, thiserror::Error)]
@@ -65,6 +70,7 @@ struct Hub {
     archive: Archive,
     recall: Recall,
     door: Door,
+    tally: Tally,
     phase: watch::Sender<Phase>,
 }
 
@@ -80,12 +86,13 @@ enum Phase {
 pub async fn run(
     host: Host,
     config: Config,
+    probe: Probe<(Status, Traffic)>,
     shutdown: impl Future<Output = ()>,
 ) -> Result<(), Error> {
     let keys = Keys::read(&config)?;
     config.check().map_err(Error::Config)?;
     let store = meterline_archive::open(&config.archive)?;
-    run_with(host, config, keys, store, shutdown).await
+    run_with(host, config, keys, store, probe, shutdown).await
 }
 
 /// As [`run`], for those who bring their own keys and archive.
@@ -94,6 +101,7 @@ pub async fn run_with(
     config: Config,
     keys: Keys,
     store: Arc<dyn Store>,
+    probe: Probe<(Status, Traffic)>,
     shutdown: impl Future<Output = ()>,
 ) -> Result<(), Error> {
     config.check().map_err(Error::Config)?;
@@ -108,6 +116,7 @@ pub async fn run_with(
         recall,
         roots: Roots::new(config.tuning.sealer_threads(&host)),
         door: Door::new(&config.tuning),
+        tally: Tally::default(),
         phase: watch::Sender::new(Phase::Away),
         key: keys.hub,
         host,
@@ -115,6 +124,8 @@ pub async fn run_with(
         replica,
         view,
     });
+    let probed = hub.clone();
+    probe.attach(move || (queries::status(&probed), probed.tally.read()));
     hub.spawn("sealer", Priority::Background, sealer::run(hub.clone(), seals));
     hub.spawn("recall", Priority::Background, recall::run(hub.clone(), recalls));
     let view = hub.view.clone();

@@ -12,7 +12,10 @@ use crate::{Hub, Phase, recall};
 
 fn may_ask(party: Party, query: Query) -> bool {
     match query {
-        Query::Status | Query::AccountProof { .. } | Query::ProviderProof { .. } => true,
+        Query::Status
+        | Query::Traffic
+        | Query::AccountProof { .. }
+        | Query::ProviderProof { .. } => true,
         Query::Balance { account } => party == Party::Payer(account),
         Query::Pair { account, provider } => {
             party == Party::Payer(account) || party == Party::Provider(provider)
@@ -28,6 +31,7 @@ pub async fn answer(hub: &Hub, party: Party, query: Query) -> Result<Finding, De
     let trees = |epoch| recall::root(hub, epoch);
     Ok(match query {
         Query::Status => Finding::Status(status(hub)),
+        Query::Traffic => Finding::Traffic(Box::new(hub.tally.read())),
         Query::Balance { account } => {
             let leaf = hub.replica.read(move |machine| machine.escrow.balance(account)).await;
             Finding::Balance(leaf.map_err(|_| Denied::Again)?.ok_or(Denied::UnknownAccount)?)
@@ -62,7 +66,7 @@ async fn pair(hub: &Hub, account: AccountIndex, provider: ProviderId) -> Result<
     }
 }
 
-fn status(hub: &Hub) -> Status {
+pub fn status(hub: &Hub) -> Status {
     let replica = hub.replica.status().borrow().clone();
     let newest =
         hub.roots.newest.borrow().as_ref().map(|computed| (computed.root.epoch, computed.at_ms));

@@ -108,7 +108,9 @@ impl Node {
 
     async fn greet(&self, ear: &mut Ear<impl AsyncRead + Unpin>) -> Result<(), End> {
         let goodbye = match ear.next().await? {
-            Request::Status { id } => return Err(End(Some(self.status(id)))),
+            Request::Status { id } => {
+                return Err(End(Some(Reply::Status { id, status: self.status() })));
+            }
             Request::Hello { version, .. } if version != VERSION => {
                 Goodbye::Version { speaks: VERSION }
             }
@@ -197,13 +199,13 @@ impl Node {
                 let chain = self.view.chain();
                 Reply::Found { id, height: chain.newest().height, finding: chain.find(query) }
             }
-            Ready::Status { id } => self.status(id),
+            Ready::Status { id } => Reply::Status { id, status: self.status() },
         })
     }
 
-    fn status(&self, id: u32) -> Reply {
+    pub fn status(&self) -> Status {
         let (raft, chain) = (self.replica.status().borrow().clone(), self.view.chain());
-        let status = Status {
+        Status {
             replica: self.id.0,
             leader: raft.leader.map(|leader| leader.0),
             serving: raft.serving,
@@ -212,8 +214,7 @@ impl Node {
             queued: *self.view.queued.borrow(),
             providers: chain.book().provider_count(),
             terms: chain.book().terms(),
-        };
-        Reply::Status { id, status }
+        }
     }
 }
 

@@ -16,8 +16,8 @@ mod pacer;
 
 use std::{io, sync::Arc};
 
-use meterline_host::Host;
-use meterline_protocol::ledger::{BadGenesis, Genesis};
+use meterline_host::{Host, Probe};
+use meterline_protocol::ledger::{BadGenesis, Genesis, Status};
 use meterline_replica::Replica;
 use meterline_settlement::Chain;
 
@@ -38,10 +38,11 @@ pub enum Error {
 pub async fn run(
     host: Host,
     config: Config,
+    probe: Probe<Status>,
     shutdown: impl Future<Output = ()>,
 ) -> Result<(), Error> {
     let (identity, genesis) = config.read_files()?;
-    run_with(host, config, identity, genesis, shutdown).await
+    run_with(host, config, identity, genesis, probe, shutdown).await
 }
 
 /// As [`run`], given the contents of those files.
@@ -50,6 +51,7 @@ pub async fn run_with(
     config: Config,
     identity: Identity,
     genesis: Genesis,
+    probe: Probe<Status>,
     shutdown: impl Future<Output = ()>,
 ) -> Result<(), Error> {
     let (machine, view) = Mock::new(Chain::new(&genesis)?);
@@ -62,6 +64,8 @@ pub async fn run_with(
 
     let intake = Intake::start(&host, &replica, ledger);
     let node = Arc::new(Node { id, ledger, replica: replica.clone(), view: view.clone(), intake });
+    let probed = node.clone();
+    probe.attach(move || probed.status());
     let result = tokio::select! {
         () = shutdown => Ok(()),
         error = replica.failed() => Err(error.into()),

@@ -74,7 +74,14 @@ impl Group {
         let identity = Identity { key: key(99), replica_key: key(100 + n as u8) };
         let (stop, stopped) = oneshot::channel();
         let shutdown = async { drop(stopped.await) };
-        let node = run_with(host, self.configs[n].clone(), identity, genesis(), shutdown);
+        let node = run_with(
+            host,
+            self.configs[n].clone(),
+            identity,
+            genesis(),
+            Default::default(),
+            shutdown,
+        );
         self.running[n] = Some((stop, tokio::spawn(async { node.await.unwrap() })));
     }
 

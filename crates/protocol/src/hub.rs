@@ -124,6 +124,8 @@ pub enum Query {
     /// For its provider only, since a proof shows the sums beside it. A pair's leaf in the
     /// newest root that this replica has computed, which may not be in a block yet.
     PairProof { account: AccountIndex, provider: ProviderId },
+    /// Public. What this replica has answered since it started.
+    Traffic,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -134,6 +136,7 @@ pub enum Finding {
     AccountProof(Proof<AccountLeaf>),
     ProviderProof(Proof<ProviderLeaf>),
     PairProof(Box<(Root, PairProof)>),
+    Traffic(Box<Traffic>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, thiserror::Error)]
@@ -148,6 +151,23 @@ pub enum Denied {
     NotHeld,
     #[error("the hub is frozen: present receipts and take refunds on the ledger")]
     Frozen,
+}
+
+/// The upper bounds of [`Traffic::waits`], whose last bucket has none.
+pub const WAIT_BOUNDS_US: [u64; 15] = [
+    500, 1_000, 2_000, 3_000, 5_000, 7_500, 10_000, 15_000, 20_000, 30_000, 50_000, 100_000,
+    250_000, 1_000_000, 3_000_000,
+];
+
+/// One replica's answers to submissions since it started, retries included.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Traffic {
+    pub receipted: u64,
+    pub refused: u64,
+    pub again: u64,
+    /// How many took how long, from entering a batch until their answer was signed.
+    pub waits: [u64; WAIT_BOUNDS_US.len() + 1],
+    pub waited_us: u64,
 }
 
 /// One replica's view of its hub. It may lag.

@@ -162,7 +162,15 @@ impl Seat {
             let keys =
                 meterline_ledger::Identity { key: scenario.ledger_key.clone(), replica_key: key };
             let genesis = scenario.genesis.clone();
-            return Ok(meterline_ledger::run_with(host, config, keys, genesis, shutdown).await?);
+            return Ok(meterline_ledger::run_with(
+                host,
+                config,
+                keys,
+                genesis,
+                Default::default(),
+                shutdown,
+            )
+            .await?);
         };
         let mut config = meterline_hub::Config {
             hub,
@@ -188,6 +196,6 @@ impl Seat {
             hub: scenario.hub_keys[usize::from(hub.0)].clone(),
             replica: key,
         };
-        Ok(meterline_hub::run_with(host, config, keys, store, shutdown).await?)
+        Ok(meterline_hub::run_with(host, config, keys, store, Default::default(), shutdown).await?)
     }
 }

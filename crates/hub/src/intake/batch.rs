@@ -9,6 +9,7 @@ use meterline_protocol::{
     hub::{Answer, Reply},
 };
 use meterline_verify::{Check, Verifier};
+use tokio::time::Instant;
 
 use super::desk::{Client, Desk};
 use crate::Hub;
@@ -17,8 +18,8 @@ use crate::Hub;
 /// share one signature.
 const FULL: usize = 256;
 
-#[derive(Default)]
 pub struct Batch {
+    began: Instant,
     submissions: Vec<Submission>,
     /// Who sent each run of them.
     turns: Vec<(Arc<Client>, usize)>,
@@ -28,7 +29,8 @@ pub struct Batch {
 
 impl Batch {
     pub fn gather(desk: &Desk) -> Self {
-        let mut batch = Self::default();
+        let mut batch =
+            Self { began: Instant::now(), submissions: vec![], turns: vec![], refused: vec![] };
         while !batch.is_full()
             && let Some(turn) = desk.next_turn(&mut batch.submissions)
         {
@@ -96,6 +98,7 @@ impl Batch {
         };
         let answers: Vec<_> = self.submissions.iter().zip(self.refused).map(answer).collect();
         let group = (!statements.is_empty()).then(|| Group::sign(&statements, &hub.key));
+        hub.tally.note(&answers, self.began.elapsed());
 
         // Each client's statements lie together in the group, so they share a proof as well.
         let (mut answers, mut run) = (answers.into_iter(), 0..0);

@@ -1,0 +1,103 @@
+//! Serving HTTP/1.1 within bounds, and the few shapes of answer that we make ourselves.
+
+use std::{convert::Infallible, pin::pin, time::Duration};
+
+use bytes::Bytes;
+use http_body_util::{BodyExt, Full, Limited, combinators::UnsyncBoxBody};
+use hyper::{
+    StatusCode,
+    body::Incoming,
+    header::{CONTENT_TYPE, HeaderValue},
+    server::conn::http1,
+    service::service_fn,
+};
+use hyper_util::{
+    rt::{TokioIo, TokioTimer},
+    server::graceful::GracefulShutdown,
+};
+use serde::Serialize;
+use tokio::{
+    net::{TcpListener, TcpStream},
+    task::JoinSet,
+    time::{sleep, timeout},
+};
+
+pub type Body = UnsyncBoxBody<Bytes, hyper::Error>;
+pub type Request = hyper::Request<Incoming>;
+pub type Response = hyper::Response<Body>;
+
+/// The most that one connection buffers each way. It also limits a request's head.
+pub const BUFFER: usize = 64 << 10;
+/// How long a peer may take to send a head or a body that we wait for, or to accept our bytes.
+const SLOWEST: Duration = Duration::from_secs(60);
+/// How long answers that are under way may go on after a shutdown.
+const DRAIN: Duration = Duration::from_secs(10);
+
+/// Answers requests until `shutdown`. Connections beyond `most` wait in the listener's queue.
+pub async fn serve<F: Future<Output = Response> + Send + 'static>(
+    listener: TcpListener,
+    most: usize,
+    answer: impl Fn(Request) -> F + Clone + Send + 'static,
+    shutdown: impl Future<Output = ()>,
+) {
+    let mut builder = http1::Builder::new();
+    builder.timer(TokioTimer::new()).header_read_timeout(SLOWEST).max_buf_size(BUFFER);
+    let (graceful, mut connections) = (GracefulShutdown::new(), JoinSet::new());
+    let mut shutdown = pin!(shutdown);
+    loop {
+        let accepted = tokio::select! {
+            () = &mut shutdown => break,
+            Some(_) = connections.join_next() => continue,
+            accepted = listener.accept(), if connections.len() < most => accepted,
+        };
+        match accepted.and_then(|(stream, _)| tune(stream)) {
+            Ok(stream) => {
+                let answer = answer.clone();
+                let service = service_fn(move |request| {
+                    let response = answer(request);
+                    async { Ok::<_, Infallible>(response.await) }
+                });
+                let connection = builder.serve_connection(TokioIo::new(stream), service);
+                connections.spawn(graceful.watch(connection));
+            }
+            Err(error) => {
+                tracing::warn!(%error, "cannot accept a connection");
+                sleep(Duration::from_millis(50)).await;
+            }
+        }
+    }
+    drop(listener);
+    let _ = timeout(DRAIN, graceful.shutdown()).await;
+    connections.shutdown().await;
+}
+
+fn tune(stream: TcpStream) -> std::io::Result<TcpStream> {
+    stream.set_nodelay(true)?;
+    // Otherwise a peer that stops reading keeps its place for ever.
+    #[cfg(target_os = "linux")]
+    socket2::SockRef::from(&stream).set_tcp_user_timeout(Some(SLOWEST))?;
+    Ok(stream)
+}
+
+pub async fn read(body: Incoming, most: usize) -> Result<Bytes, String> {
+    match timeout(SLOWEST, Limited::new(body, most).collect()).await {
+        Ok(Ok(body)) => Ok(body.to_bytes()),
+        Ok(Err(error)) => Err(format!("cannot read the body, of at most {most} bytes: {error}")),
+        Err(_) => Err(format!("the body did not arrive within {SLOWEST:?}")),
+    }
+}
+
+pub fn full(bytes: impl Into<Bytes>) -> Body {
+    Full::new(bytes.into()).map_err(|never| match never {}).boxed_unsync()
+}
+
+pub fn typed(status: StatusCode, content_type: &'static str, body: impl Into<Bytes>) -> Response {
+    let mut response = Response::new(full(body));
+    *response.status_mut() = status;
+    response.headers_mut().insert(CONTENT_TYPE, HeaderValue::from_static(content_type));
+    response
+}
+
+pub fn json(status: StatusCode, body: &impl Serialize) -> Response {
+    typed(status, "application/json", serde_json::to_vec(body).expect("keys are strings"))
+}

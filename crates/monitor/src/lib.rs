@@ -1,0 +1,18 @@
+//! What an operator sees. `docs/monitoring.md` says how to use it.
+//!
+//! ```text
+//! node <--probe-- expose: /metrics, /healthz, /readyz     in each node's own process
+//!
+//! fleet <--public queries-- survey --> picture --> page   anywhere; it holds no key
+//! ```
+
+mod leaf;
+mod metrics;
+mod node;
+mod page;
+mod pulse;
+mod survey;
+
+pub use metrics::Vitals;
+pub use node::expose;
+pub use page::serve_page;

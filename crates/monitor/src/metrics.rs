@@ -1,0 +1,191 @@
+//! A node's status as Prometheus metrics. They are read from it at each scrape, never kept twice.
+
+use std::fmt::{self, Debug};
+
+use meterline_protocol::{
+    hub::{self, Traffic, WAIT_BOUNDS_US},
+    ledger,
+};
+use prometheus_client::{
+    collector::Collector,
+    encoding::{DescriptorEncoder, EncodeMetric, NoLabelSet, text},
+    metrics::{MetricType, counter::ConstCounter, gauge::ConstGauge},
+    registry::Registry,
+};
+
+/// What a kind of node says about itself.
+pub trait Vitals: Debug + Send + Sync + 'static {
+    fn role(&self) -> Role<'_>;
+    fn measure(&self, sheet: &mut Sheet) -> fmt::Result;
+}
+
+/// A replica's standing in its group.
+pub struct Role<'a> {
+    replica: u8,
+    leader: Option<u8>,
+    serving: bool,
+    waiting_for: &'a [u8],
+}
+
+impl Role<'_> {
+    pub fn leads(&self) -> bool {
+        self.leader == Some(self.replica)
+    }
+
+    /// Why it does not serve, if it does not.
+    pub fn hindrance(&self) -> Option<String> {
+        (!self.serving).then(|| match (self.waiting_for, self.leader) {
+            ([], None) => "has no leader".into(),
+            ([], Some(_)) => "is catching up, or its hub has no lease (R14)".into(),
+            (others, _) => format!("waits at the restart gate for replicas {others:?} (R7)"),
+        })
+    }
+}
+
+impl Vitals for (hub::Status, Traffic) {
+    fn role(&self) -> Role<'_> {
+        let hub::Status { replica, leader, serving, ref waiting_for, .. } = self.0;
+        Role { replica, leader, serving, waiting_for }
+    }
+
+    fn measure(&self, sheet: &mut Sheet) -> fmt::Result {
+        let (status, traffic) = self;
+        let (sealed, computed) = (seconds(status.sealed_at_ms), seconds(status.computed_at_ms));
+        sheet.gauges(&[
+            ("hub_frozen", "1 once the ledger has frozen the hub", status.frozen.into()),
+            ("hub_accounts", "Accounts at the hub", status.accounts.into()),
+            ("hub_pairs", "Pairs of an account and a provider", status.pairs as f64),
+            ("hub_next_block", "The next block that it will apply", status.next_block.0 as f64),
+            ("hub_seal_timestamp_seconds", "When the newest seal was made", sealed),
+            ("hub_root_timestamp_seconds", "When this replica last computed a root", computed),
+        ])?;
+        let epochs =
+            [("open", status.epoch), ("computed", status.computed), ("posted", status.posted)];
+        let epochs = epochs.map(|(stage, epoch)| (stage, ConstGauge::new(f64::from(epoch.0))));
+        sheet.family("hub_epoch", "The newest epoch at each stage", "stage", epochs)?;
+        let help = "Vouchers that ever raised a total, in the whole hub: the same at each replica";
+        sheet.one("hub_receipts", help, ConstCounter::new(status.receipts))?;
+        let Traffic { receipted, refused, again, .. } = *traffic;
+        let answers = [("receipted", receipted), ("refused", refused), ("again", again)];
+        let answers = answers.map(|(outcome, count)| (outcome, ConstCounter::new(count)));
+        sheet.family(
+            "hub_answers",
+            "This replica's answers, retries included",
+            "outcome",
+            answers,
+        )?;
+
+        let bounds = WAIT_BOUNDS_US.iter().map(|&us| us as f64 / 1e6).chain([f64::INFINITY]);
+        let buckets: Vec<_> = bounds.zip(traffic.waits).collect();
+        let (sum, count) = (traffic.waited_us as f64 / 1e6, traffic.waits.iter().sum());
+        let help = "From a voucher's entering a batch until its answer is signed";
+        let mut waits =
+            sheet.0.encode_descriptor("hub_wait_seconds", help, None, MetricType::Histogram)?;
+        waits.encode_histogram::<NoLabelSet>(sum, count, &buckets, None)
+    }
+}
+
+impl Vitals for ledger::Status {
+    fn role(&self) -> Role<'_> {
+        let Self { replica, leader, serving, ref waiting_for, .. } = *self;
+        Role { replica, leader, serving, waiting_for }
+    }
+
+    fn measure(&self, sheet: &mut Sheet) -> fmt::Result {
+        let ledger::Header { height, unix_ms, transactions, .. } = self.newest;
+        sheet.gauges(&[
+            ("ledger_height", "The newest block", height.0 as f64),
+            ("ledger_block_timestamp_seconds", "When the newest block was made", seconds(unix_ms)),
+            ("ledger_block_transactions", "Transactions in the newest block", transactions.into()),
+            ("ledger_providers", "Registered providers", self.providers.into()),
+            (
+                "ledger_lease_seconds",
+                "How long a posted seal lets a hub serve",
+                self.terms.lease_s.into(),
+            ),
+        ])?;
+        let ledger::Queued { hubs, disputes, ordinary, claims } = self.queued;
+        let queued =
+            [("hubs", hubs), ("disputes", disputes), ("ordinary", ordinary), ("claims", claims)];
+        let queued = queued.map(|(class, count)| (class, ConstGauge::new(f64::from(count))));
+        sheet.family("ledger_queued", "Transactions that wait for a block", "class", queued)
+    }
+}
+
+fn seconds(unix_ms: u64) -> f64 {
+    unix_ms as f64 / 1e3
+}
+
+pub fn render(vitals: impl Vitals) -> String {
+    let (mut registry, mut page) = (Registry::with_prefix("meterline"), String::new());
+    registry.register_collector(Box::new(Scrape(vitals)));
+    text::encode(&mut page, &registry).expect("a string takes any text");
+    page
+}
+
+#[derive(Debug)]
+struct Scrape<V>(V);
+
+impl<V: Vitals> Collector for Scrape<V> {
+    fn encode(&self, encoder: DescriptorEncoder) -> fmt::Result {
+        let (mut sheet, role) = (Sheet(encoder), self.0.role());
+        sheet.gauges(&[
+            ("serving", "1 if this replica answers its clients", role.serving.into()),
+            ("leading", "1 if it leads its group", role.leads().into()),
+            ("has_leader", "1 if it knows a leader", role.leader.is_some().into()),
+            (
+                "awaited_replicas",
+                "Peers it waits for at the restart gate",
+                role.waiting_for.len() as f64,
+            ),
+        ])?;
+        self.0.measure(&mut sheet)
+    }
+}
+
+/// Takes metrics by name and meaning.
+pub struct Sheet<'a>(DescriptorEncoder<'a>);
+
+impl Sheet<'_> {
+    fn one(&mut self, name: &str, help: &str, metric: impl EncodeMetric) -> fmt::Result {
+        metric.encode(self.0.encode_descriptor(name, help, None, metric.metric_type())?)
+    }
+
+    fn gauges(&mut self, rows: &[(&str, &str, f64)]) -> fmt::Result {
+        rows.iter()
+            .try_for_each(|&(name, help, value)| self.one(name, help, ConstGauge::new(value)))
+    }
+
+    fn family<const N: usize>(
+        &mut self,
+        name: &str,
+        help: &str,
+        label: &str,
+        members: [(&str, impl EncodeMetric); N],
+    ) -> fmt::Result {
+        let mut family = self.0.encode_descriptor(name, help, None, members[0].1.metric_type())?;
+        for (value, metric) in members {
+            metric.encode(family.encode_family(&[(label, value)])?)?;
+        }
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_replica_that_is_not_ready_says_why() {
+        for (serving, leader, waiting_for, words) in [
+            (true, Some(1), &[][..], "ready"),
+            (true, None, &[], "ready"),
+            (false, None, &[], "no leader"),
+            (false, Some(1), &[], "catching up"),
+            (false, None, &[2], "restart gate for replicas [2]"),
+        ] {
+            let said = Role { replica: 0, leader, serving, waiting_for }.hindrance();
+            assert!(said.as_deref().unwrap_or("ready").contains(words), "{said:?}");
+        }
+    }
+}

@@ -1,0 +1,34 @@
+//! One node's HTTP port, for Prometheus and for whatever restarts it or routes to it.
+
+use std::future::{pending, ready};
+
+use hyper::StatusCode;
+use meterline_host::Probe;
+use meterline_http::{Request, Response, typed};
+use tokio::net::TcpListener;
+
+use crate::{Vitals, metrics};
+
+const CONNECTIONS: usize = 64;
+const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+
+/// Serves for as long as the process lives.
+pub async fn expose<V: Vitals>(listener: TcpListener, probe: Probe<V>) {
+    let answer = move |request: Request| ready(answer(request.uri().path(), probe.read()));
+    meterline_http::serve(listener, CONNECTIONS, answer, pending()).await;
+}
+
+fn answer(path: &str, vitals: Option<impl Vitals>) -> Response {
+    let say = |status, words: &str| typed(status, "text/plain", format!("{words}\n"));
+    match (path, vitals) {
+        // A replica that must stop exits. One that waits for its peers is not helped by a restart.
+        ("/healthz", _) => say(StatusCode::OK, "alive"),
+        ("/readyz" | "/metrics", None) => say(StatusCode::SERVICE_UNAVAILABLE, "starting"),
+        ("/readyz", Some(vitals)) => match vitals.role().hindrance() {
+            None => say(StatusCode::OK, "serving"),
+            Some(why) => say(StatusCode::SERVICE_UNAVAILABLE, &why),
+        },
+        ("/metrics", Some(vitals)) => typed(StatusCode::OK, OPEN_METRICS, metrics::render(vitals)),
+        _ => say(StatusCode::NOT_FOUND, "ask for /metrics, /healthz or /readyz"),
+    }
+}
