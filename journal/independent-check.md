@@ -107,6 +107,8 @@ blocks, which are 2 s apart anyway, with all the ledger's replicas killed and th
 | Just before bf4ce58, with its fix | 41 | 2.3 s | all kept |
 | | 42 | | **broke off:** a paused replica died of SIGHUP, and nothing restarts it |
 | b0c55e7 | 43, 44, 45 | 3.7, 3.2 and 2.7 s | all kept. Both waits over 3 s were between blocks, across a kill of the whole ledger |
+| Disputes and the archive, just before they landed | 46, 47 | 2.6 and 2.3 s | all kept |
+| dfa5759, with them | 48, 49 | 3.0 and 3.6 s | all kept. Both waits were between blocks; the longer spans two kills |
 
 Seed 42 had been started in the background, and its shell ended in that very second. A paused `sleep`
 died in the same way when we tried it, and a running one did not. The seed was not run again. Keep the shell open.
