@@ -2,6 +2,10 @@
 
 A seed repeats only at the commit where it failed, which is the parent of the fix.
 
+## A keeper whose watcher was elsewhere never heard from the ledger
+
+*`exit_pays_a_provider_and_a_payer_exactly_and_only_once`.* See [keeper.md](keeper.md#a-mistake).
+
 ## A checkpoint of nothing, which then stopped every restart
 
 *Simulation, seeds 42 and 49 of the first 100. Fixed by "Save no checkpoint before the members are applied".*

@@ -31,3 +31,5 @@ We guessed that an overloaded gate would batch by itself. It did not: seconds be
 
 The second did nothing, probably because hyper polls a body again before any other task has run. The
 next thing to try is to drive the upstream's connection from the stream's task, with no switch at all.
+
+These figures are from before the gate kept its receipts in [the keeper's file](keeper.md). That adds a commit on another thread, without a sync, to each payment, and has not been timed.

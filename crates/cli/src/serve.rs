@@ -5,6 +5,8 @@ use std::{path::PathBuf, time::Duration};
 use anyhow::{Context, Result};
 use meterline_client::{Client, Network};
 use meterline_gate::{Config, Facilitator, Gate, Till};
+use meterline_keeper::Policy;
+use meterline_protocol::Amount;
 use tokio::net::{TcpListener, TcpSocket, lookup_host};
 
 use crate::{commands::KeyFile, process};
@@ -42,13 +44,17 @@ pub struct FacilitatorArgs {
     /// How often to claim earnings
     #[arg(long, default_value_t = 60, value_parser = clap::value_parser!(u32).range(1..))]
     claim_every_s: u32,
+    /// The most to have receipted at one hub and not yet in a final root
+    #[arg(long, default_value_t = Policy::default().cap)]
+    cap: Amount,
 }
 
 impl FacilitatorArgs {
     pub async fn run(self, client: Client) -> Result<()> {
         let listener = listen(&self.listen).await?;
         let claim_every = Duration::from_secs(self.claim_every_s.into());
-        let till = Till::open(client, self.key.read()?, &self.folder, claim_every).await?;
+        let till =
+            Till::open(client, self.key.read()?, &self.folder, claim_every, self.cap).await?;
         let shutdown = ready(&listener)?;
         Facilitator::new(till).serve(listener, shutdown).await
     }

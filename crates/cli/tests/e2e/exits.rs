@@ -1,7 +1,7 @@
 //! Getting paid by a hub that is dead or has lied, with nothing but the ledger and the archive.
 
 use futures_util::future::join_all;
-use meterline_client::{Outcome, Provider};
+use meterline_client::{Auditor, Outcome, Provider};
 use meterline_cluster::{Launch, Plan};
 use meterline_host::keyfile;
 use meterline_keeper::{Keeper, Policy};
@@ -78,21 +78,46 @@ async fn exit_pays_a_provider_and_a_payer_exactly_and_only_once() {
     assert!(statement.ends_with("provider,0,,800,87,0,807\n"), "{statement}");
 }
 
+/// Beside the rig's own hub, one that may lie, with one payer who has deposited 1,000.
+async fn with_a_liar(terms: Terms) -> (Rig, Liar, SecretKey) {
+    let (liar, payer, mut plan) =
+        (keyfile::generate(), keyfile::generate(), Plan::local(1, 1).unwrap());
+    plan.terms = terms;
+    plan.balances = vec![(liar.public(), terms.bond), (payer.public(), Amount(1000))];
+    let rig = Rig::start_with(plan, Launch::new(PROGRAM)).await;
+    let mut liar = Liar::register(rig.client(), liar, terms.bond).await.unwrap();
+    let open = Action::OpenAccount { hub: liar.id, signer: payer.public(), deposit: Amount(1000) };
+    rig.fleet.ledger().execute(&payer, open).await.unwrap();
+    liar.catch_up().await.unwrap();
+    (rig, liar, payer)
+}
+
+#[tokio::test]
+async fn with_no_archive_an_exit_is_proven_from_the_answers_to_demands() {
+    let terms = Terms { finality: 6, silence: 22, page_fee: Amount::ZERO, ..SHORT };
+    let (rig, mut liar, payer) = with_a_liar(terms).await;
+    let (account, provider) = (AccountId { hub: liar.id, index: AccountIndex(0) }, rig.provider(0));
+    let sign =
+        |total| Voucher::sign(&payer, rig.ledger_id(), account, provider.id(), Amount(total));
+    liar.archives = false;
+    let sealed = [liar.receipt(sign(100))];
+    let root = liar.post().await.unwrap();
+    let newer = [(sign(150), liar.receipt(sign(150)))];
+
+    let auditor = Auditor::new(rig.client(), payer.clone(), liar.id);
+    let (_, freeze, ()) =
+        tokio::try_join!(provider.check(&root, &sealed), auditor.run(drop), liar.answer()).unwrap();
+    assert_eq!((freeze.cause, freeze.root), (Cause::Silence, Some(root)));
+    let exit = provider.exit(liar.id, &newer).await.unwrap();
+    assert_eq!([exit.claimed, exit.presented, exit.unpaid], [100, 50, 0].map(Amount));
+    assert_eq!(rig.client().refund(&payer, account).await, Ok(Amount(850)));
+}
+
 #[tokio::test]
 async fn the_watcher_catches_a_short_root_and_is_paid_from_the_deposit_and_the_bond() {
-    let (liar, mut plan) = (keyfile::generate(), Plan::local(1, 1).unwrap());
-    plan.terms = Terms { finality: 100, silence: 100, ..SHORT };
-    plan.balances = vec![(liar.public(), SHORT.bond)];
-    let rig = Rig::start_with(plan, Launch::new(PROGRAM)).await;
-    let (desk, ledger, payer) = (Desk::at(&rig), rig.fleet.ledger(), keyfile::generate());
-    let fund = Action::Transfer { to: payer.public(), amount: Amount(1000) };
-    ledger.execute(&rig.payers[0], fund).await.unwrap();
-    let mut liar = Liar::register(rig.client(), liar, SHORT.bond).await.unwrap();
+    let (rig, mut liar, payer) = with_a_liar(Terms { finality: 100, silence: 100, ..SHORT }).await;
+    let (desk, ledger) = (Desk::at(&rig), rig.fleet.ledger());
     let (hub, index, us) = (liar.id, AccountIndex(0), ProviderId(0));
-    let open = Action::OpenAccount { hub, signer: payer.public(), deposit: Amount(1000) };
-    ledger.execute(&payer, open).await.unwrap();
-    liar.catch_up().await.unwrap();
-
     let provider = Provider::resume(rig.client(), rig.providers[0].clone()).await.unwrap();
     let keeper = Keeper::open(provider, &desk.path().join("shop.receipts"), Policy::default());
     let keeper = keeper.unwrap();

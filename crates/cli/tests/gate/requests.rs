@@ -174,3 +174,15 @@ async fn a_payment_whose_gate_died_before_the_hub_answered_becomes_credit() {
     assert_eq!(shop.api.calls(), 2);
     shop.assert_earned(2 * PRICE + 1).await;
 }
+
+#[tokio::test]
+async fn a_payment_that_is_over_the_cap_is_not_taken() {
+    let shop = shop(1).await;
+    let (gate, agent) = (shop.gate("a", &format!("cap = {PRICE}")), shop.agent(0));
+    let (work, terms) = (format!("POST {}/work/1", gate.url), shop.terms(PRICE, None));
+    let pay = |step| Some(x402::to_header(&agent.payment(&terms, step, step)));
+    let over = agent.call(&work, pay(PRICE + 1), &Null).await;
+    assert_eq!((over.status(), over.reason()), (402, "meterline_refused".into()));
+    assert_eq!(agent.call(&work, pay(PRICE), &Null).await.status(), 200);
+    shop.assert_earned(PRICE).await;
+}

@@ -8,6 +8,8 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
+use meterline_keeper::Policy;
+use meterline_protocol::Amount;
 use serde::Deserialize;
 
 use super::{meter::UNIT, routes::Route};
@@ -29,6 +31,8 @@ pub struct Config {
     pub instance: Option<String>,
     #[serde(default = "seconds::<60>")]
     pub claim_every_s: NonZeroU32,
+    #[serde(default = "cap")]
+    pub cap: Amount,
     #[serde(default = "seconds::<60>")]
     pub payment_timeout_s: NonZeroU32,
     #[serde(default = "seconds::<300>")]
@@ -47,6 +51,10 @@ fn seconds<const N: u32>() -> NonZeroU32 {
 
 fn size<const N: usize>() -> NonZeroUsize {
     const { NonZeroUsize::new(N).unwrap() }
+}
+
+fn cap() -> Amount {
+    Policy::default().cap
 }
 
 fn ask_ahead_tokens() -> u64 {

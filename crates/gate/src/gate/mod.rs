@@ -50,7 +50,7 @@ impl Gate {
         let key = keyfile::read(&config.key_file)?;
         let client = Client::connect(&Network::read(&config.network_file)?);
         let claim_every = Duration::from_secs(config.claim_every_s.get().into());
-        let till = Till::open(client, key, &config.folder, claim_every).await?;
+        let till = Till::open(client, key, &config.folder, claim_every, config.cap).await?;
         Ok(Self { config, till, upstream, streams })
     }
 

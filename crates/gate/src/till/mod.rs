@@ -1,7 +1,6 @@
 //! Turns a payment into funds exactly once, or into a refusal that says how to carry on.
 
 mod book;
-mod earnings;
 mod log;
 mod lookup;
 
@@ -15,6 +14,7 @@ use anyhow::{Context, Result, anyhow};
 use futures_util::{StreamExt, stream::FuturesUnordered};
 use meterline_client::{Client, Identity, Outcome, Provider, Reason};
 use meterline_host::{Os, System};
+use meterline_keeper::{Keeper, Policy};
 use meterline_protocol::{
     AccountId, Amount, LedgerId, ProviderId, Receipt, Refusal, SecretKey, Submission, Voucher,
     encode, hub::Party,
@@ -23,7 +23,6 @@ use meterline_protocol::{
 pub(crate) use self::book::Funds;
 use self::{
     book::{Attempt, Book},
-    earnings::Earnings,
     lookup::Lookup,
 };
 use crate::{
@@ -39,9 +38,8 @@ const GRACE: Duration = Duration::from_secs(5);
 /// One provider's means of taking payments, and the folder in which it keeps its books.
 pub struct Till {
     client: Client,
-    provider: Provider,
+    keeper: Keeper,
     book: Book,
-    earnings: Earnings,
     lookup: Lookup,
     _lock: File,
 }
@@ -59,6 +57,7 @@ impl Till {
         key: SecretKey,
         folder: &Path,
         claim_every: Duration,
+        cap: Amount,
     ) -> Result<Self> {
         let about = || format!("folder {}", folder.display());
         let _lock = lock(folder).with_context(about)?;
@@ -66,10 +65,12 @@ impl Till {
         // Credit is owed by one provider on one ledger, and means nothing to another.
         let own = folder.join(format!("{}-{}", client.ledger().id(), provider.id()));
         let book = Book::open(&own.join("credit")).with_context(about)?;
-        let earnings = Earnings::open(&own.join("receipts"), claim_every).with_context(about)?;
+        // A sync would add to every first token, and a receipt is also on the hub's disks.
+        let policy = Policy { threshold: Amount::MAX, age: claim_every, cap, sync: false };
+        let keeper = Keeper::open(provider.clone(), &own.join("provider.receipts"), policy)?;
         let lookup =
             Lookup::new(client.clone(), Identity::new(Party::Provider(provider.id()), key));
-        Ok(Self { client, provider, book, earnings, lookup, _lock })
+        Ok(Self { client, keeper, book, lookup, _lock })
     }
 
     pub fn ledger(&self) -> LedgerId {
@@ -77,18 +78,17 @@ impl Till {
     }
 
     pub fn provider(&self) -> ProviderId {
-        self.provider.id()
+        self.keeper.provider().id()
     }
 
     /// Does the till's chores for as long as `serving` runs. Fails if the disk does.
     pub(crate) async fn beside(&self, serving: impl Future<Output = ()>) -> Result<()> {
-        let (book, receipts) = (&self.book.log, &self.earnings.log);
+        let book = &self.book.log;
         let saved = tokio::select! {
-            () = serving => book.synced().await.and(receipts.synced().await),
+            () = serving => book.synced().await,
             () = self.keep_adopting() => unreachable!("it never ends"),
-            () = self.earnings.keep_claiming(&self.client, &self.provider) => unreachable!("nor it"),
+            why = self.keeper.watch() => Err(why.to_string()),
             why = book.failed() => Err(why),
-            why = receipts.failed() => Err(why),
         };
         saved.map_err(|why| anyhow!("cannot write to the folder, so no payment is safe: {why}"))
     }
@@ -177,9 +177,12 @@ impl Till {
     }
 
     async fn decide(&self, attempt: Attempt) -> Result<Result<(Funds, Receipt), Reason>, Failure> {
-        match self.provider.submit(attempt.submission).await {
+        let Ok(outcome) = self.keeper.submit(attempt.submission).await else {
+            // The watcher is about to stop the server, and the attempt is in the book.
+            return std::future::pending().await;
+        };
+        match outcome {
             Outcome::Paid(receipt) => {
-                self.earnings.keep(attempt.submission.voucher, receipt.clone());
                 let funds = attempt.paid(receipt.statement.total - receipt.statement.previous);
                 Ok(Ok((funds, receipt)))
             }
