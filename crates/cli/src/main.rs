@@ -4,6 +4,7 @@ mod commands;
 mod demo;
 mod dev;
 mod fleet;
+mod memory;
 mod node;
 mod process;
 mod report;
@@ -22,9 +23,6 @@ use crate::{
     process::LogFormat,
     report::Report,
 };
-
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// Pay per request through a fleet of payment hubs. Start with `meterline demo`.
 ///
@@ -125,6 +123,7 @@ impl<T: clap::Args> Reported<T> {
 
 fn main() -> ExitCode {
     let cli = Cli::parse();
+    memory::keep_warm();
     let serves_http = matches!(cli.command, Command::Gate(_) | Command::Facilitator(_));
     let is_node =
         matches!(cli.command, Command::Hub(_) | Command::Ledger(_) | Command::FaultyNode(_));

@@ -27,8 +27,6 @@ pub fn prepare(is_node: bool, format: LogFormat) {
         LogFormat::Text => log.with_ansi(io::stderr().is_terminal()).init(),
         LogFormat::Json => log.json().flatten_event(true).init(),
     }
-    // Handing freed memory back, and faulting it in again, stalls a thread for milliseconds.
-    mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, -1);
     let limit = getrlimit(Resource::Nofile);
     let current = limit.maximum.or(limit.current.map(|current| current.max(MOST_DESCRIPTORS)));
     if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current, ..limit }) {
