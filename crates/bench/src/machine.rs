@@ -29,7 +29,8 @@ pub struct Cores {
     pub count: usize,
     /// For each hub replica in turn. Empty if they are not pinned.
     pub replicas: Vec<Vec<usize>>,
-    /// For the generator and the ledger. Empty if they are not pinned.
+    /// For the generator. Empty if it is not pinned. The ledger and the claimants run on any core:
+    /// on these, each block's burst would make the generator late, and the hub would be blamed.
     pub rest: Vec<usize>,
     pub pinning: String,
 }
@@ -46,8 +47,8 @@ impl Cores {
         }
         let (rest, hubs) = all.split_at(all.len() - needed);
         let pinning = match rest.len() {
-            0 => format!("{each} cores a replica; none left for the generator and ledger alone"),
-            left => format!("{each} cores a replica; {left} for the generator and ledger"),
+            0 => format!("{each} cores a replica; none left for the generator alone"),
+            left => format!("{each} cores a replica; {left} for the generator; the ledger on any"),
         };
         Self {
             count,
@@ -87,23 +88,6 @@ fn allowed() -> Vec<usize> {
 
 #[cfg(not(target_os = "linux"))]
 pub fn pin_thread(_: &[usize]) {}
-
-/// Keeps the calling thread to some cores until it is dropped.
-pub struct Pinned(Vec<usize>);
-
-impl Pinned {
-    pub fn to(cores: &[usize]) -> Self {
-        let before = Self(allowed());
-        pin_thread(cores);
-        before
-    }
-}
-
-impl Drop for Pinned {
-    fn drop(&mut self) {
-        pin_thread(&self.0);
-    }
-}
 
 pub fn descriptor_limit() -> u64 {
     getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX)

@@ -6,6 +6,7 @@ use meterline_client::Network;
 use meterline_escrow::Limits;
 use meterline_host::{Host, keyfile};
 use meterline_protocol::{HubId, SecretKey};
+use meterline_verify::Verifier;
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -74,9 +75,10 @@ impl Default for Tuning {
 }
 
 impl Tuning {
-    /// A quarter of the cores are left to the log and the state machine.
+    /// Fewer threads make larger batches, so there are only as many as the signatures need.
     pub(crate) fn intake_threads(&self, host: &Host) -> usize {
-        self.intake_threads.unwrap_or((host.system.cores() * 3 / 4).clamp(1, 12))
+        let quarters = if Verifier::name() == "avx512-ifma" { 2 } else { 3 };
+        self.intake_threads.unwrap_or((host.system.cores() * quarters / 4).clamp(1, 12))
     }
 
     pub(crate) fn sealer_threads(&self, host: &Host) -> usize {

@@ -77,7 +77,7 @@ impl Default for Tuning {
             segment_bytes: 64 << 20,
             cache_bytes: 64 << 20,
             checkpoint_floor_bytes: 256 << 20,
-            checkpoint_bytes_per_s: 256 << 20,
+            checkpoint_bytes_per_s: 128 << 20,
         }
     }
 }

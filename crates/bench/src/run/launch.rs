@@ -43,8 +43,5 @@ pub async fn start(workload: &Workload, plan: Plan, cores: &Cores, folder: &Path
         launch.leading_args.push("faulty-node".into());
     }
     launch.cores.extend(hubs.zip(cores.replicas.iter().cloned()));
-    if !cores.rest.is_empty() {
-        launch.cores.extend(group(Group::Ledger, 3).map(|node| (node, cores.rest.clone())));
-    }
     Fleet::start(plan.write(folder).await?, launch).await
 }

@@ -78,11 +78,9 @@ pub fn run(
     );
     let (folder, cores) = (make_folder(options)?, Cores::share_out(&workload));
     let threads = options.threads.map_or(cores.threads(), usize::from);
-    let rest = cores.rest.clone();
     let runtime = tokio::runtime::Builder::new_multi_thread()
         .worker_threads(threads.min(4))
         .thread_name("settle")
-        .on_thread_start(move || machine::pin_thread(&rest))
         .enable_all()
         .build()?;
     let (folder, display) = (folder.path(), Display::new(depth == Depth::Full));

@@ -24,7 +24,7 @@ use crate::{
     check::{self, Chain, Findings, Promise},
     faults::{Injector, Span},
     load::{Harvest, Load, News, Scene},
-    machine::{self, Meter},
+    machine::Meter,
     observe::{Observer, Seals, watch_seals},
     report::{Evidence, Machine, Report, Struck},
     settle::Settler,
@@ -70,14 +70,10 @@ impl<'a> Run<'a> {
         };
         let clock = Clock::start();
         self.news.send_modify(|news| news.clock = Some(clock));
-        let outcome = {
-            // This thread fetches the claims' proofs, which is not for a hub's cores to pay for.
-            let _pinned = machine::Pinned::to(&self.setting.cores.rest);
-            select! {
-                outcome = self.load_and_settle(load, &injector, clock) => outcome?,
-                never = watch_seals(self.scene.routes.iter(), &self.seals, &self.news, clock) => match never {},
-                never = self.measure(clock) => match never {},
-            }
+        let outcome = select! {
+            outcome = self.load_and_settle(load, &injector, clock) => outcome?,
+            never = watch_seals(self.scene.routes.iter(), &self.seals, &self.news, clock) => match never {},
+            never = self.measure(clock) => match never {},
         };
         Ok(self.audit(outcome, clock, verifier))
     }
