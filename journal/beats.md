@@ -54,3 +54,10 @@ Receipts were first signed in groups of 64, to keep proofs short. But a batch of
 signatures, and the clients two checks, which were a third of the generator's time. A group twice as
 large costs each proof one hash, 32 bytes and about 0.1 µs. So a batch, of about 256 at most, is now
 one group. This went in together with other changes, and was not timed alone.
+
+## Later, on a Zen 5
+
+With AVX-512 a signature is cheap, and four intake threads took 18.8 µs a receipt where six took 23 to 25
+([memory.md](memory.md) has the runs). So a replica with that verifier gives intake half its cores, and any
+other three quarters. The busiest connection's thread is what limits a slower processor: connections are dealt
+out in turn, whatever their load, and never move. Letting a thread that is behind lend out its checks is untried.

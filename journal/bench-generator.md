@@ -63,3 +63,9 @@ A full run of `steady.toml` takes 70 s, over half of it waiting for seals and cl
 would be too slow to use, so the search probes with one epoch of load on a fresh fleet (about 20 s),
 and only the answer is a full run. Ramping the rate within one run would be quicker still, but one
 overloaded step would leave its backlog to the next, and deposits could not be planned.
+
+## The ledger does not share the generator's cores
+
+At first the ledger and the claiming providers were pinned beside the generator. On `headline.toml` the waits then
+rose and fell with every block: the generator was itself 40 ms late at p99, and the hub was charged 113. With those
+two free to run on any core, a hub's included, the next run had 9 and 45.

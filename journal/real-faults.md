@@ -36,3 +36,7 @@ and no unserved voucher, but `outage_s_max` was 11.8 s, against a target of 3. T
 average of 110 on 32 cores, and p99 passed 2 s even before the first fault, so that run says little
 about the target, and does not meet it. At a trickle, every single action on hubs of three and five
 cost at most 0.9 s.
+
+On a Zen 3 that ran nothing else, at `b21a0c2` with timing probes added, the same file at scale 0.5 (244,000
+receipts a second) passed: no violation, nothing unserved, **`outage_s_max` 0.5 s**, and no wait over 1.6 s.
+That is one run. On separate machines [some faults cost more](separate-machines.md).

@@ -13,7 +13,10 @@ use crate::{
 
 /// Probing stops when the highest scale that held is this near the lowest that did not.
 const PRECISION: f64 = 1.08;
-const MAX_PROBES: usize = 10;
+const MAX_PROBES: usize = 14;
+/// One slow moment can spoil a short probe, and would cap the whole search. So a probe that misses
+/// by no more than this gets a second try. Both are reported, and only a full run is an answer.
+const NEAR_MISS_MS: f64 = 40.0;
 /// Each full run that does not hold is followed by one at this share of its scale.
 const RETREATS: [f64; 3] = [0.9, 0.8, 0.6];
 
@@ -26,10 +29,15 @@ pub fn find(
 ) -> Result<Report> {
     let (mut tries, short) = (Vec::new(), shortened(workload));
     let mut search = Search { held: None, failed: None, next: first };
+    let mut repeated = None;
     while tries.len() < MAX_PROBES && !search.is_done() {
         let report = attempt(&run, &short, search.next, Depth::Probe, &mut tries)?;
         if !report.violations.is_empty() {
             return Ok(Report { search: tries, ..report });
+        }
+        let is_near = report.wait_ms.p99.is_some_and(|p99| p99 <= NEAR_MISS_MS);
+        if !report.holds() && is_near && repeated.replace(search.next) != Some(search.next) {
+            continue;
         }
         search.learn(report.holds(), report.receipts_per_s / report.offered_per_s);
     }
@@ -64,7 +72,6 @@ fn shortened(workload: &Workload) -> Workload {
     });
     let mut short = workload.clone();
     if is_steady && workload.faults.is_empty() {
-        short.warmup_s = workload.warmup_s.min(3.0);
         short.duration_s = workload.duration_s.min(workload.epoch_s.max(10.0));
     }
     short

@@ -77,8 +77,9 @@ impl Default for Tuning {
 impl Tuning {
     /// Fewer threads make larger batches, so there are only as many as the signatures need.
     pub(crate) fn intake_threads(&self, host: &Host) -> usize {
-        let quarters = if Verifier::name() == "avx512-ifma" { 2 } else { 3 };
-        self.intake_threads.unwrap_or((host.system.cores() * quarters / 4).clamp(1, 12))
+        let cores = host.system.cores();
+        let enough = if Verifier::name() == "avx512-ifma" { (cores / 2).max(3) } else { cores };
+        self.intake_threads.unwrap_or((cores * 3 / 4).min(enough).clamp(1, 12))
     }
 
     pub(crate) fn sealer_threads(&self, host: &Host) -> usize {
