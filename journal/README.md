@@ -6,4 +6,4 @@ chose and why, and where we guessed wrong. Entries say what was true when they w
 
 "Earlier measurements" are from throw-away experiments made before the first commit, on the same
 kind of machine. They cannot be rerun from this repository. Nor can those from a
-"throw-away driver". All other figures can.
+"throw-away driver" or an experimental build. All other figures can.

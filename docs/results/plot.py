@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 """Draws the plots in docs/performance.md from `meterline bench --json` reports. Needs matplotlib.
 
-plot.py load OUT.svg NAME=REPORT...   wait against load, from runs with --find-limit
-plot.py time OUT.svg REPORT           wait over time, with seals and faults shaded
+plot.py load OUT.svg NAME=REPORT,REPORT...   wait against load, a line for each NAME
+plot.py time OUT.svg REPORT                  wait over time, with seals and faults shaded
 """
 
 import json
@@ -21,8 +21,8 @@ def waits(points, percentile):
 
 def against_load(axes, runs):
     for colour, run in enumerate(runs):
-        name, path = run.split("=")
-        tries = sorted(json.loads(Path(path).read_text())["search"], key=lambda it: it["scale"])
+        name, paths = run.split("=")
+        tries = sorted((json.loads(Path(it).read_text()) for it in paths.split(",")), key=lambda it: it["scale"])
         rates = [it["receipts_per_s"] / 1000 for it in tries]
         axes.plot(rates, waits(tries, "p99"), "o-", color=f"C{colour}", label=f"{name}, p99")
         axes.plot(rates, waits(tries, "p50"), ".--", color=f"C{colour}", label=f"{name}, p50")
