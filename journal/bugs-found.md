@@ -188,3 +188,12 @@ on its way, so now only a second counts as a sign of life.
 **A node that restarted at once could find its folder taken.** `what_dev_suggests_works_and_its_nodes_die_with_it` failed so
 under load, when the old process had already left the list of processes. Our reading is that the system had not yet closed
 its files. A node now waits 2 s for the lock.
+
+## An auditor challenged one root twice
+
+*`the_audit_command_raises_the_dispute_by_itself_…`, once, on a busy machine. Fixed by "Challenge a root only once".*
+
+The hub was frozen, but for a leaf that fell, where the test expects a misstated deposit. Both were true. Roots are
+audited at the same time, and by our reading the lying one ended first and was challenged; then the root before it ended,
+was compared with it, and sent a second challenge, which reached the block first. Now a root that has been challenged is
+not challenged again. The test is unchanged.

@@ -170,8 +170,9 @@ impl Trail {
         if ours.is_none() {
             self.untold.insert(epoch, public.sighting());
         }
+        // A later root that no longer counts as sound has been challenged already.
         let theirs = self.held.range(epoch..).next().and_then(|(later, leaves)| {
-            public.fell(leaves).inspect(|_| drop(self.untold.remove(later)))
+            public.fell(leaves).filter(|_| self.untold.remove(later).is_some())
         });
         self.held.insert(epoch, public);
         ours.or(theirs)
