@@ -126,3 +126,28 @@ impl Auditor {
         Ok(Public { epoch, accounts, providers })
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use meterline_protocol::Amount;
+
+    use super::{super::Trail, *};
+
+    fn root(epoch: u32, deposited: u64) -> Public {
+        let mut accounts = Tree::new();
+        accounts.update(&[(0, AccountLeaf { deposited: Amount(deposited), ..Default::default() })]);
+        let (accounts, providers) = (Leaves::Whole(accounts), Leaves::Whole(Tree::new()));
+        Public { epoch: Epoch(epoch), accounts, providers }
+    }
+
+    #[test]
+    fn a_root_whose_audit_ends_first_is_challenged_exactly_once() {
+        for has_own_fault in [false, true] {
+            let mut trail = Trail::default();
+            let fault = root(1, 9).fell(&root(2, 8)).filter(|_| has_own_fault);
+            let first = trail.add(root(2, 8), fault).is_some();
+            let second = trail.add(root(1, 9), None).is_some();
+            assert_eq!((first, second), (has_own_fault, !has_own_fault));
+        }
+    }
+}
