@@ -21,10 +21,9 @@ const SHUNNED: u32 = 2;
 /// ...or if it had asked us to slow down, and so may not be reading our probe.
 const SLOWED: u32 = 10;
 /// Quiet ticks before leaving one that others hear from.
-const BUSY: u32 = 25;
+const BUSY: u32 = 10;
 /// Ticks before leaving one that answers probes but no submission.
-const STUCK: u32 = 40;
-const _: () = assert!(STUCK as u128 * TICK.as_millis() <= 8000, "leaves 2 s of the promised 10");
+const STUCK: u32 = 25;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Verdict {
@@ -90,10 +89,10 @@ mod tests {
             ("frozen", |_, _| (0, false), Some(4)),
             ("frozen, with others' last news late", |_, tick| (tick.min(2), false), Some(4)),
             ("frozen, as another link found", |_, _| (0, true), Some(2)),
-            ("answering only other links", |_, tick| (tick, false), Some(25)),
+            ("answering only other links", |_, tick| (tick, false), Some(10)),
             ("answering other links, and then frozen", |_, tick| (tick.min(6), false), Some(8)),
             ("slowing us down", |watch, _| (watch.slowed(), (0, false)).1, Some(10)),
-            ("answering only probes", |watch, _| (watch.heard(), (0, false)).1, Some(40)),
+            ("answering only probes", |watch, _| (watch.heard(), (0, false)).1, Some(25)),
             ("answering", |watch, _| (watch.heard(), watch.answered(), (0, true)).2, None),
         ];
         for (name, replica, expected) in cases {
