@@ -115,3 +115,18 @@ impl Machine for Mock {
         self.queued.send_replace(self.chain.queued());
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use meterline_protocol::encode;
+
+    use super::*;
+
+    /// The rules' own tests pin what is inside a batch, and the checkpoints.
+    #[test]
+    fn the_bytes_of_commands_never_change() {
+        assert_eq!(encode(&Command::Admit(Vec::new())), [0; 5]);
+        let block = encode(&Command::MakeBlock { height: Height(2), unix_ms: 3 });
+        assert_eq!(block, [1, 2, 0, 0, 0, 0, 0, 0, 0, 3, 0, 0, 0, 0, 0, 0, 0]);
+    }
+}

@@ -12,8 +12,10 @@ pub const SILENCE: u32 = 40;
 pub const PRESENTATION: u32 = 4;
 pub const ANSWER: u32 = 8;
 
+pub static SHORT: LazyLock<Book> = LazyLock::new(|| Book::new(&short_genesis()).unwrap());
+
 /// Providers 3 to 24 are there to make a listing long.
-pub static SHORT: LazyLock<Book> = LazyLock::new(|| {
+pub fn short_genesis() -> Genesis {
     let mut genesis = genesis();
     genesis.providers.extend((100..122).map(|n| SecretKey::from_seed([n; 32]).public()));
     genesis.terms = Terms {
@@ -25,8 +27,8 @@ pub static SHORT: LazyLock<Book> = LazyLock::new(|| {
         page_fee: Amount(1),
         ..genesis.terms
     };
-    Book::new(&genesis).unwrap()
-});
+    genesis
+}
 
 /// Account, provider, total and epoch.
 pub type Paid = (u32, u32, u64, u32);

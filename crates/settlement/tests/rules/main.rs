@@ -6,6 +6,7 @@ mod disputes;
 mod evidence;
 mod exhaustive;
 mod exits;
+mod format;
 mod model;
 mod vectors;
 mod world;
