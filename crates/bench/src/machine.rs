@@ -12,7 +12,6 @@ use std::{
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::Mutex;
-use rustix::process::{Resource, getrlimit};
 use serde::Serialize;
 use tokio::time::sleep_until;
 
@@ -88,10 +87,6 @@ fn allowed() -> Vec<usize> {
 
 #[cfg(not(target_os = "linux"))]
 pub fn pin_thread(_: &[usize]) {}
-
-pub fn descriptor_limit() -> u64 {
-    getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX)
-}
 
 pub fn processor() -> Option<String> {
     proc_value("/proc/cpuinfo", "model name")

@@ -5,6 +5,8 @@ use std::{
     time::{Duration, SystemTime, UNIX_EPOCH},
 };
 
+use rustix::process::{Resource, getrlimit};
+
 pub type Job = Pin<Box<dyn Future<Output = ()> + Send>>;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -23,6 +25,8 @@ pub trait System: Send + Sync {
     fn spawn(&self, name: &str, priority: Priority, job: Job);
     /// How many cores this process may use.
     fn cores(&self) -> usize;
+    /// How many files and sockets this process may have open.
+    fn descriptors(&self) -> usize;
     /// Milliseconds since 1970. It may jump, and differs between machines.
     fn unix_ms(&self) -> u64;
     /// Unguessable on a real machine.
@@ -40,6 +44,11 @@ impl System for Os {
 
     fn cores(&self) -> usize {
         std::thread::available_parallelism().map_or(1, usize::from)
+    }
+
+    fn descriptors(&self) -> usize {
+        let limit = getrlimit(Resource::Nofile).current;
+        limit.and_then(|limit| limit.try_into().ok()).unwrap_or(usize::MAX)
     }
 
     fn unix_ms(&self) -> u64 {

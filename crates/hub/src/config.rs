@@ -9,6 +9,9 @@ use meterline_protocol::{HubId, SecretKey};
 use meterline_verify::Verifier;
 use serde::{Deserialize, Serialize};
 
+/// For a replica's files, its threads, its fellows, the ledger, the archive and its metrics.
+const OWN_DESCRIPTORS: usize = 952;
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Config {
@@ -48,8 +51,8 @@ pub struct Tuning {
     /// Threads that take connections and check signatures. By default, as the cores allow.
     pub intake_threads: Option<usize>,
     pub sealer_threads: Option<usize>,
-    /// Of providers and payers, in all. With the others, it must fit `ulimit -n`.
-    pub connections: usize,
+    /// Of providers and payers, in all. By default, as `ulimit -n` allows, up to 65,536.
+    pub connections: Option<usize>,
     /// Of any one provider or payer.
     pub connections_per_party: usize,
     /// Of those who speak for nobody, and again of those who have not said yet.
@@ -65,7 +68,7 @@ impl Default for Tuning {
         Self {
             intake_threads: None,
             sealer_threads: None,
-            connections: 17_000,
+            connections: None,
             connections_per_party: 256,
             anonymous_connections: 1024,
             archive_bytes_per_s: 64 << 20,
@@ -82,6 +85,12 @@ impl Tuning {
         self.intake_threads.unwrap_or((cores * 3 / 4).min(enough).clamp(1, 12))
     }
 
+    /// Clients must never take the descriptor that the log needs for its next file.
+    pub(crate) fn connections(&self, descriptors: usize) -> usize {
+        let spare = descriptors.saturating_sub(OWN_DESCRIPTORS + 2 * self.anonymous_connections);
+        self.connections.unwrap_or(spare.max(descriptors / 4).min(1 << 16))
+    }
+
     pub(crate) fn sealer_threads(&self, host: &Host) -> usize {
         self.sealer_threads.unwrap_or((host.system.cores() / 4).clamp(1, 4))
     }
@@ -91,7 +100,8 @@ impl Config {
     pub(crate) fn check(&self) -> Result<(), String> {
         let (tuning, threads) =
             (&self.tuning, |count: Option<usize>| count.is_none_or(|n| (1..=256).contains(&n)));
-        let caps = [tuning.connections, tuning.connections_per_party, tuning.anonymous_connections];
+        let named = tuning.connections.unwrap_or(1);
+        let caps = [named, tuning.connections_per_party, tuning.anonymous_connections];
         let rules = [
             (self.epoch_ms > 0, "`epoch_ms` must be above 0"),
             (

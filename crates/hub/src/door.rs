@@ -27,6 +27,7 @@ pub struct Door {
     /// Tells whoever has lingered there longest to make way.
     porch_is_full: Notify,
     inside: Arc<Mutex<Inside>>,
+    most_named: usize,
 }
 
 #[derive(Default)]
@@ -44,8 +45,14 @@ pub struct Pass {
 }
 
 impl Door {
-    pub fn new(tuning: &Tuning) -> Self {
+    pub fn new(tuning: &Tuning, descriptors: usize) -> Self {
+        let most_named = tuning.connections(descriptors);
+        tracing::info!(
+            descriptors,
+            "there is room for {most_named} payers' and providers' connections"
+        );
         Self {
+            most_named,
             porch: Arc::new(Semaphore::new(tuning.anonymous_connections)),
             porch_is_full: Notify::new(),
             inside: Arc::default(),
@@ -71,7 +78,7 @@ impl Door {
         let theirs = inside.by_party.get(&party).map_or(0, |tally| Arc::strong_count(tally) - 1);
         let room = match party {
             Party::Anyone => theirs < tuning.anonymous_connections,
-            _ => theirs < tuning.connections_per_party && inside.named < tuning.connections,
+            _ => theirs < tuning.connections_per_party && inside.named < self.most_named,
         };
         room.then(|| {
             inside.named += usize::from(party != Party::Anyone);
@@ -134,7 +141,8 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn silent_callers_make_way_for_the_next() {
-        let door = Arc::new(Door::new(&Tuning { anonymous_connections: 10, ..Tuning::default() }));
+        let tuning = Tuning { anonymous_connections: 10, ..Tuning::default() };
+        let door = Arc::new(Door::new(&tuning, 20_000));
         let start = tokio::time::Instant::now();
         for _ in 0..=30 {
             let (place, door) = (door.place_on_porch().await, door.clone());
@@ -147,14 +155,23 @@ mod tests {
     }
 
     #[test]
+    fn the_room_inside_follows_the_limit_on_descriptors() {
+        for (descriptors, room) in
+            [(1024, 256), (10_240, 7240), (20_000, 17_000), (65_536, 62_536), (usize::MAX, 65_536)]
+        {
+            assert_eq!(Door::new(&Tuning::default(), descriptors).most_named, room);
+        }
+    }
+
+    #[test]
     fn each_cap_holds_and_leaving_makes_room() {
         let tuning = Tuning {
-            connections: 3,
+            connections: Some(3),
             connections_per_party: 2,
             anonymous_connections: 1,
             ..Tuning::default()
         };
-        let (door, mut passes) = (Door::new(&tuning), Vec::new());
+        let (door, mut passes) = (Door::new(&tuning, 20_000), Vec::new());
         let [a, b] = [0, 1].map(|id| Party::Provider(ProviderId(id)));
         for _ in 0..2 {
             for (party, admitted) in [

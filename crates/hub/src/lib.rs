@@ -115,7 +115,7 @@ pub async fn run_with(
         archive: Archive::new(store, config.network.ledger, config.hub),
         recall,
         roots: Roots::new(config.tuning.sealer_threads(&host)),
-        door: Door::new(&config.tuning),
+        door: Door::new(&config.tuning, host.system.descriptors()),
         tally: Tally::default(),
         phase: watch::Sender::new(Phase::Away),
         key: keys.hub,

@@ -7,6 +7,7 @@ use std::{path::Path, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, bail, ensure};
 use meterline_cluster::Plan;
+use meterline_host::{Os, System};
 use meterline_protocol::HubId;
 use rayon::prelude::*;
 use tempfile::TempDir;
@@ -70,8 +71,7 @@ pub fn run(
     let workload = workload.scaled(scale)?;
     let lines =
         u64::from(workload.connections) + u64::from(workload.senders() - workload.providers);
-    let (sockets, limit) =
-        (u64::from(workload.hubs) * (lines + 4) + 100, machine::descriptor_limit());
+    let (sockets, limit) = (u64::from(workload.hubs) * (lines + 4) + 100, Os.descriptors() as u64);
     ensure!(
         sockets <= limit,
         "this takes {sockets} descriptors and ulimit -n is {limit}: raise it"

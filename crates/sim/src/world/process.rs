@@ -147,6 +147,10 @@ impl meterline_host::System for System {
         self.cores
     }
 
+    fn descriptors(&self) -> usize {
+        usize::MAX
+    }
+
     fn unix_ms(&self) -> u64 {
         let hands = self.clock.0.lock();
         (DAWN_UNIX_MS + hands.micros / 1000).saturating_add_signed(hands.date_error_ms)
