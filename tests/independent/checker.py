@@ -4,7 +4,7 @@ import gc
 import sys
 from collections import Counter
 
-from checks import CHECKS, hub, ledger, service  # noqa: F401 (each module enrols its checks)
+from checks import CHECKS, exits, hub, ledger, service  # noqa: F401 (each module enrols its checks)
 from history import read_record
 from model import Model
 

@@ -4,10 +4,12 @@ import asyncio
 import contextlib
 import itertools
 import random
-from dataclasses import dataclass
+from collections import defaultdict
+from dataclasses import dataclass, field
 
 import protocol
 import protocol_ledger
+from archive import Archive
 from borsh import a
 from connection import LOST, Connection, Record
 
@@ -25,6 +27,21 @@ class Group:
     key: str
     addresses: list[str]
     progress: int = 0  # rises with each new receipt or block, so that a fault can last until service is back
+    archive: Archive | None = None
+    kept: dict = field(default_factory=lambda: defaultdict(dict))  # each receipt, by (index, provider) and by total
+
+    def keep(self, submissions, reply):
+        answered = [each for each in zip(submissions, reply["answers"]) if each[1]["is"] == "Receipted"]
+        run = [protocol.statement_of(self.ledger, submission["voucher"], answer) for submission, answer in answered]
+        for place, (submission, _) in enumerate(answered):
+            voucher = submission["voucher"]
+            pair = voucher["account"]["index"], voucher["provider"]
+            self.kept[pair][voucher["total"]] = submission, (run, reply["proof"], place)
+
+    def evidence(self, pair, total):
+        """The submission that earned a kept receipt, and that receipt."""
+        submission, within = self.kept[pair][total]
+        return submission, protocol.receipt_from(*within)
 
     @property
     def name(self):
@@ -78,7 +95,9 @@ class HubLink:
                 for first in range(0, len(unanswered), per_frame):
                     connection.send(a("Submit", submissions=unanswered[first : first + per_frame]))
                 while len(verdicts) < len(submissions):
-                    for answer in (await hear(connection))["answers"]:
+                    reply = await hear(connection)
+                    self.group.keep(submissions[len(verdicts) :], reply)
+                    for answer in reply["answers"]:
                         if answer["is"] == "Again":
                             raise ConnectionResetError("Again")
                         verdicts.append(answer)

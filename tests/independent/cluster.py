@@ -1,4 +1,4 @@
-"""A real cluster, laid out by hand: a ledger of three replicas, a hub of three and a hub of five."""
+"""A real cluster, laid out by hand: a ledger of three replicas, and some hubs."""
 
 import asyncio
 import itertools
@@ -7,13 +7,13 @@ import os
 import signal
 import subprocess
 
+from archive import Archive
 from client import Group
 from protocol import Key
 from protocol_ledger import DEFAULT_TERMS, genesis_file, ledger_id
 from relay import Relay
 
-LEDGER_REPLICAS, HUB_REPLICAS = 3, (3, 5)
-EPOCH_MS, LEASE_S = 1000, 30
+LEDGER_REPLICAS, EPOCH_MS = 3, 1000
 # Small enough that this light load makes checkpoints, and that a replica which falls behind needs a snapshot.
 TUNING = {"segment_bytes": 1 << 17, "checkpoint_floor_bytes": 1 << 18}
 
@@ -70,15 +70,15 @@ def write_key(path, key):
 
 
 class Cluster:
-    def __init__(self, record, program, folder, rng):
+    def __init__(self, record, program, folder, rng, hub_replicas, terms):
         self.record, self.program, self.folder, self.rng = record, program, folder, rng
         host = "127.%d.%d.%d" % tuple(byte % 250 + 1 for byte in os.urandom(3))  # so that runs cannot collide
         self.addresses = (f"{host}:{port}" for port in itertools.count(20000))
-        self.bank, *self.keys = self.new_keys(2 + len(HUB_REPLICAS))
-        ledger, *hubs = (list(itertools.islice(self.addresses, count)) for count in (LEDGER_REPLICAS, *HUB_REPLICAS))
+        self.bank, *self.keys = self.new_keys(2 + len(hub_replicas))
+        ledger, *hubs = (list(itertools.islice(self.addresses, count)) for count in (LEDGER_REPLICAS, *hub_replicas))
         self.genesis = {
             "salt": rng.getrandbits(64),
-            "terms": {**DEFAULT_TERMS, "finality": 1, "lease_s": LEASE_S},
+            "terms": {**DEFAULT_TERMS, **terms},
             "balances": [{"key": self.bank.public, "amount": 10**12}],
             "providers": [],
             "hubs": [
@@ -91,6 +91,17 @@ class Cluster:
             for hub, key, addresses in zip([None, *range(len(hubs))], self.keys, [ledger, *hubs])
         ]
         self.nodes = {}  # by group name
+        for hub in self.groups[1:]:
+            hub.archive = Archive(folder / f"{hub.name}-archive")
+            hub.archive.folder.mkdir()
+            self.keep_archive(hub, whole=True)
+
+    def keep_archive(self, hub, whole):
+        """A hub reaches its archive through a link, so that it can be broken at a stroke."""
+        link = self.folder / "archive" / hub.ledger / str(hub.hub)
+        link.parent.mkdir(parents=True, exist_ok=True)
+        link.with_suffix(".new").symlink_to(hub.archive.folder.resolve() if whole else os.devnull)
+        link.with_suffix(".new").replace(link)
 
     def new_keys(self, count):
         return [Key(self.rng.randbytes(32)) for _ in range(count)]

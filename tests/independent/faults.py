@@ -8,9 +8,8 @@ import signal
 import subprocess
 import time
 
-from cluster import LEASE_S
-
-HEALING_S = 60
+LEASE_S, HEALING_S = 30, 60
+DEAF_S = 24  # longer than the 20 s for which a leader may hold on without the ledger
 LONGEST_HOLD_S = 12  # longer than the promise, so that a group which only waits for its victims is caught
 NUMBERS = itertools.count()
 
@@ -26,7 +25,7 @@ class Nemesis:
         while True:
             await asyncio.sleep(1)
             await self.copy_disks()
-            deck = [self.kill, self.stop, self.pause, self.cut_off, self.wipe, self.rewind, self.corrupt]
+            deck = self.minority_faults()
             deck += [self.kill_all, self.power_loss, self.ambush] + ([] if self.group.hub is None else [self.isolate])
             for fault in self.rng.sample(deck, len(deck)):
                 await asyncio.sleep(self.rng.uniform(0.3, 1))
@@ -34,10 +33,23 @@ class Nemesis:
             if time.monotonic() > deadline:
                 return
 
+    def minority_faults(self):
+        return [self.kill, self.stop, self.pause, self.cut_off, self.wipe, self.rewind, self.corrupt]
+
+    async def harry(self, until, first=()):
+        """Deals these faults, and then any that leave a majority up, until the event is set."""
+        await self.copy_disks()
+        decks = (self.rng.sample(deck, len(deck)) for deck in itertools.repeat(self.minority_faults()))
+        for fault in itertools.chain(first, itertools.chain.from_iterable(decks)):
+            await asyncio.sleep(self.rng.uniform(0.3, 1))
+            if until.is_set():
+                return
+            await self.inflict(fault)
+
     async def inflict(self, fault):
         leader = await self.whole()
         victims = self.rng.sample(self.nodes, len(self.nodes))
-        if self.rng.random() < 0.7:
+        if self.rng.random() < 0.7 or fault == self.deafen:
             victims.sort(key=lambda node: node is not leader)
         majority = fault in (self.kill_all, self.power_loss, self.ambush, self.isolate)
         victims = victims if majority else victims[: self.minority]
@@ -118,6 +130,12 @@ class Nemesis:
         await self.hold()
         self.cut([])
 
+    async def deafen(self, victims):
+        """Cuts a hub's leader off from the ledger, but not from its fellows."""
+        reach_ledger(victims, False)
+        await asyncio.sleep(DEAF_S)
+        reach_ledger(victims, True)
+
     def damage_disk(self, node):
         """Flips a byte of a file, or tears off its end."""
         files = sorted(path for path in node.data.rglob("*") if path.is_file() and path.stat().st_size)
@@ -161,12 +179,15 @@ class Nemesis:
 
     async def isolate(self, victims):
         """Cuts a whole hub off from the ledger for longer than its lease. It must serve until then, and no longer."""
-        relays = [relay for node in victims for relay in node.ledger_relays]
-        for relay in relays:
-            relay.keep(whole=False)
+        reach_ledger(victims, False)
         await asyncio.sleep(LEASE_S + 3)
-        for relay in relays:
-            relay.keep(whole=True)
+        reach_ledger(victims, True)
+
+
+def reach_ledger(nodes, whole):
+    for node in nodes:
+        for relay in node.ledger_relays:
+            relay.keep(whole)
 
 
 def replace_folder(folder, source):

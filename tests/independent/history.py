@@ -100,6 +100,7 @@ class History:
         self.genesis, self.began_unix_s = start["genesis"], start["unix_s"] - start["at"]
         self.ledger = ledger_id(self.genesis)
         self.hub_keys = [hub["key"] for hub in self.genesis["hubs"]]
+        self.doomed = {event["hub"]: event for event in self.events["doomed"]}  # the hubs that were meant to be lost
         self.hellos, self.submissions, self.hub_asks, self.ledger_calls = [], [], [], []
         self.runs = []  # (the calls that one Answers frame receipted, its proof)
         self.match_replies(events)
@@ -207,6 +208,10 @@ class History:
 
         heights = itertools.takewhile(whole, itertools.count(1))
         return [(headers[height], [entry for _, entry in sorted(entries[height].items())]) for height in heights]
+
+    def effects(self, kind):
+        found = (entry["outcome"].get("value", {}) for _, entries in self.blocks for entry in entries)
+        return [effect for effect in found if effect.get("is") == kind]
 
     def made(self, height):
         """When a block says that it was made. One that was never read is taken to be the newest that was."""

@@ -77,7 +77,8 @@ class Load:
     async def register_provider(self):
         key = self.key()
         executed = await self.ledger.execute(key, a("RegisterProvider"))
-        self.providers[executed["outcome"]["value"]["provider"]] = key
+        self.providers[provider := executed["outcome"]["value"]["provider"]] = key
+        return provider
 
     async def open_account(self, hub, deposit):
         owner, signer = self.key(), self.key()
@@ -111,9 +112,10 @@ class Load:
         action = a("Withdraw", account=payer.account, **proven)
         await asyncio.gather(self.ledger.execute(payer.owner, action), self.ledger.execute(self.key(), action))
 
-    async def claim(self, provider, stale=()):
+    async def claim(self, provider, stale=(), hubs=None):
         """Claims from every hub: twice as the provider, and once as a stranger who adds bad rows."""
-        rows = [{"hub": hub.hub, **await self.prove(hub, a("ProviderProof", provider=provider))} for hub in self.hubs]
+        query = a("ProviderProof", provider=provider)
+        rows = [{"hub": hub.hub, **await self.prove(hub, query)} for hub in hubs or self.hubs]
         bad = [{**rows[0], "epoch": 1 << 30}, *(inflated(row) for row in rows if row["proof"])]
         claim = self.ledger.sign(self.providers[provider], a("Claim", provider=provider, rows=rows))
         padded = self.ledger.sign(self.key(), a("Claim", provider=provider, rows=[*bad, *stale, *rows, *rows]))
@@ -239,7 +241,7 @@ class Load:
             await asyncio.gather(*(self.ledger.execute(stranger, action) for action in actions))
 
     async def read_block(self, link, height):
-        """Reads a whole block, and the roots that it posts."""
+        """Reads a whole block, the roots and answers that it posts, and what the archive has of those roots."""
         entries = []
         while True:
             block = await link.ask(a("Block", height=height, skip=len(entries)))
@@ -247,7 +249,11 @@ class Load:
             if len(entries) >= block["header"]["transactions"]:
                 break
         for effect in (entry["outcome"].get("value", {}) for entry in entries):
-            if effect.get("is") == "RootPosted":
+            if effect.get("is") == "Answered":
+                await link.ask(a("Answer", demand=effect["demand"], page=effect["page"]))
+            if effect.get("is") == "RootPosted" and effect["hub"] < len(self.hubs):  # the rest are our own liars
+                report = self.hubs[effect["hub"]].archive.report(effect["epoch"])
+                self.record.write("archived", hub=effect["hub"], epoch=effect["epoch"], **report)
                 await link.ask(a("Root", hub=effect["hub"], epoch=effect["epoch"]))
 
     async def watch_blocks(self):
@@ -270,9 +276,9 @@ class Load:
             cast += [self.newcomer(whale.hub), self.intruder(trader)]
         return cast + [self.claimant(provider) for provider in range(0, PROVIDERS, 2)]
 
-    async def resolve_doubts(self):
+    async def resolve_doubts(self, hubs):
         """Sends again all that was refused, so that every statement a hub has made is in the record."""
-        for hub in self.hubs:
+        for hub in hubs:
             with contextlib.closing(self.link(hub)) as link:
                 await link.submit([submission for group, submission in self.doubtful if group is hub])
 
@@ -288,11 +294,14 @@ class Load:
 
     async def wind_up(self):
         """Everyone takes out all that is theirs, and then the books are read."""
-        await self.resolve_doubts()
+        await self.resolve_doubts(self.hubs)
         # Each withdrawal waits for a root sealed after its request, and so after the last receipt.
         await asyncio.gather(self.flood(), *(self.withdraw(payer, 2 * RICH) for payer in self.payers))
         await asyncio.gather(*map(self.claim, self.providers))
-        keys = [self.bank, *self.providers.values(), *(payer.owner for payer in self.payers)]
+        await self.read_books()
+
+    async def read_books(self, others=()):
+        keys = [self.bank, *self.providers.values(), *(payer.owner for payer in self.payers), *others]
         queries = [a("Hubs"), *(a("Balance", key=key.public) for key in keys)]
         queries += [a("Provider", provider=provider) for provider in self.providers]
         queries += [a("Account", account=payer.account) for payer in self.payers]

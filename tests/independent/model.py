@@ -5,116 +5,14 @@ Both are worked out from what the clients sent and the order of the blocks, neve
 
 import copy
 import math
-from collections import Counter, defaultdict
-from dataclasses import dataclass, field
+from collections import defaultdict
+from dataclasses import dataclass
 from functools import cached_property
 
-from borsh import a
+from archive import Leaves
+from books import account_of
+from books_disputes import DisputedBooks
 from history import History
-from protocol import ACCOUNTS, PAIRS, PROVIDERS
-
-NEUTRAL_POINT = "01" + "00" * 31  # the one weak key that the load tries
-
-
-def done(effect, **fields):
-    return a("Ok", value=a(effect, **fields))
-
-
-def failed(failure, **fields):
-    return a("Err", error=a(failure, **fields))
-
-
-def account_of(account):
-    return account["hub"], account["index"]
-
-
-@dataclass
-class Books:
-    """The ledger's rules, for the actions that the load takes. Each is a method that returns its outcome."""
-
-    finality: int
-    balances: Counter
-    height: int = 0
-    providers: list = field(default_factory=list)
-    accounts: dict = field(default_factory=dict)  # by (hub, index)
-    pools: Counter = field(default_factory=Counter)
-    paid: Counter = field(default_factory=Counter)  # by (provider, hub)
-
-    def execute(self, body, roots):
-        action = dict(body["action"])
-        return getattr(self, action.pop("is"))(sender=body["sender"], roots=roots, **action)
-
-    def Transfer(self, sender, to, amount, **_):
-        if amount > self.balances[sender]:
-            return failed("InsufficientFunds", balance=self.balances[sender])
-        self.balances[sender] -= amount
-        self.balances[to] += amount
-        return done("Transferred", to=to, amount=amount)
-
-    def RegisterProvider(self, sender, **_):
-        self.providers.append(sender)
-        return done("ProviderRegistered", provider=len(self.providers) - 1)
-
-    def OpenAccount(self, sender, hub, signer, deposit, **_):
-        if signer == NEUTRAL_POINT:
-            return failed("WeakKey")
-        account = {"hub": hub, "index": sum(at == hub for at, _ in self.accounts)}
-        self.accounts[account_of(account)] = dict(id=account, owner=sender, signer=signer, deposited=0, withdrawn=0)
-        outcome = self.Deposit(sender, account, deposit)
-        return outcome if outcome["is"] == "Err" else done("AccountOpened", account=account, deposit=deposit)
-
-    def Deposit(self, sender, account, amount, **_):
-        if amount > self.balances[sender]:
-            return failed("InsufficientFunds", balance=self.balances[sender])
-        self.balances[sender] -= amount
-        self.pools[account["hub"]] += amount
-        self.accounts[account_of(account)]["deposited"] += amount
-        return done("Deposited", account=account, amount=amount)
-
-    def RequestWithdrawal(self, sender, account, amount, **_):
-        if sender != self.accounts[account_of(account)]["owner"]:
-            return failed("NotOwner")
-        return done("WithdrawalRequested", account=account, amount=amount)
-
-    def PostRoot(self, **_):
-        return failed("NotHub")  # the load holds no hub's key
-
-    def Claim(self, provider, rows, roots, **_):
-        paid, bad_rows = 0, []
-        for place, row in enumerate(rows):
-            leaf, bad = self.open(roots.get((row["hub"], row["epoch"])), PROVIDERS, "providers", provider, row["proof"])
-            if bad:
-                bad_rows.append({"place": place, "why": bad})
-            else:
-                due = max(0, leaf["pairs"]["sum"] - self.paid[provider, row["hub"]])
-                self.paid[provider, row["hub"]] += due
-                paid += self.pay_out(row["hub"], self.providers[provider], due)
-        return done("Claimed", provider=provider, paid=paid, bad_rows=bad_rows)
-
-    def Withdraw(self, account, epoch, proof, roots, **_):
-        leaf, bad = self.open(roots.get((account["hub"], epoch)), ACCOUNTS, "accounts", account["index"], proof)
-        if bad:
-            return failed("Row", row=bad)
-        info = self.accounts[account_of(account)]
-        due = max(0, leaf["released"] - info["withdrawn"])
-        info["withdrawn"] += due
-        return done("Withdrawn", account=account, paid=self.pay_out(account["hub"], info["owner"], due))
-
-    def open(self, posted, tree, side, key, proof):
-        if not posted or posted["posted"] > self.height:
-            return None, a("UnknownRoot")
-        if posted["posted"] + self.finality >= self.height:
-            return None, a("NotFinal")
-        try:
-            leaf = tree.open(posted["root"][side], key, proof)
-        except ValueError:
-            leaf = None
-        return leaf, None if leaf else a("BadProof")
-
-    def pay_out(self, hub, key, amount):
-        self.pools[hub] -= amount
-        self.balances[key] += amount
-        return amount
 
 
 @dataclass
@@ -132,15 +30,37 @@ class Model(History):
     @cached_property
     def replay(self):
         """The books after each block from genesis on, and (height, entry, the outcome it should have had)."""
-        balances = Counter({each["key"]: each["amount"] for each in self.genesis["balances"]})
-        books, outcomes = [Books(self.genesis["terms"]["finality"], balances)], []
+        books, outcomes = [DisputedBooks(self.genesis)], []
         for height, (_, entries) in enumerate(self.blocks, 1):
             books.append(now := copy.deepcopy(books[-1]))
             now.height = height
             for entry in entries:
-                if calls := self.transactions.get(entry["id"]):
-                    outcomes.append((height, entry, now.execute(calls[0].request["transaction"]["body"], self.roots)))
+                if body := self.body_of(entry):
+                    outcomes.append((height, entry, now.execute(body)))
+            now.end_block()
         return books, outcomes
+
+    def body_of(self, entry):
+        """A transaction as we sent it, or as much of a hub's own as its effect shows."""
+        if calls := self.transactions.get(entry["id"]):
+            return calls[0].request["transaction"]["body"]
+        effect = entry["outcome"].get("value", {})
+        if effect.get("is") == "RootPosted" and (posted := self.roots.get((effect["hub"], effect["epoch"]))):
+            return {"sender": entry["sender"], "action": {"is": "PostRoot", "root": posted["root"]}}
+        if effect.get("is") == "Answered":
+            listed = self.listing(effect["demand"]) if effect["demand"]["subject"]["is"] == "Listing" else ()
+            return {"sender": entry["sender"], "action": {**effect, "is": "Answer", "listed": listed}}
+
+    def listing(self, demand):
+        """The providers and totals that the answer to a demand for a listing should show."""
+        account = demand["hub"], demand["subject"]["account"]
+        totals = ((key[2], pair.in_epoch(demand["epoch"])) for key, pair in self.pairs.items() if key[:2] == account)
+        return sorted((provider, total) for provider, total in totals if total)
+
+    def frozen_since(self, hub):
+        """When the block that froze this hub was made."""
+        freeze = self.books[-1].hubs[hub].freeze
+        return self.made(freeze["height"]) if freeze else math.inf
 
     @property
     def books(self):
@@ -188,7 +108,7 @@ class Model(History):
         return sum(p.at_least(call.sent) for p in pairs) <= spent <= sum(p.at_most(call.answered) for p in pairs)
 
     def leaves(self, root):
-        """The account leaves and the provider leaves that this root should hold."""
+        """The leaves that this root should hold."""
         accounts, pairs = {}, defaultdict(dict)
         for (hub, index), limits in self.limits.items():
             if hub == root["hub"] and (seen := [limit for limit in limits if limit.height <= root["seen"]]):
@@ -197,4 +117,4 @@ class Model(History):
             if hub == root["hub"] and (total := pair.in_epoch(root["epoch"])):
                 pairs[provider][index] = {"total": total}
                 accounts.setdefault(index, {"deposited": 0, "spent": 0, "released": 0})["spent"] += total
-        return accounts, {provider: {"pairs": PAIRS.root(leaves)} for provider, leaves in pairs.items()}
+        return Leaves(accounts, dict(pairs))

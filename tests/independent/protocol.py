@@ -73,6 +73,18 @@ def statement_of(ledger, voucher, answer):
     return {"ledger": ledger, **from_voucher, **from_answer}
 
 
+def flanked(level, start, width, flanks):
+    if start % 2 == 1:
+        level, start = [next(flanks, b"")] + level, start - 1
+    if len(level) % 2 == 1 and start + len(level) < width:
+        level = level + [next(flanks, b"")]
+    return level, start
+
+
+def level_above(level):
+    return [H(17, *level[i : i + 2]) if i + 1 < len(level) else level[i] for i in range(0, len(level), 2)]
+
+
 def run_is_signed(hub_key, run, proof):
     """Whether `proof` shows that the hub signed this run of statements."""
     start, width = proof["first"], proof["size"]
@@ -81,14 +93,29 @@ def run_is_signed(hub_key, run, proof):
     level = [H(16, Statement.encode(statement)) for statement in run]
     flanks = map(bytes.fromhex, proof["flanks"])
     while width > 1:
-        if start % 2 == 1:
-            level, start = [next(flanks, b"")] + level, start - 1
-        if len(level) % 2 == 1 and start + len(level) < width:
-            level = level + [next(flanks, b"")]
-        level = [H(17, *level[i : i + 2]) if i + 1 < len(level) else level[i] for i in range(0, len(level), 2)]
-        start, width = start // 2, (width + 1) // 2
+        level, start = flanked(level, start, width, flanks)
+        level, start, width = level_above(level), start // 2, (width + 1) // 2
     message = b"\x04MLr1" + u16.encode(proof["size"]) + level[0]
     return next(flanks, None) is None and signed_by(hub_key, message, proof["signature"])
+
+
+def receipt_from(run, proof, place):
+    """One statement of a signed run, with a proof of its own."""
+    start, width, at = proof["first"], proof["size"], proof["first"] + place
+    level = [H(16, Statement.encode(statement)) for statement in run]
+    given, flanks = map(bytes.fromhex, proof["flanks"]), []
+    while width > 1:
+        level, start = flanked(level, start, width, given)
+        if at ^ 1 < width:
+            flanks.append(level[(at ^ 1) - start].hex())
+        level, start, width, at = level_above(level), start // 2, (width + 1) // 2, at // 2
+    return {"statement": run[place], "proof": {**proof, "first": proof["first"] + place, "flanks": flanks}}
+
+
+def sign_receipt(key, statement):
+    """As a group of one."""
+    signature = key.sign(b"\x04MLr1" + u16.encode(1) + H(16, Statement.encode(statement)))
+    return {"statement": statement, "proof": {"size": 1, "first": 0, "flanks": [], "signature": signature}}
 
 
 # Trees
@@ -106,12 +133,29 @@ def join(bit, left, right):
     return {"hash": hashed.hex(), "sum": left["sum"] + right["sum"]}
 
 
+def split(leaves):
+    """The first bit in which these keys differ, and the leaves on each side of it."""
+    bit = 32 - (min(leaves) ^ max(leaves)).bit_length()
+    return bit, [{key: leaf for key, leaf in leaves.items() if bit_of(key, bit) == side} for side in (0, 1)]
+
+
+def climb(node, key, steps):
+    bits = [step["bit"] for step in steps]
+    if bits != sorted(set(bits)) or any(bit >= 32 for bit in bits):
+        raise ValueError("the proof's bits do not rise")
+    for step in reversed(steps):
+        node = join(step["bit"], *((step["sibling"], node) if bit_of(key, step["bit"]) else (node, step["sibling"])))
+    return node
+
+
 class Tree:
     """One of the three kinds of Merkle-sum tree. A proof in an empty tree is None."""
 
-    def __init__(self, tag, leaf_type, sum_of):
-        self.tag, self.Leaf, self.sum_of = tag, leaf_type, sum_of
+    def __init__(self, tag, leaf_type, sum_of, zero):
+        self.tag, self.Leaf, self.sum_of, self.zero = tag, leaf_type, sum_of, zero
         self.Proof = Type(self.encode_proof, self.read_proof)
+        self.Leaves = List(Struct(key=u32, leaf=leaf_type))
+        self.Opening = Struct(steps=List(Step), leaves=self.Leaves)
 
     def leaf_node(self, key, leaf):
         total = self.sum_of(leaf)
@@ -121,21 +165,20 @@ class Tree:
         """The node over a dict of leaves."""
         if len(leaves) < 2:
             return self.leaf_node(*next(iter(leaves.items()))) if leaves else EMPTY
-        bit = 32 - (min(leaves) ^ max(leaves)).bit_length()
-        sides = ({key: leaf for key, leaf in leaves.items() if bit_of(key, bit) == side} for side in (0, 1))
+        bit, sides = split(leaves)
         return join(bit, *map(self.root, sides))
+
+    def prove(self, leaves, key):
+        steps = []
+        while len(leaves) > 1:
+            bit, sides = split(leaves)
+            leaves = sides.pop(bit_of(key, bit))
+            steps.append({"bit": bit, "sibling": self.root(*sides)})
+        return next(({"steps": steps, "key": key, "leaf": leaf} for key, leaf in leaves.items()), None)
 
     def open(self, root, key, proof):
         """The leaf that `proof` shows at `key`, or None if it shows absence. A bad proof raises ValueError."""
-        node = EMPTY
-        if proof:
-            bits = [step["bit"] for step in proof["steps"]]
-            if bits != sorted(set(bits)) or any(bit >= 32 for bit in bits):
-                raise ValueError("the proof's bits do not rise")
-            node = self.leaf_node(proof["key"], proof["leaf"])
-            for step in reversed(proof["steps"]):
-                sides = (step["sibling"], node) if bit_of(key, step["bit"]) else (node, step["sibling"])
-                node = join(step["bit"], *sides)
+        node = climb(self.leaf_node(proof["key"], proof["leaf"]), key, proof["steps"]) if proof else EMPTY
         if node != root:
             raise ValueError("the proof leads to another root")
         return proof["leaf"] if proof and proof["key"] == key else None
@@ -153,9 +196,15 @@ class Tree:
         return {"steps": steps, "key": u32.read(stream), "leaf": self.Leaf.read(stream)}
 
 
-ACCOUNTS = Tree(2, Struct(deposited=u64, spent=u64, released=u64), lambda leaf: leaf["deposited"] - leaf["spent"])
-PROVIDERS = Tree(3, Struct(pairs=Node), lambda leaf: leaf["pairs"]["sum"])
-PAIRS = Tree(4, Struct(total=u64), lambda leaf: leaf["total"])
+def by_key(leaves):
+    """A tree's `Leaves` as a dict."""
+    return {each["key"]: each["leaf"] for each in leaves}
+
+
+AccountLeaf, NOTHING = Struct(deposited=u64, spent=u64, released=u64), dict(deposited=0, spent=0, released=0)
+ACCOUNTS = Tree(2, AccountLeaf, lambda leaf: leaf["deposited"] - leaf["spent"], zero=NOTHING)
+PROVIDERS = Tree(3, Struct(pairs=Node), lambda leaf: leaf["pairs"]["sum"], zero={"pairs": EMPTY})
+PAIRS = Tree(4, Struct(total=u64), lambda leaf: leaf["total"], zero={"total": 0})
 PairProof = Struct(provider=PROVIDERS.Proof, pair=PAIRS.Proof)
 
 

@@ -4,6 +4,7 @@ import hashlib
 
 from borsh import Bool, Choice, List, Option, Result, Sized, String, Struct, u8, u16, u32, u64
 from protocol import ACCOUNTS, PROVIDERS, AccountId, H, Hash, LedgerId, PublicKey, Root, Signature
+from protocol_disputes import ACTIONS, EFFECTS, FAILURES, FINDINGS, QUERIES, BadRow, BadRows
 
 Terms = Struct(
     finality=u32, lease_s=u32, silence=u32, presentation=u32, backlog=u32, answer=u32, bond=u64, page_fee=u64
@@ -40,6 +41,7 @@ Action = Choice(
     PostRoot={"root": Root},
     Claim={"provider": u32, "rows": List(Struct(hub=u16, epoch=u32, proof=PROVIDERS.Proof))},
     Withdraw={"account": AccountId, "epoch": u32, "proof": ACCOUNTS.Proof},
+    **ACTIONS,
 )
 Body = Struct(ledger=LedgerId, sender=PublicKey, expires=u64, nonce=u64, action=Action)
 Transaction = Struct(body=Body, signature=Signature)
@@ -58,7 +60,6 @@ def sign_transaction(key, ledger, expires, nonce, action):
     return {"body": body, "signature": key.sign(transaction_message(body))}
 
 
-BadRow = Choice(UnknownRoot={}, NotFinal={}, BadProof={}, PoolEmpty={})
 Effect = Choice(
     Transferred={"to": PublicKey, "amount": u64},
     HubRegistered={"hub": u16},
@@ -67,15 +68,16 @@ Effect = Choice(
     Deposited={"account": AccountId, "amount": u64},
     WithdrawalRequested={"account": AccountId, "amount": u64},
     RootPosted={"hub": u16, "epoch": u32},
-    Claimed={"provider": u32, "paid": u64, "bad_rows": List(Struct(place=u8, why=BadRow))},
+    Claimed={"provider": u32, "paid": u64, "bad_rows": BadRows},
     Withdrawn={"account": AccountId, "paid": u64},
+    **EFFECTS,
 )
 Failure = Choice(
     InsufficientFunds={"balance": u64}, ZeroAmount={}, WeakKey={}, UnknownHub={}, UnknownProvider={},
     UnknownAccount={}, AlreadyHub={"hub": u16}, AlreadyProvider={"provider": u32}, AlreadyOpen={"account": AccountId},
     TooManyHubs={}, BadAddresses={}, SmallBond={"least": u64}, Overflow={}, NotOwner={}, NotHub={}, Frozen={},
     ForeignRoot={}, WrongEpoch={"expected": u32}, WrongPrevious={}, WrongSeen={"least": u64},
-    WrongSum={"deposited": u64}, EarningsFell={"earned": u64}, Row={"row": BadRow},
+    WrongSum={"deposited": u64}, EarningsFell={"earned": u64}, Row={"row": BadRow}, **FAILURES,
 )  # fmt: skip
 Rejection = Choice(
     TooLarge={}, Malformed={}, WrongLedger={"this": LedgerId}, BadSignature={}, TooEarly={"height": u64},
@@ -120,6 +122,7 @@ Query = Choice(
     AccountOf={"owner": PublicKey},
     Provider={"provider": u32},
     ProviderOf={"key": PublicKey},
+    **QUERIES,
 )
 Finding = Choice(
     Outcome={"value": Option(Executed)},
@@ -131,6 +134,7 @@ Finding = Choice(
     Root={"value": Option(PostedRoot)},
     Account={"value": Option(AccountInfo)},
     Provider={"value": Option(ProviderInfo)},
+    **FINDINGS,
 )
 
 Request = Choice(

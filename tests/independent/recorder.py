@@ -8,9 +8,10 @@ import signal
 import time
 from pathlib import Path
 
+import exits
 from cluster import Cluster
 from connection import Record
-from faults import Nemesis
+from faults import LEASE_S, Nemesis
 from load import Load
 
 STAGE_S = 120  # for preparing, and for winding up
@@ -41,7 +42,27 @@ async def watch_self(record):
             record.write("late", seconds=round(seconds, 2))
 
 
-async def play(cluster, rng, seconds):
+async def faults(cluster, load, nemeses, seconds):
+    """Every group suffers every fault, and comes back."""
+    cast = await asyncio.wait_for(load.prepare(), STAGE_S)
+    cluster.record.write("load began")
+    async with asyncio.TaskGroup() as tasks:
+        acting = [tasks.create_task(actor) for actor in cast]
+        await asyncio.gather(*(nemesis.run(seconds) for nemesis in nemeses))
+        cluster.record.write("load ended")
+        load.stopping = True
+        async with asyncio.timeout(STAGE_S):
+            await asyncio.gather(*acting)
+            await load.wind_up()
+
+
+STORIES = {  # the replicas of each hub, the terms, and what happens
+    "faults": ((3, 5), {"finality": 1, "lease_s": LEASE_S}, faults),
+    "exits": (exits.HUB_REPLICAS, exits.TERMS, exits.story),
+}
+
+
+async def play(cluster, rng, story, seconds):
     ledger, *hubs = cluster.groups
     load = Load(random.Random(rng.random()), cluster.bank, ledger, hubs)
     nemeses = [Nemesis(random.Random(rng.random()), group, cluster.nodes[group.name]) for group in cluster.groups]
@@ -50,15 +71,7 @@ async def play(cluster, rng, seconds):
         chores = [watch_disk(cluster), watch_self(cluster.record)]
         chores += [load.watch_blocks(), *(link.run() for link in load.ledger_links)]
         servants = [tasks.create_task(chore) for chore in chores]
-        cast = await asyncio.wait_for(load.prepare(), STAGE_S)
-        cluster.record.write("load began")
-        acting = [tasks.create_task(actor) for actor in cast]
-        await asyncio.gather(*(nemesis.run(seconds) for nemesis in nemeses))
-        cluster.record.write("load ended")
-        load.stopping = True
-        async with asyncio.timeout(STAGE_S):
-            await asyncio.gather(*acting)
-            await load.wind_up()
+        await story(cluster, load, nemeses, seconds)
         for servant in servants:
             servant.cancel()
 
@@ -66,21 +79,23 @@ async def play(cluster, rng, seconds):
 async def main(options):
     asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, asyncio.current_task().cancel)
     rng, record = random.Random(options.seed), Record(options.folder / "record.jsonl")
-    cluster = Cluster(record, options.program, options.folder, rng)
-    record.write("started", seed=options.seed, unix_s=time.time(), genesis=cluster.genesis)
+    hub_replicas, terms, story = STORIES[options.story]
+    cluster = Cluster(record, options.program, options.folder, rng, hub_replicas, terms)
+    record.write("started", story=options.story, seed=options.seed, unix_s=time.time(), genesis=cluster.genesis)
     try:
         await cluster.start()
-        await play(cluster, rng, options.seconds)
+        await play(cluster, rng, story, options.seconds)
     finally:
         await cluster.end()
 
 
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("story", choices=STORIES)
     parser.add_argument("program", type=Path, help="the meterline program")
     parser.add_argument("folder", type=Path, help="an empty folder")
     parser.add_argument("--seed", type=int, default=random.getrandbits(32), help="picks the keys, load and faults")
     parser.add_argument("--seconds", type=float, default=0, help="deal the faults again and again for this long")
     options = parser.parse_args()
-    print(f"recording with --seed {options.seed} in {options.folder}", flush=True)
+    print(f"recording {options.story} with --seed {options.seed} in {options.folder}", flush=True)
     asyncio.run(main(options))

@@ -1,6 +1,6 @@
 """Every check can fail: each test doctors a real record in one way, and one check must then object.
 
-RECORD names the record, which must be one that the checker passes. `run` sets it.
+RECORD names the record, of either story, which must be one that the checker passes. `run` sets it.
 """
 
 import copy
@@ -103,7 +103,15 @@ def repeated_claim(part):
     return part.get("is") == "Claimed" and not part["paid"]
 
 
-DOCTORED = {
+def frozen_answer(part):
+    return part == a("Refused", refusal=a("Frozen"))
+
+
+def hub_1(part):
+    return part.get("id") == 1 and "frozen" in part
+
+
+FAULTS = {
     "receipts_are_signed_by_the_hub": [lambda: doctor(its_answer, put(attempt="00" * 8))],
     "only_genuine_vouchers_are_receipted": [lambda: doctor(its_voucher, put(signature="11" * 64), "sent")],
     "each_total_has_one_statement": [lambda: doctor(having("previous", "total"), add("epoch"), every=True)],
@@ -158,16 +166,60 @@ DOCTORED = {
     "service_is_back_within_ten_seconds": [lambda: stall(10.1)],
     "nodes_recover_with_no_operator": [lambda: [event for event in genuine() if event["event"] != "healed"]],
 }
+EXITS = {
+    "a_posted_root_is_in_the_archive": [
+        lambda: doctor(having("rebuilt"), replace({"at": 0, "event": "archived", "hub": 1, "epoch": 2}), "archived"),
+        lambda: doctor(having("rebuilt"), lambda event: add("sum")(event["rebuilt"]["providers"]), "archived"),
+    ],
+    "a_lost_hub_is_frozen_and_owes_nothing": [
+        lambda: doctor(lambda part: part.get("paid") and "compensated" in part, add("short"), every=True),
+        lambda: doctor(lambda part: part == a("Balance", value=10**9), put(value=0)),  # the bond is not returned
+    ],
+    "everyone_is_paid_exactly_once": [
+        lambda: doctor(lambda part: part.get("paid") and part.get("compensated") == 0, add("paid", -1), every=True),
+        lambda: doctor(lambda part: "withdrawn" in part and part["id"] == {"hub": 0, "index": 5}, add("withdrawn")),
+    ],
+    "each_transaction_does_what_the_rules_say": [
+        lambda: doctor(kind("Presented"), add("paid"), every=True),
+        lambda: doctor(kind("Refunded"), add("paid"), every=True),
+        lambda: doctor(kind("Compensated"), add("paid"), every=True),
+        lambda: doctor(kind("Demanded"), add("deadline", -1), every=True),
+        lambda: doctor(kind("NotSilent"), add("start", -1), every=True),
+        lambda: doctor(kind("WindowClosed"), add("closes", -1), every=True),
+    ],
+    "the_ledgers_books_match_its_blocks": [lambda: doctor(having("finalized"), add("finalized", -1), every=True)],
+    "money_is_conserved": [lambda: doctor(hub_1, add("bond"))],
+    "refusals_are_true": [lambda: doctor(its_answer, put(**a("Refused", refusal=a("Frozen"))))],
+    "a_frozen_hub_that_comes_back_returns_no_receipt": [
+        lambda: doctor(frozen_answer, put(**a("Receipted", previous=0, epoch=1, attempt="00" * 8)))
+    ],
+    "an_honest_hub_that_is_up_is_never_frozen": [lambda: doctor(hub_1, put(frozen=50))],
+    "every_demand_is_answered_with_the_truth": [
+        lambda: doctor(having("signed"), add("signed")),
+        lambda: doctor(kind("Listing", "rows"), lambda answer: answer["rows"].clear(), every=True),
+        lambda: doctor(having("leaves"), lambda opening: opening["leaves"].pop()),
+        lambda: doctor(kind("Answered"), replace(a("Transferred")), every=True),
+    ],
+    "a_proven_lie_freezes_its_hub": [lambda: doctor(kind("Overdrawn"), replace(a("Silence")), every=True)],
+    "the_story_tested_what_it_is_for": [lambda: doctor(kind("Compensated"), put(paid=0), every=True)],
+}
+
+
+def doctored():
+    return {"faults": FAULTS, "exits": EXITS}[genuine()[0]["story"]]
 
 
 def objects(case):
     check, number = case
-    return any(check(Model(DOCTORED[check.__name__][number]())))
+    return any(check(Model(doctored()[check.__name__][number]())))
 
 
 class Doctored(unittest.TestCase):
+    def test_every_check_is_tried(self):
+        self.assertEqual({check.__name__ for check in checker.CHECKS}, {*FAULTS, *EXITS})
+
     def test_every_check_objects_to_a_doctored_record(self):
-        cases = [(check, number) for check in checker.CHECKS for number in range(len(DOCTORED[check.__name__]))]
+        cases = [(check, n) for check in checker.CHECKS for n in range(len(doctored().get(check.__name__, ())))]
         some_payment()  # worked out once, before the workers fork
         with ProcessPoolExecutor(4, multiprocessing.get_context("fork")) as workers:
             missed = [case for case, caught in zip(cases, workers.map(objects, cases)) if not caught]

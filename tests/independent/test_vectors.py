@@ -2,11 +2,13 @@
 
 import json
 import re
+import tempfile
 import unittest
 from pathlib import Path
 
 import protocol as p
 import protocol_ledger as pl
+from archive import Archive, Leaves
 from borsh import a
 
 DOCS = Path(__file__).parents[2] / "docs"
@@ -115,3 +117,27 @@ class Ledger(unittest.TestCase):
         self.assertEqual([event["is"] for event in feed["events"]], ["RootPosted", "Deposited", "RootFinal"])
         self.assertEqual((hub["deposited"], hub["pool"]), (225, 220))
         self.assertEqual(provider["paid"], [{"hub": 0, "amount": 5}])
+
+
+class Disputes(unittest.TestCase):
+    vectors = json.loads((DOCS / "vectors-disputes.json").read_text())
+    leaves = Leaves(dict(vectors["accounts"]), {7: dict(vectors["pairs of provider 7"])})
+
+    def test_the_archive(self):
+        with tempfile.TemporaryDirectory() as folder:
+            for name, text in self.vectors["archive"].items():
+                (path := Path(folder, name)).parent.mkdir(parents=True, exist_ok=True)
+                path.write_bytes(bytes.fromhex(text))
+            self.assertEqual(Archive(Path(folder, self.vectors["ledger"], "2")).leaves(3), self.leaves)
+
+    def test_our_proofs_are_the_same(self):
+        names = "present the receipt", "refund account 5"
+        present, refund = (decode(pl.Action, self.vectors["winding up"][name]) for name in names)
+        self.assertEqual(
+            {"provider": present["proof"], "pair": present["rows"][0]["pair"]}, self.leaves.pair_proof(5, 7)
+        )
+        self.assertEqual(refund["proof"], self.leaves.account_proof(5))
+
+    def test_challenges(self):
+        kinds = {decode(pl.Action, text)["evidence"]["is"] for text in self.vectors["challenges"].values()}
+        self.assertEqual(kinds, {"Shorted", "Account", "AccountFell", "ProviderFell", "PairFell"})

@@ -4,9 +4,9 @@ import itertools
 import math
 from collections import Counter, defaultdict
 
+from books import account_of
 from checks import check
 from history import pair_of
-from model import account_of
 from protocol import ACCOUNTS, PROVIDERS, open_pair, root_id, run_is_signed, signed_by, voucher_message
 
 
@@ -80,7 +80,7 @@ def retries_and_replays_are_told_apart(h):
         retry = payment.statement["attempt"] == call.request["attempt"]
         if answer["is"] == "Receipted" and not retry and pair.at_least(call.sent) > voucher["total"]:
             yield call
-        if answer["is"] == "Refused" and retry:
+        if answer["is"] == "Refused" and retry and answer["refusal"]["is"] != "Frozen":
             if answer["refusal"]["is"] == "Superseded" or payment.heard < call.sent:
                 yield call
 
@@ -118,6 +118,8 @@ def refusal_is_true(h, call):
         return not opened and not any(each.at_least(call.sent) for each in h.pairs_of(hub, index))
     if kind == "BadSignature" or not genuine(h, voucher):
         return kind == "BadSignature" and not genuine(h, voucher)
+    if kind == "Frozen":
+        return h.frozen_since(hub) < call.answered
     if kind == "UnknownProvider":
         registered = next((books.height for books in h.books if provider < len(books.providers)), math.inf)
         return call.sent <= h.known_to_hub(hub, registered)
@@ -151,7 +153,7 @@ def no_payer_spends_more_than_its_deposit(h):
         if spent[account] > deposited:
             yield f"at {payment.heard} {payment.statement} made {spent[account]} spent, of {deposited}"
     for posted in h.roots.values():
-        for index, leaf in h.leaves(posted["root"])[0].items():
+        for index, leaf in h.leaves(posted["root"]).accounts.items():
             if leaf["spent"] + leaf["released"] > leaf["deposited"]:
                 yield f"account {index} is {leaf} in {posted}"
 
@@ -163,13 +165,13 @@ def no_payer_spends_more_than_its_deposit(h):
 def roots_follow_from_the_receipts(h):
     for (hub, epoch), posted in h.roots.items():
         root, before = posted["root"], h.roots.get((hub, epoch - 1))
-        accounts, providers = h.leaves(root)
-        overdrawn = any(leaf["spent"] > leaf["deposited"] for leaf in accounts.values())
+        leaves = h.leaves(root)
+        overdrawn = any(leaf["spent"] > leaf["deposited"] for leaf in leaves.accounts.values())
         expected = {
             **dict(ledger=h.ledger, hub=hub, epoch=epoch, seen=root["seen"]),
             "previous": root_id(before["root"]) if before else "00" * 32,
-            "accounts": None if overdrawn else ACCOUNTS.root(accounts),
-            "providers": PROVIDERS.root(providers),
+            "accounts": None if overdrawn else ACCOUNTS.root(leaves.accounts),
+            "providers": PROVIDERS.root(leaves.providers),
         }
         if root != expected or not (before["root"]["seen"] if before else 0) <= root["seen"] < posted["posted"]:
             yield f"the ledger has {posted}, and the receipts give {expected}"
@@ -184,7 +186,8 @@ def a_receipt_is_in_the_next_sealed_root(h):
         opened[hub].setdefault(epoch, payment.heard)
         own, earlier = h.roots.get((hub, epoch)), h.roots.get((hub, epoch - 2))
         if not own:
-            yield f"no root holds {payment.statement}"
+            if hub not in h.doomed:
+                yield f"no root holds {payment.statement}"
         elif min(own["heard"], opened[hub].get(epoch + 1, math.inf)) < payment.offered:
             yield f"{payment.statement} was offered at {payment.offered}, when its epoch was over"
         elif earlier and h.made(earlier["posted"]) > payment.heard:

@@ -4,9 +4,10 @@ import bisect
 import itertools
 from collections import Counter
 
+from books import account_of
 from checks import check
-from model import account_of
 from protocol import signed_by
+from protocol_disputes import Demand
 from protocol_ledger import transaction_message
 
 BLOCK_MS, BLOCK_TRANSACTIONS = 2000, 6000
@@ -73,9 +74,11 @@ def each_transaction_does_what_the_rules_say(h):
         if entry["outcome"] != expected:
             yield f"block {height} has {entry}, and the rules give {expected}"
     for header, entries in h.blocks:
+        frozen = [hub.key for hub in h.books[header["height"]].hubs if hub.freeze]
         for entry in entries:
-            if entry["id"] not in h.transactions and (entry["sender"] not in h.hub_keys or "error" in entry["outcome"]):
-                yield f"block {header['height']} has {entry}, which is neither ours nor a hub's good root"
+            too_late = entry["sender"] in frozen and entry["outcome"].get("error") == {"is": "Frozen"}
+            if not h.body_of(entry) and not too_late:
+                yield f"block {header['height']} has {entry}, which is neither ours nor a hub's good root or answer"
 
 
 @check
@@ -91,9 +94,20 @@ def the_ledgers_books_match_its_blocks(h):
         if account != books.accounts.get(account_of(query["account"])):
             yield call
     for call, _, hub, books in findings("Hub"):
-        final = hub["newest_final"]
-        too_soon = final and not final["posted"] + books.finality == final["finalized"] <= books.height
-        if hub["pool"] != books.pools[hub["id"]] or hub["frozen"] is not None or too_soon:
+        own, final = books.hubs[hub["id"]], hub["newest_final"]
+        newest_final = (len(own.finalized), own.finalized[-1]) if own.finalized else None
+        said = hub["pool"], hub["frozen"], final and (final["root"]["epoch"], final["finalized"])
+        if said != (own.pool, own.freeze and own.freeze["height"], newest_final):
+            yield call
+    for call, query, freeze, books in findings("Freeze"):
+        if freeze != books.hubs[query["hub"]].freeze:
+            yield call
+    for call, query, info, books in findings("Demand"):
+        if info != books.demands.get(Demand.encode(query["demand"])):
+            yield call
+    for call, query, recovered, books in findings("Recovered"):
+        whose = query["provider"], query["hub"]
+        if [*recovered.values()] != [books.recovered[whose], books.short[whose], books.compensated[whose]]:
             yield call
 
 
@@ -111,18 +125,24 @@ def everyone_is_paid_exactly_once(h):
         spent[hub, index] += pair.totals[-1]
     for _, provider in last_word(h, "Provider"):
         paid.update({(provider["id"], each["hub"]): each["amount"] for each in provider["paid"]})
+    for query, recovered in last_word(h, "Recovered"):
+        paid[query["provider"], query["hub"]] += recovered["paid"]
+    paid = Counter({(provider, hub): amount for (provider, hub), amount in paid.items() if hub < len(h.hub_keys)})
     if paid != earned:
         yield f"by (provider, hub), {dict(paid - earned)} was overpaid and {dict(earned - paid)} is still owed"
     for _, account in last_word(h, "Account"):
-        if account["withdrawn"] != account["deposited"] - spent[account_of(account["id"])]:
+        honest = account["id"]["hub"] < len(h.hub_keys)
+        if honest and account["withdrawn"] != account["deposited"] - spent[account_of(account["id"])]:
             yield f"{account} spent {spent[account_of(account['id'])]}"
 
 
 @check
 def money_is_conserved(h):
-    """At the end every pool is empty, and the balances add up to what genesis made."""
-    made = sum(each["amount"] for each in h.genesis["balances"])
+    """At the end every pool is empty, and balances, bonds and burned fees add up to what genesis made."""
+    made = sum(each["amount"] for each in h.genesis["balances"]) + sum(hub["bond"] for hub in h.genesis["hubs"])
     held = sum(balance for _, balance in last_word(h, "Balance"))
+    held += sum(hub["bond"] for _, hubs in last_word(h, "Hubs") for hub in hubs)
+    held += sum(effect["fee"] for effect in h.effects("Demanded"))
     pools = [hub["pool"] for _, hubs in last_word(h, "Hubs") for hub in hubs]
     if held != made or any(pools):
-        yield f"genesis made {made}; balances hold {held}, and pools {pools}"
+        yield f"genesis made {made}; {held} is accounted for, and pools {pools}"

@@ -49,7 +49,10 @@ def waits(h):
     began, ended = (next((event["at"] for event in h.events[name]), last) for name in ("load began", "load ended"))
     excused = {hub: list(outages(h, hub)) for hub in (None, *range(len(h.hub_keys)))}
 
+    lost = {hub: lease_lasts_until(h, hub, it["at"]) if it["alive"] else it["at"] for hub, it in h.doomed.items()}
+
     def wait(hub, start, end):
+        end = max(start, min(end, lost.get(hub, end)))
         return end - start - sum(max(0, min(end, until) - max(start, since)) for since, until in excused[hub])
 
     for hub in excused:
