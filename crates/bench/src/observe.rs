@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use futures_util::future::join_all;
 use meterline_client::{Identity, Inquirer, Route};
 use meterline_protocol::{
-    Epoch,
+    Epoch, Height,
     hub::{Finding, Query, Status},
 };
 use parking_lot::Mutex;
@@ -62,23 +62,29 @@ pub async fn watch_seals(
         let (hub, mut observer) = (usize::from(route.hub().0), Observer::new(route));
         loop {
             observer.until(|status| seals[hub].lock().note(status, clock)).await;
-            let seals = seals[hub].lock().0.values().cloned().collect();
+            let seals = seals[hub].lock().epochs.values().cloned().collect();
             news.send_modify(|news| news.seals[hub] = seals);
         }
     };
     join_all(routes.map(watch)).await.remove(0)
 }
 
-/// For each epoch of one hub: from its seal to its root being ready, or for ever if it is not.
+/// What was seen of one hub.
 #[derive(Clone, Default)]
 #[derive(BorshSerialize, BorshDeserialize)]
-pub struct Seals(pub BTreeMap<Epoch, Range<Micros>>);
+pub struct Seals {
+    /// From each seal to its root being ready, or for ever if it is not.
+    pub epochs: BTreeMap<Epoch, Range<Micros>>,
+    /// When the hub was first seen to have applied all the blocks before each of these.
+    pub blocks: BTreeMap<Height, Micros>,
+}
 
 impl Seals {
     /// Whether `status` was news. A replica that is catching up tells of old seals, which is not.
     pub fn note(&mut self, status: &Status, clock: Clock) -> bool {
+        self.blocks.entry(status.next_block).or_insert(clock.now());
         let sealed = Epoch(status.epoch.0.saturating_sub(1));
-        let newest = self.0.last_key_value();
+        let newest = self.epochs.last_key_value();
         let is_known = newest.is_some_and(|(&epoch, seal)| {
             epoch > sealed
                 || epoch == sealed && (seal.end < Micros::MAX || status.computed < sealed)
@@ -89,10 +95,11 @@ impl Seals {
         let start = clock.of_unix_ms(status.sealed_at_ms);
         // The hub's clock is read in whole milliseconds.
         let ready = clock.of_unix_ms(status.computed_at_ms + 1);
-        if let Some(before) = self.0.range_mut(..sealed).next_back() {
+        if let Some(before) = self.epochs.range_mut(..sealed).next_back() {
             before.1.end = before.1.end.min(start);
         }
-        self.0.insert(sealed, start..if status.computed < sealed { Micros::MAX } else { ready });
+        self.epochs
+            .insert(sealed, start..if status.computed < sealed { Micros::MAX } else { ready });
         true
     }
 }

@@ -5,7 +5,7 @@ mod text;
 use std::{collections::BTreeMap, path::Path, time::Duration};
 
 use meterline_protocol::{
-    Amount, Epoch, HubId,
+    Amount, Epoch, Height, HubId,
     ledger::{Block, Effect},
 };
 use serde::Serialize;
@@ -76,6 +76,8 @@ pub struct Report {
     pub leaves_max: u64,
     pub roots_recomputed: u64,
     pub seal_to_ledger_s_max: Option<f64>,
+    pub root_blocks_max: Option<usize>,
+    pub block_to_hubs_s_max: Option<f64>,
     pub outage_s_max: Option<f64>,
     pub cpu_us_per_receipt: Option<f64>,
     pub rss_gib_max: Option<f64>,
@@ -96,6 +98,7 @@ pub struct Report {
     pub search: Vec<Try>,
     pub faults: Vec<FaultReport>,
     pub seals: Vec<SealReport>,
+    pub blocks: Vec<BlockReport>,
     pub seconds: Vec<SecondReport>,
 }
 
@@ -155,6 +158,17 @@ pub struct SealReport {
     /// From the seal until its root was ready, and until that was in a block.
     pub to_root_s: Option<f64>,
     pub to_ledger_s: Option<f64>,
+    /// 1 if the root is in the first block made after it was ready.
+    pub blocks: Option<usize>,
+}
+
+#[derive(Serialize)]
+pub struct BlockReport {
+    pub at_s: f64,
+    pub transactions: u32,
+    pub bytes: u64,
+    /// Until the last hub had applied it, so that its deposits could be spent.
+    pub to_hubs_s: Option<f64>,
 }
 
 #[derive(Serialize)]
@@ -186,8 +200,9 @@ impl Machine {
 impl Report {
     pub fn new(evidence: Evidence<'_>) -> Self {
         let (seals, faults) = (evidence.seal_reports(), evidence.fault_reports());
+        let blocks = evidence.block_reports();
         let Evidence { workload, mut harvest, findings, meter, machine, .. } = evidence;
-        let sealing = evidence.seals.iter().map(|seals| seals.0.values().cloned().collect());
+        let sealing = evidence.seals.iter().map(|seals| seals.epochs.values().cloned().collect());
         let (sealing_wait_ms, sealing_receipts) =
             harvest.tally.sealing(&sealing.collect::<Vec<_>>());
         let (tally, total) = (&harvest.tally, harvest.tally.total());
@@ -213,6 +228,8 @@ impl Report {
             leaves_max: findings.leaves_max,
             roots_recomputed: findings.roots_recomputed,
             seal_to_ledger_s_max: seals.iter().filter_map(|seal| seal.to_ledger_s).reduce(f64::max),
+            root_blocks_max: seals.iter().filter_map(|seal| seal.blocks).max(),
+            block_to_hubs_s_max: blocks.iter().filter_map(|block| block.to_hubs_s).reduce(f64::max),
             outage_s_max: outages.try_fold(0.0, |most, outage| Some(outage?.max(most))),
             cpu_us_per_receipt: cpu_s.map(|cpu_s| cpu_s * 1e6 / total.receipts as f64),
             rss_gib_max: hubs().map(|used| used.rss_gib).reduce(f64::max),
@@ -229,6 +246,7 @@ impl Report {
             search: Vec::new(),
             faults,
             seals,
+            blocks,
             seconds: series(workload, tally),
         }
     }
@@ -268,27 +286,52 @@ impl Evidence<'_> {
         seconds(time - self.workload.measured().start)
     }
 
+    fn made(&self, block: &Block) -> Micros {
+        self.clock.of_unix_ms(block.header.unix_ms)
+    }
+
+    /// The blocks since the warm-up began.
+    fn block_reports(&self) -> Vec<BlockReport> {
+        let report = |block: &Block| {
+            let next = Height(block.header.height.0 + 1);
+            let applied =
+                |last: Micros, hub: &Seals| Some(last.max(*hub.blocks.range(next..).next()?.1));
+            let applied = self.seals.iter().try_fold(0, applied);
+            BlockReport {
+                at_s: self.since_warmup(self.made(block)),
+                transactions: block.header.transactions,
+                bytes: block.header.bytes,
+                to_hubs_s: applied.map(|at| seconds(at - self.made(block))),
+            }
+        };
+        self.blocks.iter().filter(|block| self.made(block) >= 0).map(report).collect()
+    }
+
     /// The seals since the warm-up began.
     fn seal_reports(&self) -> Vec<SealReport> {
         let mut posted = BTreeMap::new();
         for block in self.blocks {
             for entry in &block.entries {
                 if let Ok(Effect::RootPosted { hub, epoch }) = entry.outcome {
-                    posted
-                        .entry((hub, epoch))
-                        .or_insert(self.clock.of_unix_ms(block.header.unix_ms));
+                    posted.entry((hub, epoch)).or_insert(self.made(block));
                 }
             }
         }
+        let made_by = |at: Micros| self.blocks.partition_point(|block| self.made(block) <= at);
         let mut reports = Vec::new();
         for (hub, seals) in (0..).map(HubId).zip(&self.seals) {
-            let seals = seals.0.iter().filter(|(_, seal)| seal.start >= 0);
-            reports.extend(seals.map(|(&epoch, seal)| SealReport {
-                hub,
-                epoch,
-                sealed_s: self.since_warmup(seal.start),
-                to_root_s: (seal.end < Micros::MAX).then(|| seconds(seal.end - seal.start)),
-                to_ledger_s: posted.get(&(hub, epoch)).map(|at| seconds(at - seal.start)),
+            let seals = seals.epochs.iter().filter(|(_, seal)| seal.start >= 0);
+            reports.extend(seals.map(|(&epoch, seal)| {
+                SealReport {
+                    hub,
+                    epoch,
+                    sealed_s: self.since_warmup(seal.start),
+                    to_root_s: (seal.end < Micros::MAX).then(|| seconds(seal.end - seal.start)),
+                    to_ledger_s: posted.get(&(hub, epoch)).map(|at| seconds(at - seal.start)),
+                    blocks: posted
+                        .get(&(hub, epoch))
+                        .and_then(|at| made_by(*at).checked_sub(made_by(seal.end))),
+                }
             }));
         }
         reports

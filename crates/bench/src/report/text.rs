@@ -120,6 +120,9 @@ impl Report {
         writeln!(f, "\nleaves_max {leaves_max}  roots_recomputed {roots_recomputed}")?;
         let (sealed, claims) = (known(self.seal_to_ledger_s_max), known(self.final_claims_s));
         writeln!(f, "seal_to_ledger_s_max {sealed}  final_claims_s {claims}")?;
+        let (blocks, applied) =
+            (self.root_blocks_max.unwrap_or(0), known(self.block_to_hubs_s_max));
+        writeln!(f, "root_blocks_max {blocks}  block_to_hubs_s_max {applied}")?;
         let outage = wait(self.outage_s_max);
         writeln!(
             f,

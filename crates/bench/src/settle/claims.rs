@@ -1,6 +1,8 @@
 //! Providers claim what they have earned: from all hubs in one transaction, as far as it holds.
+//!
+//! Like real ones, they do not wait for each other. Only the ledger's full queue holds them back.
 
-use std::{convert::Infallible, time::Duration};
+use std::{convert::Infallible, sync::Arc, time::Duration};
 
 use anyhow::{Context, Error, Result, bail};
 use futures_util::future::join_all;
@@ -13,7 +15,7 @@ use meterline_protocol::{
 use rand::RngExt;
 use tokio::task::JoinSet;
 
-use super::{IN_FLIGHT, PATIENCE, Settler};
+use super::{PATIENCE, Settler};
 use crate::seed::{Draws, Seed};
 
 /// How many providers fetch their proofs together.
@@ -37,6 +39,8 @@ pub struct Claimants<'a> {
 struct Party {
     providers: Vec<ProviderId>,
     epochs: Vec<Epoch>,
+    /// Each of their claims holds a copy until it is in a block.
+    waiting: Arc<()>,
 }
 
 impl<'a> Claimants<'a> {
@@ -61,8 +65,10 @@ impl<'a> Claimants<'a> {
         let mut parties = self.parties(share);
         let mut blocks = self.settler.followed.subscribe();
         loop {
-            for party in &mut parties {
-                self.make_room(IN_FLIGHT).await?;
+            while let Some(done) = self.sent.try_join_next() {
+                done??;
+            }
+            for party in parties.iter_mut().filter(|party| Arc::strong_count(&party.waiting) == 1) {
                 // A hub may be out of reach during a fault, but its proofs are never wrong.
                 self.claim(party, IMPATIENCE).await?;
             }
@@ -73,12 +79,14 @@ impl<'a> Claimants<'a> {
     /// Every provider claims whatever is left, and waits until it is paid.
     pub async fn claim_all(&mut self) -> Result<()> {
         for mut party in self.parties(1.0) {
-            self.make_room(IN_FLIGHT).await?;
             if let Some(unreached) = self.claim(&mut party, PATIENCE).await? {
                 return Err(unreached);
             }
         }
-        self.make_room(0).await
+        while let Some(done) = self.sent.join_next().await {
+            done??;
+        }
+        Ok(())
     }
 
     fn parties(&mut self, share: f64) -> Vec<Party> {
@@ -87,15 +95,12 @@ impl<'a> Claimants<'a> {
         let epochs = vec![Epoch(0); self.inquirers.len()];
         chosen
             .chunks(PARTY)
-            .map(|ids| Party { providers: ids.into(), epochs: epochs.clone() })
+            .map(|ids| Party {
+                providers: ids.into(),
+                epochs: epochs.clone(),
+                waiting: Arc::default(),
+            })
             .collect()
-    }
-
-    async fn make_room(&mut self, most: usize) -> Result<()> {
-        while self.sent.len() > most {
-            self.sent.join_next().await.expect("there is a claim")??;
-        }
-        Ok(())
     }
 
     /// A hub that gives no proofs does not hold up the claims on the others, and is returned.
@@ -127,20 +132,24 @@ impl<'a> Claimants<'a> {
             }
         }
         for (&provider, rows) in party.providers.iter().zip(claims) {
-            split(rows).into_iter().for_each(|rows| self.send(provider, rows));
+            split(rows).into_iter().for_each(|rows| self.send(party, provider, rows));
         }
         Ok(unreached)
     }
 
     /// A repeat is a transaction of its own, so that the ledger cannot know it by its id.
-    fn send(&mut self, provider: ProviderId, rows: Vec<ClaimRow>) {
-        let Settler { scene, ledger, .. } = self.settler;
+    fn send(&mut self, party: &Party, provider: ProviderId, rows: Vec<ClaimRow>) {
+        let Settler { scene, claim_lines, .. } = self.settler;
+        let ledger = &claim_lines[provider.0 as usize % claim_lines.len()];
         let repeated = self.draws.random_bool(scene.workload.claims.unwrap_or_default().repeated);
         for action in
             std::iter::repeat_n(Action::Claim { provider, rows }, 1 + usize::from(repeated))
         {
             let (ledger, key) = (ledger.clone(), scene.keys.providers[provider.0 as usize].clone());
-            self.sent.spawn(async move { Ok(ledger.submit(&key, action).await.map(drop)?) });
+            let waiting = party.waiting.clone();
+            self.sent.spawn(async move {
+                Ok(ledger.submit(&key, action).await.map(|_| drop(waiting))?)
+            });
         }
     }
 }

@@ -42,6 +42,8 @@ use crate::{
 const PATIENCE: Duration = Duration::from_secs(60);
 /// Enough transactions on their way to fill the next block, while this one's outcomes are read.
 const IN_FLIGHT: usize = 2 * MAX_BLOCK + MAX_BLOCK / 2;
+/// Few enough that the client library holds none of their claims back.
+const CLAIMANTS_A_LINE: u32 = 10_000;
 const LOOKUPS: usize = 128;
 
 /// The ledger so far.
@@ -60,14 +62,23 @@ impl Followed {
 pub struct Settler {
     scene: Arc<Scene>,
     ledger: Arc<dyn Ledger>,
+    claim_lines: Vec<Arc<dyn Ledger>>,
     pub followed: watch::Sender<Followed>,
 }
 
 impl Settler {
     pub fn new(scene: Arc<Scene>, network: &Network) -> Self {
         let outage = Duration::from_secs_f64(scene.workload.duration_s) + run::PATIENCE;
-        let ledger = Remote::with_patience(Arc::new(Tls::default()), Arc::new(Os), network, outage);
-        Self { scene, ledger: Arc::new(ledger), followed: watch::Sender::default() }
+        let connect = || -> Arc<dyn Ledger> {
+            Arc::new(Remote::with_patience(Arc::new(Tls::default()), Arc::new(Os), network, outage))
+        };
+        let lines = 0..scene.workload.providers.div_ceil(CLAIMANTS_A_LINE);
+        Self {
+            scene,
+            ledger: connect(),
+            claim_lines: lines.map(|_| connect()).collect(),
+            followed: watch::Sender::default(),
+        }
     }
 
     /// Runs beside the load. `epochs` comes when that has ended: each hub's last with a receipt.
