@@ -38,12 +38,23 @@ impl Client {
         }
     }
 
+    /// Waits until a frozen hub's window for receipts has closed, however often that is put off.
+    pub(crate) async fn await_closing(&self, hub: HubId) -> Result<(), Error> {
+        let mut reached = Height(0);
+        while let Some(freeze) = self.ledger().freeze(hub).await?
+            && reached < freeze.closes
+        {
+            reached = self.ledger().reach(freeze.closes).await?;
+        }
+        Ok(())
+    }
+
     /// Freezes the account's hub if need be, waits while providers present their receipts, and
     /// has the owner paid all that is left. Returns what that was. Any key will do.
     pub async fn refund(&self, key: &SecretKey, account: AccountId) -> Result<Amount, Error> {
         self.ledger().account(account).await?.ok_or(Error::UnknownAccount(account))?;
-        let Freeze { root, closes, .. } = self.freeze(key, account.hub).await?;
-        self.ledger().reach(closes).await?;
+        let root = self.freeze(key, account.hub).await?.root;
+        self.await_closing(account.hub).await?;
         let found = match root {
             Some(root) => self
                 .account_leaf(&root, account.index, &Identity::ANYONE)

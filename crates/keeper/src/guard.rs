@@ -105,7 +105,7 @@ impl Keeper {
                 }
                 let freeze = self.provider.freeze(hub).await?;
                 if now >= freeze.closes {
-                    self.provider.compensate(hub, &freeze).await?;
+                    self.provider.compensate(hub).await?;
                     done = true;
                 // Another process may still add receipts to the file.
                 } else if presented != Some(exposed) {

@@ -69,9 +69,13 @@ impl Chain {
         if lane == Lane::Ordinary {
             transaction.operation.shed_answer();
         }
-        if !self.queue.push(lane, transaction) {
+        if self.queue.is_full(lane) {
+            if lane == Lane::Disputes {
+                self.book.turned_away(&transaction.operation);
+            }
             return Err(Rejection::QueueFull);
         }
+        self.queue.push(lane, transaction);
         self.history.expect(id);
         Ok(Admitted::Queued { after: height })
     }

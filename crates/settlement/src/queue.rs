@@ -10,13 +10,15 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use imbl::OrdMap;
 use meterline_protocol::{
     HubId,
-    ledger::{ANSWER_RATE, MAX_BLOCK, MAX_HUBS, Queued},
+    ledger::{ANSWER_RATE, GRACE, MAX_BLOCK, MAX_HUBS, Queued},
 };
 
 use crate::{Checked, table::Table};
 
 const HUB_LANE: usize = 2 * ANSWER_RATE as usize;
-const _: () = assert!((HUB_LANE + 1) * MAX_HUBS < MAX_BLOCK);
+/// The least that each of the three other lanes gets of a block.
+const LEAST_SHARE: usize = (MAX_BLOCK - (HUB_LANE + 1) * MAX_HUBS) / 3;
+const _: () = assert!(Lane::Disputes.capacity() / LEAST_SHARE + 8 < GRACE as usize);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub(crate) enum Lane {
@@ -30,7 +32,7 @@ pub(crate) enum Lane {
 }
 
 impl Lane {
-    fn capacity(self) -> usize {
+    const fn capacity(self) -> usize {
         match self {
             Self::Hub(_) => HUB_LANE,
             Self::Challenge(_) => 1,
@@ -47,14 +49,14 @@ pub(crate) struct Queue {
 }
 
 impl Queue {
-    /// False if the lane is full.
-    pub fn push(&mut self, lane: Lane, transaction: Checked) -> bool {
+    pub fn is_full(&self, lane: Lane) -> bool {
         let (first, end) = self.tickets(lane);
-        let fits = end - first < lane.capacity() as u64;
-        if fits {
-            self.waiting.insert((lane, end), Arc::new(transaction));
-        }
-        fits
+        end - first >= lane.capacity() as u64
+    }
+
+    /// For a lane that is not full.
+    pub fn push(&mut self, lane: Lane, transaction: Checked) {
+        self.waiting.insert((lane, self.tickets(lane).1), Arc::new(transaction));
     }
 
     /// Removes the next block's transactions, in the order in which they are to be executed.

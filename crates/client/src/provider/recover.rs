@@ -63,7 +63,7 @@ impl Provider {
         let missed = self.claim().await?.missed.into_iter().find(|(from, _)| *from == hub);
         presented?;
         missed.map_or(Ok(()), |(_, error)| Err(error))?;
-        self.compensate(hub, &freeze).await?;
+        self.compensate(hub).await?;
 
         let ledger = self.client.ledger();
         let us = ledger.provider(self.id).await?.ok_or(Error::NotRegistered(self.key.public()))?;
@@ -117,11 +117,11 @@ impl Provider {
 
     /// If presented receipts fell short, waits for the window to close, and takes our share of
     /// the bond.
-    pub async fn compensate(&self, hub: HubId, freeze: &Freeze) -> Result<(), Error> {
+    pub async fn compensate(&self, hub: HubId) -> Result<(), Error> {
         let ledger = self.client.ledger();
         let Recovered { short, compensated, .. } = ledger.recovered(hub, self.id).await?;
         if short > Amount::ZERO && compensated == Amount::ZERO {
-            ledger.reach(freeze.closes).await?;
+            self.client.await_closing(hub).await?;
             ledger.execute(&self.key, Action::Compensate { hub, provider: self.id }).await?;
         }
         Ok(())

@@ -67,7 +67,8 @@ pub struct Freeze {
     pub cause: Cause,
     /// The frozen root: the hub's last final one, if it had any. Later ones are void.
     pub root: Option<Root>,
-    /// The last block in which receipts may be presented. Refunds begin with the next.
+    /// The last block in which receipts may be presented. Refunds begin with the next. Until it
+    /// has come, a full queue can put it off by [`super::GRACE`].
     pub closes: Height,
 }
 

@@ -20,7 +20,7 @@ pub use demand::{ANSWER_RATE, Answer, Demand, DemandInfo, LISTED_ROWS, ListedPai
 pub use freeze::{Cause, Evidence, Freeze, PresentedRow, Recovered};
 pub use genesis::{BadGenesis, Genesis, GenesisAccount, GenesisHub};
 pub use outcome::{BadRow, Effect, Executed, Failure, Outcome, Rejection};
-pub use terms::{BadTerms, Terms};
+pub use terms::{BadTerms, GRACE, Terms};
 pub use told::Told;
 pub use transaction::{Action, Body, ClaimRow, Transaction, TransactionId};
 pub use view::{AccountInfo, HubInfo, PostedRoot, ProviderInfo, Queued, Status};

@@ -11,6 +11,10 @@ use crate::Amount;
 /// A failover may take 10 s, and then an answer needs a block or two to land.
 const LEAST_ANSWER: u32 = 8;
 
+/// When a demand or a receipt finds its lane full, no window of that hub closes for this many
+/// blocks: enough to try again, and to get through the lane.
+pub const GRACE: u64 = 32;
+
 /// Windows count blocks, so a ledger that stalls shortens none of them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 #[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize)]

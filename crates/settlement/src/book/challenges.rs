@@ -23,7 +23,7 @@ impl Book {
 
     /// What had been told of the account by the end of block `seen`: zeros if it was not open.
     pub(super) fn told_by(&self, account: AccountId, seen: Height) -> Told {
-        match self.told_before.get_next(&(account, Height(seen.0 + 1))) {
+        match self.told_before.get_next(&(account, Height(seen.0.saturating_add(1)))) {
             Some(((of, _), told)) if *of == account => *told,
             _ => self.accounts.get(&account).map(|account| account.told).unwrap_or_default(),
         }

@@ -15,7 +15,7 @@ use meterline_protocol::{
     },
 };
 
-use super::Book;
+use super::{Book, Hub};
 use crate::{
     check::{Shows, Side},
     table::Table,
@@ -108,10 +108,11 @@ impl Book {
     /// A pending root takes demands until the end of its window. The newest final root takes them
     /// until the end of the next one's. So only a fixed stretch of demands can hold up any root.
     fn check_demandable(&self, hub: HubId, epoch: Epoch) -> Result<(), Failure> {
-        let newest_final = self.live_hub(hub)?.newest_final;
+        let &Hub { newest_final, grace, .. } = self.live_hub(hub)?;
         self.root(hub, epoch).ok_or(Failure::Row { row: BadRow::UnknownRoot })?;
         let held_up = self.root(hub, epoch.max(newest_final.next()));
-        let late = held_up.is_some_and(|root| self.window_end(root.posted) < self.head.now);
+        let late =
+            held_up.is_some_and(|root| self.window_end(root.posted).max(grace) < self.head.now);
         if late || epoch < newest_final { Err(Failure::TooLate) } else { Ok(()) }
     }
 
@@ -121,7 +122,7 @@ impl Book {
             Subject::Accounts { from } => page(from.0),
             Subject::Providers { from } => page(from.0),
             Subject::Pairs { provider, from } => {
-                let key = *self.providers.get(&provider).ok_or(Failure::UnknownProvider)?;
+                let key = self.provider_by_id(provider)?.key;
                 if key == sender { page(from.0) } else { Err(Failure::NotProvider) }
             }
             Subject::Listing { account: index } => {

@@ -54,7 +54,7 @@ impl Book {
         let hub = self.hubs.get(&id)?;
         let Frozen { height, cause, .. } = hub.frozen?;
         let root = self.root(id, hub.newest_final).map(|posted| posted.root);
-        let closes = Height(height.0 + u64::from(self.head.terms.presentation));
+        let closes = Height(height.0 + u64::from(self.head.terms.presentation)).max(hub.grace);
         Some(Freeze { height, cause, root, closes })
     }
 
@@ -82,7 +82,7 @@ impl Book {
         if closes < self.head.now {
             return Err(Failure::WindowClosed { closes });
         }
-        let payee = *self.providers.get(&provider).ok_or(Failure::UnknownProvider)?;
+        let payee = self.provider_by_id(provider)?.key;
         if hub_key != self.hubs[&hub].key {
             return Err(Failure::Row { row: BadRow::BadReceipt });
         }
@@ -171,7 +171,7 @@ impl Book {
 
     pub(super) fn compensate(&mut self, hub: HubId, provider: ProviderId) -> Outcome {
         self.wound_up(hub)?;
-        let payee = *self.providers.get(&provider).ok_or(Failure::UnknownProvider)?;
+        let payee = self.provider_by_id(provider)?.key;
         let Frozen { bond, short: all, .. } = self.hubs[&hub].frozen.expect("it is frozen");
         let Recovered { short, compensated, .. } = self.recovered(hub, provider);
         let share = (u128::from(short.0) * u128::from(bond.0)).checked_div(all).unwrap_or(0);

@@ -61,7 +61,7 @@ impl Book {
     pub fn provider(&self, id: ProviderId) -> Option<ProviderInfo> {
         let paid = self.paid.range((id, HubId(0))..=(id, HubId(u16::MAX)));
         let paid = paid.map(|(&(_, hub), &amount)| (hub, amount)).collect();
-        Some(ProviderInfo { id, key: *self.providers.get(&id)?, paid })
+        Some(ProviderInfo { id, key: self.providers.get(&id)?.key, paid })
     }
 
     pub fn provider_of(&self, key: &PublicKey) -> Option<ProviderInfo> {

@@ -18,7 +18,7 @@ use imbl::OrdMap;
 use meterline_protocol::{
     AccountId, Amount, Epoch, Height, HubId, LedgerId, ProviderId, PublicKey,
     feed::Event,
-    ledger::{Cause, Effect, Failure, Outcome, PostedRoot, Terms, Told},
+    ledger::{Cause, Demand, Effect, Failure, GRACE, Outcome, PostedRoot, Terms, Told},
 };
 
 use self::{
@@ -39,7 +39,7 @@ pub struct Book {
     /// Without the empty ones.
     balances: OrdMap<PublicKey, Amount>,
     hubs: OrdMap<HubId, Hub>,
-    providers: OrdMap<ProviderId, PublicKey>,
+    providers: OrdMap<ProviderId, Provider>,
     provider_ids: OrdMap<PublicKey, ProviderId>,
     accounts: OrdMap<AccountId, Account>,
     /// Each owner's newest account.
@@ -79,6 +79,14 @@ struct Hub {
     newest: Epoch,
     newest_final: Epoch,
     frozen: Option<Frozen>,
+    /// Up to this block none of its windows closes, because a dispute found no room in the queue.
+    grace: Height,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+struct Provider {
+    key: PublicKey,
+    registered: Height,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -148,6 +156,20 @@ impl Book {
             }
             _ => Lane::Ordinary,
         }
+    }
+
+    /// The lane for disputes was too full for `operation`. Copies of one good dispute can fill it
+    /// for free, so if windows ran on meanwhile, a flood could finalize a lie or outlast a receipt.
+    pub(crate) fn turned_away(&mut self, operation: &Operation) {
+        if let Op::Demand { demand: Demand { hub, .. }, .. } | Op::Present { hub, .. } =
+            &operation.0
+        {
+            self.hubs[hub].grace = Height(self.head.now.0 + GRACE);
+        }
+    }
+
+    fn provider_by_id(&self, id: ProviderId) -> Result<Provider, Failure> {
+        self.providers.get(&id).copied().ok_or(Failure::UnknownProvider)
     }
 
     fn live_hub(&self, hub: HubId) -> Result<&Hub, Failure> {

@@ -1,12 +1,12 @@
 //! Joining the ledger, and putting money in.
 
 use meterline_protocol::{
-    AccountId, AccountIndex, Amount, Epoch, HubId, ProviderId, PublicKey,
+    AccountId, AccountIndex, Amount, Epoch, Height, HubId, ProviderId, PublicKey,
     feed::Event,
     ledger::{Effect, Failure, MAX_HUBS, Outcome},
 };
 
-use super::{Account, Book, Hub, Told};
+use super::{Account, Book, Hub, Provider, Told};
 
 fn positive(amount: Amount) -> Result<(), Failure> {
     if amount == Amount::ZERO { Err(Failure::ZeroAmount) } else { Ok(()) }
@@ -47,6 +47,7 @@ impl Book {
             newest: Epoch(0),
             newest_final: Epoch(0),
             frozen: None,
+            grace: Height(0),
         };
         self.hubs.insert(id, hub);
         Ok(Effect::HubRegistered { hub: id })
@@ -57,7 +58,7 @@ impl Book {
             return Err(Failure::AlreadyProvider { provider });
         }
         let provider = ProviderId(self.provider_count());
-        self.providers.insert(provider, key);
+        self.providers.insert(provider, Provider { key, registered: self.head.now });
         self.provider_ids.insert(key, provider);
         self.feed.tell(None, self.head.now, Event::ProviderRegistered { provider, key });
         Ok(Effect::ProviderRegistered { provider })

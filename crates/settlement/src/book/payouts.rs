@@ -2,21 +2,24 @@
 //!
 //! Leaves hold running totals and the book holds what it has paid against them, so a stale or
 //! repeated request pays nothing. The payee is fixed here, so anyone may ask.
+//!
+//! A root pays no provider and no deposit that is newer than what it has seen. Auditors demand the
+//! pages of those who exist, so a liar could hide such a leaf, and bring its owner along later.
 
 use meterline_protocol::{
-    AccountId, AccountLeaf, Amount, Epoch, HubId, ProviderId,
+    AccountId, AccountLeaf, Amount, Epoch, Height, HubId, ProviderId,
     ledger::{BadRow, Effect, Failure, Outcome},
 };
 
-use super::Book;
+use super::{Book, Provider};
 use crate::check::{Earned, Shown};
 
 impl Book {
     pub(super) fn claim(&mut self, provider: ProviderId, rows: &[Earned]) -> Outcome {
-        let payee = *self.providers.get(&provider).ok_or(Failure::UnknownProvider)?;
+        let Provider { key: payee, registered } = self.provider_by_id(provider)?;
         let (mut paid, mut bad_rows) = (Amount::ZERO, Vec::new());
         for (place, row) in (0..=u8::MAX).zip(rows) {
-            let result = self.due(provider, row).and_then(|due| {
+            let result = self.due(provider, registered, row).and_then(|due| {
                 let drawn = self.draw(row.hub, due);
                 if drawn > Amount::ZERO {
                     *self.paid.entry((provider, row.hub)).or_default() += drawn;
@@ -30,9 +33,15 @@ impl Book {
         Ok(Effect::Claimed { provider, paid, bad_rows })
     }
 
-    fn due(&self, provider: ProviderId, row: &Earned) -> Result<Amount, BadRow> {
+    fn due(
+        &self,
+        provider: ProviderId,
+        registered: Height,
+        row: &Earned,
+    ) -> Result<Amount, BadRow> {
         let root = self.final_root(row.hub, row.epoch)?;
-        let earned = row.earned.under(&root.providers).ok_or(BadRow::BadProof)?;
+        let earned = row.earned.under(&root.providers).filter(|_| registered <= root.seen);
+        let earned = earned.ok_or(BadRow::BadProof)?;
         Ok(earned.saturating_sub(self.paid.get(&(provider, row.hub)).copied().unwrap_or_default()))
     }
 
@@ -46,8 +55,8 @@ impl Book {
         let account = *self.live_account(id)?;
         let root = self.final_root(id.hub, epoch).map_err(|row| Failure::Row { row })?;
         let leaf = leaf.under(&root.accounts).ok_or(Failure::Row { row: BadRow::BadProof })?;
-        // Whatever a leaf says, no owner gets back more than went into its account.
-        let due = leaf.released.min(account.told.deposited).saturating_sub(account.withdrawn);
+        let deposited = self.told_by(id, root.seen).deposited;
+        let due = leaf.released.min(deposited).saturating_sub(account.withdrawn);
         let paid = self.draw(id.hub, due);
         self.accounts[&id].withdrawn += paid;
         self.credit(account.owner, paid);

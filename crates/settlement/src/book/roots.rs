@@ -55,7 +55,7 @@ impl Book {
     pub(super) fn finalize_roots(&mut self, hub: HubId) {
         while let Ok(epoch) = self.live_hub(hub).map(|hub| hub.newest_final.next())
             && let Some(pending) = self.root(hub, epoch)
-            && self.window_end(pending.posted) <= self.head.now
+            && self.window_end(pending.posted).max(self.hubs[&hub].grace) <= self.head.now
             && !self.demands.hold(hub, Epoch(epoch.0 - 1), self.head.now)
             && !self.demands.hold(hub, epoch, self.head.now)
         {

@@ -6,7 +6,7 @@ use meterline_protocol::{
 };
 use meterline_settlement::{Chain, Checked, check};
 
-use crate::world::*;
+use crate::{evidence::*, world::*};
 
 fn chain() -> Chain {
     Chain::new(&genesis()).unwrap()
@@ -122,6 +122,41 @@ fn roots_go_first_deposits_do_not_starve_and_a_full_queue_says_so() {
     assert_eq!(senders[..16], [key(HUBS[0]); 16]);
     assert_eq!(senders[16..], [key(STRANGER), key(PROVIDERS[0])].repeat(2992), "failures count");
     assert_eq!(chain.newest().transactions as usize, MAX_BLOCK);
+}
+
+#[test]
+fn no_window_closes_on_a_dispute_that_was_turned_away() {
+    let mut chain = Chain::new(&short_genesis()).unwrap();
+    let send = |chain: &mut Chain, sender, action| {
+        let sent = checked(chain, sender, chain.newest().height.0 + 1, action);
+        chain.admit(sent).unwrap();
+        (0..2).for_each(|_| chain.make_block(0));
+    };
+    let (leaves, providers) =
+        (Leaves::at_genesis().release(0, DEPOSIT + 1), Subject::Providers { from: ProviderId(0) });
+    let root = leaves.root(chain.book(), 0, 0);
+    send(&mut chain, HUBS[0], Action::PostRoot(root));
+
+    let ask = |subject| Action::Demand { demand: demand(1, subject), pages: 1 };
+    assert_eq!(
+        fill(&mut chain, RICH, ask(Subject::Accounts { from: AccountIndex(0) })),
+        2 * MAX_BLOCK
+    );
+    (0..FINALITY + 2).for_each(|_| chain.make_block(0));
+    send(&mut chain, RICH, ask(providers));
+    assert!(
+        chain.book().demand(demand(1, providers)).is_some(),
+        "it would be too late without the flood"
+    );
+
+    send(&mut chain, RICH, leaves.misstated(1, 0));
+    let present = |paid: Paid| leaves.present(paid.1, vec![leaves.presented(paid)]);
+    assert_eq!(fill(&mut chain, RICH, present((0, 0, 1, 1))), 2 * MAX_BLOCK);
+    (0..GRACE).for_each(|_| chain.make_block(0));
+    send(&mut chain, PROVIDERS[1], present((0, 1, 70, 1)));
+    assert_eq!(chain.book().balance(&key(PROVIDERS[1])), Amount(70));
+    send(&mut chain, RICH, leaves.refund(0));
+    assert_eq!(chain.book().balance(&key(OWNERS[0][0])), Amount(29));
 }
 
 #[test]

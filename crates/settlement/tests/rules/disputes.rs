@@ -307,3 +307,32 @@ fn only_a_dispute_that_would_work_jumps_the_queue_and_a_checkpoint_keeps_it_all(
     );
     assert_eq!(block(vec![(RICH, leaves.present(0, vec![]))]), [0, 0, 1]);
 }
+
+#[test]
+fn a_leaf_hidden_past_the_last_party_pays_nothing_once_that_party_exists() {
+    // Account 1 is the liar's. No auditor that has to demand pages looks for provider 25 or for
+    // account 2 in the second root, or would see that the same 100 has moved.
+    let (shown, mut hidden) =
+        (Leaves::at_genesis().pay(1, 0, 100), Leaves::at_genesis().pay(1, 25, 100));
+    hidden.accounts.push([0, 0, 100]);
+    let mut book = posted(&[&shown, &hidden]);
+    pass(&mut book, FINALITY + 1);
+    act(&mut book, RICH, Action::RegisterProvider).unwrap();
+    act(&mut book, RICH, Action::OpenAccount { hub: HUB, signer: key(RICH), deposit: Amount(100) })
+        .unwrap();
+    let provider = ProviderId(25);
+    assert_eq!(
+        act(&mut book, RICH, Action::Claim { provider, rows: vec![hidden.row(0, 2, 25)] }),
+        Ok(Effect::Claimed { provider, paid: Amount::ZERO, bad_rows: vec![(0, BadRow::BadProof)] })
+    );
+    assert_eq!(
+        act(&mut book, RICH, hidden.withdrawal(account(0, 2), 2)),
+        Ok(Effect::Withdrawn { account: account(0, 2), paid: Amount::ZERO })
+    );
+}
+
+#[test]
+fn what_was_told_can_be_asked_for_any_block() {
+    let told = |seen| SHORT.told(HUB, Height(seen), AccountIndex(0));
+    assert_eq!(told(u64::MAX), told(0));
+}
