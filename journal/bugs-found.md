@@ -197,3 +197,17 @@ The hub was frozen, but for a leaf that fell, where the test expects a misstated
 audited at the same time, and by our reading the lying one ended first and was challenged; then the root before it ended,
 was compared with it, and sent a second challenge, which reached the block first. Now a root that has been challenged is
 not challenged again. The test is unchanged.
+
+## Four holes in the ledger's rules, found by reading them as an attacker
+
+*Each has a test that fails without its fix. [disputes.md](disputes.md#a-second-reading) has the options.*
+
+- **A liar could empty its pool with every watcher content.** It withholds its archive, so the auditor demands the pages of
+  all the providers there are. It hides earnings under a number that nobody has yet, moves them to another in each root,
+  and later registers those providers and claims each time. Now a root pays no provider that is newer than its `seen`.
+- **The same with accounts:** a hidden leaf that has released everything, and counts for nothing in the sum. The liar opens that
+  account later, spends its deposit, and withdraws it too. Now a root releases at most what it had seen deposited.
+- **A free flood could outlast a window.** Copies of one good demand or receipt fill the lane for disputes. That could keep an auditor
+  out until a lie was final, or a provider until its payer was refunded. It was known, and filed as a nuisance. Now the window waits.
+- **One query stopped a replica of the ledger:** `Told` as of block 2^64 - 1 overflowed, and needs no key. The fuzzer draws that number, but in its
+  usual cases had not paired it with a hub that has accounts.

@@ -6,18 +6,23 @@ use std::{convert::Infallible, sync::Arc, time::Duration};
 
 use anyhow::{Context, Error, Result, bail};
 use futures_util::future::join_all;
-use meterline_client::{Identity, Inquirer, Trouble};
+use meterline_client::{Identity, Inquirer, Trouble, ledger::Ledger};
 use meterline_protocol::{
     Amount, Epoch, HubId, ProviderId, Root, encode,
     hub::{Finding, Query},
     ledger::{Action, ClaimRow, MAX_ROWS, MAX_TRANSACTION},
 };
 use rand::RngExt;
-use tokio::task::JoinSet;
+use tokio::{select, sync::watch, task::JoinSet};
 
-use super::{PATIENCE, Settler};
-use crate::seed::{Draws, Seed};
+use super::{Followed, PATIENCE, Settler, connect};
+use crate::{
+    load::Scene,
+    seed::{Draws, Seed},
+};
 
+/// What one task fetches and checks in a few seconds.
+const PROOFS_A_GROUP: usize = 400_000;
 /// How many providers fetch their proofs together.
 const PARTY: usize = 256;
 /// While faults may be under way, a hub that gives no proofs for this long is left for later.
@@ -25,8 +30,12 @@ const IMPATIENCE: Duration = Duration::from_secs(3);
 /// More than all of a claim but its rows.
 const ENVELOPE: usize = 256;
 
-pub struct Claimants<'a> {
-    settler: &'a Settler,
+/// A group of providers, with connections of its own.
+pub struct Claimants {
+    scene: Arc<Scene>,
+    ledger: Arc<dyn Ledger>,
+    followed: watch::Receiver<Followed>,
+    providers: Vec<ProviderId>,
     draws: Draws,
     /// By hub.
     inquirers: Vec<Inquirer>,
@@ -43,27 +52,42 @@ struct Party {
     waiting: Arc<()>,
 }
 
-impl<'a> Claimants<'a> {
-    pub fn new(settler: &'a Settler, seed: Seed) -> Self {
-        let (routes, providers) = (&settler.scene.routes, settler.scene.workload.providers);
-        Self {
-            settler,
-            draws: seed.draws("claims", &[]),
+impl Claimants {
+    /// All the providers, in as many groups as it takes to outrun the ledger.
+    pub fn groups(settler: &Settler, seed: Seed) -> Vec<Self> {
+        let Settler { scene, followed, .. } = settler;
+        let (routes, providers) = (&scene.routes, scene.workload.providers);
+        let groups = (providers as usize * routes.len()).div_ceil(PROOFS_A_GROUP);
+        let group = |group: usize| Self {
+            scene: scene.clone(),
+            ledger: connect(scene, &settler.network),
+            followed: followed.subscribe(),
+            providers: (0..providers).skip(group).step_by(groups).map(ProviderId).collect(),
+            draws: seed.draws("claims", &[group as _]),
             inquirers: routes
                 .iter()
                 .map(|to| Inquirer::new(to.clone(), Identity::ANYONE))
                 .collect(),
             claimed: vec![vec![Amount::ZERO; providers as usize]; routes.len()],
             sent: JoinSet::new(),
+        };
+        (0..groups).map(group).collect()
+    }
+
+    /// Claims as roots become final until the run has `ended`, and then all that is left.
+    pub async fn run(mut self, mut ended: watch::Receiver<bool>) -> Result<()> {
+        select! {
+            _ = ended.wait_for(|ended| *ended) => {}
+            Err(error) = self.keep_claiming() => return Err(error),
         }
+        self.claim_all().await
     }
 
     /// The workload's share of providers claim against each root as it becomes final. Never
     /// returns unless it fails, and is safe to cancel.
-    pub async fn keep_claiming(&mut self) -> Result<Infallible> {
-        let share = self.settler.scene.workload.claims.unwrap_or_default().share;
+    async fn keep_claiming(&mut self) -> Result<Infallible> {
+        let share = self.scene.workload.claims.unwrap_or_default().share;
         let mut parties = self.parties(share);
-        let mut blocks = self.settler.followed.subscribe();
         loop {
             while let Some(done) = self.sent.try_join_next() {
                 done??;
@@ -72,12 +96,12 @@ impl<'a> Claimants<'a> {
                 // A hub may be out of reach during a fault, but its proofs are never wrong.
                 self.claim(party, IMPATIENCE).await?;
             }
-            blocks.changed().await?;
+            self.followed.changed().await?;
         }
     }
 
     /// Every provider claims whatever is left, and waits until it is paid.
-    pub async fn claim_all(&mut self) -> Result<()> {
+    async fn claim_all(&mut self) -> Result<()> {
         for mut party in self.parties(1.0) {
             if let Some(unreached) = self.claim(&mut party, PATIENCE).await? {
                 return Err(unreached);
@@ -90,7 +114,7 @@ impl<'a> Claimants<'a> {
     }
 
     fn parties(&mut self, share: f64) -> Vec<Party> {
-        let all = (0..self.settler.scene.workload.providers).map(ProviderId);
+        let all = self.providers.iter().copied();
         let chosen: Vec<_> = all.filter(|_| self.draws.random_bool(share)).collect();
         let epochs = vec![Epoch(0); self.inquirers.len()];
         chosen
@@ -106,7 +130,7 @@ impl<'a> Claimants<'a> {
     /// A hub that gives no proofs does not hold up the claims on the others, and is returned.
     async fn claim(&mut self, party: &mut Party, patience: Duration) -> Result<Option<Error>> {
         let news = self.inquirers.iter_mut().enumerate().filter_map(|(hub, inquirer)| {
-            let root = self.settler.followed.borrow().newest_final(hub)?.root;
+            let root = self.followed.borrow().newest_final(hub)?.root;
             let providers = &party.providers;
             let fetch = async move { (root, fetch(inquirer, root, providers, patience).await) };
             (root.epoch > party.epochs[hub]).then_some(fetch)
@@ -139,8 +163,7 @@ impl<'a> Claimants<'a> {
 
     /// A repeat is a transaction of its own, so that the ledger cannot know it by its id.
     fn send(&mut self, party: &Party, provider: ProviderId, rows: Vec<ClaimRow>) {
-        let Settler { scene, claim_lines, .. } = self.settler;
-        let ledger = &claim_lines[provider.0 as usize % claim_lines.len()];
+        let (scene, ledger) = (&self.scene, &self.ledger);
         let repeated = self.draws.random_bool(scene.workload.claims.unwrap_or_default().repeated);
         for action in
             std::iter::repeat_n(Action::Claim { provider, rows }, 1 + usize::from(repeated))

@@ -2,7 +2,7 @@
 
 mod claims;
 
-use std::{convert::Infallible, sync::Arc, time::Duration};
+use std::{convert::Infallible, pin::pin, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result};
 use futures_util::{
@@ -23,6 +23,7 @@ use meterline_protocol::{
 use tokio::{
     select,
     sync::watch,
+    task::JoinSet,
     time::{Instant, sleep_until, timeout, timeout_at},
 };
 
@@ -42,8 +43,6 @@ use crate::{
 const PATIENCE: Duration = Duration::from_secs(60);
 /// Enough transactions on their way to fill the next block, while this one's outcomes are read.
 const IN_FLIGHT: usize = 2 * MAX_BLOCK + MAX_BLOCK / 2;
-/// Few enough that the client library holds none of their claims back.
-const CLAIMANTS_A_LINE: u32 = 10_000;
 const LOOKUPS: usize = 128;
 
 /// The ledger so far.
@@ -61,24 +60,20 @@ impl Followed {
 
 pub struct Settler {
     scene: Arc<Scene>,
+    network: Network,
     ledger: Arc<dyn Ledger>,
-    claim_lines: Vec<Arc<dyn Ledger>>,
     pub followed: watch::Sender<Followed>,
+}
+
+fn connect(scene: &Scene, network: &Network) -> Arc<dyn Ledger> {
+    let outage = Duration::from_secs_f64(scene.workload.duration_s) + run::PATIENCE;
+    Arc::new(Remote::with_patience(Arc::new(Tls::default()), Arc::new(Os), network, outage))
 }
 
 impl Settler {
     pub fn new(scene: Arc<Scene>, network: &Network) -> Self {
-        let outage = Duration::from_secs_f64(scene.workload.duration_s) + run::PATIENCE;
-        let connect = || -> Arc<dyn Ledger> {
-            Arc::new(Remote::with_patience(Arc::new(Tls::default()), Arc::new(Os), network, outage))
-        };
-        let lines = 0..scene.workload.providers.div_ceil(CLAIMANTS_A_LINE);
-        Self {
-            scene,
-            ledger: connect(),
-            claim_lines: lines.map(|_| connect()).collect(),
-            followed: watch::Sender::default(),
-        }
+        let (ledger, network) = (connect(&scene, network), network.clone());
+        Self { scene, network, ledger, followed: watch::Sender::default() }
     }
 
     /// Runs beside the load. `epochs` comes when that has ended: each hub's last with a receipt.
@@ -91,7 +86,15 @@ impl Settler {
         epochs: impl Future<Output = Result<Vec<Epoch>>>,
         display: &Display,
     ) -> Result<(Chain, Duration)> {
-        let mut claimants = Claimants::new(self, seed);
+        let ended = watch::Sender::new(false);
+        let groups = Claimants::groups(self, seed).into_iter();
+        let mut groups = JoinSet::from_iter(groups.map(|group| group.run(ended.subscribe())));
+        let mut claims = pin!(async {
+            while let Some(done) = groups.join_next().await {
+                done?.context("a claim failed")?;
+            }
+            Ok(Instant::now())
+        });
         let last_roots = async {
             let seen = self.move_money(clock, news).await?;
             let epochs = epochs.await?;
@@ -101,13 +104,13 @@ impl Settler {
         };
         select! {
             finality = last_roots => finality?,
-            Err(error) = claimants.keep_claiming() => return Err(error.context("a claim failed")),
+            Err(error) = &mut claims => return Err(error),
         }
         display.stage("claiming");
         let began = Instant::now();
-        let claims = async { claimants.claim_all().await.map(|()| began.elapsed()) };
-        let (took, ()) = try_join(claims, self.withdraw()).await?;
-        Ok((self.chain().await?, took))
+        ended.send_replace(true);
+        let (paid, ()) = try_join(claims, self.withdraw()).await?;
+        Ok((self.chain().await?, paid - began))
     }
 
     /// Reads every block as it is made, since the ledger keeps only the recent ones.
