@@ -50,6 +50,9 @@ fn default_archive() -> String {
 pub struct Tuning {
     /// Threads that take connections and check signatures. By default, as the cores allow.
     pub intake_threads: Option<usize>,
+    /// Threads that check signatures for those, in batches of at least `lent_batch`.
+    pub checker_threads: Option<usize>,
+    pub lent_batch: Option<usize>,
     pub sealer_threads: Option<usize>,
     /// Of providers and payers, in all. By default, as `ulimit -n` allows, up to 65,536.
     pub connections: Option<usize>,
@@ -67,6 +70,8 @@ impl Default for Tuning {
     fn default() -> Self {
         Self {
             intake_threads: None,
+            checker_threads: None,
+            lent_batch: None,
             sealer_threads: None,
             connections: None,
             connections_per_party: 256,
@@ -78,11 +83,20 @@ impl Default for Tuning {
 }
 
 impl Tuning {
-    /// Fewer threads make larger batches, so there are only as many as the signatures need.
+    /// Fewer threads make larger batches, so there are only as many as the sockets need.
     pub(crate) fn intake_threads(&self, host: &Host) -> usize {
-        let cores = host.system.cores();
-        let enough = if Verifier::name() == "avx512-ifma" { (cores / 2).max(3) } else { cores };
-        self.intake_threads.unwrap_or((cores * 3 / 4).min(enough).clamp(1, 12))
+        self.intake_threads.unwrap_or((host.system.cores() / 2).clamp(1, 12))
+    }
+
+    /// One core is left for the escrow, the log and Raft.
+    pub(crate) fn checker_threads(&self, host: &Host) -> usize {
+        let spare = host.system.cores().saturating_sub(self.intake_threads(host) + 1);
+        self.checker_threads.unwrap_or(spare.min(12))
+    }
+
+    /// About a fifth of a millisecond's work.
+    pub(crate) fn lent_batch(&self) -> usize {
+        self.lent_batch.unwrap_or(if Verifier::name() == "avx512-ifma" { 96 } else { 24 })
     }
 
     /// Clients must never take the descriptor that the log needs for its next file.
@@ -112,6 +126,7 @@ impl Config {
             (tuning.archive_bytes_per_s > 0, "`tuning.archive_bytes_per_s` must be above 0"),
             (tuning.archive_all_every > 0, "`tuning.archive_all_every` must be above 0"),
             (threads(tuning.intake_threads), "`tuning.intake_threads` must be from 1 to 256"),
+            (tuning.checker_threads <= Some(256), "`tuning.checker_threads` must be 256 at most"),
             (threads(tuning.sealer_threads), "`tuning.sealer_threads` must be from 1 to 256"),
             (
                 caps.iter().all(|cap| (1..=1 << 24).contains(cap)),

@@ -190,6 +190,7 @@ impl Seat {
         if scenario.settings.dies_at.is_some() {
             let mut dice = Dice::new(host.system.random());
             config.tuning.archive_all_every = dice.pick(&[1, 3, 64]);
+            config.tuning.lent_batch = Some(dice.pick(&[1, 2, 96]));
             store = Arc::new(Distant { objects: scenario.archive.clone(), dice: dice.into() });
         }
         let keys = meterline_hub::Keys {

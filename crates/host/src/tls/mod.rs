@@ -2,7 +2,7 @@
 
 mod pin;
 
-use std::{io, sync::Arc, time::Duration};
+use std::{io, net::SocketAddr, sync::Arc, time::Duration};
 
 use async_trait::async_trait;
 use meterline_protocol::{PublicKey, SecretKey};
@@ -43,7 +43,7 @@ impl Net for Tls {
         theirs: PublicKey,
         ours: Option<&SecretKey>,
     ) -> io::Result<Stream> {
-        let tcp = TcpStream::connect(address).await?;
+        let tcp = connect(address).await?;
         tcp.set_nodelay(true)?;
         let builder = ClientConfig::builder_with_provider(provider())
             .with_protocol_versions(&[&TLS13])
@@ -63,10 +63,33 @@ impl Net for Tls {
 async fn bind(address: &str) -> io::Result<TcpListener> {
     let address = tokio::net::lookup_host(address).await?.next();
     let address = address.ok_or(io::ErrorKind::AddrNotAvailable)?;
-    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    let socket = socket(address)?;
     socket.set_reuseaddr(true)?;
     socket.bind(address)?;
     socket.listen(BACKLOG)
+}
+
+async fn connect(address: &str) -> io::Result<TcpStream> {
+    let mut failure = io::ErrorKind::AddrNotAvailable.into();
+    for address in tokio::net::lookup_host(address).await? {
+        match async { socket(address)?.connect(address).await }.await {
+            Ok(tcp) => return Ok(tcp),
+            Err(error) => failure = error,
+        }
+    }
+    Err(failure)
+}
+
+fn socket(address: SocketAddr) -> io::Result<TcpSocket> {
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    // BBR, a common default, spaces packets out, and every ten seconds nearly stops for 200 ms.
+    // Reno is the one that any user may ask for.
+    #[cfg(target_os = "linux")]
+    {
+        let choose = |name| socket2::SockRef::from(&socket).set_tcp_congestion(name);
+        let _ = choose(b"cubic").or_else(|_| choose(b"reno"));
+    }
+    Ok(socket)
 }
 
 struct Door {

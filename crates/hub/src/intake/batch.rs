@@ -39,6 +39,10 @@ impl Batch {
         batch
     }
 
+    pub fn len(&self) -> usize {
+        self.submissions.len()
+    }
+
     pub fn is_full(&self) -> bool {
         self.submissions.len() >= FULL
     }

@@ -1,7 +1,7 @@
 //! Voucher in, receipt out.
 //!
 //! Each intake thread is a whole pipeline for its own connections, and shares nothing with the
-//! others but the log:
+//! others but the log, and the `checkers` that it lends large batches to:
 //!
 //! ```text
 //! connection --> desk --> batch: check signatures --> lane --> (log, escrow)
@@ -13,11 +13,13 @@
 //! vouchers cannot overtake each other.
 
 mod batch;
+mod checkers;
 mod connection;
 mod desk;
 
 use std::{collections::VecDeque, convert::Infallible, sync::Arc, time::Duration};
 
+use futures_util::{StreamExt, stream::FuturesOrdered};
 use meterline_host::{Incoming, Listener, Priority};
 use meterline_protocol::hub::Goodbye;
 use meterline_verify::Verifier;
@@ -26,7 +28,7 @@ use tokio::{
     task::JoinSet,
 };
 
-use self::{batch::Batch, desk::Desk};
+use self::{batch::Batch, checkers::Checkers, desk::Desk};
 use crate::{Hub, Phase};
 
 /// The most batches that one thread has in the log's hands.
@@ -39,9 +41,14 @@ type Arrival = (Box<dyn Incoming>, OwnedSemaphorePermit);
 
 /// Starts the intake threads, and deals connections out to them.
 pub async fn run(hub: &Arc<Hub>, mut listener: Box<dyn Listener>) -> Infallible {
+    let checkers = Checkers::start(hub);
     let start = |_| {
         let (thread, arrivals) = mpsc::channel(hub.config.tuning.anonymous_connections);
-        hub.spawn("intake", Priority::Coalesced(BEAT), serve(hub.clone(), arrivals));
+        hub.spawn(
+            "intake",
+            Priority::Coalesced(BEAT),
+            serve(hub.clone(), checkers.clone(), arrivals),
+        );
         thread
     };
     let threads: Vec<_> = (0..hub.config.tuning.intake_threads(&hub.host)).map(start).collect();
@@ -53,9 +60,9 @@ pub async fn run(hub: &Arc<Hub>, mut listener: Box<dyn Listener>) -> Infallible 
     }
 }
 
-async fn serve(hub: Arc<Hub>, mut arrivals: mpsc::Receiver<Arrival>) {
+async fn serve(hub: Arc<Hub>, checkers: Arc<Checkers>, mut arrivals: mpsc::Receiver<Arrival>) {
     let (desk, mut tasks) = (Arc::new(Desk::default()), JoinSet::new());
-    tasks.spawn(work(hub.clone(), desk.clone()));
+    tasks.spawn(work(hub.clone(), checkers, desk.clone()));
     while let Some((incoming, place)) = arrivals.recv().await {
         while tasks.try_join_next().is_some() {}
         tasks.spawn(connection::run(hub.clone(), desk.clone(), incoming, place));
@@ -63,7 +70,7 @@ async fn serve(hub: Arc<Hub>, mut arrivals: mpsc::Receiver<Arrival>) {
 }
 
 /// Works for as long as the replica serves, and then sends its clients elsewhere.
-async fn work(hub: Arc<Hub>, desk: Arc<Desk>) {
+async fn work(hub: Arc<Hub>, checkers: Arc<Checkers>, desk: Arc<Desk>) {
     let mut phase = hub.phase.subscribe();
     loop {
         let _ = phase.wait_for(|phase| *phase == Phase::Serving).await;
@@ -71,16 +78,16 @@ async fn work(hub: Arc<Hub>, desk: Arc<Desk>) {
         tokio::select! {
             biased;
             _ = phase.changed() => {}
-            () = pump(&hub, &desk) => {}
+            () = pump(&hub, &checkers, &desk) => {}
         }
         desk.close(&Goodbye::Elsewhere);
     }
 }
 
 /// Returns if the lane breaks. What was in flight is then unknown, and clients will resend it.
-async fn pump(hub: &Hub, desk: &Desk) {
+async fn pump(hub: &Hub, checkers: &Checkers, desk: &Desk) {
     let (mut lane, mut verifier) = (hub.replica.lane(), Verifier::new());
-    let mut in_flight = VecDeque::<Batch>::new();
+    let (mut checking, mut in_flight) = (FuturesOrdered::new(), VecDeque::<Batch>::new());
     loop {
         tokio::select! {
             biased;
@@ -88,13 +95,17 @@ async fn pump(hub: &Hub, desk: &Desk) {
                 Ok(verdicts) => in_flight.pop_front().expect("a lane answers only what was proposed").answer(hub, verdicts),
                 Err(_) => return,
             },
-            () = desk.has_waiting(), if in_flight.len() < IN_FLIGHT => {
-                let mut batch = Batch::gather(desk);
-                if lane.propose(batch.check(hub, &mut verifier)).is_err() {
+            Some(checked) = checking.next() => {
+                let Ok((batch, command)) = checked else { return };
+                if lane.propose(command).is_err() {
                     return;
                 }
-                let was_full = batch.is_full();
                 in_flight.push_back(batch);
+            }
+            () = desk.has_waiting(), if checking.len() + in_flight.len() < IN_FLIGHT => {
+                let batch = Batch::gather(desk);
+                let was_full = batch.is_full();
+                checking.push_back(checkers.check(hub, batch, &mut verifier));
                 if was_full {
                     // Lets the sockets be read and written before the next batch is cut.
                     tokio::task::yield_now().await;
