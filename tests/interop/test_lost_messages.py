@@ -1,5 +1,6 @@
 """A payment, or its answer, is lost between the agent and the provider."""
 
+from receipts import decode
 from world import PRICE, Result, numbered
 
 
@@ -31,3 +32,8 @@ def test_a_stream_outlives_lost_payments_and_answers(world, streamer, account, t
     assert streamer.stream(world.gate, tag, 950, lose=lose) == [Result(numbered(950))]
     # The unit whose answer was lost is paid again, and the stream goes on to use it.
     assert 1000 <= world.charged(account) == streamer.spent <= 1100
+
+    # Whatever was paid beyond the 950 tokens is credit, to the unit.
+    [call] = streamer.get(f"{world.gate}/work?tag={tag}")
+    assert call.served
+    assert world.charged(account) == 950 + PRICE + int(decode(call.settlement)["extra"]["credit"])

@@ -11,10 +11,9 @@ from pathlib import Path
 import httpx
 import pytest
 from playwright.sync_api import expect, sync_playwright
-from prometheus_client.openmetrics.parser import text_string_to_metric_families
 
 from processes import PATIENCE_S, Process, until
-from world import PROGRAM
+from world import PROGRAM, scrape
 
 ROOT = Path(__file__).parents[2]
 expect.set_options(timeout=PATIENCE_S * 1000)
@@ -108,11 +107,6 @@ def test_the_page_follows_a_payment_to_its_proof_and_a_leader_to_its_successor(d
     expect(page.locator("#hub-1 li")).to_have_count(3)
     dev.main.stop()
     expect(verdict).to_contain_text("does not answer")
-
-
-def scrape(url):
-    families = text_string_to_metric_families(httpx.get(f"{url}/metrics").raise_for_status().text)
-    return {(it.name, *it.labels.values()): it.value for family in families for it in family.samples}
 
 
 def test_a_node_says_why_it_is_not_ready_and_counts_what_it_answers(dev):

@@ -1,8 +1,10 @@
 """Runs last, and closes the books of all the tests before it."""
 
+import re
 from concurrent.futures import ThreadPoolExecutor
 
 from processes import until
+from world import HERE, scrape
 
 
 def test_what_each_provider_is_finally_paid_equals_its_receipts(world, account, tag):
@@ -21,3 +23,13 @@ def test_what_each_provider_is_finally_paid_equals_its_receipts(world, account, 
         until(lambda due=earned[provider]: balance() >= due, f"provider {provider} to be paid {earned[provider]}")
         assert world.run("claim", "--wait", "--key", key)["paid"] == 0
         assert balance() == earned[provider] > 0
+
+    exported = set()
+    for provider, kind in enumerate(["gate", "facilitator"]):
+        sheets = [scrape(world.monitors[f"{kind}-{index}"]) for index in range(2)]
+        assert (
+            sum(sheet["meterline_till_received_total",] for sheet in sheets)
+            == earned[provider] - world.bypassed[provider]
+        )
+        exported |= {name for sheet in sheets for name, *_ in sheet}
+    assert set(re.findall(r"meterline_\w+", (HERE / "../../deploy/provider-alerts.yml").read_text())) <= exported

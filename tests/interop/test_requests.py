@@ -60,6 +60,7 @@ def test_20_parallel_calls_are_exact_just_after_the_state_was_lost(world, agent,
     # The worst case: the old total lies among the new wallet's first guesses, and matches none of them.
     paid = world.run("pay", 700, "--to=0", "--key", account.key)["receipt"]["statement"]
     world.receipts.statements.add((account.id, 0, paid["previous"], paid["total"]))
+    world.bypassed[0] += 700
     results = agent.get(*[f"{gate}/work?tag={tag}" for gate in world.servers["gate"] * 10])
 
     assert [result for result in results if not result.served] == []

@@ -1,11 +1,12 @@
 """The official `openai` clients, paying the gate 100 for each 100 tokens as they read."""
 
+import signal
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
 from processes import until
-from world import Result, numbered
+from world import Result, numbered, scrape
 
 
 def test_a_stream_is_paid_by_the_unit_and_the_rest_carries_over(world, streamer, account, tag):
@@ -42,24 +43,44 @@ def test_a_spent_budget_ends_a_stream_at_the_last_paid_token(world, streamer, ac
     assert (world.charged(account), world.work(tag)["calls"]) == (200, 1)
 
 
-def test_a_leader_killed_mid_stream_loses_no_token_and_charges_none_twice(world, tag):
+@pytest.mark.parametrize("hub, in_flight", [(1, False), (2, True)], ids=["at-any-moment", "amid-payments"])
+def test_a_leader_killed_mid_stream_loses_no_token_and_charges_none_twice(world, tag, hub, in_flight):
     names = [name for name in world.agents if name.startswith("openai")]
-    accounts = world.open_accounts([1_000_000] * len(names), hub=1)
+    accounts = world.open_accounts([1_000_000] * len(names), hub=hub)
     agents = [world.agents[name].begin(account) for name, account in zip(names, accounts, strict=True)]
-    until(lambda: world.leader(1) is not None, "a leader")
-    leader = world.leader(1)
+    until(lambda: world.leader(hub) is not None, "a leader")
+    leader = world.leader(hub)
+    followers = {0, 1, 2} - {leader}
+
+    def release():
+        world.http.get(f"{world.upstream}/release", params={"tag": tag})
+
+    def gate(*series):
+        return scrape(world.monitors["gate-0"])[series]
 
     with ThreadPoolExecutor() as threads:
-        # The upstream holds half of each stream back until the leader is dead, however slow this machine is.
+        # The upstream holds half of each stream back until it is released, however slow this machine is.
         streams = [threads.submit(agent.stream, world.gate, tag, 2950, hold="1500") for agent in agents]
         try:
-            until(lambda: all(world.charged(account) >= 300 for account in accounts), "the streams to be under way")
-            world.kill(1, leader)
+            paid = 1600 if in_flight else 300
+            until(lambda: all(world.charged(account) >= paid for account in accounts), "the streams to be under way")
+            if in_flight:
+                # With no majority the leader can decide nothing, so it dies with every stream's payment open.
+                until(lambda: gate("meterline_till_undecided") == 0, "the last receipts to reach the gate")
+                for follower in followers:
+                    world.kill(hub, follower, signal.SIGSTOP)
+                release()
+                until(lambda: gate("meterline_till_undecided") == len(agents), "a payment of each stream")
+            world.kill(hub, leader)
         finally:
-            world.http.get(f"{world.upstream}/release", params={"tag": tag})
+            for follower in followers:
+                world.kill(hub, follower, signal.SIGCONT)
+            release()
 
     assert [stream.result() for stream in streams] == [[Result(numbered(2950))]] * len(agents)
     assert [world.charged(account) for account in accounts] == [3000] * len(agents)
     assert [agent.spent for agent in agents] == [3000] * len(agents)
     assert world.work(tag)["calls"] == len(agents)
-    assert world.leader(1) not in (leader, None)
+    assert world.leader(hub) not in (leader, None)
+    # The pause was short: docs/guarantees.md allows a failover 10 s, and no payment has waited longer.
+    assert gate("meterline_till_wait_seconds_bucket", "10.0") == gate("meterline_till_wait_seconds_count")

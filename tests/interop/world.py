@@ -11,11 +11,13 @@ import signal
 import subprocess
 import sys
 import threading
+from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
 
 import httpx
+from prometheus_client.openmetrics.parser import text_string_to_metric_families
 
 from processes import PATIENCE_S, Process
 from receipts import Receipts, decode
@@ -39,6 +41,12 @@ def numbered(tokens):
     return "".join(f"{token}é" for token in range(tokens))
 
 
+def scrape(url):
+    """A process's metrics, by name and the values of their labels."""
+    families = text_string_to_metric_families(httpx.get(f"{url}/metrics").raise_for_status().text)
+    return {(it.name, *it.labels.values()): it.value for family in families for it in family.samples}
+
+
 @dataclass(frozen=True)
 class Account:
     id: str
@@ -50,10 +58,13 @@ class World:
         self.folder = folder
         self.processes = []
         self.accounts = []
+        self.monitors = {}
+        # What each provider was paid straight at the hub, past its servers.
+        self.bypassed = Counter()
         self.http = httpx.Client(timeout=PATIENCE_S)
 
     def start(self):
-        self.dev = self.spawn("dev", PROGRAM, "dev", "--hubs=2", "--epoch-ms=500")
+        self.dev = self.spawn("dev", PROGRAM, "dev", "--hubs=3", "--epoch-ms=500")
         self.dev.prints("Ready")
         status = self.run("status")
         self.network = f"meterline:{status['ledger']['id']}"
@@ -84,12 +95,17 @@ class World:
         config = GATE.format(upstream=self.upstream, key=self.provider_keys[0], name=gate)
         (self.folder / f"{gate}.toml").write_text(config)
         options = ["--key", self.provider_keys[1], "--folder", facilitator, "--listen=127.0.0.1:0", "--claim-every-s=2"]
-        urls = [self.spawn(facilitator, PROGRAM, "facilitator", *options).url, self.upstream]
+        urls = [self._serve(facilitator, "facilitator", *options).url, self.upstream]
         return {
-            "gate": self.spawn(gate, PROGRAM, "gate", f"{gate}.toml"),
+            "gate": self._serve(gate, "gate", f"{gate}.toml"),
             "express": self.spawn(f"express-{index}", "node", HERE / "servers/express.js", *urls),
             "fastapi": self.spawn(f"fastapi-{index}", sys.executable, HERE / "servers/fastapi_app.py", *urls),
         }
+
+    def _serve(self, name, *arguments):
+        process = self.spawn(name, PROGRAM, *arguments, "--http=127.0.0.1:0")
+        self.monitors[name] = "http://" + process.prints(r"serving metrics and health address=(\S+)\s")[1]
+        return process
 
     def stop(self):
         for process in reversed(self.processes):
@@ -136,8 +152,8 @@ class World:
         statuses = (replica.get("status", {}) for replica in self.run("status")["hubs"][hub]["replicas"])
         return next((it["replica"] for it in statuses if it and it["leader"] == it["replica"]), None)
 
-    def kill(self, hub, replica):
-        os.kill(int(re.search(rf"hub{hub}-{replica} +pid (\d+)", self.dev.log.read_text())[1]), signal.SIGKILL)
+    def kill(self, hub, replica, how=signal.SIGKILL):
+        os.kill(int(re.search(rf"hub{hub}-{replica} +pid (\d+)", self.dev.log.read_text())[1]), how)
 
 
 class Agent:

@@ -17,7 +17,10 @@ use clap::Parser;
 use hdrhistogram::Histogram;
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 use serde_json::json;
-use tokio::time::{Instant, sleep_until};
+use tokio::{
+    runtime::Builder,
+    time::{Instant, sleep_until},
+};
 use world::{Shop, UNIT_PRICE, api::Prompt};
 
 #[derive(Clone, Copy, Parser)]
@@ -40,32 +43,47 @@ struct Options {
     cores: usize,
     #[arg(long, default_value_t = 0)]
     first_core: usize,
+    /// Leave out the run without the gate
+    #[arg(long)]
+    only_gate: bool,
 }
 
-#[tokio::main(worker_threads = 4)]
-async fn main() {
+fn main() {
     let options = Options::parse();
+    // Threads and processes inherit their cores, so nothing of ours runs on the gate's.
+    let (mut ours, mut its) = (sched_getaffinity(None).unwrap(), CpuSet::new());
+    for core in (options.first_core..).take(options.cores) {
+        ours.unset(core);
+        its.set(core);
+    }
+    sched_setaffinity(None, &ours).unwrap();
+    let runtime = Builder::new_multi_thread().worker_threads(8).enable_all().build().unwrap();
+    runtime.block_on(measure(options, ours, its));
+}
+
+async fn measure(options: Options, ours: CpuSet, its: CpuSet) {
     let program = std::env::current_exe().unwrap().ancestors().nth(2).unwrap().join("meterline");
     let shop = Shop::start(program, 3, options.streams as usize).await;
     println!("{:<40}{:>9}{:>9}{:>9}{:>9}", "milliseconds", "count", "p50", "p99", "max");
-    run(&shop, None, options).await;
+    if !options.only_gate {
+        run(&shop, None, options).await;
+    }
 
     // The gate inherits this thread's cores, and starts a worker for each.
-    let (all, mut its) = (sched_getaffinity(None).unwrap(), CpuSet::new());
-    (options.first_core..).take(options.cores).for_each(|core| its.set(core));
     sched_setaffinity(None, &its).unwrap();
     let gate = shop.gate("gate", &format!("ask_ahead_tokens = {}", options.ask_ahead_tokens));
-    sched_setaffinity(None, &all).unwrap();
+    sched_setaffinity(None, &ours).unwrap();
     let pid = gate.process.id().to_string();
     let before = cpu(&pid);
     run(&shop, Some(&gate.url), options).await;
 
     let tokens = u64::from(options.streams * options.answers) * options.tokens;
-    let each = (cpu(&pid) - before).as_secs_f64() / tokens as f64;
-    let load = each * f64::from(options.streams) * options.tokens_per_s as f64;
+    let after = cpu(&pid);
+    let [own, kernel] =
+        [0, 1].map(|it| (after[it] - before[it]).as_micros() as f64 / tokens as f64);
     let status = fs::read_to_string(format!("/proc/{pid}/status")).unwrap();
     let peak = status.lines().find_map(|line| line.strip_prefix("VmHWM:")).unwrap().trim();
-    println!("gate: {:.1} us a token, {:.0}% of a core, {peak} at most", each * 1e6, load * 100.0);
+    println!("gate: a token took {own:.1} us, and {kernel:.1} us in the kernel; {peak} at most");
 }
 
 /// Answers start on a fixed schedule, and a wait counts from the planned start.
@@ -116,8 +134,8 @@ async fn run(shop: &Shop, gate: Option<&str>, options: Options) {
 }
 
 /// User and system time so far, which Linux gives in hundredths of a second.
-fn cpu(pid: &str) -> Duration {
+fn cpu(pid: &str) -> [Duration; 2] {
     let stat = fs::read_to_string(format!("/proc/{pid}/stat")).unwrap();
-    let ticks = stat.split(' ').skip(13).take(2).map(|ticks| ticks.parse::<u64>().unwrap());
-    Duration::from_millis(10 * ticks.sum::<u64>())
+    let ticks = |field| stat.split(' ').nth(field).unwrap().parse::<u64>().unwrap();
+    [13, 14].map(|field| Duration::from_millis(10 * ticks(field)))
 }

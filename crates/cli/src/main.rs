@@ -123,11 +123,11 @@ impl<T: clap::Args> Reported<T> {
 
 fn main() -> ExitCode {
     let cli = Cli::parse();
-    memory::keep_warm();
     let serves_http = matches!(cli.command, Command::Gate(_) | Command::Facilitator(_));
     let is_node =
         matches!(cli.command, Command::Hub(_) | Command::Ledger(_) | Command::FaultyNode(_));
     process::prepare(serves_http || is_node, cli.log);
+    memory::keep_warm();
     let builder = if serves_http { Builder::new_multi_thread } else { Builder::new_current_thread };
     let log = cli.log;
     let runtime = builder().enable_all().build();

@@ -7,8 +7,7 @@ use std::{
 
 use anyhow::{Context, Result};
 use clap::Subcommand;
-use meterline_host::{Host, Probe};
-use meterline_monitor::Vitals;
+use meterline_host::Host;
 use serde::de::DeserializeOwned;
 
 use crate::{process, serve};
@@ -30,9 +29,8 @@ pub enum Command {
         /// Exit at once when standard input closes, so as not to outlive the parent
         #[arg(long)]
         tethered: bool,
-        /// Serve /metrics, /healthz and /readyz here, such as 127.0.0.1:7002
-        #[arg(long, value_name = "ADDRESS")]
-        http: Option<String>,
+        #[command(flatten)]
+        http: serve::Exposure,
     },
 }
 
@@ -65,8 +63,8 @@ impl Command {
         let config: meterline_hub::Config = self.enter()?;
         match self {
             Self::Found { .. } => meterline_cluster::found(&config.folder, &config.replica).await,
-            Self::Run { .. } => {
-                let (probe, host) = (self.expose().await?, open(&config.folder)?);
+            Self::Run { http, .. } => {
+                let (probe, host) = (http.open().await?, open(&config.folder)?);
                 Ok(meterline_hub::run(host, config, probe, process::interrupted()?).await?)
             }
         }
@@ -76,22 +74,11 @@ impl Command {
         let config: meterline_ledger::Config = self.enter()?;
         match self {
             Self::Found { .. } => meterline_cluster::found(&config.folder, &config.replica).await,
-            Self::Run { .. } => {
-                let (probe, host) = (self.expose().await?, open(&config.folder)?);
+            Self::Run { http, .. } => {
+                let (probe, host) = (http.open().await?, open(&config.folder)?);
                 Ok(meterline_ledger::run(host, config, probe, process::interrupted()?).await?)
             }
         }
-    }
-
-    /// Serves the node's metrics and health, if asked to, from before the node has started.
-    async fn expose<V: Vitals>(&self) -> Result<Probe<V>> {
-        let probe = Probe::default();
-        if let Self::Run { http: Some(address), .. } = self {
-            let listener = serve::listen(address).await?;
-            tracing::info!(address = %listener.local_addr()?, "serving metrics and health");
-            tokio::spawn(meterline_monitor::expose(listener, probe.clone()));
-        }
-        Ok(probe)
     }
 
     /// Reads the configuration, and moves to its folder.

@@ -9,6 +9,8 @@ use tracing_subscriber::EnvFilter;
 
 /// Where the hard limit on descriptors is endless, as on macOS, the kernel still wants a number.
 const MOST_DESCRIPTORS: u64 = 10_240;
+/// How many the table has room for from the start, at 8 bytes each.
+const READY_DESCRIPTORS: u64 = 1 << 16;
 
 #[derive(Clone, Copy, clap::ValueEnum)]
 pub enum LogFormat {
@@ -18,6 +20,7 @@ pub enum LogFormat {
 }
 
 /// Sends the log to standard error, filtered by `RUST_LOG`, and allows as many sockets as we may.
+/// Call it before any thread is started.
 pub fn prepare(is_node: bool, format: LogFormat) {
     let default = if is_node { "info,openraft=off" } else { "warn,meterline_keeper=info" };
     let log = tracing_subscriber::fmt()
@@ -31,6 +34,11 @@ pub fn prepare(is_node: bool, format: LogFormat) {
     let current = limit.maximum.or(limit.current.map(|current| current.max(MOST_DESCRIPTORS)));
     if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current, ..limit }) {
         tracing::warn!(%error, "cannot raise the limit on open files: raise ulimit -n");
+    }
+    // Linux stops a process of several threads for 10 ms each time its table of descriptors doubles.
+    if is_node {
+        let highest = current.unwrap_or(MOST_DESCRIPTORS).min(READY_DESCRIPTORS) - 1;
+        let _ = rustix::io::fcntl_dupfd_cloexec(io::stderr(), highest as i32);
     }
 }
 

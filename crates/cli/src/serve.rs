@@ -5,7 +5,9 @@ use std::{path::PathBuf, time::Duration};
 use anyhow::{Context, Result};
 use meterline_client::{Client, Network};
 use meterline_gate::{Config, Facilitator, Gate, Till};
+use meterline_host::Probe;
 use meterline_keeper::Policy;
+use meterline_monitor::Vitals;
 use meterline_protocol::Amount;
 use tokio::net::{TcpListener, TcpSocket, lookup_host};
 
@@ -15,17 +17,41 @@ use crate::{commands::KeyFile, process};
 const BACKLOG: u32 = 4096;
 
 #[derive(clap::Args)]
+pub struct Exposure {
+    /// Serve /metrics, /healthz and /readyz here, such as 127.0.0.1:7002
+    #[arg(long, value_name = "ADDRESS")]
+    http: Option<String>,
+}
+
+impl Exposure {
+    /// Serves metrics and health, if asked to, from before there is anything to probe.
+    pub async fn open<V: Vitals>(&self) -> Result<Probe<V>> {
+        let probe = Probe::default();
+        if let Some(address) = &self.http {
+            let listener = listen(address).await?;
+            tracing::info!(address = %listener.local_addr()?, "serving metrics and health");
+            tokio::spawn(meterline_monitor::expose(listener, probe.clone()));
+        }
+        Ok(probe)
+    }
+}
+
+#[derive(clap::Args)]
 pub struct GateArgs {
     /// The API's address, its prices, and where the network file and the key are
     #[arg(default_value = "gate.toml")]
     file: PathBuf,
+    #[command(flatten)]
+    http: Exposure,
 }
 
 impl GateArgs {
     pub async fn run(self) -> Result<()> {
         let config = Config::read(&self.file)?;
-        let listener = listen(&config.listen).await?;
+        let (listener, probe) = (listen(&config.listen).await?, self.http.open().await?);
         let gate = Gate::open(config).await?;
+        let vitals = gate.vitals();
+        probe.attach(move || vitals.clone());
         let shutdown = ready(&listener)?;
         gate.serve(listener, shutdown).await
     }
@@ -47,14 +73,18 @@ pub struct FacilitatorArgs {
     /// The most to have receipted at one hub and not yet in a final root
     #[arg(long, default_value_t = Policy::default().cap)]
     cap: Amount,
+    #[command(flatten)]
+    http: Exposure,
 }
 
 impl FacilitatorArgs {
     pub async fn run(self, client: Client) -> Result<()> {
-        let listener = listen(&self.listen).await?;
+        let (listener, probe) = (listen(&self.listen).await?, self.http.open().await?);
         let claim_every = Duration::from_secs(self.claim_every_s.into());
         let till =
             Till::open(client, self.key.read()?, &self.folder, claim_every, self.cap).await?;
+        let vitals = till.vitals();
+        probe.attach(move || vitals.clone());
         let shutdown = ready(&listener)?;
         Facilitator::new(till).serve(listener, shutdown).await
     }

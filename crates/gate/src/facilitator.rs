@@ -39,7 +39,7 @@ impl Facilitator {
         let this = Arc::new(self);
         let till = &this.clone().till;
         let answer = move |request| this.clone().answer(request);
-        till.beside(http::serve(on, MOST_CONNECTIONS, answer, shutdown)).await
+        till.serve(on, MOST_CONNECTIONS, answer, shutdown).await
     }
 
     async fn answer(self: Arc<Self>, request: Request) -> Response {
@@ -86,7 +86,7 @@ impl Facilitator {
     async fn settle(&self, order: Result<(Payload, Amount), Failure>) -> Settlement {
         let (payload, price) = match order {
             Ok(order) => order,
-            Err(failure) => return failure.settlement(self.till.ledger(), None),
+            Err(failure) => return self.till.refusal(&failure, None),
         };
         match self.till.buy(payload, price).await {
             Ok((mut funds, sale)) => {
@@ -94,7 +94,7 @@ impl Facilitator {
                 drop(funds);
                 self.till.settlement(&sale)
             }
-            Err(failure) => failure.settlement(self.till.ledger(), Some(payload)),
+            Err(failure) => self.till.refusal(&failure, Some(payload)),
         }
     }
 

@@ -16,8 +16,10 @@ mod failure;
 mod gate;
 mod http;
 mod till;
+mod vitals;
 pub mod x402;
 
 pub use facilitator::Facilitator;
 pub use gate::{Config, Gate};
 pub use till::Till;
+pub use vitals::Vitals;

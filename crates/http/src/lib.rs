@@ -42,6 +42,8 @@ pub async fn serve<F: Future<Output = Response> + Send + 'static>(
 ) {
     let mut builder = http1::Builder::new();
     builder.timer(TokioTimer::new()).header_read_timeout(SLOWEST).max_buf_size(BUFFER);
+    // Tokens are small, so copying them together costs less than a vectored write.
+    builder.writev(false);
     let (graceful, mut connections) = (GracefulShutdown::new(), JoinSet::new());
     let mut shutdown = pin!(shutdown);
     loop {

@@ -114,6 +114,15 @@ impl Keeper {
         &self.provider
     }
 
+    pub fn policy(&self) -> Policy {
+        self.policy
+    }
+
+    /// What is receipted at each hub and in no final root, which the cap limits.
+    pub fn exposure(&self) -> Vec<(HubId, Amount)> {
+        self.standings.lock().values().map(|standing| (standing.hub, standing.exposed)).collect()
+    }
+
     /// As [`Provider::accept`]. Fails only if the file does, and then do not serve.
     pub async fn accept(&self, voucher: Voucher, price: Option<Amount>) -> Result<Outcome, Error> {
         self.decide(self.provider.attempt(voucher, price), true).await

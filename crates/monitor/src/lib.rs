@@ -13,6 +13,6 @@ mod page;
 mod pulse;
 mod survey;
 
-pub use metrics::Vitals;
+pub use metrics::{Sheet, Vitals};
 pub use node::expose;
 pub use page::serve_page;

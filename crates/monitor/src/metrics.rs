@@ -13,8 +13,15 @@ use prometheus_client::{
     registry::Registry,
 };
 
-/// What a kind of node says about itself.
-pub trait Vitals: Debug + Send + Sync + 'static {
+/// What a process says about itself.
+pub trait Vitals: Send + Sync + 'static {
+    /// Why it is not ready, if it is not.
+    fn hindrance(&self) -> Option<String>;
+    fn measure(&self, sheet: &mut Sheet) -> fmt::Result;
+}
+
+/// The status of a hub's or the ledger's replica.
+pub trait Replica: Send + Sync + 'static {
     fn role(&self) -> Role<'_>;
     fn measure(&self, sheet: &mut Sheet) -> fmt::Result;
 }
@@ -42,7 +49,7 @@ impl Role<'_> {
     }
 }
 
-impl Vitals for (hub::Status, Traffic) {
+impl Replica for (hub::Status, Traffic) {
     fn role(&self) -> Role<'_> {
         let hub::Status { replica, leader, serving, ref waiting_for, .. } = self.0;
         Role { replica, leader, serving, waiting_for }
@@ -64,7 +71,7 @@ impl Vitals for (hub::Status, Traffic) {
         let epochs = epochs.map(|(stage, epoch)| (stage, ConstGauge::new(f64::from(epoch.0))));
         sheet.family("hub_epoch", "The newest epoch at each stage", "stage", epochs)?;
         let help = "Vouchers that ever raised a total, in the whole hub: the same at each replica";
-        sheet.one("hub_receipts", help, ConstCounter::new(status.receipts))?;
+        sheet.one("hub_receipts", help, &ConstCounter::new(status.receipts))?;
         let Traffic { receipted, refused, again, .. } = *traffic;
         let answers = [("receipted", receipted), ("refused", refused), ("again", again)];
         let answers = answers.map(|(outcome, count)| (outcome, ConstCounter::new(count)));
@@ -85,7 +92,7 @@ impl Vitals for (hub::Status, Traffic) {
     }
 }
 
-impl Vitals for ledger::Status {
+impl Replica for ledger::Status {
     fn role(&self) -> Role<'_> {
         let Self { replica, leader, serving, ref waiting_for, .. } = *self;
         Role { replica, leader, serving, waiting_for }
@@ -123,12 +130,27 @@ pub fn render(vitals: impl Vitals) -> String {
     page
 }
 
-#[derive(Debug)]
 struct Scrape<V>(V);
+
+impl<V> Debug for Scrape<V> {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        formatter.write_str("a scrape")
+    }
+}
 
 impl<V: Vitals> Collector for Scrape<V> {
     fn encode(&self, encoder: DescriptorEncoder) -> fmt::Result {
-        let (mut sheet, role) = (Sheet(encoder), self.0.role());
+        self.0.measure(&mut Sheet(encoder))
+    }
+}
+
+impl<R: Replica> Vitals for R {
+    fn hindrance(&self) -> Option<String> {
+        self.role().hindrance()
+    }
+
+    fn measure(&self, sheet: &mut Sheet) -> fmt::Result {
+        let role = self.role();
         sheet.gauges(&[
             ("serving", "1 if this replica answers its clients", role.serving.into()),
             ("leading", "1 if it leads its group", role.leads().into()),
@@ -139,7 +161,7 @@ impl<V: Vitals> Collector for Scrape<V> {
                 role.waiting_for.len() as f64,
             ),
         ])?;
-        self.0.measure(&mut sheet)
+        Replica::measure(self, sheet)
     }
 }
 
@@ -147,25 +169,27 @@ impl<V: Vitals> Collector for Scrape<V> {
 pub struct Sheet<'a>(DescriptorEncoder<'a>);
 
 impl Sheet<'_> {
-    fn one(&mut self, name: &str, help: &str, metric: impl EncodeMetric) -> fmt::Result {
+    pub fn one(&mut self, name: &str, help: &str, metric: &impl EncodeMetric) -> fmt::Result {
         metric.encode(self.0.encode_descriptor(name, help, None, metric.metric_type())?)
     }
 
-    fn gauges(&mut self, rows: &[(&str, &str, f64)]) -> fmt::Result {
+    pub fn gauges(&mut self, rows: &[(&str, &str, f64)]) -> fmt::Result {
         rows.iter()
-            .try_for_each(|&(name, help, value)| self.one(name, help, ConstGauge::new(value)))
+            .try_for_each(|&(name, help, value)| self.one(name, help, &ConstGauge::new(value)))
     }
 
-    fn family<const N: usize>(
+    pub fn family(
         &mut self,
         name: &str,
         help: &str,
         label: &str,
-        members: [(&str, impl EncodeMetric); N],
+        members: impl IntoIterator<Item = (impl AsRef<str>, impl EncodeMetric)>,
     ) -> fmt::Result {
-        let mut family = self.0.encode_descriptor(name, help, None, members[0].1.metric_type())?;
+        let mut members = members.into_iter().peekable();
+        let Some((_, first)) = members.peek() else { return Ok(()) };
+        let mut family = self.0.encode_descriptor(name, help, None, first.metric_type())?;
         for (value, metric) in members {
-            metric.encode(family.encode_family(&[(label, value)])?)?;
+            metric.encode(family.encode_family(&[(label, value.as_ref())])?)?;
         }
         Ok(())
     }

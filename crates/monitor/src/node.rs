@@ -1,4 +1,4 @@
-//! One node's HTTP port, for Prometheus and for whatever restarts it or routes to it.
+//! One process's HTTP port, for Prometheus and for whatever restarts it or routes to it.
 
 use std::future::{pending, ready};
 
@@ -24,7 +24,7 @@ fn answer(path: &str, vitals: Option<impl Vitals>) -> Response {
         // A replica that must stop exits. One that waits for its peers is not helped by a restart.
         ("/healthz", _) => say(StatusCode::OK, "alive"),
         ("/readyz" | "/metrics", None) => say(StatusCode::SERVICE_UNAVAILABLE, "starting"),
-        ("/readyz", Some(vitals)) => match vitals.role().hindrance() {
+        ("/readyz", Some(vitals)) => match vitals.hindrance() {
             None => say(StatusCode::OK, "serving"),
             Some(why) => say(StatusCode::SERVICE_UNAVAILABLE, &why),
         },

@@ -19,7 +19,7 @@ use serde_json::{Value, json};
 use tokio::time::{Instant, timeout};
 
 use crate::{
-    Vitals,
+    metrics::Replica,
     pulse::{self, Waits},
 };
 
@@ -163,8 +163,8 @@ impl Hub {
     }
 }
 
-fn replica(address: &str, answer: &Result<impl Vitals, impl Display>) -> Value {
-    let (role, why) = match answer.as_ref().map(Vitals::role) {
+fn replica(address: &str, answer: &Result<impl Replica, impl Display>) -> Value {
+    let (role, why) = match answer.as_ref().map(Replica::role) {
         Err(error) => ("down", Some(error.to_string())),
         Ok(role) => match role.hindrance() {
             Some(why) => ("away", Some(why)),

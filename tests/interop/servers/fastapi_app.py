@@ -29,5 +29,7 @@ async def work(request: Request) -> Response:
 
 
 listener = socket.create_server(("127.0.0.1", 0))
+# Asyncio sets this only on sockets of its own making. Without it, a body waits 40 ms behind its head.
+listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
 print(f"listening on http://127.0.0.1:{listener.getsockname()[1]}", flush=True)
 uvicorn.Server(uvicorn.Config(app, log_level="warning", timeout_keep_alive=600)).run([listener])

@@ -68,11 +68,30 @@ async fn a_request_is_served_after_its_receipt_and_bad_ones_cause_no_work() {
     assert_eq!(receipt.verify(&shop.fleet.layout().hubs[0].0), Ok(()));
     let seen = json!({
         "target": "/work/1?q=2", "payer": "0/0", "payment": null, "authorization": "ours", "body": "7",
+        "host": shop.api.url.trim_start_matches("http://"),
     });
     assert_eq!(answer.json().await, seen);
     let free = agent.call(&format!("GET {}/free", gate.url), None, &Null).await;
     assert_eq!(free.json().await["payer"], Null);
     shop.assert_earned(PRICE).await;
+}
+
+#[tokio::test]
+async fn large_bodies_pass_both_ways_and_only_a_sound_connection_is_used_again() {
+    let shop = shop(1).await;
+    let (gate, agent, terms) = (shop.gate("a", ""), shop.agent(0), shop.terms(PRICE, None));
+    let large = json!("x".repeat(1 << 20));
+    let echo = large.to_string();
+    for path in ["1", "2", "last", "3", "cut", "4", "5", "6"] {
+        let answer = agent.buy(&format!("{}/work/{path}", gate.url), &terms, PRICE, &large).await;
+        match path {
+            "cut" => assert_eq!(answer.status(), 502),
+            _ => assert!(answer.json().await["body"] == echo, "{path}"),
+        }
+    }
+    // One to begin with, and one after each that was closed. On a slow machine, some may go stale.
+    assert!((3..8).contains(&shop.api.connections()), "{}", shop.api.connections());
+    assert_eq!(shop.metric(&gate, "gate_upstream_failures_total").await, 1.0);
 }
 
 #[tokio::test]

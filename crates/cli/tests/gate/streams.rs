@@ -2,21 +2,25 @@
 
 use std::time::Duration;
 
-use futures_util::future::join_all;
+use futures_util::future::{join_all, select_all};
 use meterline_cluster::Group;
 use meterline_gate::x402::{Bill, Need};
 use meterline_protocol::HubId;
+use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value::Null, json};
 use tokio::time::{sleep, timeout};
 
 use crate::{
     shop,
     world::{
-        EVER, PRICE, UNIT_PRICE,
-        agent::{Event, Reader},
+        EVER, PRICE, Server, Shop, UNIT_PRICE,
+        agent::{Agent, Event, Reader},
         api::Prompt,
     },
 };
+
+/// What `docs/guarantees.md` allows a failover.
+const FAILOVER: Duration = Duration::from_secs(10);
 
 fn prompt(tokens: u64) -> Prompt {
     Prompt { stream: true, tokens, ..Prompt::default() }
@@ -99,6 +103,19 @@ async fn however_a_stream_ends_only_released_tokens_are_charged() {
         }
     };
     timeout(EVER, hung_up).await.unwrap();
+    for (series, value) in [
+        ("till_received_total", 4 * UNIT_PRICE),
+        ("till_owed", UNIT_PRICE + 135 + UNIT_PRICE - 2),
+        (r#"till_payments_total{outcome="paid"}"#, 4),
+        ("gate_tokens_total", 10 + 100 + 1),
+        ("gate_pauses_total", 1),
+        ("gate_streams", 0),
+        (r#"gate_stream_ends_total{outcome="upstream_failed"}"#, 1),
+        (r#"gate_stream_ends_total{outcome="payment_timeout"}"#, 1),
+        (r#"gate_stream_ends_total{outcome="hung_up"}"#, 1),
+    ] {
+        assert_eq!(shop.metric(&gate, series).await, value as f64, "{series}");
+    }
     shop.assert_earned(4 * UNIT_PRICE).await;
 }
 
@@ -126,23 +143,84 @@ async fn leaders_killed_mid_stream_lose_no_token_and_charge_none_twice() {
         leader.start().unwrap();
         shop.fleet.ready().await.unwrap();
     }
-    let finish = |mut reader: Reader| async move {
-        reader.read_to(TOKENS as usize).await;
-        reader.end().await
-    };
-    let cost = TOKENS * UNIT_PRICE / 100;
-    for (bill, end) in timeout(EVER, join_all(readers.into_iter().map(finish))).await.unwrap() {
-        assert_eq!((bill.charged.0.0, &*end), (cost, "[DONE]"));
+    finish_and_account(&shop, &gates, &agents, readers, TOKENS).await;
+}
+
+#[tokio::test]
+async fn payments_that_a_dying_leader_could_not_decide_are_each_taken_once() {
+    const TOKENS: u64 = 300;
+    let shop = shop(3).await;
+    let (gates, hub) = (["a", "b"].map(|name| shop.gate(name, "")), Group::Hub(HubId(0)));
+    let (terms, agents) = (shop.terms(UNIT_PRICE, Some(100)), [0, 1].map(|it| shop.agent(it)));
+    // One stream of each agent at each gate, so that none has another's credit to draw on.
+    let open = |n: usize| agents[n % 2].chat(&gates[n / 2].url, &terms, prompt(TOKENS));
+    let mut readers = join_all((0..4).map(open)).await;
+    let needs = join_all(readers.iter_mut().map(run_dry)).await;
+
+    let leader = shop.fleet.leader(hub).await.unwrap();
+    let followers = || shop.fleet.members(hub).filter(|node| node.id != leader.id);
+    followers().for_each(|node| node.pause().unwrap());
+    readers.iter_mut().zip(needs).for_each(|(reader, need)| reader.pay(need));
+    for gate in &gates {
+        let in_flight = async {
+            while shop.metric(gate, "till_undecided").await != 2.0 {
+                sleep(Duration::from_millis(10)).await;
+            }
+        };
+        timeout(EVER, in_flight).await.unwrap();
     }
+    let released = select_all(readers.iter_mut().map(|reader| Box::pin(reader.next())));
+    assert!(timeout(Duration::from_millis(100), released).await.is_err(), "with no receipt");
+    leader.kill();
+    followers().for_each(|node| node.resume().unwrap());
+    finish_and_account(&shop, &gates, &agents, readers, TOKENS).await;
+}
+
+/// Reads the streams, of which every agent has as many, to their end, and closes the books.
+async fn finish_and_account(
+    shop: &Shop,
+    gates: &[Server],
+    agents: &[Agent],
+    readers: Vec<Reader>,
+    tokens: u64,
+) {
+    let (cost, streams) = (tokens * UNIT_PRICE / 100, (readers.len() / agents.len()) as u64);
+    let finish = |mut reader: Reader| async move {
+        reader.read_to(tokens as usize).await;
+        let (bill, end) = reader.end().await;
+        assert_eq!((bill.charged.0.0, &*end), (cost, "[DONE]"));
+        assert!(reader.slowest < FAILOVER, "a payment took {:?}", reader.slowest);
+    };
+    timeout(EVER, join_all(readers.into_iter().map(finish))).await.unwrap();
 
     // All that an agent paid is tokens that it got, or credit that it still has.
     let terms = shop.terms(PRICE, None);
-    for agent in &agents {
+    for agent in agents {
         let mut credit = 0;
-        for gate in &gates {
+        for gate in gates {
             credit += agent.buy(&format!("{}/work", gate.url), &terms, PRICE, &Null).await.credit();
         }
-        assert_eq!(agent.settled(), 6 * cost + 2 * PRICE + credit);
+        assert_eq!(agent.settled(), streams * cost + 2 * PRICE + credit);
     }
     shop.assert_earned(agents.iter().map(|agent| agent.settled()).sum()).await;
+}
+
+#[tokio::test]
+async fn a_gate_that_is_told_to_stop_is_unready_at_once_and_ends_its_streams_first() {
+    let shop = shop(1).await;
+    let (mut gate, agent) = (shop.gate("a", ""), shop.agent(0));
+    let status = async |url: String| agent.call(&format!("GET {url}"), None, &Null).await.status();
+    let [ready, alive] = ["readyz", "healthz"].map(|path| format!("{}/{path}", gate.http));
+    assert_eq!(status(ready.clone()).await, 200);
+    let slow = Prompt { gap_us: 100_000, ..prompt(50) };
+    let mut reader = agent.chat(&gate.url, &shop.terms(UNIT_PRICE, Some(100)), slow).await;
+
+    kill_process(Pid::from_child(&gate.process), Signal::TERM).unwrap();
+    while status(ready.clone()).await != 503 {
+        sleep(Duration::from_millis(10)).await;
+    }
+    assert_eq!(status(alive).await, 200);
+    reader.read_to(50).await;
+    assert_eq!(figures(reader.end().await), (50, 75, 75, "[DONE]".into()));
+    assert!(gate.process.wait().unwrap().success());
 }

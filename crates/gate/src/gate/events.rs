@@ -36,7 +36,7 @@ impl Splitter {
     }
 
     pub fn next(&mut self) -> Option<Event> {
-        while let Some(at) = self.buffer[self.searched..].iter().position(|&byte| byte == b'\n') {
+        while let Some(at) = memchr::memchr(b'\n', &self.buffer[self.searched..]) {
             let end = self.searched + at + 1;
             if matches!(&self.buffer[self.line..end], b"\n" | b"\r\n") {
                 (self.line, self.searched) = (0, 0);
@@ -59,7 +59,8 @@ impl Splitter {
 
 impl Event {
     fn new(bytes: Bytes) -> Self {
-        let lines = bytes.split(|&byte| byte == b'\n');
+        let ends = memchr::memchr_iter(b'\n', &bytes);
+        let lines = ends.scan(0, |start, end| Some(&bytes[std::mem::replace(start, end + 1)..end]));
         let mut parts = lines.filter_map(|line| line.strip_prefix(b"data:")).map(Cow::from);
         let first = parts.next().unwrap_or_default();
         let data = parts.fold(first, |mut data, part| {
@@ -70,7 +71,7 @@ impl Event {
             b"" => (0, false),
             b"[DONE]" => (0, true),
             // What we cannot read may well be output, so it is not free.
-            data => (serde_json::from_slice(data).ok().and_then(Chunk::tokens).unwrap_or(1), false),
+            data => (Chunk::read(data).and_then(Chunk::tokens).unwrap_or(1), false),
         };
         Self { bytes, tokens, last }
     }
@@ -92,7 +93,12 @@ struct Choice<'a> {
     delta: Option<BTreeMap<&'a str, &'a RawValue>>,
 }
 
-impl Chunk<'_> {
+impl<'a> Chunk<'a> {
+    /// Checking all the text at once is cheaper than checking each string.
+    fn read(data: &'a [u8]) -> Option<Self> {
+        serde_json::from_str(str::from_utf8(data).ok()?).ok()
+    }
+
     fn tokens(self) -> Option<u64> {
         let filled = |value: &RawValue| !matches!(value.get(), "null" | "\"\"" | "[]" | "{}");
         let has_output = |choice: &&Choice| {

@@ -3,22 +3,20 @@
 //! The upstream is read only when all that it sent before has been released, and only as fast as
 //! the agent reads. So a stream that waits for money holds one read's worth of bytes.
 
-use std::{sync::Arc, task::Poll, time::Duration};
+use std::{pin::Pin, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use futures_util::{FutureExt, StreamExt};
+use futures_util::{StreamExt, stream};
 use http_body_util::{BodyExt, StreamBody};
-use hyper::body::{Frame, Incoming};
+use hyper::body::Frame;
 use meterline_protocol::Amount;
 use serde::Serialize;
-use tokio::{
-    sync::mpsc,
-    time::{Instant, timeout},
-};
+use tokio::time::{Instant, Sleep, sleep, timeout};
 
 use super::{
     Gate,
     events::{Event, Splitter},
+    lines::Answer,
     streams::{Inbox, Word},
 };
 use crate::{
@@ -29,15 +27,15 @@ use crate::{
 
 /// How many tokens are paid for at a time.
 pub const UNIT: u64 = 100;
-/// How much may be gathered for one write.
-const BATCH: usize = 8 << 10;
 /// How often a paused stream looks for credit, which is where a payment that lost its way ends up.
 const LOOK: Duration = Duration::from_millis(250);
 
 pub struct Meter {
     gate: Arc<Gate>,
     /// `None` once it has ended.
-    upstream: Option<Incoming>,
+    upstream: Option<Answer>,
+    /// Moved on at each read, which is cheaper than a new timer.
+    silence: Pin<Box<Sleep>>,
     splitter: Splitter,
     /// An event that waits for money, and since when.
     unpaid: Option<(Event, Instant)>,
@@ -51,6 +49,9 @@ pub struct Meter {
     /// The most that we have asked the stream's funding to come to.
     asked: Amount,
     tokens: u64,
+    /// How many of them have been charged for.
+    counted: u64,
+    outcome: &'static str,
 }
 
 /// Why a stream ends.
@@ -62,9 +63,12 @@ enum End {
 
 impl Meter {
     /// `funds` pay for the first unit.
-    pub fn body(gate: Arc<Gate>, upstream: Incoming, price: Amount, funds: Funds) -> Body {
+    pub fn body(gate: Arc<Gate>, upstream: Answer, price: Amount, funds: Funds) -> Body {
+        gate.figures.streams.inc();
+        let turn = gate.turns.join();
         let meter = Self {
             inbox: gate.streams.open(funds.account()),
+            silence: Box::pin(sleep(gate.upstream.patience)),
             gate,
             upstream: Some(upstream),
             splitter: Splitter::default(),
@@ -76,31 +80,27 @@ impl Meter {
             spent: Amount::ZERO,
             asked: price,
             tokens: 0,
+            counted: 0,
+            outcome: "hung_up",
         };
-        let (reader, mut batches) = mpsc::channel(1);
-        tokio::spawn(meter.run(reader));
-        let batches = futures_util::stream::poll_fn(move |context| batches.poll_recv(context));
-        StreamBody::new(batches.map(|batch| Ok(Frame::data(batch.into())))).boxed_unsync()
-    }
-
-    /// Ends with the stream, or as soon as the agent hangs up.
-    async fn run(mut self, reader: mpsc::Sender<Vec<u8>>) {
-        let run = async {
-            let end = loop {
-                // Room first, so that an agent that stops reading is charged no further.
-                let room = reader.reserve().await.ok()?;
-                match self.advance().await {
-                    Ok(()) => room.send(std::mem::take(&mut self.out)),
-                    Err(end) => break end,
+        let mut pieces = Box::pin(stream::unfold(Some(Box::new(meter)), async |meter| {
+            let mut meter = meter?;
+            Some(match meter.advance().await {
+                Ok(()) => ((std::mem::take(&mut meter.out), meter.tokens), Some(meter)),
+                Err(end) => ((meter.finish(end).await, 0), None),
+            })
+        }));
+        // The connection writes only once we have to wait, so all that has come shares one write.
+        let pieces = stream::poll_fn(move |context| {
+            turn.poll(context, |context| pieces.poll_next_unpin(context)).map(|piece| {
+                let (bytes, tokens) = piece?;
+                if tokens > 0 {
+                    turn.be_patient();
                 }
-            };
-            reader.send(self.finish(end).await).await.ok()
-        };
-        tokio::select! {
-            biased;
-            _ = run => {}
-            () = reader.closed() => {}
-        }
+                Some(Ok(Frame::data(bytes.into())))
+            })
+        });
+        BodyExt::boxed_unsync(StreamBody::new(pieces))
     }
 
     /// Goes on until there is something to send.
@@ -108,16 +108,9 @@ impl Meter {
         loop {
             self.release()?;
             match &self.unpaid {
-                None if self.out.is_empty() => self.read().await?,
-                Some((_, since)) if self.out.is_empty() => self.await_money(*since).await?,
-                None if self.out.len() < BATCH => {
-                    // What has arrived already shares one write, so a busy gate gets cheaper by
-                    // the token and catches up. Hyper hands it over a chunk at a time.
-                    take_turns().await;
-                    let Some(read) = self.read().now_or_never() else { return Ok(()) };
-                    read?;
-                }
-                _ => return Ok(()),
+                _ if !self.out.is_empty() => return Ok(()),
+                Some((_, since)) => self.await_money(*since).await?,
+                None => self.read().await?,
             }
         }
     }
@@ -138,6 +131,9 @@ impl Meter {
                 self.provide_for(tokens + self.gate.config.ask_ahead_tokens);
             }
             if tokens > self.paid_tokens() {
+                if since.is_none() {
+                    self.gate.figures.pauses.inc();
+                }
                 self.unpaid = Some((event, since.unwrap_or_else(Instant::now)));
                 return Ok(());
             }
@@ -199,25 +195,36 @@ impl Meter {
     async fn read(&mut self) -> Result<(), End> {
         let failed = |why: &str| End::Failed("upstream_failed", format!("the API failed: {why}"));
         let upstream = self.upstream.as_mut().ok_or(End::Done(Bytes::new()))?;
-        match timeout(self.gate.upstream.patience, upstream.frame()).await {
-            Ok(Some(Ok(frame))) => {
+        let silent = async {
+            self.silence.as_mut().reset(Instant::now() + self.gate.upstream.patience);
+            self.silence.as_mut().await;
+        };
+        let frame = tokio::select! {
+            biased;
+            frame = upstream.frame() => frame,
+            () = silent => return Err(failed("it fell silent")),
+        };
+        match frame {
+            Some(Ok(frame)) => {
                 self.splitter.push(&frame.into_data().unwrap_or_default()).map_err(failed)
             }
-            Ok(None) => {
+            Some(Err(_)) => Err(failed("it broke off")),
+            None => {
                 self.upstream = None;
                 self.splitter.end();
                 Ok(())
             }
-            Ok(Some(Err(_))) => Err(failed("it broke off")),
-            Err(_) => Err(failed("it fell silent")),
         }
     }
 
     /// The last bytes: what was released, the bill, and the end.
-    async fn finish(mut self, end: End) -> Vec<u8> {
+    async fn finish(mut self: Box<Self>, end: End) -> Vec<u8> {
         let (gate, payer, mut out) =
             (self.gate.clone(), self.funds.account(), std::mem::take(&mut self.out));
         let (tokens, charged) = (self.tokens, Text(self.cost()));
+        // The API's answer may end a moment after its last event, and then its line is kept.
+        let _upstream = self.upstream.take();
+        self.outcome = if let End::Failed(code, _) = end { code } else { "done" };
         drop(self);
         let bill = Bill { tokens, charged, credit: Text(gate.till.credit(payer)) };
         gate.till.saved().await;
@@ -247,7 +254,8 @@ impl Meter {
     fn charge(&mut self) {
         let cost = self.cost();
         self.funds.spend(cost - self.spent);
-        self.spent = cost;
+        self.gate.figures.tokens.inc_by(self.tokens - self.counted);
+        (self.spent, self.counted) = (cost, self.tokens);
     }
 }
 
@@ -255,20 +263,9 @@ impl Meter {
 impl Drop for Meter {
     fn drop(&mut self) {
         self.charge();
+        self.gate.figures.streams.dec();
+        self.gate.figures.ends.count(self.outcome);
     }
-}
-
-/// Lets the tasks that are ready run first. Tokio's own yield would also cost a system call.
-async fn take_turns() {
-    let mut first = true;
-    let turn = |context: &mut std::task::Context| {
-        if !std::mem::take(&mut first) {
-            return Poll::Ready(());
-        }
-        context.waker().wake_by_ref();
-        Poll::Pending
-    };
-    std::future::poll_fn(turn).await
 }
 
 fn put(out: &mut Vec<u8>, head: &str, data: &impl Serialize) {

@@ -2,9 +2,11 @@
 
 mod config;
 mod events;
+mod lines;
 mod meter;
 mod routes;
 mod streams;
+mod turns;
 mod upstream;
 
 use std::{sync::Arc, time::Duration};
@@ -26,13 +28,15 @@ use self::{
     meter::{Meter, UNIT},
     routes::Price,
     streams::{Streams, Word},
+    turns::Turns,
     upstream::Upstream,
 };
 use crate::{
-    Till,
+    Till, Vitals,
     failure::Failure,
     http::{self, Request, Response},
     till::Funds,
+    vitals::GateFigures,
     x402::{self, Payload, Payment, Requirements},
 };
 
@@ -41,24 +45,31 @@ pub struct Gate {
     till: Till,
     upstream: Upstream,
     streams: Streams,
+    turns: Turns,
+    figures: Arc<GateFigures>,
 }
 
 impl Gate {
     pub async fn open(config: Config) -> Result<Self> {
-        let (upstream, streams) =
-            (Upstream::new(&config)?, Streams::new(config.instance.as_deref()));
+        let figures = Arc::<GateFigures>::default();
+        let upstream = Upstream::new(&config, figures.silences.clone())?;
+        let streams = Streams::new(config.instance.as_deref());
         let key = keyfile::read(&config.key_file)?;
         let client = Client::connect(&Network::read(&config.network_file)?);
         let claim_every = Duration::from_secs(config.claim_every_s.get().into());
         let till = Till::open(client, key, &config.folder, claim_every, config.cap).await?;
-        Ok(Self { config, till, upstream, streams })
+        Ok(Self { config, till, upstream, streams, turns: Turns::start(), figures })
+    }
+
+    pub fn vitals(&self) -> Vitals {
+        Vitals { gate: Some(self.figures.clone()), ..self.till.vitals() }
     }
 
     pub async fn serve(self, on: TcpListener, shutdown: impl Future<Output = ()>) -> Result<()> {
         let this = Arc::new(self);
         let Self { till, config, .. } = &*this.clone();
         let answer = move |request| this.clone().answer(request);
-        till.beside(http::serve(on, config.max_connections.get(), answer, shutdown)).await
+        till.serve(on, config.max_connections.get(), answer, shutdown).await
     }
 
     async fn answer(self: Arc<Self>, request: Request) -> Response {
@@ -206,9 +217,8 @@ impl Gate {
     }
 
     fn refuse(&self, failure: &Failure, payload: Option<Payload>) -> Response {
-        tracing::debug!(%failure, "a payment bought nothing");
         let mut response = http::error(failure.status(), failure.code(), &failure.to_string());
-        let settlement = failure.settlement(self.till.ledger(), payload);
+        let settlement = self.till.refusal(failure, payload);
         response.headers_mut().insert(x402::RESPONSE, x402::to_header(&settlement));
         response
     }

@@ -5,19 +5,19 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use hyper::{
     HeaderMap, StatusCode, Uri, Version,
-    body::Incoming,
     header::{self, HeaderName, HeaderValue},
 };
-use hyper_rustls::{HttpsConnector, HttpsConnectorBuilder};
-use hyper_util::{
-    client::legacy::{Client, connect::HttpConnector},
-    rt::{TokioExecutor, TokioTimer},
-};
+use hyper_rustls::HttpsConnectorBuilder;
+use hyper_util::client::legacy::connect::HttpConnector;
 use meterline_protocol::AccountId;
+use prometheus_client::metrics::counter::Counter;
 use rustls::{ClientConfig, RootCertStore, crypto::aws_lc_rs};
 use tokio::time::timeout;
 
-use super::Config;
+use super::{
+    Config,
+    lines::{Answer, Lines},
+};
 use crate::{
     http::{self, Body, Response},
     x402,
@@ -25,14 +25,13 @@ use crate::{
 
 /// Tells the API who is paying. An agent cannot set it.
 const PAYER: HeaderName = HeaderName::from_static("meterline-payer");
-/// Below the 5 s after which Node and uvicorn close an idle connection, so we never race them.
-const IDLE: Duration = Duration::from_secs(4);
 
 pub struct Upstream {
-    client: Client<HttpsConnector<HttpConnector>, Body>,
-    /// With no slash at its end.
+    lines: Lines,
+    /// What goes before every path, with no slash at its end.
     base: String,
     headers: HeaderMap,
+    silences: Counter,
     pub patience: Duration,
 }
 
@@ -40,7 +39,7 @@ pub struct Upstream {
 pub struct Silence(StatusCode);
 
 impl Upstream {
-    pub fn new(config: &Config) -> Result<Self> {
+    pub fn new(config: &Config, silences: Counter) -> Result<Self> {
         let advice = "`upstream` must be an address such as http://127.0.0.1:8000";
         let uri: Uri = config.upstream.parse().context(advice)?;
         ensure!(
@@ -60,19 +59,20 @@ impl Upstream {
         let mut tcp = HttpConnector::new();
         tcp.enforce_http(false);
         tcp.set_nodelay(true);
-        let client = Client::builder(TokioExecutor::new())
-            .pool_timer(TokioTimer::new())
-            .pool_idle_timeout(IDLE)
-            .http1_max_buf_size(http::BUFFER)
-            .build(tls.https_or_http().enable_http1().wrap_connector(tcp));
+        let connector = tls.https_or_http().enable_http1().wrap_connector(tcp);
         let header = |(name, value): (&String, &String)| {
             let header = name.parse::<HeaderName>().ok().zip(value.parse::<HeaderValue>().ok());
             header.with_context(|| format!("`upstream_headers`: {name} is not a lawful header"))
         };
+        let mut headers: HeaderMap =
+            config.upstream_headers.iter().map(header).collect::<Result<_>>()?;
+        let host = uri.authority().and_then(|it| it.as_str().rsplit('@').next()).context(advice)?;
+        headers.entry(header::HOST).or_insert(host.parse()?);
         Ok(Self {
-            client,
-            base: config.upstream.trim_end_matches('/').into(),
-            headers: config.upstream_headers.iter().map(header).collect::<Result<_>>()?,
+            base: uri.path().trim_end_matches('/').into(),
+            lines: Lines::new(connector, uri),
+            headers,
+            silences,
             patience: Duration::from_secs(config.upstream_timeout_s.get().into()),
         })
     }
@@ -81,27 +81,27 @@ impl Upstream {
         &self,
         mut request: hyper::Request<Body>,
         payer: Option<AccountId>,
-    ) -> Result<hyper::Response<Incoming>, Silence> {
+    ) -> Result<hyper::Response<Answer>, Silence> {
         let target = request.uri().path_and_query().map_or("/", |target| target.as_str());
         let uri = format!("{}{target}", self.base).parse();
         *request.uri_mut() = uri.map_err(|_| Silence(StatusCode::URI_TOO_LONG))?;
         *request.version_mut() = Version::HTTP_11;
         let headers = request.headers_mut();
         strip_hop(headers);
-        for name in [header::HOST, header::EXPECT, x402::SIGNATURE, PAYER] {
+        for name in [header::EXPECT, x402::SIGNATURE, PAYER] {
             headers.remove(name);
         }
         headers.extend(self.headers.clone());
         let text = |payer: AccountId| payer.to_string().try_into().expect("digits and a slash");
         headers.extend(payer.map(|payer| (PAYER, text(payer))));
-        let mut response = match timeout(self.patience, self.client.request(request)).await {
-            Ok(Ok(response)) => response,
-            Ok(Err(error)) => {
-                tracing::warn!(error = format!("{:#}", anyhow::Error::from(error)), "upstream");
-                return Err(Silence(StatusCode::BAD_GATEWAY));
-            }
-            Err(_) => return Err(Silence(StatusCode::GATEWAY_TIMEOUT)),
+        let silence = |status, error: anyhow::Error| {
+            tracing::warn!(error = format!("{error:#}"), "the API did not answer");
+            self.silences.inc();
+            Silence(status)
         };
+        let mut response = (timeout(self.patience, self.lines.send(request)).await)
+            .map_err(|late| silence(StatusCode::GATEWAY_TIMEOUT, late.into()))?
+            .map_err(|error| silence(StatusCode::BAD_GATEWAY, error))?;
         strip_hop(response.headers_mut());
         *response.version_mut() = Version::HTTP_11;
         Ok(response)

@@ -102,6 +102,13 @@ impl Book {
         self.log.lock().credit(account)
     }
 
+    /// What all payers are owed, and how many attempts are undecided.
+    pub fn totals(&self) -> (Amount, usize) {
+        let pages = self.log.lock();
+        let owed = pages.owed.values().fold(0, |sum: u64, owed| sum.saturating_add(owed.0));
+        (Amount(owed), pages.attempts.len())
+    }
+
     /// Takes over an orphan of the same voucher and price, or else writes `fresh` down.
     /// `None` if that cannot be done.
     pub fn attempt(&self, fresh: Submission) -> Option<Attempt> {

@@ -7,6 +7,7 @@ mod lookup;
 use std::{
     fs::{self, File},
     path::Path,
+    sync::{Arc, atomic::Ordering::Relaxed},
     time::Duration,
 };
 
@@ -19,14 +20,15 @@ use meterline_protocol::{
     AccountId, Amount, LedgerId, ProviderId, Receipt, Refusal, SecretKey, Submission, Voucher,
     encode, hub::Party,
 };
+use tokio::{net::TcpListener, time::Instant};
 
-pub(crate) use self::book::Funds;
-use self::{
-    book::{Attempt, Book},
-    lookup::Lookup,
-};
+pub(crate) use self::book::{Book, Funds};
+use self::{book::Attempt, lookup::Lookup};
 use crate::{
+    Vitals,
     failure::Failure,
+    http::{self, Request, Response},
+    vitals::Figures,
     x402::{self, Payload, Settlement, Standing, Text},
 };
 
@@ -41,6 +43,7 @@ pub struct Till {
     keeper: Keeper,
     book: Book,
     lookup: Lookup,
+    figures: Arc<Figures>,
     _lock: File,
 }
 
@@ -70,7 +73,7 @@ impl Till {
         let keeper = Keeper::open(provider.clone(), &own.join("provider.receipts"), policy)?;
         let lookup =
             Lookup::new(client.clone(), Identity::new(Party::Provider(provider.id()), key));
-        Ok(Self { client, keeper, book, lookup, _lock })
+        Ok(Self { client, keeper, book, lookup, figures: Arc::default(), _lock })
     }
 
     pub fn ledger(&self) -> LedgerId {
@@ -81,8 +84,23 @@ impl Till {
         self.keeper.provider().id()
     }
 
-    /// Does the till's chores for as long as `serving` runs. Fails if the disk does.
-    pub(crate) async fn beside(&self, serving: impl Future<Output = ()>) -> Result<()> {
+    pub fn vitals(&self) -> Vitals {
+        let (keeper, book) = (self.keeper.clone(), self.book.clone());
+        Vitals { keeper, book, till: self.figures.clone(), gate: None }
+    }
+
+    /// As [`http::serve`], with the till's chores beside it. Fails if the disk does.
+    pub(crate) async fn serve<F: Future<Output = Response> + Send + 'static>(
+        &self,
+        on: TcpListener,
+        most: usize,
+        answer: impl Fn(Request) -> F + Clone + Send + 'static,
+        shutdown: impl Future<Output = ()>,
+    ) -> Result<()> {
+        let serving = http::serve(on, most, answer, async {
+            shutdown.await;
+            self.figures.stopping.store(true, Relaxed);
+        });
         let book = &self.book.log;
         let saved = tokio::select! {
             () = serving => book.synced().await,
@@ -95,11 +113,13 @@ impl Till {
 
     /// Takes a payment. The funds are its step.
     pub(crate) async fn take(&self, payload: Payload) -> Result<(Funds, Sale), Failure> {
-        let voucher = payload.voucher.into();
+        let (voucher, began) = (payload.voucher.into(), Instant::now());
         self.screen(&voucher).await?;
         let fresh =
             Submission { voucher, attempt: Os.random().into(), price: Some(payload.step.0) };
-        match self.decide(self.book.attempt(fresh).ok_or(Failure::Busy)?).await? {
+        let decided = self.decide(self.book.attempt(fresh).ok_or(Failure::Busy)?).await;
+        self.figures.waits.observe(began.elapsed().as_secs_f64());
+        match decided? {
             Ok((funds, receipt)) => Ok((funds, Sale { payload, receipt })),
             Err(reason) => Err(self.correct(voucher, reason).await),
         }
@@ -168,6 +188,13 @@ impl Till {
         }
     }
 
+    /// What to tell the payer of a failure. It is counted here.
+    pub(crate) fn refusal(&self, failure: &Failure, payload: Option<Payload>) -> Settlement {
+        tracing::debug!(%failure, "a payment bought nothing");
+        self.figures.payments.count(failure.code());
+        failure.settlement(self.ledger(), payload)
+    }
+
     async fn screen(&self, voucher: &Voucher) -> Result<bool, Failure> {
         if voucher.provider != self.provider() {
             let reason = Reason::NotOurs { ours: self.provider() };
@@ -184,6 +211,8 @@ impl Till {
         match outcome {
             Outcome::Paid(receipt) => {
                 let funds = attempt.paid(receipt.statement.total - receipt.statement.previous);
+                self.figures.received.inc_by(funds.amount().0);
+                self.figures.payments.count("paid");
                 Ok(Ok((funds, receipt)))
             }
             Outcome::Refused(reason) => {

@@ -13,6 +13,7 @@ use meterline_gate::x402::{self, Bill, Need, Payload, Payment, Requirements, Set
 use meterline_protocol::{AccountId, Amount, LedgerId, ProviderId, SecretKey, Voucher};
 use parking_lot::Mutex;
 use serde_json::{Value, json};
+use tokio::{task::JoinHandle, time::Instant};
 
 use super::api::{DAWN, Prompt};
 
@@ -120,7 +121,8 @@ impl Agent {
         assert_eq!(answer.status(), 200, "{}", answer.reason());
         let (agent, origin, terms) = (self.clone(), origin.into(), terms.clone());
         let (body, text) = (answer.0.into_body(), String::new());
-        Reader { agent, origin, terms, body, text, delays: Vec::new(), paying: Vec::new() }
+        let (delays, slowest, paying) = Default::default();
+        Reader { agent, origin, terms, body, text, delays, slowest, paying }
     }
 }
 
@@ -141,8 +143,12 @@ impl Answer {
         self.settlement().extra.credit.unwrap().0.0
     }
 
+    pub async fn text(self) -> String {
+        String::from_utf8(self.0.collect().await.unwrap().to_bytes().into()).unwrap()
+    }
+
     pub async fn json(self) -> Value {
-        serde_json::from_slice(&self.0.collect().await.unwrap().to_bytes()).unwrap()
+        serde_json::from_str(&self.text().await).unwrap()
     }
 }
 
@@ -155,7 +161,9 @@ pub struct Reader {
     text: String,
     /// For each token so far, how long after it was made it was read.
     pub delays: Vec<Duration>,
-    paying: Vec<tokio::task::JoinHandle<()>>,
+    /// The longest that one of its payments took, once it has ended.
+    pub slowest: Duration,
+    paying: Vec<JoinHandle<Duration>>,
 }
 
 #[derive(Debug)]
@@ -196,8 +204,10 @@ impl Reader {
         let (agent, terms) = (self.agent.clone(), self.terms.clone());
         let url = format!("{}{}", self.origin, need.url);
         self.paying.push(tokio::spawn(async move {
+            let began = Instant::now();
             let answer = agent.buy(&url, &terms, need.amount.0.0, &Value::Null).await;
             assert_eq!(answer.json().await["success"], true);
+            began.elapsed()
         }));
     }
 
@@ -219,7 +229,7 @@ impl Reader {
         assert!(self.body.frame().await.is_none());
         assert_eq!(bill.tokens, self.delays.len() as u64);
         for paying in self.paying.drain(..) {
-            paying.await.unwrap();
+            self.slowest = self.slowest.max(paying.await.unwrap());
         }
         (bill, end)
     }

@@ -41,6 +41,7 @@ pub struct Prompt {
 pub struct Api {
     pub url: String,
     calls: Arc<AtomicU64>,
+    connections: Arc<AtomicU64>,
 }
 
 impl Api {
@@ -48,21 +49,27 @@ impl Api {
         LazyLock::force(&DAWN);
         let socket = TcpSocket::new_v4().unwrap();
         socket.bind(([127, 0, 0, 1], 0).into()).unwrap();
-        let (listener, calls) = (socket.listen(4096).unwrap(), Arc::<AtomicU64>::default());
-        let api = Self { url: format!("http://{}", listener.local_addr().unwrap()), calls };
-        let calls = api.calls.clone();
+        let (listener, (calls, connections)) = (socket.listen(4096).unwrap(), Default::default());
+        let url = format!("http://{}", listener.local_addr().unwrap());
+        let api = Self { url, calls, connections };
+        let (calls, connections) = (api.calls.clone(), api.connections.clone());
         let service = service_fn(move |request| {
             calls.fetch_add(1, SeqCst);
             answer(request)
         });
         tokio::spawn(async move {
             while let Ok((stream, _)) = listener.accept().await {
+                connections.fetch_add(1, SeqCst);
                 stream.set_nodelay(true).unwrap();
                 let stream = TokioIo::new(stream);
                 tokio::spawn(http1::Builder::new().serve_connection(stream, service.clone()));
             }
         });
         api
+    }
+
+    pub fn connections(&self) -> u64 {
+        self.connections.load(SeqCst)
     }
 
     pub fn calls(&self) -> u64 {
@@ -87,6 +94,7 @@ async fn answer(request: Request<Incoming>) -> io::Result<Response<Body>> {
     };
     let header = |name| head.headers.get(name).map(|value| value.to_str().unwrap());
     let echo = json!({
+        "host": header("host"),
         "target": head.uri.to_string(),
         "payer": header("meterline-payer"),
         "payment": header("payment-signature"),
@@ -94,7 +102,9 @@ async fn answer(request: Request<Incoming>) -> io::Result<Response<Body>> {
         "body": String::from_utf8_lossy(&body),
     });
     let body = Full::from(echo.to_string()).map_err(|never| match never {}).boxed_unsync();
-    Ok(Response::builder().status(status).header("content-type", kind).body(body).unwrap())
+    let then = if head.uri.path() == "/work/last" { "close" } else { "keep-alive" };
+    let response = Response::builder().status(status).header("connection", then);
+    Ok(response.header("content-type", kind).body(body).unwrap())
 }
 
 /// Each token is its number and the time at which it was made.

@@ -14,9 +14,11 @@ use std::{
 use meterline_client::keyfile;
 use meterline_cluster::{Fleet, Launch, Plan};
 use meterline_gate::x402::Requirements;
+use meterline_host::{Os, System};
 use meterline_protocol::{
     AccountId, AccountIndex, Amount, HubId, ProviderId, SecretKey, ledger::GenesisAccount,
 };
+use serde_json::Value::Null;
 use tempfile::TempDir;
 use tokio::time::{sleep, timeout};
 
@@ -42,6 +44,8 @@ pub struct Shop {
 /// Dropping it is a crash.
 pub struct Server {
     pub url: String,
+    /// Where its metrics and health are.
+    pub http: String,
     pub process: Child,
 }
 
@@ -85,10 +89,24 @@ impl Shop {
     pub fn server(&self, arguments: &str) -> Server {
         let mut command = Command::new(&self.program);
         command.args(arguments.split(' ')).current_dir(self.folder.path()).env("RUST_LOG", "warn");
+        // All of 127/8 is loopback, so no other test has this address.
+        let [a, b, c, ..] = Os.random().to_le_bytes();
+        let http = format!("127.{}.{b}.{}:9402", a.max(1), c.clamp(1, 254));
+        command.args(["--http", &http]);
         let mut process = command.stdout(Stdio::piped()).spawn().unwrap();
         let mut line = String::new();
         BufReader::new(process.stdout.take().unwrap()).read_line(&mut line).unwrap();
-        Server { url: line.trim().trim_start_matches("listening on ").into(), process }
+        let url = line.trim().trim_start_matches("listening on ").into();
+        Server { url, http: format!("http://{http}"), process }
+    }
+
+    /// One series of a server's metrics, by its name and labels.
+    pub async fn metric(&self, server: &Server, series: &str) -> f64 {
+        let get = format!("GET {}/metrics", server.http);
+        let page = self.agent(0).call(&get, None, &Null).await.text().await;
+        let series = format!("meterline_{series} ");
+        let value = page.lines().find_map(|line| line.strip_prefix(&series));
+        value.unwrap_or_else(|| panic!("no {series}in {page}")).parse().unwrap()
     }
 
     /// A new one each time, which knows nothing of the ones before.

@@ -1,0 +1,161 @@
+//! Connections to the API, each driven by whoever reads its answer.
+//!
+//! Hyper's own pool gives a connection a task, which hands over one chunk for each switch of
+//! tasks. Here one task reads all that has come, and passes it on in one write.
+
+use std::{
+    collections::VecDeque,
+    future::poll_fn,
+    pin::{Pin, pin},
+    sync::Arc,
+    task::{Context, Poll, Waker},
+    time::Duration,
+};
+
+use anyhow::Result;
+use bytes::Bytes;
+use hyper::{
+    Request, Response, Uri,
+    body::{Frame, Incoming, SizeHint},
+    client::conn::http1::{Builder, Connection, SendRequest},
+};
+use hyper_rustls::{HttpsConnector, MaybeHttpsStream};
+use hyper_util::{client::legacy::connect::HttpConnector, rt::TokioIo};
+use parking_lot::Mutex;
+use tokio::{net::TcpStream, time::Instant};
+use tower_service::Service;
+
+use crate::http::{self, Body};
+
+/// Below the 5 s after which Node and uvicorn close an idle connection, so we never race them.
+const IDLE: Duration = Duration::from_secs(4);
+const MOST_IDLE: usize = 1024;
+
+/// Oldest first, and since when.
+type Idle = Arc<Mutex<VecDeque<(Line, Instant)>>>;
+
+pub struct Lines {
+    connector: HttpsConnector<HttpConnector>,
+    origin: Uri,
+    idle: Idle,
+}
+
+struct Line {
+    sender: SendRequest<Body>,
+    /// `None` once it has closed.
+    connection: Option<Box<Connection<MaybeHttpsStream<TokioIo<TcpStream>>, Body>>>,
+}
+
+/// The body of the API's answer.
+pub struct Answer {
+    /// Dropped first, which lets its line read on to the end.
+    body: Incoming,
+    loan: Loan,
+}
+
+/// Gives a line back, if it can take another request.
+struct Loan(Option<Line>, Idle);
+
+impl Lines {
+    pub fn new(connector: HttpsConnector<HttpConnector>, origin: Uri) -> Self {
+        Self { connector, origin, idle: Idle::default() }
+    }
+
+    pub async fn send(&self, mut request: Request<Body>) -> Result<Response<Answer>> {
+        loop {
+            let (mut line, used) = match self.reuse() {
+                Some(line) => (line, true),
+                None => (self.connect().await?, false),
+            };
+            let mut head = pin!(line.sender.try_send_request(request));
+            match poll_fn(|context| line.drive(context, |it| head.as_mut().poll(it))).await {
+                Ok(response) => {
+                    let loan = Loan(Some(line), self.idle.clone());
+                    return Ok(response.map(|body| Answer { body, loan }));
+                }
+                // It comes back only if none of it was sent.
+                Err(mut error) => match error.take_message().filter(|_| used) {
+                    Some(unsent) => request = unsent,
+                    None => return Err(error.into_error().into()),
+                },
+            }
+        }
+    }
+
+    fn reuse(&self) -> Option<Line> {
+        loop {
+            let (mut line, since) = self.idle.lock().pop_back()?;
+            if since.elapsed() < IDLE && line.is_ready() {
+                return Some(line);
+            }
+        }
+    }
+
+    async fn connect(&self) -> Result<Line> {
+        let mut connector = self.connector.clone();
+        poll_fn(|context| connector.poll_ready(context))
+            .await
+            .map_err(anyhow::Error::from_boxed)?;
+        let stream =
+            connector.call(self.origin.clone()).await.map_err(anyhow::Error::from_boxed)?;
+        let (sender, connection) =
+            Builder::new().max_buf_size(http::BUFFER).handshake(stream).await?;
+        Ok(Line { sender, connection: Some(connection.into()) })
+    }
+}
+
+impl Line {
+    /// Polls for something that only this connection's progress can bring, so only the
+    /// connection needs to wake us. Its errors come that way too.
+    fn drive<T>(
+        &mut self,
+        context: &mut Context,
+        mut outcome: impl FnMut(&mut Context) -> Poll<T>,
+    ) -> Poll<T> {
+        let unheard = &mut Context::from_waker(Waker::noop());
+        if let Poll::Ready(outcome) = outcome(unheard) {
+            return Poll::Ready(outcome);
+        }
+        self.connection.take_if(|connection| Pin::new(connection).poll(context).is_ready());
+        outcome(if self.connection.is_some() { unheard } else { context })
+    }
+
+    /// Takes in what has come meanwhile: the end of the last answer, or word that the API hung up.
+    fn is_ready(&mut self) -> bool {
+        let _ = self.drive(&mut Context::from_waker(Waker::noop()), |_| Poll::<()>::Pending);
+        self.connection.is_some() && self.sender.is_ready()
+    }
+}
+
+impl hyper::body::Body for Answer {
+    type Data = Bytes;
+    type Error = hyper::Error;
+
+    fn poll_frame(
+        self: Pin<&mut Self>,
+        context: &mut Context,
+    ) -> Poll<Option<hyper::Result<Frame<Bytes>>>> {
+        let Self { body, loan } = self.get_mut();
+        let line = loan.0.as_mut().expect("it is given back only when dropped");
+        line.drive(context, |it| Pin::new(&mut *body).poll_frame(it))
+    }
+
+    fn is_end_stream(&self) -> bool {
+        self.body.is_end_stream()
+    }
+
+    fn size_hint(&self) -> SizeHint {
+        self.body.size_hint()
+    }
+}
+
+impl Drop for Loan {
+    fn drop(&mut self) {
+        let Some(line) = self.0.take_if(Line::is_ready) else { return };
+        let mut idle = self.1.lock();
+        while idle.len() >= MOST_IDLE || idle.front().is_some_and(|it| it.1.elapsed() >= IDLE) {
+            idle.pop_front();
+        }
+        idle.push_back((line, Instant::now()));
+    }
+}

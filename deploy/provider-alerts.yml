@@ -1,0 +1,40 @@
+# Prometheus alert rules for a provider's gates and facilitators, scraped as the job `meterline-till`.
+groups:
+  - name: meterline-till
+    rules:
+      - alert: TillDown
+        expr: up{job="meterline-till"} == 0
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.instance }} does not answer. It must be running to dispute a root or present receipts."
+
+      - alert: PaymentsUndecided
+        expr: |
+          meterline_till_undecided > 0
+            and on (instance) sum by (instance) (rate(meterline_till_payments_total{outcome="settlement_pending"}[2m])) > 0
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.instance }} cannot reach a hub, or is at its cap there. Those payers get 503."
+
+      - alert: PaymentsSlow
+        expr: histogram_quantile(0.99, sum by (instance, le) (rate(meterline_till_wait_seconds_bucket[5m]))) > 0.2
+        for: 10m
+        labels: { severity: ticket }
+        annotations:
+          summary: "Payments at {{ $labels.instance }} take {{ $value | humanizeDuration }} at p99, so streams pause."
+
+      - alert: NearTheCap
+        expr: meterline_till_exposed / on (instance) group_left meterline_till_cap > 0.8
+        for: 1m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} has used {{ $value | humanizePercentage }} of its cap at hub {{ $labels.hub }}."
+
+      - alert: ApiFailing
+        expr: rate(meterline_gate_upstream_failures_total[5m]) > 0.1
+        for: 5m
+        labels: { severity: page }
+        annotations:
+          summary: "The API behind {{ $labels.instance }} is not answering. What was paid for it is credit."
