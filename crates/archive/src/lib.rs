@@ -10,15 +10,15 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use meterline_protocol::{
-    AccountIndex, AccountLeaf, Amount, Epoch, HubId, LedgerId, PairLeaf, PairProof, Proof,
-    ProviderId, ProviderLeaf, Root,
-    archive::{BadArchive, PairRow, PartName, Summary, rebuild},
+    AccountIndex, AccountLeaf, Epoch, HubId, LedgerId, PairLeaf, PairProof, Proof, ProviderId,
+    ProviderLeaf, Root,
+    archive::{BadArchive, CYCLE, Index, PartName, Run, Summary, epoch_of, folders},
 };
 pub use meterline_sumtree::Tree;
 
 pub use self::{
     store::{Copying, Memory, Store, open},
-    walk::{Totals, Wanted, Whose},
+    walk::{Listing, Runs, Spender},
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -72,17 +72,37 @@ impl Archive {
         Self { store, ledger, hub }
     }
 
-    /// Stores rows that are sorted by provider and account. `None` if there are none.
-    pub async fn put_part(&self, rows: &[PairRow]) -> Result<Option<PartName>, Error> {
-        let Some((name, bytes)) = PartName::pack(rows) else { return Ok(None) };
-        self.store.put(&name.path(self.ledger, self.hub), bytes.into()).await?;
+    /// Stores runs that are in the order of providers. `None` if there are none.
+    pub async fn put_part(&self, epoch: Epoch, runs: &[Run]) -> Result<Option<PartName>, Error> {
+        let Some((name, bytes)) = PartName::pack(runs) else { return Ok(None) };
+        self.store.put(&name.path(self.ledger, self.hub, epoch), bytes.into()).await?;
         Ok(Some(name))
     }
 
-    /// Call it once all the parts that it names are stored.
-    pub async fn put_summary(&self, summary: &Summary) -> Result<(), Error> {
-        let path = Summary::path(self.ledger, self.hub, summary.root.epoch);
-        Ok(self.store.put(&path, summary.to_bytes().into()).await?)
+    /// Ends an epoch whose `parts` are all stored. They are `complete` if they hold every pair.
+    pub async fn put_root(
+        &self,
+        summary: &Summary,
+        parts: Vec<PartName>,
+        complete: bool,
+    ) -> Result<(), Error> {
+        let (Self { store, ledger, hub }, root) = (self, summary.root);
+        let index = Index { root: root.id(), complete, parts };
+        store.put(&Index::path(*ledger, *hub, root.epoch), index.to_bytes().into()).await?;
+        Ok(store.put(&Summary::path(*ledger, *hub, root.epoch), summary.to_bytes().into()).await?)
+    }
+
+    /// Removes all that is needed only for the roots before `oldest`.
+    pub async fn prune(&self, oldest: Epoch) -> Result<(), Error> {
+        let Some(last) = oldest.0.checked_sub(CYCLE) else { return Ok(()) };
+        for folder in folders(self.ledger, self.hub) {
+            for path in self.store.list(&folder).await? {
+                if epoch_of(&path).is_some_and(|epoch| epoch.0 <= last) {
+                    self.store.remove(&path).await?;
+                }
+            }
+        }
+        Ok(())
     }
 
     /// Whether the store answers at all.
@@ -95,6 +115,11 @@ impl Archive {
         let bytes = self.get(Summary::path(self.ledger, self.hub, epoch)).await?;
         let summary = Summary::from_bytes(&bytes)?;
         if summary.root.epoch == epoch { Ok(summary) } else { Err(BadArchive::Damaged.into()) }
+    }
+
+    /// Also unchecked.
+    pub async fn index(&self, epoch: Epoch) -> Result<Index, Error> {
+        Ok(Index::from_bytes(&self.get(Index::path(self.ledger, self.hub, epoch)).await?)?)
     }
 
     /// Enough for every claim, withdrawal, refund and audit of `root`. Reads one object.
@@ -110,43 +135,32 @@ impl Archive {
         trees: &Trees,
         provider: ProviderId,
     ) -> Result<ProviderPairs, Error> {
-        let wanted = Wanted::provider(epoch, &trees.providers, provider);
-        self.gather(&[wanted]).await?[0].under(&trees.providers, provider)
+        let wanted = trees.providers.get(provider.0).map(|_| (epoch, provider));
+        self.runs(wanted).await?.under(epoch, &trees.providers, provider)
     }
 
-    /// What an account had paid each provider in the root of `epoch`. The totals add up to its
-    /// `spent`, but only [`Self::pairs`] proves that one of them is under the root.
-    pub async fn listing(
-        &self,
-        epoch: Epoch,
-        trees: &Trees,
-        account: AccountIndex,
-    ) -> Result<Vec<(ProviderId, Amount)>, Error> {
-        let found = self.gather(&[Wanted::account(epoch, &trees.accounts, account)]).await?;
-        Ok(found[0].iter().map(|(provider, total)| (ProviderId(provider), total)).collect())
+    /// What an account had paid each provider in `root`. Each total is proven to be under it, and
+    /// they add up to what the account has spent there.
+    pub async fn listing(&self, root: &Root, account: AccountIndex) -> Result<Listing, Error> {
+        let (epoch, trees) = (root.epoch, self.trees(root).await?);
+        let spent = trees.accounts.get(account.0).copied().unwrap_or_default().spent;
+        let listing = self.listings(&[Spender { epoch, account, spent }]).await?.remove(0);
+        let runs =
+            self.runs(Vec::from_iter(listing.keys().map(|provider| (epoch, *provider)))).await?;
+        for (&provider, &total) in &listing {
+            let pairs = runs.under(epoch, &trees.providers, provider)?.pairs;
+            if pairs.get(account.0) != Some(&PairLeaf { total }) {
+                return Err(BadArchive::WrongLeaves.into());
+            }
+        }
+        Ok(listing)
     }
 
-    async fn part(&self, name: &PartName) -> Result<Vec<PairRow>, Error> {
-        Ok(name.unpack(&self.get(name.path(self.ledger, self.hub)).await?)?)
+    async fn part(&self, epoch: Epoch, name: &PartName) -> Result<Vec<Run>, Error> {
+        Ok(name.unpack(&self.get(name.path(self.ledger, self.hub, epoch)).await?)?)
     }
 
     async fn get(&self, path: String) -> Result<Bytes, Error> {
         self.store.get(&path).await?.ok_or(Error::Missing(path))
-    }
-}
-
-impl Totals {
-    /// Checks a provider's totals against its leaf.
-    pub fn under(
-        &self,
-        providers: &Tree<ProviderLeaf>,
-        provider: ProviderId,
-    ) -> Result<ProviderPairs, Error> {
-        let leaves = Vec::from_iter(self.iter().map(|(index, total)| (index, PairLeaf { total })));
-        let pairs = match providers.get(provider.0) {
-            Some(leaf) => rebuild(&leaves, leaf.pairs)?,
-            None => Tree::new(),
-        };
-        Ok(ProviderPairs { proof: providers.prove(provider.0), pairs })
     }
 }

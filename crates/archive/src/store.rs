@@ -22,6 +22,10 @@ pub trait Store: Send + Sync {
     async fn get(&self, path: &str) -> io::Result<Option<Bytes>>;
     /// Replaces the object in one step. Once this returns, it is durable.
     async fn put(&self, path: &str, bytes: Bytes) -> io::Result<()>;
+    /// The paths of the objects in a folder.
+    async fn list(&self, folder: &str) -> io::Result<Vec<String>>;
+    /// Succeeds if there is no such object, too.
+    async fn remove(&self, path: &str) -> io::Result<()>;
 }
 
 /// Opens a folder, or `s3://bucket/prefix`, without touching it yet. S3's endpoint, region and
@@ -73,6 +77,18 @@ impl Store for Objects {
     async fn put(&self, path: &str, bytes: Bytes) -> io::Result<()> {
         Ok(self.0.put(&path.into(), bytes.into()).await.map(drop)?)
     }
+
+    async fn list(&self, folder: &str) -> io::Result<Vec<String>> {
+        let found = self.0.list_with_delimiter(Some(&folder.into())).await?;
+        Ok(found.objects.into_iter().map(|object| object.location.into()).collect())
+    }
+
+    async fn remove(&self, path: &str) -> io::Result<()> {
+        match self.0.delete(&path.into()).await {
+            Err(object_store::Error::NotFound { .. }) => Ok(()),
+            removed => Ok(removed?),
+        }
+    }
 }
 
 /// Reads `source` through a copy of its own, so that a hub cannot take back what it has shown.
@@ -95,6 +111,14 @@ impl Store for Copying {
     async fn put(&self, path: &str, bytes: Bytes) -> io::Result<()> {
         self.copy.put(path, bytes).await
     }
+
+    async fn list(&self, folder: &str) -> io::Result<Vec<String>> {
+        self.copy.list(folder).await
+    }
+
+    async fn remove(&self, path: &str) -> io::Result<()> {
+        self.copy.remove(path).await
+    }
 }
 
 /// A store for tests and the simulation.
@@ -109,6 +133,16 @@ impl Store for Memory {
 
     async fn put(&self, path: &str, bytes: Bytes) -> io::Result<()> {
         self.0.lock().insert(path.into(), bytes);
+        Ok(())
+    }
+
+    async fn list(&self, folder: &str) -> io::Result<Vec<String>> {
+        let inside = |path: &&String| path.rsplit_once('/').is_some_and(|(of, _)| of == folder);
+        Ok(self.0.lock().keys().filter(inside).cloned().collect())
+    }
+
+    async fn remove(&self, path: &str) -> io::Result<()> {
+        self.0.lock().remove(path);
         Ok(())
     }
 }

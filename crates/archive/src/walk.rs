@@ -1,121 +1,132 @@
-//! Finding pairs' totals, by walking back from a root through what each epoch changed.
+//! Finding pairs' totals, by walking back from a root through what each epoch stored.
 //!
-//! A walk may read gigabytes, so one walk serves any number of parties and roots. Totals are
-//! above zero, so a party's are all found as soon as they add up to its leaf.
+//! A walk may read hundreds of megabytes, so one walk serves any number of parties and roots.
 
-use std::collections::{BTreeMap, btree_map::Entry};
+use std::collections::{BTreeMap, BTreeSet, btree_map::Entry};
 
 use futures_util::future::try_join_all;
 use meterline_protocol::{
-    AccountIndex, AccountLeaf, Amount, Epoch, ProviderId, ProviderLeaf,
-    archive::{BadArchive, PairRow, PartName},
+    AccountIndex, Amount, Epoch, ProviderId, ProviderLeaf,
+    archive::{BadArchive, CYCLE, PartName, Run, is_turn, rebuild},
 };
 
-use crate::{Archive, Error, Tree};
+use crate::{Archive, Error, ProviderPairs, Tree};
 
 /// Parts that are read at once, to hide a distant store's delay.
 const READ_AHEAD: usize = 8;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Whose {
-    Provider(ProviderId),
-    Account(AccountIndex),
+/// Some providers' pairs, still packed: a tree takes several times the memory.
+#[derive(Default)]
+pub struct Runs(BTreeMap<(ProviderId, Epoch), Run>);
+
+/// An account in one root, and what its leaf there says that it has spent.
+#[derive(Clone, Copy, Debug)]
+pub struct Spender {
+    pub epoch: Epoch,
+    pub account: AccountIndex,
+    pub spent: Amount,
 }
 
-/// One party's pairs in one root, and what they add up to.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Wanted {
-    epoch: Epoch,
-    whose: Whose,
-    sum: Amount,
-}
+/// What one account had paid each provider.
+pub type Listing = BTreeMap<ProviderId, Amount>;
 
-impl Wanted {
-    pub fn provider(epoch: Epoch, providers: &Tree<ProviderLeaf>, provider: ProviderId) -> Self {
-        let sum = providers.get(provider.0).map_or(Amount::ZERO, ProviderLeaf::earned);
-        Self { epoch, whose: Whose::Provider(provider), sum }
-    }
-
-    pub fn account(epoch: Epoch, accounts: &Tree<AccountLeaf>, account: AccountIndex) -> Self {
-        let sum = accounts.get(account.0).map_or(Amount::ZERO, |leaf| leaf.spent);
-        Self { epoch, whose: Whose::Account(account), sum }
-    }
-
-    fn may_be_in(&self, part: &PartName) -> bool {
-        match self.whose {
-            Whose::Provider(provider) => (part.first..=part.last).contains(&provider),
-            Whose::Account(_) => true,
+impl Runs {
+    /// A provider's pairs in the root of `epoch`, checked against its leaf in `providers`.
+    pub fn under(
+        &self,
+        epoch: Epoch,
+        providers: &Tree<ProviderLeaf>,
+        provider: ProviderId,
+    ) -> Result<ProviderPairs, Error> {
+        let proof = providers.prove(provider.0);
+        let Some(leaf) = providers.get(provider.0) else {
+            return Ok(ProviderPairs { proof, pairs: Tree::new() });
+        };
+        let (first, mut pairs) = (Epoch(epoch.0.saturating_sub(CYCLE - 1)), Vec::new());
+        for (_, run) in self.0.range((provider, first)..=(provider, epoch)).rev() {
+            run.unpack(&mut pairs)?;
         }
-    }
-}
-
-/// One party's pairs, each under the number of the other party.
-#[derive(Clone, Debug, Default)]
-pub struct Totals {
-    totals: BTreeMap<u32, Amount>,
-    sum: u128,
-}
-
-impl Totals {
-    pub fn iter(&self) -> impl Iterator<Item = (u32, Amount)> {
-        self.totals.iter().map(|(other, total)| (*other, *total))
-    }
-
-    /// The walk meets a pair's newest total first.
-    fn add(&mut self, other: u32, total: Amount) {
-        if let Entry::Vacant(place) = self.totals.entry(other) {
-            self.sum += u128::from(place.insert(total).0);
-        }
+        // The sort is stable, so each pair's newest total stays.
+        pairs.sort_by_key(|(account, _)| *account);
+        pairs.dedup_by_key(|(account, _)| *account);
+        Ok(ProviderPairs { proof, pairs: rebuild(&pairs, leaf.pairs)? })
     }
 }
 
 impl Archive {
-    /// The totals for each of `wanted`, in that order. No object is read twice.
-    pub async fn gather(&self, wanted: &[Wanted]) -> Result<Vec<Totals>, Error> {
-        let mut found = vec![Totals::default(); wanted.len()];
-        // Which of them need each epoch next.
-        let mut ahead: BTreeMap<Epoch, Vec<usize>> = BTreeMap::new();
-        for (place, want) in wanted.iter().enumerate().filter(|(_, want)| want.sum.0 > 0) {
+    /// All that it takes to have each provider's pairs in the root of that epoch.
+    pub async fn runs(
+        &self,
+        wanted: impl IntoIterator<Item = (Epoch, ProviderId)>,
+    ) -> Result<Runs, Error> {
+        // Which providers need each epoch next.
+        let (mut ahead, mut runs) = (BTreeMap::<Epoch, BTreeSet<_>>::new(), Runs::default());
+        for (epoch, provider) in wanted {
+            ahead.entry(epoch).or_default().insert(provider);
+        }
+        while let Some((epoch @ Epoch(1..), mut providers)) = ahead.pop_last() {
+            let mut index = self.index(epoch).await?;
+            index.parts.retain(|part| providers.range(part.first..=part.last).next().is_some());
+            let keep = |run: Run| {
+                if providers.contains(&run.provider) {
+                    runs.0.insert((run.provider, epoch), run);
+                }
+                Ok(())
+            };
+            self.read(epoch, &index.parts, keep).await?;
+            providers.retain(|provider| !index.complete && !is_turn(*provider, epoch));
+            if !providers.is_empty() {
+                ahead.entry(Epoch(epoch.0 - 1)).or_default().extend(providers);
+            }
+        }
+        Ok(runs)
+    }
+
+    /// Each spender's listing, in that order. Totals are above zero, so they are all found as soon
+    /// as they add up. Only [`Runs::under`] proves that one of them is under the root.
+    pub async fn listings(&self, wanted: &[Spender]) -> Result<Vec<Listing>, Error> {
+        let mut found = vec![(Listing::new(), 0_u128); wanted.len()];
+        let (mut ahead, mut pairs) = (BTreeMap::<Epoch, Vec<usize>>::new(), Vec::new());
+        for (place, want) in wanted.iter().enumerate().filter(|(_, want)| want.spent.0 > 0) {
             ahead.entry(want.epoch).or_default().push(place);
         }
         while let Some((epoch, mut places)) = ahead.pop_last() {
-            if epoch == Epoch(0) {
+            if epoch == Epoch(0) || places.iter().any(|&at| wanted[at].epoch.0 - epoch.0 == CYCLE) {
                 return Err(BadArchive::WrongLeaves.into());
             }
-            let mut summary = self.summary(epoch).await?;
-            summary.parts.retain(|part| places.iter().any(|&at| wanted[at].may_be_in(part)));
-            for names in summary.parts.chunks(READ_AHEAD) {
-                let reads = Vec::from_iter(names.iter().map(|name| self.part(name)));
-                for rows in try_join_all(reads).await? {
-                    pick(&rows, wanted, &places, &mut found);
+            let pick = |run: Run| {
+                pairs.clear();
+                run.unpack(&mut pairs)?;
+                for &at in &places {
+                    let ((listing, sum), account) = (&mut found[at], wanted[at].account.0);
+                    // The walk meets a pair's newest total first.
+                    if let Ok(row) = pairs.binary_search_by_key(&account, |(account, _)| *account)
+                        && let Entry::Vacant(place) = listing.entry(run.provider)
+                    {
+                        *sum += u128::from(place.insert(pairs[row].1.total).0);
+                    }
                 }
-            }
-            places.retain(|&at| found[at].sum != u128::from(wanted[at].sum.0));
+                Ok(())
+            };
+            self.read(epoch, &self.index(epoch).await?.parts, pick).await?;
+            places.retain(|&at| found[at].1 != u128::from(wanted[at].spent.0));
             if !places.is_empty() {
-                ahead.entry(summary.since).or_default().extend(places);
+                ahead.entry(Epoch(epoch.0 - 1)).or_default().extend(places);
             }
         }
-        Ok(found)
+        Ok(found.into_iter().map(|(listing, _)| listing).collect())
     }
-}
 
-/// Gives each of `places` its rows of one part.
-fn pick(rows: &[PairRow], wanted: &[Wanted], places: &[usize], found: &mut [Totals]) {
-    let mut accounts: BTreeMap<AccountIndex, Vec<usize>> = BTreeMap::new();
-    for &at in places {
-        match wanted[at].whose {
-            Whose::Account(account) => accounts.entry(account).or_default().push(at),
-            Whose::Provider(provider) => {
-                let from = rows.partition_point(|row| row.provider < provider);
-                for row in rows[from..].iter().take_while(|row| row.provider == provider) {
-                    found[at].add(row.account.0, row.total);
-                }
-            }
+    async fn read(
+        &self,
+        epoch: Epoch,
+        parts: &[PartName],
+        mut take: impl FnMut(Run) -> Result<(), BadArchive>,
+    ) -> Result<(), Error> {
+        for names in parts.chunks(READ_AHEAD) {
+            let reads = Vec::from_iter(names.iter().map(|name| self.part(epoch, name)));
+            try_join_all(reads).await?.into_iter().flatten().try_for_each(&mut take)?;
         }
-    }
-    for row in rows {
-        for &at in accounts.get(&row.account).into_iter().flatten() {
-            found[at].add(row.provider.0, row.total);
-        }
+        Ok(())
     }
 }

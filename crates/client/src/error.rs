@@ -24,6 +24,8 @@ pub enum Error {
     WrongSigner(PublicKey),
     #[error("only {left} may still be signed for: top up the deposit, or raise the budget")]
     OverBudget { left: Amount },
+    #[error("the account has paid more than {0} providers, so its listing is cut short: say more")]
+    MoreProviders(u32),
     #[error("hub {0} is posting roots, so it cannot be frozen: claim or withdraw as usual")]
     Alive(HubId),
     #[error("hub {hub} is down: wait for it, or exit once it can be frozen, from block {from}")]

@@ -36,7 +36,7 @@ pub use self::{
     checkpoint::Restore,
     command::{Checked, Command, Limits, Payment, Terms},
     epochs::{Epochs, Seal, Sealed},
-    trees::{PairTrees, PublicTrees},
+    trees::{PairTrees, PublicTrees, Resealed},
 };
 use self::{changes::Tracked, checkpoint::Saving, history::History, table::Table};
 

@@ -5,6 +5,7 @@
 
 use meterline_protocol::{
     AccountIndex, AccountLeaf, HubId, LedgerId, PairLeaf, Proof, ProviderId, ProviderLeaf, Root,
+    archive::Run,
 };
 use meterline_sumtree::Tree;
 
@@ -17,14 +18,17 @@ pub struct PairTrees {
     trees: Vec<Tree<PairLeaf>>,
 }
 
+/// A provider's new leaf, and those of its pairs that changed, packed for the archive.
+pub type Resealed = (ProviderLeaf, Run);
+
 impl PairTrees {
     /// Empty trees for all providers, in `of` shares.
     pub fn shares(of: u32) -> Vec<Self> {
         (0..of).map(|share| Self { share, of, trees: Vec::new() }).collect()
     }
 
-    /// Takes in this share's changes, and returns its providers' new leaves.
-    pub fn seal(&mut self, sealed: &Sealed) -> Vec<(u32, ProviderLeaf)> {
+    /// Takes in this share's changes, and returns what became of each provider that had any.
+    pub fn seal(&mut self, sealed: &Sealed) -> Vec<Resealed> {
         let (share, of) = (self.share, self.of);
         let ours =
             || sealed.pairs.iter().filter(move |((provider, _), _)| provider.0 % of == share);
@@ -43,8 +47,10 @@ impl PairTrees {
         let changed = (0..).zip(&mut self.trees).zip(lists).filter(|(_, list)| !list.is_empty());
         changed
             .map(|((place, tree), list)| {
-                tree.update(&sorted(list));
-                (place * of + share, ProviderLeaf { pairs: tree.root() })
+                let list = sorted(list);
+                tree.update(&list);
+                let run = Run::pack(ProviderId(place * of + share), list.into_iter());
+                (ProviderLeaf { pairs: tree.root() }, run)
             })
             .collect()
     }
@@ -73,11 +79,12 @@ impl PublicTrees {
         ledger: LedgerId,
         hub: HubId,
         sealed: &Sealed,
-        providers: Vec<(u32, ProviderLeaf)>,
+        providers: &[Resealed],
     ) -> Root {
         self.accounts
             .update(&sorted(sealed.accounts.iter().map(|(index, leaf)| (index.0, leaf)).collect()));
-        self.providers.update(&sorted(providers));
+        self.providers
+            .update(&sorted(providers.iter().map(|(leaf, run)| (run.provider.0, *leaf)).collect()));
         let (seal, accounts, providers) =
             (sealed.seal, self.accounts.root(), self.providers.root());
         let root = Root {

@@ -1,23 +1,23 @@
-//! Stores a root's leaves in the archive, on a background thread and at a steady pace (R13).
+//! Stores a root's leaves in the archive, on a background thread and at a steady pace (R13), and
+//! removes what is no longer needed.
 //!
-//! Usually that is the pairs that the epoch changed. Now and then it is every pair, read straight
-//! from the trees, so that a reader's walk back has an end.
+//! The pairs that changed come packed from the sealer. Those of a provider whose turn it is are
+//! read straight from its tree.
 
-use std::{mem::take, sync::Arc, time::Duration};
+use std::{convert::Infallible, mem::take, sync::Arc, time::Duration};
 
 use futures_util::future::try_join_all;
 use meterline_archive::{self as archive, Archive};
-use meterline_escrow::Sealed;
 use meterline_protocol::{
     Epoch, ProviderId, Root,
-    archive::{PairRow, PartName, Summary},
+    archive::{PartName, Run, Summary, is_turn},
 };
 use tokio::time::{Instant, sleep_until};
 
-use crate::Hub;
+use crate::{Hub, steward::when};
 
-/// A part is then 1 MiB, which is all that a reader of one provider's pairs usually needs.
-const ROWS_IN_A_PART: usize = 1 << 16;
+/// A part ends with the run that takes it to this size. Each is one write and one sync.
+const PART: usize = 1 << 20;
 /// Parts that are on their way at once, to hide a distant store's delay.
 const PARTS_AT_ONCE: usize = 4;
 
@@ -35,87 +35,96 @@ pub async fn store(hub: Arc<Hub>, root: Root) -> Result<(), Error> {
     let reached = newest.wait_for(|at| at.as_ref().is_some_and(|at| at.root.epoch >= root.epoch));
     let computed = reached.await.expect("the hub holds the sender").clone();
     let computed = computed.filter(|computed| computed.root == root).ok_or(Error::Outdated)?;
-    let trees = &computed.trees;
+    let summary = Summary::new(root, &computed.trees.accounts, &computed.trees.providers);
+    let changes = hub.roots.changes(root.epoch).ok_or(Error::Outdated)?;
+    let complete = !can_build_on_last(&hub, &root).await?;
 
-    let mut parts = Parts::new(&hub.archive, hub.config.tuning.archive_bytes_per_s);
-    let since = match changes(&hub, &root).await? {
-        Some(sealed) => {
-            let row = |((provider, account), total)| PairRow { provider, account, total };
-            let mut rows: Vec<PairRow> = sealed.pairs.iter().map(row).collect();
-            rows.sort_unstable_by_key(|row| (row.provider, row.account));
-            parts.add(&rows).await?;
-            Epoch(root.epoch.0 - 1)
+    let mut parts = Parts::new(&hub.archive, root.epoch, hub.config.tuning.archive_bytes_per_s);
+    let mut changes = changes.iter().peekable();
+    for &(id, _) in &summary.providers {
+        let provider = ProviderId(id);
+        let changed = changes.next_if(|run| run.provider == provider);
+        if complete || is_turn(provider, root.epoch) {
+            let all = hub.roots.pairs_of(root.epoch, provider).await;
+            parts.add(all.ok_or(Error::Outdated)?).await?;
+        } else if let Some(run) = changed {
+            parts.add(run.clone()).await?;
         }
-        None => {
-            let providers = Vec::from_iter(trees.providers.iter().map(|(id, _)| ProviderId(id)));
-            for provider in providers {
-                let rows = hub.roots.pairs_of(root.epoch, provider).await;
-                parts.add(&rows.ok_or(Error::Outdated)?).await?;
-            }
-            Epoch(0)
-        }
-    };
+    }
     parts.flush().await?;
-    let accounts = trees.accounts.iter().map(|(index, leaf)| (index, *leaf)).collect();
-    let providers = trees.providers.iter().map(|(id, leaf)| (id, *leaf)).collect();
-    let summary = Summary { root, accounts, providers, since, parts: parts.names };
-    Ok(hub.archive.put_summary(&summary).await?)
+    Ok(hub.archive.put_root(&summary, parts.names, complete).await?)
 }
 
-/// What the root's epoch changed, if storing that is enough.
-async fn changes(hub: &Hub, root: &Root) -> Result<Option<Arc<Sealed>>, Error> {
-    let before = Epoch(root.epoch.0 - 1);
-    let enough = !before.0.is_multiple_of(hub.config.tuning.archive_all_every);
-    let Some(sealed) = hub.roots.changes(root.epoch).filter(|_| enough) else { return Ok(None) };
-    match hub.archive.summary(before).await {
-        Ok(summary) if summary.root.id() == root.previous => Ok(Some(sealed)),
+/// Whoever stored the epoch before made sure of the one before that, and so on.
+async fn can_build_on_last(hub: &Hub, root: &Root) -> Result<bool, Error> {
+    let before @ Epoch(1..) = Epoch(root.epoch.0 - 1) else { return Ok(false) };
+    match hub.archive.index(before).await {
+        Ok(index) if index.root == root.previous => Ok(true),
         Err(error @ archive::Error::Store(_)) => Err(error.into()),
         _ => {
             tracing::error!(
                 "the archive lacks epoch {before}, so a demand for its pairs would freeze the \
                  hub: give all replicas the same `archive`"
             );
-            Ok(None)
+            Ok(false)
         }
     }
 }
 
-/// Cuts sorted rows into parts, and stores them.
+/// Claims are cumulative, and demands and exits use no root before the newest final one. So older
+/// ones are kept only for readers whose news is late.
+pub async fn prune(hub: &Hub) -> Infallible {
+    let (old_roots, mut oldest) = (hub.config.tuning.archive_old_roots, Epoch(0));
+    loop {
+        let moved = |claimable: Epoch| Some(Epoch(claimable.0.checked_sub(old_roots)?));
+        oldest = when(hub, |head| moved(head.epochs.claimable).filter(|new| *new > oldest)).await;
+        let archive = hub.archive.clone();
+        if let Err(error) = hub.aside("pruner", async move { archive.prune(oldest).await }).await {
+            tracing::warn!("the archive keeps growing: {error}");
+        }
+    }
+}
+
+/// Gathers runs into parts, and stores them.
 struct Parts<'a> {
     archive: &'a Archive,
+    epoch: Epoch,
     bytes_per_s: u64,
     /// When the next part may leave.
     due: Instant,
-    rows: Vec<PairRow>,
+    /// Each with its size.
+    waiting: Vec<(Vec<Run>, usize)>,
     names: Vec<PartName>,
 }
 
 impl<'a> Parts<'a> {
-    fn new(archive: &'a Archive, bytes_per_s: u64) -> Self {
-        Self { archive, bytes_per_s, due: Instant::now(), rows: Vec::new(), names: Vec::new() }
+    fn new(archive: &'a Archive, epoch: Epoch, bytes_per_s: u64) -> Self {
+        let (waiting, names) = Default::default();
+        Self { archive, epoch, bytes_per_s, due: Instant::now(), waiting, names }
     }
 
-    async fn add(&mut self, mut rows: &[PairRow]) -> Result<(), Error> {
-        const FULL: usize = ROWS_IN_A_PART * PARTS_AT_ONCE;
-        while let Some(more) = rows.split_off(..FULL - self.rows.len()) {
-            self.rows.extend(more);
-            self.flush().await?;
+    async fn add(&mut self, run: Run) -> Result<(), Error> {
+        if self.waiting.last().is_none_or(|(_, size)| *size >= PART) {
+            if self.waiting.len() == PARTS_AT_ONCE {
+                self.flush().await?;
+            }
+            self.waiting.push(Default::default());
         }
-        self.rows.extend(rows);
+        let (runs, size) = self.waiting.last_mut().expect("a part has room");
+        *size += run.size();
+        runs.push(run);
         Ok(())
     }
 
     async fn flush(&mut self) -> Result<(), Error> {
-        let (archive, rows) = (self.archive, take(&mut self.rows));
-        let mut puts = Vec::new();
-        for part in rows.chunks(ROWS_IN_A_PART) {
+        let (archive, epoch, mut puts) = (self.archive, self.epoch, Vec::new());
+        for (runs, size) in take(&mut self.waiting) {
             // Time that a slow store took is not made up for with a burst.
             let leaves = self.due.max(Instant::now());
-            let seconds = size_of_val(part) as f64 / self.bytes_per_s as f64;
-            self.due = leaves + Duration::from_secs_f64(seconds);
+            self.due = leaves + Duration::from_secs_f64(size as f64 / self.bytes_per_s as f64);
             puts.push(async move {
                 sleep_until(leaves).await;
-                archive.put_part(part).await
+                archive.put_part(epoch, &runs).await
             });
         }
         self.names.extend(try_join_all(puts).await?.into_iter().flatten());
@@ -126,31 +135,28 @@ impl<'a> Parts<'a> {
 #[cfg(test)]
 mod tests {
     use meterline_archive::{Memory, Store};
-    use meterline_protocol::{AccountIndex, Amount, HubId, LedgerId};
+    use meterline_protocol::{Amount, HubId, LedgerId, PairLeaf};
 
     use super::*;
 
     #[tokio::test(start_paused = true)]
-    async fn rows_leave_in_order_one_part_at_a_time_and_at_the_set_pace() {
+    async fn runs_leave_in_order_one_part_at_a_time_and_at_the_set_pace() {
         let (store, ledger, hub) = (Arc::new(Memory::default()), LedgerId([1; 8]), HubId(0));
         let (archive, began) = (Archive::new(store.clone(), ledger, hub), Instant::now());
-        let row = |n: u32| PairRow {
-            provider: ProviderId(n / 1000),
-            account: AccountIndex(n % 1000),
-            total: Amount(n.into()),
-        };
-        let rows = Vec::from_iter((0..9 * ROWS_IN_A_PART as u32 + 1).map(row));
-        let mut parts = Parts::new(&archive, 1 << 20);
-        for run in [&rows[..7], &rows[7..7], &rows[7..580_000], &rows[580_000..]] {
-            parts.add(run).await.unwrap();
+        // Two bytes a pair, and four runs to a part.
+        let pairs = || (0..PART as u32 / 8).map(|account| (account, PairLeaf { total: Amount(1) }));
+        let runs = Vec::from_iter((0..37).map(|id| Run::pack(ProviderId(id), pairs())));
+        let mut parts = Parts::new(&archive, Epoch(1), PART as u64);
+        for run in &runs {
+            parts.add(run.clone()).await.unwrap();
         }
         parts.flush().await.unwrap();
         assert_eq!((parts.names.len(), began.elapsed().as_secs()), (10, 9));
         let mut stored = Vec::new();
         for name in parts.names {
-            let bytes = store.get(&name.path(ledger, hub)).await.unwrap().unwrap();
+            let bytes = store.get(&name.path(ledger, hub, Epoch(1))).await.unwrap().unwrap();
             stored.extend(name.unpack(&bytes).unwrap());
         }
-        assert!(stored == rows);
+        assert!(stored == runs);
     }
 }

@@ -62,8 +62,8 @@ pub struct Tuning {
     pub anonymous_connections: usize,
     /// How fast pairs are archived. A burst could hold up the log, on a disk or a link.
     pub archive_bytes_per_s: u64,
-    /// Every pair is archived once in so many epochs, which bounds how far back a reader walks.
-    pub archive_all_every: u32,
+    /// How many roots before the newest final one stay in the archive. Nobody's money needs them.
+    pub archive_old_roots: u32,
 }
 
 impl Default for Tuning {
@@ -77,7 +77,7 @@ impl Default for Tuning {
             connections_per_party: 256,
             anonymous_connections: 1024,
             archive_bytes_per_s: 64 << 20,
-            archive_all_every: 64,
+            archive_old_roots: 32,
         }
     }
 }
@@ -124,7 +124,6 @@ impl Config {
             ),
             (!self.archive.is_empty(), "`archive` must be a folder, or s3://bucket/prefix"),
             (tuning.archive_bytes_per_s > 0, "`tuning.archive_bytes_per_s` must be above 0"),
-            (tuning.archive_all_every > 0, "`tuning.archive_all_every` must be above 0"),
             (threads(tuning.intake_threads), "`tuning.intake_threads` must be from 1 to 256"),
             (tuning.checker_threads <= Some(256), "`tuning.checker_threads` must be 256 at most"),
             (threads(tuning.sealer_threads), "`tuning.sealer_threads` must be from 1 to 256"),

@@ -6,7 +6,7 @@
 //!                sign receipts)                     '--seal--> sealer --> trees, proofs
 //!                                                                 |
 //!  ledger <---> steward: follows blocks, calls seals, posts roots <'
-//!               |- archivist: stores a root's leaves first
+//!               |- archivist: stores a root's leaves first, and prunes old ones
 //!               '- answers: meets demands, from the archive
 //! ```
 

@@ -2,16 +2,11 @@
 //!
 //! Every replica does this, so a new leader has nothing to rebuild and any replica serves proofs.
 
-use std::{
-    collections::VecDeque,
-    sync::{Arc, atomic::Ordering::Relaxed},
-};
+use std::{collections::VecDeque, sync::Arc};
 
-use meterline_escrow::{PairTrees, PublicTrees, Sealed};
+use meterline_escrow::{PairTrees, PublicTrees, Resealed, Sealed};
 use meterline_host::Priority;
-use meterline_protocol::{
-    AccountIndex, Epoch, PairLeaf, PairProof, ProviderId, ProviderLeaf, Root, archive::PairRow,
-};
+use meterline_protocol::{AccountIndex, Epoch, PairProof, ProviderId, Root, archive::Run};
 use parking_lot::Mutex;
 use tokio::sync::{RwLock, mpsc, oneshot, watch};
 
@@ -46,8 +41,8 @@ pub struct Roots {
     recent: Mutex<VecDeque<Arc<Computed>>>,
     /// Too large to keep for any root but the newest, which changes only under the write lock.
     pairs: RwLock<Vec<PairTrees>>,
-    /// What the newest seal changed, for the archive. Not kept if that is most pairs.
-    changes: Mutex<Option<Arc<Sealed>>>,
+    /// What the newest seal changed, for the archive, in the order of providers.
+    changes: Mutex<(Epoch, Arc<[Run]>)>,
 }
 
 impl Roots {
@@ -73,20 +68,17 @@ impl Roots {
         Some((newest.root, PairProof { provider: newest.trees.providers.prove(provider.0), pair }))
     }
 
-    pub fn changes(&self, epoch: Epoch) -> Option<Arc<Sealed>> {
-        self.changes.lock().clone().filter(|sealed| sealed.seal.epoch == epoch)
+    pub fn changes(&self, epoch: Epoch) -> Option<Arc<[Run]>> {
+        let (newest, runs) = self.changes.lock().clone();
+        (newest == epoch).then_some(runs)
     }
 
-    /// A provider's pairs, if the root of `epoch` is still the newest.
-    pub async fn pairs_of(&self, epoch: Epoch, provider: ProviderId) -> Option<Vec<PairRow>> {
+    /// All of a provider's pairs, if the root of `epoch` is still the newest.
+    pub async fn pairs_of(&self, epoch: Epoch, provider: ProviderId) -> Option<Run> {
         let pairs = self.pairs.read().await;
         self.newest.borrow().as_ref().filter(|newest| newest.root.epoch == epoch)?;
-        let row = |(account, leaf): (u32, &PairLeaf)| PairRow {
-            provider,
-            account: AccountIndex(account),
-            total: leaf.total,
-        };
-        Some(PairTrees::of(&pairs, provider)?.iter().map(row).collect())
+        let pairs = PairTrees::of(&pairs, provider)?.iter();
+        Some(Run::pack(provider, pairs.map(|(account, leaf)| (account, *leaf))))
     }
 
     fn keep(&self, computed: Computed, claimable: Epoch) {
@@ -115,23 +107,20 @@ pub async fn run(hub: Arc<Hub>, mut seals: mpsc::Receiver<Work>) {
                 continue;
             }
         };
-        let providers = seal_pairs(&hub, &mut pairs, &sealed).await;
-        let root = trees.seal(hub.config.network.ledger, hub.config.hub, &sealed, providers);
+        let mut providers = seal_pairs(&hub, &mut pairs, &sealed).await;
+        let root = trees.seal(hub.config.network.ledger, hub.config.hub, &sealed, &providers);
         tracing::debug!(epoch = %root.epoch, id = %root.id(), "computed a root");
         let computed = Computed { root, trees: trees.clone(), at_ms: hub.host.system.unix_ms() };
-        let few = (sealed.pairs.iter().count() as u64) < hub.view.pairs.load(Relaxed) / 2;
-        let _older = std::mem::replace(&mut *hub.roots.changes.lock(), few.then_some(sealed));
+        providers.sort_unstable_by_key(|(_, run)| run.provider);
+        let changes = (root.epoch, providers.into_iter().map(|(_, run)| run).collect());
+        let _older = std::mem::replace(&mut *hub.roots.changes.lock(), changes);
         let claimable = hub.view.head.borrow().epochs.claimable;
         hub.roots.keep(computed, claimable);
     }
 }
 
 /// Lends each share to a thread of its own, if the seal is large.
-async fn seal_pairs(
-    hub: &Hub,
-    shares: &mut Vec<PairTrees>,
-    sealed: &Arc<Sealed>,
-) -> Vec<(u32, ProviderLeaf)> {
+async fn seal_pairs(hub: &Hub, shares: &mut Vec<PairTrees>, sealed: &Arc<Sealed>) -> Vec<Resealed> {
     if sealed.pairs.count() < LARGE_SEAL {
         return shares.iter_mut().flat_map(|share| share.seal(sealed)).collect();
     }

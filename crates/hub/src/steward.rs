@@ -75,6 +75,7 @@ async fn lead(hub: &Arc<Hub>, ledger: &dyn Ledger) -> Error {
             _ = status.wait_for(|status| !status.leading) => {}
             never = post(hub, ledger) => match never {},
             never = answers::run(hub, ledger) => match never {},
+            never = archivist::prune(hub) => match never {},
             never = keep_in_touch(hub, ledger) => match never {},
             never = seal(hub) => match never {},
             error = follow(hub, ledger) => return error,
@@ -197,7 +198,7 @@ async fn post(hub: &Arc<Hub>, ledger: &dyn Ledger) -> Infallible {
 }
 
 /// Waits until the state has what `find` looks for.
-async fn when<T>(hub: &Hub, find: impl Fn(&Head) -> Option<T>) -> T {
+pub async fn when<T>(hub: &Hub, find: impl Fn(&Head) -> Option<T>) -> T {
     let mut head = hub.view.head.subscribe();
     loop {
         if let Some(found) = find(&head.borrow_and_update()) {

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use meterline_client::archive::{Tree, Trees};
 use meterline_protocol::{
-    AccountIndex, AccountLeaf, Amount, PairLeaf, ProviderId, ProviderLeaf, archive::PairRow,
+    AccountIndex, AccountLeaf, Amount, PairLeaf, ProviderId, ProviderLeaf, archive::Run,
 };
 
 #[derive(Clone, Debug, Default)]
@@ -41,15 +41,7 @@ impl Books {
         trees
     }
 
-    pub(crate) fn rows(&self) -> Vec<PairRow> {
-        let mut rows = Vec::new();
-        for (&provider, pairs) in &self.pairs {
-            rows.extend(pairs.iter().map(|(&index, &PairLeaf { total })| PairRow {
-                provider,
-                account: AccountIndex(index),
-                total,
-            }));
-        }
-        rows
+    pub(crate) fn runs(&self) -> Vec<Run> {
+        self.pairs.iter().map(|(id, pairs)| Run::pack(*id, pairs.clone().into_iter())).collect()
     }
 }

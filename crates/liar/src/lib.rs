@@ -87,11 +87,9 @@ impl Liar {
         };
         if self.archives {
             let archive = self.client.archive(self.id)?;
-            let parts = Vec::from_iter(archive.put_part(&self.books.rows()).await?);
-            let accounts = trees.accounts.iter().map(|(index, leaf)| (index, *leaf)).collect();
-            let providers = trees.providers.iter().map(|(id, leaf)| (id, *leaf)).collect();
-            let summary = Summary { root, accounts, providers, since: Epoch(0), parts };
-            archive.put_summary(&summary).await?;
+            let parts = Vec::from_iter(archive.put_part(root.epoch, &self.books.runs()).await?);
+            let summary = Summary::new(root, &trees.accounts, &trees.providers);
+            archive.put_root(&summary, parts, true).await?;
         }
         self.client.ledger().execute(&self.key, Action::PostRoot(root)).await?;
         self.posted.insert(root.epoch, (root, self.books.clone()));

@@ -192,15 +192,10 @@ fn disputes() -> Value {
     use {archive::*, ledger::*};
     let (it, hub, provider) = (disputed(), ACCOUNT.hub, PROVIDER);
     let Disputed { root, signer, hub_key, .. } = it;
-    let row = PairRow { provider, account: ACCOUNT.index, total: Amount(200) };
-    let (name, part) = PartName::pack(&[row]).unwrap();
-    let summary = Summary {
-        root,
-        accounts: it.accounts.iter().map(|(index, leaf)| (index, *leaf)).collect(),
-        providers: it.providers.iter().map(|(id, leaf)| (id, *leaf)).collect(),
-        since: Epoch(0),
-        parts: vec![name],
-    };
+    let leaf = (ACCOUNT.index.0, PairLeaf { total: Amount(200) });
+    let (name, part) = PartName::pack(&[Run::pack(provider, [leaf].into_iter())]).unwrap();
+    let index = Index { root: root.id(), complete: true, parts: vec![name] };
+    let summary = Summary::new(root, &it.accounts, &it.providers);
     let (pair, account) = (it.pairs.prove(5), it.accounts.prove(5));
     let (receipt, voucher) = (it.receipt.clone(), it.voucher.signature);
     let rows = vec![PresentedRow { receipt, signer, voucher, pair, account: account.clone() }];
@@ -215,7 +210,7 @@ fn disputes() -> Value {
         "signer": signer,
         "hub": hub_key,
         "accounts": summary.accounts,
-        "pairs of provider 7": [(5, PairLeaf { total: row.total })],
+        "pairs of provider 7": [leaf],
         "root": both(&root),
         "voucher": both(&it.voucher),
         "receipt": both(&it.receipt),
@@ -231,7 +226,8 @@ fn disputes() -> Value {
         },
         "archive": {
             Summary::path(LEDGER, hub, root.epoch): hex::encode(summary.to_bytes()),
-            name.path(LEDGER, hub): hex::encode(part),
+            Index::path(LEDGER, hub, root.epoch): hex::encode(index.to_bytes()),
+            name.path(LEDGER, hub, root.epoch): hex::encode(part),
         },
     })
 }

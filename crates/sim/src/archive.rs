@@ -39,4 +39,14 @@ impl Store for Distant {
         self.objects.put(path, bytes).await?;
         self.travel(20).await
     }
+
+    async fn list(&self, folder: &str) -> io::Result<Vec<String>> {
+        self.travel(20).await?;
+        self.objects.list(folder).await
+    }
+
+    async fn remove(&self, path: &str) -> io::Result<()> {
+        self.travel(20).await?;
+        self.objects.remove(path).await
+    }
 }

@@ -189,7 +189,7 @@ impl Seat {
         let mut store: Arc<dyn Store> = scenario.archive.clone();
         if scenario.settings.dies_at.is_some() {
             let mut dice = Dice::new(host.system.random());
-            config.tuning.archive_all_every = dice.pick(&[1, 3, 64]);
+            config.tuning.archive_old_roots = dice.pick(&[0, 3, 32]);
             config.tuning.lent_batch = Some(dice.pick(&[1, 2, 96]));
             store = Arc::new(Distant { objects: scenario.archive.clone(), dice: dice.into() });
         }

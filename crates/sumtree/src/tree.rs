@@ -40,6 +40,16 @@ impl<L: Leaf> Tree<L> {
         Tree { top: Subtree::empty(), len: 0 }
     }
 
+    /// The tree of leaves from someone who is not trusted. `None` where [`Self::update`] would panic.
+    pub fn of(leaves: &[(u32, L)]) -> Option<Self> {
+        leaves.iter().try_fold(0_u64, |sum, (_, leaf)| sum.checked_add(leaf.sum()?))?;
+        leaves.is_sorted_by(|a, b| a.0 < b.0).then(|| {
+            let mut tree = Self::new();
+            tree.update(leaves);
+            tree
+        })
+    }
+
     pub fn root(&self) -> Node {
         self.top.node
     }
@@ -56,7 +66,7 @@ impl<L: Leaf> Tree<L> {
     ///
     /// # Panics
     /// Unless the keys strictly ascend, the leaves are well formed and the tree's sum fits in a
-    /// `u64`. [`Node::root_of`] takes leaves that may not.
+    /// `u64`. [`Self::of`] takes leaves that may not.
     pub fn update(&mut self, changes: &[(u32, L)]) {
         assert!(changes.is_sorted_by(|a, b| a.0 < b.0), "changes strictly ascend by key");
         self.len += self.top.update(changes);

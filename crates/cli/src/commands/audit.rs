@@ -5,7 +5,10 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use futures_util::{StreamExt, stream::FuturesUnordered};
 use meterline_client::{Auditor, Client, Error, Sighting, archive};
-use meterline_protocol::{HubId, SecretKey, ledger::BLOCK_INTERVAL};
+use meterline_protocol::{
+    HubId, SecretKey,
+    ledger::{AccountInfo, BLOCK_INTERVAL},
+};
 use serde_json::{Value, json};
 use tokio::time::{interval, sleep};
 
@@ -20,6 +23,12 @@ pub struct Args {
     /// Audit only this hub, and stop once it is frozen. By default: every hub, until interrupted
     #[arg(long)]
     hub: Option<HubId>,
+    /// Check instead what the key's own account is charged, which nobody else can
+    #[arg(long, conflicts_with = "hub")]
+    spending: bool,
+    /// The most providers that it has ever paid. A demand costs a page for every ten [default: all]
+    #[arg(long, requires = "spending")]
+    providers: Option<u32>,
     /// Keep a copy of the leaves here, in case a hub empties its archive: a folder, or s3://...
     #[arg(long, value_name = "ARCHIVE")]
     keep: Option<String>,
@@ -47,9 +56,15 @@ impl Args {
     }
 
     async fn audit(&self, client: &Client, key: &SecretKey) -> Result<()> {
+        if self.spending {
+            let account = client.ledger().account_of(key.public()).await?;
+            let account = account.ok_or(Error::NoAccount(key.public()))?;
+            self.follow(client, key, account.id.hub, Some(&account)).await;
+            return Ok(());
+        }
         if let Some(hub) = self.hub {
             client.hub(hub).await?;
-            self.follow(client, key, hub).await;
+            self.follow(client, key, hub, None).await;
             return Ok(());
         }
         let (mut audits, mut look) = (FuturesUnordered::new(), interval(BLOCK_INTERVAL));
@@ -62,7 +77,7 @@ impl Args {
             tokio::select! {
                 Some(()) = audits.next() => {}
                 hubs = hubs => for hub in hubs.iter().skip(known) {
-                    audits.push(self.follow(client, key, hub.id));
+                    audits.push(self.follow(client, key, hub.id, None));
                     known += 1;
                 },
             }
@@ -70,10 +85,20 @@ impl Args {
     }
 
     /// Outwaits any trouble with the ledger.
-    async fn follow(&self, client: &Client, key: &SecretKey, hub: HubId) {
-        let auditor = Auditor::new(client, key.clone(), hub);
+    async fn follow(
+        &self,
+        client: &Client,
+        key: &SecretKey,
+        hub: HubId,
+        own: Option<&AccountInfo>,
+    ) {
+        let (auditor, tell) = (Auditor::new(client, key.clone(), hub), |it| self.tell(hub, it));
         loop {
-            match auditor.run(|sighting| self.tell(hub, sighting)).await {
+            let frozen = match own {
+                Some(account) => auditor.watch_spending(account, self.providers, tell).await,
+                None => auditor.run(tell).await,
+            };
+            match frozen {
                 Ok(freeze) => {
                     let (height, cause, closes) = (freeze.height, freeze.cause, freeze.closes);
                     let text = format!(
@@ -90,15 +115,25 @@ impl Args {
         match sighting {
             Sighting::Sound { epoch, accounts, providers, demanded } => {
                 let counts = [accounts, providers].map(|count| grouped(count as u64));
-                let source = if demanded { "demanded on the ledger" } else { "from the archive" };
                 let text = format!(
-                    "root {epoch} is sound: {} accounts and {} providers, {source}",
-                    counts[0], counts[1]
+                    "root {epoch} is sound: {} accounts and {} providers, {}",
+                    counts[0],
+                    counts[1],
+                    source(demanded)
                 );
                 self.say(
                     hub,
                     text,
                     json!({ "finding": "sound", "epoch": epoch, "demanded": demanded }),
+                );
+            }
+            Sighting::Signed { epoch, demanded } => {
+                let text =
+                    format!("root {epoch} charges only what was signed, {}", source(demanded));
+                self.say(
+                    hub,
+                    text,
+                    json!({ "finding": "signed", "epoch": epoch, "demanded": demanded }),
                 );
             }
             Sighting::Unchecked { epoch, why } => {
@@ -113,6 +148,10 @@ impl Args {
         json["hub"] = json!(hub);
         if self.json { println!("{json}") } else { println!("hub {hub}: {text}") }
     }
+}
+
+fn source(demanded: bool) -> &'static str {
+    if demanded { "demanded on the ledger" } else { "from the archive" }
 }
 
 async fn trouble(hub: HubId, error: Error) {

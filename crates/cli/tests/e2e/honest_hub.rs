@@ -1,9 +1,11 @@
 //! Nobody can freeze an honest hub that is up (R15), and it posts no root unarchived (R13).
 
-use std::{fs, path::PathBuf};
+use std::{fs, path::PathBuf, sync::Arc};
 
 use futures_util::future::join_all;
-use meterline_client::{Identity, Inquirer, Outcome, Provider};
+use meterline_client::{
+    Auditor, Error, Identity, Inquirer, Outcome, Provider, Sighting, archive::Memory,
+};
 use meterline_cluster::{Fleet, Launch, Plan};
 use meterline_host::keyfile;
 use meterline_protocol::{
@@ -12,7 +14,7 @@ use meterline_protocol::{
     ledger::{Action, Demand, Evidence, Failure, GenesisAccount, MAX_BLOCK, Subject, Terms},
 };
 use tempfile::TempDir;
-use tokio::time::timeout;
+use tokio::{sync::Notify, time::timeout};
 
 use crate::rig::{EVER, HUB, PROGRAM, Rig, account, buy};
 
@@ -161,6 +163,34 @@ async fn demands_slander_a_flood_and_a_failover_do_not_freeze_it() {
     let found = Inquirer::new(fleet.route(ID), Identity::ANYONE).ask(query, EVER).await;
     let Ok(Finding::AccountProof(proof)) = found else { panic!("{found:?}") };
     assert!(proof.verify(&first.accounts, 0).unwrap().is_some());
+}
+
+#[tokio::test]
+async fn a_payer_that_kept_no_record_checks_its_pairs_in_the_archive_or_else_by_a_demand() {
+    let siege = Siege::start().await;
+    let (client, key) = (siege.fleet.client(), &siege.key);
+    let paid = siege.pay(0..PROVIDERS, 10).await.statement.epoch;
+    let account = client.ledger().account(account(0)).await.unwrap().unwrap();
+    let blind = client.clone().with_archive(Arc::new(Memory::default()));
+    // Each root has only one listing, so each row must wait for a root of its own.
+    type Expected = fn(Epoch) -> Sighting;
+    let rows: [(_, _, Expected); 3] = [
+        (client, None, |epoch| Sighting::Signed { epoch, demanded: false }),
+        (&blind, Some(19), |epoch| Sighting::Unchecked { epoch, why: Error::MoreProviders(19) }),
+        (&blind, Some(PROVIDERS), |epoch| Sighting::Signed { epoch, demanded: true }),
+    ];
+    for (client, providers, expected) in rows {
+        let (auditor, seen) = (Auditor::new(client, key.clone(), ID), Notify::new());
+        let tell = |sighting| {
+            if (paid.0..paid.0 + 100).any(|epoch| sighting == expected(Epoch(epoch))) {
+                seen.notify_one();
+            }
+        };
+        tokio::select! {
+            ended = auditor.watch_spending(&account, providers, tell) => panic!("{ended:?}"),
+            seen = timeout(EVER, seen.notified()) => assert!(seen.is_ok(), "{:?}", expected(paid)),
+        }
+    }
 }
 
 /// With `METERLINE_TEST_ARCHIVE`, which `tests/s3/run` sets, the archive is there.

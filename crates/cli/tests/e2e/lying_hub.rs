@@ -145,6 +145,22 @@ impl Town {
         }
     }
 
+    /// What `meterline audit` says, up to the hub's freeze.
+    async fn audit(&self, key: &SecretKey, more: &[&str]) -> Vec<serde_json::Value> {
+        let file = self.folder.path().join("auditor.key");
+        keyfile::write(&file, key).unwrap();
+        let mut audit = Command::new(PROGRAM);
+        audit.args(["audit", "--json"]).args(more).arg("--key").arg(file);
+        audit.arg("--network").arg(self.fleet.layout().network_file());
+        let output = tokio::task::spawn_blocking(move || audit.output()).await.unwrap().unwrap();
+        assert!(output.status.success(), "{output:?}");
+        String::from_utf8(output.stdout)
+            .unwrap()
+            .lines()
+            .map(|line| line.parse().unwrap())
+            .collect()
+    }
+
     /// The cause of the freeze that comes of it, if any.
     async fn outcome(&self, lie: Lie, shown: Shown, watcher: Watcher) -> Option<Cause> {
         let play = self.play(lie, shown).await;
@@ -258,23 +274,22 @@ async fn each_lie_freezes_its_hub_before_it_is_final_and_the_truth_does_not() {
 async fn the_audit_command_raises_the_dispute_by_itself_and_keeps_the_leaves() {
     let town = Town::start().await;
     let play = town.play(misstate, Shown::InTheArchive).await;
-    let key = town.folder.path().join("auditor.key");
-    keyfile::write(&key, &town.rich).unwrap();
-    let mut audit = Command::new(PROGRAM);
-    audit.args(["audit", "--json", "--hub", &play.liar.id.to_string(), "--key"]).arg(key);
-    let copy = town.folder.path().join("copy");
-    audit.arg("--keep").arg(&copy);
-    audit.arg("--network").arg(town.fleet.layout().network_file());
-    let output = tokio::task::spawn_blocking(move || audit.output()).await.unwrap().unwrap();
-    assert!(output.status.success(), "{output:?}");
-    let lines = String::from_utf8(output.stdout).unwrap();
-    let lines: Vec<serde_json::Value> = lines.lines().map(|line| line.parse().unwrap()).collect();
+    let (hub, copy) = (play.liar.id.to_string(), town.folder.path().join("copy"));
+    let lines = town.audit(&town.rich, &["--hub", &hub, "--keep", copy.to_str().unwrap()]).await;
     let [sound, frozen] = &lines[..] else { panic!("{lines:?}") };
     assert_eq!((&sound["finding"], &sound["epoch"]), (&"sound".into(), &1.into()));
     assert_eq!(frozen["freeze"]["cause"], "misstated");
 
     let kept = town.client().clone().with_archive(archive::open(copy.to_str().unwrap()).unwrap());
     kept.archive(play.liar.id).unwrap().trees(&play.second).await.unwrap();
+}
+
+#[tokio::test]
+async fn the_audit_command_has_a_hub_frozen_that_overcharges_the_keys_account() {
+    let town = Town::start().await;
+    let play = town.play(|it| set(it, &[(ALICE, TOKENS, 101)]), Shown::InTheArchive).await;
+    let lines = town.audit(&play.alice, &["--spending"]).await;
+    assert_eq!(lines.last().unwrap()["freeze"]["cause"], "unanswered", "{lines:?}");
 }
 
 #[test]

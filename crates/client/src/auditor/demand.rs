@@ -3,7 +3,7 @@
 use meterline_archive::{self as archive, Archive};
 use meterline_protocol::{
     Epoch, Height,
-    ledger::{Action, Answer, BLOCK_INTERVAL, Demand, Failure, Subject},
+    ledger::{Action, Answer, BLOCK_INTERVAL, Demand, DemandInfo, Failure, Subject},
 };
 use tokio::time::timeout;
 
@@ -29,16 +29,21 @@ impl Auditor {
         Ok(found.inspect_err(|error| tracing::warn!(hub = %self.hub, "{error}")).ok())
     }
 
-    /// Waits for the whole answer, which the ledger has checked, and returns its first page.
-    /// Fails with [`Error::Frozen`] if the hub does not give it.
-    pub(super) async fn demand(
+    /// One page, which the ledger has checked.
+    pub(super) async fn demand(&self, epoch: Epoch, subject: Subject) -> Result<Answer, Error> {
+        let demand = Demand { hub: self.hub, epoch, subject };
+        self.await_answer(demand, 1).await?;
+        Ok(self.client.ledger().answer(demand, 0).await?.ok_or(ledger::Error::Nonsense)?)
+    }
+
+    /// Makes the demand, and waits for all of its answer. Fails with [`Error::Frozen`] if the hub
+    /// does not give it.
+    pub(super) async fn await_answer(
         &self,
-        epoch: Epoch,
-        subject: Subject,
+        demand: Demand,
         pages: u32,
-    ) -> Result<Answer, Error> {
-        let (ledger, demand) = (self.client.ledger(), Demand { hub: self.hub, epoch, subject });
-        let (mut height, mut failure) = (Height(0), None);
+    ) -> Result<DemandInfo, Error> {
+        let (ledger, mut height, mut failure) = (self.client.ledger(), Height(0), None);
         if ledger.demand(demand).await?.is_none() {
             // It may fail because another has just made it, whose answer is as good.
             failure =
@@ -47,8 +52,8 @@ impl Auditor {
         loop {
             height = Height(ledger.reach(height).await?.0 + 1);
             let info = ledger.demand(demand).await?;
-            if info.is_some_and(|info| info.closed.is_some()) {
-                return Ok(ledger.answer(demand, 0).await?.ok_or(ledger::Error::Nonsense)?);
+            if let Some(info) = info.filter(|info| info.closed.is_some()) {
+                return Ok(info);
             }
             if ledger.freeze(self.hub).await?.is_some() {
                 return Err(Error::Frozen(self.hub));

@@ -111,12 +111,12 @@ impl Auditor {
         }
         let accounts = (0..self.client.hub(self.hub).await?.accounts).step_by(PAGE as usize);
         let accounts = accounts.map(async |from| {
-            let answer = self.demand(epoch, Subject::Accounts { from: AccountIndex(from) }, 1);
+            let answer = self.demand(epoch, Subject::Accounts { from: AccountIndex(from) });
             answer.await.map(|it| if let Answer::Accounts(page) = it { Some(page) } else { None })
         });
         let providers = (0..self.client.ledger().status().await?.providers).step_by(PAGE as usize);
         let providers = providers.map(async |from| {
-            let answer = self.demand(epoch, Subject::Providers { from: ProviderId(from) }, 1);
+            let answer = self.demand(epoch, Subject::Providers { from: ProviderId(from) });
             answer.await.map(|it| if let Answer::Providers(page) = it { Some(page) } else { None })
         });
         let (accounts, providers) =

@@ -1,13 +1,14 @@
 //! Holds a hub to its roots, and has it frozen if it lies or falls silent (R15, R16).
 //!
 //! Anyone can [`Auditor::run`] the audit of what is public. What only a party can know, that party
-//! checks with [`Auditor::check_receipts`] or [`Auditor::check_spending`]. Leaves come from the
+//! checks with [`Auditor::check_receipts`] or [`Auditor::watch_spending`]. Leaves come from the
 //! archive, which is free. If they are not there, they are demanded on the ledger, at the
 //! auditor's expense. Nothing is saved: an auditor that restarts looks at the pending roots again.
 
 mod demand;
 mod leaves;
-mod party;
+mod receipts;
+mod spending;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -36,6 +37,8 @@ pub struct Auditor {
 pub enum Sighting {
     /// Every account and provider leaf is as it should be.
     Sound { epoch: Epoch, accounts: usize, providers: usize, demanded: bool },
+    /// All that one account has spent is in pairs that it signed for.
+    Signed { epoch: Epoch, demanded: bool },
     /// The leaves were not to be had, so this auditor does not vouch for the root.
     Unchecked { epoch: Epoch, why: Error },
 }
@@ -55,15 +58,15 @@ impl Auditor {
             .try_for_each_concurrent(None, |epoch| self.judge(epoch, &trail, &tell));
         tokio::select! {
             biased;
-            frozen = self.follow(&trail, &posted) => frozen,
+            frozen = self.follow(|epoch| _ = trail.lock().pending.insert(epoch), &posted) => frozen,
             Err(error) = audits => Err(error),
         }
     }
 
-    /// After each block, hands on the new roots and checks that the hub is alive.
+    /// After each block, notes and hands on the new roots, and checks that the hub is alive.
     async fn follow(
         &self,
-        trail: &Mutex<Trail>,
+        note: impl Fn(Epoch),
         posted: &mpsc::Sender<Epoch>,
     ) -> Result<Freeze, Error> {
         let ledger = self.client.ledger();
@@ -78,7 +81,7 @@ impl Auditor {
             }
             let info = self.client.hub(self.hub).await?;
             while info.newest.is_some_and(|newest| next <= newest.root.epoch) {
-                trail.lock().pending.insert(next);
+                note(next);
                 posted.send(next).await.expect("the audits outlast this");
                 next = next.next();
             }
@@ -109,10 +112,13 @@ impl Auditor {
         }
     }
 
+    async fn root(&self, epoch: Epoch) -> Result<Root, Error> {
+        Ok(self.client.ledger().root(self.hub, epoch).await?.ok_or(ledger::Error::Nonsense)?.root)
+    }
+
     /// A root's leaves, and the first account whose leaf is not what the ledger told the hub.
     async fn audit(&self, epoch: Epoch) -> Result<(Public, Option<Evidence>), Error> {
-        let ledger = self.client.ledger();
-        let root: Root = ledger.root(self.hub, epoch).await?.ok_or(ledger::Error::Nonsense)?.root;
+        let (ledger, root) = (self.client.ledger(), self.root(epoch).await?);
         let (public, mut told) = (self.leaves(&root).await?, Vec::new());
         while let more = ledger.told(self.hub, root.seen, AccountIndex(told.len() as u32)).await?
             && !more.is_empty()

@@ -71,8 +71,9 @@ impl Hub {
     }
 
     fn root_of(&mut self, sealed: &Sealed) -> Root {
-        let providers = self.pairs.iter_mut().flat_map(|share| share.seal(sealed)).collect();
-        self.public.seal(LedgerId::default(), HubId(0), sealed, providers)
+        let providers: Vec<_> =
+            self.pairs.iter_mut().flat_map(|share| share.seal(sealed)).collect();
+        self.public.seal(LedgerId::default(), HubId(0), sealed, &providers)
     }
 
     fn post(&mut self, root: Root) {

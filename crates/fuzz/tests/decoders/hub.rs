@@ -1,11 +1,14 @@
 //! What a hub reads, and what its clients do.
 
+use std::collections::BTreeMap;
+
 use meterline_escrow::{Checked, Command, Escrow, Limits, Payment, Restore, Terms};
 use meterline_fuzz::{Dice, bounded, cases, decoder};
 use meterline_protocol::{
-    AccountIndex, Amount, Epoch, Group, Hash, Height, PairProof, ProviderId, PublicKey, Receipt,
-    Root,
-    archive::{PairRow, Summary},
+    AccountIndex, Amount, Epoch, Group, Hash, Height, Node, PairLeaf, PairProof, ProviderId,
+    PublicKey, Receipt, Root,
+    archive::{Index, Run, Summary, rebuild},
+    encode,
     feed::{Cursor, Event, Page},
     hub::{Finding, Reply, Request},
 };
@@ -54,8 +57,29 @@ fn receipts_and_proofs_as_json() {
 
 #[test]
 fn the_archive() {
-    decoder::<Vec<PairRow>>(drop);
+    decoder::<Vec<Run>>(drop);
+    decoder(|index: Index| drop(Index::from_bytes(&index.to_bytes())));
     decoder(|summary: Summary| drop(summary.trees(&summary.root)));
+}
+
+#[test]
+fn a_run_of_pairs() {
+    let mut accepted = 0;
+    cases(5000, |dice| {
+        let pairs = BTreeMap::from_iter(dice.value::<[(u32, PairLeaf); 6]>());
+        let valid = encode(&Run::pack(ProviderId(0), pairs.clone().into_iter()));
+        let rows = dice.spoil(valid[8..].to_vec());
+        let (run, mut found) =
+            (borsh::from_slice::<Run>(&encode(&(0_u32, &rows))).unwrap(), Vec::new());
+        if bounded(&rows, 1 << 10, || run.unpack(&mut found)).is_ok() {
+            assert!(rows != valid[8..] || found == Vec::from_iter(pairs));
+            assert_eq!(Run::pack(run.provider, found.iter().copied()), run, "two encodings");
+            let top = Node::root_of(&found);
+            assert_eq!(rebuild(&found, top.unwrap_or(Node::EMPTY)).is_ok(), top.is_some());
+            accepted += 1;
+        }
+    });
+    assert!(accepted > 500, "too few were understood");
 }
 
 #[test]

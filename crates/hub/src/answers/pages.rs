@@ -5,9 +5,9 @@ use std::{
     sync::Arc,
 };
 
-use meterline_archive::{self as archive, ProviderPairs, Wanted};
+use meterline_archive::{self as archive, Spender};
 use meterline_protocol::{
-    AccountIndex, Epoch, ProviderId,
+    AccountIndex, Epoch, Opening, PairLeaf, PairProof, ProviderId,
     ledger::{Action, Answer, Demand, LISTED_ROWS, ListedPair, Subject},
 };
 
@@ -24,7 +24,13 @@ pub enum Error {
 }
 
 type Roots = BTreeMap<Epoch, Arc<Computed>>;
-type Pairs = BTreeMap<(Epoch, ProviderId), ProviderPairs>;
+
+/// What a batch shows of providers' pairs.
+#[derive(Default)]
+struct Pairs {
+    openings: BTreeMap<Demand, Opening<PairLeaf>>,
+    listed: BTreeMap<(Demand, ProviderId), PairProof>,
+}
 
 /// A page to write, and the providers whose pairs it shows.
 struct Page {
@@ -47,12 +53,13 @@ pub async fn write(hub: Arc<Hub>, batch: Vec<(Demand, u32)>) -> Result<Vec<Actio
         let answer = match demand.subject {
             Subject::Accounts { from } => Answer::Accounts(trees.accounts.open(from.0)),
             Subject::Providers { from } => Answer::Providers(trees.providers.open(from.0)),
-            Subject::Pairs { provider, from } => {
-                let ProviderPairs { proof, pairs } = &pairs[&(epoch, provider)];
-                Answer::Pairs { provider: proof.clone(), pairs: pairs.open(from.0) }
+            Subject::Pairs { provider, .. } => {
+                let pairs = pairs.openings[&demand].clone();
+                Answer::Pairs { provider: trees.providers.prove(provider.0), pairs }
             }
             Subject::Listing { account } => {
-                listing(&hub, &roots[&epoch], &pairs, account, providers).await?
+                let prove = |provider| pairs.listed[&(demand, provider)].clone();
+                listing(&hub, &roots[&epoch], prove, account, providers).await?
             }
         };
         answers.push(Action::Answer { demand, page: number, answer: Box::new(answer) });
@@ -64,18 +71,20 @@ pub async fn write(hub: Arc<Hub>, batch: Vec<(Demand, u32)>) -> Result<Vec<Actio
 async fn plan(hub: &Hub, roots: &Roots, batch: &[(Demand, u32)]) -> Result<Vec<Page>, Error> {
     let listed = |&(demand @ Demand { epoch, subject, .. }, _): &(Demand, u32)| {
         let Subject::Listing { account } = subject else { return None };
-        Some((demand, Wanted::account(epoch, &roots[&epoch].trees.accounts, account)))
+        let spent = roots[&epoch].trees.accounts.get(account.0).copied().unwrap_or_default().spent;
+        Some((demand, Spender { epoch, account, spent }))
     };
     let (demands, wanted): (Vec<_>, Vec<_>) =
         BTreeMap::from_iter(batch.iter().filter_map(listed)).into_iter().unzip();
-    let listings = BTreeMap::from_iter(demands.into_iter().zip(hub.archive.gather(&wanted).await?));
+    let listings =
+        BTreeMap::from_iter(demands.into_iter().zip(hub.archive.listings(&wanted).await?));
     let page = |&(demand, number): &(Demand, u32)| {
         let providers = match demand.subject {
             Subject::Accounts { .. } | Subject::Providers { .. } => Vec::new(),
             Subject::Pairs { provider, .. } => vec![provider],
             Subject::Listing { .. } => {
-                let rest = listings[&demand].iter().skip(number as usize * LISTED_ROWS);
-                rest.take(LISTED_ROWS).map(|(provider, _)| ProviderId(provider)).collect()
+                let rest = listings[&demand].keys().skip(number as usize * LISTED_ROWS);
+                rest.take(LISTED_ROWS).copied().collect()
             }
         };
         (number == 0 || !providers.is_empty()).then_some(Page { demand, number, providers })
@@ -83,17 +92,23 @@ async fn plan(hub: &Hub, roots: &Roots, batch: &[(Demand, u32)]) -> Result<Vec<P
     Ok(batch.iter().filter_map(page).collect())
 }
 
+/// Holds one provider's tree at a time, since a demander may choose the largest.
 async fn pairs(hub: &Hub, roots: &Roots, pages: &[Page]) -> Result<Pairs, Error> {
-    let mut shown = BTreeMap::new();
-    for Page { demand: Demand { epoch, .. }, providers, .. } in pages {
-        let tree = &roots[epoch].trees.providers;
-        shown
-            .extend(providers.iter().map(|&id| ((*epoch, id), Wanted::provider(*epoch, tree, id))));
+    let mut shown: BTreeMap<(Epoch, ProviderId), Vec<Demand>> = BTreeMap::new();
+    for Page { demand, providers, .. } in pages {
+        providers.iter().for_each(|&id| shown.entry((demand.epoch, id)).or_default().push(*demand));
     }
-    let found = hub.archive.gather(&Vec::from_iter(shown.values().copied())).await?;
-    let mut pairs = Pairs::new();
-    for ((epoch, provider), totals) in shown.into_keys().zip(found) {
-        pairs.insert((epoch, provider), totals.under(&roots[&epoch].trees.providers, provider)?);
+    let runs = hub.archive.runs(Vec::from_iter(shown.keys().copied())).await?;
+    let mut pairs = Pairs::default();
+    for ((epoch, provider), demands) in shown {
+        let found = runs.under(epoch, &roots[&epoch].trees.providers, provider)?;
+        for demand in demands {
+            if let Subject::Pairs { from, .. } = demand.subject {
+                pairs.openings.insert(demand, found.pairs.open(from.0));
+            } else if let Subject::Listing { account } = demand.subject {
+                pairs.listed.insert((demand, provider), found.prove(account));
+            }
+        }
     }
     Ok(pairs)
 }
@@ -102,7 +117,7 @@ async fn pairs(hub: &Hub, roots: &Roots, pages: &[Page]) -> Result<Pairs, Error>
 async fn listing(
     hub: &Hub,
     root: &Computed,
-    pairs: &Pairs,
+    prove: impl Fn(ProviderId) -> PairProof,
     account: AccountIndex,
     providers: Vec<ProviderId>,
 ) -> Result<Answer, Error> {
@@ -117,7 +132,7 @@ async fn listing(
         provider: voucher.provider,
         signed: voucher.total,
         voucher: voucher.signature,
-        proof: pairs[&(root.root.epoch, voucher.provider)].prove(account),
+        proof: prove(voucher.provider),
     });
     let account = root.trees.accounts.prove(account.0);
     Ok(Answer::Listing { signer: keys.signer, account, rows: rows.collect() })
