@@ -49,3 +49,35 @@ ignoring the frozen leaf, paying past a remainder, not holding finality for a de
 **The model missed the last,** because parties tried their charges only when a root was new, before any newer receipt existed. It now tries again at the end, and catches all five.
 
 It does not cover the queue, honest parties who act at the last moment, listings of several pages, or building proofs from answers. Table tests do.
+
+## A second reading
+
+Someone who had not written these rules then read them as an attacker, and found two ways to empty a pool and one to outlast a window
+([bugs-found.md](bugs-found.md#four-holes-in-the-ledgers-rules-found-by-reading-them-as-an-attacker)). The model had missed all three:
+nobody in it registers a provider after a root, its auditor sees whole trees, and it has no queue.
+
+**Hidden leaves.** An auditor that must demand pages asks for those of the parties that exist. A leaf under a higher number was seen by nobody, and paid once its party existed.
+
+| Option | Verdict |
+|---|---|
+| The auditor checks that its pages add up to the root, and demands the rest | Each round of pages can be stalled for `answer` blocks, and demands stop at a fixed height. An account's leaf can also count for nothing |
+| A new kind of evidence: a page that shows a sibling past the last party | More rules, and every auditor must know to use it |
+| **A root pays nobody it has not seen** | Chosen: two conditions, and what is hidden is worth nothing |
+
+**A flood of the lane for disputes.** Admission tries each dispute against the last block, so 12,000 copies of one good demand all get in, and only the first pays.
+
+| Option | Verdict |
+|---|---|
+| Admit only one of each | A stranger takes the auditor's place with the same demand, and gives its money away before the block |
+| Also reserve the fee at admission | Outcomes would depend on the queue. And a payer that pays itself has millions of good receipts for nothing |
+| Take turns by sender or by provider | Keys and providers are free |
+| **A window does not close on a dispute that was turned away** | Chosen: one height for each hub. Whoever floods can only delay |
+
+This bends R15, by which demands stop at a fixed height: they do so unless the ledger itself refused one. That rule was there to keep finality from being put off,
+and paying for 8 pages a block could do that already. It also means that an honest backlog of receipts can no longer outlast `presentation`.
+
+**Tried, and found sound:** the floor for withdrawals, by induction over requests; a listing whose pages are all full; an account opened after the frozen root;
+a receipt presented twice, or by its payer; a hub's answer replayed by a stranger; a feed that a flood might truncate (it is never pruned).
+
+**Left.** A hub can wear out its auditors by withholding leaves, at no cost to itself. Charging it for its answers would let a stranger drain an honest hub instead, since the ledger cannot tell
+which of them was at fault. And a liar with a payer of its own can invent a shortfall that takes back nearly all of its bond. Both are in [the guarantees](../docs/guarantees.md#known-limits).
