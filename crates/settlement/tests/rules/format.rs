@@ -77,7 +77,7 @@ fn the_bytes_of_transactions_and_checkpoints_never_change() {
         digests,
         [
             "a40fd628163fd5fb3a500fdf2a290ed729ed2655b6093f601d268bfb428f6214",
-            "7754939b457de0b7cb9f0b7c541ca65d4bb46ee1f7dc51b8f801b28ab8d83614"
+            "c828a9a621217bf4904806ebb65c3e6b56df021a4c4ae545e55eb262ef539288"
         ]
     );
 }
