@@ -13,7 +13,7 @@ use std::{
 use meterline_host::{Net, Stream, System, frame};
 use meterline_protocol::{
     BadReceipt, HubId, LedgerId, PublicKey, SecretKey, Signature, VERSION,
-    hub::{Hello, MAX_REPLY, Party, Reply, Request},
+    hub::{Goodbye, Hello, MAX_REPLY, Party, Reply, Request},
 };
 use meterline_verify::{Check, Key, Verifier};
 use parking_lot::Mutex;
@@ -31,6 +31,9 @@ const GREETING: Duration = Duration::from_secs(1);
 const BUSY_GREETING: Duration = Duration::from_secs(8);
 /// Handshakes under way with one replica. More would only make each one slower, on both sides.
 const HANDSHAKES: usize = 256;
+/// Of those, the ones by links that still have a connection. A prompt replica takes thousands a
+/// second even so, and a hub that is short of time gets only as many as it has time for.
+const VISITS: usize = 16;
 /// How long a silent replica is passed over, unless it is heard from sooner.
 const SHUNNED: Duration = Duration::from_secs(10);
 /// A group's answers all arrive within milliseconds, so few groups need be remembered.
@@ -75,6 +78,9 @@ struct Replica {
     /// When it was last found silent, and its pulse then.
     silent: Mutex<Option<(Instant, u64)>>,
     handshakes: Semaphore,
+    visits: Semaphore,
+    /// Visits that found it silent, or not serving.
+    rebuffs: AtomicU64,
     /// Handshakes are numbered as they begin: the last one begun, and the highest answered.
     begun: AtomicU64,
     answered: AtomicU64,
@@ -104,7 +110,9 @@ impl Route {
             pulse: 0.into(),
             silent: None.into(),
             handshakes: Semaphore::new(HANDSHAKES),
+            visits: Semaphore::new(VISITS),
             begun: 0.into(),
+            rebuffs: 0.into(),
             answered: 0.into(),
         };
         Arc::new(Self {
@@ -209,6 +217,26 @@ impl Route {
             greeted = greet => greeted,
             () = self.silence(replica, number, within) => Err(Trouble::Silent),
         }
+    }
+
+    /// Greets a replica on behalf of a link that has a connection already.
+    pub(crate) async fn visit(
+        &self,
+        replica: usize,
+        identity: &Identity,
+    ) -> Result<Connection, Trouble> {
+        let Replica { visits, rebuffs, .. } = &self.replicas[replica];
+        let rebuffs_before = rebuffs.load(Relaxed);
+        let _turn = visits.acquire().await;
+        // Those in line would learn the same, a few at a time and each after a wait.
+        if rebuffs.load(Relaxed) != rebuffs_before {
+            return Err(Trouble::Silent);
+        }
+        let greeted = self.greet(replica, identity, GREETING).await;
+        if let Err(Trouble::Silent | Trouble::Goodbye(Goodbye::Elsewhere)) = greeted {
+            rebuffs.fetch_add(1, Relaxed);
+        }
+        greeted
     }
 
     /// Signs of life excuse a slow handshake only until a later one is answered. Then ours is

@@ -65,6 +65,8 @@ pub struct Tuning {
     pub checkpoint_floor_bytes: u64,
     /// How fast checkpoints are written, our own and those received.
     pub checkpoint_bytes_per_s: u64,
+    /// The most that a leader sends to followers that are behind, while it can commit without them.
+    pub catch_up_bytes_per_s: u64,
 }
 
 impl Default for Tuning {
@@ -78,6 +80,7 @@ impl Default for Tuning {
             cache_bytes: 64 << 20,
             checkpoint_floor_bytes: 256 << 20,
             checkpoint_bytes_per_s: 128 << 20,
+            catch_up_bytes_per_s: 256 << 20,
         }
     }
 }
@@ -109,6 +112,7 @@ impl Config {
             ((1..=MAX_STREAMS).contains(&tuning.streams), "streams must be 1 to 16"),
             (tuning.entries_in_flight > 0, "entries_in_flight must be above 0"),
             (tuning.checkpoint_bytes_per_s > 0, "checkpoint_bytes_per_s must be above 0"),
+            (tuning.catch_up_bytes_per_s > 0, "catch_up_bytes_per_s must be above 0"),
         ];
         match rules.iter().find(|(holds, _)| !holds) {
             Some((_, advice)) => Err(Error::Config(advice)),

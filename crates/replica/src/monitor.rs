@@ -10,7 +10,7 @@ use crate::{
     Error, ReplicaId, Status,
     lanes::Lanes,
     node::Node,
-    policy::{self, Lag, SLOW_DISK},
+    policy::{self, Lag, SLOW_DISK, Standing},
     raft::{Raft, next_index},
 };
 
@@ -29,8 +29,13 @@ pub async fn follow_peer(node: Arc<Node>, peer: ReplicaId) {
 }
 
 pub async fn run<O>(node: Arc<Node>, lanes: Arc<Lanes<O>>) {
-    let mut monitor =
-        Monitor { node: &node, lag: Lag::default(), handed_over: None, unheard_since: None };
+    let mut monitor = Monitor {
+        node: &node,
+        lag: Lag::default(),
+        standing: Standing::default(),
+        handed_over: None,
+        unheard_since: None,
+    };
     let mut votes = node.log.votes();
     loop {
         let mut status = Status {
@@ -50,6 +55,7 @@ pub async fn run<O>(node: Arc<Node>, lanes: Arc<Lanes<O>>) {
 struct Monitor<'a> {
     node: &'a Node,
     lag: Lag,
+    standing: Standing,
     handed_over: Option<Instant>,
     /// Since when the leader, though we hear it, has not answered our calls.
     unheard_since: Option<Instant>,
@@ -73,11 +79,15 @@ impl Monitor<'_> {
         let patience = node.config.tuning.heartbeats(PATIENCE);
         let reports = node.reports();
         let has_contact = node.silence() < patience;
-        let in_vain = reports.iter().any(|(id, report)| Some(*id) == leader && report.stranded);
+        let leaders_word = reports.iter().find(|(id, _)| Some(*id) == leader).map(|(_, it)| it);
+        let in_vain = leaders_word.is_some_and(|report| report.stranded);
         let was_heard = metrics.last_quorum_acked.is_some();
         node.is_stranded.store(is_leader && was_heard && !has_contact, Ordering::Relaxed);
 
+        node.peers.throttle.lock().adjust(now, policy::stragglers(&node.config, &reports));
+
         let committed = metrics.cluster_committed.index().unwrap_or_default();
+        let committed = committed.max(leaders_word.map_or(0, |report| report.applied));
         let is_lagging = self.lag.look(now, committed, status.applied) >= patience;
         let is_outdone = node.log.slow_for() >= SLOW_DISK
             && node.reports_within(patience / 2).iter().any(|(.., report)| policy::is_fit(report));
@@ -86,25 +96,32 @@ impl Monitor<'_> {
         status.leader = leader.filter(|_| is_led);
         status.leading = is_leader && is_led;
         let is_between_leaders = !has_contact && expects_election(node);
-        status.serving =
-            (is_led || is_between_leaders) && has_caught_up && !is_lagging && !is_outdone;
-        status.serving &= node.gate.lock().is_open();
+        let is_away = !(is_led || is_between_leaders) || is_lagging;
+        let is_answered = is_leader || leaders_word.is_some();
+        let committed = (is_led && is_answered).then_some(committed);
+        let is_level = self.standing.look(is_away, committed, status.applied);
+        status.serving = is_level && has_caught_up && !is_outdone && node.gate.lock().is_open();
 
         // Commands travel on connections that we make, and a firewall can cut just those.
-        let is_heard = is_leader || !is_led || reports.iter().any(|(id, _)| Some(*id) == leader);
-        self.unheard_since = self.unheard_since.or(Some(now)).filter(|_| !is_heard);
+        self.unheard_since = self.unheard_since.or(Some(now)).filter(|_| is_led && !is_answered);
         status.serving &=
             self.unheard_since.is_none_or(|at| now - at < node.config.tuning.patience());
 
+        self.make_way(raft, status.leading, is_outdone).await;
+    }
+
+    /// Lets another lead, if our disk is slow or the node has asked for it.
+    async fn make_way(&mut self, raft: &Raft, is_leading: bool, is_outdone: bool) {
+        let (node, now) = (self.node, Instant::now());
         let may_hand_over =
             self.handed_over.is_none_or(|at| now - at > node.config.tuning.patience());
-        if status.leading && is_outdone && may_hand_over {
+        if is_leading && is_outdone && may_hand_over {
             tracing::warn!("this replica's disk is slow: handing over to another");
             self.handed_over = Some(now);
             hand_over(node, raft).await;
         }
-        if node.stepping_aside.swap(false, Ordering::Relaxed) && status.leading {
-            let serving = reports.iter().filter(|(_, report)| report.serving).map(|(id, _)| *id);
+        if node.stepping_aside.swap(false, Ordering::Relaxed) && is_leading {
+            let serving = node.reports().into_iter().filter(|(_, it)| it.serving).map(|(id, _)| id);
             if let Some(next) = serving.min_by_key(|id| id.0.wrapping_sub(node.config.id.0)) {
                 let _ = raft.trigger().transfer_leader(next).await;
             }

@@ -5,7 +5,7 @@ use std::{collections::VecDeque, time::Duration};
 
 use tokio::time::Instant;
 
-use crate::{ReplicaId, log::Index, net::Report};
+use crate::{Config, ReplicaId, log::Index, net::Report};
 
 /// A disk is slow after this much time in slow syncs: more than one hiccup.
 pub const SLOW_DISK: Duration = Duration::from_millis(350);
@@ -30,6 +30,32 @@ impl Lag {
         while self.owed.pop_front_if(|(index, _)| *index <= applied).is_some() {}
         self.owed.front().map_or(Duration::ZERO, |(_, since)| now - *since)
     }
+}
+
+/// Keeps a replica that has been away from serving until it is level. A [`Lag`] takes time to
+/// show, and clients that came meanwhile would only be sent off again.
+#[derive(Default)]
+pub struct Standing {
+    is_level: bool,
+    /// What the leader had committed at the last look.
+    goal: Option<u64>,
+}
+
+impl Standing {
+    /// `committed` is `None` without fresh word from the leader.
+    pub fn look(&mut self, is_away: bool, committed: Option<u64>, applied: u64) -> bool {
+        let goal = committed.map(|committed| self.goal.unwrap_or(committed));
+        self.is_level = !is_away && (self.is_level || goal.is_some_and(|goal| applied >= goal));
+        self.goal = committed;
+        self.is_level
+    }
+}
+
+/// The followers that do not serve, if the leader and the fit ones can commit without them.
+pub fn stragglers(config: &Config, reports: &[(ReplicaId, Report)]) -> Vec<ReplicaId> {
+    let fit = reports.iter().filter(|(_, report)| is_fit(report)).count();
+    let serves = |id| reports.iter().any(|(peer, report)| *peer == id && report.serving);
+    config.others().filter(|id| 1 + fit >= config.majority() && !serves(*id)).collect()
 }
 
 /// Whether a replica that has had no leader for `silence` should keep its clients.
@@ -82,8 +108,13 @@ pub fn keep_from(
 
 #[cfg(test)]
 mod tests {
+    use meterline_protocol::PublicKey;
+
     use super::*;
-    use crate::raft::{Head, Kind, Position};
+    use crate::{
+        Member,
+        raft::{Head, Kind, Position},
+    };
 
     #[test]
     fn lag_is_the_age_of_the_oldest_commit_not_applied() {
@@ -94,6 +125,44 @@ mod tests {
         for (ms, committed, applied, expected) in looks {
             let now = start + Duration::from_millis(ms);
             assert_eq!(lag.look(now, committed, applied).as_millis(), expected, "at {ms}");
+        }
+    }
+
+    #[test]
+    fn a_replica_that_was_away_serves_only_once_it_is_level() {
+        let mut standing = Standing::default();
+        for (case, is_away, committed, applied, serves) in [
+            ("nothing is owed", false, Some(5), 5, true),
+            ("a little is", false, Some(9), 5, true),
+            ("an election", false, None, 9, true),
+            ("cut off", true, None, 9, false),
+            ("back, with no word of the leader's log", false, None, 9, false),
+            ("far behind, though not for long yet", false, Some(900), 9, false),
+            ("gaining", false, Some(910), 899, false),
+            ("within a heartbeat", false, Some(920), 910, true),
+        ] {
+            assert_eq!(standing.look(is_away, committed, applied), serves, "{case}");
+        }
+    }
+
+    #[test]
+    fn a_follower_is_held_back_only_while_the_others_can_commit() {
+        let report =
+            |serving, disk_is_prompt| Report { serving, disk_is_prompt, ..Report::default() };
+        let (fit, slow, behind) = (report(true, true), report(true, false), report(false, true));
+        let cases: [(u8, &[Report], &[u8]); 6] = [
+            (3, &[fit, fit], &[]),
+            (3, &[fit, behind], &[2]),
+            (3, &[behind], &[]),
+            (3, &[slow, behind], &[]),
+            (5, &[fit, behind, fit], &[2, 4]),
+            (5, &[fit, behind, behind], &[]),
+        ];
+        for (size, reports, expected) in cases {
+            let member = |id| Member { address: String::new(), key: PublicKey([id; 32]) };
+            let config = Config::new(ReplicaId(0), String::new(), (0..size).map(member).collect());
+            let reports = Vec::from_iter(config.others().zip(reports.iter().copied()));
+            assert!(stragglers(&config, &reports).iter().map(|id| &id.0).eq(expected));
         }
     }
 

@@ -38,6 +38,8 @@ pub struct Task<S: Sink> {
     sink: S,
 }
 
+type Errand = Pin<Box<dyn Future<Output = Connection> + Send>>;
+
 /// What lives and dies with one connection.
 struct Conversation {
     connection: Connection,
@@ -49,7 +51,9 @@ struct Conversation {
     /// Runs before sending again what the hub did not decide.
     pause: Option<Pin<Box<Sleep>>>,
     pauses: u32,
-    homecoming: Option<Pin<Box<dyn Future<Output = Connection> + Send>>>,
+    /// Runs while a live replica keeps us waiting for too long.
+    escape: Option<Errand>,
+    homecoming: Option<Errand>,
     /// Takes over once all that was sent here is answered, so that nothing is overtaken.
     successor: Option<Connection>,
 }
@@ -124,6 +128,11 @@ impl<S: Sink> Task<S> {
                 self.fill(talk, cx);
             }
             self.poll_watch(talk, cx)?;
+            if let Some(Poll::Ready(other)) = talk.escape.as_mut().map(|e| e.as_mut().poll(cx)) {
+                tracing::debug!(replica = talk.connection.replica, "leaving a slow replica");
+                self.sink.trouble(&Trouble::Silent);
+                return Poll::Ready(Ok(other));
+            }
             let _ = talk.poll_write(cx)?;
             if !more {
                 return Poll::Pending;
@@ -142,6 +151,7 @@ impl<S: Sink> Task<S> {
                     let route = &self.search.route;
                     self.window.answer(route, &answers, proof.as_ref(), &mut self.sink)?;
                     talk.watch.answered();
+                    talk.escape = None;
                     if answers.iter().any(|answer| *answer != Answer::Again) {
                         if self.search.served() {
                             self.shared.lock().trouble = None;
@@ -201,7 +211,15 @@ impl<S: Sink> Task<S> {
         while let Some(tick) = &mut talk.tick
             && tick.as_mut().poll(cx).is_ready()
         {
-            match talk.watch.tick(route.pulse(replica), route.is_shunned(replica)) {
+            let mut verdict = talk.watch.tick(route.pulse(replica), route.is_shunned(replica));
+            if verdict == Verdict::Leave {
+                let escape = || escape(route.clone(), self.search.identity.clone(), replica);
+                talk.escape.get_or_insert_with(|| Box::pin(escape()));
+                verdict = talk.watch.meanwhile();
+            } else {
+                talk.escape = None;
+            }
+            match verdict {
                 Verdict::Alive => route.heard_from(replica),
                 Verdict::Probe => {
                     frame::put(&mut talk.out, &Request::Ask { id: 0, query: Query::Status });
@@ -229,6 +247,7 @@ impl Conversation {
             tick: None,
             pause: None,
             pauses: 0,
+            escape: None,
             homecoming: None,
             successor: None,
         }
@@ -260,8 +279,23 @@ impl Conversation {
 async fn go_home(route: Arc<Route>, identity: Identity, home: usize) -> Connection {
     loop {
         sleep(route.jitter(HOMESICK)).await;
-        if let Ok(connection) = Box::pin(route.greet(home, &identity, 5 * TICK)).await {
+        if let Ok(connection) = Box::pin(route.visit(home, &identity)).await {
             return connection;
         }
+    }
+}
+
+/// Tries the others in turn, and then `from` itself: it may be only our connection that is dead.
+async fn escape(route: Arc<Route>, identity: Identity, from: usize) -> Connection {
+    let count = route.addresses().len();
+    loop {
+        for replica in (1..=count).map(|step| (from + step) % count) {
+            if !route.is_shunned(replica)
+                && let Ok(connection) = route.visit(replica, &identity).await
+            {
+                return connection;
+            }
+        }
+        sleep(route.jitter(TICK)).await;
     }
 }

@@ -2,8 +2,9 @@
 //!
 //! Leaving a frozen replica late costs an outage. Leaving a busy one is worse: thousands of
 //! handshakes land on a hub that is short of time already. So a replica is left quickly only if
-//! it ignores a probe and no other link hears from it either. Time is counted in ticks that the
-//! link lived through, so a client that was itself paused blames nobody.
+//! it ignores a probe and no other link hears from it either, and one that has a pulse is left
+//! only for another that has welcomed us. Time is counted in ticks that the link lived through,
+//! so a client that was itself paused blames nobody.
 
 use std::{
     mem::{replace, take},
@@ -68,8 +69,17 @@ impl Watch {
             () if self.slowed => SLOWED,
             () => FROZEN,
         };
+        let is_overdue = self.quiet >= limit || self.unanswered >= STUCK;
+        if is_overdue { Verdict::Leave } else { self.vigil() }
+    }
+
+    /// What to do while leaving: keep watch, as long as any link hears from the replica.
+    pub fn meanwhile(&self) -> Verdict {
+        if self.quiet.min(self.still) < FRESH { self.vigil() } else { Verdict::Leave }
+    }
+
+    fn vigil(&self) -> Verdict {
         match self.quiet {
-            quiet if quiet >= limit || self.unanswered >= STUCK => Verdict::Leave,
             0 => Verdict::Alive,
             1 => Verdict::Probe,
             _ => Verdict::Wait,

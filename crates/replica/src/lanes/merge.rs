@@ -7,7 +7,7 @@
 use std::{io, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use futures_util::{StreamExt, stream::FuturesOrdered};
+use futures_util::{StreamExt, TryFutureExt, stream::FuturesOrdered};
 use openraft::impls::ProgressResponder;
 use parking_lot::Mutex;
 use tokio::{sync::mpsc, time::Instant};
@@ -49,21 +49,23 @@ impl Inlet {
 
 pub async fn run(node: Arc<Node>, raft: Raft) {
     loop {
-        merge(&raft, node.inlet.replace(), node.config.tuning.entries_in_flight).await;
+        merge(&node, &raft, node.inlet.replace()).await;
     }
 }
 
 /// Returns when an entry was refused or overwritten.
-async fn merge(raft: &Raft, mut pieces: mpsc::Receiver<Bytes>, limit: usize) {
+async fn merge(node: &Node, raft: &Raft, mut pieces: mpsc::Receiver<Bytes>) {
+    let limit = node.config.tuning.entries_in_flight;
     let (mut uncommitted, mut last_entry) = (FuturesOrdered::new(), Instant::now());
     let (mut waiting, mut bytes) = (Vec::new(), 0);
     loop {
         let mut next = tokio::select! {
             biased;
-            Some(committed) = uncommitted.next() => match committed {
-                Ok(_) => None,
-                Err(_) => return,
-            },
+            Some(took) = uncommitted.next() => {
+                let Ok(took) = took else { return };
+                node.peers.throttle.lock().committed(took);
+                None
+            }
             piece = pieces.recv(), if bytes < ENTRY_BYTES => piece,
         };
         while bytes < ENTRY_BYTES
@@ -84,7 +86,7 @@ async fn merge(raft: &Raft, mut pieces: mpsc::Receiver<Bytes>, limit: usize) {
         if raft.client_write_ff(Batch(batch), Some(responder)).await.is_err() {
             return;
         }
-        uncommitted.push_back(committed);
+        uncommitted.push_back(committed.map_ok(move |_| last_entry.elapsed()));
     }
 }
 

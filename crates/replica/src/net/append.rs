@@ -118,6 +118,7 @@ impl Pipeline {
             if wants_answer {
                 place.send(());
                 writer.send(&frame, &batches).await?;
+                self.peers.rest(self.peer, batches.iter().map(|batch| batch.len()).sum()).await;
             } else {
                 within(self.peers.config.tuning.patience(), writer.send(&frame, &[])).await?;
             }

@@ -8,6 +8,7 @@ mod client;
 mod link;
 pub mod message;
 pub mod server;
+mod throttle;
 mod transfer;
 
 use std::{collections::BTreeMap, io, sync::Arc, time::Duration};
@@ -16,14 +17,17 @@ use futures_util::future::try_join_all;
 use meterline_host::{Host, Net, System};
 use meterline_protocol::SecretKey;
 use parking_lot::Mutex;
-use tokio::io::AsyncWriteExt;
+use tokio::{
+    io::AsyncWriteExt,
+    time::{Instant, sleep_until},
+};
 
-use self::message::Hello;
 pub use self::{
     client::Network,
     link::Link,
     message::{Call, Purpose, Reply, Report},
 };
+use self::{message::Hello, throttle::Throttle};
 use crate::{Config, ReplicaId, error::invalid};
 
 /// Idle links kept for calls to one peer. Each carries one call at a time.
@@ -38,12 +42,14 @@ pub struct Peers {
     idle: Mutex<BTreeMap<ReplicaId, Vec<Link>>>,
     /// The last index of the latest checkpoint sent to each. It needs the log from there on.
     checkpoints_sent: Mutex<BTreeMap<ReplicaId, u64>>,
+    pub throttle: Mutex<Throttle>,
 }
 
 impl Peers {
     pub fn new(host: &Host, config: Arc<Config>, key: SecretKey) -> Self {
         let (net, system) = (host.net.clone(), host.system.clone());
         Self {
+            throttle: Mutex::new(Throttle::new(&config.tuning)),
             net,
             system,
             config,
@@ -100,6 +106,14 @@ impl Peers {
         match self.call(peer, &Call::Poll).await {
             Ok(Reply::Report(report)) => Some(report),
             _ => None,
+        }
+    }
+
+    /// Rests after sending `bytes`, if the peer is held to a pace.
+    async fn rest(&self, peer: ReplicaId, bytes: usize) {
+        let until = self.throttle.lock().sent(Instant::now(), peer, bytes);
+        if let Some(until) = until {
+            sleep_until(until).await;
         }
     }
 

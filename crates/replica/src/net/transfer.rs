@@ -1,5 +1,5 @@
 //! Both ends of the link that carries a checkpoint, a chunk at a time from disk to disk.
-//! The receiver writes at its configured pace, and that paces the sender.
+//! The receiver writes at its configured pace, and the sender yields to the group's commits.
 
 use std::{io, pin::pin, sync::Arc};
 
@@ -52,7 +52,9 @@ pub async fn send(
         let read = disk.reader.run(async move { Ok((file.chunk()?, file)) }).await;
         let (chunk, rest) = disk.alarm.check(read)?;
         let Some(chunk) = chunk else { break };
+        let bytes = chunk.len();
         within(patience, writer.send(&Sent::Chunk, &[chunk])).await?;
+        peers.rest(peer, bytes).await;
         file = rest;
     }
     within(patience, writer.send(&Sent::End, &[])).await?;
