@@ -78,7 +78,7 @@ struct Replica {
     /// When it was last found silent, and its pulse then.
     silent: Mutex<Option<(Instant, u64)>>,
     handshakes: Semaphore,
-    visits: Semaphore,
+    visits: Arc<Semaphore>,
     /// Visits that found it silent, or not serving.
     rebuffs: AtomicU64,
     /// Handshakes are numbered as they begin: the last one begun, and the highest answered.
@@ -110,7 +110,7 @@ impl Route {
             pulse: 0.into(),
             silent: None.into(),
             handshakes: Semaphore::new(HANDSHAKES),
-            visits: Semaphore::new(VISITS),
+            visits: Semaphore::new(VISITS).into(),
             begun: 0.into(),
             rebuffs: 0.into(),
             answered: 0.into(),
@@ -221,22 +221,28 @@ impl Route {
 
     /// Greets a replica on behalf of a link that has a connection already.
     pub(crate) async fn visit(
-        &self,
+        self: &Arc<Self>,
         replica: usize,
         identity: &Identity,
-    ) -> Result<Connection, Trouble> {
+    ) -> Option<Connection> {
         let Replica { visits, rebuffs, .. } = &self.replicas[replica];
         let rebuffs_before = rebuffs.load(Relaxed);
-        let _turn = visits.acquire().await;
+        let turn = visits.clone().acquire_owned().await;
         // Those in line would learn the same, a few at a time and each after a wait.
         if rebuffs.load(Relaxed) != rebuffs_before {
-            return Err(Trouble::Silent);
+            return None;
         }
-        let greeted = self.greet(replica, identity, GREETING).await;
-        if let Err(Trouble::Silent | Trouble::Goodbye(Goodbye::Elsewhere)) = greeted {
-            rebuffs.fetch_add(1, Relaxed);
-        }
-        greeted
+        // If the link changes its mind the replica still has the work, so the turn is still taken.
+        let (route, identity) = (self.clone(), identity.clone());
+        let visit = tokio::spawn(async move {
+            let greeted = route.greet(replica, &identity, GREETING).await;
+            if let Err(Trouble::Silent | Trouble::Goodbye(Goodbye::Elsewhere)) = greeted {
+                route.replicas[replica].rebuffs.fetch_add(1, Relaxed);
+            }
+            drop(turn);
+            greeted
+        });
+        visit.await.ok()?.ok()
     }
 
     /// Signs of life excuse a slow handshake only until a later one is answered. Then ours is

@@ -2,11 +2,12 @@
 //!
 //! A key never changes and an id is never reused, so the directory may be short but never wrong.
 
-use std::sync::OnceLock;
+use std::{ops::Range, sync::OnceLock};
 
 use meterline_escrow::{AccountKeys, Escrow, Head};
 use meterline_protocol::{AccountIndex, ProviderId, PublicKey, hub::Party};
 use meterline_verify::{Key, Verifier};
+use parking_lot::Mutex;
 use tokio::sync::watch;
 
 /// A key's table takes 6 KiB, so accounts beyond these get theirs only if they are used.
@@ -16,6 +17,8 @@ const PREPARED_AHEAD: u32 = 200_000;
 pub struct Directory {
     providers: boxcar::Vec<PublicKey>,
     accounts: boxcar::Vec<Account>,
+    /// Accounts below this are prepared, or about to be.
+    prepared: Mutex<u32>,
 }
 
 pub struct Account {
@@ -53,6 +56,12 @@ impl Directory {
         self.accounts.count() as u32
     }
 
+    fn take_unprepared(&self) -> Option<Range<u32>> {
+        let mut prepared = self.prepared.lock();
+        let end = self.account_count().min(PREPARED_AHEAD).min(*prepared + 64);
+        Some(std::mem::replace(&mut *prepared, end)..end).filter(|run| !run.is_empty())
+    }
+
     /// Whether `key` speaks for `party`, or `None` if the party is not listed.
     pub fn speaks_for(&self, key: Option<PublicKey>, party: Party) -> Option<bool> {
         Some(match party {
@@ -68,17 +77,16 @@ impl Directory {
 
 /// Prepares each signer's key as its account appears. Otherwise a replica that has just started
 /// would spend its first seconds on tables, while vouchers pile up.
+/// Several threads may share the work.
 pub async fn prepare_ahead(directory: &Directory, mut head: watch::Receiver<Head>) {
-    let (mut verifier, mut next) = (Verifier::new(), 0);
+    let mut verifier = Verifier::new();
     loop {
-        let end = directory.account_count().min(PREPARED_AHEAD).min(next + 64);
-        if next == end {
+        let Some(run) = directory.take_unprepared() else {
             head.changed().await.expect("the sender outlives the directory");
             continue;
-        }
+        };
         let signer = |index| directory.account(AccountIndex(index))?.signer();
-        verifier.warm(&Vec::from_iter((next..end).filter_map(signer)));
-        next = end;
+        verifier.warm(&Vec::from_iter(run.filter_map(signer)));
         tokio::task::consume_budget().await;
     }
 }

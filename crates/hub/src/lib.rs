@@ -128,10 +128,13 @@ pub async fn run_with(
     probe.attach(move || (queries::status(&probed), probed.tally.read()));
     hub.spawn("sealer", Priority::Background, sealer::run(hub.clone(), seals));
     hub.spawn("recall", Priority::Background, recall::run(hub.clone(), recalls));
-    let view = hub.view.clone();
-    hub.spawn("keys", Priority::Background, async move {
-        directory::prepare_ahead(&view.directory, view.head.subscribe()).await;
-    });
+    // After a start, the intake threads' cores are idle until the log has been replayed.
+    for _ in 0..hub.config.tuning.intake_threads(&hub.host) {
+        let view = hub.view.clone();
+        hub.spawn("keys", Priority::Background, async move {
+            directory::prepare_ahead(&view.directory, view.head.subscribe()).await;
+        });
+    }
     let result = tokio::select! {
         biased;
         error = hub.replica.failed() => Err(error.into()),

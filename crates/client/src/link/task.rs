@@ -279,7 +279,7 @@ impl Conversation {
 async fn go_home(route: Arc<Route>, identity: Identity, home: usize) -> Connection {
     loop {
         sleep(route.jitter(HOMESICK)).await;
-        if let Ok(connection) = Box::pin(route.visit(home, &identity)).await {
+        if let Some(connection) = route.visit(home, &identity).await {
             return connection;
         }
     }
@@ -291,7 +291,7 @@ async fn escape(route: Arc<Route>, identity: Identity, from: usize) -> Connectio
     loop {
         for replica in (1..=count).map(|step| (from + step) % count) {
             if !route.is_shunned(replica)
-                && let Ok(connection) = route.visit(replica, &identity).await
+                && let Some(connection) = route.visit(replica, &identity).await
             {
                 return connection;
             }

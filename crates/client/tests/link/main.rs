@@ -5,7 +5,7 @@ mod scripted;
 use std::{ops::Range, time::Duration};
 
 use meterline_client::{
-    Identity,
+    Identity, Outcome, Provider, Reason,
     link::{Limits, Link, Sent, Sink, Verified},
 };
 use meterline_protocol::{Amount, ProviderId, Receipt, Refusal, Signature, Submission, Voucher};
@@ -76,6 +76,7 @@ async fn a_bad_replica_is_left_and_the_same_bytes_go_to_another_in_order() {
         (Mood::Garbling, 50),
         (Mood::Frozen, 1000),
         (Mood::Undecided, 1500),
+        (Mood::Stuck, 5050),
     ] {
         let mut rig = Rig::new(Limits { window: 600, queue: 2000 }).await;
         let began = Instant::now();
@@ -135,6 +136,43 @@ async fn a_throng_of_links_shakes_hands_once_each_and_spreads_evenly() {
     sleep(Duration::from_secs(16)).await;
     let at = |replica| links.iter().filter(|link| link.connection() == Ok(replica)).count();
     assert_eq!((hub.0.lock().dials, [0, 1, 2].map(at)), (1500, [500; 3]));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_throng_leaves_a_stuck_replica_in_time_but_does_not_storm_a_swamped_hub() {
+    use Mood::{Stuck, Swamped, Well};
+    for (moods, within_ms, new_dials) in
+        [([Stuck, Well, Well], 5100, 1000..=1000), ([Swamped; 3], 6100, 1..=400)]
+    {
+        let (hub, (sender, deliveries)) = (Hub::default(), mpsc::unbounded_channel());
+        let (route, sink) = (hub.route(), || Collect(sender.clone()));
+        let open = |_| Link::open(route.clone(), Identity::ANYONE, Limits::default(), sink());
+        let links: Vec<_> = (0..3000).map(open).collect();
+        sleep(Duration::from_millis(1)).await;
+        hub.0.lock().moods = moods;
+        // Refused, so that there is nothing to sign.
+        links.iter().for_each(|link| link.submit(submission(REFUSED.0), 0).unwrap());
+        sleep(Duration::from_millis(within_ms)).await;
+        let moved = hub.0.lock().dials - links.len();
+        assert!(new_dials.contains(&moved), "{moods:?}: {moved}");
+        let still_waiting = if moods[0] == Swamped { moved } else { 0 };
+        assert!(deliveries.len() + still_waiting >= links.len(), "{moods:?}");
+    }
+}
+
+/// The simulation's seed 5041.
+#[tokio::test(start_paused = true)]
+async fn an_early_voucher_is_refused_and_not_unknown_when_an_outage_leaves_little_patience() {
+    let hub = Hub::default();
+    hub.0.lock().moods = [Mood::Dead; 3];
+    let provider = Provider::new(&hub.client(), ProviderId(0), scripted::key());
+    let provider = provider.with_patience(Duration::from_secs(15));
+    let (outcome, ()) =
+        tokio::join!(provider.accept(submission(5).voucher, Some(Amount(1))), async {
+            sleep(Duration::from_secs(13)).await;
+            hub.0.lock().moods = [Mood::Early; 3];
+        });
+    assert_eq!(outcome, Outcome::Refused(Reason::Hub(Refusal::Early { total: Amount::ZERO })));
 }
 
 #[tokio::test(start_paused = true)]

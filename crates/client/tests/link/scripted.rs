@@ -3,11 +3,12 @@
 use std::{io, sync::Arc, time::Duration};
 
 use async_trait::async_trait;
-use meterline_client::Route;
+use meterline_client::{Client, Network, Route, ledger::Remote};
 use meterline_host::{Listener, Net, Os, Stream, frame};
 use meterline_protocol::{
     Amount, Epoch, Group, HubId, LedgerId, PublicKey, Refusal, SecretKey, Submission,
     hub::{Answer, Finding, Goodbye, MAX_REQUEST, Reply, Request, Status, Step},
+    ledger::HubInfo,
 };
 use parking_lot::Mutex;
 use tokio::{
@@ -29,11 +30,17 @@ pub enum Mood {
     NotServing,
     /// Answers probes at once, and submissions after three seconds.
     Busy,
+    /// Answers probes, and no submission.
+    Stuck,
     /// Shakes hands with one client at a time, a hundredth of a second each, gone or not.
     Thronged,
+    /// Thronged, and answers submissions after six seconds.
+    Swamped,
     /// Follows each answer, a second later, with a frame that nobody waits for.
     Chatty,
     Undecided,
+    /// Refuses every voucher as early.
+    Early,
     Forging,
     Garbling,
 }
@@ -66,6 +73,31 @@ impl Hub {
         )
     }
 
+    /// A client that knows the way here, and whose ledger is never asked.
+    pub fn client(&self) -> Client {
+        let (key, addresses) = (key().public(), Vec::from(["0", "1", "2"].map(String::from)));
+        let network = Network { ledger: LEDGER, key, addresses: addresses.clone(), archive: None };
+        let nowhere = Self::default();
+        nowhere.0.lock().moods = [Mood::Dead; 3];
+        let ledger = Remote::connect(Arc::new(nowhere), Arc::new(Os), &network);
+        let client = Client::new(Arc::new(self.clone()), Arc::new(Os), Arc::new(ledger));
+        let (bond, deposited, pool, accounts, newest, newest_final, frozen) = Default::default();
+        let id = HubId(0);
+        client.route_to(&HubInfo {
+            id,
+            key,
+            addresses,
+            bond,
+            deposited,
+            pool,
+            accounts,
+            newest,
+            newest_final,
+            frozen,
+        });
+        client
+    }
+
     pub fn set(&self, replica: usize, mood: Mood) {
         self.0.lock().moods[replica] = mood;
     }
@@ -84,9 +116,9 @@ impl Hub {
             let (mut delay, replies) = (Duration::ZERO, replies.clone());
             let reply = match (mood, request) {
                 (Mood::Dead, _) => return,
-                (Mood::Frozen, _) => continue,
+                (Mood::Frozen, _) | (Mood::Stuck, Request::Submit(_)) => continue,
                 (Mood::NotServing, _) => Reply::Goodbye(Goodbye::Elsewhere),
-                (Mood::Thronged, Request::Hello(_)) => {
+                (Mood::Thronged | Mood::Swamped, Request::Hello(_)) => {
                     let (mut record, now) = (self.0.lock(), Instant::now());
                     let start = record.door_free_at.unwrap_or(now).max(now);
                     delay = *record.door_free_at.insert(start + Duration::from_millis(10)) - now;
@@ -97,7 +129,11 @@ impl Hub {
                     Reply::Found { id, result: Ok(Finding::Status(Status::default())) }
                 }
                 (_, Request::Submit(submissions)) => {
-                    delay = Duration::from_secs(if mood == Mood::Busy { 3 } else { 0 });
+                    delay = Duration::from_secs(match mood {
+                        Mood::Busy => 3,
+                        Mood::Swamped => 6,
+                        _ => 0,
+                    });
                     if mood == Mood::Chatty {
                         let (replies, after) = (replies.clone(), sleep(Duration::from_secs(1)));
                         tokio::spawn(async move { (after.await, replies.send(Reply::SlowDown)) });
@@ -119,6 +155,8 @@ impl Hub {
             let step = Step { previous: Amount::ZERO, epoch: Epoch(1), attempt: *attempt };
             answers.push(if mood == Mood::Undecided {
                 Answer::Again
+            } else if mood == Mood::Early {
+                Answer::Refused(Refusal::Early { total: Amount::ZERO })
             } else if voucher.total == REFUSED {
                 Answer::Refused(Refusal::TooManyPairs)
             } else {

@@ -21,6 +21,7 @@ pub struct Faults {
     pub slow_disk: AtomicBool,
     pub full_disk: AtomicBool,
     pub failing_sync: AtomicBool,
+    pub slow_removal: AtomicBool,
     /// The connections that it makes are silent, while those made to it still work.
     pub cannot_call: AtomicBool,
     /// Odd while cut off. A stream works only in the era it was opened in, and then falls silent.
@@ -61,6 +62,9 @@ impl Disk for Faulty<Arc<dyn Disk>> {
     }
 
     fn remove(&self, name: &str) -> io::Result<()> {
+        if self.1.slow_removal.load(Relaxed) {
+            std::thread::sleep(Duration::from_secs(1));
+        }
         self.0.remove(name)
     }
 

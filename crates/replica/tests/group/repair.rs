@@ -2,7 +2,7 @@
 
 use std::{fs, path::Path, sync::atomic::Ordering::Relaxed, time::Duration};
 
-use meterline_replica::{Broken, Error, ReplicaId};
+use meterline_replica::{Broken, Error, ReplicaId, Status};
 use tokio::time::sleep;
 
 use crate::{
@@ -57,6 +57,36 @@ async fn a_replica_repairs_itself_whatever_became_of_its_disk() {
         group.until_status(0, "serving", |status| status.serving).await;
         group.expect(&[(1, written)]).await;
     }
+}
+
+/// The simulation's seed 6866. An operator who sees it serve may go on to wipe the next.
+#[tokio::test]
+async fn a_replica_that_serves_no_longer_counts_as_damaged() {
+    let mut group = Group::keeping_its_log(3).await;
+    group.kill([0]).await;
+    group.wipe(0);
+    group.nodes[0].faults.slow_removal.store(true, Relaxed);
+    group.start([0]).await;
+    assert_eq!(group.files(0, "lost-data").len(), 1);
+    group.until_status(0, "serving", |status| status.serving).await;
+    assert!(group.files(0, "lost-data").is_empty());
+}
+
+/// The simulation's seed 42. A checkpoint of nothing has no members, and no start would take it.
+#[tokio::test]
+async fn a_group_that_is_due_a_checkpoint_before_its_first_election_can_restart() {
+    let mut group = Group::created(3).await;
+    group.nodes.iter_mut().for_each(|node| node.config.tuning.checkpoint_floor_bytes = 1);
+    group.start(group.all()).await;
+    let has_a_floor = |status: &Status| status.waiting_for.is_empty();
+    group.until_status(0, "a floor", has_a_floor).await;
+    group.nodes.iter().for_each(|node| node.faults.toggle_network());
+    sleep(A_WHILE / 2).await;
+    group.kill(group.all()).await;
+    group.nodes.iter().for_each(|node| node.faults.toggle_network());
+    let group = group.started().await;
+    group.write(0, 1, 0..5).await;
+    group.expect(&[(1, 5)]).await;
 }
 
 /// The case that R7 exists for: of the two that confirmed a command, one is down and the other
