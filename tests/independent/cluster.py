@@ -6,6 +6,7 @@ import json
 import os
 import signal
 import subprocess
+from pathlib import Path
 
 from archive import Archive
 from client import Group
@@ -27,6 +28,13 @@ class Node:
         self.relays = {}  # its own way to each peer
         self.ledger_relays = []  # and, in a hub, to each replica of the ledger
         self.process, self.ending = None, False
+
+    def point_archive(self, hub, target):
+        """A hub's replica reaches the archive through a link of its own, which can be turned at a stroke."""
+        link = self.folder / "archive" / hub.ledger / str(hub.hub)
+        link.parent.mkdir(parents=True, exist_ok=True)
+        link.with_suffix(".new").symlink_to(Path(target).resolve())
+        link.with_suffix(".new").replace(link)
 
     async def start(self, *layer):
         """Tethered to a pipe, the node cannot outlive us even if we are killed."""
@@ -94,14 +102,6 @@ class Cluster:
         for hub in self.groups[1:]:
             hub.archive = Archive(folder / f"{hub.name}-archive")
             hub.archive.folder.mkdir()
-            self.keep_archive(hub, whole=True)
-
-    def keep_archive(self, hub, whole):
-        """A hub reaches its archive through a link, so that it can be broken at a stroke."""
-        link = self.folder / "archive" / hub.ledger / str(hub.hub)
-        link.parent.mkdir(parents=True, exist_ok=True)
-        link.with_suffix(".new").symlink_to(hub.archive.folder.resolve() if whole else os.devnull)
-        link.with_suffix(".new").replace(link)
 
     def new_keys(self, count):
         return [Key(self.rng.randbytes(32)) for _ in range(count)]
@@ -149,4 +149,5 @@ class Cluster:
         ledger = self.groups[0]
         node.ledger_relays = [Relay(address) for address in ledger.addresses]
         network = {"ledger": ledger.ledger, "key": ledger.key, "addresses": [it.address for it in node.ledger_relays]}
-        return {"hub": group.hub, "epoch_ms": EPOCH_MS, "network": network}
+        node.point_archive(group, group.archive.folder)
+        return {"hub": group.hub, "archive": "archive", "epoch_ms": EPOCH_MS, "network": network}

@@ -6,6 +6,7 @@ Hub 0 dies for good. Hub 1 is honest, and keeps failing over. Hub 2 loses the le
 import asyncio
 import contextlib
 import copy
+import os
 
 from attacks import Attacker
 from borsh import a
@@ -16,7 +17,7 @@ from load import PROVIDERS, RICH
 from rescue import Rescue
 
 HUB_REPLICAS = (3, 3, 1)
-# An answer may wait out one deaf leader. The lease is longer still, so hub 2 returns receipts after its freeze.
+# An answer may wait out one helpless leader. The lease is longer still, so hub 2 returns receipts after its freeze.
 TERMS = dict(finality=3, answer=19, lease_s=48, silence=24, backlog=1, presentation=25, bond=1000, page_fee=7)
 ALL_PROVIDERS = 23  # so that a listing takes three pages
 FAULTS_S, PATIENCE_S = 20, 400
@@ -51,7 +52,7 @@ async def ask_back(load, payer, amount):
     return (await load.ledger.execute(payer.owner, request))["height"]
 
 
-async def dead_hub(cluster, load, nemesis, payers, seconds):
+async def dead_hub(load, nemesis, payers, seconds):
     hub, (whale, trader, poor, leaver, idler) = nemesis.group, payers
 
     async def top_up_and_spend_it_all():
@@ -70,13 +71,13 @@ async def dead_hub(cluster, load, nemesis, payers, seconds):
             asyncio.get_running_loop().call_later(max(FAULTS_S, seconds), (enough := asyncio.Event()).set)
             await asyncio.gather(nemesis.harry(enough), leave_some_released(load, leaver))
         # With no archive it posts no root, but still reads the ledger. So no root will show any of what follows.
-        cluster.keep_archive(hub, whole=False)
+        nemesis.point_archive(nemesis.nodes, os.devnull)
         await load.ledger.ask(a("Hubs"), at_least=load.ledger.height + 1)
         await asyncio.gather(top_up_and_spend_it_all(), open_and_spend(), withdraw_and_spend())
         await load.resolve_doubts([hub])
         load.record.write("doomed", hub=hub.hub, alive=False)
         await nemesis.crash(nemesis.nodes)
-    cluster.keep_archive(hub, whole=True)
+    nemesis.point_archive(nemesis.nodes, hub.archive.folder)
     await load.ledger.execute(load.bank, a("Deposit", account=trader.account, amount=55))
     rescue = Rescue(load, hub)
     await rescue.freeze_when_silent()
@@ -140,7 +141,10 @@ async def attacked_hub(load, nemesis, payers, enough):
 
     await asyncio.gather(*(pay_once(load, trader, provider, 5) for provider in range(1, ALL_PROVIDERS)))
     async with acting(load, cast):
-        await nemesis.harry(enough, first=[nemesis.kill, nemesis.deafen])
+        # `answer` allows for one helpless leader, so the hub has time to catch up between the two.
+        await nemesis.harry(
+            enough, first=[nemesis.kill, nemesis.deafen, *nemesis.minority_faults(), nemesis.forbid_writes]
+        )
         load.record.write("load ended")
     await load.resolve_doubts([hub])
     await asyncio.gather(*(load.withdraw(payer, 2 * RICH) for payer in load.payers if payer.hub is hub))
@@ -157,7 +161,7 @@ async def story(cluster, load, nemeses, seconds):
         load.record.write("load began")
         enough, liars = asyncio.Event(), [Liar(load, TERMS["bond"]) for _ in LIES]
         tasks.create_task(ledger.harry(enough))
-        tasks.create_task(dead_hub(cluster, load, dead, payers[0], seconds))
+        tasks.create_task(dead_hub(load, dead, payers[0], seconds))
         tasks.create_task(attacked_hub(load, attacked, payers[1], enough))
         tasks.create_task(cut_off_hub(load, cut_off, payers[2]))
         for liar, lie in zip(liars, LIES):

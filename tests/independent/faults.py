@@ -9,7 +9,7 @@ import subprocess
 import time
 
 LEASE_S, HEALING_S = 30, 60
-DEAF_S = 24  # longer than the 20 s for which a leader may hold on without the ledger
+LONGEST_REIGN_S = 60  # longer than a hub has to answer a demand, so that a leader which clings on has it frozen
 LONGEST_HOLD_S = 12  # longer than the promise, so that a group which only waits for its victims is caught
 NUMBERS = itertools.count()
 
@@ -40,16 +40,15 @@ class Nemesis:
         """Deals these faults, and then any that leave a majority up, until the event is set."""
         await self.copy_disks()
         decks = (self.rng.sample(deck, len(deck)) for deck in itertools.repeat(self.minority_faults()))
-        for fault in itertools.chain(first, itertools.chain.from_iterable(decks)):
+        more = itertools.takewhile(lambda _: not until.is_set(), itertools.chain.from_iterable(decks))
+        for fault in itertools.chain(first, more):
             await asyncio.sleep(self.rng.uniform(0.3, 1))
-            if until.is_set():
-                return
             await self.inflict(fault)
 
     async def inflict(self, fault):
         leader = await self.whole()
         victims = self.rng.sample(self.nodes, len(self.nodes))
-        if self.rng.random() < 0.7 or fault == self.deafen:
+        if self.rng.random() < 0.7 or fault in (self.deafen, self.forbid_writes):
             victims.sort(key=lambda node: node is not leader)
         majority = fault in (self.kill_all, self.power_loss, self.ambush, self.isolate)
         victims = victims if majority else victims[: self.minority]
@@ -78,6 +77,12 @@ class Nemesis:
                 before = self.group.progress
                 while self.group.progress == before:
                     await asyncio.sleep(0.1)
+
+    async def hold_while_leading(self, victims):
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(LONGEST_REIGN_S):
+                while await self.whole() in victims:
+                    await asyncio.sleep(1)
 
     async def copy_disks(self):
         for node in self.nodes:
@@ -133,8 +138,18 @@ class Nemesis:
     async def deafen(self, victims):
         """Cuts a hub's leader off from the ledger, but not from its fellows."""
         reach_ledger(victims, False)
-        await asyncio.sleep(DEAF_S)
+        await self.hold_while_leading(victims)
         reach_ledger(victims, True)
+
+    async def forbid_writes(self, victims):
+        """Gives a hub's leader an archive that answers reads, but in which not even root can write."""
+        self.point_archive(victims, "/proc")
+        await self.hold_while_leading(victims)
+        self.point_archive(victims, self.group.archive.folder)
+
+    def point_archive(self, nodes, target):
+        for node in nodes:
+            node.point_archive(self.group, target)
 
     def damage_disk(self, node):
         """Flips a byte of a file, or tears off its end."""

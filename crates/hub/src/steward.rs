@@ -94,12 +94,14 @@ async fn keep_in_touch(hub: &Hub, ledger: &dyn Ledger) -> Infallible {
         };
         match timeout(OUT_OF_TOUCH, touch).await {
             Ok(()) => sleep(TOUCH_EVERY).await,
-            Err(_) => {
-                tracing::warn!("cannot reach the ledger or the archive: letting another lead");
-                hub.replica.step_aside();
-            }
+            Err(_) => let_another_lead(hub, "cannot reach the ledger or the archive"),
         }
     }
+}
+
+fn let_another_lead(hub: &Hub, trouble: &str) {
+    tracing::warn!("{trouble}: letting another lead");
+    hub.replica.step_aside();
 }
 
 /// Copies the ledger's terms into the log, and then its events.
@@ -167,6 +169,7 @@ async fn seal(hub: &Hub) -> Infallible {
 /// Posts each root that a majority has computed, once its leaves are in the archive (R13).
 async fn post(hub: &Arc<Hub>, ledger: &dyn Ledger) -> Infallible {
     let (replicas, mut archived) = (hub.config.replica.members.len(), Epoch(0));
+    let mut failing_since = None;
     loop {
         let unposted = |head: &Head| {
             head.epochs
@@ -180,10 +183,16 @@ async fn post(hub: &Arc<Hub>, ledger: &dyn Ledger) -> Infallible {
                 Ok(()) => archived = root.epoch,
                 Err(error) => {
                     complain(format!("cannot archive epoch {}: {error}", root.epoch)).await;
+                    // It may be only this machine that can read the archive but not write it.
+                    if failing_since.get_or_insert_with(Instant::now).elapsed() > OUT_OF_TOUCH {
+                        let_another_lead(hub, "cannot write the archive");
+                        failing_since = None;
+                    }
                     continue;
                 }
             }
         }
+        failing_since = None;
         match ledger.execute(&hub.key, Action::PostRoot(root)).await {
             Ok(_) => {
                 tracing::info!(epoch = %root.epoch, earned = root.providers.sum, "posted a root");

@@ -1,5 +1,6 @@
 """The archive, and hubs that are lost, attacked or lying. None of these leans on the model of a payout."""
 
+import math
 from collections import Counter
 
 from checks import check
@@ -51,10 +52,11 @@ def a_frozen_hub_that_comes_back_returns_no_receipt(h):
 
 @check
 def an_honest_hub_that_is_up_is_never_frozen(h):
-    for call, _, hubs in h.ledger_findings("Hubs"):
-        for hub in hubs[: len(h.hub_keys)]:
-            if hub["frozen"] is not None and hub["id"] not in h.doomed:
-                yield f"at {call.answered} {hub}"
+    told = [hub for _, _, hub in h.ledger_findings("Hub")]
+    told += [hub for _, _, hubs in h.ledger_findings("Hubs") for hub in hubs]
+    for hub, height in {(hub["id"], hub["frozen"]) for hub in told if hub["frozen"] and hub["id"] < len(h.hub_keys)}:
+        if h.made(height) < h.doomed.get(hub, {"at": math.inf})["at"]:
+            yield f"hub {hub} was frozen in block {height}"
 
 
 def page_is_true(tree, leaves, start, opening):
