@@ -79,6 +79,16 @@ first and removed the note a moment later. Killed in between, it came back whole
 When a second disk was then wiped, as an operator who had seen the first one serving might do, the
 hub believed that a majority was damaged and waited for ever. Now the note goes before the gate opens.
 
+## A leader that could not write the archive stayed on
+
+*Suspected while reviewing the dispute tests, and shown by the independent check, seed 51. Fixed by "Let another lead when only the leader cannot write the archive".*
+
+A leader gave way if it could not *read* the archive. One that could read but not write, as with a read-only mount or the
+wrong credentials on one machine, kept the lead and posted nothing, beside two replicas that could have. The lease would run
+out, and anyone could then freeze the hub. In the check its view of the archive is also empty, so a missed demand came first,
+and the hub was frozen in block 44. Now 16 s of failed writes make it give way too; that took 20 s in all.
+The check deals this fault in every run, and holds it until the leader has gone.
+
 ## Told elsewhere
 
 | Bug | Found by | Where |
@@ -163,6 +173,10 @@ new one as strict?
 | The interoperation test of a payment that never arrived: a stock x402 client has signed for two prices | **As strict on money.** The hub must still charge exactly one. The old expectation went against R3, by which a signed voucher counts. |
 | The independent check's relays moved to a process of their own | **The old one was wrong, and this is as strict.** It slowed every link between replicas whenever its clients were busy, which no fault had asked for ([how we know](independent-check.md#the-check-repeated)). Limits, faults, load and checks are unchanged, and a cut holds before the fault goes on. |
 | `a_hub_that_is_down_…` claims once without an archive, and once with | **Stricter.** The old assertion stands, and one was added. |
+| `how_long_a_replica_is_waited_for` is back at 2 s and 5 s | **As strict as the original.** All seven rows of 5316963 are there with the same figures, and one more. The build's bound of 8 s went, and the table's exact 5 s is tighter |
+| The gate's leader kills bound each payment at 10 s, and two new cases kill the leader with payments known to be open. A lost answer's excess must be credit | **Stricter.** Every old assertion stands, and the old interoperation case runs as it was. This closes the three gaps below. It was read, not run |
+| The simulation draws `archive_old_roots` in place of `archive_all_every`, and `lent_batch` | **Nothing was loosened.** The old setting is gone, and no check or fault changed. Each seed now plays another story |
+| `the_audit_command_raises_…` shares a helper with a new test | **As strict.** Its assertions are the same |
 
 ## The gate's fault tests, read by someone who did not write them
 
@@ -188,6 +202,32 @@ on its way, so now only a second counts as a sign of life.
 **A node that restarted at once could find its folder taken.** `what_dev_suggests_works_and_its_nodes_die_with_it` failed so
 under load, when the old process had already left the list of processes. Our reading is that the system had not yet closed
 its files. A node now waits 2 s for the lock.
+
+## The dispute and exit tests, read by someone who did not write them
+
+Eight bugs were planted in a scratch build, one at a time, and the tests that looked likely to catch each were run.
+A dash means that it was not tried. The last column is [the independent check](independent-check.md#hubs-that-end).
+
+| Planted | `settlement`'s rules | On real processes | Independent |
+|---|---|---|---|
+| A presented receipt ignores the frozen leaf | caught by 3 | caught by all 3 exits | caught |
+| A refund ignores presented receipts | caught by 3 | caught by 2 of the 3 | caught |
+| A hub is frozen at a pending root | caught by 3 | caught by `each_lie_…`, `the_watcher_…` | caught |
+| `Fell` takes its roots in either order | caught by 1 | caught by `demands_slander_…` | caught |
+| A demand holds no root back | caught by 3 | **missed** by `each_lie_…` | caught |
+| The lease never ends | – | **missed** by `everyone_is_paid_exactly_…` | caught |
+| A root is posted unarchived | – | caught by `no_root_is_posted_…` | caught |
+| A leader without the ledger stays on | – | – | caught |
+
+| Test | Verdict |
+|---|---|
+| `exit_pays_…`, `with_no_archive_…`, `the_watcher_…` | **Sound.** Exact amounts, and the first repeats its exit. In `with_no_archive_…` the pool runs dry at just the right refund, which hides one that is too large |
+| `everyone_is_paid_exactly_when_a_hub_is_destroyed_…` | **Sound on money,** and it asserts that the top-up and receipts were unsealed. Its hub comes back with the ledger in reach, so it tests the freeze and not the lease |
+| `each_lie_freezes_its_hub_before_it_is_final_…` | **Sound on causes, but "before it is final" cannot fail:** its window is 10 minutes, and its patience 2. The rules' tests cover that. Its liar never answers a listing, so the rows for a payer show that the payer demands one, and not that a false one is refused; `a_listing_must_show_…` does |
+| `demands_slander_a_flood_and_a_failover_…` | **Sound on slander and the failover.** It dropped the flood's results, and left out `ProviderFell`; both are now in. The flood lasts 3 blocks and a deadline 15 or more, so it would pass with no lane for answers. `only_a_dispute_that_would_work_…` caught answers that were put in another lane |
+| `no_root_is_posted_…`, `a_receipt_is_proven_from_the_archive_…` | **Sound.** The first has one replica, which is why it missed [the leader that could not write](#a-leader-that-could-not-write-the-archive-stayed-on) |
+| The simulation's dead hub | **Sound on payouts:** it caught the first two bugs above. It does not recompute roots, and takes a frozen leaf on trust up to what was signed. It sends no challenge, and its ghost can reach the ledger |
+| `every_small_history_keeps_the_promises` | **Sound,** and it shows that each kind of watching is needed. It offers roots only in their true order, and so missed the fourth bug |
 
 ## An auditor challenged one root twice
 

@@ -126,3 +126,32 @@ The settings already said to keep `heartbeat_ms` above the round trip. The promi
 demands one exact outcome, and the same money moves. The ledger's protocol now says so. Seeds 31 to 33
 each sent 25 or more such claims, so the rule is exercised. But the page and the model were both
 changed to fit the program, so here the check guards against change, and confirms nothing independently.
+
+## Hubs that end
+
+Freezes, exits, disputes and the archive had been tested only by their author. So the check gained a second story, with a cluster
+of its own beside the first. Its client and model were written from the documents, and ran, before their author read the Rust
+to [review the project's own tests](bugs-found.md#the-dispute-and-exit-tests-read-by-someone-who-did-not-write-them). The fault that
+forbids a leader's writes, and the demands about new parties, came from that reading.
+
+- **Break the archive before the kill.** A top-up must be spent and yet in no root. A kill at a lucky moment gives that only
+  sometimes, and a cut from the ledger never, since the hub must hear of the top-up. With no archive it reads blocks and posts nothing.
+- **Lose one hub each way.** Silence never leaves a root pending, nor a hub that serves after its freeze. A missed demand at a hub
+  that has lost the ledger gives both, if the lease is longer than the deadline.
+- **Play liars too.** A false challenge that fails proves little if our challenges are malformed. Seven true ones must succeed.
+- **Hold a leader's fault until it gives way.** Our first version cut it off for 24 s, and a demand allows 38. A leader that never gave way would have passed.
+- **One checker for both records.** So the hub that dies is also held to every promise about receipts and roots.
+
+**The documents were nearly enough.** In the first whole run, 1,397 transactions were sent, and every payout, deadline, freeze and
+block of finality was as the model had it. 52 outcomes differed, all of them refusals, for three reasons: the page did not say which failure each
+action gives, or in what order. It now does, and that table was completed from the source, so there the check only guards against change.
+Nor did it say where presented receipts and refunds are counted, or that a frozen hub refuses the retry of a voucher that it had receipted.
+
+**Can it fail?** 23 more doctored records are each objected to, on every run. Eight bugs planted in the Rust were each caught, with seed 51,
+and the same build without them passed. It also showed [one real bug](bugs-found.md#a-leader-that-could-not-write-the-archive-stayed-on).
+
+| Seed | Build | Result | Longest wait with a majority up |
+|---|---|---|---|
+| 1, exits alone | release, a3e722b | the gaps in the documents above; all else kept | 2.5 s |
+| 50, both stories | the same | all kept, in 146 s | 3.3 and 2.8 s |
+| 51, exits alone | debug, with the fix, beside nine broken clusters | all kept | 5.0 s |

@@ -48,7 +48,7 @@ class Books:
         self.ledger, self.terms, self.height = ledger_id(genesis), genesis["terms"], 0
         self.balances = Counter({each["key"]: each["amount"] for each in genesis["balances"]})
         self.hubs = [Hub(hub["key"], hub["bond"], seen=0) for hub in genesis["hubs"]]
-        self.providers = []
+        self.providers, self.registered = [], []  # each one's key, and its block
         self.accounts = {}  # by (hub, index)
         self.told = {}  # likewise: a tuple of (height, deposited, requested, floor), for each change
         self.paid = Counter()  # by (provider, hub)
@@ -72,6 +72,7 @@ class Books:
 
     def RegisterProvider(self, sender, **_):
         self.providers.append(sender)
+        self.registered.append(self.height)
         return a("ProviderRegistered", provider=len(self.providers) - 1)
 
     def OpenAccount(self, sender, hub, signer, deposit, **_):
@@ -110,6 +111,8 @@ class Books:
             try:
                 root = self.final_root(row["hub"], row["epoch"])
                 leaf = present(PROVIDERS, root["providers"], provider, row["proof"])
+                if self.registered[provider] > root["seen"]:
+                    raise bad_row("BadProof")
             except Failed as failed:
                 bad_rows.append({"place": place, "why": failed.failure["row"]})
                 continue
@@ -120,9 +123,10 @@ class Books:
 
     def Withdraw(self, account, epoch, proof, **_):
         self.live(account["hub"])
-        leaf = present(ACCOUNTS, self.final_root(account["hub"], epoch)["accounts"], account["index"], proof)
+        root = self.final_root(account["hub"], epoch)
+        leaf = present(ACCOUNTS, root["accounts"], account["index"], proof)
         info = self.accounts[account_of(account)]
-        due = max(0, leaf["released"] - info["withdrawn"])
+        due = max(0, min(leaf["released"], self.as_of(account_of(account), root["seen"])[0]) - info["withdrawn"])
         info["withdrawn"] += due
         return a("Withdrawn", account=account, paid=self.pay_out(account["hub"], info["owner"], due))
 

@@ -150,4 +150,5 @@ class Cluster:
         node.ledger_relays = [Relay(address) for address in ledger.addresses]
         network = {"ledger": ledger.ledger, "key": ledger.key, "addresses": [it.address for it in node.ledger_relays]}
         node.point_archive(group, group.archive.folder)
-        return {"hub": group.hub, "archive": "archive", "epoch_ms": EPOCH_MS, "network": network}
+        tuning = {"archive_old_roots": 0}  # so that it removes all that it may
+        return {"hub": group.hub, "archive": "archive", "epoch_ms": EPOCH_MS, "network": network, "tuning": tuning}

@@ -252,9 +252,11 @@ class Load:
             if effect.get("is") == "Answered":
                 await link.ask(a("Answer", demand=effect["demand"], page=effect["page"]))
             if effect.get("is") == "RootPosted" and effect["hub"] < len(self.hubs):  # the rest are our own liars
-                report = self.hubs[effect["hub"]].archive.report(effect["epoch"])
-                self.record.write("archived", hub=effect["hub"], epoch=effect["epoch"], **report)
+                self.read_archive(self.hubs[effect["hub"]], effect["epoch"])
                 await link.ask(a("Root", hub=effect["hub"], epoch=effect["epoch"]))
+
+    def read_archive(self, hub, epoch):
+        self.record.write("archived", hub=hub.hub, epoch=epoch, **hub.archive.report(epoch))
 
     async def watch_blocks(self):
         for height in itertools.count(1):

@@ -4,6 +4,7 @@ Beside each honest step goes every dishonest one that we could think of.
 """
 
 import asyncio
+from dataclasses import replace
 
 from archive import Leaves
 from borsh import a
@@ -98,6 +99,8 @@ class Rescue:
     async def get_everyone_out(self):
         freeze, payers = await self.frozen(), self.payers()
         root, leaves = freeze["root"], self.leaves(freeze["root"])
+        if self.hub in self.load.hubs:  # one who comes only now must find as much, whatever the hub has removed
+            self.load.read_archive(replace(self.hub, archive=replace(self.hub.archive)), root["epoch"])
         refunds = [a("Refund", account=it.account, proof=leaves.account_proof(index)) for index, it in payers.items()]
         shares = [a("Compensate", hub=self.hub.hub, provider=provider) for provider in {p for _, p in self.hub.kept}]
         claims, late = list(self.claims(root)) if root else [], self.presentations(leaves)[:1]

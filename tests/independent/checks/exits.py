@@ -15,7 +15,7 @@ def freezes(h):
 
 @check
 def a_posted_root_is_in_the_archive(h):
-    """It is read as soon as its block is. Its parts and its account leaves must give the root."""
+    """It is read as soon as its block is, and a frozen root once more. Its leaves must give the root."""
     yield from (f"root {key} was never looked for" for key in h.roots.keys() - {*map(root_of, h.events["archived"])})
     for event in h.events["archived"]:
         root = h.roots[root_of(event)]["root"]

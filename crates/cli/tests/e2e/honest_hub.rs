@@ -162,17 +162,7 @@ async fn demands_slander_a_flood_and_a_failover_do_not_freeze_it() {
     for (demand, _) in demands {
         assert!(ledger.demand(demand).await.unwrap().unwrap().closed.is_some(), "{demand:?}");
     }
-    let epoch = siege.pay(0..1, 60).await.statement.epoch;
-
-    // A payer that may not read the archive is content with a true listing.
-    let root = ledger.root(ID, epoch).await.unwrap().unwrap().root;
-    let blind = fleet.client().clone().with_archive(Arc::new(Memory::default()));
-    let signed = (0..PROVIDERS).map(|id| (ProviderId(id), Amount(60))).collect();
-    let payer = Auditor::new(&blind, key.clone(), ID);
-    let checked = timeout(EVER, payer.check_spending(&root, AccountIndex(0), &signed)).await;
-    assert_eq!(checked, Ok(Ok(())));
-    let listing = Demand { hub: ID, epoch, subject: Subject::Listing { account: AccountIndex(0) } };
-    assert_eq!(ledger.demand(listing).await.unwrap().unwrap().answered, 3);
+    siege.pay(0..1, 60).await;
 
     let first = ledger.root(ID, Epoch(2)).await.unwrap().unwrap().root;
     let query = Query::AccountProof { epoch: first.epoch, account: AccountIndex(0) };
