@@ -11,6 +11,7 @@ use std::{
 };
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use meterline_host::cores;
 use parking_lot::Mutex;
 use serde::Serialize;
 use tokio::time::sleep_until;
@@ -36,7 +37,7 @@ pub struct Cores {
 
 impl Cores {
     pub fn share_out(workload: &Workload) -> Self {
-        let (all, count) = (allowed(), std::thread::available_parallelism().map_or(1, usize::from));
+        let (all, count) = (cores::allowed(), *cores::COUNT);
         let unpinned = |pinning| Self { count, replicas: Vec::new(), rest: Vec::new(), pinning };
         let Some(each) = workload.cores else { return unpinned("none asked for".into()) };
         let needed =
@@ -47,7 +48,9 @@ impl Cores {
         let (rest, hubs) = all.split_at(all.len() - needed);
         let pinning = match rest.len() {
             0 => format!("{each} cores a replica; none left for the generator alone"),
-            left => format!("{each} cores a replica; {left} for the generator; the ledger on any"),
+            left => format!(
+                "{each} cores a replica; {left} for the generator, and its other threads on the replicas'; the ledger on any"
+            ),
         };
         Self {
             count,
@@ -59,34 +62,25 @@ impl Cores {
 
     /// How many threads the generator should have.
     pub fn threads(&self) -> usize {
-        if self.rest.is_empty() { self.count.div_ceil(4) } else { self.rest.len().min(16) }
+        match self.rest.len() {
+            0 => self.count.div_ceil(4),
+            own => (own + self.replicas.len()).min(16),
+        }
+    }
+
+    /// Where one of the generator's threads runs. A packet costs it as much as it costs the hub,
+    /// so eight cores cannot load twenty-four. Threads beyond its own cores each share one of a
+    /// replica's, which can only count against the hub.
+    pub fn seat(&self, thread: usize) -> Vec<usize> {
+        match thread.checked_sub(self.rest.len()) {
+            Some(extra) if !self.rest.is_empty() => {
+                let replica = &self.replicas[extra % self.replicas.len()];
+                vec![replica[extra / self.replicas.len() % replica.len()]]
+            }
+            _ => self.rest.clone(),
+        }
     }
 }
-
-#[cfg(target_os = "linux")]
-fn allowed() -> Vec<usize> {
-    use rustix::thread::{CpuSet, sched_getaffinity};
-    let set = sched_getaffinity(None).unwrap_or_default();
-    (0..CpuSet::MAX_CPU).filter(|&core| set.is_set(core)).collect()
-}
-
-/// Keeps the calling thread to `cores`, unless there are none.
-#[cfg(target_os = "linux")]
-pub fn pin_thread(cores: &[usize]) {
-    if !cores.is_empty() {
-        let mut set = rustix::thread::CpuSet::new();
-        cores.iter().for_each(|&core| set.set(core));
-        rustix::thread::sched_setaffinity(None, &set).expect("these cores were allowed");
-    }
-}
-
-#[cfg(not(target_os = "linux"))]
-fn allowed() -> Vec<usize> {
-    Vec::new()
-}
-
-#[cfg(not(target_os = "linux"))]
-pub fn pin_thread(_: &[usize]) {}
 
 pub fn processor() -> Option<String> {
     proc_value("/proc/cpuinfo", "model name")

@@ -158,18 +158,7 @@ impl Drop for Node {
 }
 
 /// A child inherits the cores of the thread that starts it, so it is pinned from its first step.
-#[cfg(target_os = "linux")]
 fn spawn_on(cores: &[usize], command: &mut Command) -> io::Result<Child> {
-    let spawn = || {
-        let mut set = rustix::thread::CpuSet::new();
-        cores.iter().for_each(|&core| set.set(core));
-        rustix::thread::sched_setaffinity(None, &set)?;
-        command.spawn()
-    };
+    let spawn = || meterline_host::cores::pin(cores).and_then(|()| command.spawn());
     std::thread::scope(|scope| scope.spawn(spawn).join().expect("the cores exist"))
-}
-
-#[cfg(not(target_os = "linux"))]
-fn spawn_on(_: &[usize], _: &mut Command) -> io::Result<Child> {
-    Err(io::Error::other("only Linux can pin a process to cores"))
 }

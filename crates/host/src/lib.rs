@@ -4,6 +4,7 @@
 //! through a [`Host`], and measure time only with `tokio::time`. So the same code runs on a real
 //! machine, under injected faults, and in a seeded simulation.
 
+pub mod cores;
 mod disk;
 pub mod frame;
 pub mod keyfile;

@@ -19,17 +19,12 @@ const TASKS_A_ROUND: u32 = 1024;
 
 /// Runs `job` on this thread, which it has to itself.
 pub fn run<T>(priority: Priority, job: impl Future<Output = T>) -> T {
+    crate::cores::settle(priority);
     let mut runtime = tokio::runtime::Builder::new_current_thread();
-    match priority {
-        Priority::Foreground => {}
-        Priority::Coalesced(beat) => {
-            let pace = Mutex::new(Pace { beat, paid_until: Instant::now() });
-            let nap = move || pace.lock().expect("only this thread has it").nap(Instant::now());
-            runtime.event_interval(TASKS_A_ROUND).on_thread_park(move || std::thread::sleep(nap()));
-        }
-        // Only Linux keeps a niceness for each thread. Without it we are slower, not wrong.
-        Priority::Background if cfg!(target_os = "linux") => drop(rustix::process::nice(10)),
-        Priority::Background => {}
+    if let Priority::Coalesced(beat) = priority {
+        let pace = Mutex::new(Pace { beat, paid_until: Instant::now() });
+        let nap = move || pace.lock().expect("only this thread has it").nap(Instant::now());
+        runtime.event_interval(TASKS_A_ROUND).on_thread_park(move || std::thread::sleep(nap()));
     }
     let runtime = runtime.enable_all().build();
     runtime.expect("a thread needs a few descriptors: raise ulimit -n").block_on(job)

@@ -48,6 +48,8 @@ fn default_archive() -> String {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Tuning {
+    /// No other busy process uses its cores, so each intake thread may keep one to itself.
+    pub own_cores: bool,
     /// Threads that take connections and check signatures. By default, as the cores allow.
     pub intake_threads: Option<usize>,
     /// Threads that check signatures for those, in batches of at least `lent_batch`.
@@ -69,6 +71,7 @@ pub struct Tuning {
 impl Default for Tuning {
     fn default() -> Self {
         Self {
+            own_cores: false,
             intake_threads: None,
             checker_threads: None,
             lent_batch: None,

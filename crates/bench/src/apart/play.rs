@@ -111,7 +111,7 @@ pub async fn generate(cue: &Cue, share: Share, threads: Option<NonZeroUsize>) ->
         let mut hub = Observer::new(route);
         hub.until(|status| status.serving && u64::from(status.accounts) == workload.payers()).await;
         display.stage("connecting, and making any resident pairs");
-        let mut load = Load::start(scene, lines, threads, &[]);
+        let mut load = Load::start(scene, lines, threads, |_| Vec::new());
         load.ready().await?;
         if workload.resident_pairs > 0 {
             display.stage("sealing the resident pairs");

@@ -122,9 +122,14 @@ pub struct Load {
 
 impl Load {
     /// The shards connect, make the resident pairs, and wait for [`News::clock`].
-    pub fn start(scene: &Arc<Scene>, lines: Vec<Line>, threads: usize, cores: &[usize]) -> Self {
-        let start = |lines| thread::spawn(scene.clone(), lines, cores.to_vec());
-        let (ready, harvests) = deal(lines, threads).into_iter().map(start).unzip();
+    pub fn start(
+        scene: &Arc<Scene>,
+        lines: Vec<Line>,
+        threads: usize,
+        seat: impl Fn(usize) -> Vec<usize>,
+    ) -> Self {
+        let start = |(thread, lines)| thread::spawn(scene.clone(), lines, seat(thread));
+        let (ready, harvests) = deal(lines, threads).into_iter().enumerate().map(start).unzip();
         Self { ready, harvests }
     }
 

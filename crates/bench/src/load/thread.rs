@@ -23,7 +23,7 @@ use super::{
     alarm::Alarm,
     shard::{Shard, Token},
 };
-use crate::{machine, plan::Line, time::Micros};
+use crate::{plan::Line, time::Micros};
 
 /// Vouchers that fall due within one tick go out together, half a tick late on average.
 const TICK: Micros = 200;
@@ -42,7 +42,9 @@ pub fn spawn(
 ) -> (oneshot::Receiver<()>, oneshot::Receiver<Result<Harvest>>) {
     let ((ready, is_ready), (mut done, is_done)) = (oneshot::channel(), oneshot::channel());
     let thread = move || {
-        machine::pin_thread(&cores);
+        if !cores.is_empty() {
+            meterline_host::cores::pin(&cores).expect("these cores were allowed");
+        }
         let harvest = meterline_host::thread::run(Priority::Coalesced(BEAT), async {
             let shard = Arc::new(Mutex::new(Shard::new(scene.clone())));
             let ran = tokio::select! {

@@ -134,7 +134,7 @@ impl Setting<'_> {
         });
         let settler = Settler::new(scene.clone(), network);
         let lines = lines.into_iter().flatten().collect();
-        let load = Load::start(&scene, lines, self.threads, &cores.rest);
+        let load = Load::start(&scene, lines, self.threads, |thread| cores.seat(thread));
         let run = Run::new(self, &fleet, &scene, &settler, news);
         select! {
             report = run.run(load) => report,

@@ -1,22 +1,23 @@
 //! The real network: TLS 1.3 over TCP.
 
 mod pin;
+mod tcp;
 
-use std::{io, net::SocketAddr, sync::Arc, time::Duration};
+use std::{io, sync::Arc, time::Duration};
 
 use async_trait::async_trait;
 use meterline_protocol::{PublicKey, SecretKey};
 use rustls::{
     ClientConfig, ServerConfig, client::Resumption, pki_types::ServerName, version::TLS13,
 };
-use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::net::{TcpListener, TcpStream};
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
-use self::pin::{Pin, certificate, key_in, provider};
+use self::{
+    pin::{Pin, certificate, key_in, provider},
+    tcp::{Tcp, bind, connect},
+};
 use crate::{Incoming, Listener, Net, Stream};
-
-/// After a failover, thousands of clients arrive at once.
-const BACKLOG: u32 = 16_384;
 
 #[derive(Default)]
 #[non_exhaustive]
@@ -56,40 +57,8 @@ impl Net for Tls {
         };
         config.resumption = Resumption::disabled();
         let name = ServerName::from(tcp.peer_addr()?.ip());
-        Ok(Box::new(TlsConnector::from(Arc::new(config)).connect(name, tcp).await?))
+        Ok(Box::new(TlsConnector::from(Arc::new(config)).connect(name, Tcp(tcp)).await?))
     }
-}
-
-async fn bind(address: &str) -> io::Result<TcpListener> {
-    let address = tokio::net::lookup_host(address).await?.next();
-    let address = address.ok_or(io::ErrorKind::AddrNotAvailable)?;
-    let socket = socket(address)?;
-    socket.set_reuseaddr(true)?;
-    socket.bind(address)?;
-    socket.listen(BACKLOG)
-}
-
-async fn connect(address: &str) -> io::Result<TcpStream> {
-    let mut failure = io::ErrorKind::AddrNotAvailable.into();
-    for address in tokio::net::lookup_host(address).await? {
-        match async { socket(address)?.connect(address).await }.await {
-            Ok(tcp) => return Ok(tcp),
-            Err(error) => failure = error,
-        }
-    }
-    Err(failure)
-}
-
-fn socket(address: SocketAddr) -> io::Result<TcpSocket> {
-    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
-    // BBR, a common default, spaces packets out, and every ten seconds nearly stops for 200 ms.
-    // Reno is the one that any user may ask for.
-    #[cfg(target_os = "linux")]
-    {
-        let choose = |name| socket2::SockRef::from(&socket).set_tcp_congestion(name);
-        let _ = choose(b"cubic").or_else(|_| choose(b"reno"));
-    }
-    Ok(socket)
 }
 
 struct Door {
@@ -124,7 +93,7 @@ impl Incoming for Caller {
         // So that a caller whose machine vanished does not hold its place for ever.
         let probe = socket2::TcpKeepalive::new().with_time(Duration::from_secs(60));
         socket2::SockRef::from(&self.tcp).set_tcp_keepalive(&probe)?;
-        let stream = self.tls.accept(TcpStream::from_std(self.tcp)?).await?;
+        let stream = self.tls.accept(Tcp(TcpStream::from_std(self.tcp)?)).await?;
         let key = stream.get_ref().1.peer_certificates().and_then(|chain| key_in(chain.first()?));
         Ok((Box::new(stream), key))
     }
