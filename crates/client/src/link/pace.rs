@@ -10,7 +10,7 @@ use std::{collections::VecDeque, time::Duration};
 use tokio::time::Instant;
 
 /// The frames on their way, times the lateness, stay within this. One is always allowed.
-const ALLOWANCE: Duration = Duration::from_millis(25);
+const ALLOWANCE: Duration = Duration::from_millis(12);
 /// So many submissions fill several packets, and gain nothing by waiting for more.
 const LARGE: usize = 64;
 
@@ -55,8 +55,8 @@ mod tests {
         for (answers_ms, frames) in [
             (&[][..], 100),
             (&[80, 80], 100),
-            (&[3, 5], 12),
-            (&[80, 90], 2),
+            (&[3, 5], 6),
+            (&[80, 85], 2),
             (&[3, 900], 1),
             (&[3, 900, 3], 100),
         ] {
