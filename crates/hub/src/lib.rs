@@ -203,11 +203,7 @@ impl Hub {
         loop {
             // A frozen hub serves refusals, so that its clients learn what has happened.
             let frozen = head.borrow_and_update().frozen;
-            let fit = {
-                let status = status.borrow_and_update();
-                status.serving && status.leading
-            };
-            let serving = fit && (frozen || self.holds_lease());
+            let serving = status.borrow_and_update().serving && (frozen || self.holds_lease());
             let phase = if serving { Phase::Serving } else { Phase::Away };
             if self.phase.send_if_modified(|old| std::mem::replace(old, phase) != phase) {
                 tracing::info!(
