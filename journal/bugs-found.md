@@ -173,9 +173,10 @@ new one as strict?
 | The interoperation test of a payment that never arrived: a stock x402 client has signed for two prices | **As strict on money.** The hub must still charge exactly one. The old expectation went against R3, by which a signed voucher counts. |
 | The independent check's relays moved to a process of their own | **The old one was wrong, and this is as strict.** It slowed every link between replicas whenever its clients were busy, which no fault had asked for ([how we know](independent-check.md#the-check-repeated)). Limits, faults, load and checks are unchanged, and a cut holds before the fault goes on. |
 | `a_hub_that_is_down_…` claims once without an archive, and once with | **Stricter.** The old assertion stands, and one was added. |
-| `how_long_a_replica_is_waited_for` is back at 2 s and 5 s | **As strict as the original.** All seven rows of 5316963 are there with the same figures, and one more. The build's bound of 8 s went, and the table's exact 5 s is tighter |
+| `how_long_a_replica_is_waited_for` is back at 2 s and 5 s | **As strict as the original.** All seven rows of 5316963 are there with the same figures, and one more. The build's bound of 8 s went, and the table's exact 5 s is tighter. But since b79b254 that is when a link *begins* to leave a live replica, and it goes once another has welcomed it. New tests hold the whole move from a stuck one to 5.05 s, and 5.1 s for 3,000 links. None does so for the 2 s |
 | The gate's leader kills bound each payment at 10 s, and two new cases kill the leader with payments known to be open. A lost answer's excess must be credit | **Stricter.** Every old assertion stands, and the old interoperation case runs as it was. This closes the three gaps below. It was read, not run |
 | The simulation draws `archive_old_roots` in place of `archive_all_every`, and `lent_batch` | **Nothing was loosened.** The old setting is gone, and no check or fault changed. Each seed now plays another story |
+| The benchmark reads the ledger back only once it has the claimants' last block | **The old one was wrong, and this is as strict.** It could read a replica that was a block behind. What is compared is the same |
 | `the_audit_command_raises_…` shares a helper with a new test | **As strict.** Its assertions are the same |
 
 ## The gate's fault tests, read by someone who did not write them

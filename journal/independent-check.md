@@ -155,3 +155,9 @@ and the same build without them passed. It also showed [one real bug](bugs-found
 | 1, exits alone | release, a3e722b | the gaps in the documents above; all else kept | 2.5 s |
 | 50, both stories | the same | all kept, in 146 s | 3.3 and 2.8 s |
 | 51, exits alone | debug, with the fix, beside nine broken clusters | all kept | 5.0 s |
+| 52, both | debug, 20f89fd, with the archive's second format | all kept, in 178 s | 3.5 and 3.6 s |
+| 53, both, on two cores | the same | all kept, in 191 s | 4.0 and 3.0 s |
+
+The reader of the second format was again written from the document, and worked at the first try. Hubs are told to remove all that they may, and
+a frozen root is read once more from scratch. On two cores
+the first story's recorder was kept waiting for 62 s in all and 2.5 s at worst, and its flood filled a block only to 5,645.
