@@ -63,3 +63,7 @@ pub use trouble::Trouble;
 
 /// How long a hub is waited for. A failover may take 10 s.
 const PATIENCE: std::time::Duration = std::time::Duration::from_secs(15);
+
+/// When one hub comes to owe a provider, how long a claim waits for the others to. Roots that are
+/// a block apart would otherwise cost two transactions, and double a flood.
+pub const STRAGGLERS: std::time::Duration = std::time::Duration::from_secs(8);

@@ -35,6 +35,7 @@ pub async fn store(hub: Arc<Hub>, root: Root) -> Result<(), Error> {
     let reached = newest.wait_for(|at| at.as_ref().is_some_and(|at| at.root.epoch >= root.epoch));
     let computed = reached.await.expect("the hub holds the sender").clone();
     let computed = computed.filter(|computed| computed.root == root).ok_or(Error::Outdated)?;
+    let began = Instant::now();
     let summary = Summary::new(root, &computed.trees.accounts, &computed.trees.providers);
     let changes = hub.roots.changes(root.epoch).ok_or(Error::Outdated)?;
     let complete = !can_build_on_last(&hub, &root).await?;
@@ -52,7 +53,10 @@ pub async fn store(hub: Arc<Hub>, root: Root) -> Result<(), Error> {
         }
     }
     parts.flush().await?;
-    Ok(hub.archive.put_root(&summary, parts.names, complete).await?)
+    let count = parts.names.len();
+    hub.archive.put_root(&summary, parts.names, complete).await?;
+    tracing::info!(epoch = %root.epoch, parts = count, took = ?began.elapsed(), "archived a root");
+    Ok(())
 }
 
 /// Whoever stored the epoch before made sure of the one before that, and so on.

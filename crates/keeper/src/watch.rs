@@ -6,6 +6,7 @@
 use std::{collections::BTreeMap, convert::Infallible, time::Duration};
 
 use futures_util::{StreamExt, future::try_join, stream::FuturesUnordered};
+use meterline_client::STRAGGLERS;
 use meterline_host::{Os, System};
 use meterline_protocol::{
     Amount, Epoch, Height, HubId,
@@ -120,7 +121,8 @@ impl Keeper {
         let now = Os.unix_ms();
         let since = self.store.with(move |db| tables::due_since(db, now)).await?;
         let age = Duration::from_millis(now.abs_diff(since));
-        if due < self.policy.threshold && age < self.policy.age {
+        let gathering = age < STRAGGLERS && earned.iter().any(|hub| owed(hub) == Amount::ZERO);
+        if gathering || due < self.policy.threshold && age < self.policy.age {
             return Ok(());
         }
         let claim = self.provider.claim().await?;

@@ -6,14 +6,14 @@ use std::{convert::Infallible, sync::Arc, time::Duration};
 
 use anyhow::{Context, Error, Result, bail};
 use futures_util::future::join_all;
-use meterline_client::{Identity, Inquirer, Trouble, ledger::Ledger};
+use meterline_client::{Identity, Inquirer, STRAGGLERS, Trouble, ledger::Ledger};
 use meterline_protocol::{
     Amount, Epoch, HubId, ProviderId, Root, encode,
     hub::{Finding, Query},
     ledger::{Action, ClaimRow, MAX_ROWS, MAX_TRANSACTION},
 };
 use rand::RngExt;
-use tokio::{select, sync::watch, task::JoinSet};
+use tokio::{select, sync::watch, task::JoinSet, time::timeout};
 
 use super::{Followed, PATIENCE, Settler, connect};
 use crate::{
@@ -87,8 +87,9 @@ impl Claimants {
     /// returns unless it fails, and is safe to cancel.
     async fn keep_claiming(&mut self) -> Result<Infallible> {
         let share = self.scene.workload.claims.unwrap_or_default().share;
-        let mut parties = self.parties(share);
+        let (mut parties, mut epochs) = (self.parties(share), vec![Epoch(0); self.inquirers.len()]);
         loop {
+            self.gather(&mut epochs).await;
             while let Some(done) = self.sent.try_join_next() {
                 done??;
             }
@@ -98,6 +99,20 @@ impl Claimants {
             }
             self.followed.changed().await?;
         }
+    }
+
+    /// As a watcher does: once a hub has a final root that is newer than `epochs`, waits a while
+    /// for the others to have one.
+    async fn gather(&mut self, epochs: &mut [Epoch]) {
+        let epoch = |at: &Followed, hub| at.newest_final(hub).map_or(Epoch(0), |it| it.root.epoch);
+        let news =
+            |at: &Followed| (0..epochs.len()).filter(|&hub| epoch(at, hub) > epochs[hub]).count();
+        if news(&self.followed.borrow()) > 0 {
+            let _ =
+                timeout(STRAGGLERS, self.followed.wait_for(|at| news(at) == epochs.len())).await;
+        }
+        let now = self.followed.borrow();
+        epochs.iter_mut().enumerate().for_each(|(hub, known)| *known = epoch(&now, hub));
     }
 
     /// Every provider claims whatever is left, and waits until it is paid.
