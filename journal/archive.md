@@ -5,8 +5,8 @@ by default, and more while demands hold finality. It must do so at 8 pages a blo
 every replica has just restarted. Its pair trees are too large to keep for any root but the newest. And each epoch's
 leaves must be stored before its root is posted (R13), without receipts noticing.
 
-The sizes below are arithmetic, for 100,000 accounts, 40,000 providers, 50 million pairs and 1.3 million changed in an
-epoch. **Nothing here has been timed at that size,** nor has the archive's effect on the p99 of receipts.
+Sizes in the next section are arithmetic, for 100,000 accounts, 40,000 providers, 50 million pairs and 1.3 million changed in an
+epoch. [Measurements](#measured) come after.
 
 ## Where old pairs come from
 
@@ -17,25 +17,72 @@ epoch. **Nothing here has been timed at that size,** nor has the archive's effec
 | Walk back through the archive for each page | A listing's page needs ten providers, each up to 64 summaries and parts | Gigabytes for one page that costs 0.01 |
 | **One walk for a batch of pages** | The same gigabytes at worst, once or twice for 256 pages | Chosen |
 
-Deadlines allow 64 s for 256 pages, and the next walk overlaps the sending, so the worst case needs on the order of
-100 MB/s from the store. There is one path, which the rare case of a restart shares with the common one. The hub keeps no
-state for demands: the ledger says what is owed. A batch holds the trees of all its providers at once, which could be
-gigabytes if dozens of providers were each paid by every account.
+Deadlines allow 64 s for 256 pages, and the next walk overlaps the sending. There is one path, which the rare case of a restart
+shares with the common one. The hub keeps no state for demands: the ledger says what is owed.
 
-A walk ends early without hashing: totals are positive, so a party's are all found once they add up to its leaf. The same
-walk finds an account's pairs, which spares the state machine a list of them. Asking the state machine was the first
+The same walk finds an account's pairs, which spares the state machine a list of them. Asking the state machine was the first
 plan, but one page's fee would then buy 40,000 old trees, from an account whose pairs were all newer than the root.
 
 ## Writing
 
 - **Only the leader writes,** between agreement and posting, on a background thread. Parts are named by their hashes and
-  either leader's summary is true, so a failover just writes again.
+  either leader's index is true, so a failover just writes again.
 - **Parts of 1 MiB leave at 64 MiB/s,** because a bulk write hurt commits in earlier measurements and a paced one did not.
-  That delays a root by 0.3 s for 1.3 million pairs, and by 12 s for 50 million.
-- **Every 64th root holds every pair,** so a walk has an end. That adds 800 MB to 1.3 GB of changes. So does any root that
-  changed most pairs: it is read from the trees in order, where its changes would need 800 MB to sort.
-- **A leader checks that the summary before is there** before it builds on it. Replicas that were wrongly given a folder
+- **A leader checks that the epoch before is there** before it builds on it. Replicas that were wrongly given a folder
   each still write complete archives, and say what is wrong.
+
+## The second format
+
+The first (replaced in `d6c8f93`) had three faults. At 16 bytes a pair, 50 million would take 12 s at that pace, out of the 15 that a root has. Every 64th root
+rewrote all pairs, so it would be as late, under any load. And nothing was deleted. It was never timed at that size: the 12 s is arithmetic.
+
+| To get a large root out | Verdict |
+|---|---|
+| A faster pace | The pace is what protects the log, and a link to S3 may not give more |
+| Write while hashing | Hides up to 5 s, but two leaders' work must be thrown away, and the bytes stay |
+| A general compressor | Not tried. It would have to find again what we know: rows are sorted, and numbers small |
+| **Skips and totals as varints** | Chosen: 2.6 bytes a pair on `all-leaves`. Totals grow, so expect 4 to 6 on an old hub |
+
+The sealer packs each provider's changes while it has them sorted for the tree. So the archivist's own sort is gone, and a replica holds 107 MB between seals instead of 16 bytes a change.
+
+| To give a walk an end | Verdict |
+|---|---|
+| Every pair in every 64th root | One root in 64 is 40 times the others |
+| The same, written in the background between roots | The trees change under it, and a new leader must find where it stopped |
+| **A sixteenth of the providers in each root,** by their number | Chosen: all roots are alike, there is no state, and what can be deleted is a subtraction |
+
+Sixteen writes more than 64 would (3.1 million extra pairs a root, against 0.8), but a reader makes a quarter of the round trips, and the simulation lives long enough to see pruning.
+The list of parts moved out of the summary, or each step back would read 4 MB to find it.
+
+**Pruning.** Claims are cumulative, no demand names a root before the newest final one, and a freeze lands on it. So R13 needs nothing older than its cycle. The leader lists the two folders and deletes by epoch, which also
+catches what a deposed leader left. It keeps 32 more roots, for readers whose news is late. Nothing is deleted while demands hold finality.
+
+**A way to freeze an honest hub.** A batch of 256 pages of listings can name 2,560 providers, and the first reader built all their trees at once, in ordered maps, and hashed each twice.
+A demander who chose the largest, in 20 pending roots, could ask for 200 million leaves in memory. Now runs stay packed, and one tree exists at a time.
+
+## Measured
+
+`all-leaves.toml` on a Zen 5, **one run** (`3d3c076`, seed 556664398), at 500,000 receipts a second, with the archive on the replicas' own disk:
+
+| New leaves | Seal to root | Archived in | Parts | Seal to block |
+|---|---|---|---|---|
+| 40,405,262 | 5.0 s | 1.8 s | 107 MB | 7.6 s |
+
+The workload makes 40 million leaves and not 50, because it draws its pairs at random. In proportion, 50 million would be ready to send after 8.4 s.
+The p99 of receipts was 31 to 64 ms in the five seconds of hashing, and 51 and 52 in the two of archiving. It was 18 to 46 in the seven seconds before the seal, so **the aim of 20 ms is missed with or without a seal,** and
+this run cannot show a cost of less than some 10 ms.
+
+On one Zen 3 core, alone: sealing and packing 50 million new pairs takes 11.7 s (`--example decide`). For a reader (`--example walk`), with 49 million pairs and a cycle of 293 MB in memory:
+
+| | Leaves hashed | Time |
+|---|---|---|
+| One provider that every account pays | 75,000 | 0.07 s |
+| The 2,560 largest providers: a whole batch | 11.8 million | 2.7 s |
+| Finding the pairs of 256 accounts | | 1.9 s |
+
+That is 0.23 µs a leaf, against 64 s for a batch. It holds up to some 100,000 accounts for each of 2,560 providers shown. A hub where dozens of providers are each paid by a million accounts could be made to miss a deadline, and a stranger can build that shape for nothing.
+The cure is to archive the node above each page of a large provider, so that an answer hashes one page and not a tree. **That is not built.**
+A real S3 store's delays are not measured.
 
 ## A leader that is cut off
 
