@@ -2,9 +2,38 @@
 
 **The problem.** Every provider earns at every hub in every epoch, and the ledger takes 6,000 transactions every 2 s (R10).
 
-**What is measured.** A claim over 40 hubs of 40,000 providers is 28,409 bytes; a test pins that. One flood of 40,000 such claims, against the ledger alone, was paid in 14.6 s,
-in blocks of 160 to 170 MB ([ledger-node.md](ledger-node.md)). **Every other figure here is reckoned** from that size and R10. The alternatives were not run.
-A claim's envelope is 129 bytes, so a row is 707, and a claim of one row 836.
+## Measured
+
+`claim-flood.toml` at full size: 123 nodes and the generator on **one** 32-core machine, with 204,000 receipts a second. No run had a violation, and receipted equalled paid in each.
+A root's blocks count from when it was computed, so they include its archiving.
+
+| Run | Processor | Seed | `final_claims_s` | Roots in the next block, the second, the third | Block to every hub | Largest block |
+|---|---|---|---|---|---|---|
+| 1. Claimants in one task | Zen 5 | 3866125155 | 14.1 | 156, 4, 0 | 0.88 s | 156 MB |
+| 2. In four, which outrun the ledger | Zen 3 | 917426718 | **27.9** | 184, 14, **2** | 1.18 s | 156 MB |
+| 3. They wait for stragglers | Zen 5 | 969222647 | 16.1 | 155, 5, 0 | 1.10 s | 155 MB |
+
+**Run 1 was too kind.** One task fetched all proofs, at under 3,000 claims a second on that busy machine, so the queue never filled. With four it does: in run 2 claimants were turned away
+316,000 times (counted by a throw-away probe), none failed, and the blocks stayed full.
+
+**Run 2 missed, and we had not seen why it would.** The last roots landed 10 in one block and 30 in the next. Providers claimed from the first 10 at once, and then had to claim again: 84,000 transactions and not 42,000.
+Whether roots straddle a block is luck, and the watcher would have done the same under a low threshold.
+
+| Option | Verdict |
+|---|---|
+| Hubs seal on the same beat of the clock | Their roots still straddle a block, whenever one is slower |
+| The ledger lets a claim replace its sender's queued one | A queued transaction would no longer be certain to run |
+| A claimant that is turned away refreshes its claim | The 24,000 that got in are still wasted: 8 s |
+| **A claim waits up to 8 s for the other hubs,** unless all already owe | Chosen, in the watcher and in the benchmark's claimants |
+
+**The waits of receipts say little here.** The machine is saturated by 120 replicas that each wake and sync for a few vouchers: p99 was 296 to 482 ms, and the generator itself 90 to 178 ms late.
+In run 3 the median second had a p99 of 334 ms during floods and 283 between them, with the ledger and the claimants on the same cores. At a tenth of the rate (Zen 3, seed 2139442976), where just as many proofs are served,
+p99 was 20 ms, and 14 to 30 in every second, flood or not.
+
+## The alternatives
+
+**These are reckoned, not run,** from R10 and the size of a claim. One over 40 hubs of 40,000 providers is 28,409 bytes, which a test pins. Its envelope is 129 bytes, so a row is 707, and a claim of one row 836.
+The blocks above are a tenth smaller than these, because not every provider earns at every hub.
 
 | One round, in which everyone is paid by every hub | Transactions | Blocks | Time | A full block | In all |
 |---|---|---|---|---|---|
@@ -14,6 +43,7 @@ A claim's envelope is 129 bytes, so a row is 707, and a claim of one row 836.
 | Staggered epochs, and one claim for all hubs | 40,000 | 6.7 | 13.3 s | 170 MB | 1.14 GB |
 
 Staggering sounds like the cure for a flood, but it moves work and removes none. With 30 s epochs, a claim for each root asks for 18 times what the ledger can do, however the roots are spread.
+Run 2 shows that even a stagger of one block doubles the work of an eager claimant.
 The roots themselves need no spreading: 40 of them are under 1% of a block, and have a lane of their own. So hubs do not agree on when to seal.
 
 What does remove work is that claims are cumulative: one claim pays for every epoch before it, so a provider that is late, or turned away by a full queue, has nothing to catch up on.
