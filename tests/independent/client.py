@@ -75,7 +75,7 @@ async def hear(connection):
             reply = await connection.receive()
         if reply["is"] == "Goodbye":
             raise ConnectionResetError(reply["why"]["is"])
-        if reply["is"] != "SlowDown":
+        if reply["is"] not in ("SlowDown", "HoldBack"):
             return reply
 
 

@@ -274,4 +274,5 @@ Reply = Choice(
     Answers={"answers": List(Answer), "proof": Option(GroupProof)},
     Found={"id": u32, "result": Result(Finding, Denied)},
     SlowDown={},
+    HoldBack={"index": u32, "ms": u16},
 )

@@ -48,6 +48,8 @@ class Payments(unittest.TestCase):
     def test_replies(self):
         found = decode(p.Reply, PAYMENTS["messages"]["found 4: not yours"])
         self.assertEqual(found, a("Found", id=4, result=a("Err", error=a("NotYours"))))
+        held = decode(p.Reply, PAYMENTS["messages"]["hold back account 5 for 40 ms"])
+        self.assertEqual(held, a("HoldBack", index=5, ms=40))
         name = "answers: statement 1, over limit with 9 left, again, statement 2"
         reply = decode(p.Reply, PAYMENTS["messages"][name])
         first, refused, again, second = reply["answers"]

@@ -99,10 +99,17 @@ struct Pair {
     signature: Signature,
 }
 
+#[derive(Debug, Default)]
+pub struct Verdicts {
+    /// One for each voucher, in order.
+    pub answers: Vec<Answer>,
+    /// The places of the receipts that had been given before.
+    pub repeats: Vec<usize>,
+}
+
 /// What a command led to.
 pub enum Applied {
-    /// One for each voucher, in order.
-    Answers(Vec<Answer>),
+    Answers(Verdicts),
     Sealed(Box<Sealed>),
     /// The head, or the parties, may have changed.
     Noted,

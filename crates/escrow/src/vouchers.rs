@@ -7,17 +7,18 @@ use meterline_protocol::{
     hub::{Answer, Step},
 };
 
-use crate::{Checked, Escrow, Pair, Payment, history::Overtaken};
+use crate::{Checked, Escrow, Pair, Payment, Verdicts, history::Overtaken};
 
 /// How many vouchers have their memory fetched together. About what fits the nearest cache.
 const STRIDE: usize = 64;
 
 impl Escrow {
-    pub(crate) fn decide_all(&mut self, batch: &[Checked]) -> Vec<Answer> {
-        let mut answers = Vec::with_capacity(batch.len());
+    pub(crate) fn decide_all(&mut self, batch: &[Checked]) -> Verdicts {
+        let (mut answers, mut repeats) = (Vec::with_capacity(batch.len()), Vec::new());
         for stride in batch.chunks(STRIDE) {
             self.warm(stride);
             for checked in stride {
+                let receipts = self.head.receipts;
                 let answer = match checked {
                     Checked::Signed(payment) => {
                         self.decide(payment).map_or_else(Answer::Refused, Answer::Receipted)
@@ -28,10 +29,13 @@ impl Escrow {
                     Checked::KeyUnknown(_) => Answer::Refused(Refusal::UnknownAccount),
                 };
                 self.head.record(summary(&answer));
+                if matches!(answer, Answer::Receipted(_)) && self.head.receipts == receipts {
+                    repeats.push(answers.len());
+                }
                 answers.push(answer);
             }
         }
-        answers
+        Verdicts { answers, repeats }
     }
 
     /// A repeat is recognised before the deposit is looked at, so it is answered alike for ever.

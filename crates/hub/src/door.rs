@@ -73,7 +73,7 @@ impl Door {
         self.porch_is_full.notified().await;
     }
 
-    fn enter(&self, party: Party, tuning: &Tuning) -> Option<Pass> {
+    pub fn enter(&self, party: Party, tuning: &Tuning) -> Option<Pass> {
         let mut inside = self.inside.lock();
         let theirs = inside.by_party.get(&party).map_or(0, |tally| Arc::strong_count(tally) - 1);
         let room = match party {

@@ -71,6 +71,7 @@ struct Hub {
     recall: Recall,
     door: Door,
     tally: Tally,
+    surge: Arc<intake::Surge>,
     phase: watch::Sender<Phase>,
 }
 
@@ -120,6 +121,7 @@ pub async fn run_with(
         roots: Roots::new(config.tuning.sealer_threads(&host)),
         door: Door::new(&config.tuning, host.system.descriptors()),
         tally: Tally::default(),
+        surge: Arc::default(),
         phase: watch::Sender::new(Phase::Away),
         key: keys.hub,
         host,

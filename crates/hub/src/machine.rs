@@ -8,8 +8,7 @@ use std::{
     },
 };
 
-use meterline_escrow::{Applied, Command, Escrow, Head, Restore};
-use meterline_protocol::hub::Answer;
+use meterline_escrow::{Applied, Command, Escrow, Head, Restore, Verdicts};
 use tokio::sync::{mpsc, watch};
 
 use crate::{directory::Directory, sealer::Work};
@@ -69,21 +68,20 @@ impl Machine {
 }
 
 impl meterline_replica::Machine for Machine {
-    /// An answer for each voucher in the command.
-    type Output = Vec<Answer>;
+    type Output = Verdicts;
 
-    fn apply(&mut self, command: &[u8]) -> Vec<Answer> {
+    fn apply(&mut self, command: &[u8]) -> Verdicts {
         let command: Command = borsh::from_slice(command).expect("only replicas write the log");
         match self.escrow.apply(&command) {
-            Applied::Answers(answers) => {
+            Applied::Answers(verdicts) => {
                 self.publish_counts();
-                return answers;
+                return verdicts;
             }
             Applied::Sealed(sealed) => self.hand_over(Work::Seal(sealed)),
             Applied::Noted => {}
         }
         self.publish_head();
-        Vec::new()
+        Verdicts::default()
     }
 
     fn digest(&self) -> u64 {

@@ -64,6 +64,12 @@ pub enum Reply {
     },
     /// The client is sending more than its share, and the hub has stopped reading for now.
     SlowDown,
+    /// The hub is overloaded, and this payer is taking more than its share. The client does its
+    /// other payers a favour if it sends none of this one's vouchers for `ms`.
+    HoldBack {
+        account: AccountIndex,
+        ms: u16,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, thiserror::Error)]

@@ -54,6 +54,7 @@ fn payments() -> Value {
             "submit the voucher, attempt 1001, price 100": bytes(&Request::Submit(vec![submission])),
             "answers: statement 1, over limit with 9 left, again, statement 2":
                 bytes(&Reply::Answers { answers, proof: Some(group.prove(1..3)) }),
+            "hold back account 5 for 40 ms": bytes(&Reply::HoldBack { account: ACCOUNT.index, ms: 40 }),
             "ask 4: balance of account 5":
                 bytes(&Request::Ask { id: 4, query: Query::Balance { account: ACCOUNT.index } }),
             "found 4: not yours": bytes(&Reply::Found { id: 4, result: Err(Denied::NotYours) }),

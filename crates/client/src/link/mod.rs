@@ -2,13 +2,15 @@
 //!
 //! ```text
 //! submit -> queue -> window -> whichever replica serves -> check the receipts -> sink
-//!                      ^--- outcome unknown: the same bytes again, in order ---'
+//!   |        ^         ^--- outcome unknown: the same bytes again, in order ---'
+//!   '-> held back, if the hub is overloaded and asks for that payer to be
 //! ```
 //!
 //! Each submission comes back exactly once, with its token and either a verified receipt or a
 //! refusal. A link never gives up on its own. [`crate::Provider`] is the friendly way in; this
 //! is for those who count microseconds, so it spends no channel or timer on a voucher.
 
+mod hold;
 mod pace;
 mod task;
 mod watch;
@@ -16,10 +18,11 @@ mod window;
 
 use std::{collections::VecDeque, sync::Arc, task::Waker};
 
-use meterline_protocol::{Group, Receipt, Refusal, Statement, Submission};
+use meterline_protocol::{AccountIndex, Group, Receipt, Refusal, Statement, Submission};
 use parking_lot::Mutex;
-use tokio::task::JoinHandle;
+use tokio::{task::JoinHandle, time::Instant};
 
+use self::hold::Holds;
 use crate::{Identity, Route, Trouble, route::Search};
 
 /// Where a link delivers. It is called on the link's task, and may submit more.
@@ -37,7 +40,7 @@ pub trait Sink: Send + 'static {
     /// A connection failed. The link is already looking for another.
     fn trouble(&mut self, _trouble: &Trouble) {}
 
-    /// The hub says that this connection is sending more than its share.
+    /// The hub says that this connection, or a payer on it, is sending more than its share.
     fn slow_down(&mut self) {}
 }
 
@@ -48,6 +51,12 @@ pub struct Sent<T> {
     pub token: T,
     /// Whether it went out more than once. If so, a refusal says nothing of the earlier times.
     pub resent: bool,
+}
+
+impl<T> Sent<T> {
+    fn payer(&self) -> AccountIndex {
+        self.submission.voucher.account.index
+    }
 }
 
 /// A statement that the hub has signed.
@@ -69,7 +78,7 @@ impl Verified<'_> {
 pub struct Limits {
     /// The most submissions sent and not yet answered.
     pub window: usize,
-    /// The most that wait for a place in the window.
+    /// The most that wait for a place in the window. Payers that are held back get half.
     pub queue: usize,
 }
 
@@ -93,6 +102,7 @@ pub struct Link<T> {
 
 struct Shared<T> {
     queue: VecDeque<Sent<T>>,
+    holds: Holds<T>,
     /// Present while the task has room for more.
     waker: Option<Waker>,
     replica: Option<usize>,
@@ -107,20 +117,26 @@ impl<T: Send + 'static> Link<T> {
         limits: Limits,
         sink: impl Sink<Token = T>,
     ) -> Self {
-        let shared = Shared { queue: VecDeque::new(), waker: None, replica: None, trouble: None };
+        let (queue, holds) = Default::default();
+        let shared = Shared { queue, holds, waker: None, replica: None, trouble: None };
         let shared = Arc::new(Mutex::new(shared));
         let task = task::Task::new(Search::new(route, identity), shared.clone(), limits, sink);
         Self { shared, limits, task: tokio::spawn(task.run()) }
     }
 
-    /// Queues a submission behind all earlier ones. Whatever is queued by the time the link's
-    /// task runs goes out in one write.
+    /// Queues a submission behind all earlier ones of its payer. Whatever is queued by the time
+    /// the link's task runs goes out in one write.
     pub fn submit(&self, submission: Submission, token: T) -> Result<(), Full<T>> {
         let mut shared = self.shared.lock();
-        if shared.queue.len() >= self.limits.queue {
+        if shared.queue.len() + shared.holds.waiting() >= self.limits.queue {
             return Err(Full(token));
         }
-        shared.queue.push_back(Sent { submission, token, resent: false });
+        let sent = Sent { submission, token, resent: false };
+        if shared.holds.holds(sent.payer()) {
+            let held = shared.holds.push(sent, self.limits.queue / 2, Instant::now());
+            return held.map_err(|sent| Full(sent.token));
+        }
+        shared.queue.push_back(sent);
         let waker = shared.waker.take();
         drop(shared);
         if let Some(waker) = waker {
@@ -131,7 +147,8 @@ impl<T: Send + 'static> Link<T> {
 
     /// How many submissions wait for a place in the window.
     pub fn backlog(&self) -> usize {
-        self.shared.lock().queue.len()
+        let shared = self.shared.lock();
+        shared.queue.len() + shared.holds.waiting()
     }
 
     /// The replica that it is connected to, or why there is none.

@@ -13,7 +13,7 @@ use meterline_protocol::hub::{Answer, Denied, Query, Reply, Request};
 use parking_lot::Mutex;
 use tokio::{
     io::AsyncWrite,
-    time::{Instant, Sleep, sleep},
+    time::{Instant, Sleep, sleep, sleep_until},
 };
 
 use super::{
@@ -51,6 +51,8 @@ struct Conversation {
     /// Runs before sending again what the hub did not decide.
     pause: Option<Pin<Box<Sleep>>>,
     pauses: u32,
+    /// Runs while a payer is held back.
+    hold: Option<Pin<Box<Sleep>>>,
     /// Runs while a live replica keeps us waiting for too long.
     escape: Option<Errand>,
     homecoming: Option<Errand>,
@@ -106,7 +108,9 @@ impl<S: Sink> Task<S> {
 
     fn rewind(&mut self) {
         self.window.rewind(|token| self.sink.wants(token));
-        self.shared.lock().queue.retain(|queued| self.sink.wants(&queued.token));
+        let Shared { queue, holds, .. } = &mut *self.shared.lock();
+        holds.lift(queue, Instant::now());
+        queue.retain(|queued| self.sink.wants(&queued.token));
     }
 
     /// Reading comes before the timers, so that news that is already here is not taken for silence.
@@ -149,6 +153,7 @@ impl<S: Sink> Task<S> {
             match reply {
                 Reply::Answers { answers, proof } => {
                     let route = &self.search.route;
+                    self.shared.lock().holds.answered(self.window.payers().take(answers.len()));
                     self.window.answer(route, &answers, proof.as_ref(), &mut self.sink)?;
                     talk.watch.answered();
                     talk.escape = None;
@@ -162,6 +167,11 @@ impl<S: Sink> Task<S> {
                 Reply::SlowDown => {
                     talk.watch.slowed();
                     self.sink.slow_down();
+                }
+                Reply::HoldBack { account, ms } => {
+                    self.sink.slow_down();
+                    let Shared { queue, holds, .. } = &mut *self.shared.lock();
+                    holds.pause(account, Duration::from_millis(ms.into()), queue, Instant::now());
                 }
                 Reply::Found { .. } => {}
                 Reply::Goodbye(goodbye) => return Poll::Ready(Err(goodbye.into())),
@@ -195,6 +205,11 @@ impl<S: Sink> Task<S> {
     fn fill(&mut self, talk: &mut Conversation, cx: &mut Context<'_>) {
         let mut shared = self.shared.lock();
         self.window.admit(&mut shared.queue);
+        // Payers that are held back get only the room that the others leave.
+        if self.window.has_room() && !shared.holds.is_empty() {
+            talk.poll_holds(&mut shared, cx);
+            self.window.admit(&mut shared.queue);
+        }
         if shared.waker.is_none() && self.window.has_room() {
             shared.waker = Some(cx.waker().clone());
         }
@@ -247,10 +262,25 @@ impl Conversation {
             tick: None,
             pause: None,
             pauses: 0,
+            hold: None,
             escape: None,
             homecoming: None,
             successor: None,
         }
+    }
+
+    /// Queues what need be held no longer, and has the task woken for the rest.
+    fn poll_holds<T>(&mut self, Shared { queue, holds, .. }: &mut Shared<T>, cx: &mut Context<'_>) {
+        while let Some(next) = holds.release(queue, Instant::now()) {
+            let timer = self.hold.get_or_insert_with(|| Box::pin(sleep_until(next)));
+            if timer.deadline() != next {
+                timer.as_mut().reset(next);
+            }
+            if timer.as_mut().poll(cx).is_pending() {
+                return;
+            }
+        }
+        self.hold = None;
     }
 
     fn poll_write(&mut self, cx: &mut Context<'_>) -> Poll<Result<(), Trouble>> {

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use meterline_host::frame;
 use meterline_protocol::{
-    Group, GroupProof, Hash, Submission,
+    AccountIndex, Group, GroupProof, Hash, Submission,
     hub::{Answer, MAX_SUBMISSIONS, Request},
 };
 use tokio::time::Instant;
@@ -41,6 +41,11 @@ impl<T> Window<T> {
 
     pub fn has_room(&self) -> bool {
         !self.is_held() && self.open.len() < self.limit
+    }
+
+    /// Whose submissions the next answers are for.
+    pub fn payers(&self) -> impl Iterator<Item = AccountIndex> {
+        self.open.range(..self.sent).map(Sent::payer)
     }
 
     /// Takes on as many as fit.

@@ -204,3 +204,23 @@ async fn a_lost_handshake_is_given_up_though_the_replica_answers_later_ones() {
     }
     assert!(link.connection().is_ok());
 }
+
+#[tokio::test(start_paused = true)]
+async fn others_pass_a_payer_that_is_held_back_and_its_own_keep_their_order() {
+    for afterwards in [Mood::Rationing, Mood::Well, Mood::Dead, Mood::Frozen] {
+        let mut rig = Rig::new(Limits { window: 20, queue: 200 }).await;
+        rig.hub.set(rig.home, Mood::Rationing);
+        rig.submit(0..60);
+        sleep(Duration::from_millis(1)).await;
+        rig.submit(60..70);
+        let mut other = submission(1000);
+        other.voucher.account = "0/1".parse().unwrap();
+        rig.link.submit(other, 1000).unwrap();
+        sleep(Duration::from_millis(1)).await;
+        let first = std::iter::from_fn(|| Some(rig.deliveries.try_recv().ok()?.0));
+        assert!(first.eq((0..20).chain([1000])), "{afterwards:?}");
+
+        rig.hub.set(rig.home, afterwards);
+        rig.expect(20..70).await;
+    }
+}

@@ -6,7 +6,7 @@ use async_trait::async_trait;
 use meterline_client::{Client, Network, Route, ledger::Remote};
 use meterline_host::{Listener, Net, Os, Stream, frame};
 use meterline_protocol::{
-    Amount, Epoch, Group, HubId, LedgerId, PublicKey, Refusal, SecretKey, Submission,
+    AccountIndex, Amount, Epoch, Group, HubId, LedgerId, PublicKey, Refusal, SecretKey, Submission,
     hub::{Answer, Finding, Goodbye, MAX_REQUEST, Reply, Request, Status, Step},
     ledger::HubInfo,
 };
@@ -38,6 +38,8 @@ pub enum Mood {
     Swamped,
     /// Follows each answer, a second later, with a frame that nobody waits for.
     Chatty,
+    /// Asks, before each answer, for payer 0 to be held back for a tenth of a second.
+    Rationing,
     Undecided,
     /// Refuses every voucher as early.
     Early,
@@ -137,6 +139,9 @@ impl Hub {
                     if mood == Mood::Chatty {
                         let (replies, after) = (replies.clone(), sleep(Duration::from_secs(1)));
                         tokio::spawn(async move { (after.await, replies.send(Reply::SlowDown)) });
+                    }
+                    if mood == Mood::Rationing {
+                        let _ = replies.send(Reply::HoldBack { account: AccountIndex(0), ms: 100 });
                     }
                     self.answer(mood, &submissions)
                 }

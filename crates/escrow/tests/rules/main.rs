@@ -54,7 +54,7 @@ impl Hub {
 
     fn submit(&mut self, batch: Vec<Checked>) -> Vec<Answer> {
         match self.escrow.apply(&Command::Vouchers(batch)) {
-            Applied::Answers(answers) => answers,
+            Applied::Answers(verdicts) => verdicts.answers,
             _ => panic!("vouchers get answers"),
         }
     }

@@ -1,6 +1,6 @@
 //! Verdicts. Every table starts with one account that has deposited 100.
 
-use meterline_escrow::{Checked, Command, Limits, Payment, Terms};
+use meterline_escrow::{Applied, Checked, Command, Limits, Payment, Terms};
 use meterline_protocol::{
     AccountIndex, Amount, Epoch,
     Refusal::*,
@@ -141,4 +141,11 @@ fn a_replica_that_lags_does_not_refuse_an_account_that_exists() {
         Hub::with_deposits(&[100]).submit(batch.into()),
         [Answer::Again, Refused(UnknownAccount)]
     );
+}
+
+#[test]
+fn a_receipt_that_was_given_before_is_marked_as_a_repeat() {
+    let batch = [5, 5, 4, 6, 5].map(|total| Checked::Signed(payment(0, 0, total, total)));
+    let applied = Hub::with_deposits(&[100]).escrow.apply(&Command::Vouchers(batch.into()));
+    assert!(matches!(applied, Applied::Answers(verdicts) if verdicts.repeats == [1, 4]));
 }

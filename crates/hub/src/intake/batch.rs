@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use meterline_escrow::{Checked, Command};
+use meterline_escrow::{Checked, Command, Verdicts};
 use meterline_protocol::{
     Group, Refusal, Submission, Voucher, encode,
     hub::{Answer, Reply},
@@ -11,7 +11,11 @@ use meterline_protocol::{
 use meterline_verify::{Check, Verifier};
 use tokio::time::Instant;
 
-use super::desk::{Client, Desk};
+use super::{
+    desk::{Client, Desk, Line},
+    gauge::Gauge,
+    usher::Usher,
+};
 use crate::Hub;
 
 /// A batch stops growing here, so that the sockets are never left alone for long. Its receipts
@@ -28,15 +32,25 @@ pub struct Batch {
 }
 
 impl Batch {
-    pub fn gather(desk: &Desk) -> Self {
+    /// A backlog gets one turn, so that it never starves, and then what the others leave.
+    pub fn gather(desk: &Desk, gauge: &mut Gauge) -> Self {
         let mut batch =
             Self { began: Instant::now(), submissions: vec![], turns: vec![], refused: vec![] };
-        while !batch.is_full()
-            && let Some(turn) = desk.next_turn(&mut batch.submissions)
-        {
-            batch.turns.push(turn);
+        batch.turns.extend(desk.next_turn(Line::Backlog, &mut batch.submissions));
+        batch.fill(desk, Line::Fresh);
+        if gauge.has_spare() {
+            batch.fill(desk, Line::Backlog);
         }
+        gauge.gathered(batch.submissions.len(), desk.is_empty(Line::Fresh));
         batch
+    }
+
+    fn fill(&mut self, desk: &Desk, line: Line) {
+        while !self.is_full()
+            && let Some(turn) = desk.next_turn(line, &mut self.submissions)
+        {
+            self.turns.push(turn);
+        }
     }
 
     pub fn len(&self) -> usize {
@@ -85,8 +99,9 @@ impl Batch {
 
     /// Signs and sends the answers. `verdicts` come only from applying a committed entry, so no
     /// receipt can be made for a voucher that a majority has not synced (R2).
-    pub fn answer(self, hub: &Hub, verdicts: Vec<Answer>) {
-        let (leased, mut verdicts) = (hub.holds_lease(), verdicts.into_iter());
+    pub fn answer(self, hub: &Hub, verdicts: Verdicts, usher: &mut Usher) {
+        self.report(&verdicts, usher);
+        let (leased, mut verdicts) = (hub.holds_lease(), verdicts.answers.into_iter());
         let mut statements = Vec::with_capacity(self.submissions.len());
         let answer = |(submission, refused): (&Submission, Option<Refusal>)| {
             let answer = refused.map(Answer::Refused).or_else(|| verdicts.next());
@@ -113,5 +128,20 @@ impl Batch {
             let proof = group.as_ref().filter(|_| !run.is_empty()).map(|it| it.prove(run.clone()));
             client.reply(&Reply::Answers { answers, proof });
         }
+    }
+
+    /// Tells the usher whose totals rose.
+    fn report(&self, Verdicts { answers, repeats }: &Verdicts, usher: &mut Usher) {
+        let (now, mut verdicts) = (Instant::now(), answers.iter().enumerate());
+        let mut payers = self.submissions.iter().zip(&self.refused).map(|(submission, refused)| {
+            let (place, answer) = refused.is_none().then(|| verdicts.next())??;
+            let rose =
+                matches!(answer, Answer::Receipted(_)) && repeats.binary_search(&place).is_err();
+            rose.then_some(submission.voucher.account.index)
+        });
+        for (client, count) in &self.turns {
+            usher.serve(client, payers.by_ref().take(*count).flatten(), now);
+        }
+        usher.answered(self.submissions.len(), self.began, now);
     }
 }

@@ -1,6 +1,7 @@
 //! Where submissions wait for their turn, and answers for their socket.
 //!
-//! Senders are served in turn, a few submissions each, so one that floods only lengthens its own
+//! Senders are served in turn, a few submissions each. One that has more than a turn's worth has
+//! a *backlog*, and goes behind all who have none. So one that floods only lengthens its own
 //! queue; and when that is full it is no longer read. All of this belongs to one thread. The
 //! locks are never contended, and are there because a host may only be given `Send` jobs.
 
@@ -16,8 +17,9 @@ use meterline_protocol::{
     hub::{Goodbye, Reply},
 };
 use parking_lot::Mutex;
-use tokio::sync::Notify;
+use tokio::{sync::Notify, time::Instant};
 
+use super::ration::Ration;
 use crate::door::Pass;
 
 /// The most that a party gets in one turn, split between its connections.
@@ -42,14 +44,22 @@ struct DeskState {
     /// The clients that may submit, by seat.
     seated: BTreeMap<u64, Arc<Client>>,
     seats_given: u64,
-    /// Those with submissions waiting, next turn first.
-    line: VecDeque<Arc<Client>>,
+    /// Those with submissions waiting, by [`Line`], next turn first.
+    lines: [VecDeque<Arc<Client>>; 2],
     waiting: usize,
+}
+
+#[derive(Clone, Copy)]
+pub enum Line {
+    Fresh,
+    Backlog,
 }
 
 /// One connection, as the desk knows it.
 pub struct Client {
     pub pass: Pass,
+    /// Between its payers, while it has not enough for all.
+    pub ration: Mutex<Option<Box<Ration>>>,
     state: Mutex<ClientState>,
     has_replies: Notify,
     has_room: Notify,
@@ -58,6 +68,7 @@ pub struct Client {
 #[derive(Default)]
 struct ClientState {
     waiting: VecDeque<Submission>,
+    backlog_since: Option<Instant>,
     owed: usize,
     replies: Vec<u8>,
     /// It has had its last reply.
@@ -96,24 +107,35 @@ impl Desk {
         })
     }
 
-    /// Waits until a submission is waiting. For one caller at a time.
-    pub async fn has_waiting(&self) {
-        while self.state.lock().waiting == 0 {
+    pub fn is_empty(&self, line: Line) -> bool {
+        self.state.lock().lines[line as usize].is_empty()
+    }
+
+    /// Waits until someone is in the fresh line, or if asked in either. For one caller at a time.
+    pub async fn has_waiting(&self, or_backlog: bool) {
+        while self.is_empty(Line::Fresh) && (!or_backlog || self.is_empty(Line::Backlog)) {
             self.arrived.notified().await;
         }
     }
 
     /// Moves the next client's share into `batch`, and says whose it was and how many.
-    pub fn next_turn(&self, batch: &mut Vec<Submission>) -> Option<(Arc<Client>, usize)> {
+    pub fn next_turn(
+        &self,
+        line: Line,
+        batch: &mut Vec<Submission>,
+    ) -> Option<(Arc<Client>, usize)> {
         let mut state = self.state.lock();
         loop {
-            let client = state.line.pop_front()?;
+            let client = state.lines[line as usize].pop_front()?;
             let mut theirs = client.state.lock();
             let count = theirs.waiting.len().min(TURN.div_ceil(client.pass.connections()));
             batch.extend(theirs.waiting.drain(..count));
             state.waiting -= count;
-            if !theirs.waiting.is_empty() {
-                state.line.push_back(client.clone());
+            if theirs.waiting.is_empty() {
+                theirs.backlog_since = None;
+            } else {
+                theirs.backlog_since.get_or_insert_with(Instant::now);
+                state.lines[Line::Backlog as usize].push_back(client.clone());
             }
             drop(theirs);
             if count > 0 {
@@ -131,10 +153,11 @@ impl Seat<'_> {
             return true;
         }
         if theirs.waiting.is_empty() {
-            desk.line.push_back(self.client.clone());
-        }
-        if desk.waiting == 0 {
-            self.desk.arrived.notify_one();
+            let line = &mut desk.lines[Line::Fresh as usize];
+            if line.is_empty() {
+                self.desk.arrived.notify_one();
+            }
+            line.push_back(self.client.clone());
         }
         desk.waiting += submissions.len();
         theirs.owed += submissions.len();
@@ -172,6 +195,7 @@ impl Client {
     pub fn new(pass: Pass) -> Arc<Self> {
         Arc::new(Self {
             pass,
+            ration: Mutex::default(),
             state: Mutex::default(),
             has_replies: Notify::new(),
             has_room: Notify::new(),
@@ -190,6 +214,10 @@ impl Client {
         }
         frame::put(&mut state.replies, reply);
         self.has_replies.notify_one();
+    }
+
+    pub fn backlog_since(&self) -> Option<Instant> {
+        self.state.lock().backlog_since
     }
 
     pub fn dismiss(&self, goodbye: Goodbye) {

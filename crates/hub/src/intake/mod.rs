@@ -16,6 +16,9 @@ mod batch;
 mod checkers;
 mod connection;
 mod desk;
+mod gauge;
+mod ration;
+mod usher;
 
 use std::{collections::VecDeque, convert::Infallible, sync::Arc, time::Duration};
 
@@ -26,9 +29,11 @@ use meterline_verify::Verifier;
 use tokio::{
     sync::{OwnedSemaphorePermit, mpsc},
     task::JoinSet,
+    time::Instant,
 };
 
-use self::{batch::Batch, checkers::Checkers, desk::Desk};
+pub use self::gauge::Surge;
+use self::{batch::Batch, checkers::Checkers, desk::Desk, usher::Usher};
 use crate::{Hub, Phase};
 
 /// The most batches that one thread has in the log's hands.
@@ -88,11 +93,12 @@ async fn work(hub: Arc<Hub>, checkers: Arc<Checkers>, desk: Arc<Desk>) {
 async fn pump(hub: &Hub, checkers: &Checkers, desk: &Desk) {
     let (mut lane, mut verifier) = (hub.replica.lane(), Verifier::new());
     let (mut checking, mut in_flight) = (FuturesOrdered::new(), VecDeque::<Batch>::new());
+    let mut usher = Usher::new(hub.surge.clone(), Instant::now());
     loop {
         tokio::select! {
             biased;
             verdicts = lane.next() => match verdicts {
-                Ok(verdicts) => in_flight.pop_front().expect("a lane answers only what was proposed").answer(hub, verdicts),
+                Ok(verdicts) => in_flight.pop_front().expect("a lane answers only what was proposed").answer(hub, verdicts, &mut usher),
                 Err(_) => return,
             },
             Some(checked) = checking.next() => {
@@ -102,8 +108,8 @@ async fn pump(hub: &Hub, checkers: &Checkers, desk: &Desk) {
                 }
                 in_flight.push_back(batch);
             }
-            () = desk.has_waiting(), if checking.len() + in_flight.len() < IN_FLIGHT => {
-                let batch = Batch::gather(desk);
+            () = desk.has_waiting(usher.gauge.has_spare()), if checking.len() + in_flight.len() < IN_FLIGHT => {
+                let batch = Batch::gather(desk, &mut usher.gauge);
                 let was_full = batch.is_full();
                 checking.push_back(checkers.check(hub, batch, &mut verifier));
                 if was_full {

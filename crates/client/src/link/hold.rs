@@ -1,0 +1,223 @@
+//! The payers that an overloaded hub has asked a link to hold back. No socket, and the time is
+//! handed in.
+//!
+//! Answers come in the order sent, so only the sender can let one payer pass another. A held
+//! payer's submissions wait here, in order, before they join the link's queue. Between pauses
+//! only so many are on their way at once: as in TCP, fewer after a pause, and more as answers come.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    mem::take,
+    time::Duration,
+};
+
+use meterline_protocol::AccountIndex;
+use tokio::time::Instant;
+
+use super::Sent;
+
+/// The fewest that may be on their way.
+const BURST: usize = 4;
+/// One more may be, for each so many answers.
+const GROWTH: usize = 4;
+/// A payer that has been behind for this long may have no more waiting than it has sent lately,
+/// which is a count that halves this often. So a flood leaves little behind it...
+const LATELY: Duration = Duration::from_millis(250);
+/// ...except for this long after an outage, when anyone may be behind.
+const CATCHING_UP: Duration = Duration::from_secs(10);
+/// More payers than this are not held at once.
+const MAX_PAYERS: usize = 1024;
+
+pub struct Holds<T> {
+    payers: BTreeMap<AccountIndex, Hold<T>>,
+    /// Of all payers together.
+    len: usize,
+    outage: Option<Instant>,
+}
+
+struct Hold<T> {
+    /// With when each was held.
+    waiting: VecDeque<(Instant, Sent<T>)>,
+    pause: Option<Pause>,
+    /// How many are on their way, and how many may be.
+    out: usize,
+    window: usize,
+    answers: usize,
+    lately: usize,
+    halved: Instant,
+}
+
+/// It ends with the link's first write between these times, so that it seldom costs a frame.
+#[derive(Clone, Copy)]
+struct Pause {
+    earliest: Instant,
+    latest: Instant,
+}
+
+impl<T> Default for Holds<T> {
+    fn default() -> Self {
+        Self { payers: BTreeMap::new(), len: 0, outage: None }
+    }
+}
+
+impl<T> Holds<T> {
+    pub fn waiting(&self) -> usize {
+        self.len
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.payers.is_empty()
+    }
+
+    pub fn holds(&self, payer: AccountIndex) -> bool {
+        self.payers.contains_key(&payer)
+    }
+
+    /// Starts a pause, and takes back from `queue` what the payer has there.
+    pub fn pause(
+        &mut self,
+        payer: AccountIndex,
+        length: Duration,
+        queue: &mut VecDeque<Sent<T>>,
+        now: Instant,
+    ) {
+        if !self.holds(payer) {
+            if self.payers.len() == MAX_PAYERS {
+                return;
+            }
+            let mut waiting = VecDeque::new();
+            for sent in take(queue) {
+                match sent.payer() == payer {
+                    true => waiting.push_back((now, sent)),
+                    false => queue.push_back(sent),
+                }
+            }
+            self.len += waiting.len();
+            self.payers.insert(
+                payer,
+                Hold {
+                    waiting,
+                    pause: None,
+                    out: 0,
+                    window: BURST,
+                    answers: 0,
+                    lately: 0,
+                    halved: now,
+                },
+            );
+        }
+        let hold = self.payers.get_mut(&payer).expect("it is held");
+        let pause = Pause { earliest: now + length, latest: now + length + length / 4 };
+        if hold.pause.replace(pause).is_none() {
+            hold.window = (hold.window * 3 / 4).max(BURST);
+        }
+    }
+
+    /// Takes a held payer's submission, unless that payer is too far behind, or held payers have
+    /// filled their `room`.
+    pub fn push(&mut self, sent: Sent<T>, room: usize, now: Instant) -> Result<(), Sent<T>> {
+        let Hold { waiting, lately, .. } = self.payers.get_mut(&sent.payer()).expect("it is held");
+        let is_behind = waiting.len() >= BURST + *lately && now - waiting[0].0 > LATELY;
+        let is_excused = self.outage.is_some_and(|outage| now - outage < CATCHING_UP);
+        if (is_behind || self.len >= room) && !is_excused {
+            return Err(sent);
+        }
+        waiting.push_back((now, sent));
+        self.len += 1;
+        Ok(())
+    }
+
+    pub fn answered(&mut self, payers: impl Iterator<Item = AccountIndex>) {
+        if self.is_empty() {
+            return;
+        }
+        for payer in payers {
+            if let Some(hold) = self.payers.get_mut(&payer) {
+                hold.out = hold.out.saturating_sub(1);
+                hold.answers += usize::from(hold.pause.is_none());
+                hold.window += hold.answers / GROWTH;
+                hold.answers %= GROWTH;
+            }
+        }
+    }
+
+    /// Queues all that may go, and says by when to ask again.
+    pub fn release(&mut self, queue: &mut VecDeque<Sent<T>>, now: Instant) -> Option<Instant> {
+        self.payers.retain(|_, hold| {
+            if now - hold.halved >= LATELY {
+                (hold.lately, hold.halved) = (hold.lately / 2, now);
+            }
+            hold.pause.take_if(|pause| pause.earliest <= now);
+            if hold.pause.is_none() {
+                let count = hold.waiting.len().min(hold.window.saturating_sub(hold.out));
+                hold.out += count;
+                hold.lately += count;
+                queue.extend(hold.waiting.drain(..count).map(|(_, sent)| sent));
+                self.len -= count;
+            }
+            hold.pause.is_some() || !hold.waiting.is_empty()
+        });
+        self.payers.values().filter_map(|hold| Some(hold.pause?.latest)).min()
+    }
+
+    /// After an outage: queues everything, since the answers that would release it may never come.
+    pub fn lift(&mut self, queue: &mut VecDeque<Sent<T>>, now: Instant) {
+        let held = take(&mut self.payers).into_values().flat_map(|hold| hold.waiting);
+        queue.extend(held.map(|(_, sent)| sent));
+        (self.len, self.outage) = (0, Some(now));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use meterline_protocol::{Amount, ProviderId, Signature, Submission, Voucher};
+
+    use super::*;
+
+    const PAYER: AccountIndex = AccountIndex(0);
+
+    fn sent(token: u32) -> Sent<u32> {
+        let (account, signature) = ("0/0".parse().unwrap(), Signature([0; 64]));
+        let voucher = Voucher { account, provider: ProviderId(0), total: Amount(1), signature };
+        let submission = Submission { voucher, attempt: 0.into(), price: None };
+        Sent { submission, token, resent: false }
+    }
+
+    #[test]
+    fn a_held_payer_may_add_only_while_it_is_not_far_behind() {
+        for (name, outage_ms_ago, behind_ms, room, is_taken) in [
+            ("just behind", None, 200, 9, true),
+            ("far behind", None, 600, 9, false),
+            ("out of room", None, 0, 1, false),
+            ("far behind after an outage", Some(9000), 600, 1, true),
+            ("far behind long after one", Some(11_000), 600, 9, false),
+        ] {
+            let (mut holds, mut queue) = (Holds::default(), VecDeque::new());
+            let now = Instant::now() + Duration::from_secs(20);
+            let ago = |ms| now - Duration::from_millis(ms);
+            if let Some(ms) = outage_ms_ago {
+                holds.lift(&mut queue, ago(ms));
+            }
+            queue.extend((0..5).map(sent));
+            holds.pause(PAYER, Duration::from_secs(1), &mut queue, ago(behind_ms));
+            assert_eq!(holds.push(sent(5), room, now).is_ok(), is_taken, "{name}");
+        }
+    }
+
+    #[test]
+    fn after_a_pause_a_few_go_and_more_as_they_are_answered() {
+        let (mut holds, now, pause) = (Holds::default(), Instant::now(), Duration::from_millis(8));
+        let mut queue = (0..30).map(sent).collect();
+        holds.pause(PAYER, pause, &mut queue, now);
+        assert_eq!(holds.release(&mut queue, now), Some(now + pause + pause / 4));
+        assert!(queue.is_empty());
+        let mut gone = Vec::new();
+        for expected in [4, 5, 6, 7, 8] {
+            assert_eq!(holds.release(&mut queue, now + pause), None);
+            assert_eq!(queue.len(), expected);
+            holds.answered(queue.iter().map(Sent::payer));
+            gone.extend(queue.drain(..).map(|sent| sent.token));
+        }
+        assert!(gone.into_iter().eq(0..30) && holds.is_empty() && holds.waiting() == 0);
+    }
+}
