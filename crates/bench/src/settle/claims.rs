@@ -8,7 +8,7 @@ use anyhow::{Context, Error, Result, bail};
 use futures_util::future::join_all;
 use meterline_client::{Identity, Inquirer, STRAGGLERS, Trouble, ledger::Ledger};
 use meterline_protocol::{
-    Amount, Epoch, HubId, ProviderId, Root, encode,
+    Amount, Epoch, Height, HubId, ProviderId, Root, encode,
     hub::{Finding, Query},
     ledger::{Action, ClaimRow, MAX_ROWS, MAX_TRANSACTION},
 };
@@ -74,13 +74,15 @@ impl Claimants {
         (0..groups).map(group).collect()
     }
 
-    /// Claims as roots become final until the run has `ended`, and then all that is left.
-    pub async fn run(mut self, mut ended: watch::Receiver<bool>) -> Result<()> {
+    /// Claims as roots become final until the run has `ended`, and then all that is left. Gives
+    /// a height by which all of it is paid.
+    pub async fn run(mut self, mut ended: watch::Receiver<bool>) -> Result<Height> {
         select! {
             _ = ended.wait_for(|ended| *ended) => {}
             Err(error) = self.keep_claiming() => return Err(error),
         }
-        self.claim_all().await
+        self.claim_all().await?;
+        Ok(self.ledger.reach(Height(0)).await?)
     }
 
     /// The workload's share of providers claim against each root as it becomes final. Never

@@ -91,7 +91,8 @@ impl Settler {
         let mut groups = JoinSet::from_iter(groups.map(|group| group.run(ended.subscribe())));
         let mut claims = pin!(async {
             while let Some(done) = groups.join_next().await {
-                done?.context("a claim failed")?;
+                // A group has its own connection, whose replica may be a block ahead of ours.
+                self.ledger.reach(done?.context("a claim failed")?).await?;
             }
             Ok(Instant::now())
         });
