@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use anyhow::{Result, bail, ensure};
-use meterline_client::{Client, Error, Keys, Payer};
+use meterline_client::{Client, Keys, Payer};
 use meterline_host::keyfile;
 use meterline_protocol::{AccountId, Amount, HubId, ProviderId};
 use serde_json::json;
@@ -33,7 +33,7 @@ pub struct Deposit {
     /// How much of the key's balance to lock
     #[arg(value_parser = positive)]
     amount: Amount,
-    /// The hub to open the account at, if the key has none yet [default: 0]
+    /// The hub to open the account at, if the key has none, or one at a frozen hub [default: 0]
     #[arg(long)]
     hub: Option<HubId>,
     #[command(flatten)]
@@ -43,23 +43,30 @@ pub struct Deposit {
 impl Deposit {
     pub async fn run(self, client: &Client) -> Result<Report> {
         let keys = self.keys.read()?;
-        // A signer that is named must be the account's, lest its owner think it was replaced.
-        let found = match self.keys.signer {
-            Some(_) => Payer::resume(client, keys.clone()).await,
-            None => Payer::manage(client, keys.owner.clone()).await,
-        };
-        let payer = match found {
-            Err(Error::NoAccount(_)) => {
-                Payer::open(client, keys, self.hub.unwrap_or_default(), self.amount).await?
-            }
-            resumed => {
-                let payer = resumed?;
-                let hub = payer.account().hub;
+        let mut hub = client.ledger().account_of(keys.owner.public()).await?.map(|it| it.id.hub);
+        if let Some(old) = hub
+            && client.ledger().freeze(old).await?.is_some()
+        {
+            let moves = self.hub.is_some_and(|wanted| wanted != old);
+            ensure!(
+                moves,
+                "this key's account is at hub {old}, which is frozen: name another --hub"
+            );
+            hub = None;
+        }
+        let payer = match hub {
+            None => Payer::open(client, keys, self.hub.unwrap_or_default(), self.amount).await?,
+            Some(hub) => {
                 let fits = self.hub.is_none_or(|wanted| wanted == hub);
                 ensure!(
                     fits,
                     "this key's account is at hub {hub}: leave out --hub, or use another key"
                 );
+                // A signer that is named must be the account's, lest its owner think it was replaced.
+                let payer = match self.keys.signer {
+                    Some(_) => Payer::resume(client, keys).await?,
+                    None => Payer::manage(client, keys.owner).await?,
+                };
                 payer.deposit(self.amount).await?;
                 payer
             }

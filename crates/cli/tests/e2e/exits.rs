@@ -33,7 +33,7 @@ async fn exit_pays_a_provider_and_a_payer_exactly_and_only_once() {
     // More than fit in one transaction. The rig's own payers come after them.
     const CROWD: u32 = 80;
     let crowd = Vec::from_iter((0..CROWD).map(|_| keyfile::generate()));
-    let mut plan = Plan::local(1, 1).unwrap();
+    let mut plan = Plan::local(2, 1).unwrap();
     plan.terms = SHORT;
     let opened = |owner| GenesisAccount { owner, signer: owner, deposit: DEPOSIT };
     plan.hubs[0].accounts = crowd.iter().map(SecretKey::public).map(opened).collect();
@@ -76,6 +76,9 @@ async fn exit_pays_a_provider_and_a_payer_exactly_and_only_once() {
     assert_eq!(rig.client().refund(&crowd[0], account(0)).await, Ok(DEPOSIT - Amount(10)));
     let statement = desk.run("statement --csv --key shop", 0).await;
     assert!(statement.ends_with("provider,0,,800,87,0,807\n"), "{statement}");
+
+    assert!(desk.run("deposit 5 --key agent", 1).await.contains("hub 0, which is frozen"));
+    assert_eq!(json("deposit 5 --hub 1 --key agent --json").await["available"], 5);
 }
 
 /// Beside the rig's own hub, one that may lie, with one payer who has deposited 1,000.
