@@ -57,13 +57,16 @@ pub async fn run(node: Arc<Node>, raft: Raft) {
 async fn merge(node: &Node, raft: &Raft, mut pieces: mpsc::Receiver<Bytes>) {
     let limit = node.config.tuning.entries_in_flight;
     let (mut uncommitted, mut last_entry) = (FuturesOrdered::new(), Instant::now());
-    let (mut waiting, mut bytes) = (Vec::new(), 0);
+    let (mut waiting, mut bytes, mut gap) = (Vec::new(), 0, ENTRY_GAP);
     loop {
         let mut next = tokio::select! {
             biased;
             Some(took) = uncommitted.next() => {
                 let Ok(took) = took else { return };
                 node.peers.throttle.lock().committed(took);
+                // Between distant replicas, entries would otherwise leave in a bunch, and all
+                // that came after them would wait a whole round trip for room.
+                gap = ENTRY_GAP.max(took.div_f64(limit as f64));
                 None
             }
             piece = pieces.recv(), if bytes < ENTRY_BYTES => piece,
@@ -74,8 +77,7 @@ async fn merge(node: &Node, raft: &Raft, mut pieces: mpsc::Receiver<Bytes>) {
             bytes += piece.len();
             waiting.push(piece);
         }
-        let is_due =
-            uncommitted.is_empty() || bytes >= ENTRY_BYTES || last_entry.elapsed() >= ENTRY_GAP;
+        let is_due = uncommitted.is_empty() || bytes >= ENTRY_BYTES || last_entry.elapsed() >= gap;
         if waiting.is_empty() || uncommitted.len() == limit || !is_due {
             continue;
         }
