@@ -56,6 +56,9 @@ pub struct Tuning {
     pub checker_threads: Option<usize>,
     pub lent_batch: Option<usize>,
     pub sealer_threads: Option<usize>,
+    /// How many answers one connection may be owed. No more than this pass in a receipt's wait, so
+    /// where waits are long, busy clients need it raised here and in their `link::Limits`.
+    pub window: usize,
     /// Of providers and payers, in all. By default, as `ulimit -n` allows, up to 65,536.
     pub connections: Option<usize>,
     /// Of any one provider or payer.
@@ -76,6 +79,7 @@ impl Default for Tuning {
             checker_threads: None,
             lent_batch: None,
             sealer_threads: None,
+            window: 4096,
             connections: None,
             connections_per_party: 256,
             anonymous_connections: 1024,
@@ -121,6 +125,7 @@ impl Config {
         let caps = [named, tuning.connections_per_party, tuning.anonymous_connections];
         let rules = [
             (self.epoch_ms > 0, "`epoch_ms` must be above 0"),
+            ((64..=1 << 16).contains(&tuning.window), "`tuning.window` must be from 64 to 65536"),
             (
                 !self.network.addresses.is_empty(),
                 "`network.addresses` must list the ledger's replicas",

@@ -55,6 +55,7 @@ impl Stage {
             let net = Arc::new(Tls::default());
             Route::new(net, Arc::new(Os), network.ledger, HubId(hub), key, addresses)
         };
+        let window = setting.plan.hub_tuning.get("tuning").and_then(|it| it.get("window"));
         let scene = Arc::new(Scene {
             workload: setting.workload.clone(),
             keys,
@@ -63,6 +64,7 @@ impl Stage {
             routes: (0..).zip(founding.genesis.hubs).map(route).collect(),
             news: news.subscribe(),
             drain: PATIENCE,
+            window: window.and_then(|window| window.as_integer()?.try_into().ok()),
             progress: Progress::default(),
         });
         let seals = scene.routes.iter().map(|_| Mutex::default()).collect();

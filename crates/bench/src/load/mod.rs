@@ -44,6 +44,8 @@ pub struct Scene {
     pub news: watch::Receiver<News>,
     /// How long answers are awaited after the last voucher is planned.
     pub drain: Duration,
+    /// The hubs' window, if the fleet file sets it.
+    pub window: Option<usize>,
     pub progress: Progress,
 }
 

@@ -114,7 +114,7 @@ async fn connect(scene: &Scene, shard: &Arc<Mutex<Shard>>, lines: Vec<Line>) {
 fn limits(scene: &Scene, line: &Line) -> Limits {
     let Limits { window, queue } = Limits::default();
     let rate = if line.sender.0 < scene.workload.providers { line.rate() as usize } else { 0 };
-    Limits { window: window.max(rate / 20), queue: queue.max(rate * 12) }
+    Limits { window: scene.window.unwrap_or(window).max(rate / 20), queue: queue.max(rate * 12) }
 }
 
 /// The lock is never contended: a shard's links run on its own thread.

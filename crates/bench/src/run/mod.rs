@@ -130,6 +130,7 @@ impl Setting<'_> {
             routes: (0..workload.hubs).map(|hub| fleet.route(HubId(hub))).collect(),
             news: news.subscribe(),
             drain: if *depth == Depth::Full { PATIENCE } else { Duration::from_secs(1) },
+            window: None,
             progress: Progress::default(),
         });
         let settler = Settler::new(scene.clone(), network);

@@ -24,16 +24,15 @@ use crate::door::Pass;
 
 /// The most that a party gets in one turn, split between its connections.
 const TURN: usize = 64;
-/// A connection is not read while it is owed this many answers...
-const WINDOW: usize = 4096;
-/// ...or this many, once the desk as a whole is crowded. That bounds the thread's memory.
+/// A connection is not read while it is owed its window of answers, or this many once the desk as
+/// a whole is crowded. That bounds the thread's memory.
 const CROWDED_WINDOW: usize = 64;
 const CROWDED: usize = 32_768;
 /// Nor while it has left this many bytes of replies untaken.
 const UNSENT_BYTES: usize = 64 << 10;
 
-#[derive(Default)]
 pub struct Desk {
+    window: usize,
     state: Mutex<DeskState>,
     arrived: Notify,
 }
@@ -83,6 +82,10 @@ pub struct Seat<'a> {
 }
 
 impl Desk {
+    pub fn new(window: usize) -> Self {
+        Self { window, state: Mutex::default(), arrived: Notify::new() }
+    }
+
     pub fn open(&self) {
         self.state.lock().open = true;
     }
@@ -162,13 +165,13 @@ impl Seat<'_> {
         desk.waiting += submissions.len();
         theirs.owed += submissions.len();
         theirs.waiting.extend(submissions);
-        theirs.owed < desk.window()
+        theirs.owed < desk.window(self.desk.window)
     }
 
     /// Waits until the client has worked off half of its window.
     pub async fn room(&self) {
         loop {
-            let window = self.desk.state.lock().window();
+            let window = self.desk.state.lock().window(self.desk.window);
             if self.client.state.lock().owed <= window / 2 {
                 return;
             }
@@ -178,8 +181,8 @@ impl Seat<'_> {
 }
 
 impl DeskState {
-    fn window(&self) -> usize {
-        if self.waiting < CROWDED { WINDOW } else { CROWDED_WINDOW }
+    fn window(&self, usual: usize) -> usize {
+        if self.waiting < CROWDED { usual } else { CROWDED_WINDOW }
     }
 }
 

@@ -66,7 +66,7 @@ pub async fn run(hub: &Arc<Hub>, mut listener: Box<dyn Listener>) -> Infallible 
 }
 
 async fn serve(hub: Arc<Hub>, checkers: Arc<Checkers>, mut arrivals: mpsc::Receiver<Arrival>) {
-    let (desk, mut tasks) = (Arc::new(Desk::default()), JoinSet::new());
+    let (desk, mut tasks) = (Arc::new(Desk::new(hub.config.tuning.window)), JoinSet::new());
     tasks.spawn(work(hub.clone(), checkers, desk.clone()));
     while let Some((incoming, place)) = arrivals.recv().await {
         while tasks.try_join_next().is_some() {}

@@ -96,7 +96,8 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn a_backlog_goes_behind_the_rest_and_only_its_sender_is_asked_to_hold_back() {
-        let (tuning, desk) = (Tuning::default(), Desk::default());
+        let tuning = Tuning::default();
+        let desk = Desk::new(tuning.window);
         let door = Door::new(&tuning, 100_000);
         let pass = |id| door.enter(Party::Provider(ProviderId(id)), &tuning).unwrap();
         let [flooded, calm] = [0, 1].map(|id| Client::new(pass(id)));
