@@ -75,7 +75,7 @@ async fn exit_pays_a_provider_and_a_payer_exactly_and_only_once() {
     assert_eq!(balance(&rig.payers[0]).await, BALANCE + DEPOSIT - Amount(7));
     assert_eq!(rig.client().refund(&crowd[0], account(0)).await, Ok(DEPOSIT - Amount(10)));
     let statement = desk.run("statement --csv --key shop", 0).await;
-    assert!(statement.ends_with("provider,0,,800,87,0,807\n"), "{statement}");
+    assert!(statement.ends_with("provider,0,,800,87,0,807\nprovider,1,,0,0,0,0\n"), "{statement}");
 
     assert!(desk.run("deposit 5 --key agent", 1).await.contains("hub 0, which is frozen"));
     assert_eq!(json("deposit 5 --hub 1 --key agent --json").await["available"], 5);
