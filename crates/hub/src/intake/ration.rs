@@ -24,8 +24,6 @@ const CUT: f64 = 0.85;
 const SETTLING: Duration = Duration::from_millis(100);
 /// Allowances grow by this part of themselves each second, for each second since the last cut.
 const GROWTH: f64 = 1.0;
-/// Nobody's allowance is less than this many vouchers a second.
-const LEAST: f64 = 500.0;
 /// A payer has not surged until it pays this many times as often as usual...
 const HEADROOM: f64 = 1.5;
 /// ...and may run ahead by this much of its usual traffic, and this many vouchers more.
@@ -43,13 +41,27 @@ pub enum Strain {
     Full,
 }
 
+#[derive(Clone, Copy)]
+pub struct Terms {
+    /// How long it takes for a rate to become usual, if it ever does.
+    memory: Option<Duration>,
+    /// Nobody's allowance is less than this many vouchers a second.
+    least: f64,
+}
+
+impl Terms {
+    pub const THREAD: Self = Self { memory: Some(Duration::from_secs(30)), least: 500.0 };
+    /// This one begins with the backlog, so it cannot know who has surged. A provider that is
+    /// merely catching up must not lose its best customers, so it spares all but the very heavy.
+    pub const CONNECTION: Self = Self { memory: None, least: 5000.0 };
+}
+
 pub struct Ration {
     payers: HashMap<AccountIndex, Payer>,
     /// In this tick, of all payers.
     served: u64,
     unsampled: u64,
-    /// How long it takes for a rate to become usual, if it ever does.
-    memory: Option<Duration>,
+    terms: Terms,
     began: Instant,
     ticked: Instant,
     limits: Option<Limits>,
@@ -94,9 +106,9 @@ impl Limits {
 }
 
 impl Ration {
-    pub fn new(memory: Option<Duration>, now: Instant) -> Self {
+    pub fn new(terms: Terms, now: Instant) -> Self {
         let payers = HashMap::default();
-        Self { payers, served: 0, unsampled: 0, memory, began: now, ticked: now, limits: None }
+        Self { payers, served: 0, unsampled: 0, terms, began: now, ticked: now, limits: None }
     }
 
     pub fn is_in_force(&self) -> bool {
@@ -125,7 +137,7 @@ impl Ration {
     /// How many of this tick's vouchers came from heavy payers, beyond what is usual for them.
     pub fn surge(&self, now: Instant) -> u64 {
         let seconds = (now - self.ticked).as_secs_f64();
-        self.excess(Limits::new(LEAST, f64::INFINITY, now), seconds)
+        self.excess(Limits::new(self.terms.least, f64::INFINITY, now), seconds)
     }
 
     pub fn tick(&mut self, strain: Strain, now: Instant) {
@@ -134,7 +146,7 @@ impl Ration {
         let must_cut = strain != Strain::None && has_settled;
         let tighter = must_cut.then(|| self.tighten(strain, seconds, now)).flatten();
         self.limits = tighter.or_else(|| relax(self.limits?, seconds, now));
-        let memory = self.memory.map(|memory| memory.min(now - self.began).as_secs_f64());
+        let memory = self.terms.memory.map(|memory| memory.min(now - self.began).as_secs_f64());
         let weight = memory.map_or(0.0, |memory| (seconds / memory).min(1.0));
         self.payers.retain(|_, payer| {
             let served = std::mem::take(&mut payer.served) as f64;
@@ -147,7 +159,7 @@ impl Ration {
                 let most = leeway + allowance * LONGEST_PAUSE.as_secs_f64();
                 (payer.debt + served - allowance * seconds).clamp(0.0, most)
             });
-            served > 1.0 || payer.debt > 0.0 || payer.usual > LEAST / 8.0
+            served > 1.0 || payer.debt > 0.0 || payer.usual > self.terms.least / 8.0
         });
         (self.served, self.ticked) = (0, now);
     }
@@ -165,17 +177,18 @@ impl Ration {
         let excess = |limits| self.excess(limits, seconds) as f64;
         let (share, ceiling) =
             self.limits.map_or((all, f64::INFINITY), |it| (it.share, it.ceiling));
-        let lowest = Limits::new(LEAST, if strain == Strain::Full { LEAST } else { ceiling }, now);
+        let least = self.terms.least;
+        let lowest = Limits::new(least, if strain == Strain::Full { least } else { ceiling }, now);
         if excess(lowest) <= cut {
             return None;
         }
         let cut = cut.min(excess(lowest) / 2.0);
         let mut limits = Limits::new(share.min(all), ceiling, now);
         while excess(limits) < cut {
-            if limits.share > LEAST {
-                limits.share = (CUT * limits.share).max(LEAST);
+            if limits.share > least {
+                limits.share = (CUT * limits.share).max(least);
             } else {
-                limits.ceiling = (CUT * limits.ceiling.min(all)).max(LEAST);
+                limits.ceiling = (CUT * limits.ceiling.min(all)).max(least);
             }
         }
         Some(limits)
@@ -202,7 +215,7 @@ mod tests {
     /// strain comes whenever a tick serves more than `room` a second, and every pause is obeyed.
     fn shares(kinds: &[Payers], room: u64, strain: Strain) -> Vec<u64> {
         let start = Instant::now();
-        let mut ration = Ration::new(Some(Duration::from_secs(30)), start);
+        let mut ration = Ration::new(Terms::THREAD, start);
         let payers = kinds.iter().enumerate().flat_map(|(kind, it)| (0..it.0).map(move |_| kind));
         let mut payers: Vec<_> = payers.map(|kind| (kind, start)).collect();
         let mut served = vec![0; kinds.len()];
@@ -263,7 +276,7 @@ mod tests {
     #[test]
     fn only_the_flood_pauses_and_the_ration_ends_soon_after_it() {
         let start = Instant::now();
-        let mut ration = Ration::new(None, start);
+        let mut ration = Ration::new(Terms::CONNECTION, start);
         for tick in 1..=100 {
             let pause = (0..5000).filter_map(|_| ration.serve(AccountIndex(0))).last();
             assert!(pause <= Some(LONGEST_PAUSE) && (tick < 10 || pause.is_some()), "{tick}");

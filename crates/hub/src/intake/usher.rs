@@ -12,11 +12,9 @@ use tokio::time::Instant;
 use super::{
     desk::Client,
     gauge::{Gauge, Surge},
-    ration::{Ration, Strain, TICK},
+    ration::{Ration, Strain, TICK, Terms},
 };
 
-/// About how long it takes for a payer's rate to become usual.
-const MEMORY: Duration = Duration::from_secs(30);
 /// A backlog that has lasted this long is no burst.
 const STANDING: Duration = Duration::from_millis(200);
 
@@ -27,7 +25,7 @@ pub struct Usher {
 
 impl Usher {
     pub fn new(surge: Arc<Surge>, now: Instant) -> Self {
-        Self { gauge: Gauge::new(surge, now), ration: Ration::new(Some(MEMORY), now) }
+        Self { gauge: Gauge::new(surge, now), ration: Ration::new(Terms::THREAD, now) }
     }
 
     /// Told of each batch, after its turns.
@@ -50,7 +48,7 @@ impl Usher {
         let backlog = backlog.map_or(Duration::ZERO, |since| now - since);
         let mut own = client.ration.lock();
         if own.is_none() && backlog >= STANDING {
-            *own = Some(Box::new(Ration::new(None, now)));
+            *own = Some(Box::new(Ration::new(Terms::CONNECTION, now)));
         }
         let mut pauses = BTreeMap::new();
         for payer in payers {
