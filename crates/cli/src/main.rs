@@ -122,6 +122,7 @@ impl<T: clap::Args> Reported<T> {
 }
 
 fn main() -> ExitCode {
+    meterline_host::abort_on_panic();
     let cli = Cli::parse();
     let serves_http = matches!(cli.command, Command::Gate(_) | Command::Facilitator(_));
     let is_node =

@@ -49,3 +49,12 @@ impl Host {
         self.system.spawn(name, priority, Box::pin(job));
     }
 }
+
+/// Makes a broken invariant on any thread stop the process, however it was built. Call it first.
+pub fn abort_on_panic() {
+    let report = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |panic| {
+        report(panic);
+        std::process::abort()
+    }));
+}

@@ -42,6 +42,7 @@ enum Task {
 }
 
 fn main() -> ExitCode {
+    meterline_host::abort_on_panic();
     let Arguments { story, task } = Arguments::parse();
     let passed = match task {
         Task::Run { seeds, from } => run(story, from, seeds),
