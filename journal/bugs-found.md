@@ -196,6 +196,11 @@ The leader-kill tests compare every token and every unit of money exactly. What 
 - A stream that loses an answer may be charged 1,000 to 1,100 for 950 tokens. That the excess is
   credit is asserted in the Rust tests, and not through the SDKs.
 
+All three are closed since, by adding to the tests; they found no bug. Every payment across a kill must end within
+the 10 s of [the guarantees](../docs/guarantees.md). Both suites have a second case, in which the followers are
+paused until the gate's own metrics show a payment of every stream undecided, and only then is the leader killed.
+And the stream that lost an answer now accounts for its credit, to the unit, through each SDK.
+
 **An exit took a dead hub for a live one.** `exit_pays_a_provider_and_a_payer_exactly_and_only_once` failed under load with
 "hub 0 is posting roots". The hub's last root was still on its way to a block when the exit began. A hub has at most one root
 on its way, so now only a second counts as a sign of life.
