@@ -11,6 +11,12 @@ const provider = process.env.PROVIDER ?? "http://127.0.0.1:8402";
 const client = new OpenAI({ baseURL: `${provider}/v1`, apiKey: "unused", fetch: payingFetch(wallet) });
 
 const messages = [{ role: "user", content: "Count for me." }];
-const stream = await client.chat.completions.create({ model: "counter", messages, max_tokens: 250, stream: true });
-for await (const chunk of stream) process.stdout.write(chunk.choices[0].delta.content ?? "");
+try {
+  const stream = await client.chat.completions.create({ model: "counter", messages, max_tokens: 250, stream: true });
+  for await (const chunk of stream) process.stdout.write(chunk.choices[0].delta.content ?? "");
+} catch (error) {
+  if (!(error instanceof OpenAI.APIError)) throw error;
+  console.error(`\nStopped: ${error.message} (${error.code})`);
+  process.exit(1);
+}
 console.log(`\nSpent at most ${wallet.spent} of ${wallet.budget}.`);

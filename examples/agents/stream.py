@@ -2,7 +2,7 @@
 
 import os
 
-from openai import OpenAI
+from openai import APIError, OpenAI
 
 from meterline import Wallet, paying_client
 
@@ -11,6 +11,9 @@ provider = os.getenv("PROVIDER", "http://127.0.0.1:8402")
 client = OpenAI(base_url=f"{provider}/v1", api_key="unused", http_client=paying_client(wallet))
 
 messages = [{"role": "user", "content": "Count for me."}]
-for chunk in client.chat.completions.create(model="counter", messages=messages, max_tokens=250, stream=True):
-    print(chunk.choices[0].delta.content or "", end="", flush=True)
+try:
+    for chunk in client.chat.completions.create(model="counter", messages=messages, max_tokens=250, stream=True):
+        print(chunk.choices[0].delta.content or "", end="", flush=True)
+except APIError as error:
+    raise SystemExit(f"\nStopped: {error.message} ({error.code})") from None
 print(f"\nSpent at most {wallet.spent} of {wallet.budget}.")
