@@ -12,8 +12,35 @@ and a queue for each pair was exact but took 2.3 s for calls of 100 ms. The wall
 consecutive exact steps, and the servers sort them. `tests/interop` proves the overlap without a clock:
 the upstream answers nobody until all 20 are inside it. By the clock (`tests/interop/run -s`; five
 clients against three servers, two runs), one call took 110 to 174 ms and twenty took 174 to 956 ms,
-with a median of about 240. So twenty cost about two calls' time here, not one. We have not separated
+with a median of about 240. So twenty cost about two calls' time here, not one. We had not separated
 the sorting from the clients' own work.
+
+## Where the time of twenty went
+
+Much of it was the busy machine. On quiet ones, with a throw-away driver over `tests/interop`'s world, we found three parts.
+
+- **A stall in our FastAPI test server.** One call alone took up to 204 ms. It made its own socket, on which asyncio
+  does not turn Nagle's algorithm off. With that set, one call takes 112 to 116. The example never had the fault.
+- **The clients' and middlewares' own work,** twenty times over on one thread. With no payment at all, twenty take 112
+  to 149 ms. The stock x402 clients make two requests for each call, and a middleware makes another.
+- **Sorting.** The till's new histogram gave a mean wait of 6 to 48 ms. An early voucher waited 2 ms for each step
+  that it was ahead, its own included. Now it waits 1 ms for each *other* step, and the mean is 5 to 34.
+
+Twenty calls of 100 ms on a quiet Zen 3, in ms, before and after that change. Each is the median of five bursts in
+one run. One call took 106 to 116.
+
+| Client | No payment | Gate | Express | FastAPI |
+|---|---|---|---|---|
+| x402, Python | 149, 148 | 237, **199** | 249, **230** | 259, **224** |
+| x402, TypeScript | 116, 112 | 170, **147** | 194, **166** | 195, **173** |
+| ours, Python | 118, 116 | 143, **135** | 175, **171** | 186, **182** |
+| ours, Python async | 115, 114 | 135, **137** | 183, **157** | 195, **177** |
+| ours, TypeScript | 116, 113 | 151, **143** | 174, **167** | 198, **184** |
+
+So twenty take 1.3 times one call with our transports and the gate, 1.4 to 1.6 with a stock client or middleware, and
+about 2 with the stock Python client. In turn they would take 20. On a Zen 5, before both changes, the gate's column was
+196, 125, 130, 117 and 128. A chain that alternates between two instances still needs a tick of the timer for each step.
+Only the hub could do better, by keeping early vouchers; that would put waiting into the replicated state, and we did not build it.
 
 ## State: none on disk
 
@@ -50,7 +77,7 @@ two languages share.
 
 ## Credit made early vouchers slow
 
-An early voucher is retried after 2 ms for each step that it is ahead, reckoned in its own steps. But an
+An early voucher was retried after 2 ms for each step that it is ahead, reckoned in its own steps. But an
 agent with credit signs steps as small as 1. In a throw-away script, with the predecessor 15 ms late,
 a step of 250 took 31 ms (median of 9) and a step of 1 took 514 ms. The pause is now at most 40 ms plus
 the time already waited, and the same step took 76 ms. Under a mixed load the change was lost in the noise.

@@ -57,5 +57,5 @@ it has sent is answered. Otherwise each fault would leave the load more uneven f
 
 A priced voucher that overtakes its predecessor is refused as early, with the pair's total. The client
 holds it and tries again. A fixed pause would keep a shuffled burst shuffled, and each round would let
-only one or two through. So a voucher waits 2 ms for each step by which it is ahead, which sorts the
+only one or two through. So a voucher waits for each step by which it is ahead (2 ms at first, [now 1](agent-sdks.md#where-the-time-of-twenty-went)), which sorts the
 burst without any talk between instances. It is given up only when the total has stood still for 3 s.

@@ -148,5 +148,5 @@ fn is_paid(submission: &Submission, statement: &Statement) -> bool {
 fn turn(submission: &Submission, total: Amount) -> Duration {
     let ahead = submission.voucher.total.saturating_sub(total);
     let steps = ahead.0 / submission.price.map_or(1, |price| price.0.max(1));
-    Duration::from_millis(2 * steps.min(250))
+    Duration::from_millis(steps.saturating_sub(1).clamp(1, 500))
 }
