@@ -100,6 +100,11 @@ say nothing, but two things showed:
   Off shed none, at a p99 of 6.2 s. In the full run no thread had cut anyone's usual rate. That leaves as the likeliest cause a busy
   provider's own ration, which knows no usual rates and cut payers to 500 a second. Its floor is now 5,000.
 
+**That was not the cause, or not all of it.** The next full run, with 10 of the 32 cores stolen by the host, still shed 51,636 (0.3% of
+the crowd), at a p99 of 2.9 s. A short run with it off, and 7 cores stolen, shed none, at 7.8 s. The next suspect is the link: a payer's
+window starts at four whatever it had on its way, so at a round trip of 100 ms one short pause cuts it to 40 a second.
+Starting from what is in flight is untried. **The design as kept has no undisturbed run.**
+
 ## Not done
 
 - The losing attempts were not committed, and no row was repeated.
