@@ -14,6 +14,7 @@ A replica's progress is an index that starts at 0, so "nothing applied" looked l
 entry applied". With a small checkpoint floor, a new replica saved a checkpoint before Raft knew the
 members, and could pass it on to a follower. The next start refused the folder: "a different number
 of members". The default floor hides it. Now no checkpoint is due until a later entry is applied.
+Test: `a_group_that_is_due_a_checkpoint_before_its_first_election_can_restart`.
 
 ## A kill and then a power cut lost entries that had been vouched for
 
@@ -42,6 +43,7 @@ though the hub had been answering "early" for seconds. A caller that retried, as
 through a second hold, and got its answer 10.2 s after the last fault. We first took this for a
 fault of the check, which counts the hold as waiting; but the caller did wait, and was misinformed.
 Now the hold ends in time, with the refusal.
+Test: `an_early_voucher_is_refused_and_not_unknown_when_an_outage_leaves_little_patience`.
 
 ## A handshake lost to a power cut was waited on for 8 s
 
@@ -78,6 +80,7 @@ A replica that has lost data keeps a note of that on disk until it is repaired. 
 first and removed the note a moment later. Killed in between, it came back whole but with the note.
 When a second disk was then wiped, as an operator who had seen the first one serving might do, the
 hub believed that a majority was damaged and waited for ever. Now the note goes before the gate opens.
+Test: `a_replica_that_serves_no_longer_counts_as_damaged`.
 
 ## A leader that could not write the archive stayed on
 
@@ -96,6 +99,9 @@ The check deals this fault in every run, and holds it until the leader has gone.
 | Handshakes with a busy replica were abandoned and repeated, by the tens of thousands | 16,000 links under faults | [client-link.md](client-link.md#frozen-or-busy) |
 | Old news from an idle link vouched for a frozen replica | The same | [client-link.md](client-link.md#frozen-or-busy) |
 | Followers sent all their clients away at every election | The same | [client-link.md](client-link.md#frozen-or-busy) |
+| A link that gave up a handshake freed its turn for the next, so rationing did not ration | A test of 3,000 links, written for that rationing | [client-link.md](client-link.md#the-limits-restored) |
+| A returning replica's catching up filled the leader's network | Four hubs on separate machines | [returning.md](returning.md) |
+| A replica served for 0.4 s after a split, while far behind | A split on separate machines | [returning.md](returning.md#serving-too-soon) |
 | A paused node outlived a parent that was killed | A test on real processes | [local-clusters.md](local-clusters.md) |
 
 # Bugs that a hostile review found
@@ -164,7 +170,7 @@ new one as strict?
 | Test, and the change | Verdict |
 |---|---|
 | `a_leader_that_is_stopped_…` gained a deadline, before which no election can have been held | **Stricter.** Nothing was removed. With the handover taken out, it fails. |
-| `how_long_a_replica_is_waited_for`: a busy replica from 2 s to 5, a stuck one from 5 s to 8 | **Weaker in time, and the old rows were not wrong:** the design changed, for a [measured reason](client-link.md). A killed, frozen or cut-off replica takes neither path, so its 3 s stand. Each path is within 10 s alone, but not twice in a row. One lasting way into the 8 s path was real, and is the follower above. The build now fails if that limit rises. |
+| `how_long_a_replica_is_waited_for`: a busy replica from 2 s to 5, a stuck one from 5 s to 8 | **Weaker in time, and the old rows were not wrong:** the design changed, for a [measured reason](client-link.md). A killed, frozen or cut-off replica takes neither path, so its 3 s stand. Each path is within 10 s alone, but not twice in a row. One lasting way into the 8 s path was real, and is the follower above. **Since undone:** the old limits and rows [are back](client-link.md#the-limits-restored). |
 | `a_stranger_cannot_read_a_pair_…` retries on `Denied::Again` | **The old one was wrong,** since a proof is lawfully put off during a seal. The retry was too wide: it had no end, and covered strangers. Now only a party that may ask retries, for a bounded time. |
 | `every_receipt_survives_…_purged`: from 64 bytes a voucher to 32, with a short retry horizon | **Stricter.** The old bound counted the retry history as log. This is only the precondition; what must survive is unchanged. |
 | The garbling hub sends 1,000 answers too many, not one | **The old one was wrong:** one more was a lawful answer to the next frame. The limits are the same. An excess of exactly one is not tried. |
