@@ -61,9 +61,9 @@ async fn merge(node: &Node, raft: &Raft, mut pieces: mpsc::Receiver<Bytes>) {
     loop {
         let mut next = tokio::select! {
             biased;
-            Some(took) = uncommitted.next() => {
-                let Ok(took) = took else { return };
-                node.peers.throttle.lock().committed(took);
+            Some(committed) = uncommitted.next() => {
+                let Ok((took, size)) = committed else { return };
+                node.peers.throttle.lock().committed(took, size);
                 None
             }
             piece = pieces.recv(), if bytes < ENTRY_BYTES => piece,
@@ -81,12 +81,13 @@ async fn merge(node: &Node, raft: &Raft, mut pieces: mpsc::Receiver<Bytes>) {
         }
         let batch = if waiting.len() == 1 { waiting.remove(0) } else { waiting.concat().into() };
         waiting.clear();
-        (bytes, last_entry) = (0, Instant::now());
+        let size = std::mem::take(&mut bytes);
+        last_entry = Instant::now();
         let (responder, committed, _) = ProgressResponder::new();
         if raft.client_write_ff(Batch(batch), Some(responder)).await.is_err() {
             return;
         }
-        uncommitted.push_back(committed.map_ok(move |_| last_entry.elapsed()));
+        uncommitted.push_back(committed.map_ok(move |_| (last_entry.elapsed(), size)));
     }
 }
 

@@ -3,7 +3,8 @@
 //!
 //! Sent as fast as they will go, they fill the leader's network, which its clients and its commits
 //! need. No fixed pace suits both a wide network and a narrow one. So the pace rises while commits
-//! take as long as usual, and falls when they are late.
+//! take as long as usual, and falls when they are late. It stays above the rate at which the log
+//! grows, since a follower that never catches up leaves the group with nothing to spare.
 
 use std::{mem::take, time::Duration};
 
@@ -11,7 +12,7 @@ use tokio::time::Instant;
 
 use crate::{ReplicaId, Tuning};
 
-/// It starts at this fraction of the most, and never falls below it.
+/// It is at least this fraction of the most, beyond the log's own rate.
 const LEAST: u64 = 16;
 /// At each heartbeat it gains this fraction of the most, or loses a quarter.
 const GAIN: u64 = 64;
@@ -23,11 +24,21 @@ pub struct Throttle {
     heartbeat: Duration,
     most: u64,
     bytes_per_s: u64,
-    /// The commits since the last heartbeat: how many, and their times added up.
-    commits: (u32, Duration),
+    /// Since the last heartbeat.
+    commits: Commits,
+    log_bytes_per_s: u64,
+    /// How long a commit takes, and by how much one heartbeat's commits differ from that.
     usual: Option<Duration>,
+    jitter: Duration,
     stragglers: Vec<ReplicaId>,
     free_at: Option<Instant>,
+}
+
+#[derive(Default)]
+struct Commits {
+    count: u32,
+    took: Duration,
+    bytes: u64,
 }
 
 impl Throttle {
@@ -37,31 +48,39 @@ impl Throttle {
             heartbeat: tuning.heartbeats(1),
             most,
             bytes_per_s: most.div_ceil(LEAST),
-            commits: Default::default(),
+            commits: Commits::default(),
+            log_bytes_per_s: 0,
             usual: None,
+            jitter: Duration::ZERO,
             stragglers: Vec::new(),
             free_at: None,
         }
     }
 
-    pub fn committed(&mut self, took: Duration) {
-        self.commits = (self.commits.0 + 1, self.commits.1 + took);
+    pub fn committed(&mut self, took: Duration, bytes: usize) {
+        self.commits.count += 1;
+        self.commits.took += took;
+        self.commits.bytes += bytes as u64;
     }
 
     /// Once a heartbeat. Only the `stragglers` are held to the pace, which they share.
     pub fn adjust(&mut self, now: Instant, stragglers: Vec<ReplicaId>) {
-        let (count, total) = take(&mut self.commits);
-        let is_late = total.checked_div(count).is_some_and(|took| {
+        let Commits { count, took, bytes } = take(&mut self.commits);
+        let grew = (bytes as f64 / self.heartbeat.as_secs_f64()) as u64;
+        self.log_bytes_per_s = (self.log_bytes_per_s * 7 + grew) / 8;
+        let is_late = took.checked_div(count).is_some_and(|took| {
             let usual = self.usual.get_or_insert(took);
             *usual = (*usual * (MEMORY - 1) + took) / MEMORY;
-            took > *usual + self.heartbeat / 4
+            self.jitter = (self.jitter * (MEMORY - 1) + took.abs_diff(*usual)) / MEMORY;
+            took > *usual + 2 * self.jitter + self.heartbeat / 4
         });
         let is_used = self.free_at.is_some_and(|free_at| now < free_at + self.heartbeat);
         let pace = match is_used && !is_late {
             true => self.bytes_per_s.saturating_add(self.most / GAIN),
             false => self.bytes_per_s / 4 * 3,
         };
-        self.bytes_per_s = pace.clamp(self.most.div_ceil(LEAST), self.most);
+        self.bytes_per_s =
+            pace.min(self.most).max(self.log_bytes_per_s + self.most.div_ceil(LEAST));
         self.stragglers = stragglers;
     }
 
@@ -83,40 +102,44 @@ mod tests {
 
     const MIB: usize = 1 << 20;
 
-    /// The MiB sent in the tenth second, and the longest queue in ms, over a link with room for so
-    /// many MiB a second. Commits wait in the same queue, and take `extra_ms` once sending begins.
-    fn catch_up(room: f64, extra_ms: u64) -> (usize, u64) {
+    /// The MiB sent in each of ten seconds, and the longest queue in ms, over a link with room for
+    /// so many MiB a second. The log grows by 50. Its commits wait in that queue, and `extra_ms` more.
+    fn catch_up(room: f64, extra_ms: fn(u64) -> u64) -> ([usize; 10], u64) {
         let (mut throttle, peer) = (Throttle::new(&Tuning::default()), ReplicaId(1));
         let (start, mut free_at) = (Instant::now(), None);
-        let (mut queue_ms, mut longest, mut sent) = (0.0_f64, 0, 0);
-        throttle.committed(Duration::from_millis(5));
+        let (mut queue_ms, mut longest, mut sent) = (0.0_f64, 0, [0; 10]);
         for ms in 0..10_000 {
             let now = start + Duration::from_millis(ms);
+            let took = Duration::from_millis(5 + extra_ms(ms) + queue_ms as u64);
+            throttle.committed(took, 50 * MIB / 1000);
             if ms % 50 == 0 {
                 throttle.adjust(now, vec![peer]);
             }
             if free_at.is_none_or(|free_at| free_at <= now) {
                 free_at = throttle.sent(now, peer, MIB);
                 queue_ms += 1000.0 / room;
-                sent += usize::from(ms >= 9000);
+                sent[ms as usize / 1000] += 1;
             }
             queue_ms = (queue_ms - 1.0).max(0.0);
             longest = longest.max(queue_ms as u64);
-            throttle.committed(Duration::from_millis(5 + extra_ms + queue_ms as u64));
         }
         (sent, longest)
     }
 
     #[test]
     fn a_straggler_gets_the_room_that_commits_leave() {
-        for (case, room, extra_ms, expected) in [
-            ("a wide network", 2000.0, 0, 250..=260),
-            ("a narrow one", 80.0, 0, 60..=85),
-            ("commits that stay late", 2000.0, 100, 16..=17),
-            ("or only a little, which becomes usual", 2000.0, 20, 250..=260),
-        ] {
+        type Extra = fn(u64) -> u64;
+        let cases: [(_, _, Extra, usize, _); 5] = [
+            ("a wide network", 2000.0, |_| 0, 9, 250..=260),
+            ("a narrow one", 100.0, |_| 0, 9, 75..=105),
+            ("commits turn late, and it still gains", 2000.0, |ms| ms.min(100), 2, 60..=70),
+            ("until that is usual", 2000.0, |ms| ms.min(100), 9, 200..=260),
+            ("commits that are always uneven", 2000.0, |ms| ms / 50 % 3 * 20, 9, 200..=260),
+        ];
+        for (case, room, extra_ms, second, expected) in cases {
             let (sent, longest_ms) = catch_up(room, extra_ms);
-            assert!(expected.contains(&sent) && longest_ms < 50, "{case}: {sent}, {longest_ms}");
+            let holds = expected.contains(&sent[second]) && longest_ms < 50;
+            assert!(holds, "{case}: {sent:?}, {longest_ms}");
         }
     }
 
