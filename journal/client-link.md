@@ -59,3 +59,31 @@ A priced voucher that overtakes its predecessor is refused as early, with the pa
 holds it and tries again. A fixed pause would keep a shuffled burst shuffled, and each round would let
 only one or two through. So a voucher waits for each step by which it is ahead (2 ms at first, [now 1](agent-sdks.md#where-the-time-of-twenty-went)), which sorts the
 burst without any talk between instances. It is given up only when the total has stood still for 3 s.
+
+## The limits, restored
+
+Waiting 5 s on a busy replica and 8 on a stuck one stopped the storm by giving up time that had been promised. The limits are 2 and 5 s
+again. What changed is what leaving means, while the replica has a pulse:
+
+- The link **keeps its connection** until another is welcomed. An answer meanwhile calls the move off, and the replica is not shunned.
+- Such handshakes go **16 at a time** to each replica. A prompt one takes 1,000 links within 0.1 s of the limit, in the test. A hub that is
+  short of time gets only as many as it finishes, so the rate needs no setting.
+
+We did not build TLS resumption. It would make each handshake cheaper, but not fewer.
+
+**A wrong guess.** At first a link that called off its move gave up its turn at once. As late answers came in, each next in line dialled and
+then gave up too: all 3,000 links of the test, where it allows 400. Now a handshake keeps its turn to the end.
+
+The ration is a client's own. Thousands of separate clients get only the first rule.
+
+`workloads/faults/throng.toml` has 16,000 links, of which about 5,300 have cause to leave the frozen leader. Every run is here; an outage is
+in seconds, and 0 means that 99% of vouchers never waited over a second.
+
+| Machine | Left a silent or slow replica | Leader frozen | Killed | Cut off | All connections reset for 1 s |
+|---|---|---|---|---|---|
+| **Zen 3, to itself** | 5,199 | **0** | **0** | **0** | 1.5 |
+| Zen 5, load average 100, before the wrong guess was mended | 5,222 | 1.9 | 1.6 | 0 | 5.3 |
+| Zen 5, just after its host was seen to take 13 to 20 of 32 cores | 5,130 | 5.4 | 4.6 | 0.4 | 2.7 |
+| Zen 5, its host taking up to 20 cores | about 5,110 | 2.1 | 4.1 | 12.2 | 21.2 |
+
+There was no storm in any, against 51,208 departures under the same limits before. A starved machine still misses 3 s, and once 10.

@@ -94,11 +94,11 @@ Nothing was lost.
 ## Left open
 
 - **A replica that catches up slows the others.** In the run of 4 hubs, killing a leader cost 1.7 s, but its *return* cost **8.9 s**,
-  against a target of 3. We think that the leader, sending it the log as fast as it can, filled its own tunnel. Catching up is not paced.
+  against a target of 3. We think that the leader, sending it the log as fast as it can, filled its own tunnel. Catching up was not paced, and [now is](returning.md).
 - **A connection has at most 4,096 vouchers unanswered,** which caps the hottest provider when round trips are long. With 16,384, and a larger window in the
   generator, `steady` x2 had p99 of 734 ms instead of 10,830, and x3 served 1,387,669 with none unserved (p99 9.8 s). It was not kept,
   because a flood gets the same window, and we had not measured that.
 - **Between distant replicas, entries leave in a bunch,** and what comes next waits a round trip for room. At 40 ms, spacing them over the
   last commit's time took a quiet hub from p50 110 and p99 243 to 91 and 165. It was not kept, being unmeasured for near replicas.
   `entries_in_flight = 32` needs no code, and took the loaded one to 153 and 833.
-- After a split heals, the replica says that it serves for about 0.4 s before it notices how far behind it is.
+- After a split heals, the replica said that it served for about 0.4 s before it noticed how far behind it was. That is [mended](returning.md#serving-too-soon).
