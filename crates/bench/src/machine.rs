@@ -24,6 +24,22 @@ use crate::{
 /// How often each process's CPU time and memory are read.
 const LOOK: Micros = 250 * MILLISECOND;
 
+/// A thread on a replica's core is interrupted often, and would be late with a full load.
+const GUEST_SHARE: f64 = 0.5;
+
+/// Where one of the generator's threads runs.
+#[derive(Clone)]
+pub struct Seat {
+    /// Empty for anywhere.
+    pub cores: Vec<usize>,
+    /// How much of a thread's usual load it takes.
+    pub share: f64,
+}
+
+impl Seat {
+    pub const ANYWHERE: Self = Self { cores: Vec::new(), share: 1.0 };
+}
+
 /// Who runs on which cores.
 pub struct Cores {
     pub count: usize,
@@ -68,16 +84,17 @@ impl Cores {
         }
     }
 
-    /// Where one of the generator's threads runs. A packet costs it as much as it costs the hub,
+    /// A packet costs it as much as it costs the hub,
     /// so eight cores cannot load twenty-four. Threads beyond its own cores each share one of a
     /// replica's, which can only count against the hub.
-    pub fn seat(&self, thread: usize) -> Vec<usize> {
+    pub fn seat(&self, thread: usize) -> Seat {
         match thread.checked_sub(self.rest.len()) {
             Some(extra) if !self.rest.is_empty() => {
                 let replica = &self.replicas[extra % self.replicas.len()];
-                vec![replica[extra / self.replicas.len() % replica.len()]]
+                let cores = vec![replica[extra / self.replicas.len() % replica.len()]];
+                Seat { cores, share: GUEST_SHARE }
             }
-            _ => self.rest.clone(),
+            _ => Seat { cores: self.rest.clone(), share: 1.0 },
         }
     }
 }
@@ -158,6 +175,21 @@ impl Meter {
         }
         (usage.last, usage.rss_gib) = ((pid, cpu_s), rss_gib.max(usage.rss_gib));
     }
+}
+
+/// How many cores a virtual machine's host kept from it during the `measured` time, on average.
+pub async fn stolen_cores(clock: Clock, measured: Range<Micros>) -> Option<f64> {
+    let stolen_s = async |at| {
+        sleep_until(clock.instant(at)).await;
+        let ticks: f64 =
+            read_to_string("/proc/stat").ok()?.split_whitespace().nth(8)?.parse().ok()?;
+        Some(ticks / rustix::param::clock_ticks_per_second() as f64)
+    };
+    let (before, after) = (stolen_s(measured.start).await?, stolen_s(measured.end).await?);
+    Some(
+        (after - before)
+            / (clock.instant(measured.end) - clock.instant(measured.start)).as_secs_f64(),
+    )
 }
 
 fn cpu_s(pid: u32) -> Option<f64> {

@@ -101,9 +101,9 @@ impl Tuning {
         self.checker_threads.unwrap_or(spare.min(12))
     }
 
-    /// About a fifth of a millisecond's work.
+    /// About half a millisecond's work.
     pub(crate) fn lent_batch(&self) -> usize {
-        self.lent_batch.unwrap_or(if Verifier::name() == "avx512-ifma" { 96 } else { 24 })
+        self.lent_batch.unwrap_or(if Verifier::name() == "avx512-ifma" { 192 } else { 64 })
     }
 
     /// Clients must never take the descriptor that the log needs for its next file.

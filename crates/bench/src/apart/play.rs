@@ -105,7 +105,7 @@ pub async fn generate(cue: &Cue, share: Share, threads: Option<NonZeroUsize>) ->
     let Stage { setting, scene, news, seals, display, .. } = &Stage::new(setting)?;
     let (workload, route) = (&setting.workload, &scene.routes[usize::from(share.hub)]);
     let lines = HubPlan::new(workload, setting.seed, HubId(share.hub)).lines;
-    let lines = load::deal(lines, share.of.into()).into_iter().nth(share.share.into());
+    let lines = load::deal(lines, (0..share.of).map(|_| 1.0)).into_iter().nth(share.share.into());
     let lines = lines.context("there are more generators than connections")?;
     let threads = threads.map_or(Os.cores().max(2) - 1, usize::from);
     let prepare = async {
@@ -113,7 +113,7 @@ pub async fn generate(cue: &Cue, share: Share, threads: Option<NonZeroUsize>) ->
         let mut hub = Observer::new(route);
         hub.until(|status| status.serving && u64::from(status.accounts) == workload.payers()).await;
         display.stage("connecting, and making any resident pairs");
-        let mut load = Load::start(scene, lines, threads, |_| Vec::new());
+        let mut load = Load::start(scene, lines, vec![machine::Seat::ANYWHERE; threads]);
         load.ready().await?;
         if workload.resident_pairs > 0 {
             display.stage("sealing the resident pairs");

@@ -26,6 +26,7 @@ use tokio::sync::{oneshot, watch};
 use crate::{
     check::Record,
     keys::Keys,
+    machine::Seat,
     plan::{Line, Payer},
     sign::Signer,
     tally::Tally,
@@ -124,14 +125,10 @@ pub struct Load {
 
 impl Load {
     /// The shards connect, make the resident pairs, and wait for [`News::clock`].
-    pub fn start(
-        scene: &Arc<Scene>,
-        lines: Vec<Line>,
-        threads: usize,
-        seat: impl Fn(usize) -> Vec<usize>,
-    ) -> Self {
-        let start = |(thread, lines)| thread::spawn(scene.clone(), lines, seat(thread));
-        let (ready, harvests) = deal(lines, threads).into_iter().enumerate().map(start).unzip();
+    pub fn start(scene: &Arc<Scene>, lines: Vec<Line>, seats: Vec<Seat>) -> Self {
+        let hands = deal(lines, seats.iter().map(|seat| seat.share));
+        let start = |(lines, seat): (_, Seat)| thread::spawn(scene.clone(), lines, seat.cores);
+        let (ready, harvests) = hands.into_iter().zip(seats).map(start).unzip();
         Self { ready, harvests }
     }
 
@@ -151,17 +148,18 @@ impl Load {
     }
 }
 
-/// Deals the lines out so that the threads have equal work. A busy line batches, so its vouchers
+/// Deals the lines out in proportion to `shares`. A busy line batches, so its vouchers
 /// cost less each: the shape of that curve matters here, and its exact figures do not.
-pub fn deal(mut lines: Vec<Line>, threads: usize) -> Vec<Vec<Line>> {
+pub fn deal(mut lines: Vec<Line>, shares: impl Iterator<Item = f64>) -> Vec<Vec<Line>> {
     let cost = |line: &Line| 1.0 + line.rate() + 10.0 * line.rate().min(1_000.0);
     lines.sort_by(|a, b| cost(b).total_cmp(&cost(a)));
-    let mut hands: Vec<_> = (0..threads.min(lines.len())).map(|_| (0.0, Vec::new())).collect();
+    let mut hands: Vec<_> =
+        shares.take(lines.len()).map(|share| (0.0, share, Vec::new())).collect();
     for line in lines {
         let lightest = hands.iter_mut().min_by(|a, b| f64::total_cmp(&a.0, &b.0));
-        let (work, hand) = lightest.expect("there is a thread");
-        *work += cost(&line);
+        let (work, share, hand) = lightest.expect("there is a thread");
+        *work += cost(&line) / *share;
         hand.push(line);
     }
-    hands.into_iter().map(|(_, hand)| hand).collect()
+    hands.into_iter().map(|(.., hand)| hand).collect()
 }

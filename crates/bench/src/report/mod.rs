@@ -124,6 +124,8 @@ pub struct Machine {
     pub real_disk: Option<bool>,
     pub verifier: String,
     pub optimised: bool,
+    /// By the host of a virtual machine, on average. Even half a core shows in the waits.
+    pub stolen_cores: Option<f64>,
     pub generator_threads: usize,
     /// From a voucher's planned time until it was handed to its connection. Part of every wait.
     pub generator_late_ms: Option<Percentiles>,
@@ -191,6 +193,7 @@ impl Machine {
             file_system,
             verifier,
             optimised: !cfg!(debug_assertions),
+            stolen_cores: None,
             generator_threads,
             generator_late_ms: None,
         }

@@ -81,6 +81,9 @@ impl Report {
         let machine = &self.machine;
         let processor = machine.processor.as_deref().unwrap_or("unknown processor");
         writeln!(f, "{processor}, {} cores; pinning: {}", machine.cores, machine.pinning)?;
+        if let Some(stolen) = machine.stolen_cores.filter(|stolen| *stolen >= 0.1) {
+            writeln!(f, "THE HOST TOOK {stolen:.1} CORES AWAY during the run")?;
+        }
         let disk = machine.file_system.as_deref().unwrap_or("unknown");
         let memory = if machine.real_disk == Some(false) { " (NOT A REAL DISK)" } else { "" };
         let build = if machine.optimised { "" } else { "; DEBUG BUILD" };

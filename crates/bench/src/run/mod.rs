@@ -135,7 +135,8 @@ impl Setting<'_> {
         });
         let settler = Settler::new(scene.clone(), network);
         let lines = lines.into_iter().flatten().collect();
-        let load = Load::start(&scene, lines, self.threads, |thread| cores.seat(thread));
+        let seats = (0..self.threads).map(|thread| cores.seat(thread)).collect();
+        let load = Load::start(&scene, lines, seats);
         let run = Run::new(self, &fleet, &scene, &settler, news);
         select! {
             report = run.run(load) => report,

@@ -9,7 +9,7 @@ use std::{
 };
 
 use anyhow::{Error, Result, anyhow};
-use futures_util::future::{join_all, maybe_done};
+use futures_util::future::{FutureExt, join_all, maybe_done};
 use meterline_cluster::Fleet;
 use parking_lot::Mutex;
 use tokio::{
@@ -24,7 +24,7 @@ use crate::{
     check::{self, Chain, Findings, Promise},
     faults::{Injector, Span},
     load::{Harvest, Load, News, Scene},
-    machine::Meter,
+    machine::{Meter, stolen_cores},
     observe::{Observer, Seals, watch_seals},
     report::{Evidence, Machine, Report, Struck},
     settle::Settler,
@@ -70,12 +70,17 @@ impl<'a> Run<'a> {
         };
         let clock = Clock::start();
         self.news.send_modify(|news| news.clock = Some(clock));
-        let outcome = select! {
-            outcome = self.load_and_settle(load, &injector, clock) => outcome?,
+        let stolen = stolen_cores(clock, self.setting.workload.measured());
+        let loaded =
+            async { try_join!(self.load_and_settle(load, &injector, clock), stolen.map(Ok)) };
+        let (outcome, stolen_cores) = select! {
+            loaded = loaded => loaded?,
             never = watch_seals(self.scene.routes.iter(), &self.seals, &self.news, clock) => match never {},
             never = self.measure(clock) => match never {},
         };
-        Ok(self.audit(outcome, clock, verifier))
+        let mut report = self.audit(outcome, clock, verifier);
+        report.machine.stolen_cores = stolen_cores;
+        Ok(report)
     }
 
     /// Ends as an epoch begins, with the resident pairs in an earlier root.

@@ -40,7 +40,7 @@ use crate::{Hub, Phase};
 const IN_FLIGHT: usize = 32;
 /// A busy thread works once in this long. That is what makes batches, and small ones are dear:
 /// each costs a wake-up, a signature, and a check of that at the client.
-const BEAT: Duration = Duration::from_micros(1000);
+const BEAT: Duration = Duration::from_micros(500);
 
 type Arrival = (Box<dyn Incoming>, OwnedSemaphorePermit);
 
