@@ -11,7 +11,7 @@ use std::{
 };
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use meterline_host::cores;
+use meterline_host::{Os, System, cores};
 use parking_lot::Mutex;
 use serde::Serialize;
 use tokio::time::sleep_until;
@@ -53,7 +53,7 @@ pub struct Cores {
 
 impl Cores {
     pub fn share_out(workload: &Workload) -> Self {
-        let (all, count) = (cores::allowed(), *cores::COUNT);
+        let (all, count) = (cores::allowed(), Os.cores());
         let unpinned = |pinning| Self { count, replicas: Vec::new(), rest: Vec::new(), pinning };
         let Some(each) = workload.cores else { return unpinned("none asked for".into()) };
         let needed =

@@ -3,54 +3,10 @@
 //! A receipt passes through six threads or so, most of which need a core for microseconds. Left to
 //! itself, the kernel often queues those behind a thread that is busy with sockets for milliseconds.
 
-use std::sync::{
-    LazyLock, OnceLock,
-    atomic::{AtomicUsize, Ordering::Relaxed},
-};
-
 use crate::Priority;
-
-/// Counted before any thread is confined to fewer.
-pub static COUNT: LazyLock<usize> =
-    LazyLock::new(|| std::thread::available_parallelism().map_or(1, usize::from));
-static SEATING: OnceLock<Seating> = OnceLock::new();
-
-struct Seating {
-    shared: Vec<usize>,
-    reserved: Vec<usize>,
-    taken: AtomicUsize,
-}
-
-impl Seating {
-    /// `None` unless at least as many are left as are reserved.
-    fn new(mut cores: Vec<usize>, reserved: usize) -> Option<Self> {
-        let reserved = cores.split_off(cores.len().checked_sub(2 * reserved)? + reserved);
-        Some(Self { shared: cores, reserved, taken: AtomicUsize::new(0) })
-    }
-
-    fn seat(&self, priority: Priority) -> &[usize] {
-        let own = match priority {
-            Priority::Coalesced(_) => self.reserved.get(self.taken.fetch_add(1, Relaxed)),
-            Priority::Foreground | Priority::Background => None,
-        };
-        own.map_or(&self.shared, std::slice::from_ref)
-    }
-}
-
-/// See [`crate::System::reserve_cores`].
-pub(crate) fn reserve(count: usize) {
-    // If they differ a quota is in force, and the cores are not ours alone.
-    let cores = Some(allowed()).filter(|cores| cores.len() == *COUNT);
-    if let Some(seating) = cores.and_then(|cores| Seating::new(cores, count)) {
-        let _ = SEATING.set(seating);
-    }
-}
 
 /// For a thread that has just started.
 pub(crate) fn settle(priority: Priority) {
-    if let Some(seating) = SEATING.get() {
-        let _ = pin(seating.seat(priority));
-    }
     match priority {
         Priority::Foreground => system::ask_for_short_turns(),
         Priority::Coalesced(_) => {}
@@ -117,28 +73,4 @@ mod system {
     pub fn give_way() {}
 
     pub fn ask_for_short_turns() {}
-}
-
-#[cfg(test)]
-mod tests {
-    use std::time::Duration;
-
-    use super::*;
-
-    #[test]
-    fn each_reserved_core_goes_to_one_coalesced_thread_and_the_rest_are_shared() {
-        assert!(Seating::new(vec![1, 2, 3], 2).is_none());
-        let seating = Seating::new(vec![3, 4, 5, 8, 9], 2).unwrap();
-        let coalesced = Priority::Coalesced(Duration::ZERO);
-        let seats: [(_, &[usize]); 5] = [
-            (coalesced, &[8]),
-            (Priority::Foreground, &[3, 4, 5]),
-            (Priority::Background, &[3, 4, 5]),
-            (coalesced, &[9]),
-            (coalesced, &[3, 4, 5]),
-        ];
-        for (priority, cores) in seats {
-            assert_eq!(seating.seat(priority), cores);
-        }
-    }
 }

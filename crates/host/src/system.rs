@@ -25,9 +25,6 @@ pub trait System: Send + Sync {
     fn spawn(&self, name: &str, priority: Priority, job: Job);
     /// How many cores this process may use.
     fn cores(&self) -> usize;
-    /// For a process whose cores nobody else uses: each of the next `count` coalesced threads is
-    /// to have one to itself, and other new threads the rest.
-    fn reserve_cores(&self, _count: usize) {}
     /// How many files and sockets this process may have open.
     fn descriptors(&self) -> usize;
     /// Milliseconds since 1970. It may jump, and differs between machines.
@@ -46,11 +43,7 @@ impl System for Os {
     }
 
     fn cores(&self) -> usize {
-        *crate::cores::COUNT
-    }
-
-    fn reserve_cores(&self, count: usize) {
-        crate::cores::reserve(count);
+        std::thread::available_parallelism().map_or(1, usize::from)
     }
 
     fn descriptors(&self) -> usize {

@@ -48,8 +48,6 @@ fn default_archive() -> String {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Tuning {
-    /// No other busy process uses its cores, so each intake thread may keep one to itself.
-    pub own_cores: bool,
     /// Threads that take connections and check signatures. By default, as the cores allow.
     pub intake_threads: Option<usize>,
     /// Threads that check signatures for those, in batches of at least `lent_batch`.
@@ -74,7 +72,6 @@ pub struct Tuning {
 impl Default for Tuning {
     fn default() -> Self {
         Self {
-            own_cores: false,
             intake_threads: None,
             checker_threads: None,
             lent_batch: None,

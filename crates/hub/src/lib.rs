@@ -106,9 +106,6 @@ pub async fn run_with(
     shutdown: impl Future<Output = ()>,
 ) -> Result<(), Error> {
     config.check().map_err(Error::Config)?;
-    if config.tuning.own_cores {
-        host.system.reserve_cores(config.tuning.intake_threads(&host));
-    }
     let listener = host.net.listen(&config.listen, &keys.hub).await?;
     let (machine, view, seals) = Machine::new(host.system.random());
     let replica =

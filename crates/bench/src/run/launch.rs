@@ -35,12 +35,7 @@ pub fn populate(mut plan: Plan, workload: &Workload, keys: &Keys, payers: &[Arc<
     plan
 }
 
-pub async fn start(
-    workload: &Workload,
-    mut plan: Plan,
-    cores: &Cores,
-    folder: &Path,
-) -> Result<Fleet> {
+pub async fn start(workload: &Workload, plan: Plan, cores: &Cores, folder: &Path) -> Result<Fleet> {
     let group = |group, count| (0..count).map(move |replica| NodeId { group, replica });
     let hubs = (0..workload.hubs).flat_map(|hub| group(Group::Hub(HubId(hub)), workload.replicas));
     let mut launch = Launch::this_program()?;
@@ -48,8 +43,5 @@ pub async fn start(
         launch.leading_args.push("faulty-node".into());
     }
     launch.cores.extend(hubs.zip(cores.replicas.iter().cloned()));
-    if !cores.replicas.is_empty() {
-        plan.hub_tuning.extend(toml::toml! { tuning = { own_cores = true } });
-    }
     Fleet::start(plan.write(folder).await?, launch).await
 }

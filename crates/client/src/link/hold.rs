@@ -73,10 +73,12 @@ impl<T> Holds<T> {
         self.payers.contains_key(&payer)
     }
 
-    /// Starts a pause, and takes back from `queue` what the payer has there.
+    /// Starts a pause, and takes back from `queue` what the payer has there. `out` counts what
+    /// it has on its way, which is where its window starts: a long round trip needs a wide one.
     pub fn pause(
         &mut self,
         payer: AccountIndex,
+        out: impl FnOnce() -> usize,
         length: Duration,
         queue: &mut VecDeque<Sent<T>>,
         now: Instant,
@@ -93,17 +95,10 @@ impl<T> Holds<T> {
                 }
             }
             self.len += waiting.len();
+            let out = out();
             self.payers.insert(
                 payer,
-                Hold {
-                    waiting,
-                    pause: None,
-                    out: 0,
-                    window: BURST,
-                    answers: 0,
-                    lately: 0,
-                    halved: now,
-                },
+                Hold { waiting, pause: None, out, window: out, answers: 0, lately: 0, halved: now },
             );
         }
         let hold = self.payers.get_mut(&payer).expect("it is held");
@@ -199,7 +194,7 @@ mod tests {
                 holds.lift(&mut queue, ago(ms));
             }
             queue.extend((0..5).map(sent));
-            holds.pause(PAYER, Duration::from_secs(1), &mut queue, ago(behind_ms));
+            holds.pause(PAYER, || 0, Duration::from_secs(1), &mut queue, ago(behind_ms));
             assert_eq!(holds.push(sent(5), room, now).is_ok(), is_taken, "{name}");
         }
     }
@@ -208,7 +203,7 @@ mod tests {
     fn after_a_pause_a_few_go_and_more_as_they_are_answered() {
         let (mut holds, now, pause) = (Holds::default(), Instant::now(), Duration::from_millis(8));
         let mut queue = (0..30).map(sent).collect();
-        holds.pause(PAYER, pause, &mut queue, now);
+        holds.pause(PAYER, || 0, pause, &mut queue, now);
         assert_eq!(holds.release(&mut queue, now), Some(now + pause + pause / 4));
         assert!(queue.is_empty());
         let mut gone = Vec::new();
@@ -219,5 +214,15 @@ mod tests {
             gone.extend(queue.drain(..).map(|sent| sent.token));
         }
         assert!(gone.into_iter().eq(0..30) && holds.is_empty() && holds.waiting() == 0);
+    }
+
+    #[test]
+    fn a_pause_costs_a_quarter_of_what_was_on_its_way() {
+        let (mut holds, now, pause) = (Holds::default(), Instant::now(), Duration::from_millis(8));
+        let mut queue = (0..100).map(sent).collect();
+        holds.pause(PAYER, || 40, pause, &mut queue, now);
+        holds.answered([PAYER; 40].into_iter());
+        holds.release(&mut queue, now + pause);
+        assert_eq!(queue.len(), 30);
     }
 }

@@ -171,7 +171,14 @@ impl<S: Sink> Task<S> {
                 Reply::HoldBack { account, ms } => {
                     self.sink.slow_down();
                     let Shared { queue, holds, .. } = &mut *self.shared.lock();
-                    holds.pause(account, Duration::from_millis(ms.into()), queue, Instant::now());
+                    let out = || self.window.payers().filter(|payer| *payer == account).count();
+                    holds.pause(
+                        account,
+                        out,
+                        Duration::from_millis(ms.into()),
+                        queue,
+                        Instant::now(),
+                    );
                 }
                 Reply::Found { .. } => {}
                 Reply::Goodbye(goodbye) => return Poll::Ready(Err(goodbye.into())),
