@@ -61,3 +61,4 @@ With AVX-512 a signature is cheap, and four intake threads took 18.8 µs a recei
 ([memory.md](memory.md) has the runs). So a replica with that verifier gives intake half its cores, and any
 other three quarters. The busiest connection's thread is what limits a slower processor: connections are dealt
 out in turn, whatever their load, and never move. Letting a thread that is behind lend out its checks is untried.
+It was [tried later](tail.md#what-we-tried), and kept, as was a beat of half the length.

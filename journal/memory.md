@@ -45,3 +45,4 @@ We kept huge pages and touch ahead, because that had the best tail at the target
 should suffer most from small pages. But these are single runs on a noisy host, we did not try small pages
 at that size, and at a million a second they were better. We had expected touching ahead to remove all the
 faults on the state machine's thread. It removed two thirds; we do not know where the rest come from.
+We [found out later](tail.md#what-we-tried): half of the allocator's memory was never touched.
