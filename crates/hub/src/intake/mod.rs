@@ -79,7 +79,6 @@ async fn work(hub: Arc<Hub>, checkers: Arc<Checkers>, desk: Arc<Desk>) {
     let mut phase = hub.phase.subscribe();
     loop {
         let _ = phase.wait_for(|phase| *phase == Phase::Serving).await;
-        let _ = hub.replica.status().wait_for(|status| status.leading).await;
         desk.open();
         tokio::select! {
             biased;
