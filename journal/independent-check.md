@@ -161,3 +161,21 @@ and the same build without them passed. It also showed [one real bug](bugs-found
 The reader of the second format was again written from the document, and worked at the first try. Hubs are told to remove all that they may, and
 a frozen root is read once more from scratch. On two cores
 the first story's recorder was kept waiting for 62 s in all and 2.5 s at worst, and its flood filled a block only to 5,645.
+
+## After the changes for speed and fairness
+
+Someone who wrote none of it ran `.ci/run` once at b88d554, on a fresh Zen 3 of 32 cores. That commit has `HoldBack`, checker threads,
+paced catching up, the ledger's grace and the archive's second format.
+
+| Part | Result |
+|---|---|
+| This check, debug: faults with seed 2880285913, exits with 1572797788 | all kept, in 155 s. The longest waits were not noted |
+| The simulation's seeds, the planted bugs, S3, interop | passed |
+| The other Rust tests | **one failed,** and Cargo ran no test program after that one |
+
+The whole took 615 s. The failure was `only_a_fellow_member_with_a_sound_frame_is_answered`. It spells out a replica's greeting
+byte by byte, and still said version 1 after 128deb3 had raised that to 2, so the replica was right to hang up. It was not run again as it stood.
+
+The list of promises was then read against the documents, and gained rows 56 to 60, none of which this check covers. The gap that
+matters most is 56: neither this check nor the simulation has a payer held back while a replica fails. And `guarantees.md` still promised 10 s without saying that
+runs at the full rate had missed it. It now does.
