@@ -175,6 +175,7 @@ paced catching up, the ledger's grace and the archive's second format.
 
 The whole took 615 s. The failure was `only_a_fellow_member_with_a_sound_frame_is_answered`. It spells out a replica's greeting
 byte by byte, and still said version 1 after 128deb3 had raised that to 2, so the replica was right to hang up. It was not run again as it stood.
+Its greeting now says 2. Someone who did not make that change read it: the six cases and their verdicts are as they were.
 
 The list of promises was then read against the documents, and gained rows 56 to 60, none of which this check covers. The gap that
 matters most is 56: neither this check nor the simulation has a payer held back while a replica fails. And `guarantees.md` still promised 10 s without saying that
