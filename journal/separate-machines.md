@@ -1,6 +1,8 @@
 # Separate machines: packets, not signatures
 
-**The fleet's target was not shown.** The largest run was 4 hubs, at 2,039,012 receipts a second, with every check
+This is the first visit. [forty-hubs.md](forty-hubs.md) has the second, which ran the whole fleet and took up what is left open here.
+
+**The fleet's target was not shown this time.** The largest run was 4 hubs, at 2,039,012 receipts a second, with every check
 passed and p99 far above 20 ms. We asked for the 245 machines that 40 hubs need, and they could not be started.
 
 Every run that ended is in [all-runs.json](../docs/results/separate-machines/all-runs.json), and five whole reports are

@@ -51,6 +51,9 @@ each of the others was stopped by a bug.
 |---|---|---|---|---|---|
 | 228 hours | 7,191,228 | over 274,000 | 292,878 | 179,827 | 60,924 |
 
+At `b88d554`, with the archive, disputes, pacing and fairness in, fresh seeds 100,000 to 119,999 all passed at the first try, and so did
+100,000 to 101,999 of the dead hub.
+
 ## Planted bugs
 
 They could have been `cfg` switches in the product. We keep them as substitutions, applied to a
