@@ -64,12 +64,14 @@ said nothing held every place: 3,500 of them delayed a provider's first receipt 
 a failover breaks the promise of 10. Memory was bounded, which was all that the tests had asked.
 Now, when the porch is full, whoever has been on it longest makes way after 0.4 s.
 
-## Four clusters stalled for 13 to 19 s at once (open)
+## Four clusters stalled for 13 to 19 s at once (cause not proven)
 
-*Independent check, seeds 17 to 20, run side by side. Nothing was changed.*
+*Independent check, seeds 17 to 20, run side by side. They were not run again.*
 
 No answer was wrong, but the 10 s promise was broken. The likely cause is a benchmark that was
-starving the machine's cores and disk in those same seconds. See [independent-check.md](independent-check.md).
+starving the machine's cores and disk in those same seconds, but [nothing measured the disk](independent-check.md#what-it-found).
+Later stalls were [traced to the check's own relays](independent-check.md#the-check-repeated), which have since been moved.
+That may have played a part here too; these four were not traced. No run recorded there since the move has waited over 5 s.
 
 ## A repaired replica still counted as damaged
 
@@ -182,8 +184,14 @@ new one as strict?
 | `how_long_a_replica_is_waited_for` is back at 2 s and 5 s | **As strict as the original.** All seven rows of 5316963 are there with the same figures, and one more. The build's bound of 8 s went, and the table's exact 5 s is tighter. But since b79b254 that is when a link *begins* to leave a live replica, and it goes once another has welcomed it. New tests hold the whole move from a stuck one to 5.05 s, and 5.1 s for 3,000 links. None does so for the 2 s |
 | The gate's leader kills bound each payment at 10 s, and two new cases kill the leader with payments known to be open. A lost answer's excess must be credit | **Stricter.** Every old assertion stands, and the old interoperation case runs as it was. This closes the three gaps below. It was read, not run |
 | The simulation draws `archive_old_roots` in place of `archive_all_every`, and `lent_batch` | **Nothing was loosened.** The old setting is gone, and no check or fault changed. Each seed now plays another story |
-| The benchmark reads the ledger back only once it has the claimants' last block | **The old one was wrong, and this is as strict.** It could read a replica that was a block behind. What is compared is the same |
+| The benchmark reads the ledger back only once it has the claimants' last block | **The old one was wrong, and this is as strict.** It could read a replica that was a block behind. The audit is untouched, and to read later hides neither an unpaid claim nor one paid twice. All three alarms were shortfalls, as a stale read gives. In two the balances were [reported right](forty-hubs.md#what-carrying-out-the-guide-found); the third fits, but what was kept of it cannot prove it false |
 | `the_audit_command_raises_…` shares a helper with a new test | **As strict.** Its assertions are the same |
+| `exit_pays_…` has a second hub | **Stricter.** The faults, terms and amounts are the same. The statement must also show that hub's row of zeros, and two assertions on a deposit after the freeze were added |
+| All tests, workloads, `check` and `.ci`, from a3e722b to 26b2bb5 (read, not run) | **No fault test was eased, and none dropped.** Old workloads and `.ci` are untouched. `check` runs every old step, and skips only the three tests of seeds that it has just run. The independent check excuses a hub only if it is meant to be lost, and a refused retry only if the hub is truly frozen. Two tests that deal no fault changed with their design: the rows for a link's pace, and the archive's, which now lists three accounts and not six |
+
+**Lending a batch to a checker thread** was read too, and no bug found. Batches are proposed in the order in which they were cut,
+whichever is checked first, and only `Batch::check` makes their commands. When a lane breaks, what was lent is dropped and its clients
+are sent away. No test aims at this order. The simulation lends small batches only in its dead-hub story, on nodes that draw 4 cores.
 
 ## The gate's fault tests, read by someone who did not write them
 

@@ -81,4 +81,4 @@ Within 20,000 the answer is five replicas: at 100,000 a second, killing their le
 - **The unit had no place for the archive's credentials,** and forbade writing to a shared folder.
 - **A payer could not leave a frozen hub by the command line.** The ledger allows a new account, but `deposit` first asked the dead hub about the old one.
 - **The benchmark reported unpaid claims in three runs** (`128deb3`), each time a whole block's worth. Claimants had been given connections of their own, and the ledger was read back
-  on another, which could be a block behind. In two of them the balances, read a moment later, were right. It now waits for the claimants' last block, and none of the 24 runs since has had a violation.
+  on another, which could be a block behind. In two of them the balances, read a moment later, were right. It now waits for the claimants' last block, and none of the 24 later runs has had a violation. The last 15 of them were at commits that hold the fix.
