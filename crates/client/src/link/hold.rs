@@ -20,9 +20,11 @@ use super::Sent;
 const BURST: usize = 4;
 /// One more may be, for each so many answers.
 const GROWTH: usize = 4;
-/// A payer that has been behind for this long may have no more waiting than it has sent lately,
-/// which is a count that halves this often. So a flood leaves little behind it...
+/// How often the count of what a payer has sent lately is halved.
 const LATELY: Duration = Duration::from_millis(250);
+/// A payer that has been behind for this long may have no more waiting than it has sent lately.
+/// So a flood leaves little behind it, and one that was held for a moment loses nothing...
+const FAR_BEHIND: Duration = Duration::from_secs(2);
 /// ...except for this long after an outage, when anyone may be behind.
 const CATCHING_UP: Duration = Duration::from_secs(10);
 /// More payers than this are not held at once.
@@ -112,7 +114,7 @@ impl<T> Holds<T> {
     /// filled their `room`.
     pub fn push(&mut self, sent: Sent<T>, room: usize, now: Instant) -> Result<(), Sent<T>> {
         let Hold { waiting, lately, .. } = self.payers.get_mut(&sent.payer()).expect("it is held");
-        let is_behind = waiting.len() >= BURST + *lately && now - waiting[0].0 > LATELY;
+        let is_behind = waiting.len() >= BURST + *lately && now - waiting[0].0 > FAR_BEHIND;
         let is_excused = self.outage.is_some_and(|outage| now - outage < CATCHING_UP);
         if (is_behind || self.len >= room) && !is_excused {
             return Err(sent);
@@ -181,11 +183,11 @@ mod tests {
     #[test]
     fn a_held_payer_may_add_only_while_it_is_not_far_behind() {
         for (name, outage_ms_ago, behind_ms, room, is_taken) in [
-            ("just behind", None, 200, 9, true),
-            ("far behind", None, 600, 9, false),
+            ("just behind", None, 1800, 9, true),
+            ("far behind", None, 2200, 9, false),
             ("out of room", None, 0, 1, false),
-            ("far behind after an outage", Some(9000), 600, 1, true),
-            ("far behind long after one", Some(11_000), 600, 9, false),
+            ("far behind after an outage", Some(9000), 2200, 1, true),
+            ("far behind long after one", Some(11_000), 2200, 9, false),
         ] {
             let (mut holds, mut queue) = (Holds::default(), VecDeque::new());
             let now = Instant::now() + Duration::from_secs(20);
