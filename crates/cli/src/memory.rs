@@ -15,8 +15,8 @@ const PAGE: usize = 4096;
 /// The allocator's memory comes in runs of 32 MiB, and a block with its header must fill one.
 /// Blocks of 16 MiB fit one to a run as well, and leave half of it untouched.
 const BLOCK: usize = 31 << 20;
-/// The most that is touched ahead. A hub that gains 500,000 pairs a second needs about 100 MB.
-const MOST_AHEAD: usize = 192 << 20;
+/// The most that is touched ahead. A hub that gains 500,000 pairs a second needs about 100 MB in one.
+const MOST_AHEAD: usize = 128 << 20;
 const EVERY: Duration = Duration::from_millis(200);
 
 pub fn keep_warm() {
