@@ -105,6 +105,19 @@ the crowd), at a p99 of 2.9 s. A short run with it off, and 7 cores stolen, shed
 window starts at four whatever it had on its way, so at a round trip of 100 ms one short pause cuts it to 40 a second.
 Starting from what is in flight is untried. **The design as kept has no undisturbed run.**
 
+### 6. Two seconds behind
+
+A held payer's window now starts from what it has on its way. That was not enough: on a calm Zen 3, the crowd still lost 319 vouchers under `overload`
+and 3,738 under `overload-shared`, and `failover` lost 1,534 with no flood at all. A link refused a held payer's vouchers once it was a quarter of a second
+behind, which a busy customer can be after one unlucky pause. Now it must be two seconds behind.
+
+| Zen 3, whole runs, one each | The crowd's unserved | p50 | p99 |
+|---|---|---|---|
+| `overload`, before; after | 319; **0** | 5.3; 5.6 | 118; 43 |
+| `overload-shared`, before; after | 3,738; **0** | 6.5; 7.3 | 249; 212 |
+
+The price is that a flood can leave up to two seconds of itself behind. We did not check that all is still normal 2 s after it stops, nor run `failover` again.
+
 ## Not done
 
 - The losing attempts were not committed, and no row was repeated.

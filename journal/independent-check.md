@@ -180,3 +180,12 @@ Its greeting now says 2. Someone who did not make that change read it: the six c
 The list of promises was then read against the documents, and gained rows 56 to 60, none of which this check covers. The gap that
 matters most is 56: neither this check nor the simulation has a payer held back while a replica fails. And `guarantees.md` still promised 10 s without saying that
 runs at the full rate had missed it. It now does.
+
+## After the last change to the code, at 148988b
+
+A release build, with seeds 1626144131 for faults and 2241896119 for exits. Every promise was kept, and the longest waits with a majority up were 2.6 and 3.4 s.
+
+The run still **failed**, in the checker's test of itself. One doctored record hides every answer to a demand. The model then worked out a leaf
+below zero, and the check crashed on that before it could object to the missing answers. It now looks for missing answers first, and makes the same
+two tests of a real record. On that same record, every doctored copy is now caught.
+Someone who did not make that change read it and ran each case: it is as strict, and the leaf below zero came from the doctoring alone.

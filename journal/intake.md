@@ -11,7 +11,8 @@ refused as superseded, and its provider waits in vain.
 **A thread does everything for its own connections.** The usual shape is a pool of readers, a pool of
 verifiers and a pool of writers. It balances better, but costs two more hand-overs between threads for
 each batch, and needs sequence numbers to put batches back in order. With one pipeline a thread, order
-is free. The price: one connection can use no more than one core.
+is free. The price: one connection can use no more than one core. (Later,
+[checkers](tail.md#what-we-tried) took the signatures off that core.)
 
 **Answers come in the order of submission.** So they carry no id, and neither side keeps a map. It also
 means that a forgery's refusal waits behind the vouchers before it, and that the hub cannot hold an early

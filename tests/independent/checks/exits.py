@@ -88,14 +88,14 @@ def answer_is_true(h, demand, page, answer):
 
 @check
 def every_demand_is_answered_with_the_truth(h):
-    """The truth is what follows from the receipts."""
-    for call, query, answer in h.ledger_findings("Answer"):
-        if not answer_is_true(h, query["demand"], query["page"], answer):
-            yield call
+    """The truth is what follows from the receipts. Missing answers come first: without them, it may not add up."""
     answered = {Demand.encode(effect["demand"]) for effect in h.effects("Answered")}
     for effect in h.effects("Demanded"):
         if effect["demand"]["hub"] not in h.doomed and Demand.encode(effect["demand"]) not in answered:
             yield f"never answered: {effect}"
+    for call, query, answer in h.ledger_findings("Answer"):
+        if not answer_is_true(h, query["demand"], query["page"], answer):
+            yield call
 
 
 @check
