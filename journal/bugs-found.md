@@ -64,6 +64,13 @@ said nothing held every place: 3,500 of them delayed a provider's first receipt 
 a failover breaks the promise of 10. Memory was bounded, which was all that the tests had asked.
 Now, when the porch is full, whoever has been on it longest makes way after 0.4 s.
 
+## Good vouchers were shed while a hub caught up
+
+*`failover` at its full rate, and both `overload` workloads, at b88d554. Changed by "Shed a held payer's vouchers only once it is two seconds behind".*
+
+No answer was wrong, but links refused vouchers of payers who were not flooding. [fairness.md](fairness.md#6-two-seconds-behind) has the runs; `failover` was not
+run again. In the same run a frozen leader cost 6.1 s against an aim of 3. That is **open**, and we have not traced it.
+
 ## Four clusters stalled for 13 to 19 s at once (cause not proven)
 
 *Independent check, seeds 17 to 20, run side by side. They were not run again.*

@@ -181,7 +181,7 @@ The list of promises was then read against the documents, and gained rows 56 to 
 matters most is 56: neither this check nor the simulation has a payer held back while a replica fails. And `guarantees.md` still promised 10 s without saying that
 runs at the full rate had missed it. It now does.
 
-## After the last change to the code, at 148988b
+## After the last change to the code, at 4d721cb
 
 A release build, with seeds 1626144131 for faults and 2241896119 for exits. Every promise was kept, and the longest waits with a majority up were 2.6 and 3.4 s.
 
