@@ -6,7 +6,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from borsh import Bool, List, Sized, Struct, Type, take, u32
-from protocol import ACCOUNTS, PAIRS, PROVIDERS, Hash, Root, by_key, root_id
+from protocol import ACCOUNTS, PAIRS, PROVIDERS, Hash, Node, Root, by_key, root_id
 
 TURNS = 16
 
@@ -31,7 +31,7 @@ def read_rows(stream):
 
 Summary = Struct(root=Root, accounts=ACCOUNTS.Leaves, providers=PROVIDERS.Leaves)
 Index = Struct(root=Hash, complete=Bool, parts=List(Struct(hash=Hash, first=u32, last=u32)))
-Part = List(Struct(provider=u32, rows=Sized(Type(None, read_rows))))
+Part = List(Struct(provider=u32, rows=Sized(Type(None, read_rows)), crown=List(Struct(first=u32, top=Node))))
 
 
 def decode(magic, kind, data):
@@ -82,7 +82,7 @@ class Archive:
             data = (self.folder / "pairs" / f"{epoch:010}-{part['hash']}").read_bytes()
             if hashlib.sha256(data).hexdigest() != part["hash"]:
                 raise ValueError(f"{part} has another hash")
-            for run in decode(b"MLpairs2", Part, data):
+            for run in decode(b"MLpairs3", Part, data):
                 if run["provider"] in runs or not part["first"] <= run["provider"] <= part["last"]:
                     raise ValueError(f"{run} does not belong in {part}")
                 runs[run["provider"]] = run["rows"]

@@ -14,11 +14,11 @@ use meterline_protocol::{
     ProviderLeaf, Root,
     archive::{BadArchive, CYCLE, Index, PartName, Run, Summary, epoch_of, folders},
 };
-pub use meterline_sumtree::Tree;
+pub use meterline_sumtree::{Branch, Tree};
 
 pub use self::{
     store::{Copying, Memory, Store, open},
-    walk::{Listing, Runs, Spender},
+    walk::{Earner, Listing, Spender},
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -135,8 +135,9 @@ impl Archive {
         trees: &Trees,
         provider: ProviderId,
     ) -> Result<ProviderPairs, Error> {
-        let wanted = trees.providers.get(provider.0).map(|_| (epoch, provider));
-        self.runs(wanted).await?.under(epoch, &trees.providers, provider)
+        let wanted = [Earner::new(epoch, &trees.providers, provider, None)];
+        let whole = self.branches(&wanted).await?.next().expect("one was wanted")?;
+        Ok(ProviderPairs { proof: trees.providers.prove(provider.0), pairs: whole.into_tree() })
     }
 
     /// What an account had paid each provider in `root`. Each total is proven to be under it, and
@@ -144,12 +145,14 @@ impl Archive {
     pub async fn listing(&self, root: &Root, account: AccountIndex) -> Result<Listing, Error> {
         let (epoch, trees) = (root.epoch, self.trees(root).await?);
         let spent = trees.accounts.get(account.0).copied().unwrap_or_default().spent;
-        let listing = self.listings(&[Spender { epoch, account, spent }]).await?.remove(0);
-        let runs =
-            self.runs(Vec::from_iter(listing.keys().map(|provider| (epoch, *provider)))).await?;
-        for (&provider, &total) in &listing {
-            let pairs = runs.under(epoch, &trees.providers, provider)?.pairs;
-            if pairs.get(account.0) != Some(&PairLeaf { total }) {
+        let spender = Spender { epoch, account, spent, most: usize::MAX };
+        let listing = self.listings(&[spender]).await?.remove(0);
+        let earner = |&provider| Earner::new(epoch, &trees.providers, provider, Some(account));
+        let earners = Vec::from_iter(listing.keys().map(earner));
+        for (branch, &total) in self.branches(&earners).await?.zip(listing.values()) {
+            if branch?.prove().walk(account.0).map(|(_, leaf)| leaf)
+                != Ok(Some(&PairLeaf { total }))
+            {
                 return Err(BadArchive::WrongLeaves.into());
             }
         }

@@ -3,7 +3,7 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use meterline_archive::{Archive, Error, Listing, Memory, Spender, Store, open};
+use meterline_archive::{Archive, Earner, Error, Listing, Memory, Spender, Store, Tree, open};
 use meterline_protocol::{
     AccountIndex, AccountLeaf, Amount, Epoch, Hash, Height, HubId, LedgerId, Node, PairLeaf,
     ProviderId, ProviderLeaf, Root,
@@ -69,7 +69,8 @@ async fn write(archive: &Archive, epochs: u32) -> Vec<(Summary, Totals)> {
         let run = |provider: ProviderId| {
             let all = complete || is_turn(provider, epoch);
             let pairs = pairs_of(if all { &totals } else { &changes }, provider.0);
-            (!pairs.is_empty()).then(|| Run::pack(provider, pairs.into_iter()))
+            let tree = Tree::of(&pairs_of(&totals, provider.0)).unwrap();
+            (!pairs.is_empty()).then(|| Run::pack(provider, &tree, pairs.into_iter()))
         };
         for runs in Vec::from_iter(PROVIDERS.map(ProviderId).into_iter().filter_map(run)).chunks(2)
         {
@@ -141,15 +142,15 @@ async fn pruning_leaves_just_the_cycle_that_the_oldest_root_needs() {
 async fn one_walk_keeps_the_roots_that_it_serves_apart() {
     let archive = Archive::new(Arc::new(Memory::default()), LEDGER, HUB);
     let (written, provider) = (write(&archive, 5).await, ProviderId(1));
-    let runs = archive.runs(written.iter().map(|(it, _)| (it.root.epoch, provider))).await.unwrap();
-    let (mut spenders, mut listings) = (Vec::new(), Vec::new());
+    let (mut earners, mut spenders, mut listings) = (Vec::new(), Vec::new(), Vec::new());
     for (Summary { root, .. }, totals) in &written {
         let (epoch, trees) = (root.epoch, archive.trees(root).await.unwrap());
-        runs.under(epoch, &trees.providers, provider).unwrap();
+        earners.push(Earner::new(epoch, &trees.providers, provider, None));
         let spent = trees.accounts.get(4).unwrap().spent;
-        spenders.push(Spender { epoch, account: AccountIndex(4), spent });
+        spenders.push(Spender { epoch, account: AccountIndex(4), spent, most: usize::MAX });
         listings.push(listing_of(totals, 4));
     }
+    assert!(archive.branches(&earners).await.unwrap().all(|branch| branch.is_ok()));
     assert_eq!(archive.listings(&spenders).await, Ok(listings));
 }
 
@@ -163,8 +164,9 @@ async fn what_is_missing_damaged_or_false_is_an_error_and_never_a_proof() {
         // The right sum for provider 1, from the wrong account.
         let swapped =
             [(0, 7), (5, 2)].map(|(account, total)| (account, PairLeaf { total: Amount(total) }));
-        let swapped =
-            archive.put_part(epoch, &[Run::pack(ProviderId(1), swapped.into_iter())]).await;
+        let swapped = archive
+            .put_part(epoch, &[Run::whole(ProviderId(1), &Tree::of(&swapped).unwrap())])
+            .await;
         let (swapped, mut backwards) = (Vec::from_iter(swapped.unwrap()), index.clone());
         backwards.parts[0].first = ProviderId(7);
         let [summary, listed] = [Summary::path, Index::path].map(|path| path(LEDGER, HUB, epoch));

@@ -49,7 +49,7 @@ impl PairTrees {
             .map(|((place, tree), list)| {
                 let list = sorted(list);
                 tree.update(&list);
-                let run = Run::pack(ProviderId(place * of + share), list.into_iter());
+                let run = Run::pack(ProviderId(place * of + share), tree, list.into_iter());
                 (ProviderLeaf { pairs: tree.root() }, run)
             })
             .collect()

@@ -138,7 +138,7 @@ impl<'a> Parts<'a> {
 
 #[cfg(test)]
 mod tests {
-    use meterline_archive::{Memory, Store};
+    use meterline_archive::{Memory, Store, Tree};
     use meterline_protocol::{Amount, HubId, LedgerId, PairLeaf};
 
     use super::*;
@@ -149,7 +149,8 @@ mod tests {
         let (archive, began) = (Archive::new(store.clone(), ledger, hub), Instant::now());
         // Two bytes a pair, and four runs to a part.
         let pairs = || (0..PART as u32 / 8).map(|account| (account, PairLeaf { total: Amount(1) }));
-        let runs = Vec::from_iter((0..37).map(|id| Run::pack(ProviderId(id), pairs())));
+        let runs =
+            Vec::from_iter((0..37).map(|id| Run::pack(ProviderId(id), &Tree::new(), pairs())));
         let mut parts = Parts::new(&archive, Epoch(1), PART as u64);
         for run in &runs {
             parts.add(run.clone()).await.unwrap();

@@ -77,8 +77,7 @@ impl Roots {
     pub async fn pairs_of(&self, epoch: Epoch, provider: ProviderId) -> Option<Run> {
         let pairs = self.pairs.read().await;
         self.newest.borrow().as_ref().filter(|newest| newest.root.epoch == epoch)?;
-        let pairs = PairTrees::of(&pairs, provider)?.iter();
-        Some(Run::pack(provider, pairs.map(|(account, leaf)| (account, *leaf))))
+        Some(Run::whole(provider, PairTrees::of(&pairs, provider)?))
     }
 
     fn keep(&self, computed: Computed, claimable: Epoch) {

@@ -42,6 +42,6 @@ impl Books {
     }
 
     pub(crate) fn runs(&self) -> Vec<Run> {
-        self.pairs.iter().map(|(id, pairs)| Run::pack(*id, pairs.clone().into_iter())).collect()
+        self.pairs.keys().map(|&id| Run::whole(id, &self.pairs_of(id))).collect()
     }
 }

@@ -14,7 +14,7 @@
 //! hashes, so two leaders never clash.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use meterline_sumtree::{Leaf, Tree};
+use meterline_sumtree::{Crown, Leaf, Tree};
 use unsigned_varint::{decode as read, encode as write};
 
 use crate::{
@@ -24,7 +24,7 @@ use crate::{
 
 const SUMMARY_MAGIC: [u8; 8] = *b"MLsumma2";
 const INDEX_MAGIC: [u8; 8] = *b"MLindex2";
-const PART_MAGIC: [u8; 8] = *b"MLpairs2";
+const PART_MAGIC: [u8; 8] = *b"MLpairs3";
 /// Each provider's turn comes once in so many epochs.
 pub const CYCLE: u32 = 16;
 
@@ -67,6 +67,8 @@ pub struct PartName {
 pub struct Run {
     pub provider: ProviderId,
     bytes: Vec<u8>,
+    /// Of all its pairs in that epoch's root, whichever of them are here.
+    pub crown: Crown,
 }
 
 /// Whether `epoch` stores all of the provider's pairs, changed or not.
@@ -148,8 +150,17 @@ impl PartName {
 }
 
 impl Run {
-    /// `pairs` strictly ascend by account.
-    pub fn pack(provider: ProviderId, pairs: impl Iterator<Item = (u32, PairLeaf)>) -> Self {
+    /// All of a provider's pairs.
+    pub fn whole(provider: ProviderId, tree: &Tree<PairLeaf>) -> Self {
+        Self::pack(provider, tree, tree.iter().map(|(account, leaf)| (account, *leaf)))
+    }
+
+    /// `pairs` are some of `tree`, and strictly ascend by account.
+    pub fn pack(
+        provider: ProviderId,
+        tree: &Tree<PairLeaf>,
+        pairs: impl Iterator<Item = (u32, PairLeaf)>,
+    ) -> Self {
         let (mut bytes, mut next, mut buffer) = (Vec::new(), 0, write::u64_buffer());
         for (account, PairLeaf { total }) in pairs {
             for number in [u64::from(account) - next, total.0] {
@@ -158,12 +169,12 @@ impl Run {
             next = u64::from(account) + 1;
         }
         bytes.shrink_to_fit();
-        Self { provider, bytes }
+        Self { provider, bytes, crown: tree.crown() }
     }
 
     /// About how many bytes it takes in a part.
     pub fn size(&self) -> usize {
-        self.bytes.len() + 8
+        self.bytes.len() + self.crown.size() + 12
     }
 
     /// Adds its pairs to `pairs`.

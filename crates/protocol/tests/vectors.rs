@@ -194,7 +194,7 @@ fn disputes() -> Value {
     let (it, hub, provider) = (disputed(), ACCOUNT.hub, PROVIDER);
     let Disputed { root, signer, hub_key, .. } = it;
     let leaf = (ACCOUNT.index.0, PairLeaf { total: Amount(200) });
-    let (name, part) = PartName::pack(&[Run::pack(provider, [leaf].into_iter())]).unwrap();
+    let (name, part) = PartName::pack(&[Run::whole(provider, &it.pairs)]).unwrap();
     let index = Index { root: root.id(), complete: true, parts: vec![name] };
     let summary = Summary::new(root, &it.accounts, &it.providers);
     let (pair, account) = (it.pairs.prove(5), it.accounts.prove(5));

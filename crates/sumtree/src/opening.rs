@@ -20,8 +20,8 @@ type Leaves<L> = [(u32, L)];
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Opening<L> {
-    steps: Vec<Step>,
-    leaves: Vec<(u32, L)>,
+    pub(crate) steps: Vec<Step>,
+    pub(crate) leaves: Vec<(u32, L)>,
 }
 
 impl<L: Leaf> Tree<L> {

@@ -6,6 +6,7 @@
 
 use std::{iter, mem};
 
+use crate::crown::{BRANCH, Crown};
 use crate::node::{Leaf, Node, crit_bit, side, split};
 use crate::proof::{Proof, Step};
 
@@ -18,7 +19,6 @@ const SOUND: &str = "a tree's leaves are well formed and their sum fits in a u64
 #[derive(Clone, Debug)]
 pub struct Tree<L> {
     top: Subtree<L>,
-    len: usize,
 }
 
 #[derive(Clone, Debug)]
@@ -32,12 +32,12 @@ enum Shape<L> {
     /// Two arrays rather than one of pairs, which alignment would pad by a third.
     Bucket { keys: Box<[u32]>, leaves: Box<[L]> },
     /// All keys below agree with `prefix` in the bits before `bit`.
-    Fork { prefix: u32, bit: u8, children: Box<[Subtree<L>; 2]> },
+    Fork { prefix: u32, bit: u8, len: usize, children: Box<[Subtree<L>; 2]> },
 }
 
 impl<L: Leaf> Tree<L> {
     pub fn new() -> Self {
-        Tree { top: Subtree::empty(), len: 0 }
+        Tree { top: Subtree::empty() }
     }
 
     /// The tree of leaves from someone who is not trusted. `None` where [`Self::update`] would panic.
@@ -55,11 +55,11 @@ impl<L: Leaf> Tree<L> {
     }
 
     pub fn len(&self) -> usize {
-        self.len
+        self.top.len()
     }
 
     pub fn is_empty(&self) -> bool {
-        self.len == 0
+        self.len() == 0
     }
 
     /// Inserts or replaces leaves.
@@ -69,7 +69,7 @@ impl<L: Leaf> Tree<L> {
     /// `u64`. [`Self::of`] takes leaves that may not.
     pub fn update(&mut self, changes: &[(u32, L)]) {
         assert!(changes.is_sorted_by(|a, b| a.0 < b.0), "changes strictly ascend by key");
-        self.len += self.top.update(changes);
+        self.top.update(changes);
     }
 
     pub fn get(&self, key: u32) -> Option<&L> {
@@ -106,6 +106,21 @@ impl<L: Leaf> Tree<L> {
         Proof { steps, end: keys.first().copied().zip(leaves.first().cloned()) }
     }
 
+    /// Takes time for each branch, and not for each leaf.
+    pub fn crown(&self) -> Crown {
+        let (mut crown, mut ahead) = (Crown::default(), Vec::new());
+        ahead.extend((self.len() > BRANCH).then_some(&self.top));
+        while let Some(subtree) = ahead.pop() {
+            match &subtree.shape {
+                Shape::Fork { len, children, .. } if *len > BRANCH => {
+                    ahead.extend(children.iter().rev());
+                }
+                _ => crown.branches.push((subtree.first_key(), subtree.node)),
+            }
+        }
+        crown
+    }
+
     /// Follows `key` down to a bucket, reporting each fork on the way.
     fn descend(&self, key: u32, mut passed: impl FnMut(Step)) -> (&[u32], &[L]) {
         let mut subtree = &self.top;
@@ -133,6 +148,21 @@ impl<L: Leaf> Subtree<L> {
         Subtree { node: Node::EMPTY, shape }
     }
 
+    fn len(&self) -> usize {
+        match &self.shape {
+            Shape::Bucket { keys, .. } => keys.len(),
+            Shape::Fork { len, .. } => *len,
+        }
+    }
+
+    /// Of a subtree that is not empty.
+    fn first_key(&self) -> u32 {
+        match &self.shape {
+            Shape::Bucket { keys, .. } => keys[0],
+            Shape::Fork { children, .. } => children[0].first_key(),
+        }
+    }
+
     /// Applies `changes`, and returns how many of their keys were new.
     fn update(&mut self, changes: &[(u32, L)]) -> usize {
         let (Some(&(first, _)), Some(&(last, _))) = (changes.first(), changes.last()) else {
@@ -152,10 +182,11 @@ impl<L: Leaf> Subtree<L> {
                 self.fork(low, crit_bit(low, high));
                 self.update(changes)
             }
-            Shape::Fork { bit, children, .. } => {
+            Shape::Fork { bit, len, children, .. } => {
                 let at = changes.partition_point(|&(key, _)| side(key, *bit) == 0);
                 let added = children[0].update(&changes[..at]) + children[1].update(&changes[at..]);
                 self.node = Node::inner(*bit, &children[0].node, &children[1].node).expect(SOUND);
+                *len += added;
                 added
             }
         }
@@ -164,12 +195,12 @@ impl<L: Leaf> Subtree<L> {
     /// Puts a new fork above this one if keys from `first` to `last` do not all belong below it.
     /// The new fork's other child is empty until the caller fills it.
     fn widen(&mut self, first: u32, last: u32) {
-        let Shape::Fork { prefix, bit: old, .. } = self.shape else { return };
+        let Shape::Fork { prefix, bit: old, len, .. } = self.shape else { return };
         let bit = crit_bit(prefix, first).min(crit_bit(prefix, last));
         if bit < old {
             let mut children = Box::new([Subtree::empty(), Subtree::empty()]);
             mem::swap(self, &mut children[side(prefix, bit)]);
-            self.shape = Shape::Fork { prefix, bit, children };
+            self.shape = Shape::Fork { prefix, bit, len, children };
         }
     }
 
@@ -187,7 +218,7 @@ impl<L: Leaf> Subtree<L> {
             child
         }));
         self.node = Node::inner(bit, &children[0].node, &children[1].node).expect(SOUND);
-        self.shape = Shape::Fork { prefix, bit, children };
+        self.shape = Shape::Fork { prefix, bit, len: keys.len(), children };
     }
 
     /// Hashes a bucket that has changed, splitting it if it has outgrown its size.

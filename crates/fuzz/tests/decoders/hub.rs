@@ -58,6 +58,7 @@ fn receipts_and_proofs_as_json() {
 #[test]
 fn the_archive() {
     decoder::<Vec<Run>>(drop);
+    decoder(|(run, key): (Run, u32)| drop(run.crown.trunk(key)));
     decoder(|index: Index| drop(Index::from_bytes(&index.to_bytes())));
     decoder(|summary: Summary| drop(summary.trees(&summary.root)));
 }
@@ -67,13 +68,15 @@ fn a_run_of_pairs() {
     let mut accepted = 0;
     cases(5000, |dice| {
         let pairs = BTreeMap::from_iter(dice.value::<[(u32, PairLeaf); 6]>());
-        let valid = encode(&Run::pack(ProviderId(0), pairs.clone().into_iter()));
-        let rows = dice.spoil(valid[8..].to_vec());
+        let pack = |pairs: Vec<_>| Run::pack(ProviderId(0), &Default::default(), pairs.into_iter());
+        let valid = encode(&pack(Vec::from_iter(pairs.clone())));
+        let valid = &valid[8..valid.len() - 4];
+        let rows = dice.spoil(valid.to_vec());
         let (run, mut found) =
-            (borsh::from_slice::<Run>(&encode(&(0_u32, &rows))).unwrap(), Vec::new());
+            (borsh::from_slice::<Run>(&encode(&(0_u32, &rows, 0_u32))).unwrap(), Vec::new());
         if bounded(&rows, 1 << 10, || run.unpack(&mut found)).is_ok() {
-            assert!(rows != valid[8..] || found == Vec::from_iter(pairs));
-            assert_eq!(Run::pack(run.provider, found.iter().copied()), run, "two encodings");
+            assert!(rows != valid || found == Vec::from_iter(pairs));
+            assert_eq!(pack(found.clone()), run, "two encodings");
             let top = Node::root_of(&found);
             assert_eq!(rebuild(&found, top.unwrap_or(Node::EMPTY)).is_ok(), top.is_some());
             accepted += 1;

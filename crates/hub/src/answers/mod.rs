@@ -21,9 +21,9 @@ use tokio::sync::mpsc;
 
 use crate::{Hub, steward::complain};
 
-/// The pages that share a walk. Deadlines allow a minute for sending them, and the next walk goes
-/// on meanwhile.
-const BATCH: usize = 256;
+/// The pages that share a walk. The next walk goes on while they are sent, so deadlines are met if
+/// one takes two minutes. With fewer, a heap of demands would have the archive read more often.
+const BATCH: usize = 1024;
 /// More than deadlines count on in each block, and few enough to leave room in the lane for a root.
 const IN_FLIGHT: usize = ANSWER_RATE as usize * 3 / 2;
 

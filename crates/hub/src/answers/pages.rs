@@ -5,9 +5,9 @@ use std::{
     sync::Arc,
 };
 
-use meterline_archive::{self as archive, Spender};
+use meterline_archive::{self as archive, Branch, Earner, Spender};
 use meterline_protocol::{
-    AccountIndex, Epoch, Opening, PairLeaf, PairProof, ProviderId,
+    AccountIndex, Epoch, PairLeaf, PairProof, ProviderId,
     ledger::{Action, Answer, Demand, LISTED_ROWS, ListedPair, Subject},
 };
 
@@ -25,18 +25,24 @@ pub enum Error {
 
 type Roots = BTreeMap<Epoch, Arc<Computed>>;
 
-/// What a batch shows of providers' pairs.
-#[derive(Default)]
-struct Pairs {
-    openings: BTreeMap<Demand, Opening<PairLeaf>>,
-    listed: BTreeMap<(Demand, ProviderId), PairProof>,
-}
-
 /// A page to write, and the providers whose pairs it shows.
 struct Page {
     demand: Demand,
     number: u32,
     providers: Vec<ProviderId>,
+}
+
+impl Page {
+    /// The branches of those providers' trees that it needs.
+    fn earners(&self, roots: &Roots) -> impl Iterator<Item = Earner> {
+        let Demand { epoch, subject, .. } = self.demand;
+        let account = match subject {
+            Subject::Pairs { from: account, .. } | Subject::Listing { account } => Some(account),
+            Subject::Accounts { .. } | Subject::Providers { .. } => None,
+        };
+        let all = &roots[&epoch].trees.providers;
+        self.providers.iter().map(move |&provider| Earner::new(epoch, all, provider, account))
+    }
 }
 
 /// The transactions that answer `batch`, in its order.
@@ -46,21 +52,20 @@ pub async fn write(hub: Arc<Hub>, batch: Vec<(Demand, u32)>) -> Result<Vec<Actio
         roots.insert(epoch, recall::load(&hub, epoch).await?);
     }
     let pages = plan(&hub, &roots, &batch).await?;
-    let pairs = pairs(&hub, &roots, &pages).await?;
+    let earners = Vec::from_iter(pages.iter().flat_map(|page| page.earners(&roots)));
+    let mut branches = hub.archive.branches(&earners).await?;
     let mut answers = Vec::new();
     for Page { demand, number, providers } in pages {
-        let (epoch, trees) = (demand.epoch, &roots[&demand.epoch].trees);
+        let shown: Vec<_> = branches.by_ref().take(providers.len()).collect::<Result<_, _>>()?;
+        let root @ Computed { trees, .. } = &*roots[&demand.epoch];
         let answer = match demand.subject {
             Subject::Accounts { from } => Answer::Accounts(trees.accounts.open(from.0)),
             Subject::Providers { from } => Answer::Providers(trees.providers.open(from.0)),
-            Subject::Pairs { provider, .. } => {
-                let pairs = pairs.openings[&demand].clone();
-                Answer::Pairs { provider: trees.providers.prove(provider.0), pairs }
-            }
-            Subject::Listing { account } => {
-                let prove = |provider| pairs.listed[&(demand, provider)].clone();
-                listing(&hub, &roots[&epoch], prove, account, providers).await?
-            }
+            Subject::Pairs { provider, .. } => Answer::Pairs {
+                provider: trees.providers.prove(provider.0),
+                pairs: shown[0].open(),
+            },
+            Subject::Listing { account } => listing(&hub, root, account, providers, &shown).await?,
         };
         answers.push(Action::Answer { demand, page: number, answer: Box::new(answer) });
     }
@@ -69,22 +74,25 @@ pub async fn write(hub: Arc<Hub>, batch: Vec<(Demand, u32)>) -> Result<Vec<Actio
 
 /// Finds which providers each page shows, and drops the pages past the end of a listing.
 async fn plan(hub: &Hub, roots: &Roots, batch: &[(Demand, u32)]) -> Result<Vec<Page>, Error> {
-    let listed = |&(demand @ Demand { epoch, subject, .. }, _): &(Demand, u32)| {
+    let listed = |&(demand @ Demand { epoch, subject, .. }, page): &(Demand, u32)| {
         let Subject::Listing { account } = subject else { return None };
         let spent = roots[&epoch].trees.accounts.get(account.0).copied().unwrap_or_default().spent;
-        Some((demand, Spender { epoch, account, spent }))
+        Some((demand, Spender { epoch, account, spent, most: (page as usize + 1) * LISTED_ROWS }))
     };
-    let (demands, wanted): (Vec<_>, Vec<_>) =
-        BTreeMap::from_iter(batch.iter().filter_map(listed)).into_iter().unzip();
-    let listings =
-        BTreeMap::from_iter(demands.into_iter().zip(hub.archive.listings(&wanted).await?));
+    // A demand's pages ascend, so it is left with its last.
+    let mut spenders = BTreeMap::new();
+    spenders.extend(batch.iter().filter_map(listed));
+    let (demands, wanted): (Vec<_>, Vec<_>) = spenders.into_iter().unzip();
+    let listings = hub.archive.listings(&wanted).await?.into_iter();
+    let listings = listings.map(|listing| Vec::from_iter(listing.into_keys()));
+    let listings = BTreeMap::from_iter(demands.into_iter().zip(listings));
     let page = |&(demand, number): &(Demand, u32)| {
         let providers = match demand.subject {
             Subject::Accounts { .. } | Subject::Providers { .. } => Vec::new(),
             Subject::Pairs { provider, .. } => vec![provider],
             Subject::Listing { .. } => {
-                let rest = listings[&demand].keys().skip(number as usize * LISTED_ROWS);
-                rest.take(LISTED_ROWS).copied().collect()
+                let rows = listings[&demand].chunks(LISTED_ROWS).nth(number as usize);
+                rows.unwrap_or_default().to_vec()
             }
         };
         (number == 0 || !providers.is_empty()).then_some(Page { demand, number, providers })
@@ -92,34 +100,13 @@ async fn plan(hub: &Hub, roots: &Roots, batch: &[(Demand, u32)]) -> Result<Vec<P
     Ok(batch.iter().filter_map(page).collect())
 }
 
-/// Holds one provider's tree at a time, since a demander may choose the largest.
-async fn pairs(hub: &Hub, roots: &Roots, pages: &[Page]) -> Result<Pairs, Error> {
-    let mut shown: BTreeMap<(Epoch, ProviderId), Vec<Demand>> = BTreeMap::new();
-    for Page { demand, providers, .. } in pages {
-        providers.iter().for_each(|&id| shown.entry((demand.epoch, id)).or_default().push(*demand));
-    }
-    let runs = hub.archive.runs(Vec::from_iter(shown.keys().copied())).await?;
-    let mut pairs = Pairs::default();
-    for ((epoch, provider), demands) in shown {
-        let found = runs.under(epoch, &roots[&epoch].trees.providers, provider)?;
-        for demand in demands {
-            if let Subject::Pairs { from, .. } = demand.subject {
-                pairs.openings.insert(demand, found.pairs.open(from.0));
-            } else if let Subject::Listing { account } = demand.subject {
-                pairs.listed.insert((demand, provider), found.prove(account));
-            }
-        }
-    }
-    Ok(pairs)
-}
-
 /// Each pair goes with its newest voucher, which is at least its leaf in any root.
 async fn listing(
     hub: &Hub,
     root: &Computed,
-    prove: impl Fn(ProviderId) -> PairProof,
     account: AccountIndex,
     providers: Vec<ProviderId>,
+    branches: &[Branch<PairLeaf>],
 ) -> Result<Answer, Error> {
     let id = hub.config.hub;
     let read = hub.replica.read(move |machine| {
@@ -128,11 +115,14 @@ async fn listing(
         machine.escrow.account_keys(account).zip(vouchers)
     });
     let (keys, vouchers) = read.await?.ok_or(Error::Stranger(account))?;
-    let rows = vouchers.into_iter().map(|voucher| ListedPair {
+    let rows = vouchers.into_iter().zip(branches).map(|(voucher, branch)| ListedPair {
         provider: voucher.provider,
         signed: voucher.total,
         voucher: voucher.signature,
-        proof: prove(voucher.provider),
+        proof: PairProof {
+            provider: root.trees.providers.prove(voucher.provider.0),
+            pair: branch.prove(),
+        },
     });
     let account = root.trees.accounts.prove(account.0);
     Ok(Answer::Listing { signer: keys.signer, account, rows: rows.collect() })
