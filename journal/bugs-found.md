@@ -278,3 +278,11 @@ not challenged again. The test is unchanged.
   out until a lie was final, or a provider until its payer was refunded. It was known, and filed as a nuisance. Now the window waits.
 - **One query stopped a replica of the ledger:** `Told` as of block 2^64 - 1 overflowed, and needs no key. The fuzzer draws that number, but in its
   usual cases had not paired it with a hub that has accounts.
+
+## Three ways in which the gate's sums were wrong, found by reading
+
+*Each has a test in `crates/cli/tests/gate/endings.rs` that fails without its fix. [paying-over-http.md](paying-over-http.md#a-refusal-that-is-not-the-last-word) has the options.*
+
+- A copy of a voucher that landed after its resend was refused bought neither work nor credit.
+- A payer that broke its own request's body, once it had read the answer, got the price back as credit.
+- An answer that a stopping gate cut off was charged for.

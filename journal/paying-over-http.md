@@ -43,8 +43,30 @@ the process loses nothing; a cut in power can lose the last 10 ms or so, at a st
 in them. Credit that a bill or a failed request reports is synced first. We wrote a small log for
 this, since we wanted a write that never waits behind a sync. No embedded database was measured.
 
-Still open: a submission that is resent in a failover and refused, while its first copy is accepted
-later, would be neither work nor credit. We have not seen it happen.
+## A refusal that is not the last word
+
+A submission is resent in a failover and refused as early. The gap closes, and the first copy, which lay in a socket or a
+paused replica, is accepted. We had struck the attempt out at the refusal, so that step was neither work nor credit. We knew
+it by reading. A relay that delivers one connection's bytes late then showed it on real processes. The options, by argument:
+
+- *Answer `settlement_pending` until it is certain.* That is only once the gap is closed, and the agent closes it only when told.
+- *Keep submitting.* The server would then itself take a payment that it had said it refused, and race the agent's next one.
+- *Have the hub void the attempt, or date submissions.* It is replicated state or a clock on every voucher's path, for a rare case.
+- *Recognise our own id in a replay's receipt.* It works only if the agent comes back to this instance with that voucher.
+- **Refuse, and keep the attempt as a doubt.** Chosen. A retry inherits it, and is served. Otherwise the server reads the pair's
+  total every 5 s, and submits it again only once the total has reached it. That can take nothing, and shows whose receipt it is.
+
+A doubt may never end, and anyone can be refused for free. So one is made only if the link lost a connection during the attempt,
+or the process did not begin it, and only for a refusal that can turn. Each hub has room for 512, so a hostile one harms only its own payers.
+
+Reading on in that mood found two more, each with a test that failed first:
+
+- **Served unpaid.** A broken answer was credit. But a payer can break the answer itself, with a bad chunk in a request body that
+  it has kept open, after it has read all but the end. Now that is charged.
+- **Charged unserved.** A gate that is told to stop cuts off what is unfinished after 10 s. That looked like the payer hanging up. Now it is credit.
+
+What is left is listed in [the binding](../docs/x402.md#unknown-outcomes). For an attempt that the hub has forgotten, we thought of giving the
+payer the benefit of the doubt. It would then keep replays of its largest step in flight, and wait for a crash.
 
 ## A wrong first version
 

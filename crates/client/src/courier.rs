@@ -27,7 +27,7 @@ const FIRST_TURN: Duration = Duration::from_millis(40);
 pub enum Outcome {
     /// This call, and no other, made the total rise. Serve, and keep the receipt with its voucher.
     Paid(Receipt),
-    /// Do not serve.
+    /// Do not serve. After a failover, see [`crate::Provider::has_strayed`].
     Refused(Reason),
     /// The voucher may or may not have been taken. [`crate::Provider::submit`] the same submission to find out.
     Unknown { submission: Submission, why: Error },
@@ -49,20 +49,47 @@ pub enum Reason {
     OverCap { room: Amount },
 }
 
+impl Reason {
+    /// Whether no copy of the submission can be taken later either. A total never falls, but a
+    /// gap closes and a deposit is topped up.
+    pub fn is_final(&self) -> bool {
+        use Refusal::*;
+        match self {
+            Self::Hub(Superseded { .. } | Underpaid { .. }) | Self::Replay(_) => true,
+            Self::Hub(WrongHub { .. } | BadSignature | Frozen) => true,
+            Self::NotOurs { .. } | Self::UnknownHub(_) => true,
+            Self::Hub(Early { .. } | OverLimit { .. }) | Self::OverCap { .. } => false,
+            Self::Hub(UnknownAccount | UnknownProvider | TooManyPairs) => false,
+        }
+    }
+}
+
 type Waiter = oneshot::Sender<Result<Receipt, Refusal>>;
 
-struct Wake;
+/// When a link last lost sight of a submission that it had sent, or perhaps had.
+type Strayed = Arc<Mutex<Option<Instant>>>;
+
+struct Wake(Strayed);
 
 impl Sink for Wake {
     type Token = Waiter;
 
     fn deliver(&mut self, sent: Sent<Waiter>, outcome: Result<Verified<'_>, Refusal>) {
+        if sent.resent {
+            *self.0.lock() = Some(Instant::now());
+        }
         let _ = sent.token.send(outcome.map(|verified| verified.receipt()));
     }
 
     fn wants(&self, waiter: &Waiter) -> bool {
+        *self.0.lock() = Some(Instant::now());
         !waiter.is_closed()
     }
+}
+
+struct Way {
+    link: Link<Waiter>,
+    strayed: Strayed,
 }
 
 /// Carries submissions to their hubs in one party's name. Clones share one link to each hub.
@@ -71,12 +98,12 @@ pub(crate) struct Courier {
     client: Client,
     pub identity: Identity,
     pub patience: Duration,
-    links: Arc<Mutex<BTreeMap<HubId, Arc<Link<Waiter>>>>>,
+    ways: Arc<Mutex<BTreeMap<HubId, Arc<Way>>>>,
 }
 
 impl Courier {
     pub fn new(client: &Client, identity: Identity) -> Self {
-        Self { client: client.clone(), identity, patience: PATIENCE, links: Arc::default() }
+        Self { client: client.clone(), identity, patience: PATIENCE, ways: Arc::default() }
     }
 
     /// A first attempt at `voucher`.
@@ -95,18 +122,22 @@ impl Courier {
             Ok(Err(Error::UnknownHub(hub))) => return Outcome::Refused(Reason::UnknownHub(hub)),
             Ok(Err(why)) => why,
             Err(_) => {
-                let trouble = self.links.lock().get(&hub).and_then(|link| link.trouble());
+                let trouble = self.ways.lock().get(&hub).and_then(|way| way.link.trouble());
                 Error::Hub { hub, trouble: trouble.unwrap_or(Trouble::Silent) }
             }
         };
         Outcome::Unknown { submission, why }
     }
 
+    pub fn has_strayed(&self, hub: HubId, since: Instant) -> bool {
+        self.ways.lock().get(&hub).is_some_and(|way| *way.strayed.lock() >= Some(since))
+    }
+
     async fn decide(&self, submission: Submission) -> Result<Result<Receipt, Refusal>, Error> {
         let hub = submission.voucher.account.hub;
         // Holding ends in time for its last try to be answered, or a refusal would become unknown.
         let (began, last_try) = (Instant::now(), self.patience - self.patience / 10);
-        let link = self.link(hub).await?;
+        let Way { link, .. } = &*self.way(hub).await?;
         let mut standstill: Option<(Amount, Instant)> = None;
         loop {
             let (waiter, answer) = oneshot::channel();
@@ -124,13 +155,17 @@ impl Courier {
         }
     }
 
-    async fn link(&self, hub: HubId) -> Result<Arc<Link<Waiter>>, Error> {
-        if let Some(link) = self.links.lock().get(&hub) {
-            return Ok(link.clone());
+    async fn way(&self, hub: HubId) -> Result<Arc<Way>, Error> {
+        if let Some(way) = self.ways.lock().get(&hub) {
+            return Ok(way.clone());
         }
-        let route = self.client.route(hub).await?;
-        let open = || Arc::new(Link::open(route, self.identity.clone(), Limits::default(), Wake));
-        Ok(self.links.lock().entry(hub).or_insert_with(open).clone())
+        let (route, strayed) = (self.client.route(hub).await?, Strayed::default());
+        let open = || {
+            let wake = Wake(strayed.clone());
+            let link = Link::open(route, self.identity.clone(), Limits::default(), wake);
+            Arc::new(Way { link, strayed })
+        };
+        Ok(self.ways.lock().entry(hub).or_insert_with(open).clone())
     }
 }
 

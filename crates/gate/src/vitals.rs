@@ -75,10 +75,11 @@ impl meterline_monitor::Vitals for Vitals {
         sheet.one("till_payments", "Payments, by `paid` or their error's code", &payments.0)?;
         sheet.one("till_wait_seconds", "From a payment's arrival to its outcome", waits)?;
         sheet.one("till_received", "The steps of all receipted payments", received)?;
-        let (owed, attempts) = self.book.totals();
+        let (owed, attempts, doubts) = self.book.totals();
         sheet.gauges(&[
             ("till_owed", "Receipted, and not yet worked for", owed.0 as f64),
             ("till_undecided", "Payments whose outcome is not known yet", attempts as f64),
+            ("till_doubts", "Refused payments of which a copy may yet land", doubts as f64),
             ("till_cap", "The most that it risks at one hub", self.keeper.policy().cap.0 as f64),
         ])?;
         let exposure = self.keeper.exposure().into_iter();

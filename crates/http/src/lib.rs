@@ -34,12 +34,13 @@ const SLOWEST: Duration = Duration::from_secs(60);
 const DRAIN: Duration = Duration::from_secs(10);
 
 /// Answers requests until `shutdown`. Connections beyond `most` wait in the listener's queue.
+/// Returns the connections that did not finish in time, which are cut off when dropped.
 pub async fn serve<F: Future<Output = Response> + Send + 'static>(
     listener: TcpListener,
     most: usize,
     answer: impl Fn(Request) -> F + Clone + Send + 'static,
     shutdown: impl Future<Output = ()>,
-) {
+) -> JoinSet<hyper::Result<()>> {
     let mut builder = http1::Builder::new();
     builder.timer(TokioTimer::new()).header_read_timeout(SLOWEST).max_buf_size(BUFFER);
     // Tokens are small, so copying them together costs less than a vectored write.
@@ -70,7 +71,7 @@ pub async fn serve<F: Future<Output = Response> + Send + 'static>(
     }
     drop(listener);
     let _ = timeout(DRAIN, graceful.shutdown()).await;
-    connections.shutdown().await;
+    connections
 }
 
 fn tune(stream: TcpStream) -> std::io::Result<TcpStream> {

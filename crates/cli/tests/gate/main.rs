@@ -1,5 +1,6 @@
 //! The gate and the facilitator as processes, between real agents, a real API and a real cluster.
 
+mod endings;
 mod facilitator;
 mod requests;
 mod streams;
@@ -7,6 +8,8 @@ mod world;
 
 use world::Shop;
 
+const PROGRAM: &str = env!("CARGO_BIN_EXE_meterline");
+
 async fn shop(replicas: u8) -> Shop {
-    Shop::start(env!("CARGO_BIN_EXE_meterline").into(), replicas, 4).await
+    Shop::start(PROGRAM.into(), replicas, 4).await
 }

@@ -6,10 +6,11 @@ mod settle;
 use std::time::Duration;
 
 use meterline_protocol::{
-    Amount, ProviderId, SecretKey, Submission, Voucher,
+    Amount, HubId, ProviderId, SecretKey, Submission, Voucher,
     hub::Party,
     ledger::{Action, Effect, Failure},
 };
+use tokio::time::Instant;
 
 pub use self::{
     recover::Exit,
@@ -93,5 +94,12 @@ impl Provider {
             return Outcome::Refused(Reason::NotOurs { ours: self.id });
         }
         self.courier.submit(submission).await
+    }
+
+    /// Whether a copy of something submitted `since` then may still be on its way to `hub`, by a
+    /// connection that was given up. If so, a refusal that is not [final](Reason::is_final) may
+    /// yet turn into a payment. Submit it again once the pair's total has reached it, to find out.
+    pub fn has_strayed(&self, hub: HubId, since: Instant) -> bool {
+        self.courier.has_strayed(hub, since)
     }
 }

@@ -9,7 +9,13 @@ mod streams;
 mod turns;
 mod upstream;
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use anyhow::Result;
 use http_body_util::BodyExt;
@@ -137,14 +143,24 @@ impl Gate {
     }
 
     /// One request, with both bodies passed on as they come.
-    async fn forward(&self, request: Request, funds: Funds) -> Response {
-        let (payer, mut charge) = (funds.account(), Charge(funds));
-        let response = self.upstream.call(request.map(BodyExt::boxed_unsync), Some(payer)).await;
+    async fn forward(self: &Arc<Self>, request: Request, funds: Funds) -> Response {
+        let (payer, mut charge) = (funds.account(), Charge { funds, gate: self.clone() });
+        let payer_broke_off = Arc::new(AtomicBool::new(false));
+        let broke_off = payer_broke_off.clone();
+        let blame = move |error| {
+            broke_off.store(true, Relaxed);
+            error
+        };
+        let request = request.map(|body| body.map_err(blame).boxed_unsync());
+        let response = self.upstream.call(request, Some(payer)).await;
         if !response.as_ref().is_ok_and(|response| response.status().as_u16() < 400) {
             charge.waive();
         }
+        // A broken request breaks its answer too, so a payer could read nearly all and pay nothing.
         let waive = move |error| {
-            charge.waive();
+            if !payer_broke_off.load(Relaxed) {
+                charge.waive();
+            }
             error
         };
         response.map_or_else(Into::into, |it| it.map(|body| body.map_err(waive).boxed_unsync()))
@@ -237,17 +253,22 @@ fn offer(request: &Request, terms: &Requirements, error: &str) -> serde_json::Va
     })
 }
 
-/// A request's price, which is spent unless the API fails. Hanging up does not undo the work.
-struct Charge(Funds);
+/// A request's price, which is spent unless the API fails or we stop. Hanging up does not undo the work.
+struct Charge {
+    funds: Funds,
+    gate: Arc<Gate>,
+}
 
 impl Charge {
     fn waive(&mut self) {
-        self.0.trim(Amount::ZERO);
+        self.funds.trim(Amount::ZERO);
     }
 }
 
 impl Drop for Charge {
     fn drop(&mut self) {
-        self.0.spend(self.0.amount());
+        if !self.gate.till.is_closed() {
+            self.funds.spend(self.funds.amount());
+        }
     }
 }

@@ -3,6 +3,8 @@
 //! An [`Attempt`] is written down before its voucher leaves. A receipt turns it into [`Funds`],
 //! which are owed until they are spent on work. Both are guards, so however a request ends, and
 //! even if the process does, a step is work or credit and never both.
+//!
+//! A refusal ends an attempt only if no copy of it can land later. Otherwise it stays as a *doubt*.
 
 use std::{
     collections::{BTreeMap, btree_map::Entry},
@@ -13,12 +15,14 @@ use std::{
 };
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use meterline_protocol::{AccountId, Amount, Submission};
+use meterline_protocol::{AccountId, AccountIndex, Amount, HubId, Submission};
 use tokio::time::Instant;
 
 use super::log::{Log, State};
 
 const MOST_ATTEMPTS: usize = 16_384;
+/// For each hub, since one can make doubts at will. The oldest gives way.
+const MOST_DOUBTS: usize = 512;
 
 /// The account, the total and the attempt id. So all attempts at one voucher are neighbours.
 type Key = (AccountId, Amount, [u8; 8]);
@@ -32,12 +36,19 @@ pub struct Pages {
     /// Receipted, and not yet worked for.
     owed: BTreeMap<AccountId, Amount>,
     attempts: BTreeMap<Key, Submission>,
+    /// The attempts that are doubts, numbered by age within their hub.
+    doubts: BTreeMap<Key, u64>,
     /// The part of `owed` that requests under way have set aside. The rest is credit.
     #[borsh(skip)]
     held: BTreeMap<AccountId, Amount>,
-    /// The attempts that nobody waits for, and since when.
+    /// The attempts that nobody waits for.
     #[borsh(skip)]
-    orphans: BTreeMap<Key, Instant>,
+    orphans: BTreeMap<Key, Orphan>,
+}
+
+struct Orphan {
+    since: Instant,
+    begun: Option<Instant>,
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -45,6 +56,7 @@ pub enum Change {
     Attempted(Submission),
     Decided { attempt: Key, paid: Amount },
     Spent { account: AccountId, amount: Amount },
+    Doubted { attempt: Key, number: u64 },
 }
 
 impl State for Pages {
@@ -57,10 +69,14 @@ impl State for Pages {
             }
             Change::Decided { attempt, paid } => {
                 self.attempts.remove(&attempt);
+                self.doubts.remove(&attempt);
                 adjust(&mut self.owed, attempt.0, |owed| owed + paid);
             }
             Change::Spent { account, amount } => {
                 adjust(&mut self.owed, account, |owed| owed - amount);
+            }
+            Change::Doubted { attempt, number } => {
+                self.doubts.insert(attempt, number);
             }
         }
     }
@@ -70,6 +86,19 @@ impl Pages {
     fn credit(&self, account: AccountId) -> Amount {
         let of = |amounts: &BTreeMap<_, Amount>| amounts.get(&account).copied().unwrap_or_default();
         of(&self.owed) - of(&self.held)
+    }
+
+    fn undecided(&self) -> usize {
+        self.attempts.len() - self.doubts.len()
+    }
+
+    /// Oldest first.
+    fn doubts_at(&self, hub: HubId) -> Vec<(u64, Key)> {
+        let first = (AccountId { hub, index: AccountIndex(0) }, Amount::ZERO, [0; 8]);
+        let doubts = self.doubts.range(first..).take_while(|(key, _)| key.0.hub == hub);
+        let mut doubts: Vec<_> = doubts.map(|(&key, &number)| (number, key)).collect();
+        doubts.sort_unstable();
+        doubts
     }
 }
 
@@ -93,7 +122,8 @@ pub struct Book {
 impl Book {
     pub fn open(folder: &Path) -> io::Result<Self> {
         let log = Log::<Pages>::open(folder)?;
-        let orphans = log.lock().attempts.keys().map(|&key| (key, Instant::now())).collect();
+        let orphan = |&key| (key, Orphan { since: Instant::now(), begun: None });
+        let orphans = log.lock().attempts.keys().map(orphan).collect();
         log.lock().unsaved().orphans = orphans;
         Ok(Self { log: log.into() })
     }
@@ -102,11 +132,11 @@ impl Book {
         self.log.lock().credit(account)
     }
 
-    /// What all payers are owed, and how many attempts are undecided.
-    pub fn totals(&self) -> (Amount, usize) {
+    /// What all payers are owed, how many attempts are undecided, and how many are doubts.
+    pub fn totals(&self) -> (Amount, usize, usize) {
         let pages = self.log.lock();
         let owed = pages.owed.values().fold(0, |sum: u64, owed| sum.saturating_add(owed.0));
-        (Amount(owed), pages.attempts.len())
+        (Amount(owed), pages.undecided(), pages.doubts.len())
     }
 
     /// Takes over an orphan of the same voucher and price, or else writes `fresh` down.
@@ -116,12 +146,15 @@ impl Book {
         let orphan = (pages.orphans.range((account, total, [0; 8])..=(account, total, [255; 8])))
             .map(|(key, _)| pages.attempts[key])
             .find(|orphan| (orphan.voucher, orphan.price) == (fresh.voucher, fresh.price));
-        match orphan {
-            Some(orphan) => drop(pages.unsaved().orphans.remove(&key(&orphan))),
-            None if pages.attempts.len() >= MOST_ATTEMPTS => return None,
-            None => pages.record(Change::Attempted(fresh)),
-        }
-        let attempt = || Attempt { book: self.clone(), submission: orphan.unwrap_or(fresh) };
+        let begun = match orphan {
+            Some(orphan) => pages.unsaved().orphans.remove(&key(&orphan))?.begun,
+            None if pages.undecided() >= MOST_ATTEMPTS => return None,
+            None => {
+                pages.record(Change::Attempted(fresh));
+                Some(Instant::now())
+            }
+        };
+        let attempt = || Attempt { book: self.clone(), submission: orphan.unwrap_or(fresh), begun };
         pages.is_sound().then(attempt)
     }
 
@@ -129,8 +162,13 @@ impl Book {
     pub fn adopt(&self, age: Duration) -> Vec<Attempt> {
         let mut pages = self.log.lock();
         let Pages { orphans, attempts, .. } = pages.unsaved();
-        let old = orphans.extract_if(.., |_, since| since.elapsed() >= age);
-        old.map(|(key, _)| Attempt { book: self.clone(), submission: attempts[&key] }).collect()
+        let old = orphans.extract_if(.., |_, orphan| orphan.since.elapsed() >= age);
+        let heir = |(key, Orphan { begun, .. })| Attempt {
+            book: self.clone(),
+            submission: attempts[&key],
+            begun,
+        };
+        old.map(heir).collect()
     }
 }
 
@@ -138,9 +176,33 @@ impl Book {
 pub struct Attempt {
     book: Book,
     pub submission: Submission,
+    /// `None` if another process began it.
+    pub begun: Option<Instant>,
 }
 
 impl Attempt {
+    pub fn is_doubt(&self) -> bool {
+        self.book.log.lock().doubts.contains_key(&key(&self.submission))
+    }
+
+    /// It was refused, but a copy may yet be accepted. It stays in the book, as an orphan.
+    pub fn doubted(self) {
+        let (mut pages, attempt) = (self.book.log.lock(), key(&self.submission));
+        if pages.doubts.contains_key(&attempt) {
+            return;
+        }
+        let others = pages.doubts_at(attempt.0.hub);
+        let number = others.last().map_or(0, |(newest, _)| newest + 1);
+        pages.record(Change::Doubted { attempt, number });
+        for &(_, old) in &others[..(others.len() + 1).saturating_sub(MOST_DOUBTS)] {
+            // One that is being looked into just now gives way the next time.
+            if pages.unsaved().orphans.remove(&old).is_some() {
+                tracing::warn!(payer = %old.0, total = %old.1, "too many doubts: dropped one");
+                pages.record(Change::Decided { attempt: old, paid: Amount::ZERO });
+            }
+        }
+    }
+
     pub fn paid(self, amount: Amount) -> Funds {
         let (attempt, account) = (key(&self.submission), self.submission.voucher.account);
         let mut pages = self.book.log.lock();
@@ -159,7 +221,10 @@ impl Drop for Attempt {
     fn drop(&mut self) {
         let (mut pages, key) = (self.book.log.lock(), key(&self.submission));
         if pages.attempts.contains_key(&key) {
-            pages.unsaved().orphans.insert(key, Instant::now());
+            pages
+                .unsaved()
+                .orphans
+                .insert(key, Orphan { since: Instant::now(), begun: self.begun });
         }
     }
 }
@@ -272,5 +337,22 @@ mod tests {
         let adopted = after_a_crash.adopt(Duration::ZERO);
         assert_eq!(adopted.iter().map(id).collect::<Vec<_>>(), [1]);
         assert!(after_a_crash.adopt(Duration::ZERO).is_empty());
+    }
+
+    #[test]
+    fn doubts_outlive_the_process_and_only_their_own_hubs_newer_ones_push_them_out() {
+        let folder = tempfile::tempdir().unwrap();
+        let book = Book::open(folder.path()).unwrap();
+        let mut elsewhere = submission(7777, 0);
+        elsewhere.voucher.account.hub = HubId(1);
+        let falling = (1..=MOST_DOUBTS as u64 + 2).rev().map(|total| submission(total, total));
+        for submission in [elsewhere].into_iter().chain(falling) {
+            book.attempt(submission).unwrap().doubted();
+        }
+        let after_a_crash = Book::open(folder.path()).unwrap();
+        assert_eq!(after_a_crash.totals(), (Amount::ZERO, 0, MOST_DOUBTS + 1));
+        let kept = after_a_crash.adopt(Duration::ZERO).into_iter();
+        let totals = kept.filter(Attempt::is_doubt).map(|doubt| doubt.submission.voucher.total.0);
+        assert!(totals.eq((1..=MOST_DOUBTS as u64).chain([7777])));
     }
 }

@@ -7,7 +7,11 @@ mod lookup;
 use std::{
     fs::{self, File},
     path::Path,
-    sync::{Arc, atomic::Ordering::Relaxed},
+    pin::pin,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
     time::Duration,
 };
 
@@ -44,6 +48,7 @@ pub struct Till {
     book: Book,
     lookup: Lookup,
     figures: Arc<Figures>,
+    closed: AtomicBool,
     _lock: File,
 }
 
@@ -73,7 +78,8 @@ impl Till {
         let keeper = Keeper::open(provider.clone(), &own.join("provider.receipts"), policy)?;
         let lookup =
             Lookup::new(client.clone(), Identity::new(Party::Provider(provider.id()), key));
-        Ok(Self { client, keeper, book, lookup, figures: Arc::default(), _lock })
+        let (figures, closed) = Default::default();
+        Ok(Self { client, keeper, book, lookup, figures, closed, _lock })
     }
 
     pub fn ledger(&self) -> LedgerId {
@@ -97,18 +103,29 @@ impl Till {
         answer: impl Fn(Request) -> F + Clone + Send + 'static,
         shutdown: impl Future<Output = ()>,
     ) -> Result<()> {
-        let serving = http::serve(on, most, answer, async {
+        let mut serving = pin!(http::serve(on, most, answer, async {
             shutdown.await;
             self.figures.stopping.store(true, Relaxed);
-        });
+        }));
         let book = &self.book.log;
-        let saved = tokio::select! {
-            () = serving => book.synced().await,
+        let ended = tokio::select! {
+            unfinished = &mut serving => Ok(unfinished),
             () = self.keep_adopting() => unreachable!("it never ends"),
             why = self.keeper.watch() => Err(why.to_string()),
             why = book.failed() => Err(why),
         };
+        self.closed.store(true, Relaxed);
+        let saved = async {
+            ended?.shutdown().await;
+            book.synced().await
+        };
+        let saved = saved.await;
         saved.map_err(|why| anyhow!("cannot write to the folder, so no payment is safe: {why}"))
+    }
+
+    /// Whether it is we who are cutting off the requests under way.
+    pub(crate) fn is_closed(&self) -> bool {
+        self.closed.load(Relaxed)
     }
 
     /// Takes a payment. The funds are its step.
@@ -216,11 +233,20 @@ impl Till {
                 Ok(Ok((funds, receipt)))
             }
             Outcome::Refused(reason) => {
-                attempt.refused();
+                if !reason.is_final() && self.may_have_strayed(&attempt) {
+                    attempt.doubted();
+                } else {
+                    attempt.refused();
+                }
                 Ok(Err(reason))
             }
             Outcome::Unknown { why, .. } => Err(Failure::Pending(why.into())),
         }
+    }
+
+    fn may_have_strayed(&self, attempt: &Attempt) -> bool {
+        let hub = attempt.submission.voucher.account.hub;
+        attempt.begun.is_none_or(|begun| self.keeper.provider().has_strayed(hub, begun))
     }
 
     /// Adds to a refusal what the agent needs in order to sign a voucher that fits. The hub gives
@@ -256,11 +282,23 @@ impl Till {
         loop {
             tokio::select! {
                 _ = ticks.tick() => {
-                    open.extend(self.book.adopt(GRACE).into_iter().map(|it| self.decide(it)));
+                    open.extend(self.book.adopt(GRACE).into_iter().map(|it| self.look_into(it)));
                 }
-                Some(_) = open.next() => {}
+                Some(()) = open.next() => {}
             }
         }
+    }
+
+    /// A doubt's payer was told no, so it is submitted again only once that can take nothing.
+    async fn look_into(&self, attempt: Attempt) {
+        let Voucher { account, provider, total, .. } = attempt.submission.voucher;
+        if attempt.is_doubt() {
+            let newest = self.lookup.newest(account, provider).await.flatten();
+            if newest.is_none_or(|newest| newest.total < total) {
+                return;
+            }
+        }
+        let _ = self.decide(attempt).await;
     }
 }
 

@@ -51,7 +51,7 @@ pub async fn serve_page(
     let served = page.clone();
     let answer = move |request| served.clone().answer(request);
     tokio::select! {
-        () = meterline_http::serve(listener, CONNECTIONS, answer, shutdown) => {}
+        _ = meterline_http::serve(listener, CONNECTIONS, answer, shutdown) => {}
         never = page.keep_fresh(survey) => match never {},
     }
 }

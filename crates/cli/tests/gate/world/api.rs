@@ -79,9 +79,14 @@ impl Api {
 
 type Body = UnsyncBoxBody<Bytes, io::Error>;
 
-/// `/chat` streams. Anything else echoes the request, and fails if its path says so.
+/// `/chat` streams. Anything else echoes the request, unless its path says to fail or never to end.
 async fn answer(request: Request<Incoming>) -> io::Result<Response<Body>> {
     let (head, body) = request.into_parts();
+    if head.uri.path() == "/work/endless" {
+        tokio::spawn(body.collect());
+        let begun = stream::iter([Ok(Frame::data("work".into()))]).chain(stream::pending());
+        return Ok(Response::new(StreamBody::new(begun).boxed_unsync()));
+    }
     let body = body.collect().await.map_err(io::Error::other)?.to_bytes();
     let (status, kind) = match head.uri.path() {
         "/chat" => {

@@ -2,6 +2,7 @@
 
 pub mod agent;
 pub mod api;
+pub mod relay;
 
 use std::{
     fs,
@@ -12,7 +13,7 @@ use std::{
 };
 
 use meterline_client::keyfile;
-use meterline_cluster::{Fleet, Launch, Plan};
+use meterline_cluster::{Fleet, Group, Launch, Layout, NodeId, Plan};
 use meterline_gate::x402::Requirements;
 use meterline_host::{Os, System};
 use meterline_protocol::{
@@ -22,7 +23,7 @@ use serde_json::Value::Null;
 use tempfile::TempDir;
 use tokio::time::{sleep, timeout};
 
-use self::{agent::Agent, api::Api};
+use self::{agent::Agent, api::Api, relay::Relay};
 
 pub const DEPOSIT: u64 = 1_000_000;
 /// Of anything below `/work`.
@@ -51,6 +52,24 @@ pub struct Server {
 
 impl Shop {
     pub async fn start(program: PathBuf, replicas: u8, payers: usize) -> Self {
+        Self::start_with(program, replicas, payers, async |_| ()).await.0
+    }
+
+    /// With a hub of one replica, which is reached through the relay.
+    pub async fn relayed(program: PathBuf) -> (Self, Relay) {
+        Self::start_with(program, 1, 4, async |layout| {
+            let folder = layout.folder_of(NodeId { group: Group::Hub(HubId(0)), replica: 0 });
+            Relay::before(&folder.join("node.toml"), &layout.hubs[0].1[0]).await
+        })
+        .await
+    }
+
+    async fn start_with<T>(
+        program: PathBuf,
+        replicas: u8,
+        payers: usize,
+        prepare: impl AsyncFnOnce(&Layout) -> T,
+    ) -> (Self, T) {
         let (provider, folder) = (keyfile::generate(), tempfile::tempdir().unwrap());
         let payers: Vec<_> = (0..payers).map(|_| keyfile::generate()).collect();
         let account = |owner| GenesisAccount { owner, signer: owner, deposit: Amount(DEPOSIT) };
@@ -60,8 +79,9 @@ impl Shop {
         plan.hubs[0].accounts = payers.iter().map(SecretKey::public).map(account).collect();
         let layout = plan.write(folder.path()).await.unwrap();
         keyfile::write(&folder.path().join("provider.key"), &provider).unwrap();
+        let prepared = prepare(&layout).await;
         let fleet = Fleet::start(layout, Launch::new(&program)).await.unwrap();
-        Self { fleet, api: Api::start().await, program, provider, payers, folder }
+        (Self { fleet, api: Api::start().await, program, provider, payers, folder }, prepared)
     }
 
     /// A gate of the same name carries on in the same folder.
@@ -107,6 +127,15 @@ impl Shop {
         let series = format!("meterline_{series} ");
         let value = page.lines().find_map(|line| line.strip_prefix(&series));
         value.unwrap_or_else(|| panic!("no {series}in {page}")).parse().unwrap()
+    }
+
+    pub async fn await_metric(&self, server: &Server, series: &str, value: u64) {
+        let there = async {
+            while self.metric(server, series).await != value as f64 {
+                sleep(Duration::from_millis(10)).await;
+            }
+        };
+        timeout(EVER, there).await.unwrap_or_else(|_| panic!("{series} never came to {value}"));
     }
 
     /// A new one each time, which knows nothing of the ones before.

@@ -1,0 +1,85 @@
+//! However a payment or a request ends, its step is work or credit, and never both.
+
+use futures_util::future::join_all;
+use meterline_gate::x402;
+use rustix::process::{Pid, Signal, kill_process};
+use serde_json::Value::Null;
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    net::TcpStream,
+    task::spawn_blocking,
+};
+
+use crate::{
+    PROGRAM, shop,
+    world::{PRICE, Shop},
+};
+
+#[tokio::test]
+async fn a_copy_that_lands_after_its_payment_was_refused_is_work_or_credit() {
+    let (shop, relay) = Shop::relayed(PROGRAM.into()).await;
+    let (gate, other, terms) = (shop.gate("a", ""), shop.gate("b", ""), shop.terms(PRICE, None));
+    let (work, elsewhere) = (format!("{}/work", gate.url), format!("{}/work", other.url));
+    let agents = [0, 1].map(|payer| shop.agent(payer));
+    let pay = async |url: &str, payer: usize, steps: u64| {
+        let agent = &agents[payer];
+        agent.send(url, &agent.payment(&terms, steps * PRICE, PRICE), &Null).await
+    };
+    let both = async |url: &str, steps| {
+        let answers = join_all([0, 1].map(|payer| pay(url, payer, steps))).await;
+        answers.iter().map(|answer| answer.reason()).collect::<Vec<_>>()
+    };
+    assert_eq!(both(&work, 1).await, [""; 2]);
+
+    // The gate sends these again over a new connection, where they wait at the gap in vain.
+    relay.delay();
+    assert_eq!(both(&work, 3).await, ["meterline_early"; 2]);
+    assert_eq!(both(&elsewhere, 2).await, [""; 2]);
+    drop(gate);
+    let gate = shop.gate("a", "");
+    let work = format!("{}/work", gate.url);
+    relay.deliver();
+    shop.assert_earned(6 * PRICE).await;
+    assert_eq!(both(&elsewhere, 3).await, ["meterline_replay"; 2]);
+
+    // One payer comes back with the same voucher, and the other has moved on.
+    assert_eq!(pay(&elsewhere, 1, 4).await.status(), 200);
+    let served = u64::from(pay(&work, 0, 3).await.status() == 200);
+    shop.await_metric(&gate, "till_owed", (2 - served) * PRICE).await;
+    shop.await_metric(&gate, "till_doubts", 0).await;
+    assert_eq!(pay(&work, 0, 3).await.reason(), "meterline_replay");
+    assert_eq!(agents[1].buy(&work, &terms, 1, &Null).await.status(), 200);
+    assert_eq!(shop.api.calls(), 6 + served);
+}
+
+#[tokio::test]
+async fn a_payer_cannot_get_its_money_back_by_breaking_its_own_request() {
+    let shop = shop(1).await;
+    let (gate, agent, terms) = (shop.gate("a", ""), shop.agent(0), shop.terms(PRICE, None));
+    let payment = x402::to_header(&agent.payment(&terms, PRICE, PRICE));
+    let head = format!(
+        "POST /work/endless HTTP/1.1\r\nhost: gate\r\ntransfer-encoding: chunked\r\n\
+         payment-signature: {}\r\n\r\n1\r\nx\r\n",
+        payment.to_str().unwrap()
+    );
+    let mut stream = TcpStream::connect(gate.url.trim_start_matches("http://")).await.unwrap();
+    stream.write_all(head.as_bytes()).await.unwrap();
+    let mut answer = Vec::new();
+    while !answer.ends_with(b"work\r\n") {
+        answer.push(stream.read_u8().await.unwrap());
+    }
+    stream.write_all(b"not a chunk\r\n").await.unwrap();
+    let _ = stream.read_to_end(&mut answer).await;
+    assert_eq!(shop.metric(&gate, "till_owed").await, 0.0);
+}
+
+#[tokio::test]
+async fn an_answer_that_a_stopping_gate_cuts_short_is_credit() {
+    let shop = shop(1).await;
+    let (mut gate, agent, terms) = (shop.gate("a", ""), shop.agent(0), shop.terms(PRICE, None));
+    let answer = agent.buy(&format!("{}/work/endless", gate.url), &terms, PRICE, &Null).await;
+    assert_eq!(answer.status(), 200);
+    kill_process(Pid::from_child(&gate.process), Signal::TERM).unwrap();
+    assert!(spawn_blocking(move || gate.process.wait()).await.unwrap().unwrap().success());
+    assert_eq!(shop.metric(&shop.gate("a", ""), "till_owed").await, PRICE as f64);
+}

@@ -1,0 +1,56 @@
+//! The network in front of a hub's replica, which can be made to deliver late.
+
+use std::{fs, future::pending, io, path::Path, sync::Arc};
+
+use parking_lot::Mutex;
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt, copy},
+    net::{TcpListener, TcpStream},
+    sync::watch,
+};
+
+/// For each connection so far, whether what its client sends may pass.
+#[derive(Clone, Default)]
+pub struct Relay(Arc<Mutex<Vec<watch::Sender<bool>>>>);
+
+impl Relay {
+    /// Takes `address` from the replica of this `config`, which has not started yet.
+    pub async fn before(config: &Path, address: &str) -> Self {
+        let listener = TcpListener::bind(address).await.unwrap();
+        // The fleet has this host to itself, and takes no port this low.
+        let inner = format!("{}:9999", listener.local_addr().unwrap().ip());
+        fs::write(config, fs::read_to_string(config).unwrap().replacen(address, &inner, 1))
+            .unwrap();
+        let relay = Self::default();
+        let valves = relay.0.clone();
+        tokio::spawn(async move {
+            while let Ok((client, _)) = listener.accept().await {
+                let (valve, open) = watch::channel(true);
+                valves.lock().push(valve);
+                tokio::spawn(pass(client, inner.clone(), open));
+            }
+        });
+        relay
+    }
+
+    /// Keeps back what is sent from now on, over the connections that there are now.
+    pub fn delay(&self) {
+        self.0.lock().iter().for_each(|valve| _ = valve.send(false));
+    }
+
+    pub fn deliver(&self) {
+        self.0.lock().iter().for_each(|valve| _ = valve.send(true));
+    }
+}
+
+/// The replica is never told that a client has gone.
+async fn pass(client: TcpStream, to: String, mut open: watch::Receiver<bool>) -> io::Result<()> {
+    let (mut answers, mut replica) = TcpStream::connect(to).await?.into_split();
+    let ((mut requests, mut client), mut bytes) = (client.into_split(), [0; 4096]);
+    tokio::spawn(async move { copy(&mut answers, &mut client).await });
+    while let Ok(count @ 1..) = requests.read(&mut bytes).await {
+        let _ = open.wait_for(|open| *open).await;
+        replica.write_all(&bytes[..count]).await?;
+    }
+    pending().await
+}
