@@ -54,8 +54,8 @@ pub struct Tuning {
     pub checker_threads: Option<usize>,
     pub lent_batch: Option<usize>,
     pub sealer_threads: Option<usize>,
-    /// How many answers one connection may be owed. No more than this pass in a receipt's wait, so
-    /// where waits are long, busy clients need it raised here and in their `link::Limits`.
+    /// How many of one connection's submissions may wait for their turn, before it is told to
+    /// slow down.
     pub window: usize,
     /// Of providers and payers, in all. By default, as `ulimit -n` allows, up to 65,536.
     pub connections: Option<usize>,

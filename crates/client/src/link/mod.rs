@@ -76,7 +76,8 @@ impl Verified<'_> {
 
 #[derive(Clone, Copy, Debug)]
 pub struct Limits {
-    /// The most submissions sent and not yet answered.
+    /// How many submissions may be on their way at first. Up to eight times as many may be, for
+    /// as long as the hub does not ask the link to slow down.
     pub window: usize,
     /// The most that wait for a place in the window. Payers that are held back get half.
     pub queue: usize,

@@ -166,6 +166,7 @@ impl<S: Sink> Task<S> {
                 }
                 Reply::SlowDown => {
                     talk.watch.slowed();
+                    self.window.narrow();
                     self.sink.slow_down();
                 }
                 Reply::HoldBack { account, ms } => {

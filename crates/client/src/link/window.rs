@@ -1,4 +1,8 @@
 //! The submissions that a link has taken on and not yet delivered. No socket, no timer.
+//!
+//! A window passes only once in each wait, so a fixed one would cap the link's rate, and most of
+//! all after a failover, when waits are long and a backlog must be cleared. So one that is in use
+//! widens as answers come, and narrows when the hub says that submissions are queueing there.
 
 use std::collections::VecDeque;
 
@@ -12,7 +16,12 @@ use tokio::time::Instant;
 use super::{Sent, Sink, Verified, pace::Pace};
 use crate::{Route, Trouble};
 
+/// It widens by one for each so many answers, up to this many times its first size.
+const GROWTH: usize = 4;
+const WIDEST: usize = 8;
+
 pub struct Window<T> {
+    first: usize,
     limit: usize,
     /// In the order of submission. The first `sent` are on their way.
     open: VecDeque<Sent<T>>,
@@ -27,7 +36,11 @@ pub struct Window<T> {
 impl<T> Window<T> {
     pub fn new(limit: usize) -> Self {
         let (pace, again, batch, hashes) = Default::default();
-        Self { limit, open: VecDeque::new(), sent: 0, pace, again, batch, hashes }
+        Self { first: limit, limit, open: VecDeque::new(), sent: 0, pace, again, batch, hashes }
+    }
+
+    pub fn narrow(&mut self) {
+        self.limit = (self.limit * 3 / 4).max(self.first);
     }
 
     pub fn awaits_answers(&self) -> bool {
@@ -97,6 +110,9 @@ impl<T> Window<T> {
     ) -> Result<(), Trouble> {
         let group = self.verify(route, answers, proof)?;
         let mut place = proof.map_or(0, |proof| usize::from(proof.first));
+        if self.open.len() >= self.limit / 2 {
+            self.limit = (self.limit + answers.len() / GROWTH).min(self.first * WIDEST);
+        }
         self.sent -= answers.len();
         self.pace.answered(answers.len(), Instant::now());
         for (answer, sent) in answers.iter().zip(self.open.drain(..answers.len())) {

@@ -224,3 +224,16 @@ async fn others_pass_a_payer_that_is_held_back_and_its_own_keep_their_order() {
         rig.expect(20..70).await;
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_full_window_widens_unless_the_hub_says_to_slow_down() {
+    for (mood, expected) in [(Mood::Distant, 800..=800), (Mood::Queueing, 100..=150)] {
+        let mut rig = Rig::new(Limits { window: 100, queue: 20_000 }).await;
+        rig.hub.set(rig.home, mood);
+        rig.submit(0..20_000);
+        sleep(Duration::from_millis(15_500)).await;
+        let on_their_way = 20_000 - rig.link.backlog() - rig.deliveries.len();
+        assert!(expected.contains(&on_their_way), "{mood:?}: {on_their_way}");
+        rig.expect(0..20_000).await;
+    }
+}

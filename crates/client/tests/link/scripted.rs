@@ -40,6 +40,10 @@ pub enum Mood {
     Chatty,
     /// Asks, before each answer, for payer 0 to be held back for a tenth of a second.
     Rationing,
+    /// Answers after a second.
+    Distant,
+    /// Distant, and asks for a slower pace at every frame.
+    Queueing,
     Undecided,
     /// Refuses every voucher as early.
     Early,
@@ -132,6 +136,7 @@ impl Hub {
                 }
                 (_, Request::Submit(submissions)) => {
                     delay = Duration::from_secs(match mood {
+                        Mood::Distant | Mood::Queueing => 1,
                         Mood::Busy => 3,
                         Mood::Swamped => 6,
                         _ => 0,
@@ -139,6 +144,9 @@ impl Hub {
                     if mood == Mood::Chatty {
                         let (replies, after) = (replies.clone(), sleep(Duration::from_secs(1)));
                         tokio::spawn(async move { (after.await, replies.send(Reply::SlowDown)) });
+                    }
+                    if mood == Mood::Queueing {
+                        let _ = replies.send(Reply::SlowDown);
                     }
                     if mood == Mood::Rationing {
                         let _ = replies.send(Reply::HoldBack { account: AccountIndex(0), ms: 100 });

@@ -32,6 +32,13 @@ pub struct Batch {
 }
 
 impl Batch {
+    /// How many submissions are worth a batch, with so many batches `ahead` of it: any at all
+    /// behind ten, and a full one behind fifty. So a log that is slow or far away gets larger
+    /// batches, evenly spaced, and a lane's places are not spent on a few vouchers each.
+    pub fn least(ahead: usize) -> usize {
+        (ahead.pow(3) / 512).min(FULL)
+    }
+
     /// A backlog gets one turn, so that it never starves, and then what the others leave.
     pub fn gather(desk: &Desk, gauge: &mut Gauge) -> Self {
         let mut batch =
@@ -41,7 +48,9 @@ impl Batch {
         if gauge.has_spare() {
             batch.fill(desk, Line::Backlog);
         }
-        gauge.gathered(batch.submissions.len(), desk.is_empty(Line::Fresh));
+        // Less than a batch may be left over merely because they were made to gather.
+        let had_room = desk.is_empty(Line::Fresh) || desk.waiting() < FULL;
+        gauge.gathered(batch.submissions.len(), had_room);
         batch
     }
 

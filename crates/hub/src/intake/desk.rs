@@ -24,8 +24,9 @@ use crate::door::Pass;
 
 /// The most that a party gets in one turn, split between its connections.
 const TURN: usize = 64;
-/// A connection is not read while it is owed its window of answers, or this many once the desk as
-/// a whole is crowded. That bounds the thread's memory.
+/// A connection is not read while it has its window of submissions waiting, or this many once the
+/// desk as a whole is crowded. That bounds the thread's memory. Those that the log has do not
+/// count, or a slow log would cap each connection's rate.
 const CROWDED_WINDOW: usize = 64;
 const CROWDED: usize = 32_768;
 /// Nor while it has left this many bytes of replies untaken.
@@ -46,6 +47,8 @@ struct DeskState {
     /// Those with submissions waiting, by [`Line`], next turn first.
     lines: [VecDeque<Arc<Client>>; 2],
     waiting: usize,
+    /// How many the thread is waiting for.
+    wanted: usize,
 }
 
 #[derive(Clone, Copy)]
@@ -68,7 +71,6 @@ pub struct Client {
 struct ClientState {
     waiting: VecDeque<Submission>,
     backlog_since: Option<Instant>,
-    owed: usize,
     replies: Vec<u8>,
     /// It has had its last reply.
     dismissed: bool,
@@ -114,9 +116,17 @@ impl Desk {
         self.state.lock().lines[line as usize].is_empty()
     }
 
-    /// Waits until someone is in the fresh line, or if asked in either. For one caller at a time.
-    pub async fn has_waiting(&self, or_backlog: bool) {
-        while self.is_empty(Line::Fresh) && (!or_backlog || self.is_empty(Line::Backlog)) {
+    pub fn waiting(&self) -> usize {
+        self.state.lock().waiting
+    }
+
+    /// Waits for `least` submissions, with someone in the fresh line, or if asked in either. For
+    /// one caller at a time.
+    pub async fn has_waiting(&self, least: usize, or_backlog: bool) {
+        self.state.lock().wanted = least;
+        while self.waiting() < least
+            || self.is_empty(Line::Fresh) && (!or_backlog || self.is_empty(Line::Backlog))
+        {
             self.arrived.notified().await;
         }
     }
@@ -134,6 +144,10 @@ impl Desk {
             let count = theirs.waiting.len().min(TURN.div_ceil(client.pass.connections()));
             batch.extend(theirs.waiting.drain(..count));
             state.waiting -= count;
+            let (left, half) = (theirs.waiting.len(), state.window(self.window) / 2);
+            if (left..left + count).contains(&half) {
+                client.has_room.notify_waiters();
+            }
             if theirs.waiting.is_empty() {
                 theirs.backlog_since = None;
             } else {
@@ -162,17 +176,19 @@ impl Seat<'_> {
             }
             line.push_back(self.client.clone());
         }
+        if (desk.waiting + 1..=desk.waiting + submissions.len()).contains(&desk.wanted) {
+            self.desk.arrived.notify_one();
+        }
         desk.waiting += submissions.len();
-        theirs.owed += submissions.len();
         theirs.waiting.extend(submissions);
-        theirs.owed < desk.window(self.desk.window)
+        theirs.waiting.len() < desk.window(self.desk.window)
     }
 
     /// Waits until the client has worked off half of its window.
     pub async fn room(&self) {
         loop {
             let window = self.desk.state.lock().window(self.desk.window);
-            if self.client.state.lock().owed <= window / 2 {
+            if self.client.state.lock().waiting.len() <= window / 2 {
                 return;
             }
             self.client.has_room.notified().await;
@@ -210,11 +226,7 @@ impl Client {
         if state.dismissed {
             return;
         }
-        match reply {
-            Reply::Answers { answers, .. } => state.owed -= answers.len(),
-            Reply::Goodbye(_) => state.dismissed = true,
-            _ => {}
-        }
+        state.dismissed = matches!(reply, Reply::Goodbye(_));
         frame::put(&mut state.replies, reply);
         self.has_replies.notify_one();
     }

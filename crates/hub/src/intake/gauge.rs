@@ -24,9 +24,14 @@ const SPARE: usize = 512;
 /// A replica's payers may surge by this many vouchers a second, together, and not be blamed.
 const HARMLESS: u64 = 80_000;
 /// A log that answers nothing for this long has stalled. What piled up meanwhile is nobody's
-/// fault, so no strain counts for four times as long, up to the time excused at the start.
+/// fault, so no strain counts for four times as long.
 const STALL: Duration = Duration::from_millis(100);
-const EXCUSED: Duration = Duration::from_secs(5);
+/// A stall this long is a failover. Fewer replicas are left to clear what piled up, and to ration
+/// them meanwhile would keep the heaviest payers out for longer than the failover did.
+const FAILOVER: Duration = Duration::from_millis(500);
+const RECOVERING: Duration = Duration::from_secs(10);
+/// Nobody's usual rate is known at first.
+const STARTING: Duration = Duration::from_secs(5);
 
 /// A leaky bucket that all of a replica's threads pour their payers' surges into.
 #[derive(Default)]
@@ -72,7 +77,7 @@ impl Gauge {
             quickest: Duration::MAX,
             took: Duration::ZERO,
             answered: now,
-            excused_until: now + EXCUSED,
+            excused_until: now + STARTING,
             logged: 0,
             late: 0,
             late_ticks: 0,
@@ -87,7 +92,8 @@ impl Gauge {
     pub fn answered(&mut self, submissions: usize, began: Instant, now: Instant) {
         let silence = now - began.max(self.answered);
         if silence >= STALL {
-            self.excused_until = self.excused_until.max(now + (4 * silence).min(EXCUSED));
+            let excused = if silence >= FAILOVER { RECOVERING } else { 4 * silence };
+            self.excused_until = self.excused_until.max(now + excused);
         }
         (self.took, self.answered) = (now - began, now);
         self.quickest = self.quickest.min(self.took);
@@ -159,6 +165,17 @@ mod tests {
             worst = worst.max(gauge.strain(if is_usual { 0 } else { scene.surge_per_s / 50 }, now));
         }
         (worst, gauge.has_spare())
+    }
+
+    #[test]
+    fn a_stall_excuses_what_piled_up_and_a_failover_far_more() {
+        for (stall_ms, excused_ms) in [(90, 0), (200, 800), (700, 10_000), (30_000, 10_000)] {
+            let (start, ms) = (Instant::now(), Duration::from_millis);
+            let (mut gauge, began) = (Gauge::new(Arc::default(), start), start + STARTING);
+            gauge.answered(0, began, began + ms(stall_ms));
+            let end = (0..).find(|after| !gauge.is_excused(began + ms(stall_ms + after)));
+            assert_eq!(end, Some(excused_ms), "{stall_ms}");
+        }
     }
 
     #[test]

@@ -25,6 +25,7 @@ use std::{collections::VecDeque, convert::Infallible, sync::Arc, time::Duration}
 use futures_util::{StreamExt, stream::FuturesOrdered};
 use meterline_host::{Incoming, Listener, Priority};
 use meterline_protocol::hub::Goodbye;
+use meterline_replica::MAX_IN_FLIGHT;
 use meterline_verify::Verifier;
 use tokio::{
     sync::{OwnedSemaphorePermit, mpsc},
@@ -36,8 +37,6 @@ pub use self::gauge::Surge;
 use self::{batch::Batch, checkers::Checkers, desk::Desk, usher::Usher};
 use crate::{Hub, Phase};
 
-/// The most batches that one thread has in the log's hands.
-const IN_FLIGHT: usize = 32;
 /// A busy thread works once in this long. That is what makes batches, and small ones are dear:
 /// each costs a wake-up, a signature, and a check of that at the client.
 const BEAT: Duration = Duration::from_micros(500);
@@ -95,6 +94,7 @@ async fn pump(hub: &Hub, checkers: &Checkers, desk: &Desk) {
     let (mut checking, mut in_flight) = (FuturesOrdered::new(), VecDeque::<Batch>::new());
     let mut usher = Usher::new(hub.surge.clone(), Instant::now());
     loop {
+        let ahead = checking.len() + in_flight.len();
         tokio::select! {
             biased;
             verdicts = lane.next() => match verdicts {
@@ -108,7 +108,7 @@ async fn pump(hub: &Hub, checkers: &Checkers, desk: &Desk) {
                 }
                 in_flight.push_back(batch);
             }
-            () = desk.has_waiting(usher.gauge.has_spare()), if checking.len() + in_flight.len() < IN_FLIGHT => {
+            () = desk.has_waiting(Batch::least(ahead), usher.gauge.has_spare()), if ahead < MAX_IN_FLIGHT => {
                 let batch = Batch::gather(desk, &mut usher.gauge);
                 let was_full = batch.is_full();
                 checking.push_back(checkers.check(hub, batch, &mut verifier));

@@ -25,7 +25,7 @@ use crate::{Broken, Full};
 /// The longest command.
 pub const MAX_COMMAND_BYTES: usize = 4 << 20;
 /// How many of a lane's commands may be waiting for their outputs to be taken.
-pub const MAX_IN_FLIGHT: usize = 64;
+pub const MAX_IN_FLIGHT: usize = 128;
 
 /// Commands are applied in the order proposed, once each, through any change of leader.
 /// Dropping a lane abandons what is in flight; what does get applied is always a prefix.
