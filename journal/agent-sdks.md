@@ -39,8 +39,34 @@ one run. One call took 106 to 116.
 
 So twenty take 1.3 times one call with our transports and the gate, 1.4 to 1.6 with a stock client or middleware, and
 about 2 with the stock Python client. In turn they would take 20. On a Zen 5, before both changes, the gate's column was
-196, 125, 130, 117 and 128. A chain that alternates between two instances still needs a tick of the timer for each step.
-Only the hub could do better, by keeping early vouchers; that would put waiting into the replicated state, and we did not build it.
+196, 125, 130, 117 and 128.
+
+## A chain need not wait for commits
+
+On a Zen 5 that was losing 1.5 cores to its host, a payment in a burst waited 60 to 99 ms at the till, for four clients of five. Each early voucher
+had a timer of its own, and waited for one answer before it tried again. So a try that came a moment too soon cost a commit and a new pause,
+and all behind it missed their turns too.
+
+But the hub decides in the order of its log, and one commit can hold many tries. So now each instance sends a pair's waiting vouchers in order, on
+every tick of 1 ms, with up to 8 copies of each unanswered (`client::lobby`). The pause grows as before while the total stands still. The cost is more refused
+copies while a burst lasts. The other option was for the hub to keep early vouchers. That would put waiting into the replicated
+state, and make every early refusal [a doubt](paying-over-http.md#a-refusal-that-is-not-the-last-word), so we did not build it.
+
+Both designs ran against one hub on a calm Zen 5, taking turns (the first is in `f2cd6ae`). Twenty at once, alternating between two gates, in ms: median, and worst.
+
+| | A timer for each | In order, on each tick | No payment |
+|---|---|---|---|
+| Signed beforehand, no work; sent in order, 60 bursts | 33, 62 | **15**, 32 | |
+| shuffled | 34, 48 | **16**, 22 | |
+| reversed | 32, 42 | **16**, 24 | |
+| Calls of 100 ms, 10 bursts: x402, Python | 198, 256 | **166**, 212 | 129, 143 |
+| x402, TypeScript | 125, 130 | 126, 137 | 107, 111 |
+| ours, Python | 133, 161 | 134, 213 | 121, 129 |
+| ours, Python async | 122, 200 | 121, 124 | 114, 123 |
+| ours, TypeScript | 116, 122 | 116, 122 | 108, 115 |
+
+We had guessed that sorting was most of what was left for every client. It is only for those whose calls bunch up. The other four send theirs far enough apart
+that few are early, and gained nothing at the median. What is left of ours is some 0.7 ms for each step that changes instance.
 
 ## State: none on disk
 

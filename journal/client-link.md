@@ -57,8 +57,8 @@ it has sent is answered. Otherwise each fault would leave the load more uneven f
 
 A priced voucher that overtakes its predecessor is refused as early, with the pair's total. The client
 holds it and tries again. A fixed pause would keep a shuffled burst shuffled, and each round would let
-only one or two through. So a voucher waits for each step by which it is ahead (2 ms at first, [now 1](agent-sdks.md#where-the-time-of-twenty-went)), which sorts the
-burst without any talk between instances. It is given up only when the total has stood still for 3 s.
+only one or two through. So a voucher first waited for each step by which it was ahead, which sorts the
+burst without any talk between instances. [Now](agent-sdks.md#a-chain-need-not-wait-for-commits) each instance sends its own in order, on every tick. One is given up only when the total has stood still for 3 s.
 
 ## The limits, restored
 

@@ -6,21 +6,9 @@ use meterline_protocol::{
     Amount, HubId, ProviderId, Receipt, Refusal, Statement, Submission, Voucher,
 };
 use parking_lot::Mutex;
-use tokio::{
-    sync::oneshot,
-    time::{Instant, sleep, timeout},
-};
+use tokio::time::{Instant, timeout};
 
-use crate::{
-    Client, Error, Identity, PATIENCE, Trouble,
-    link::{Limits, Link, Sent, Sink, Verified},
-};
-
-/// How long an early voucher waits while its pair's total stands still. A failover can keep its
-/// predecessor, on another instance's link, for about this long.
-const HOLD: Duration = Duration::from_secs(3);
-/// A tiny step behind a large one looks hundreds of steps ahead, so long turns must be earned by waiting.
-const FIRST_TURN: Duration = Duration::from_millis(40);
+use crate::{Client, Error, Identity, PATIENCE, Trouble, lobby::Answer, way::Way};
 
 #[must_use = "serve only if it is `Paid`"]
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -64,34 +52,6 @@ impl Reason {
     }
 }
 
-type Waiter = oneshot::Sender<Result<Receipt, Refusal>>;
-
-/// When a link last lost sight of a submission that it had sent, or perhaps had.
-type Strayed = Arc<Mutex<Option<Instant>>>;
-
-struct Wake(Strayed);
-
-impl Sink for Wake {
-    type Token = Waiter;
-
-    fn deliver(&mut self, sent: Sent<Waiter>, outcome: Result<Verified<'_>, Refusal>) {
-        if sent.resent {
-            *self.0.lock() = Some(Instant::now());
-        }
-        let _ = sent.token.send(outcome.map(|verified| verified.receipt()));
-    }
-
-    fn wants(&self, waiter: &Waiter) -> bool {
-        *self.0.lock() = Some(Instant::now());
-        !waiter.is_closed()
-    }
-}
-
-struct Way {
-    link: Link<Waiter>,
-    strayed: Strayed,
-}
-
 /// Carries submissions to their hubs in one party's name. Clones share one link to each hub.
 #[derive(Clone)]
 pub(crate) struct Courier {
@@ -122,7 +82,7 @@ impl Courier {
             Ok(Err(Error::UnknownHub(hub))) => return Outcome::Refused(Reason::UnknownHub(hub)),
             Ok(Err(why)) => why,
             Err(_) => {
-                let trouble = self.ways.lock().get(&hub).and_then(|way| way.link.trouble());
+                let trouble = self.ways.lock().get(&hub).and_then(|way| way.trouble());
                 Error::Hub { hub, trouble: trouble.unwrap_or(Trouble::Silent) }
             }
         };
@@ -130,41 +90,22 @@ impl Courier {
     }
 
     pub fn has_strayed(&self, hub: HubId, since: Instant) -> bool {
-        self.ways.lock().get(&hub).is_some_and(|way| *way.strayed.lock() >= Some(since))
+        self.ways.lock().get(&hub).is_some_and(|way| way.has_strayed(since))
     }
 
-    async fn decide(&self, submission: Submission) -> Result<Result<Receipt, Refusal>, Error> {
+    async fn decide(&self, submission: Submission) -> Result<Answer, Error> {
         let hub = submission.voucher.account.hub;
         // Holding ends in time for its last try to be answered, or a refusal would become unknown.
-        let (began, last_try) = (Instant::now(), self.patience - self.patience / 10);
-        let Way { link, .. } = &*self.way(hub).await?;
-        let mut standstill: Option<(Amount, Instant)> = None;
-        loop {
-            let (waiter, answer) = oneshot::channel();
-            link.submit(submission, waiter).map_err(|_| Error::at(hub)(Trouble::Backlog))?;
-            let answer = answer.await.map_err(|_| Error::at(hub)(Trouble::Silent))?;
-            let Err(Refusal::Early { total }) = answer else { return Ok(answer) };
-            standstill = standstill.filter(|&(before, _)| before == total);
-            let still_for = standstill.get_or_insert((total, Instant::now())).1.elapsed();
-            let turn = turn(&submission, total).min(FIRST_TURN + began.elapsed());
-            let pause = still_for / 4 + turn;
-            if still_for > HOLD || began.elapsed() + pause > last_try {
-                return Ok(answer);
-            }
-            sleep(pause).await;
-        }
+        let last_try = Instant::now() + (self.patience - self.patience / 10);
+        self.way(hub).await?.submit(submission, last_try).await.map_err(Error::at(hub))
     }
 
     async fn way(&self, hub: HubId) -> Result<Arc<Way>, Error> {
         if let Some(way) = self.ways.lock().get(&hub) {
             return Ok(way.clone());
         }
-        let (route, strayed) = (self.client.route(hub).await?, Strayed::default());
-        let open = || {
-            let wake = Wake(strayed.clone());
-            let link = Link::open(route, self.identity.clone(), Limits::default(), wake);
-            Arc::new(Way { link, strayed })
-        };
+        let route = self.client.route(hub).await?;
+        let open = || Arc::new(Way::open(route, self.identity.clone()));
         Ok(self.ways.lock().entry(hub).or_insert_with(open).clone())
     }
 }
@@ -176,12 +117,4 @@ fn is_paid(submission: &Submission, statement: &Statement) -> bool {
     statement.attempt == submission.attempt
         && rise > Amount::ZERO
         && submission.price.is_none_or(|price| price == rise)
-}
-
-/// An early voucher waits longer the further ahead it is. So a burst that arrived shuffled comes
-/// back nearly sorted, though its instances know nothing of each other.
-fn turn(submission: &Submission, total: Amount) -> Duration {
-    let ahead = submission.voucher.total.saturating_sub(total);
-    let steps = ahead.0 / submission.price.map_or(1, |price| price.0.max(1));
-    Duration::from_millis(steps.saturating_sub(1).clamp(1, 500))
 }

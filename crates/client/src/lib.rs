@@ -41,11 +41,13 @@ mod exit;
 mod inquirer;
 pub mod ledger;
 pub mod link;
+mod lobby;
 mod payer;
 mod proofs;
 mod provider;
 mod route;
 mod trouble;
+mod way;
 
 pub use auditor::{Auditor, Sighting};
 pub use client::Client;

@@ -1,0 +1,193 @@
+//! Vouchers that have overtaken their predecessors, and when to send each again. Pure.
+//!
+//! A predecessor may come by another instance, so only the hub can say when the gap has closed. It
+//! decides in the order of its log, and one commit can hold many tries. So a voucher whose turn is
+//! near is sent on every tick, without waiting for answers, and a pair's go in order. A chain then
+//! moves on by a step or more for each tick of each instance, however long a commit takes.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use meterline_protocol::{AccountId, Amount, ProviderId, Receipt, Refusal, Submission};
+use tokio::{sync::oneshot, time::Instant};
+
+/// How long an early voucher waits while its pair's total stands still. A failover can keep its
+/// predecessor, on another instance's link, for about this long.
+const HOLD: Duration = Duration::from_secs(3);
+/// Timers round this up to their next millisecond.
+const TICK: Duration = Duration::from_micros(100);
+/// Each step beyond these adds a millisecond to the pause.
+const NEAR: u64 = 24;
+/// A tiny step behind a large one looks hundreds of steps ahead, so long pauses must be earned by waiting.
+const FIRST_PAUSE: Duration = Duration::from_millis(40);
+/// The most copies of one voucher that are unanswered.
+const COPIES: u8 = 8;
+
+pub type Answer = Result<Receipt, Refusal>;
+/// Sorts a pair's vouchers by their totals.
+pub type Ticket = (AccountId, ProviderId, Amount, u64);
+
+/// Each guest has a caller who waits for it, so those bound it.
+#[derive(Default)]
+pub struct Lobby {
+    guests: BTreeMap<Ticket, Guest>,
+    entered: u64,
+}
+
+struct Guest {
+    submission: Submission,
+    caller: oneshot::Sender<Answer>,
+    entered: Instant,
+    last_try: Instant,
+    /// The newest, and for how long it has been the same.
+    refusal: Refusal,
+    since: Instant,
+    still_for: Duration,
+    sent: Instant,
+    unanswered: u8,
+}
+
+impl Lobby {
+    /// The answer is a receipt, or the refusal of the last copy. None is sent after `last_try`.
+    pub fn enter(
+        &mut self,
+        submission: Submission,
+        refusal: Refusal,
+        now: Instant,
+        last_try: Instant,
+    ) -> oneshot::Receiver<Answer> {
+        let ((caller, answer), voucher) = (oneshot::channel(), submission.voucher);
+        let (entered, since, sent, (still_for, unanswered)) = (now, now, now, Default::default());
+        let guest = Guest {
+            submission,
+            caller,
+            entered,
+            last_try,
+            refusal,
+            since,
+            still_for,
+            sent,
+            unanswered,
+        };
+        self.entered += 1;
+        self.guests.insert((voucher.account, voucher.provider, voucher.total, self.entered), guest);
+        answer
+    }
+
+    pub fn hear(&mut self, ticket: Ticket, answer: Answer, now: Instant) {
+        let Some(guest) = self.guests.get_mut(&ticket) else { return };
+        let Err(refusal) = answer else {
+            let _ = self.guests.remove(&ticket).expect("it was just found").caller.send(answer);
+            return;
+        };
+        if refusal != guest.refusal {
+            (guest.refusal, guest.since) = (refusal, now);
+        }
+        guest.still_for = now - guest.since;
+        guest.unanswered -= 1;
+    }
+
+    /// Sends off those who wait in vain, and says when the next copy is due.
+    pub fn tidy(&mut self, now: Instant) -> Option<Instant> {
+        let is_over = |_: &_, guest: &mut Guest| {
+            guest.caller.is_closed() || guest.unanswered == 0 && guest.due(now).is_none()
+        };
+        for (_, guest) in self.guests.extract_if(.., is_over) {
+            let _ = guest.caller.send(Err(guest.refusal));
+        }
+        self.guests.values().filter_map(|guest| guest.due(now)).min()
+    }
+
+    /// Hands the copies that are due to `send`, which says whether it took them.
+    pub fn send(&mut self, now: Instant, mut send: impl FnMut(Submission, Ticket) -> bool) {
+        for (&ticket, guest) in &mut self.guests {
+            if !guest.caller.is_closed() && guest.due(now).is_some_and(|due| due <= now) {
+                guest.sent = now;
+                guest.unanswered += u8::from(send(guest.submission, ticket));
+            }
+        }
+    }
+}
+
+impl Guest {
+    fn due(&self, now: Instant) -> Option<Instant> {
+        let Refusal::Early { total } = self.refusal else { return None };
+        let Submission { voucher, price, .. } = self.submission;
+        let steps = voucher.total.saturating_sub(total).0 / price.map_or(1, |it| it.0.max(1));
+        let far = Duration::from_millis(steps.saturating_sub(NEAR).min(500));
+        let earned = FIRST_PAUSE + (self.sent - self.entered);
+        let due = self.sent + TICK + self.still_for / 4 + far.min(earned);
+        let may = self.unanswered < COPIES && self.still_for <= HOLD;
+        (may && due.max(now) <= self.last_try).then_some(due)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use meterline_protocol::{Signature, Voucher};
+
+    use super::*;
+
+    const MS: Duration = Duration::from_millis(1);
+    const EARLY: Refusal = Refusal::Early { total: Amount::ZERO };
+
+    fn enter(lobby: &mut Lobby, total: u64, now: Instant) -> oneshot::Receiver<Answer> {
+        let (account, signature) = ("0/0".parse().unwrap(), Signature::default());
+        let voucher = Voucher { account, provider: ProviderId(0), total: Amount(total), signature };
+        let submission = Submission { voucher, attempt: total.into(), price: Some(Amount(1)) };
+        lobby.enter(submission, EARLY, now, now + 20_000 * MS)
+    }
+
+    fn tick(lobby: &mut Lobby, now: Instant) -> Vec<Ticket> {
+        let mut sent = Vec::new();
+        lobby.send(now, |_, ticket| {
+            sent.push(ticket);
+            true
+        });
+        lobby.tidy(now);
+        sent
+    }
+
+    #[test]
+    fn near_vouchers_go_in_order_on_each_tick_until_enough_are_unanswered() {
+        let (mut lobby, began) = (Lobby::default(), Instant::now());
+        let mut callers = Vec::from([7, 2, 900, 5, 3].map(|it| enter(&mut lobby, it, began)));
+        callers.pop();
+        for ms in 1..=41 {
+            let sent = tick(&mut lobby, began + ms * MS).into_iter().map(|ticket| ticket.2.0);
+            let expected = match ms {
+                ..=8 => &[2, 5, 7][..],
+                41 => &[900],
+                _ => &[],
+            };
+            assert_eq!(sent.collect::<Vec<_>>(), expected, "{ms}");
+        }
+    }
+
+    #[test]
+    fn no_refusal_is_passed_on_while_a_copy_could_still_be_accepted() {
+        let (mut lobby, began) = (Lobby::default(), Instant::now());
+        let mut caller = enter(&mut lobby, 2, began);
+        let copies = [1, 2].map(|ms| tick(&mut lobby, began + ms * MS)[0]);
+        let over = Refusal::OverLimit { available: Amount::ZERO };
+        for (copy, heard) in copies.into_iter().zip([None, Some(Err(over))]) {
+            lobby.hear(copy, Err(over), began + 3 * MS);
+            assert_eq!(tick(&mut lobby, began + 4 * MS), []);
+            assert_eq!(caller.try_recv().ok(), heard);
+        }
+    }
+
+    #[test]
+    fn a_gap_that_stays_open_costs_few_tries_and_ends_in_a_refusal() {
+        let (mut lobby, began) = (Lobby::default(), Instant::now());
+        let (mut caller, mut now, mut tries) = (enter(&mut lobby, 2, began), began, 0);
+        while caller.is_empty() {
+            now += MS;
+            for copy in tick(&mut lobby, now) {
+                lobby.hear(copy, Err(EARLY), now);
+                tries += 1;
+            }
+        }
+        assert_eq!(caller.try_recv(), Ok(Err(EARLY)));
+        assert!((HOLD..HOLD * 13 / 10).contains(&(now - began)) && tries < 40, "{tries}");
+    }
+}

@@ -1,0 +1,110 @@
+//! A courier's way to one hub: a link, and a lobby in which early vouchers wait (R5).
+
+use std::{future::pending, sync::Arc};
+
+use meterline_protocol::{Refusal, Submission};
+use parking_lot::Mutex;
+use tokio::{
+    sync::{Notify, oneshot},
+    task::JoinSet,
+    time::{Instant, sleep_until},
+};
+
+use crate::{
+    Identity, Route, Trouble,
+    link::{Limits, Link, Sent, Sink, Verified},
+    lobby::{Answer, Lobby, Ticket},
+};
+
+pub struct Way {
+    link: Arc<Link<Waiter>>,
+    shared: Arc<Shared>,
+    _resending: JoinSet<()>,
+}
+
+#[derive(Default)]
+struct Shared {
+    lobby: Mutex<Lobby>,
+    /// The lobby has changed.
+    news: Notify,
+    /// When the link last lost sight of a submission that it had sent, or perhaps had.
+    strayed: Mutex<Option<Instant>>,
+}
+
+enum Waiter {
+    Caller(oneshot::Sender<Answer>),
+    Lobby(Ticket),
+}
+
+impl Way {
+    pub fn open(route: Arc<Route>, identity: Identity) -> Self {
+        let (shared, mut _resending) = (Arc::<Shared>::default(), JoinSet::new());
+        let link = Arc::new(Link::open(route, identity, Limits::default(), shared.clone()));
+        _resending.spawn(keep_resending(link.clone(), shared.clone()));
+        Self { link, shared, _resending }
+    }
+
+    pub async fn submit(
+        &self,
+        submission: Submission,
+        last_try: Instant,
+    ) -> Result<Answer, Trouble> {
+        let (caller, answer) = oneshot::channel();
+        self.link.submit(submission, Waiter::Caller(caller)).map_err(|_| Trouble::Backlog)?;
+        let answer = answer.await.map_err(|_| Trouble::Silent)?;
+        let Err(early @ Refusal::Early { .. }) = answer else { return Ok(answer) };
+        let answer = self.shared.lobby.lock().enter(submission, early, Instant::now(), last_try);
+        self.shared.news.notify_one();
+        answer.await.map_err(|_| Trouble::Silent)
+    }
+
+    pub fn trouble(&self) -> Option<Trouble> {
+        self.link.trouble()
+    }
+
+    pub fn has_strayed(&self, since: Instant) -> bool {
+        *self.shared.strayed.lock() >= Some(since)
+    }
+}
+
+async fn keep_resending(link: Arc<Link<Waiter>>, shared: Arc<Shared>) {
+    loop {
+        let due = shared.lobby.lock().tidy(Instant::now());
+        let tick = async {
+            let Some(due) = due else { return pending().await };
+            sleep_until(due).await;
+        };
+        tokio::select! {
+            biased;
+            () = tick => {
+                let send = |copy, ticket| link.submit(copy, Waiter::Lobby(ticket)).is_ok();
+                shared.lobby.lock().send(Instant::now(), send);
+            }
+            () = shared.news.notified() => {}
+        }
+    }
+}
+
+impl Sink for Arc<Shared> {
+    type Token = Waiter;
+
+    fn deliver(&mut self, sent: Sent<Waiter>, outcome: Result<Verified<'_>, Refusal>) {
+        if sent.resent {
+            *self.strayed.lock() = Some(Instant::now());
+        }
+        let answer = outcome.map(|verified| verified.receipt());
+        match sent.token {
+            Waiter::Caller(caller) => drop(caller.send(answer)),
+            Waiter::Lobby(ticket) => {
+                self.lobby.lock().hear(ticket, answer, Instant::now());
+                self.news.notify_one();
+            }
+        }
+    }
+
+    fn wants(&self, waiter: &Waiter) -> bool {
+        *self.strayed.lock() = Some(Instant::now());
+        // The lobby's copies are few, and its lock may not be taken inside the link's.
+        !matches!(waiter, Waiter::Caller(caller) if caller.is_closed())
+    }
+}
