@@ -72,7 +72,7 @@ The workload makes 40 million leaves and not 50, because it draws its pairs at r
 The p99 of receipts was 31 to 64 ms in the five seconds of hashing, and 51 and 52 in the two of archiving. It was 18 to 46 in the seven seconds before the seal, so **the aim of 20 ms is missed with or without a seal,** and
 this run cannot show a cost of less than some 10 ms.
 
-On one Zen 3 core, alone: sealing and packing 50 million new pairs takes 11.7 s (`--example decide`). For a reader (`--example walk`), with 49 million pairs and a cycle of 293 MB in memory:
+On one Zen 3 core, alone: sealing and packing 50 million new pairs takes 11.7 s (`--example decide`). For the reader of that time, with 49 million pairs and a cycle of 293 MB in memory:
 
 | | Leaves hashed | Time |
 |---|---|---|
@@ -81,8 +81,36 @@ On one Zen 3 core, alone: sealing and packing 50 million new pairs takes 11.7 s 
 | Finding the pairs of 256 accounts | | 1.9 s |
 
 That is 0.23 µs a leaf, against 64 s for a batch. It holds up to some 100,000 accounts for each of 2,560 providers shown. A hub where dozens of providers are each paid by a million accounts could be made to miss a deadline, and a stranger can build that shape for nothing.
-The cure is to archive the node above each page of a large provider, so that an answer hashes one page and not a tree. **That is not built.**
+The cure is to archive the node above each page of a large provider, so that an answer hashes one page and not a tree. That came next.
 A real S3 store's delays are not measured.
+
+## A stranger picks the shape
+
+With a million accounts that each pay 50 providers, one batch could ask for 1,000 trees of a million leaves: 230 s at the rate above, against 64. Working through the cure showed two more ways,
+both with a million *providers*. Finding listings compared every wanted account with every run, and kept all of a listing's rows, though one page was paid for.
+
+| Option | Verdict |
+|---|---|
+| Deadlines grow with the hub's accounts | Ten lines. But accounts are free, so a liar could buy hours of silence for one fee |
+| A cap on one provider's payers | A stranger fills a real provider's cap. And 2,560 providers at a cap of 131,072 are still 77 s |
+| Replay each tree forward from root to root | Changing 4% of the leaves dirties most buckets, so it saves little against an attacker |
+| A stored tree with pointers, read in ranges | The only one that also bounds the reading. By arithmetic some 300 MB an epoch, against 20 |
+| The node above each page | 44 bytes for each page that a provider touches, which is more than its rows if they are sparse |
+| **The node above each largest subtree of 1,024 leaves** | Chosen. A provider of up to 1,024 pairs stores nothing, and a million store 43 KB |
+
+That list of nodes is the tree's *crown*. Each run carries it whole, so the newest run has the root's own. Forks now count their leaves, so the sealer gets it without visiting any.
+A walk unpacks each run once, and keeps for each wanted pair only its branch. A listing keeps only its lowest rows, and meets a run by leaping over the gaps of both sides.
+
+`--example walk` has 50 million pairs, 15 million of which change in each of 36 epochs, and 1,024 pages of listings over 20 roots. One run, on one core of a machine that was doing other work:
+
+| Accounts | Providers | Parts | Finding the listings | Proving them | Leaves hashed |
+|---|---|---|---|---|---|
+| 1,000,000 | 50 | 2.7 GB | 8.3 s | 8.2 s | 10.5 million |
+| 5,000 | 10,000 | 2.7 GB | 13.7 s | 3.1 s | 10.3 million |
+| 50 | 1,000,000 | 3.0 GB | 19.9 s | 0.4 s | 0.5 million |
+
+What is left is reading, which grows with what the hub itself wrote and not with any shape. So a batch is now 1,024 pages, the most that the ledger lists at once, and may take two minutes:
+a demand waits for two walks at most, and two walks in 256 s keep up with 8 pages a block. The store's own speed is not in these figures.
 
 ## A leader that is cut off
 

@@ -73,11 +73,60 @@ nobody in it registers a provider after a root, its auditor sees whole trees, an
 | Take turns by sender or by provider | Keys and providers are free |
 | **A window does not close on a dispute that was turned away** | Chosen: one height for each hub. Whoever floods can only delay |
 
-This bends R15, by which demands stop at a fixed height: they do so unless the ledger itself refused one. That rule was there to keep finality from being put off,
-and paying for 8 pages a block could do that already. It also means that an honest backlog of receipts can no longer outlast `presentation`.
+This bent R15, and was [tightened later](#grace-had-no-price). It also means that an honest backlog of receipts can no longer outlast `presentation`.
 
 **Tried, and found sound:** the floor for withdrawals, by induction over requests; a listing whose pages are all full; an account opened after the frozen root;
 a receipt presented twice, or by its payer; a hub's answer replayed by a stranger; a feed that a flood might truncate (it is never pruned).
 
-**Left.** A hub can wear out its auditors by withholding leaves, at no cost to itself. Charging it for its answers would let a stranger drain an honest hub instead, since the ledger cannot tell
-which of them was at fault. And a liar with a payer of its own can invent a shortfall that takes back nearly all of its bond. Both are in [the guarantees](../docs/guarantees.md#known-limits).
+That left three things, which the next sections take up.
+
+## Grace had no price
+
+**R15 said that demands stop at a fixed height.** Grace broke that for nothing: 12,000 copies of one demand, every 32 blocks, stopped a hub's finality for ever. It also opened again the window of any old root that was still held.
+
+| Option | Verdict |
+|---|---|
+| Restore the fixed height | A liar fills the lane for one window, and its root is final unread. No queue of finite size can have both |
+| Cap the grace | The same, for a flood a little longer |
+| Reserve fees at admission | A second kind of balance, which every transfer must know |
+| **A lane of 512 that runs before any money moves, and takes each demand once, if its sender can pay for all it has there** | Chosen: whatever is in it is certain to burn its fee |
+
+The rule that replaces it: **demands on a root stop at a fixed height, or 32 blocks after the last one that found that lane full.** Grace keeps open only the windows that are open.
+It is as strict where it matters. The fixed height was there so that delay has a price, which is 8 fees a block through the deadlines. A block of grace costs 16, though one flood serves for all hubs at once.
+Without it, 512 fees a block for one window, 1,536 in all, would buy a liar its whole pool.
+
+Copies now go to the ordinary lane. So a liar could make the auditor's demands first, and keep that lane full: the auditor would sit waiting to send while the answers came and went. It now also watches for
+the demand to appear. That was found by reading, and no test aims at it.
+
+Presented receipts keep the old grace. They cost nothing, so their flood has no price, but it can only delay the refunds of a hub that is already frozen.
+
+## What withholding can cost an auditor
+
+A hub could post 16 roots a block and withhold them all, at 2.26 each to whoever audits: 10,848 in ten minutes.
+
+| Option | Verdict |
+|---|---|
+| The hub pays for its answers | The ledger cannot tell who was at fault, so a stranger drains an honest hub |
+| Public pages are free | A stranger demands 15 pages a block, and stops finality for nothing |
+| A cap on pending roots | A stranger holds finality, the hub cannot post, and its lease ends |
+| A demanded root voids all other pending ones | One root a window, which is the least possible. But one payer that checks by listings would halve everyone's pace, and "final" would no longer be a prefix, on which every client leans. Not built |
+| A gap that follows from `finality` | Built first. It tied how long money waits to how often roots may come, and the tests that need a long window with many roots would have taken minutes |
+| **`root_gap`, and four times that while a demand holds a root** | Chosen: 8 roots and 18 in ten minutes, 600 times less |
+
+At that pace the auditor's own demands are under 6 pages a block, so they build no backlog that would keep it there. A stranger can make an honest hub's epochs 80 s long, and no longer; start-up refuses a lease that this could end.
+The hub still pays nothing, and can raise the price of a root by opening empty accounts, which the mock ledger does not charge for.
+
+## What the bond is worth
+
+A liar with its own payer and provider signs a receipt for 2^64 - 1, and takes nearly the whole bond as its share. **No rule that shares the bond by evidence can stop this.** An honest provider's evidence is a voucher and a receipt that
+the account cannot cover. Keys, accounts and providers are free, so the liar can give its own providers the very same history, as often as it likes. The ledger sees no difference, so with `k` copies the honest one gets `1 / (k + 1)` at most.
+
+| Tried on paper | How the liar answers |
+|---|---|
+| Count an account's shortfall only up to its deposit | It deposits more, and pays that to itself |
+| Weigh by what a provider earned in final roots, or by its age | It pays itself beforehand, and registers early |
+| First come, first served | It knows of the freeze first |
+| Burn half of the bond | Lying then has a price, but an accident has half the cover, and the victim of a lie still gets nothing |
+| Each provider reserves a part of the bond before it serves | This works, since it is not pro rata. It is a transaction for each provider and hub, 1.6 million of them, and the least bond split 40,000 ways is 0.025 |
+
+So R16 stands as it is, and [the guarantees](../docs/guarantees.md#who-is-trusted-for-what) say what follows: the bond insures against accidents, and a provider's only defence against a liar is its cap. A test pins that the invention takes nothing but the bond.

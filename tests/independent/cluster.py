@@ -86,7 +86,7 @@ class Cluster:
         ledger, *hubs = (list(itertools.islice(self.addresses, count)) for count in (LEDGER_REPLICAS, *hub_replicas))
         self.genesis = {
             "salt": rng.getrandbits(64),
-            "terms": {**DEFAULT_TERMS, **terms},
+            "terms": {**DEFAULT_TERMS, "root_gap": 0, **terms},
             "balances": [{"key": self.bank.public, "amount": 10**12}],
             "providers": [],
             "hubs": [

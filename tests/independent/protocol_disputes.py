@@ -56,6 +56,7 @@ EFFECTS = dict(
 FAILURES = dict(
     NotSilent={"start": u64}, NoFault={}, NotFrozen={}, WindowClosed={"closes": u64}, WindowOpen={"closes": u64},
     NotProvider={}, TooLate={}, AlreadyDemanded={}, NotAPage={}, BadPages={"most": u32}, NoDemand={}, BadAnswer={},
+    TooSoon={"start": u64},
 )  # fmt: skip
 QUERIES = dict(
     Freeze={"hub": u16},

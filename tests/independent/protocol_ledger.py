@@ -7,11 +7,13 @@ from protocol import ACCOUNTS, PROVIDERS, AccountId, H, Hash, LedgerId, PublicKe
 from protocol_disputes import ACTIONS, EFFECTS, FAILURES, FINDINGS, QUERIES, BadRow, BadRows
 
 Terms = Struct(
-    finality=u32, lease_s=u32, silence=u32, presentation=u32, backlog=u32, answer=u32, bond=u64, page_fee=u64
-)
+    finality=u32, lease_s=u32, silence=u32, presentation=u32, backlog=u32, answer=u32, root_gap=u32,
+    bond=u64, page_fee=u64,
+)  # fmt: skip
 DEFAULT_TERMS = dict(
-    finality=300, lease_s=600, silence=1800, presentation=1800, backlog=900, answer=150, bond=10**9, page_fee=10_000
-)
+    finality=300, lease_s=600, silence=1800, presentation=1800, backlog=900, answer=150, root_gap=10,
+    bond=10**9, page_fee=10_000,
+)  # fmt: skip
 GenesisAccount = Struct(owner=PublicKey, signer=PublicKey, deposit=u64)
 GenesisHub = Struct(key=PublicKey, addresses=List(String), bond=u64, accounts=List(GenesisAccount))
 Genesis = Struct(
@@ -24,7 +26,7 @@ Genesis = Struct(
 
 
 def genesis_file(genesis):
-    return b"MLgenes1" + Genesis.encode(genesis)
+    return b"MLgenes2" + Genesis.encode(genesis)
 
 
 def ledger_id(genesis):

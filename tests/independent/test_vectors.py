@@ -88,7 +88,7 @@ class Ledger(unittest.TestCase):
         accounts = [{"owner": key, "signer": key, "deposit": 100} for key in public[5:7]]
         genesis = {
             "salt": 7,
-            "terms": {**pl.DEFAULT_TERMS, "finality": 2, "bond": 50},
+            "terms": {**pl.DEFAULT_TERMS, "finality": 2, "root_gap": 0, "bond": 50},
             "balances": [{"key": public[9], "amount": 1000}],
             "providers": public[2:5],
             "hubs": [{"key": public[0], "addresses": ["hub0:7000"], "bond": 50, "accounts": accounts}],

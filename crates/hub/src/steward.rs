@@ -6,9 +6,12 @@
 
 use std::{convert::Infallible, sync::Arc, time::Duration};
 
-use meterline_client::ledger::Ledger;
+use meterline_client::ledger::{self, Ledger};
 use meterline_escrow::{Command, Head, Terms};
-use meterline_protocol::{Epoch, encode, ledger::Action};
+use meterline_protocol::{
+    Epoch, Height, encode,
+    ledger::{Action, Failure},
+};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::{Error, Hub, answers, archivist};
@@ -198,6 +201,11 @@ async fn post(hub: &Arc<Hub>, ledger: &dyn Ledger) -> Infallible {
                 tracing::info!(epoch = %root.epoch, earned = root.providers.sum, "posted a root");
                 let seen = when(hub, |head| (head.epochs.posted >= root.epoch).then_some(()));
                 let _ = timeout(POST_PATIENCE, seen).await;
+            }
+            Err(ledger::Error::Failed(Failure::TooSoon { from })) => {
+                if let Err(error) = ledger.reach(Height(from.0 - 1)).await {
+                    complain(error).await;
+                }
             }
             Err(error) => {
                 complain(format!("cannot post the root of epoch {}: {error}", root.epoch)).await

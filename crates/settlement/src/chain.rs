@@ -65,12 +65,12 @@ impl Chain {
             let would_know = self.history.oldest().0 <= earliest.0 + 1;
             return Err(if would_know { Rejection::Expired } else { Rejection::Forgotten });
         }
-        let (id, lane) = (*id, self.book.lane(sender, &transaction.operation));
+        let (id, lane) = (*id, self.book.lane(sender, &transaction.operation, &self.queue));
         if lane == Lane::Ordinary {
             transaction.operation.shed_answer();
         }
         if self.queue.is_full(lane) {
-            if lane == Lane::Disputes {
+            if matches!(lane, Lane::Demands | Lane::Disputes) {
                 self.book.turned_away(&transaction.operation);
             }
             return Err(Rejection::QueueFull);

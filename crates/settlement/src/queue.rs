@@ -1,7 +1,7 @@
 //! Transactions that wait for a block, and who goes first (R10).
 //!
 //! Each hub has a short lane of its own, which only its key can fill and which every block
-//! empties. The other lanes take turns in what is left, so none starves, and one that is alone
+//! empties, as it does the lane for demands. The other lanes take turns in what is left, so none starves, and one that is alone
 //! gets the whole block.
 
 use std::sync::Arc;
@@ -16,8 +16,11 @@ use meterline_protocol::{
 use crate::{Checked, table::Table};
 
 const HUB_LANE: usize = 2 * ANSWER_RATE as usize;
+/// To fill it, and so earn a hub [`GRACE`], burns more fees than to owe as many blocks of answers.
+const DEMAND_LANE: usize = 512;
+const _: () = assert!(DEMAND_LANE > ANSWER_RATE as usize * GRACE as usize);
 /// The least that each of the three other lanes gets of a block.
-const LEAST_SHARE: usize = (MAX_BLOCK - (HUB_LANE + 1) * MAX_HUBS) / 3;
+const LEAST_SHARE: usize = (MAX_BLOCK - (HUB_LANE + 1) * MAX_HUBS - DEMAND_LANE) / 3;
 const _: () = assert!(Lane::Disputes.capacity() / LEAST_SHARE + 8 < GRACE as usize);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
@@ -25,6 +28,7 @@ pub(crate) enum Lane {
     Hub(HubId),
     /// One proof of a lie is enough, and no flood may keep it out.
     Challenge(HubId),
+    Demands,
     Disputes,
     Ordinary,
     /// Payouts have no deadline, so they are the ones that may flood.
@@ -36,7 +40,9 @@ impl Lane {
         match self {
             Self::Hub(_) => HUB_LANE,
             Self::Challenge(_) => 1,
-            Self::Disputes | Self::Ordinary => 2 * MAX_BLOCK,
+            Self::Demands => DEMAND_LANE,
+            Self::Disputes => MAX_BLOCK,
+            Self::Ordinary => 2 * MAX_BLOCK,
             Self::Claims => 4 * MAX_BLOCK,
         }
     }
@@ -59,11 +65,15 @@ impl Queue {
         self.waiting.insert((lane, self.tickets(lane).1), Arc::new(transaction));
     }
 
+    pub fn waiting_in(&self, lane: Lane) -> impl Iterator<Item = &Checked> {
+        self.waiting.range((lane, 0)..=(lane, u64::MAX)).map(|(_, transaction)| &**transaction)
+    }
+
     /// Removes the next block's transactions, in the order in which they are to be executed.
     pub fn take_block(&mut self) -> Vec<Arc<Checked>> {
         let mut block = Vec::new();
-        while let Some(&((lane @ (Lane::Hub(_) | Lane::Challenge(_)), _), _)) =
-            self.waiting.get_min()
+        while let Some(&((lane, _), _)) = self.waiting.get_min()
+            && lane <= Lane::Demands
         {
             block.extend(self.pop(lane));
         }
@@ -75,9 +85,11 @@ impl Queue {
     }
 
     pub fn lengths(&self) -> Queued {
-        let [disputes, ordinary, claims] = [Lane::Disputes, Lane::Ordinary, Lane::Claims]
-            .map(|lane| self.tickets(lane))
-            .map(|(first, end)| (end - first) as u32);
+        let [demands, disputes, ordinary, claims] =
+            [Lane::Demands, Lane::Disputes, Lane::Ordinary, Lane::Claims]
+                .map(|lane| self.tickets(lane))
+                .map(|(first, end)| (end - first) as u32);
+        let disputes = demands + disputes;
         let hubs = self.waiting.len() as u32 - disputes - ordinary - claims;
         Queued { hubs, disputes, ordinary, claims }
     }

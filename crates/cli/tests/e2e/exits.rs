@@ -24,6 +24,7 @@ const SHORT: Terms = Terms {
     backlog: 2,
     presentation: 12,
     answer: 20,
+    root_gap: 0,
     bond: Amount(1000),
     page_fee: Amount(1),
 };

@@ -33,7 +33,7 @@ impl Siege {
     async fn start() -> Self {
         let (key, mut plan) = (keyfile::generate(), Plan::local(1, 3).unwrap());
         let (owner, deposit) = (key.public(), Amount(1_000_000));
-        plan.terms = Terms { answer: 15, ..Terms::default() };
+        plan.terms = Terms { answer: 15, root_gap: 0, ..Terms::default() };
         plan.epoch_ms = 500;
         plan.balances = vec![(owner, Amount(1 << 40))];
         plan.providers = (0..PROVIDERS).map(|_| keyfile::generate().public()).collect();
@@ -197,6 +197,17 @@ async fn a_payer_that_kept_no_record_checks_its_pairs_in_the_archive_or_else_by_
             seen = timeout(EVER, seen.notified()) => assert!(seen.is_ok(), "{:?}", expected(paid)),
         }
     }
+}
+
+#[tokio::test]
+async fn a_hub_with_short_epochs_keeps_the_gap_between_roots_and_serves_meanwhile() {
+    let mut plan = Plan::local(1, 1).unwrap();
+    plan.terms.root_gap = 3;
+    let rig = Rig::start_with(plan, Launch::new(PROGRAM)).await;
+    let receipt = buy(&rig.payer(0).await, &rig.provider(0)).await.statement;
+    rig.assert_paid(receipt.total).await;
+    let posted = async |epoch| rig.fleet.ledger().root(ID, epoch).await.unwrap().unwrap().posted.0;
+    assert!(posted(Epoch(2)).await >= posted(Epoch(1)).await + 3);
 }
 
 /// With `METERLINE_TEST_ARCHIVE`, which `tests/s3/run` sets, the archive is there.

@@ -61,7 +61,7 @@ impl Town {
     async fn start() -> Self {
         let [rich, search, tokens] = [(); 3].map(|()| keyfile::generate());
         let mut plan = Plan::local(0, 1).unwrap();
-        plan.terms = Terms { answer: 12, ..Terms::default() };
+        plan.terms = Terms { answer: 12, root_gap: 0, ..Terms::default() };
         plan.providers = vec![search.public(), tokens.public()];
         plan.balances = vec![(rich.public(), FUNDS), (search.public(), FUNDS)];
         let folder = tempfile::tempdir().unwrap();

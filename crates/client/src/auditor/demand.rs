@@ -45,9 +45,13 @@ impl Auditor {
     ) -> Result<DemandInfo, Error> {
         let (ledger, mut height, mut failure) = (self.client.ledger(), Height(0), None);
         if ledger.demand(demand).await?.is_none() {
-            // It may fail because another has just made it, whose answer is as good.
-            failure =
-                ledger.submit(&self.key, Action::Demand { demand, pages }).await?.outcome.err();
+            // Another may have just made it, whose answer is as good. Ours then fails, or waits in
+            // a lane that anyone can keep full.
+            failure = tokio::select! {
+                biased;
+                sent = ledger.submit(&self.key, Action::Demand { demand, pages }) => sent?.outcome.err(),
+                made = self.until_made(demand) => made.map(|()| None)?,
+            };
         }
         loop {
             height = Height(ledger.reach(height).await?.0 + 1);
@@ -62,5 +66,13 @@ impl Auditor {
                 return Err(ledger::Error::Failed(failure.unwrap_or(Failure::NoDemand)).into());
             }
         }
+    }
+
+    async fn until_made(&self, demand: Demand) -> Result<(), Error> {
+        let (ledger, mut height) = (self.client.ledger(), Height(0));
+        while ledger.demand(demand).await?.is_none() {
+            height = Height(ledger.reach(height).await?.0 + 1);
+        }
+        Ok(())
     }
 }

@@ -5,7 +5,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use super::{BadTerms, Terms};
 use crate::{Amount, Hash, LedgerId, PublicKey, encode};
 
-const MAGIC: [u8; 8] = *b"MLgenes1";
+const MAGIC: [u8; 8] = *b"MLgenes2";
 
 /// Hubs, providers and accounts are numbered by their places here.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -180,6 +180,8 @@ pub enum Failure {
     NoDemand,
     #[error("the answer does not show what was demanded, under that root")]
     BadAnswer,
+    #[error("the hub's last root is too recent: post this one from block {from}")]
+    TooSoon { from: Height },
 }
 
 /// Why a transaction was not queued.

@@ -11,9 +11,12 @@ use crate::Amount;
 /// A failover may take 10 s, and then an answer needs a block or two to land.
 const LEAST_ANSWER: u32 = 8;
 
-/// When a demand or a receipt finds its lane full, no window of that hub closes for this many
+/// When a demand or a receipt finds its lane full, no open window of that hub closes for this many
 /// blocks: enough to try again, and to get through the lane.
 pub const GRACE: u64 = 32;
+
+/// While a demand holds one of its roots, a hub's roots lie this many times `root_gap` apart.
+const HELD_GAPS: u32 = 4;
 
 /// Windows count blocks, so a ledger that stalls shortens none of them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -32,6 +35,8 @@ pub struct Terms {
     pub backlog: u32,
     /// How long a hub has to answer a demand.
     pub answer: u32,
+    /// The least blocks from one root of a hub to the next. It bounds what auditing can cost.
+    pub root_gap: u32,
     /// The least bond of a hub.
     pub bond: Amount,
     /// What a demand costs, for each page of its answer.
@@ -47,6 +52,7 @@ impl Default for Terms {
             presentation: 1800,
             backlog: 900,
             answer: 150,
+            root_gap: 10,
             bond: Amount(1_000_000_000),
             page_fee: Amount(10_000),
         }
@@ -64,11 +70,16 @@ pub struct BadTerms {
 impl Terms {
     /// For a cluster on one machine, where nobody wants to wait ten minutes to claim.
     pub fn local() -> Self {
-        Self { finality: 1, ..Self::default() }
+        Self { finality: 1, root_gap: 0, ..Self::default() }
     }
 
     pub fn lease(&self) -> Duration {
         Duration::from_secs(self.lease_s.into())
+    }
+
+    /// The least blocks from one root of a hub to the next, while a demand holds one.
+    pub fn held_root_gap(&self) -> u32 {
+        self.root_gap.saturating_mul(HELD_GAPS)
     }
 
     /// Refuses windows that do not fit each other (R14).
@@ -78,6 +89,12 @@ impl Terms {
         let rules = [
             ("finality", self.finality, 1, "a root can be disputed before it is final"),
             ("lease_s", self.lease_s, 3 * block_s, "a root can land before the lease ends"),
+            (
+                "lease_s",
+                self.lease_s,
+                self.held_root_gap().saturating_mul(4 * block_s),
+                "a hub that must keep `root_gap` has half of its lease to spare",
+            ),
             ("silence", self.silence, lease, "a hub that holds a lease is not frozen as dead"),
             ("backlog", self.backlog, 1, "the last receipt can be presented"),
             (

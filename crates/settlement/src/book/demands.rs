@@ -63,6 +63,12 @@ impl Demands {
         self.holds.get(&(hub, epoch)).is_some_and(|hold| hold.open > 0 || now < hold.until)
     }
 
+    /// Whether demands hold the root of `epoch`, or a later one.
+    pub fn hold_from(&self, hub: HubId, epoch: Epoch, now: Height) -> bool {
+        let mut later = self.holds.range((hub, epoch)..=(hub, Epoch(u32::MAX)));
+        later.any(|(&(_, epoch), _)| self.hold(hub, epoch, now))
+    }
+
     pub fn overdue(&self, hub: HubId, now: Height) -> bool {
         self.open.range((hub, Height(0), 0)..=(hub, now, u64::MAX)).next().is_some()
     }
@@ -112,7 +118,7 @@ impl Book {
         self.root(hub, epoch).ok_or(Failure::Row { row: BadRow::UnknownRoot })?;
         let held_up = self.root(hub, epoch.max(newest_final.next()));
         let late =
-            held_up.is_some_and(|root| self.window_end(root.posted).max(grace) < self.head.now);
+            held_up.is_some_and(|root| grace.extend(self.window_end(root.posted)) < self.head.now);
         if late || epoch < newest_final { Err(Failure::TooLate) } else { Ok(()) }
     }
 

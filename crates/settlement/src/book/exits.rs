@@ -54,7 +54,7 @@ impl Book {
         let hub = self.hubs.get(&id)?;
         let Frozen { height, cause, .. } = hub.frozen?;
         let root = self.root(id, hub.newest_final).map(|posted| posted.root);
-        let closes = Height(height.0 + u64::from(self.head.terms.presentation)).max(hub.grace);
+        let closes = hub.grace.extend(Height(height.0 + u64::from(self.head.terms.presentation)));
         Some(Freeze { height, cause, root, closes })
     }
 

@@ -8,6 +8,7 @@ mod challenges;
 mod demands;
 mod exits;
 mod genesis;
+mod grace;
 mod lookup;
 mod parties;
 mod payouts;
@@ -18,18 +19,19 @@ use imbl::OrdMap;
 use meterline_protocol::{
     AccountId, Amount, Epoch, Height, HubId, LedgerId, ProviderId, PublicKey,
     feed::Event,
-    ledger::{Cause, Demand, Effect, Failure, GRACE, Outcome, PostedRoot, Terms, Told},
+    ledger::{Cause, Demand, Effect, Failure, Outcome, PostedRoot, Terms, Told},
 };
 
 use self::{
     demands::Demands,
     exits::{Exits, Frozen},
+    grace::Grace,
 };
 use crate::{
     Operation,
     check::Op,
     feed::Feed,
-    queue::Lane,
+    queue::{Lane, Queue},
     table::{Single, Table},
 };
 
@@ -79,8 +81,7 @@ struct Hub {
     newest: Epoch,
     newest_final: Epoch,
     frozen: Option<Frozen>,
-    /// Up to this block none of its windows closes, because a dispute found no room in the queue.
-    grace: Height,
+    grace: Grace,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -138,7 +139,7 @@ impl Book {
     }
 
     /// Transactions cost nothing, so a place in a lane for disputes takes one that would work now.
-    pub(crate) fn lane(&self, sender: &PublicKey, operation: &Operation) -> Lane {
+    pub(crate) fn lane(&self, sender: &PublicKey, operation: &Operation, queue: &Queue) -> Lane {
         let would_work = || match self.clone().execute(*sender, operation) {
             Ok(Effect::Presented { paid, short, .. }) => paid.max(short) > Amount::ZERO,
             outcome => outcome.is_ok(),
@@ -148,9 +149,12 @@ impl Book {
             Op::PostRoot(root) if is_hub(root.hub) => Lane::Hub(root.hub),
             Op::Answer { demand, .. } if is_hub(demand.hub) => Lane::Hub(demand.hub),
             Op::Challenge { hub, .. } if would_work() => Lane::Challenge(*hub),
-            Op::Freeze { .. } | Op::Demand { .. } | Op::Present { .. } if would_work() => {
-                Lane::Disputes
+            Op::Demand { demand, pages }
+                if would_work() && self.works_after(queue, sender, demand, *pages) =>
+            {
+                Lane::Demands
             }
+            Op::Freeze { .. } | Op::Present { .. } if would_work() => Lane::Disputes,
             Op::Claim { .. } | Op::Withdraw { .. } | Op::Refund { .. } | Op::Compensate { .. } => {
                 Lane::Claims
             }
@@ -158,13 +162,26 @@ impl Book {
         }
     }
 
-    /// The lane for disputes was too full for `operation`. Copies of one good dispute can fill it
-    /// for free, so if windows ran on meanwhile, a flood could finalize a lie or outlast a receipt.
+    /// Whether a good demand is still good after those that wait. Nothing that runs before their
+    /// lane moves money, so every place in it is paid for.
+    fn works_after(&self, queue: &Queue, sender: &PublicKey, demand: &Demand, pages: u32) -> bool {
+        let mut all = u128::from(pages);
+        for waiting in queue.waiting_in(Lane::Demands) {
+            match &waiting.operation.0 {
+                Op::Demand { demand: other, .. } if other == demand => return false,
+                Op::Demand { pages, .. } if waiting.sender == *sender => all += u128::from(*pages),
+                _ => {}
+            }
+        }
+        all * u128::from(self.head.terms.page_fee.0) <= u128::from(self.balance(sender).0)
+    }
+
+    /// A lane for disputes was too full for `operation`.
     pub(crate) fn turned_away(&mut self, operation: &Operation) {
         if let Op::Demand { demand: Demand { hub, .. }, .. } | Op::Present { hub, .. } =
             &operation.0
         {
-            self.hubs[hub].grace = Height(self.head.now.0 + GRACE);
+            self.hubs[hub].grace.grant(self.head.now);
         }
     }
 

@@ -1,7 +1,7 @@
 //! Joining the ledger, and putting money in.
 
 use meterline_protocol::{
-    AccountId, AccountIndex, Amount, Epoch, Height, HubId, ProviderId, PublicKey,
+    AccountId, AccountIndex, Amount, Epoch, HubId, ProviderId, PublicKey,
     feed::Event,
     ledger::{Effect, Failure, MAX_HUBS, Outcome},
 };
@@ -47,7 +47,7 @@ impl Book {
             newest: Epoch(0),
             newest_final: Epoch(0),
             frozen: None,
-            grace: Height(0),
+            grace: Default::default(),
         };
         self.hubs.insert(id, hub);
         Ok(Effect::HubRegistered { hub: id })

@@ -31,6 +31,7 @@ impl Book {
         let least = before.map_or(Height(0), |before| before.seen);
         let earned = Amount(before.map_or(0, |before| before.providers.sum));
         let deposited = self.deposited_by(root.hub, root.seen);
+        let from = self.next_root_from(root.hub);
         let rules = [
             (root.ledger == self.head.ledger, Failure::ForeignRoot),
             (root.epoch == newest.next(), Failure::WrongEpoch { expected: newest.next() }),
@@ -41,8 +42,19 @@ impl Book {
             ((least..self.head.now).contains(&root.seen), Failure::WrongSeen { least }),
             (root.sum() == Some(deposited), Failure::WrongSum { deposited }),
             (root.providers.sum >= earned.0, Failure::EarningsFell { earned }),
+            (from <= self.head.now, Failure::TooSoon { from }),
         ];
         rules.into_iter().try_for_each(|(kept, failure)| if kept { Ok(()) } else { Err(failure) })
+    }
+
+    /// A root that is withheld costs its auditors a fee for every page, and the hub nothing. So roots
+    /// keep their distance, and a wider one once something had to be demanded.
+    fn next_root_from(&self, id: HubId) -> Height {
+        let hub = &self.hubs[&id];
+        let held = self.demands.hold_from(id, hub.newest_final, self.head.now);
+        let terms = &self.head.terms;
+        let gap = u64::from(if held { terms.held_root_gap() } else { terms.root_gap });
+        self.root(id, hub.newest).map_or(Height(0), |last| Height(last.posted.0 + gap))
     }
 
     /// All that was deposited at the hub, up to and including block `height`.
@@ -55,7 +67,7 @@ impl Book {
     pub(super) fn finalize_roots(&mut self, hub: HubId) {
         while let Ok(epoch) = self.live_hub(hub).map(|hub| hub.newest_final.next())
             && let Some(pending) = self.root(hub, epoch)
-            && self.window_end(pending.posted).max(self.hubs[&hub].grace) <= self.head.now
+            && self.hubs[&hub].grace.extend(self.window_end(pending.posted)) <= self.head.now
             && !self.demands.hold(hub, Epoch(epoch.0 - 1), self.head.now)
             && !self.demands.hold(hub, epoch, self.head.now)
         {

@@ -221,7 +221,7 @@ fn a_feed_holds_every_event_of_finished_blocks_once_and_in_order() {
 
 #[test]
 fn a_genesis_that_breaks_a_rule_is_refused() {
-    let cases: [(fn(&mut Genesis), _); 9] = [
+    let cases: [(fn(&mut Genesis), _); 10] = [
         (|g| g.balances.push((key(RICH), Amount::MAX)), "more than 2^64"),
         (|g| g.providers.push(g.providers[0]), "already provider 0"),
         (|g| g.providers.push(WEAK), "weak"),
@@ -230,6 +230,7 @@ fn a_genesis_that_breaks_a_rule_is_refused() {
         (|g| g.hubs[0].addresses.clear(), "addresses"),
         (|g| g.terms.finality = 0, "`finality` must be at least 1"),
         (|g| g.terms.presentation = 1199, "`presentation` must be at least 1200"),
+        (|g| g.terms.root_gap = 19, "`lease_s` must be at least 608"),
         (|g| g.terms.silence = 299, "`silence` must be at least 300"),
     ];
     for (spoil, expected) in cases {

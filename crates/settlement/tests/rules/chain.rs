@@ -124,6 +124,77 @@ fn roots_go_first_deposits_do_not_starve_and_a_full_queue_says_so() {
     assert_eq!(chain.newest().transactions as usize, MAX_BLOCK);
 }
 
+/// Demands one page after another, of those that nobody has, until one is turned away.
+fn flood_with_demands(chain: &mut Chain, epoch: u32) -> u32 {
+    let height = chain.newest().height.0;
+    let refused = |page: &u32| {
+        let from = AccountIndex((height as u32 * 1000 + page) * PAGE);
+        let ask = Action::Demand { demand: demand(epoch, Subject::Accounts { from }), pages: 1 };
+        chain.admit(checked(chain, RICH, height + 1, ask)).is_err()
+    };
+    (0..).find(refused).unwrap()
+}
+
+/// A root in block 1, and demands that can wait.
+fn with_a_root() -> Chain {
+    let mut genesis = short_genesis();
+    genesis.terms.answer = 1000;
+    let mut chain = Chain::new(&genesis).unwrap();
+    post(&mut chain);
+    chain
+}
+
+fn post(chain: &mut Chain) {
+    let root = Action::PostRoot(Leaves::at_genesis().root(chain.book(), 0, 0));
+    chain.admit(checked(chain, HUBS[0], chain.newest().height.0 + 1, root)).unwrap();
+    chain.make_block(0);
+}
+
+fn takes_demands(chain: &Chain, epoch: u32) -> bool {
+    let demand = demand(epoch, Subject::Providers { from: ProviderId(0) });
+    act(&mut chain.book().clone(), RICH, Action::Demand { demand, pages: 1 }).is_ok()
+}
+
+#[test]
+fn only_demands_that_will_be_paid_for_can_keep_another_out() {
+    let mut chain = with_a_root();
+    let page = |n| demand(1, Subject::Accounts { from: AccountIndex(n * PAGE) });
+    let ask = |n| Action::Demand { demand: page(n), pages: 1 };
+    fill(&mut chain, RICH, ask(0));
+    assert_eq!(chain.queued().disputes, 1, "copies are ordinary transactions");
+    (0..FINALITY).for_each(|_| chain.make_block(0));
+    assert!(!takes_demands(&chain, 1), "so they extend no window");
+
+    // One fee buys one place, and is taken before its sender can give it away.
+    let mut chain = with_a_root();
+    chain.admit(checked(&chain, RICH, 9, transfer())).unwrap();
+    chain.make_block(0);
+    let give_away = Action::Transfer { to: key(RICH), amount: Amount(1) };
+    for action in [give_away, ask(1), ask(2)] {
+        chain.admit(checked(&chain, STRANGER, 9, action)).unwrap();
+    }
+    assert_eq!((chain.queued().disputes, chain.queued().ordinary), (1, 2));
+    chain.make_block(0);
+    assert_eq!(chain.book().burned(), Amount(1));
+}
+
+#[test]
+fn grace_costs_a_full_lane_of_fees_and_opens_no_window_again() {
+    let mut chain = with_a_root();
+    let hold =
+        Action::Demand { demand: demand(1, Subject::Accounts { from: AccountIndex(0) }), pages: 1 };
+    chain.admit(checked(&chain, RICH, 9, hold)).unwrap();
+    (0..FINALITY).for_each(|_| chain.make_block(0));
+    (0..2).for_each(|_| post(&mut chain));
+    assert_eq!(flood_with_demands(&mut chain, 3), 512);
+    for _ in 0..=GRACE {
+        assert_eq!([1, 2, 3].map(|epoch| takes_demands(&chain, epoch)), [false, true, true]);
+        chain.make_block(0);
+    }
+    assert_eq!([1, 2, 3].map(|epoch| takes_demands(&chain, epoch)), [false; 3]);
+    assert_eq!(chain.book().burned(), Amount(1 + 512));
+}
+
 #[test]
 fn no_window_closes_on_a_dispute_that_was_turned_away() {
     let mut chain = Chain::new(&short_genesis()).unwrap();
@@ -138,10 +209,7 @@ fn no_window_closes_on_a_dispute_that_was_turned_away() {
     send(&mut chain, HUBS[0], Action::PostRoot(root));
 
     let ask = |subject| Action::Demand { demand: demand(1, subject), pages: 1 };
-    assert_eq!(
-        fill(&mut chain, RICH, ask(Subject::Accounts { from: AccountIndex(0) })),
-        2 * MAX_BLOCK
-    );
+    assert_eq!(flood_with_demands(&mut chain, 1), 512);
     (0..FINALITY + 2).for_each(|_| chain.make_block(0));
     send(&mut chain, RICH, ask(providers));
     assert!(
@@ -151,7 +219,7 @@ fn no_window_closes_on_a_dispute_that_was_turned_away() {
 
     send(&mut chain, RICH, leaves.misstated(1, 0));
     let present = |paid: Paid| leaves.present(paid.1, vec![leaves.presented(paid)]);
-    assert_eq!(fill(&mut chain, RICH, present((0, 0, 1, 1))), 2 * MAX_BLOCK);
+    assert_eq!(fill(&mut chain, RICH, present((0, 0, 1, 1))), MAX_BLOCK);
     (0..GRACE).for_each(|_| chain.make_block(0));
     send(&mut chain, PROVIDERS[1], present((0, 1, 70, 1)));
     assert_eq!(chain.book().balance(&key(PROVIDERS[1])), Amount(70));

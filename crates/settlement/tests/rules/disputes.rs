@@ -254,6 +254,32 @@ fn no_heap_of_demands_freezes_a_hub_that_keeps_answering_after_a_failover() {
 }
 
 #[test]
+fn a_hub_that_withholds_every_root_can_charge_its_auditors_for_only_a_few() {
+    let mut genesis = genesis();
+    genesis.terms = Terms { bond: Amount(BOND), page_fee: Amount(1), ..Terms::default() };
+    let leaves = Leaves::at_genesis();
+    for (withholds, roots_in_a_window) in [(false, 30), (true, 8)] {
+        let mut book = Book::new(&genesis).unwrap();
+        for _ in 0..genesis.terms.finality {
+            while let root = leaves.root(&book, 0, 0)
+                && act(&mut book, HUBS[0], Action::PostRoot(root))
+                    .inspect_err(|why| assert!(matches!(why, Failure::TooSoon { .. })))
+                    .is_ok()
+            {
+                assert!(root.epoch.0 <= roots_in_a_window);
+                let wanted = demand(root.epoch.0, ACCOUNTS);
+                if withholds {
+                    ask(&mut book, RICH, wanted, 1).unwrap();
+                    act(&mut book, HUBS[0], answer(wanted, 0, leaves.opening(ACCOUNTS))).unwrap();
+                }
+            }
+            pass(&mut book, 1);
+        }
+        assert_eq!(book.hub(HUB).unwrap().newest.unwrap().root.epoch, Epoch(roots_in_a_window));
+    }
+}
+
+#[test]
 fn the_largest_answers_fit_a_transaction() {
     // These keys give the last one the deepest walk there is.
     let comb = || (0..32).map(|bit| u32::MAX ^ 1 << (31 - bit)).chain([u32::MAX]);

@@ -168,3 +168,24 @@ fn a_hub_that_reused_released_money_pays_from_its_bond_and_other_payers_do_not()
         assert_eq!(balances(&book, [OWNERS[0][0], OWNERS[0][1], HUBS[0]]), [90, DEPOSIT, 0]);
     }
 }
+
+/// The limit that docs/guarantees.md states. Account 1 and provider 1 are the liar's own.
+#[test]
+fn an_invented_shortfall_wins_back_the_bond_and_nothing_else() {
+    let leaves = Leaves::at_genesis().pay(0, 0, 30);
+    let mut book = frozen_at(&leaves);
+    for paid in [(1, 1, u64::MAX, 2), (0, 0, 50, 2), (1, 0, 40, 2)] {
+        present(&mut book, leaves.present(paid.1, vec![leaves.presented(paid)]));
+    }
+    pass(&mut book, PRESENTATION + 1);
+    for n in [1, 0] {
+        let provider = ProviderId(n);
+        let claim = Action::Claim { provider, rows: vec![leaves.row(0, 1, n)] };
+        for action in [claim, Action::Compensate { hub: HUB, provider }, leaves.refund(n)] {
+            act(&mut book, STRANGER, action).unwrap();
+        }
+    }
+    // Provider 0 has all that an honest payer owed it, and none of the 40 from the liar's.
+    assert_eq!(balances(&book, [PROVIDERS[0], OWNERS[0][0]]), [50, 50]);
+    assert_eq!(balances(&book, [PROVIDERS[1], OWNERS[0][1]]), [DEPOSIT + BOND - 1, 0]);
+}

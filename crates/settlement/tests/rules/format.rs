@@ -76,8 +76,8 @@ fn the_bytes_of_transactions_and_checkpoints_never_change() {
     assert_eq!(
         digests,
         [
-            "a40fd628163fd5fb3a500fdf2a290ed729ed2655b6093f601d268bfb428f6214",
-            "c828a9a621217bf4904806ebb65c3e6b56df021a4c4ae545e55eb262ef539288"
+            "832af975c07253d208c82e026ac819f8c090e31c4fac704f8f49426eb4993f64",
+            "6b67ee00371f2339a9e853ff0e0a2e09e89d2baf28eb917641bcfdee59617b98"
         ]
     );
 }

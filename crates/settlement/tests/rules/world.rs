@@ -41,7 +41,7 @@ pub fn genesis() -> Genesis {
     };
     Genesis {
         salt: 7,
-        terms: Terms { finality: FINALITY, bond: Amount(BOND), ..Terms::default() },
+        terms: Terms { finality: FINALITY, root_gap: 0, bond: Amount(BOND), ..Terms::default() },
         balances: vec![(key(RICH), Amount(BALANCE))],
         providers: PROVIDERS.map(key).into(),
         hubs: HUBS.map(hub).into(),
