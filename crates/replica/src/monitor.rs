@@ -14,8 +14,11 @@ use crate::{
     raft::{Raft, next_index},
 };
 
-/// A replica stops serving after this many heartbeats without a leader, or behind it.
+/// A replica stops serving after this many heartbeats without a leader...
 const PATIENCE: u32 = 7;
+/// ...or behind it. One that is only busy slows its own intake before that, and to send its clients
+/// away would load the others just when they are busy too.
+const LAG: u32 = 20;
 
 /// Keeps a fresh report from one peer. It also keeps a link to it warm, for an election.
 pub async fn follow_peer(node: Arc<Node>, peer: ReplicaId) {
@@ -88,7 +91,8 @@ impl Monitor<'_> {
 
         let committed = metrics.cluster_committed.index().unwrap_or_default();
         let committed = committed.max(leaders_word.map_or(0, |report| report.applied));
-        let is_lagging = self.lag.look(now, committed, status.applied) >= patience;
+        let is_lagging =
+            self.lag.look(now, committed, status.applied) >= node.config.tuning.heartbeats(LAG);
         let is_outdone = node.log.slow_for() >= SLOW_DISK
             && node.reports_within(patience / 2).iter().any(|(.., report)| policy::is_fit(report));
 

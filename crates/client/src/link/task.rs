@@ -13,7 +13,8 @@ use meterline_protocol::hub::{Answer, Denied, Query, Reply, Request};
 use parking_lot::Mutex;
 use tokio::{
     io::AsyncWrite,
-    time::{Instant, Sleep, sleep, sleep_until},
+    sync::Notify,
+    time::{Instant, Sleep, sleep, sleep_until, timeout},
 };
 
 use super::{
@@ -28,6 +29,8 @@ use crate::{
 
 /// About how often a link that was driven from its home replica tries to return.
 const HOMESICK: Duration = Duration::from_secs(20);
+/// And how soon, if its host has too much to do. Its home may be standing idle.
+const PRESSED: Duration = Duration::from_secs(1);
 /// After this many rounds of nothing but "again", about a second, another replica is tried.
 const MAX_AGAIN: u32 = 8;
 
@@ -56,6 +59,8 @@ struct Conversation {
     /// Runs while a live replica keeps us waiting for too long.
     escape: Option<Errand>,
     homecoming: Option<Errand>,
+    /// Hastens that.
+    pressed: Arc<Notify>,
     /// Takes over once all that was sent here is answered, so that nothing is overtaken.
     successor: Option<Connection>,
 }
@@ -93,7 +98,8 @@ impl<S: Sink> Task<S> {
             let mut talk = Conversation::new(connection);
             if replica != home {
                 let Search { route, identity, .. } = &self.search;
-                talk.homecoming = Some(Box::pin(go_home(route.clone(), identity.clone(), home)));
+                let errand = go_home(route.clone(), identity.clone(), home, talk.pressed.clone());
+                talk.homecoming = Some(Box::pin(errand));
             }
             match poll_fn(|cx| self.poll(&mut talk, cx)).await {
                 Ok(successor) => connection = successor,
@@ -166,10 +172,12 @@ impl<S: Sink> Task<S> {
                 }
                 Reply::SlowDown => {
                     talk.watch.slowed();
+                    talk.pressed.notify_one();
                     self.window.narrow();
                     self.sink.slow_down();
                 }
                 Reply::HoldBack { account, ms } => {
+                    talk.pressed.notify_one();
                     self.sink.slow_down();
                     let Shared { queue, holds, .. } = &mut *self.shared.lock();
                     let out = || self.window.payers().filter(|payer| *payer == account).count();
@@ -273,6 +281,7 @@ impl Conversation {
             hold: None,
             escape: None,
             homecoming: None,
+            pressed: Arc::default(),
             successor: None,
         }
     }
@@ -314,9 +323,16 @@ impl Conversation {
 }
 
 /// Without this, every fault would leave the load a little more uneven, for good.
-async fn go_home(route: Arc<Route>, identity: Identity, home: usize) -> Connection {
+async fn go_home(
+    route: Arc<Route>,
+    identity: Identity,
+    home: usize,
+    pressed: Arc<Notify>,
+) -> Connection {
     loop {
-        sleep(route.jitter(HOMESICK)).await;
+        if timeout(route.jitter(HOMESICK), pressed.notified()).await.is_ok() {
+            sleep(route.jitter(PRESSED)).await;
+        }
         if let Some(connection) = route.visit(home, &identity).await {
             return connection;
         }

@@ -237,3 +237,18 @@ async fn a_full_window_widens_unless_the_hub_says_to_slow_down() {
         rig.expect(0..20_000).await;
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_link_goes_home_soon_only_if_its_host_has_too_much_to_do() {
+    for (mood, is_home) in [(Mood::Well, false), (Mood::Queueing, true), (Mood::Rationing, true)] {
+        let mut rig = Rig::new(Limits::default()).await;
+        rig.hub.0.lock().moods = [mood; 3];
+        rig.hub.set(rig.home, Mood::NotServing);
+        rig.submit(0..10);
+        sleep(Duration::from_millis(100)).await;
+        rig.hub.set(rig.home, Mood::Well);
+        rig.expect(0..10).await;
+        sleep(Duration::from_secs(1)).await;
+        assert_eq!(rig.link.connection() == Ok(rig.home), is_home, "{mood:?}");
+    }
+}
