@@ -124,4 +124,4 @@ The price is that a flood can leave up to two seconds of itself behind. We did n
 - The cost to a hub that is not overloaded, one table look-up a voucher, was not timed alone.
 - A single flooding payer may still get much less than there is room for: no undisturbed run since attempt 2.
 - If a link's own window is the limit, as at a long round trip, the hub sees no strain, and that link's payers queue behind each other.
-- The simulation never overloads a hub, so it runs the counting but no `HoldBack`.
+- The simulation never overloads a hub. Its busy story makes the advice up, so it runs the link's side and the counting, but no cut.

@@ -186,6 +186,11 @@ impl Seat {
             tuning: Default::default(),
         };
         config.limits.retry_horizon = scenario.settings.retry_horizon;
+        if scenario.settings.busy {
+            // A lone voucher may be checked on the spot, while the batch before it is out on loan.
+            config.tuning.lent_batch = Some(1 + host.system.random() as usize % 2);
+            config.tuning.checker_threads = Some(2);
+        }
         let mut store: Arc<dyn Store> = scenario.archive.clone();
         if scenario.settings.dies_at.is_some() {
             let mut dice = Dice::new(host.system.random());

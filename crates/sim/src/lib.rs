@@ -87,7 +87,7 @@ impl Run {
         let (trade, result) = ((scenario.clone(), record.clone()), ending.clone());
         world.start(clients, async move |host| {
             let ended = match story {
-                Story::Faults => match load::run(host, trade.0, trade.1).await {
+                Story::Faults | Story::Busy => match load::run(host, trade.0, trade.1).await {
                     Ok(closing) => Ok(Some(closing)),
                     Err(error) => return Exit::Failed(format!("{error:#}")),
                 },

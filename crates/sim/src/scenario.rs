@@ -25,6 +25,8 @@ pub const ENDLESS_HORIZON: u32 = 1 << 16;
 pub enum Story {
     /// Every promise holds through faults.
     Faults,
+    /// The same, with the ways of a busy hub: batches are lent, and payers are held back.
+    Busy,
     /// One hub meets demands through faults, and then dies for good.
     DeadHub,
 }
@@ -54,6 +56,7 @@ impl Group {
 pub struct Settings {
     /// One fault at a time, on a minority, so that the promised 10 s must hold throughout.
     pub gentle: bool,
+    pub busy: bool,
     pub tick: Millis,
     pub weather: Weather,
     pub sync_ms: Millis,
@@ -80,6 +83,7 @@ impl Settings {
         };
         Self {
             gentle,
+            busy: false,
             tick: dice.pick(&[2, 5, 5, 10]),
             weather: Weather { max_delay: dice.pick(&[0, 5, 20]), loss },
             sync_ms: dice.pick(&[0, 4, 12, 30]),
@@ -169,6 +173,7 @@ impl Scenario {
     pub fn draw(story: Story, dice: &mut Dice) -> Self {
         let settings = match story {
             Story::Faults => Settings::draw(dice),
+            Story::Busy => Settings { busy: true, ..Settings::draw(dice) },
             Story::DeadHub => Settings::draw(dice).with_a_death(dice),
         };
         let hub_keys: Vec<_> = settings.hub_ids().map(|_| dice.key()).collect();

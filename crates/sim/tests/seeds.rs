@@ -42,6 +42,13 @@ fn a_hub_answers_through_faults_and_its_death_costs_nobody_a_unit() {
     }
 }
 
+#[test]
+fn lent_batches_and_held_payers_keep_their_order() {
+    let (passed, printed) = sim(&["run", "16", "--story", "busy"]);
+    assert!(passed, "replay with `cargo run -p meterline-sim replay SEED --story busy`\n{printed}");
+    assert!(printed.contains("HoldBack"), "{printed}");
+}
+
 /// The report holds a hash of every byte that crossed the network, and of when it did.
 #[test]
 fn a_seed_repeats_exactly() {

@@ -2,6 +2,7 @@
 
 mod closing;
 pub mod dead_hub;
+mod meddler;
 mod payer;
 mod till;
 
@@ -17,7 +18,7 @@ use meterline_protocol::{
 };
 use tokio::time::sleep;
 
-use self::{payer::Payer, till::Till};
+use self::{meddler::Meddler, payer::Payer, till::Till};
 use crate::{
     dice::Dice,
     record::{Closing, Shared},
@@ -58,16 +59,20 @@ pub async fn run(host: Host, scenario: Arc<Scenario>, record: Shared) -> Result<
 
 impl Market {
     async fn open(host: Host, scenario: Arc<Scenario>, record: Shared) -> Result<Self> {
-        let (net, system) = (host.net, host.system);
+        let (mut net, system) = (host.net, host.system);
         let network = scenario.network();
         let ledger = Remote::with_patience(net.clone(), system.clone(), &network, Duration::MAX);
+        if scenario.settings.busy {
+            let dice = Dice::new(system.random()).into();
+            net = Arc::new(Meddler { net, dice, record: record.clone() });
+        }
         let client =
             Client::new(net, system, Arc::new(ledger)).with_archive(scenario.archive.clone());
         let (mut routes, mut tills) = (BTreeMap::new(), BTreeMap::new());
         for hub in scenario.settings.hub_ids() {
             let route = client.route(hub).await?;
             for (id, key) in (0..).map(ProviderId).zip(&scenario.providers) {
-                tills.insert((hub, id), Till::all(&client, &route, id, key));
+                tills.insert((hub, id), Till::all(&client, &route, id, key, &record));
             }
             routes.insert(hub, route);
         }

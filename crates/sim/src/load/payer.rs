@@ -80,7 +80,7 @@ impl<'a> Payer<'a> {
             let till = &tills[till % tills.len()];
             async move {
                 let number = market.record.lock().sent(submission, forged);
-                let (resent, outcome) = till.submit(submission).await;
+                let (resent, outcome) = till.submit(submission, number).await;
                 market.record.lock().answered(number, resent, outcome);
                 (submission.voucher.provider, outcome)
             }

@@ -1,48 +1,83 @@
 //! One instance of a provider, at one hub.
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
 use meterline_client::{
-    Client, Identity, Outcome, Provider, Reason, Route,
+    Client, Identity, Outcome, Provider, Reason, Route, Trouble,
     link::{Limits, Link, Sent, Sink, Verified},
 };
-use meterline_protocol::{ProviderId, Refusal, SecretKey, Statement, Submission, hub::Party};
+use meterline_protocol::{
+    AccountId, ProviderId, Refusal, SecretKey, Statement, Submission, hub::Party,
+};
 use tokio::sync::oneshot;
+
+use crate::record::Shared;
 
 /// Whether the submission may have gone out more than once, and its outcome.
 type Told = (bool, Result<Statement, Refusal>);
 
+/// The exchange's number, and who waits for it.
+type Token = (usize, oneshot::Sender<Told>);
+
 pub enum Till {
     /// A bare link, which says exactly what it sent.
-    Link(Link<oneshot::Sender<Told>>),
+    Link(Link<Token>),
     /// What applications use. It holds early vouchers back and tries them again.
     Library(Box<Provider>),
 }
 
-struct Tell;
+struct Tell {
+    record: Shared,
+    /// The highest exchange delivered, of each payer.
+    last: BTreeMap<AccountId, usize>,
+}
 
 impl Sink for Tell {
-    type Token = oneshot::Sender<Told>;
+    type Token = Token;
 
     fn deliver(&mut self, sent: Sent<Self::Token>, outcome: Result<Verified<'_>, Refusal>) {
-        let _ = sent.token.send((sent.resent, outcome.map(|verified| verified.statement)));
+        let (number, tell) = sent.token;
+        let last = self.last.entry(sent.submission.voucher.account).or_default();
+        *last = number.max(*last);
+        // One that was answered "again" rightly comes after those that were decided meanwhile.
+        if number < *last && !sent.resent {
+            self.record.lock().violations.push(format!("overtaken: {:?}", sent.submission));
+        }
+        let _ = tell.send((sent.resent, outcome.map(|verified| verified.statement)));
+    }
+
+    /// Answers out of order show like this. The link would carry on elsewhere, and hide it.
+    fn trouble(&mut self, trouble: &Trouble) {
+        if matches!(trouble, Trouble::BadReceipt(_) | Trouble::Nonsense(_)) {
+            self.record.lock().violations.push(format!("wrong answer: {trouble}"));
+        }
     }
 }
 
 impl Till {
-    pub fn all(client: &Client, route: &Arc<Route>, id: ProviderId, key: &SecretKey) -> Vec<Self> {
+    pub fn all(
+        client: &Client,
+        route: &Arc<Route>,
+        id: ProviderId,
+        key: &SecretKey,
+        record: &Shared,
+    ) -> Vec<Self> {
         let identity = Identity::new(Party::Provider(id), key.clone());
+        let tell = || Tell { record: record.clone(), last: BTreeMap::new() };
         let link =
-            || Self::Link(Link::open(route.clone(), identity.clone(), Limits::default(), Tell));
+            || Self::Link(Link::open(route.clone(), identity.clone(), Limits::default(), tell()));
         vec![link(), link(), Self::Library(Provider::new(client, id, key.clone()).into())]
     }
 
     /// Never gives up.
-    pub async fn submit(&self, submission: Submission) -> Told {
+    pub async fn submit(&self, submission: Submission, number: usize) -> Told {
         match self {
             Self::Link(link) => {
                 let (tell, told) = oneshot::channel();
-                assert!(link.submit(submission, tell).is_ok(), "a link queues more than we send");
+                assert!(
+                    link.submit(submission, (number, tell)).is_ok(),
+                    "a link queues more than we send"
+                );
                 told.await.expect("a link delivers all that it takes")
             }
             Self::Library(provider) => loop {
