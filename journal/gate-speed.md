@@ -1,8 +1,9 @@
 # What the gate costs
 
 The aim was 10 ms added at p99, and 1,000 streams of 100 tokens a second on one core. **One core now carries
-1,000, but then passes on tokens a few at a time, 55 to 96 ms late at p99. Both aims together hold for 200
-streams on one core, and for 1,000 on four.** `cargo run --release --example gate_load` measures it.
+1,000, but then passes on tokens a few at a time: 36 to 38 ms late at p99 on a calm Zen 5, and 55 to 96 on a Zen 3. A relay that does nothing
+but copy bytes [misses the aim too](#the-floor). One core stays within 10 ms up to somewhere between 200 and 400 streams, and four carry 1,000.**
+`cargo run --release --example gate_load` measures it.
 
 ## The first design
 
@@ -87,3 +88,43 @@ We could have let each hundredth token jump the queue and met the aim as worded.
 
 That trace also caught threads stopped for 7 and 11 ms while Linux doubled the table of descriptors. Servers and
 nodes now grow it before they start a thread.
+
+## The floor
+
+We tried again on the Zen 5. A profile of the gate's core at 1,000 streams is flat, and no function has over 6%:
+
+| Share of the core | |
+|---|---|
+| 41% | the kernel, for the runtime's thread: sockets, of which about 10 points are epoll looking at them |
+| 44% | that thread's own code: hyper, Tokio, the allocator, JSON and signatures |
+| 10% | keeping receipts in SQLite |
+| 4% | syncing the book |
+
+Before rebuilding anything, we measured the most that it could gain. **First, by leaving work out,** behind switches that were never
+committed: no reading of JSON, no check of a voucher's signature before the hub's, a tenth of the syncs, and Tokio's single-threaded scheduler.
+**Second, with no gate at all:** a throw-away relay in C on one core, which copies 200-byte tokens from 1,000 sockets to 1,000 others. It has no HTTP and no payments.
+
+| 1,000 streams on one core, in ms | Cores stolen | Any token, p50 | p99 | First token, p99 |
+|---|---|---|---|---|
+| The gate | 0.0 | 9.8, 11.1 | 36, 38 | 11.1, 11.2 |
+| The gate, while profiled | 1.3 | 24 | 300 | 67 |
+| With all that work left out | 0.0 | 8.6, 10.8 | 27, 54 | 8.9, 9.1 |
+| and 64 streams to a turn | 0.0 | 9.0 | 29 | 17 |
+| Bare relay, epoll | 0.0 | 4.5 | 14 | |
+| Bare relay, io_uring | 0.0 | 4.6 | 24 | |
+| Bare relay, epoll | 0.6 | 8.2, 9.3, 12.0 | 37, 38, 45 | |
+| Bare relay, io_uring | 0.6 | 8.6, 9.7, 11.1 | 29, 32, 38 | |
+| Both, with loopback's receiving side steered to other cores, four runs | 2.5 | 11 to 14 | 34 to 42 | |
+
+The bare relay fills its core, and is already behind. So on these virtual machines we see no design over the kernel's sockets that meets both aims,
+and kept none of the changes. We had expected much of io_uring; it seems that the cost is in TCP, and not in entering the kernel. We had no real
+network card to try.
+
+How many one core does carry, in ms at p99. With no gate, 400 streams had 3.0 and 0.6.
+
+| Streams | Cores | First token | A new payer's | Each later 100's first | Any token |
+|---|---|---|---|---|---|
+| 400, three runs | 1 | 6.0, 8.4, 9.5 | 14, 21, 18 | 6.3, 11.1, 14.3 | 6.4, 10.4, 14.0 |
+| 500 | 1 | 8.2 | 16 | 12.4 | 12.2 |
+| 1,000 | 2 | 8.9 | 21 | 18.5 | 18.4 |
+| 300, three runs, on a core that other work could also use | 1 | 9.3, 20, 19 | 16, 13, 22 | 10.3, 10.9, 11.5 | 10.4, 11.3, 11.3 |
