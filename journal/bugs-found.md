@@ -286,3 +286,11 @@ not challenged again. The test is unchanged.
 - A copy of a voucher that landed after its resend was refused bought neither work nor credit.
 - A payer that broke its own request's body, once it had read the answer, got the price back as credit.
 - An answer that a stopping gate cut off was charged for.
+
+## Three more in disputes, found while closing the known limits
+
+*By reading. [archive.md](archive.md#a-stranger-picks-the-shape) and [disputes.md](disputes.md#grace-had-no-price) have the options.*
+
+- **A million providers could freeze an honest hub,** as a million accounts could. Finding a listing held all of its rows, and searched every run for every wanted account.
+- **Grace opened closed windows again,** so an old root that was still held could be demanded of, and held, without end.
+- **A liar could keep an auditor from reading the answers,** by making its demands first and keeping the ordinary lane full. This one has no test.

@@ -12,6 +12,8 @@ A root's blocks count from when it was computed, so they include its archiving.
 | 1. Claimants in one task | Zen 5 | 3866125155 | 14.1 | 156, 4, 0 | 0.88 s | 156 MB |
 | 2. In four, which outrun the ledger | Zen 3 | 917426718 | **27.9** | 184, 14, **2** | 1.18 s | 156 MB |
 | 3. They wait for stragglers | Zen 5 | 969222647 | 16.1 | 155, 5, 0 | 1.10 s | 155 MB |
+| 4. At `300dadb` | Zen 5 | 4156570264 | 16.0 | all 240 in the first two | 0.90 s | 156 MB |
+| 5. The same | Zen 5 | 4013833669 | 14.2 | all 240 in the first two | 1.06 s | 156 MB |
 
 **Run 1 was too kind.** One task fetched all proofs, at under 3,000 claims a second on that busy machine, so the queue never filled. With four it does: in run 2 claimants were turned away
 316,000 times (counted by a throw-away probe), none failed, and the blocks stayed full.
@@ -26,9 +28,31 @@ Whether roots straddle a block is luck, and the watcher would have done the same
 | A claimant that is turned away refreshes its claim | The 24,000 that got in are still wasted: 8 s |
 | **A claim waits up to 8 s for the other hubs,** unless all already owe | Chosen, in the watcher and in the benchmark's claimants |
 
+No root has taken three blocks in the 640 since run 2, whose two were never traced. Their clock includes archiving, on a saturated machine.
+
 **The waits of receipts say little here.** The machine is saturated by 120 replicas that each wake and sync for a few vouchers: p99 was 296 to 482 ms, and the generator itself 90 to 178 ms late.
 In run 3 the median second had a p99 of 334 ms during floods and 283 between them, with the ledger and the claimants on the same cores. At a tenth of the rate (Zen 3, seed 2139442976), where just as many proofs are served,
 p99 was 20 ms, and 14 to 30 in every second, flood or not.
+
+## Do proofs make receipts wait?
+
+One hub on a calm Zen 5 (`300dadb`, under 0.02 cores stolen in every run): `steady` at 150,000 a second for 20 s, with epochs of 5 s. In turn, nobody claims, and all 40,000 providers claim against each root.
+
+| | p50 ms | p99 | p99.9 |
+|---|---|---|---|
+| No claims | 2.37; 2.26; 2.27 | 3.90; 3.67; 3.65 | 6.3; 6.0; 7.6 |
+| Claims | 2.62; 2.31; 2.25 | **5.25; 4.16; 4.34** | 11.5; 7.2; 7.8 |
+
+So p99 was higher in all three, by 0.5 to 1.4 ms. We had expected no difference. But claims also wake the ledger, which here runs on the replicas' cores and syncs to their disk. To tell the two apart, a throw-away
+claimant only fetched and checked proofs, at a pace that changed every second, in one run of 66 s (seed 398338472):
+
+| Proofs a second | Seconds | Their median p99, ms | Quartiles | Worst |
+|---|---|---|---|---|
+| None | 22 | 3.63 | 3.30 to 4.47 | 12.2 |
+| 3,000, which is the flood's pace at one hub | 22 | 3.96 | 3.40 to 4.79 | 7.3 |
+| 40,000 | 22 | 3.63 | 3.16 to 4.06 | 10.1 |
+
+**Serving proofs has no effect that this can show,** even at 13 times the pace. The rise above is then the rest of claiming, on a shared machine; we did not split that further. A hub at its limit was not tried.
 
 ## The alternatives
 
