@@ -126,7 +126,7 @@ of the compiled instructions only move values about.
 
 ## Why we trust it
 
-It handles no secrets, and has two `unsafe` blocks: a prefetch, and the call into code that needs the processor's
+It handles no secrets, and has three `unsafe` blocks: a prefetch, six instructions of assembly, and the call into code that needs the processor's
 features, after they have been detected. Limb bounds are derived in each backend under `lanes/field/`, carried by two
 types, and asserted in debug builds.
 

@@ -2,14 +2,14 @@
 //!
 //! A number is five limbs, of weights 2^0, 2^51, ... 2^204, and a vector holds the same limb of
 //! all four. AVX2 multiplies integers of only 32 bits, so limbs are multiplied as doubles instead,
-//! exactly; see [`halves`]. P = 2^59 bounds a product's limbs; see [`Wide::fold`].
+//! exactly; see [`add_product`]. P = 2^59 bounds a product's limbs; see [`Wide::fold`].
 //!
 //! | | Limbs |
 //! |---|---|
 //! | [`Tight`] | 0 <= x < 2^51 + 2^17 |
 //! | [`Wide`] | signed, of size <= P in a product and <= 4 P in a sum |
 
-use std::arch::x86_64::*;
+use std::arch::{asm, x86_64::*};
 
 use bytemuck::{must_cast as cast, must_cast_ref as cast_ref};
 
@@ -43,28 +43,49 @@ const fn splat_double(x: f64) -> __m256d {
     cast([x; LANES])
 }
 
-/// l and h with a b = l + 2^51 h, where l is of size at most 2^50 (Emmart, Zheng and Weems, 2018).
+/// What [`add_product`] adds to each column besides its halves, over all 25 products, negated.
+const OWED: [__m256i; 10] = {
+    let (mut owed, mut product) = ([0u64; 10], 0);
+    while product < 25 {
+        let column = product / 5 + product % 5;
+        owed[column] = owed[column].wrapping_sub(LOW.to_bits());
+        owed[column + 1] = owed[column + 1].wrapping_sub(HIGH.to_bits());
+        product += 1;
+    }
+    unrolled!(i in 0 1 2 3 4 5 6 7 8 9, splat(owed[i]))
+};
+
+/// With a b = l + 2^51 h, and l of size at most 2^50, adds the bits of LOW + l to a column and those
+/// of HIGH + 2^51 h to the next (Emmart, Zheng and Weems, 2018).
 ///
 /// A fused multiply-add rounds only once. As 0 <= a b < 2^103, the first gives HIGH + 2^51 h, where
 /// h is the nearest integer to a b / 2^51. The rest is exact: LOW - 2^51 h is a multiple of 2^51 and
 /// smaller than HIGH, and adding a b to it gives the integer LOW + l.
+///
+/// Given intrinsics, the compiler puts off all the additions, and keeps every half on the stack.
 #[inline]
 #[target_feature(enable = "avx2,fma")]
-fn halves(a: __m256d, b: __m256d) -> [__m256i; 2] {
-    let high = _mm256_fmadd_pd(a, b, splat_double(HIGH));
-    let low = _mm256_fmadd_pd(a, b, _mm256_sub_pd(splat_double(HIGH + LOW), high));
-    [
-        _mm256_add_epi64(cast(low), splat(LOW.to_bits().wrapping_neg())),
-        _mm256_add_epi64(cast(high), splat(HIGH.to_bits().wrapping_neg())),
-    ]
-}
-
-#[inline]
-#[target_feature(enable = "avx2,fma")]
+#[expect(unsafe_code)]
 fn add_product(columns: &mut [__m256i; 10], column: usize, a: __m256d, b: __m256d) {
-    let [low, high] = halves(a, b);
-    columns[column] = _mm256_add_epi64(columns[column], low);
-    columns[column + 1] = _mm256_add_epi64(columns[column + 1], high);
+    // SAFETY: these are instructions of AVX2 and FMA, and touch only the registers named.
+    unsafe {
+        asm!(
+            "vmovapd     {half}, {HIGH}",
+            "vfmadd231pd {half}, {a}, {b}",
+            "vpaddq      {next}, {next}, {half}",
+            "vsubpd      {half}, {BOTH}, {half}",
+            "vfmadd231pd {half}, {a}, {b}",
+            "vpaddq      {this}, {this}, {half}",
+            a = in(ymm_reg) a,
+            b = in(ymm_reg) b,
+            HIGH = in(ymm_reg) splat_double(HIGH),
+            BOTH = in(ymm_reg) splat_double(HIGH + LOW),
+            half = out(ymm_reg) _,
+            this = inout(ymm_reg) columns[column],
+            next = inout(ymm_reg) columns[column + 1],
+            options(nomem, nostack, preserves_flags),
+        );
+    }
 }
 
 impl Tight {
@@ -104,7 +125,7 @@ impl Tight {
     #[target_feature(enable = "avx2,fma")]
     fn mul(&self, other: &Tight) -> Wide {
         let (a, b) = (self.doubles(), other.doubles());
-        let mut z = [splat(0); 10];
+        let mut z = OWED;
         five!(|i| five!(|j| add_product(&mut z, i + j, a[i], b[j])));
         Wide::fold(&z)
     }
@@ -118,8 +139,8 @@ impl Tight {
         five!(|i| five!(|j| if i < j {
             add_product(&mut z, i + j, a[i], a[j]);
         }));
-        for column in &mut z {
-            *column = _mm256_add_epi64(*column, *column);
+        for (column, owed) in z.iter_mut().zip(OWED) {
+            *column = _mm256_add_epi64(_mm256_add_epi64(*column, *column), owed);
         }
         five!(|i| add_product(&mut z, 2 * i, a[i], a[i]));
         Wide::fold(&z)
