@@ -1,17 +1,23 @@
-//! How many small frames a link has on their way. No socket, and the time is handed in.
+//! How far apart a link's frames leave. No socket, and the time is handed in.
 //!
-//! A voucher that leaves at once is a packet each way, and a network can run out of packets long
-//! before it runs out of bytes. So the later its answers come, the fewer frames a link sends, and
-//! what arrives meanwhile shares one. Distance alone is not lateness: only the wait beyond the
-//! connection's quickest counts. It needs no timer, since whatever is held is behind an answer.
+//! A voucher that leaves at once is a packet each way, and a network or a hub runs out of packets
+//! long before it runs out of bytes. So the later its answers come, the longer a link leaves between
+//! frames, and what arrives meanwhile shares one. Distance alone is not lateness: only the wait
+//! beyond the connection's quickest counts. A link with nothing on its way never waits.
 
 use std::{collections::VecDeque, time::Duration};
 
 use tokio::time::Instant;
 
-/// The frames on their way, times the lateness, stay within this. One is always allowed.
-const ALLOWANCE: Duration = Duration::from_millis(12);
-/// So many submissions fill several packets, and gain nothing by waiting for more.
+/// So much lateness comes of batching alone.
+const USUAL: Duration = Duration::from_millis(3);
+/// One stall is no reason to wait as long again, so a frame counts for at most this.
+const LATEST: Duration = Duration::from_millis(100);
+/// The newest frame is one part in so many of the average.
+const SMOOTHING: u32 = 4;
+/// More submissions than this make a frame worth sending, and shorten the gap in proportion.
+const FEW: usize = 4;
+/// So many fill several packets, and gain nothing by waiting for more.
 const LARGE: usize = 64;
 
 #[derive(Default)]
@@ -19,14 +25,16 @@ pub struct Pace {
     /// When each left, and how many of its answers are still to come.
     frames: VecDeque<(Instant, usize)>,
     quickest: Option<Duration>,
-    /// Of the newest frame that was answered.
+    /// A moving average.
     lateness: Duration,
 }
 
 impl Pace {
-    pub fn allows(&self, submissions: usize) -> bool {
-        let frames = self.frames.len() as u32;
-        frames == 0 || submissions >= LARGE || self.lateness * (frames + 1) <= ALLOWANCE
+    /// When a frame of so many submissions may leave, if not `now`.
+    pub fn wait(&self, submissions: usize, now: Instant) -> Option<Instant> {
+        let (left, _) = self.frames.back().filter(|_| submissions < LARGE)?;
+        let gap = self.lateness.saturating_sub(USUAL) * FEW as u32 / submissions.max(FEW) as u32;
+        Some(*left + gap).filter(|due| *due > now)
     }
 
     pub fn sent(&mut self, submissions: usize, now: Instant) {
@@ -40,8 +48,9 @@ impl Pace {
             }
             answers -= owed;
             let took = now - left;
-            let quickest = self.quickest.map_or(took, |quickest| quickest.min(took));
-            (self.quickest, self.lateness) = (Some(quickest), took - quickest);
+            let quickest = *self.quickest.insert(self.quickest.map_or(took, |it| it.min(took)));
+            let late = (took - quickest).min(LATEST);
+            self.lateness = (self.lateness * (SMOOTHING - 1) + late) / SMOOTHING;
         }
     }
 }
@@ -51,14 +60,18 @@ mod tests {
     use super::*;
 
     #[test]
-    fn late_answers_mean_fewer_small_frames_and_distant_ones_do_not() {
-        for (answers_ms, frames) in [
-            (&[][..], 100),
-            (&[80, 80], 100),
-            (&[3, 5], 6),
-            (&[80, 85], 2),
-            (&[3, 900], 1),
-            (&[3, 900, 3], 100),
+    fn late_answers_spread_small_frames_out_and_distant_ones_do_not() {
+        // The waits for earlier frames, the size of the next, and its gap.
+        for (answers_ms, submissions, gap_ms) in [
+            (&[][..], 1, 0),
+            (&[80, 80], 1, 0),
+            (&[3, 15], 1, 0),
+            (&[3, 47], 1, 8),
+            (&[80, 124], 4, 8),
+            (&[3, 47], 16, 2),
+            (&[3, 47], LARGE, 0),
+            (&[3, 9000], 1, 22),
+            (&[3, 67, 3], 1, 9),
         ] {
             let (mut pace, now) = (Pace::default(), Instant::now());
             for &ms in answers_ms {
@@ -66,9 +79,11 @@ mod tests {
                 pace.answered(1, now);
                 pace.answered(2, now + Duration::from_millis(ms));
             }
-            let sent = (0..100).map_while(|_| pace.allows(1).then(|| pace.sent(1, now))).count();
-            assert_eq!(sent, frames, "{answers_ms:?}");
-            assert!(pace.allows(LARGE));
+            assert_eq!(pace.wait(submissions, now), None, "nothing is on its way");
+            pace.sent(1, now);
+            let due = pace.wait(submissions, now).unwrap_or(now);
+            assert_eq!(due - now, Duration::from_millis(gap_ms), "{answers_ms:?}");
+            assert_eq!(pace.wait(submissions, due), None);
         }
     }
 }

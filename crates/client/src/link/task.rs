@@ -54,6 +54,8 @@ struct Conversation {
     /// Runs before sending again what the hub did not decide.
     pause: Option<Pin<Box<Sleep>>>,
     pauses: u32,
+    /// Runs while a small frame waits for company.
+    gap: Option<Pin<Box<Sleep>>>,
     /// Runs while a payer is held back.
     hold: Option<Pin<Box<Sleep>>>,
     /// Runs while a live replica keeps us waiting for too long.
@@ -230,7 +232,9 @@ impl<S: Sink> Task<S> {
             shared.waker = Some(cx.waker().clone());
         }
         drop(shared);
-        self.window.send(&mut talk.out);
+        while let Some(due) = self.window.send(&mut talk.out)
+            && poll_until(&mut talk.gap, due, cx).is_ready()
+        {}
     }
 
     fn poll_watch(&mut self, talk: &mut Conversation, cx: &mut Context<'_>) -> Result<(), Trouble> {
@@ -278,6 +282,7 @@ impl Conversation {
             tick: None,
             pause: None,
             pauses: 0,
+            gap: None,
             hold: None,
             escape: None,
             homecoming: None,
@@ -289,11 +294,7 @@ impl Conversation {
     /// Queues what need be held no longer, and has the task woken for the rest.
     fn poll_holds<T>(&mut self, Shared { queue, holds, .. }: &mut Shared<T>, cx: &mut Context<'_>) {
         while let Some(next) = holds.release(queue, Instant::now()) {
-            let timer = self.hold.get_or_insert_with(|| Box::pin(sleep_until(next)));
-            if timer.deadline() != next {
-                timer.as_mut().reset(next);
-            }
-            if timer.as_mut().poll(cx).is_pending() {
+            if poll_until(&mut self.hold, next, cx).is_pending() {
                 return;
             }
         }
@@ -320,6 +321,15 @@ impl Conversation {
         self.written = 0;
         Poll::Ready(Ok(()))
     }
+}
+
+/// Sets `timer` for `due`, unless it is set already.
+fn poll_until(timer: &mut Option<Pin<Box<Sleep>>>, due: Instant, cx: &mut Context<'_>) -> Poll<()> {
+    let timer = timer.get_or_insert_with(|| Box::pin(sleep_until(due)));
+    if timer.deadline() != due {
+        timer.as_mut().reset(due);
+    }
+    timer.as_mut().poll(cx)
 }
 
 /// Without this, every fault would leave the load a little more uneven, for good.

@@ -69,27 +69,29 @@ impl<T> Window<T> {
         }
     }
 
-    /// A full window cannot gather more, so it does not wait.
-    fn may_send(&self) -> bool {
-        self.pace.allows(self.open.len() - self.sent) || !self.has_room()
-    }
-
-    /// Appends the frames for all that may be sent now.
-    pub fn send(&mut self, out: &mut Vec<u8>) {
-        while !self.is_held() && self.sent < self.open.len() && self.may_send() {
+    /// Appends the frames for all that may be sent now, and says when the rest may be.
+    pub fn send(&mut self, out: &mut Vec<u8>) -> Option<Instant> {
+        while !self.is_held() && self.sent < self.open.len() {
+            let now = Instant::now();
+            let due = self.pace.wait(self.open.len() - self.sent, now);
+            // A full window cannot gather more, so it does not wait.
+            if due.is_some() && self.has_room() {
+                return due;
+            }
             let mut batch = std::mem::take(&mut self.batch);
             batch.clear();
             batch.extend(
                 self.open.range(self.sent..).take(MAX_SUBMISSIONS).map(|open| open.submission),
             );
             self.sent += batch.len();
-            self.pace.sent(batch.len(), Instant::now());
+            self.pace.sent(batch.len(), now);
             let request = Request::Submit(batch);
             frame::put(out, &request);
             if let Request::Submit(batch) = request {
                 self.batch = batch;
             }
         }
+        None
     }
 
     /// Starts over from the oldest whose outcome is unknown. No answer may be on its way.
