@@ -64,7 +64,8 @@ pub struct Options {
     /// Leave that folder behind, with the nodes' logs.
     #[arg(long)]
     pub keep: bool,
-    /// How many threads generate the load. By default, one for each core that the hubs leave.
+    /// How many threads generate the load. By default, one for each core that the hubs leave, and
+    /// under a heavy load one more beside each replica.
     #[arg(long)]
     pub threads: Option<std::num::NonZeroUsize>,
 }

@@ -26,6 +26,10 @@ const LOOK: Micros = 250 * MILLISECOND;
 
 /// A thread on a replica's core is interrupted often, and would be late with a full load.
 const GUEST_SHARE: f64 = 0.5;
+/// The vouchers a second, and the connections, that one of the generator's own cores can serve.
+/// Up to there, such guests are later than the threads that they would relieve.
+const RATE_A_CORE: f64 = 110_000.0;
+const CONNECTIONS_A_CORE: f64 = 1_500.0;
 
 /// Where one of the generator's threads runs.
 #[derive(Clone)]
@@ -65,7 +69,7 @@ impl Cores {
         let pinning = match rest.len() {
             0 => format!("{each} cores a replica; none left for the generator alone"),
             left => format!(
-                "{each} cores a replica; {left} for the generator, and its other threads on the replicas'; the ledger on any"
+                "{each} cores a replica; {left} for the generator, and any other threads on the replicas'; the ledger on any, giving way"
             ),
         };
         Self {
@@ -77,21 +81,22 @@ impl Cores {
     }
 
     /// How many threads the generator should have.
-    pub fn threads(&self) -> usize {
+    pub fn threads(&self, workload: &Workload) -> usize {
+        let rate: f64 = workload.streams.iter().map(|stream| stream.rate).sum();
+        let a_hub = (rate / RATE_A_CORE).max(f64::from(workload.connections) / CONNECTIONS_A_CORE);
         match self.rest.len() {
             0 => self.count.div_ceil(4),
+            own if a_hub * f64::from(workload.hubs) <= own as f64 => own.min(16),
             own => (own + self.replicas.len()).min(16),
         }
     }
 
-    /// A packet costs it as much as it costs the hub,
-    /// so eight cores cannot load twenty-four. Threads beyond its own cores each share one of a
-    /// replica's, which can only count against the hub.
+    /// A packet costs it as much as it costs the hub, so eight cores cannot fully load twenty-four.
+    /// Threads beyond its own cores each share a replica's, which can only count against the hub.
     pub fn seat(&self, thread: usize) -> Seat {
         match thread.checked_sub(self.rest.len()) {
             Some(extra) if !self.rest.is_empty() => {
-                let replica = &self.replicas[extra % self.replicas.len()];
-                let cores = vec![replica[extra / self.replicas.len() % replica.len()]];
+                let cores = self.replicas[extra % self.replicas.len()].clone();
                 Seat { cores, share: GUEST_SHARE }
             }
             _ => Seat { cores: self.rest.clone(), share: 1.0 },

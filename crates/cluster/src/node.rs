@@ -13,12 +13,13 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail, ensure};
+use meterline_host::cores;
 use parking_lot::Mutex;
 use rustix::process::{Pid, Signal, kill_process};
 use tokio::time::{Instant, sleep};
 
 use crate::{
-    Layout, NodeId,
+    Group, Layout, NodeId,
     layout::{CONFIG, DATA},
 };
 
@@ -32,11 +33,14 @@ pub struct Launch {
     pub leading_args: Vec<String>,
     /// The cores that a node is pinned to. Those not listed run wherever the caller may.
     pub cores: BTreeMap<NodeId, Vec<usize>>,
+    /// Whether the ledger's nodes, unless pinned, run at a low priority.
+    pub ledger_gives_way: bool,
 }
 
 impl Launch {
     pub fn new(program: impl Into<PathBuf>) -> Self {
-        Self { program: program.into(), leading_args: Vec::new(), cores: BTreeMap::new() }
+        let (leading_args, cores) = Default::default();
+        Self { program: program.into(), leading_args, cores, ledger_gives_way: false }
     }
 
     pub fn this_program() -> Result<Self> {
@@ -75,7 +79,10 @@ impl Node {
         command.arg(&self.config).arg("--tethered").process_group(0);
         command.stdin(Stdio::piped()).stdout(log.try_clone()?).stderr(log);
         let spawned = match self.launch.cores.get(&self.id) {
-            Some(cores) => spawn_on(cores, &mut command),
+            Some(cores) => spawn_after(|| cores::pin(cores), &mut command),
+            None if self.launch.ledger_gives_way && self.id.group == Group::Ledger => {
+                spawn_after(cores::give_way, &mut command)
+            }
             None => command.spawn(),
         };
         *child = Some(spawned.with_context(|| format!("cannot start {}", self.id))?);
@@ -157,8 +164,14 @@ impl Drop for Node {
     }
 }
 
-/// A child inherits the cores of the thread that starts it, so it is pinned from its first step.
-fn spawn_on(cores: &[usize], command: &mut Command) -> io::Result<Child> {
-    let spawn = || meterline_host::cores::pin(cores).and_then(|()| command.spawn());
-    std::thread::scope(|scope| scope.spawn(spawn).join().expect("the cores exist"))
+/// A child inherits its cores and priority from the thread that starts it, so they hold from its
+/// first step.
+fn spawn_after(
+    prepare: impl FnOnce() -> io::Result<()> + Send,
+    command: &mut Command,
+) -> io::Result<Child> {
+    let spawn = || prepare().and_then(|()| command.spawn());
+    std::thread::scope(|scope| {
+        scope.spawn(spawn).join().expect("starting a process does not panic")
+    })
 }

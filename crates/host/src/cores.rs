@@ -10,11 +10,11 @@ pub(crate) fn settle(priority: Priority) {
     match priority {
         Priority::Foreground => system::ask_for_short_turns(),
         Priority::Coalesced(_) => {}
-        Priority::Background => system::give_way(),
+        Priority::Background => drop(give_way()),
     }
 }
 
-pub use system::{allowed, pin};
+pub use system::{allowed, give_way, pin};
 
 #[cfg(target_os = "linux")]
 mod system {
@@ -35,8 +35,9 @@ mod system {
         Ok(sched_setaffinity(None, &set)?)
     }
 
-    pub fn give_way() {
-        let _ = rustix::process::nice(10);
+    /// Lowers this thread's priority, and that of what it starts.
+    pub fn give_way() -> io::Result<()> {
+        Ok(rustix::process::nice(10).map(drop)?)
     }
 
     /// Since Linux 6.12, a thread with shorter turns interrupts one with longer. It needs no
@@ -70,7 +71,9 @@ mod system {
         Err(io::Error::other("only Linux can pin a thread to cores"))
     }
 
-    pub fn give_way() {}
+    pub fn give_way() -> io::Result<()> {
+        Ok(())
+    }
 
     pub fn ask_for_short_turns() {}
 }

@@ -98,9 +98,9 @@ impl Tuning {
         self.checker_threads.unwrap_or(spare.min(12))
     }
 
-    /// About half a millisecond's work.
+    /// Half a millisecond's work, or up to twice that.
     pub(crate) fn lent_batch(&self) -> usize {
-        self.lent_batch.unwrap_or(if Verifier::name() == "avx512-ifma" { 192 } else { 64 })
+        self.lent_batch.unwrap_or(if Verifier::name() == "avx512-ifma" { 192 } else { 128 })
     }
 
     /// Clients must never take the descriptor that the log needs for its next file.

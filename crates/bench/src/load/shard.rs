@@ -147,15 +147,16 @@ impl Shard {
         (self.clock, self.reconnections, self.slow_downs) = (Some(clock), 0, 0);
     }
 
-    /// Sends all that is due, and says when more is.
-    pub fn send_due(&mut self) -> Option<Micros> {
+    /// Sends all that is due, and says how many that was, and when more is.
+    pub fn send_due(&mut self) -> (usize, Option<Micros>) {
         let now = self.now();
-        let mut batch = take(&mut self.batch);
+        let (mut batch, mut count) = (take(&mut self.batch), 0);
         loop {
             batch.extend(std::iter::from_fn(|| self.next_due(now)).take(BATCH));
             if batch.is_empty() {
                 break;
             }
+            count += batch.len();
             self.warm(&batch);
             batch.iter().for_each(|&(sender, arrival)| self.arrive(sender, arrival));
             let (sent, start) = (self.now(), self.tally.measured.start);
@@ -165,7 +166,7 @@ impl Shard {
         }
         self.batch = batch;
         self.keep_up();
-        self.agenda.peek().map(|Reverse((due, _))| *due)
+        (count, self.agenda.peek().map(|Reverse((due, _))| *due))
     }
 
     /// Reads each voucher's pair and key ahead, in a loop so short that the cache misses overlap.

@@ -29,6 +29,8 @@ use crate::{plan::Line, time::Micros};
 const TICK: Micros = 200;
 /// A busy shard works once in this long, which adds about as much to each wait that it measures.
 const BEAT: Duration = Duration::from_micros(500);
+/// After so many vouchers in one round, more are due by the next beat.
+const BUSY: usize = 16;
 /// How many handshakes a shard has under way. Thousands at once would time each other out.
 const HANDSHAKES: usize = 16;
 /// How many resident pairs a shard has on their way.
@@ -77,7 +79,11 @@ async fn run(
     let clock = clock.expect("the clock was waited for");
     shard.lock().begin(clock);
     loop {
-        let Some(due) = shard.lock().send_due() else { break };
+        let (sent, Some(due)) = shard.lock().send_due() else { break };
+        if sent >= BUSY {
+            alarm.next_beat().await?;
+            continue;
+        }
         let wait = (due / TICK + 1) * TICK - clock.now();
         alarm.sleep(Duration::from_micros(wait.max(0) as u64)).await?;
     }

@@ -77,7 +77,7 @@ pub fn run(
         "this takes {sockets} descriptors and ulimit -n is {limit}: raise it"
     );
     let (folder, cores) = (make_folder(options)?, Cores::share_out(&workload));
-    let threads = options.threads.map_or(cores.threads(), usize::from);
+    let threads = options.threads.map_or(cores.threads(&workload), usize::from);
     let runtime = tokio::runtime::Builder::new_multi_thread()
         .worker_threads(threads.min(4))
         .thread_name("settle")
