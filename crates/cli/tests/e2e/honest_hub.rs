@@ -4,7 +4,8 @@ use std::{fs, path::PathBuf, sync::Arc};
 
 use futures_util::future::join_all;
 use meterline_client::{
-    Auditor, Error, Identity, Inquirer, Outcome, Provider, Sighting, archive::Memory,
+    Auditor, Error, Identity, Inquirer, Outcome, Provider, Sighting,
+    archive::{Earner, Memory},
 };
 use meterline_cluster::{Fleet, Launch, Plan};
 use meterline_host::keyfile;
@@ -21,6 +22,11 @@ use crate::rig::{EVER, HUB, PROGRAM, Rig, account, buy};
 const ID: HubId = HubId(0);
 /// A listing of them all takes three pages.
 const PROVIDERS: u32 = 25;
+
+async fn next_block(fleet: &Fleet) {
+    let ledger = fleet.ledger();
+    ledger.reach(Height(ledger.reach(Height(0)).await.unwrap().0 + 1)).await.unwrap();
+}
 
 /// One payer, which is also provider 0, and a hub of three.
 struct Siege {
@@ -65,14 +71,9 @@ impl Siege {
         let receipts = join_all(providers.map(ProviderId).map(pay)).await;
         let last = receipts.into_iter().max_by_key(|receipt| receipt.statement.epoch).unwrap();
         while ledger.root(ID, last.statement.epoch).await.unwrap().is_none() {
-            self.next_block().await;
+            next_block(&self.fleet).await;
         }
         last
-    }
-
-    async fn next_block(&self) {
-        let ledger = self.fleet.ledger();
-        ledger.reach(Height(ledger.reach(Height(0)).await.unwrap().0 + 1)).await.unwrap();
     }
 
     /// Everything that can be demanded of each root up to `last`, and some pages that are empty.
@@ -146,11 +147,11 @@ async fn demands_slander_a_flood_and_a_failover_do_not_freeze_it() {
         assert!(matches!(told.outcome, Err(Failure::NotSilent { .. })), "{told:?}");
     };
     let failover = async {
-        siege.next_block().await;
+        next_block(fleet).await;
         fleet.leader(HUB).await.unwrap().kill();
         assert_ne!(ledger.demands(ID).await.unwrap(), [], "nothing was left for the new leader");
         while !ledger.demands(ID).await.unwrap().is_empty() {
-            siege.next_block().await;
+            next_block(fleet).await;
         }
     };
     let flood = join_all((0..3 * MAX_BLOCK).map(transfer));
@@ -197,6 +198,51 @@ async fn a_payer_that_kept_no_record_checks_its_pairs_in_the_archive_or_else_by_
             seen = timeout(EVER, seen.notified()) => assert!(seen.is_ok(), "{:?}", expected(paid)),
         }
     }
+}
+
+#[tokio::test]
+async fn a_provider_with_more_payers_than_a_branch_holds_is_shown_from_one_branch() {
+    let crowd = Vec::from_iter((0..3 * PAGE).map(|_| keyfile::generate()));
+    let mut plan = Plan::local(1, 1).unwrap();
+    plan.terms = Terms { finality: 300, page_fee: Amount::ZERO, ..plan.terms };
+    let opened = |owner| GenesisAccount { owner, signer: owner, deposit: Amount(9) };
+    plan.hubs[0].accounts = crowd.iter().map(SecretKey::public).map(opened).collect();
+    let rig = Rig::start_with(plan, Launch::new(PROGRAM)).await;
+    let (ledger, shop, provider) = (rig.fleet.ledger(), rig.provider(0), ProviderId(0));
+    let pay = async |(index, key): (u32, &SecretKey)| {
+        let voucher = Voucher::sign(key, ledger.id(), account(index), provider, Amount(1));
+        let Outcome::Paid(receipt) = shop.accept(voucher, None).await else { panic!() };
+        receipt.statement.epoch
+    };
+    let epoch = join_all((0..).zip(&crowd).map(pay)).await.into_iter().max().unwrap();
+    let root = timeout(EVER, async {
+        loop {
+            match ledger.root(ID, epoch).await.unwrap() {
+                Some(posted) => break posted.root,
+                None => next_block(&rig.fleet).await,
+            }
+        }
+    });
+    let (root, from) = (root.await.unwrap(), AccountIndex(2 * PAGE));
+
+    let archive = rig.client().archive(ID).unwrap();
+    let providers = archive.trees(&root).await.unwrap().providers;
+    let wanted = [Earner::new(epoch, &providers, provider, Some(from))];
+    let branch = archive.branches(&wanted).await.unwrap().next().unwrap().unwrap();
+    assert_eq!(branch.into_tree().len(), PAGE as usize);
+
+    let subjects = [
+        (&rig.providers[0], Subject::Pairs { provider, from }),
+        (&crowd[7], Subject::Listing { account: AccountIndex(7) }),
+    ];
+    let answered = subjects.map(async |(key, subject)| {
+        let demand = Demand { hub: ID, epoch, subject };
+        ledger.execute(key, Action::Demand { demand, pages: 1 }).await.unwrap();
+        while ledger.demand(demand).await.unwrap().unwrap().closed.is_none() {
+            next_block(&rig.fleet).await;
+        }
+    });
+    timeout(EVER, join_all(answered)).await.unwrap();
 }
 
 #[tokio::test]
