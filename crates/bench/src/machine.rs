@@ -29,7 +29,7 @@ const GUEST_SHARE: f64 = 0.5;
 /// The vouchers a second, and the connections, that one of the generator's own cores can serve.
 /// Up to there, such guests are later than the threads that they would relieve.
 const RATE_A_CORE: f64 = 110_000.0;
-const CONNECTIONS_A_CORE: f64 = 1_500.0;
+const CONNECTIONS_A_CORE: f64 = 750.0;
 
 /// Where one of the generator's threads runs.
 #[derive(Clone)]
