@@ -124,6 +124,30 @@ The base point alone has no useful next size: one block of 20 teeth would be 48 
 shortened a multiplication by more than 6%. And we expected ordinary registers to come close to four lanes, but half
 of the compiled instructions only move values about.
 
+## A third of it was the stack
+
+On the Zen 3 itself, under a hub's full load, a signature cost 13 µs and not the 5 that we had reckoned. That was 7 of the 24 busy cores, and the
+largest item in [the profile](tail.md#a-second-look-on-the-slower-machine). Half of the gap is the machine: a virtual core is half of a real one when all are busy.
+We first looked for fewer additions (a 48 MB table for the base point, larger tables for hot keys), and none saved over a tenth on paper.
+
+Then we counted the instructions of one addition by kind, which we should have done first. Of 2,329, **428 were stores**: the compiler put off every integer addition, and
+kept all 350 halves of products on the stack meanwhile.
+
+| One thread of the Zen 5, batches of 64, three noisy passes | Stores in a multiplication | µs |
+|---|---|---|
+| Intrinsics | 61 | 5.3; 5.6; 5.2 |
+| An empty barrier after each sum | 45 | 5.2; 4.2; 3.7 |
+| and one in the fold | 46 | 4.0; 4.6; 4.5 |
+| **Each product as six instructions of assembly** | 11 | 3.4; 3.5; 3.3 |
+
+| Zen 3, batches of 64, one run each | Before | After |
+|---|---|---|
+| One thread, 30,000 keys | 7.6 | 5.2 |
+| Two of 26 processes at once | 13.6; 14.6 | 8.3; 9.1 |
+| A lone check, which is what a provider does | 16.7 | 12.7 |
+
+Ten times fewer keys made 4% of difference, so it never was the cache. A review found that the block claimed to keep the flags, which an inexact FMA does not; that claim is gone.
+
 ## Why we trust it
 
 It handles no secrets, and has three `unsafe` blocks: a prefetch, six instructions of assembly, and the call into code that needs the processor's

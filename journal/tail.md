@@ -81,6 +81,55 @@ is plenty: batches are smaller, and each is signed. Five or six intake threads d
 the waits did not fall: 37 against 35 ms at a million a second, and 30 against 22 on a probe. On separate machines, 12 took p99 from
 129 and 151 to 73. A real network matters more, so it is 12.
 
+## A second look, on the slower machine
+
+All of the above was profiled on the Zen 5, where a signature is nearly free. We had **assumed that the Zen 3 had the same profile, and it did not.** At 550,000 a second on `steady`:
+
+| Cores | For |
+|---|---|
+| 7.0 | Checking vouchers' signatures |
+| 5.6 | The rest of intake |
+| 7.8 | The generator |
+| 2.9 | Raft, the log and the escrow |
+
+Each figure below is one probe of 7 to 20 s. Those in one paragraph or table are from one sitting.
+
+**10. [Faster signatures](signature-verifier.md#a-third-of-it-was-the-stack)** on AVX2, by a third.
+
+**11. Frames spaced, not counted.** Attempt 9 let a link have so many frames on their way, and made the next wait for an answer. So its frames left in a bunch,
+and whatever came after them waited a whole round trip *before* its own: a frame's p99 was 17 ms, and a voucher's 28. That was also most of why the median had got worse (8.0 ms with the
+old allowance, 10.6 with the new). Now a link leaves a gap between frames, of its average lateness less 3 ms, and a timer ends it. `80a62b0` has the old rule.
+
+| Zen 3, `steady` at 550,000 | p50 ms | p99 |
+|---|---|---|
+| Before 10 and 11, in the sitting before | 10.6 | 28.0 |
+| No gap | 4.8 | 13.8 |
+| Half the lateness | 4.8 | 12.5 |
+| All of it, less 1 ms, in five variants | 4.7 to 7.1 | 10.5 to 18.7 |
+
+So on loopback the old rule did harm, and the new one does little either way. It stays for networks that run out of packets. We guessed that a steeper gap, three times the lateness
+up to 7 or 8 ms, would relieve a full generator. On the Zen 5 it did a little for `headline` (18.6 and 21.9 ms against 22.3 and 25.2), and hurt `steady` at 1,250,000 (32 and 44 against 25 and 25).
+
+**12. The generator's guests may roam.** Pinned to one of a replica's cores, a guest shared it with whatever woke there, and a sixth of the traffic set everyone's p99.
+On the Zen 5, `headline` gave 21.8 ms so; 15.3 with the ledger at a low priority; 11.4 with the guests free among their replica's cores as well; and 11.0 with no guests.
+When the host was slower, guests won: 18.7 and 19.1 against 22.3 and 25.2. On the Zen 3 they lost on `steady` (11.5 against 10.5). So they come only with a heavy load.
+Six guests did no better than three, on `flat` or at 1,500,000.
+
+**13. No timer for a busy generator.** Setting one leaves the virtual machine, and was 3% of its time. It now uses 9.0 and 8.8 cores where it used 9.7 and 9.3; the waits cannot be told apart.
+
+**14. Lending from 128, and more threads again.** With cheaper signatures, 750,000 a second on the Zen 3 gave 22.1 ms when lending from 64, 17.8 from 128, and 16.7 with five intake threads.
+At 850,000 five and six threads were no better than four (35, 45 and 38 against 39 and 31), nor on the Zen 5. So it is 128, and four.
+
+**Not tried: giving buffers back.** A connection's own buffers are cold, so we meant to take fresh ones for each frame. The profile said that fresh ones are cold too: 2.9% of the
+generator was the allocator missing the cache on its free lists.
+
+## Good seconds and bad
+
+With nothing stolen, `headline`'s p99 on the Zen 5 is 5 ms in one second and 35 in the next. We suspected checkpoints, seals and claims, and cut a profile into half seconds to see which.
+None of them lines up. What does is the cost of *signing a voucher* in the generator, which is the same arithmetic all the time: 0.32 of a core in the good ones, and 0.55 in the bad. The processor
+itself is up to 1.7 times slower at times, presumably when the host runs something on each core's other half. In the good half seconds the generator uses 6 to 7 of its 8 cores, and a frame takes 3 ms. In the bad ones it
+is full, and a frame takes 9. `stolen_cores` does not show this.
+
 ## What is left
 
 A request and its answer cost a thread **13 µs in the kernel alone** on this machine, [with epoll or io_uring](trade-offs.md), and the sender as

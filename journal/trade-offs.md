@@ -19,9 +19,16 @@ and a second runtime.
 
 ## Intake on the leader or on every replica: every replica
 
-The leader alone would save forwarding batches, and one hop for two thirds of them. It is one line (`1bdeec7`, removed in the next commit), and **we
-did not get to time it:** a first version (`3e02633`) could not start a fleet, and then we had no calm machine. The profile leaves little doubt, though.
-Intake takes 8 to 9 cores at 510,000 a second, and a replica has 8. Raft, forwarding included, takes 1.3 over all three.
+The leader alone would save forwarding batches, and one hop for two thirds of them. It is one line (`1bdeec7`, removed in the next commit).
+
+| Zen 3, `steady`, one probe each | p50 ms | p99 | CPU a receipt, µs |
+|---|---|---|---|
+| 250,000 a second, every replica (an earlier sitting, with slower signatures) | 3.4 | 6.3 | 45 |
+| the leader alone | 8.3 | 19.8 | 27 |
+| 550,000 a second, every replica | 4.8 | 12.5 | 27 |
+| the leader alone | 40 | 5,521 | 16 |
+
+The leader alone is cheaper, since its fewer threads make larger batches, and has half the limit. Raft, forwarding included, takes 1.5 cores over all three replicas, and intake 10.
 
 ## How many receipts share a signature: a batch, of up to 256
 
