@@ -294,3 +294,16 @@ not challenged again. The test is unchanged.
 - **A million providers could freeze an honest hub,** as a million accounts could. Finding a listing held all of its rows, and searched every run for every wanted account.
 - **Grace opened closed windows again,** so an old root that was still held could be demanded of, and held, without end.
 - **A liar could keep an auditor from reading the answers,** by making its demands first and keeping the ordinary lane full. This one has no test.
+
+## A review of grace, the gate, the link and the verifier
+
+*By a reader who wrote none of it, of `80a62b0..2563492`: the ledger's lanes, grace and `root_gap`; answers from one branch; the gate's doubts and the lobby; batches in flight, windows and pace; the AVX2 assembly; and every test that changed.*
+
+- **Grace could still be had for nothing.** Challenges ran before demands. So a liar could fill the lane with demands on a hub of its own, and freeze that hub in the same block: all 512 failed unpaid, and any other hub got its grace.
+  It could win the bond back by an invented shortfall. Demands now run first (`a_liar_cannot_save_those_fees_by_freezing_its_own_hub_in_the_same_block`, in which no fee was burned before).
+- **The assembly promised to preserve flags,** and Rust counts the one for an inexact result among them. The promise is gone. The crate's machine code is the same, line for line, so no test can tell.
+- **Left: grace has a price, but no end.** While it lasts every new root stays open to demands, and deadlines allow for a walk of 36 epochs. [The guarantees](../docs/guarantees.md#known-limits) now say so, and a test pins the ledger's half.
+  A cap on grace lets a lie be bought. Deadlines that grow with it let a liar lock its pool for a time that grows as the square of what it pays. Neither was built.
+
+No wrong charge, lost wake-up or overtaken voucher was found, and no replaced test is weaker. But the simulation and the independent checker run with `root_gap` 0. With a gap of 2 wherever the lease allows it,
+60 seeds passed once. The wider gap while a demand holds a root has met no fault.

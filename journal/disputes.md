@@ -89,7 +89,7 @@ That left three things, which the next sections take up.
 | Restore the fixed height | A liar fills the lane for one window, and its root is final unread. No queue of finite size can have both |
 | Cap the grace | The same, for a flood a little longer |
 | Reserve fees at admission | A second kind of balance, which every transfer must know |
-| **A lane of 512 that runs before any money moves, and takes each demand once, if its sender can pay for all it has there** | Chosen: whatever is in it is certain to burn its fee |
+| **A lane of 512 that runs before any money moves, and takes each demand once, if its sender can pay for all it has there** | Chosen: whatever is in it is certain to burn its fee, [once it also ran before challenges](bugs-found.md#a-review-of-grace-the-gate-the-link-and-the-verifier) |
 
 The rule that replaces it: **demands on a root stop at a fixed height, or 32 blocks after the last one that found that lane full.** Grace keeps open only the windows that are open.
 It is as strict where it matters. The fixed height was there so that delay has a price, which is 8 fees a block through the deadlines. A block of grace costs 16, though one flood serves for all hubs at once.

@@ -1,8 +1,8 @@
 //! Transactions that wait for a block, and who goes first (R10).
 //!
 //! Each hub has a short lane of its own, which only its key can fill and which every block
-//! empties, as it does the lane for demands. The other lanes take turns in what is left, so none starves, and one that is alone
-//! gets the whole block.
+//! empties, as it does those for demands and challenges. The other lanes take turns in what is
+//! left, so none starves, and one that is alone gets the whole block.
 
 use std::sync::Arc;
 
@@ -26,9 +26,10 @@ const _: () = assert!(Lane::Disputes.capacity() / LEAST_SHARE + 8 < GRACE as usi
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub(crate) enum Lane {
     Hub(HubId),
+    /// Before challenges, since a demand on a hub that has just been frozen would fail unpaid.
+    Demands,
     /// One proof of a lie is enough, and no flood may keep it out.
     Challenge(HubId),
-    Demands,
     Disputes,
     Ordinary,
     /// Payouts have no deadline, so they are the ones that may flood.
@@ -73,7 +74,7 @@ impl Queue {
     pub fn take_block(&mut self) -> Vec<Arc<Checked>> {
         let mut block = Vec::new();
         while let Some(&((lane, _), _)) = self.waiting.get_min()
-            && lane <= Lane::Demands
+            && lane < Lane::Disputes
         {
             block.extend(self.pop(lane));
         }

@@ -163,7 +163,7 @@ impl Book {
     }
 
     /// Whether a good demand is still good after those that wait. Nothing that runs before their
-    /// lane moves money, so every place in it is paid for.
+    /// lane moves money or freezes a hub, so every place in it is paid for.
     fn works_after(&self, queue: &Queue, sender: &PublicKey, demand: &Demand, pages: u32) -> bool {
         let mut all = u128::from(pages);
         for waiting in queue.waiting_in(Lane::Demands) {

@@ -196,6 +196,43 @@ fn grace_costs_a_full_lane_of_fees_and_opens_no_window_again() {
 }
 
 #[test]
+fn a_liar_cannot_save_those_fees_by_freezing_its_own_hub_in_the_same_block() {
+    let mut chain = Chain::new(&short_genesis()).unwrap();
+    let leaves = Leaves::at_genesis().release(0, DEPOSIT + 1);
+    let root = Action::PostRoot(leaves.root(chain.book(), 0, 0));
+    chain.admit(checked(&chain, HUBS[0], 9, root)).unwrap();
+    chain.make_block(0);
+    chain.admit(checked(&chain, RICH, 9, leaves.misstated(1, 0))).unwrap();
+    assert_eq!(flood_with_demands(&mut chain, 1), 512);
+    chain.make_block(0);
+    assert!(chain.book().freeze(HUB).is_some());
+    assert_eq!(chain.book().burned(), Amount(512));
+}
+
+/// The limit that docs/guarantees.md states.
+#[test]
+fn floods_at_one_hub_keep_all_of_anothers_roots_open_and_give_it_no_more_time() {
+    let (mut genesis, other) = (short_genesis(), HubId(1));
+    (genesis.terms.answer, genesis.balances[0].1) = (1000, Amount(2000));
+    let mut chain = Chain::new(&genesis).unwrap();
+    let demand = Demand { hub: other, ..demand(1, Subject::Providers { from: ProviderId(0) }) };
+    let ask = Action::Demand { demand, pages: 1 };
+    for block in 0..3 * GRACE {
+        let root = Action::PostRoot(Leaves::at_genesis().root(chain.book(), other.0, 0));
+        chain.admit(checked(&chain, HUBS[1], block + 1, root)).unwrap();
+        post(&mut chain);
+        if block % GRACE == 0 {
+            flood_with_demands(&mut chain, 1);
+            chain.admit(checked(&chain, RICH, block + 2, ask.clone())).unwrap_err();
+        }
+    }
+    assert_eq!(chain.book().burned(), Amount(3 * 512));
+    let deadline = Height(chain.newest().height.0 + 1 + 1000);
+    let demanded = act(&mut chain.book().clone(), RICH, ask);
+    assert_eq!(demanded, Ok(Effect::Demanded { demand, fee: Amount(1), deadline }));
+}
+
+#[test]
 fn no_window_closes_on_a_dispute_that_was_turned_away() {
     let mut chain = Chain::new(&short_genesis()).unwrap();
     let send = |chain: &mut Chain, sender, action| {

@@ -77,7 +77,7 @@ fn the_bytes_of_transactions_and_checkpoints_never_change() {
         digests,
         [
             "832af975c07253d208c82e026ac819f8c090e31c4fac704f8f49426eb4993f64",
-            "6b67ee00371f2339a9e853ff0e0a2e09e89d2baf28eb917641bcfdee59617b98"
+            "b15cdeb8f6531710433aa3d92bcd48814c7daf874220d4e503013f2f2ee99ca0"
         ]
     );
 }

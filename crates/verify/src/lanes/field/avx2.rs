@@ -67,7 +67,8 @@ const OWED: [__m256i; 10] = {
 #[target_feature(enable = "avx2,fma")]
 #[expect(unsafe_code)]
 fn add_product(columns: &mut [__m256i; 10], column: usize, a: __m256d, b: __m256d) {
-    // SAFETY: these are instructions of AVX2 and FMA, and touch only the registers named.
+    // SAFETY: these are instructions of AVX2 and FMA, and touch only the registers named. They also
+    // raise the flag for an inexact result, so `preserves_flags` would be untrue.
     unsafe {
         asm!(
             "vmovapd     {half}, {HIGH}",
@@ -83,7 +84,7 @@ fn add_product(columns: &mut [__m256i; 10], column: usize, a: __m256d, b: __m256
             half = out(ymm_reg) _,
             this = inout(ymm_reg) columns[column],
             next = inout(ymm_reg) columns[column + 1],
-            options(nomem, nostack, preserves_flags),
+            options(nomem, nostack),
         );
     }
 }
