@@ -302,8 +302,9 @@ not challenged again. The test is unchanged.
 - **Grace could still be had for nothing.** Challenges ran before demands. So a liar could fill the lane with demands on a hub of its own, and freeze that hub in the same block: all 512 failed unpaid, and any other hub got its grace.
   It could win the bond back by an invented shortfall. Demands now run first (`a_liar_cannot_save_those_fees_by_freezing_its_own_hub_in_the_same_block`, in which no fee was burned before).
 - **The assembly promised to preserve flags,** and Rust counts the one for an inexact result among them. The promise is gone. The crate's machine code is the same, line for line, so no test can tell.
-- **Left: grace has a price, but no end.** While it lasts every new root stays open to demands, and deadlines allow for a walk of 36 epochs. [The guarantees](../docs/guarantees.md#known-limits) now say so, and a test pins the ledger's half.
-  A cap on grace lets a lie be bought. Deadlines that grow with it let a liar lock its pool for a time that grows as the square of what it pays. Neither was built.
+- **A long flood could freeze a busy, honest hub.** While grace lasts every new root stays open to demands, but deadlines allowed for a walk of 36 epochs. By arithmetic, an archive of 45 MB/s was too slow within an hour, at a price of 288.
+  A cap on grace would let a lie be bought, so deadlines now stretch with it. To multiply the whole allowance would not do: a demand made just after grace would count the slow pages before it as quick ones. So each page is owed at its own stretch.
+  The price is that a liar can [put off its own freeze](../docs/guarantees.md#known-limits) for far longer. That costs its parties time, where the other cost an honest hub its bond.
 
 No wrong charge, lost wake-up or overtaken voucher was found, and no replaced test is weaker. But the simulation and the independent checker run with `root_gap` 0. With a gap of 2 wherever the lease allows it,
 60 seeds passed once. The wider gap while a demand holds a root has met no fault.

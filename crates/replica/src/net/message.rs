@@ -26,7 +26,7 @@ pub struct Hello {
 }
 
 impl Hello {
-    pub const VERSION: u8 = 4;
+    pub const VERSION: u8 = 5;
     pub const BYTES: usize = 12;
 }
 

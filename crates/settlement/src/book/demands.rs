@@ -2,6 +2,7 @@
 //!
 //! No demand is turned away because the hub is busy, or a lying hub would keep itself busy until
 //! its root was final. Instead each deadline allows for all the pages that are already owed.
+//! Under grace more roots are open, and a hub may have more of its archive to read for each page.
 
 use std::sync::Arc;
 
@@ -30,7 +31,7 @@ pub(super) struct Demands {
     answers: OrdMap<(Demand, u32), Page>,
     /// For each root that was demanded of.
     holds: OrdMap<(HubId, Epoch), Hold>,
-    /// The pages that each hub may still have to answer.
+    /// The pages that each hub may still have to answer, each times its stretch.
     owed: OrdMap<HubId, u64>,
 }
 
@@ -38,6 +39,8 @@ pub(super) struct Demands {
 struct Progress {
     info: DemandInfo,
     number: u64,
+    /// Its hub's, when it was made.
+    stretch: u64,
     /// How many pairs a listing has shown so far, and their sum.
     rows: u32,
     sum: Amount,
@@ -94,10 +97,11 @@ impl Book {
         self.debit(sender, fee)?;
         self.head.burned += fee;
 
+        let stretch = self.hubs[&hub].grace.stretch(self.head.now, self.head.terms.finality);
         let demands = &mut self.demands;
         let owed = demands.owed.entry(hub).or_default();
-        *owed += u64::from(pages);
-        let allowed = u64::from(self.head.terms.answer) + *owed / u64::from(ANSWER_RATE);
+        *owed += u64::from(pages) * stretch;
+        let allowed = u64::from(self.head.terms.answer) * stretch + *owed / u64::from(ANSWER_RATE);
         // Never before an earlier demand's, so that answering in order of deadline meets them all.
         let last =
             demands.open.get_prev(&(hub, Height(u64::MAX), 0)).filter(|(key, _)| key.0 == hub);
@@ -105,7 +109,7 @@ impl Book {
             Height(self.head.now.0 + allowed).max(last.map_or(Height(0), |(key, _)| key.1));
         let info = DemandInfo { demand, pages, answered: 0, deadline, closed: None };
         let number = demands.all.len() as u64;
-        demands.all.insert(demand, Progress { info, number, rows: 0, sum: Amount::ZERO });
+        demands.all.insert(demand, Progress { info, number, stretch, rows: 0, sum: Amount::ZERO });
         demands.open.insert((hub, deadline, number), demand);
         demands.holds.entry((hub, epoch)).or_default().open += 1;
         Ok(Effect::Demanded { demand, fee, deadline })
@@ -164,7 +168,7 @@ impl Book {
         let (until, demands) = (self.window_end(self.head.now), &mut self.demands);
         let info = &mut progress.info;
         let settled = if complete { info.pages - info.answered } else { 1 };
-        demands.owed[&demand.hub] -= u64::from(settled);
+        demands.owed[&demand.hub] -= u64::from(settled) * progress.stretch;
         info.answered += 1;
         if complete {
             info.closed = Some(self.head.now);

@@ -21,6 +21,11 @@ impl Grace {
         self.to = Height(now.0 + GRACE);
     }
 
+    /// How many windows' worth of roots may be open to demands in block `now`.
+    pub fn stretch(&self, now: Height, finality: u32) -> u64 {
+        if self.to < now { 1 } else { 1 + (now.0 - self.from.0).div_ceil(finality.into()) }
+    }
+
     /// The last block of a window that would have ended with block `end`.
     pub fn extend(&self, end: Height) -> Height {
         if end < self.from { end } else { end.max(self.to) }

@@ -4,7 +4,7 @@ use meterline_protocol::{
     ledger::{wire::*, *},
     *,
 };
-use meterline_settlement::{Chain, Checked, check};
+use meterline_settlement::{Book, Chain, Checked, check};
 
 use crate::{evidence::*, world::*};
 
@@ -209,9 +209,8 @@ fn a_liar_cannot_save_those_fees_by_freezing_its_own_hub_in_the_same_block() {
     assert_eq!(chain.book().burned(), Amount(512));
 }
 
-/// The limit that docs/guarantees.md states.
 #[test]
-fn floods_at_one_hub_keep_all_of_anothers_roots_open_and_give_it_no_more_time() {
+fn a_hub_whose_roots_a_flood_keeps_open_has_that_much_longer_to_answer() {
     let (mut genesis, other) = (short_genesis(), HubId(1));
     (genesis.terms.answer, genesis.balances[0].1) = (1000, Amount(2000));
     let mut chain = Chain::new(&genesis).unwrap();
@@ -227,9 +226,24 @@ fn floods_at_one_hub_keep_all_of_anothers_roots_open_and_give_it_no_more_time() 
         }
     }
     assert_eq!(chain.book().burned(), Amount(3 * 512));
-    let deadline = Height(chain.newest().height.0 + 1 + 1000);
-    let demanded = act(&mut chain.book().clone(), RICH, ask);
-    assert_eq!(demanded, Ok(Effect::Demanded { demand, fee: Amount(1), deadline }));
+    let (mut book, leaves) = (chain.book().clone(), Leaves::at_genesis());
+    let (now, stretch) = (chain.newest().height.0 + 1, 1 + (3 * GRACE).div_ceil(FINALITY.into()));
+    let due = |book: &mut Book, demand| {
+        act(book, RICH, Action::Demand { demand, pages: 1 }).unwrap();
+        book.demand(demand).unwrap().deadline.0
+    };
+    assert_eq!(due(&mut book, demand), now + 1000 * stretch + stretch / 8);
+
+    // Once grace is over, a new demand still allows for that page in full, until it is answered.
+    pass(&mut book, 1000 * stretch as u32 - 1);
+    let now = now + 1000 * stretch - 1;
+    leaves.post(&mut book, other.0, 0);
+    let epoch = Epoch(3 * GRACE as u32 + 1);
+    assert_eq!(due(&mut book, Demand { epoch, ..demand }), now + 1000 + (stretch + 1) / 8);
+    act(&mut book, HUBS[1], answer(demand, 0, leaves.opening(demand.subject))).unwrap();
+    pass(&mut book, 100);
+    leaves.post(&mut book, other.0, 0);
+    assert_eq!(due(&mut book, Demand { epoch: epoch.next(), ..demand }), now + 100 + 1000);
 }
 
 #[test]

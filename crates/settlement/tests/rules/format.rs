@@ -77,7 +77,7 @@ fn the_bytes_of_transactions_and_checkpoints_never_change() {
         digests,
         [
             "832af975c07253d208c82e026ac819f8c090e31c4fac704f8f49426eb4993f64",
-            "b15cdeb8f6531710433aa3d92bcd48814c7daf874220d4e503013f2f2ee99ca0"
+            "8620a407eefa542964daa8db786a1302e2ad6aa6c3ce609ef4dd157a97ba4e76"
         ]
     );
 }
