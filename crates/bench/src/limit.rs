@@ -18,7 +18,7 @@ const MAX_PROBES: usize = 14;
 /// by no more than this gets a second try. Both are reported, and only a full run is an answer.
 const NEAR_MISS_MS: f64 = 40.0;
 /// Each full run that does not hold is followed by one at this share of its scale.
-const RETREATS: [f64; 3] = [0.9, 0.8, 0.6];
+const RETREATS: [f64; 5] = [0.93, 0.9, 0.85, 0.8, 0.6];
 
 type Run<'a> = dyn Fn(&Workload, f64, Depth) -> Result<Report> + 'a;
 
