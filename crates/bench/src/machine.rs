@@ -69,7 +69,7 @@ impl Cores {
         let pinning = match rest.len() {
             0 => format!("{each} cores a replica; none left for the generator alone"),
             left => format!(
-                "{each} cores a replica; {left} for the generator, and any other threads on the replicas'; the ledger on any, giving way"
+                "{each} cores a replica; {left} for the generator, and any other threads on the replicas'; the ledger and claimants on any, giving way"
             ),
         };
         Self {
