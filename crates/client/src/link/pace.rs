@@ -13,6 +13,10 @@ use tokio::time::Instant;
 const USUAL: Duration = Duration::from_millis(3);
 /// One stall is no reason to wait as long again, so a frame counts for at most this.
 const LATEST: Duration = Duration::from_millis(100);
+/// This late, the network may be full, and spacing alone would go on filling it. So a small frame
+/// waits for all answers, or for this long.
+const CONGESTED: Duration = Duration::from_millis(20);
+const CONGESTED_GAP: Duration = Duration::from_secs(1);
 /// The newest frame is one part in so many of the average.
 const SMOOTHING: u32 = 4;
 /// More submissions than this make a frame worth sending, and shorten the gap in proportion.
@@ -34,6 +38,7 @@ impl Pace {
     pub fn wait(&self, submissions: usize, now: Instant) -> Option<Instant> {
         let (left, _) = self.frames.back().filter(|_| submissions < LARGE)?;
         let gap = self.lateness.saturating_sub(USUAL) * FEW as u32 / submissions.max(FEW) as u32;
+        let gap = if self.lateness >= CONGESTED { CONGESTED_GAP } else { gap };
         Some(*left + gap).filter(|due| *due > now)
     }
 
@@ -70,8 +75,10 @@ mod tests {
             (&[80, 124], 4, 8),
             (&[3, 47], 16, 2),
             (&[3, 47], LARGE, 0),
-            (&[3, 9000], 1, 22),
+            (&[3, 9000], 1, 1000),
             (&[3, 67, 3], 1, 9),
+            (&[3, 200, 200], 16, 1000),
+            (&[3, 200, 200], LARGE, 0),
         ] {
             let (mut pace, now) = (Pace::default(), Instant::now());
             for &ms in answers_ms {
