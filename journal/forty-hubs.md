@@ -66,7 +66,7 @@ Between distant replicas, entries left in a bunch. Now each waits for its share 
 | Spaced, with `entries_in_flight = 32` | 136 | 4,157 |
 
 Between near replicas it was within the noise (p99 95 against 129 and 151; 92 against 64), so it was kept. We had guessed that the window caused the
-tail of seconds, and it does not. **That tail is not explained.**
+tail of seconds, and it does not. That tail was [explained later](after-a-failover.md#two-windows).
 
 ## 40,000 connections
 

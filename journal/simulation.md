@@ -54,6 +54,9 @@ each of the others was stopped by a bug.
 At `b88d554`, with the archive, disputes, pacing and fairness in, fresh seeds 100,000 to 119,999 all passed at the first try, and so did
 100,000 to 101,999 of the dead hub.
 
+At `6658775`, seeds from 200,000 on all passed at the first try: 20,000 usual ones, 2,000 of the dead hub and 4,000 of the busy one.
+At `e8374b9`, seeds from 300,000 on did too: 20,000, 2,000 and 2,000.
+
 ## Planted bugs
 
 They could have been `cfg` switches in the product. We keep them as substitutions, applied to a

@@ -110,6 +110,20 @@ old allowance, 10.6 with the new). Now a link leaves a gap between frames, of it
 So on loopback the old rule did harm, and the new one does little either way. It stays for networks that run out of packets. We guessed that a steeper gap, three times the lateness
 up to 7 or 8 ms, would relieve a full generator. On the Zen 5 it did a little for `headline` (18.6 and 21.9 ms against 22.3 and 25.2), and hurt `steady` at 1,250,000 (32 and 44 against 25 and 25).
 
+**A wrong guess: that spacing would do on such a network.** A link that counts its frames stops when answers stop. One that spaces them goes on sending into a full network.
+On separate machines, with the one slow machine as leader, `headline` collapsed in three runs of three: 443,000 to 464,000 a second, 1.6 to 2.1 million shed, and about 3,700
+retransmissions a second from the leader. Without its resident pairs, for 20 s, one run each:
+
+| The slow machine leads | Unserved | p50 ms | p99 | The leader's retransmissions a second |
+|---|---|---|---|---|
+| `80a62b0`: frames counted, and the [narrow windows](after-a-failover.md) | 6,661 | 122 | 8,073 | 284 |
+| `09a2b3e`: frames counted | **0** | 86 | 213 | 110 |
+| `6658775`: spaced | 728,806 | 1,407 | endless | 3,857 |
+| The same, with another leader | 26,022 | 532 | 4,678 | 5,309 |
+| Spaced, but a small frame waits for all answers once they are 40 ms late | 1,316 | 208 | 747 | 2,125 |
+
+We kept the last, at 20 ms (`e8374b9`), which is nearer the old rule. **That figure was not tried on the slow machine,** which a fault test had destroyed by then.
+
 **12. The generator's guests may roam.** Pinned to one of a replica's cores, a guest shared it with whatever woke there, and a sixth of the traffic set everyone's p99.
 On the Zen 5, `headline` gave 21.8 ms so; 15.3 with the ledger at a low priority; 11.4 with the guests free among their replica's cores as well; and 11.0 with no guests.
 When the host was slower, guests won: 18.7 and 19.1 against 22.3 and 25.2. On the Zen 3 they lost on `steady` (11.5 against 10.5). So they come only with a heavy load.
