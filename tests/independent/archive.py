@@ -85,6 +85,8 @@ class Archive:
             for run in decode(b"MLpairs3", Part, data):
                 if run["provider"] in runs or not part["first"] <= run["provider"] <= part["last"]:
                     raise ValueError(f"{run} does not belong in {part}")
+                if run["crown"]:
+                    raise ValueError(f"{run} has a crown, though no provider here has 1,024 payers")
                 runs[run["provider"]] = run["rows"]
         return index, runs
 

@@ -101,9 +101,23 @@ class Books:
         hub = self.live(root["hub"])
         require(sender == hub.key, "NotHub")
         if root["epoch"] > len(hub.roots):
+            require(root["epoch"] == len(hub.roots) + 1, "WrongEpoch", expected=len(hub.roots) + 1)
+            self.keep_distance(root["hub"])
             hub.roots.append((root, self.height))
             hub.seen = max(hub.seen, root["seen"])
         return a("RootPosted", hub=root["hub"], epoch=root["epoch"])
+
+    def PostUnseenRoot(self, hub, **_):
+        """Of a hub's root that was refused as too soon, a block shows only the sender."""
+        self.live(hub)
+        self.keep_distance(hub)
+
+    def keep_distance(self, hub):
+        for _, posted in self.hubs[hub].roots[-1:]:
+            require(self.height >= posted + self.root_gap(hub), "TooSoon", start=posted + self.root_gap(hub))
+
+    def root_gap(self, hub):
+        return self.terms["root_gap"]
 
     def Claim(self, provider, rows, **_):
         paid, bad_rows = 0, []

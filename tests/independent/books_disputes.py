@@ -8,7 +8,7 @@ from borsh import a
 from protocol import ACCOUNTS, PAIRS, PROVIDERS, run_is_signed, signed_by, voucher_message
 from protocol_disputes import LISTED_PER_PAGE, PAGE_KEYS, Demand
 
-PAGES_PER_BLOCK = 8
+PAGES_PER_BLOCK, DEMANDS_PER_BLOCK, GRACE = 8, 512, 32
 
 
 def pair_total(root, index, provider, proof):
@@ -29,6 +29,8 @@ class DisputedBooks(Books):
     def __init__(self, genesis):
         super().__init__(genesis)
         self.demands, self.answered = {}, {}  # a `DemandInfo`, and the pages given, by the demand's bytes
+        self.stretches = {}  # likewise
+        self.graces = {}  # for each hub, the blocks before which a demand was turned away
         self.presented = Counter()  # the highest total, by (hub, index, provider)
         self.charged = Counter()  # by (hub, index)
         self.recovered, self.short, self.compensated = Counter(), Counter(), Counter()  # by (provider, hub)
@@ -45,12 +47,31 @@ class DisputedBooks(Books):
 
     def due(self, hub, epoch):
         """The block in which a root would become final, if no demand held it."""
-        return next((posted + self.terms["finality"] for _, posted in self.hubs[hub].roots[epoch - 1 :]), math.inf)
+        posted = next((posted for _, posted in self.hubs[hub].roots[epoch - 1 :]), math.inf)
+        due = posted + self.terms["finality"]
+        for height in self.graces.get(hub, ()):
+            due = max(due, height + GRACE) if posted <= height <= due else due
+        return due
+
+    def holds(self, hub):
+        """(epoch, the block at whose end it is let go), for each demand."""
+        ours = (info for info in self.demands.values() if info["demand"]["hub"] == hub)
+        return ((info["demand"]["epoch"], (info["closed"] or math.inf) + self.terms["finality"]) for info in ours)
 
     def may_be_final(self, hub, epoch):
-        holders = (it for it in self.demands.values() if it["demand"]["hub"] == hub and it["demand"]["epoch"] <= epoch)
-        holds = ((info["closed"] or math.inf) + self.terms["finality"] for info in holders)
+        holds = (until for held, until in self.holds(hub) if held <= epoch)
         return max(0, self.due(hub, epoch), *holds) <= self.height
+
+    def root_gap(self, hub):
+        held = any(epoch >= len(self.hubs[hub].finalized) and until >= self.height for epoch, until in self.holds(hub))
+        return self.terms["root_gap"] * (4 if held else 1)
+
+    def stretch(self, hub):
+        """A grace that is renewed before it ends keeps its beginning."""
+        began = self.height
+        for height in reversed(self.graces.get(hub, ())):
+            began = height if height + GRACE >= began else began
+        return 1 + math.ceil((self.height - began) / self.terms["finality"])
 
     # Freezes
 
@@ -107,6 +128,9 @@ class DisputedBooks(Books):
     def open_demands(self, hub):
         return [info for info in self.demands.values() if info["demand"]["hub"] == hub and not info["closed"]]
 
+    def owed(self, info):
+        return (info["pages"] - info["answered"]) * self.stretches[Demand.encode(info["demand"])]
+
     def Demand(self, sender, demand, pages, **_):
         hub, epoch, subject = demand.values()
         final = len(self.live(hub).finalized)
@@ -121,11 +145,11 @@ class DisputedBooks(Books):
         require(1 <= pages <= most, "BadPages", most=most)
         require(Demand.encode(demand) not in self.demands, "AlreadyDemanded")
         self.debit(sender, fee := pages * self.terms["page_fee"])
-        earlier = self.open_demands(hub)
-        owed = pages + sum(info["pages"] - info["answered"] for info in earlier)
-        deadline = max(
-            0, self.height + self.terms["answer"] + owed // PAGES_PER_BLOCK, *(it["deadline"] for it in earlier)
-        )
+        earlier, stretch = self.open_demands(hub), self.stretch(hub)
+        owed = pages * stretch + sum(self.owed(info) for info in earlier)
+        allowed = self.terms["answer"] * stretch + owed // PAGES_PER_BLOCK
+        deadline = max(0, self.height + allowed, *(info["deadline"] for info in earlier))
+        self.stretches[Demand.encode(demand)] = stretch
         self.demands[Demand.encode(demand)] = dict(
             demand=demand, pages=pages, answered=0, deadline=deadline, closed=None
         )

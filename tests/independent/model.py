@@ -11,7 +11,8 @@ from functools import cached_property
 
 from archive import Leaves
 from books import account_of
-from books_disputes import DisputedBooks
+from books_disputes import DEMANDS_PER_BLOCK, DisputedBooks
+from borsh import a
 from history import History
 
 
@@ -34,11 +35,27 @@ class Model(History):
         for height, (_, entries) in enumerate(self.blocks, 1):
             books.append(now := copy.deepcopy(books[-1]))
             now.height = height
+            for hub in {hub for _, hub, before in self.turned_away if before == height}:
+                now.graces.setdefault(hub, []).append(height)
             for entry in entries:
                 if body := self.body_of(entry):
                     outcomes.append((height, entry, now.execute(body)))
             now.end_block()
         return books, outcomes
+
+    @cached_property
+    def turned_away(self):
+        """(call, hub, block) for each demand that found its lane full. The block is None if it was not full."""
+        demanded = (sum(it["outcome"].get("value", {}).get("is") == "Demanded" for it in all) for _, all in self.blocks)
+        full = [height for height, count in enumerate(demanded, 1) if count >= DEMANDS_PER_BLOCK]
+        found = []
+        for call in self.ledger_calls:
+            if call.request["is"] == "Submit" and call.reply and call.reply["result"].get("error") == a("QueueFull"):
+                if demand := call.request["transaction"]["body"]["action"].get("demand"):
+                    later = (height for height in full if call.sent < self.made(height) + 0.1)
+                    during = (height for height in later if self.made(height - 1) < call.answered)
+                    found.append((call, demand["hub"], max(during, default=None)))
+        return found
 
     def body_of(self, entry):
         """A transaction as we sent it, or as much of a hub's own as its effect shows."""
@@ -47,6 +64,8 @@ class Model(History):
         effect = entry["outcome"].get("value", {})
         if effect.get("is") == "RootPosted" and (posted := self.roots.get((effect["hub"], effect["epoch"]))):
             return {"sender": entry["sender"], "action": {"is": "PostRoot", "root": posted["root"]}}
+        if entry["outcome"].get("error", {}).get("is") == "TooSoon" and entry["sender"] in self.hub_keys:
+            return {"sender": entry["sender"], "action": a("PostUnseenRoot", hub=self.hub_keys.index(entry["sender"]))}
         if effect.get("is") == "Answered":
             listed = self.listing(effect["demand"]) if effect["demand"]["subject"]["is"] == "Listing" else ()
             return {"sender": entry["sender"], "action": {**effect, "is": "Answer", "listed": listed}}

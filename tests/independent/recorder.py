@@ -9,6 +9,7 @@ import time
 from pathlib import Path
 
 import exits
+import floods
 from cluster import Cluster
 from connection import Record
 from faults import LEASE_S, Nemesis
@@ -59,6 +60,7 @@ async def faults(cluster, load, nemeses, seconds):
 STORIES = {  # the replicas of each hub, the terms, and what happens
     "faults": ((3, 5), {"finality": 1, "lease_s": LEASE_S}, faults),
     "exits": (exits.HUB_REPLICAS, exits.TERMS, exits.story),
+    "floods": (floods.HUB_REPLICAS, floods.TERMS, floods.story),
 }
 
 

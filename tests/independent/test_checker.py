@@ -1,6 +1,6 @@
 """Every check can fail: each test doctors a real record in one way, and one check must then object.
 
-RECORD names the record, of either story, which must be one that the checker passes. `run` sets it.
+RECORD names the record, of any story, which must be one that the checker passes. `run` sets it.
 """
 
 import copy
@@ -203,10 +203,21 @@ EXITS = {
     "a_proven_lie_freezes_its_hub": [lambda: doctor(kind("Overdrawn"), replace(a("Silence")), every=True)],
     "the_story_tested_what_it_is_for": [lambda: doctor(kind("Compensated"), put(paid=0), every=True)],
 }
+FLOODS = {
+    "a_demand_is_turned_away_only_by_paid_ones": [
+        lambda: doctor(kind("Demanded"), put(**a("Transferred")), every=True)
+    ],
+    "each_transaction_does_what_the_rules_say": [
+        lambda: doctor(kind("TooSoon"), add("start", -1), every=True),
+        lambda: doctor(kind("QueueFull"), put(**a("Expired")), every=True),  # grace for no reason
+    ],
+    "the_ledgers_books_match_its_blocks": [lambda: doctor(having("finalized"), add("finalized", -1), every=True)],
+    "the_story_tested_what_it_is_for": [lambda: doctor(kind("TooSoon"), put(**a("NotHub")), every=True)],
+}
 
 
 def doctored():
-    return {"faults": FAULTS, "exits": EXITS}[genuine()[0]["story"]]
+    return {"faults": FAULTS, "exits": EXITS, "floods": FLOODS}[genuine()[0]["story"]]
 
 
 def objects(case):
@@ -216,7 +227,7 @@ def objects(case):
 
 class Doctored(unittest.TestCase):
     def test_every_check_is_tried(self):
-        self.assertEqual({check.__name__ for check in checker.CHECKS}, {*FAULTS, *EXITS})
+        self.assertEqual({check.__name__ for check in checker.CHECKS}, {*FAULTS, *EXITS, *FLOODS})
 
     def test_every_check_objects_to_a_doctored_record(self):
         cases = [(check, n) for check in checker.CHECKS for n in range(len(doctored().get(check.__name__, ())))]

@@ -1,5 +1,6 @@
 """The archive, and hubs that are lost, attacked or lying. None of these leans on the model of a payout."""
 
+import itertools
 import math
 from collections import Counter
 
@@ -91,7 +92,8 @@ def every_demand_is_answered_with_the_truth(h):
     """The truth is what follows from the receipts. Missing answers come first: without them, it may not add up."""
     answered = {Demand.encode(effect["demand"]) for effect in h.effects("Answered")}
     for effect in h.effects("Demanded"):
-        if effect["demand"]["hub"] not in h.doomed and Demand.encode(effect["demand"]) not in answered:
+        real = effect["demand"]["hub"] < len(h.hub_keys)
+        if real and effect["demand"]["hub"] not in h.doomed and Demand.encode(effect["demand"]) not in answered:
             yield f"never answered: {effect}"
     for call, query, answer in h.ledger_findings("Answer"):
         if not answer_is_true(h, query["demand"], query["page"], answer):
@@ -128,9 +130,20 @@ def situations(h):
     yield "a share of a bond", any(effect["paid"] for effect in h.effects("Compensated"))
 
 
+def flood_situations(h):
+    books, failures = h.books[-1], [entry["outcome"].get("error", {}) for _, entry, _ in h.replay[1]]
+    gaps = {books.terms["root_gap"] * times for times in (1, 4)}
+    apart = {new - old for hub in books.hubs for (_, old), (_, new) in itertools.pairwise(hub.roots)}
+    yield "a root that came too soon", any(failure.get("is") == "TooSoon" for failure in failures)
+    yield "a root just far enough from the last, both held and not", gaps <= apart
+    yield "a demand turned away", bool(h.turned_away)
+    yield "a deadline for each of five stretches", len({*books.stretches.values()}) >= 5
+    yield "a demand after grace", books.graces and [*books.stretches.values()][-1] == 1
+
+
 @check
 def the_story_tested_what_it_is_for(h):
     seen = Counter()
-    for what, happened in situations(h) if h.doomed else ():
+    for what, happened in situations(h) if h.doomed else flood_situations(h) if h.story == "floods" else ():
         seen[what] += happened
     return (f"there was never {what}" for what, count in seen.items() if not count)

@@ -69,6 +69,11 @@ def a_queued_transaction_is_executed_exactly_once(h):
 
 
 @check
+def a_demand_is_turned_away_only_by_paid_ones(h):
+    return (call for call, _, block in h.turned_away if not block)
+
+
+@check
 def each_transaction_does_what_the_rules_say(h):
     for height, entry, expected in h.replay[1]:
         if entry["outcome"] != expected:
