@@ -50,7 +50,7 @@ class DisputedBooks(Books):
         posted = next((posted for _, posted in self.hubs[hub].roots[epoch - 1 :]), math.inf)
         due = posted + self.terms["finality"]
         for height in self.graces.get(hub, ()):
-            due = max(due, height + GRACE) if posted <= height <= due else due
+            due = max(due, height + GRACE) if height <= due else due
         return due
 
     def holds(self, hub):
