@@ -189,3 +189,35 @@ The run still **failed**, in the checker's test of itself. One doctored record h
 below zero, and the check crashed on that before it could object to the missing answers. It now looks for missing answers first, and makes the same
 two tests of a real record. On that same record, every doctored copy is now caught.
 Someone who did not make that change read it and ran each case: it is as strict, and the leaf below zero came from the doctoring alone.
+
+## Spaced roots, paid grace and stretched deadlines, at e8374b9
+
+Someone who wrote none of those rules read the documents again, and the list of promises gained rows 61 to 70.
+
+**Their author had edited this check.** The edits follow the new formats, and ease no limit, fault or load: `root_gap` 0 is the pace that
+both stories always had. But they left two things unchecked. The archive's `crown` was read and thrown away; it must now be empty, as it is for providers
+this small. And the model knew nothing of `root_gap`, grace or a stretch, which were the newest rules about money.
+
+**So there is a third story,** `run --floods`. To give the other two a gap would have thinned their roots, and so eased them. It takes 160 s,
+which `./check` does not have, so it is run by hand. About 1,070 paid demands are offered at once, and the hub must answer the 512 that get in while it fails over.
+
+All are debug builds. Stolen CPU was under 0.01% in every run, and no sync was slow.
+
+| Commit | Story | Seeds | Longest wait with a majority up | Result |
+|---|---|---|---|---|
+| b67da34 | faults, exits | 865210754, 890240207 | 2.3 and 3.3 s | all kept, before any change to the check |
+| | floods, first draft | 1922852744 | 3.0 s | all kept, but it proved little |
+| | floods | 2761579871 | 2.9 s | **failed:** 124 outcomes and 163 reads differed from the model |
+| e8374b9, on 12 cores | faults, exits | 972434866, 4072348359 | 2.2 and 2.7 s | all kept |
+| | faults, exits | 3765214724, 1146938020 | 3.1 and 2.9 s | all kept |
+| | floods | 3664343907 | 2.4 s | all kept |
+
+**The first draft passed because it hardly tried.** Its attacker waits for a final root, and the flood came first and held that root back. So only one demand
+was stretched. The flood now comes later, and a run fails unless it sees five different stretches.
+
+**The failure was a sentence of the protocol.** It gave grace to the windows that are open when a demand is turned away. The ledger also gives it to a root
+posted afterwards: in block 18 it took a demand on a root of block 14, with `finality` 3 and grace from 13. R15 says what the ledger does, and the two differ only
+if `finality` is under 32. No payout was wrong. The page and one clause of the model were changed, and the seed was not run again: that same record then passed every check,
+with stretches from 1 to 12 and every deadline exact. Someone who did not make the change checked it. The clause was fitted to the source, so there the check only guards against change.
+
+**Still not tried on real processes:** a grace that is renewed, a full lane for presenting, a crown that is not empty, and faults at the full rate.
