@@ -69,7 +69,7 @@ impl Cores {
         let pinning = match rest.len() {
             0 => format!("{each} cores a replica; none left for the generator alone"),
             left => format!(
-                "{each} cores a replica; {left} for the generator, and any other threads on the replicas'; the ledger and claimants on any, giving way"
+                "{each} cores a replica; {left} for the generator, and any other threads on the replicas'; the ledger and claimants on any"
             ),
         };
         Self {
@@ -78,6 +78,12 @@ impl Cores {
             rest: rest.into(),
             pinning,
         }
+    }
+
+    /// Whether the ledger and the claimants can live on the time that the hubs leave. A smaller
+    /// replica can keep all of its cores busy.
+    pub fn has_leftovers(&self) -> bool {
+        self.replicas.first().is_some_and(|cores| cores.len() >= 8)
     }
 
     /// How many threads the generator should have.

@@ -33,7 +33,7 @@ pub struct Launch {
     pub leading_args: Vec<String>,
     /// The cores that a node is pinned to. Those not listed run wherever the caller may.
     pub cores: BTreeMap<NodeId, Vec<usize>>,
-    /// Whether the ledger's nodes, unless pinned, run at a low priority.
+    /// Whether the ledger's nodes, unless pinned, run only on cores that would be idle.
     pub ledger_gives_way: bool,
 }
 
@@ -81,7 +81,11 @@ impl Node {
         let spawned = match self.launch.cores.get(&self.id) {
             Some(cores) => spawn_after(|| cores::pin(cores), &mut command),
             None if self.launch.ledger_gives_way && self.id.group == Group::Ledger => {
-                spawn_after(cores::give_way, &mut command)
+                let prepare = || {
+                    cores::take_leftovers();
+                    Ok(())
+                };
+                spawn_after(prepare, &mut command)
             }
             None => command.spawn(),
         };

@@ -10,11 +10,11 @@ pub(crate) fn settle(priority: Priority) {
     match priority {
         Priority::Foreground => system::ask_for_short_turns(),
         Priority::Coalesced(_) => {}
-        Priority::Background => drop(give_way()),
+        Priority::Background => system::give_way(),
     }
 }
 
-pub use system::{allowed, give_way, pin};
+pub use system::{allowed, pin, take_leftovers};
 
 #[cfg(target_os = "linux")]
 mod system {
@@ -35,22 +35,31 @@ mod system {
         Ok(sched_setaffinity(None, &set)?)
     }
 
-    /// Lowers this thread's priority, and that of what it starts.
-    pub fn give_way() -> io::Result<()> {
-        Ok(rustix::process::nice(10).map(drop)?)
+    pub fn give_way() {
+        let _ = rustix::process::nice(10);
+    }
+
+    /// This thread, and what it starts, will have only the time that nothing else wants. Unlike a
+    /// low priority, that leaves its core looking idle to whoever wakes.
+    pub fn take_leftovers() {
+        schedule(libc::SCHED_IDLE, 0, 0);
     }
 
     /// Since Linux 6.12, a thread with shorter turns interrupts one with longer. It needs no
     /// privilege, and gains no larger share.
-    #[expect(unsafe_code, reason = "no safe wrapper has this call")]
     pub fn ask_for_short_turns() {
+        schedule(libc::SCHED_OTHER, libc::SCHED_FLAG_KEEP_POLICY, 200_000);
+    }
+
+    #[expect(unsafe_code, reason = "no safe wrapper has this call")]
+    fn schedule(policy: i32, flags: i32, turn_ns: u64) {
         let attributes = libc::sched_attr {
             size: size_of::<libc::sched_attr>() as u32,
-            sched_policy: libc::SCHED_OTHER as u32,
-            sched_flags: 0,
+            sched_policy: policy as u32,
+            sched_flags: flags as u64,
             sched_nice: rustix::process::getpriority_process(None).unwrap_or(0),
             sched_priority: 0,
-            sched_runtime: 200_000,
+            sched_runtime: turn_ns,
             sched_deadline: 0,
             sched_period: 0,
         };
@@ -71,9 +80,9 @@ mod system {
         Err(io::Error::other("only Linux can pin a thread to cores"))
     }
 
-    pub fn give_way() -> io::Result<()> {
-        Ok(())
-    }
+    pub fn give_way() {}
+
+    pub fn take_leftovers() {}
 
     pub fn ask_for_short_turns() {}
 }

@@ -44,6 +44,6 @@ pub async fn start(workload: &Workload, plan: Plan, cores: &Cores, folder: &Path
     }
     launch.cores.extend(hubs.zip(cores.replicas.iter().cloned()));
     // It stands in for other machines, so its bursts should not take turns from the generator.
-    launch.ledger_gives_way = !cores.replicas.is_empty();
+    launch.ledger_gives_way = cores.has_leftovers();
     Fleet::start(plan.write(folder).await?, launch).await
 }

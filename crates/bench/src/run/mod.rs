@@ -79,9 +79,11 @@ pub fn run(
     let (folder, cores) = (make_folder(options)?, Cores::share_out(&workload));
     let threads = options.threads.map_or(cores.threads(&workload), usize::from);
     // Claimants stand in for other machines, as the ledger does, and give way to the load likewise.
-    let is_pinned = !cores.replicas.is_empty();
+    let has_leftovers = cores.has_leftovers();
     let runtime = tokio::runtime::Builder::new_multi_thread()
-        .on_thread_start(move || drop(is_pinned.then(meterline_host::cores::give_way)))
+        .on_thread_start(move || {
+            has_leftovers.then(meterline_host::cores::take_leftovers).unwrap_or(())
+        })
         .worker_threads(threads.min(4))
         .thread_name("settle")
         .enable_all()
