@@ -201,7 +201,7 @@ this small. And the model knew nothing of `root_gap`, grace or a stretch, which 
 **So there is a third story,** `run --floods`. To give the other two a gap would have thinned their roots, and so eased them. It takes 160 s,
 which `./check` does not have, so it is run by hand. About 1,070 paid demands are offered at once, and the hub must answer the 512 that get in while it fails over.
 
-All are debug builds. Stolen CPU was under 0.01% in every run, and no sync was slow.
+All but the last are debug builds, with stolen CPU under 0.01%. The last repeats the check after one more change to the code, with 1.5% stolen. No sync was slow in any run.
 
 | Commit | Story | Seeds | Longest wait with a majority up | Result |
 |---|---|---|---|---|
@@ -211,6 +211,7 @@ All are debug builds. Stolen CPU was under 0.01% in every run, and no sync was s
 | e8374b9, on 12 cores | faults, exits | 972434866, 4072348359 | 2.2 and 2.7 s | all kept |
 | | faults, exits | 3765214724, 1146938020 | 3.1 and 2.9 s | all kept |
 | | floods | 3664343907 | 2.4 s | all kept |
+| e5eb215, a release build | faults, exits | 2958115929, 741216262 | 2.4 and 2.5 s | all kept, in 151 s. The floods were not repeated |
 
 **The first draft passed because it hardly tried.** Its attacker waits for a final root, and the flood came first and held that root back. So only one demand
 was stretched. The flood now comes later, and a run fails unless it sees five different stretches.
