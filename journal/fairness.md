@@ -116,7 +116,7 @@ behind, which a busy customer can be after one unlucky pause. Now it must be two
 | `overload`, before; after | 319; **0** | 5.3; 5.6 | 118; 43 |
 | `overload-shared`, before; after | 3,738; **0** | 6.5; 7.3 | 249; 212 |
 
-The price is that a flood can leave up to two seconds of itself behind. We did not check that all is still normal 2 s after it stops, nor run `failover` again.
+The price is that a flood can leave up to two seconds of itself behind. At `6658775` on the Zen 3, p99 in the three seconds after the flood was 29, 23 and 12 ms, and 47, 20 and 8 when it shared connections. Before it, 6 to 24.
 
 ## Not done
 

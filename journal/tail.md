@@ -144,6 +144,22 @@ None of them lines up. What does is the cost of *signing a voucher* in the gener
 itself is up to 1.7 times slower at times, presumably when the host runs something on each core's other half. In the good half seconds the generator uses 6 to 7 of its 8 cores, and a frame takes 3 ms. In the bad ones it
 is full, and a frame takes 9. `stolen_cores` does not show this.
 
+On the Zen 3 there was a pattern as well: 20 ms and 60 in alternate seconds, in step with the ledger's blocks, and mostly as the generator's lateness. We had put the ledger at a low priority, and then
+the claimants, **and expected that to be enough.** But a core that runs a low-priority thread does not look idle, so during each burst our own threads probably woke on top of each other.
+
+**15. Only the leftovers.** In one run of ten minutes we moved the ledger and the claimants to `SCHED_IDLE` and back, each minute:
+
+| p99 of a second, ms | The median second of each minute | The worst |
+|---|---|---|
+| A low priority | 32; 25; 23; 26; 28 | 62; 72; 67; 62; 70 |
+| Only idle time | 21; 19; 16; 19; 14 | 39; 42; 42; 34; 36 |
+
+That is a fault of measuring everything on one machine, and **no gain for a real hub.** It is kept for replicas of 8 cores or more, which always leave something. The hub's own sealer stays at a
+low priority, since a root must go out however busy the hub is. The three whole runs since had 74, 78 and 220 ms, all while the host took cores. In the calmest, the alternation was gone and the generator was 3 ms late, for 11.
+
+**The other rows.** `all-leaves` and `steady` at a million have `headline`'s profile, and the first misses before its seal as well. On `flat` no frame can wait for company, so the generator's cores are full
+at any pace. We tried io_uring, no guests, three, six, and six with a full load each: the last four gave 107, 68, 67 and 63 ms on the calm Zen 5.
+
 ## What is left
 
 A request and its answer cost a thread **13 µs in the kernel alone** on this machine, [with epoll or io_uring](trade-offs.md), and the sender as

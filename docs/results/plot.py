@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Draws the plots in docs/performance.md from `meterline bench --json` reports. Needs matplotlib.
 
-plot.py load OUT.svg NAME=REPORT,REPORT...   wait against load, a line for each NAME
+plot.py load OUT.svg NAME=REPORT,REPORT...   wait against load, a line for each NAME; a search gives all its tries
 plot.py time OUT.svg REPORT                  wait over time, with seals and faults shaded
 """
 
@@ -22,7 +22,8 @@ def waits(points, percentile):
 def against_load(axes, runs):
     for colour, run in enumerate(runs):
         name, paths = run.split("=")
-        tries = sorted((json.loads(Path(it).read_text()) for it in paths.split(",")), key=lambda it: it["scale"])
+        reports = (json.loads(Path(it).read_text()) for it in paths.split(","))
+        tries = sorted((it for report in reports for it in report.get("search") or [report]), key=lambda it: it["scale"])
         rates = [it["receipts_per_s"] / 1000 for it in tries]
         axes.plot(rates, waits(tries, "p99"), "o-", color=f"C{colour}", label=f"{name}, p99")
         axes.plot(rates, waits(tries, "p50"), ".--", color=f"C{colour}", label=f"{name}, p50")
