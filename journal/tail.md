@@ -157,7 +157,7 @@ the claimants, **and expected that to be enough.** But a core that runs a low-pr
 That is a fault of measuring everything on one machine, and **no gain for a real hub.** It is kept for replicas of 8 cores or more, which always leave something. The hub's own sealer stays at a
 low priority, since a root must go out however busy the hub is. The three whole runs since had 74, 78 and 220 ms, all while the host took cores. In the calmest, the alternation was gone and the generator was 3 ms late, for 11.
 
-**The other rows.** `all-leaves` and `steady` at a million have `headline`'s profile, and the first misses before its seal as well. On `flat` no frame can wait for company, so the generator's cores are full
+**The other rows.** `all-leaves` and `overload` have not been profiled. The first misses before its seal as well, so we guess that its cause is `headline`'s. On `flat` no frame can wait for company, so the generator's cores are full
 at any pace. We tried io_uring, no guests, three, six, and six with a full load each: the last four gave 107, 68, 67 and 63 ms on the calm Zen 5.
 
 ## What is left
