@@ -68,6 +68,35 @@ Reading on in that mood found two more, each with a test that failed first:
 What is left is listed in [the binding](../docs/x402.md#unknown-outcomes). For an attempt that the hub has forgotten, we thought of giving the
 payer the benefit of the doubt. It would then keep replays of its largest step in flight, and wait for a crash.
 
+## Who broke the answer
+
+That first fix blamed the payer only if its request ended in an error. We guessed that a stall would get round it, and tried
+that and its neighbours on real processes, against an API that works on a request as it comes and gives up on a peer after 200 ms:
+
+| The payer | Before | Now |
+|---|---|---|
+| reads its work, and stalls its upload | work **and** credit | work |
+| reads its work, and ends its upload with a row that the API chokes on | work **and** credit | work |
+| sends a whole request at once, with that row last | work **and** credit | work |
+| stops reading until the API gives up, and then reads what was on its way | work **and** credit | work |
+| sends only the bad row, and gets nothing | credit | credit |
+
+Credit pays for the next try, so this could be repeated for a step of 1 each. The options, by argument:
+
+- *Blame a payer whose upload is unfinished at the break.* It closes only the first row.
+- *Or was unfinished when the answer began, or that has kept us waiting to write.* That needs a threshold, and leaves the third row,
+  where the gate sees just what it sees when the API crashes.
+- *Charge for the share that was sent.* A streamed answer has no length.
+- **The price is earned with the body's first byte.** Chosen. The gate no longer asks whose fault it was, as it never did on routes priced by the token.
+
+Once, on two cores, we also sent 2,400 of the first, third and last kind, 240 at a time. The 1,600 that got work were charged, and the other 800 were credit.
+
+The cost is real: an honest payer whose answer breaks off halfway now pays for it, where it had credit. That is one price, lost to a
+provider that it had trusted with that price anyway. The other loss had no bound, and anyone could cause it.
+
+What is left. An API that keeps the effects of a request which it then fails gives those away, and so does one whose headers are the work.
+And an answer that is open when the gate stops or dies is credit, so a payer that holds one open until then gets it free; it cannot cause the stop.
+
 ## A wrong first version
 
 A stream drew what credit there was and asked for the rest of the unit at once. A test showed it

@@ -1,7 +1,9 @@
 //! However a payment or a request ends, its step is work or credit, and never both.
 
+use std::mem::replace;
+
 use futures_util::future::join_all;
-use meterline_gate::x402;
+use meterline_gate::x402::{self, Payment};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value::Null;
 use tokio::{
@@ -12,7 +14,7 @@ use tokio::{
 
 use crate::{
     PROGRAM, shop,
-    world::{PRICE, Shop},
+    world::{PRICE, Server, Shop},
 };
 
 #[tokio::test]
@@ -56,14 +58,8 @@ async fn a_copy_that_lands_after_its_payment_was_refused_is_work_or_credit() {
 async fn a_payer_cannot_get_its_money_back_by_breaking_its_own_request() {
     let shop = shop(1).await;
     let (gate, agent, terms) = (shop.gate("a", ""), shop.agent(0), shop.terms(PRICE, None));
-    let payment = x402::to_header(&agent.payment(&terms, PRICE, PRICE));
-    let head = format!(
-        "POST /work/endless HTTP/1.1\r\nhost: gate\r\ntransfer-encoding: chunked\r\n\
-         payment-signature: {}\r\n\r\n1\r\nx\r\n",
-        payment.to_str().unwrap()
-    );
-    let mut stream = TcpStream::connect(gate.url.trim_start_matches("http://")).await.unwrap();
-    stream.write_all(head.as_bytes()).await.unwrap();
+    let payment = agent.payment(&terms, PRICE, PRICE);
+    let mut stream = begin_upload(&gate, "/work/endless", &payment, "1\r\nx\r\n").await;
     let mut answer = Vec::new();
     while !answer.ends_with(b"work\r\n") {
         answer.push(stream.read_u8().await.unwrap());
@@ -71,6 +67,54 @@ async fn a_payer_cannot_get_its_money_back_by_breaking_its_own_request() {
     stream.write_all(b"not a chunk\r\n").await.unwrap();
     let _ = stream.read_to_end(&mut answer).await;
     assert_eq!(shop.metric(&gate, "till_owed").await, 0.0);
+}
+
+#[tokio::test]
+async fn a_payer_cannot_get_its_money_back_by_making_the_api_break_off() {
+    // What it sends at once, and what once the answer has begun.
+    let cases = [
+        ("stalls its upload", "1\r\nw\r\n", "", "work"),
+        ("ends its upload with a bad row", "1\r\nw\r\n", "1\r\n!\r\n0\r\n\r\n", "work"),
+        ("sends all at once, a bad row last", "2\r\nw!\r\n0\r\n\r\n", "", "work"),
+        ("stops reading", "1\r\nm\r\n0\r\n\r\n", "", "work"),
+        ("gets nothing", "1\r\n!\r\n0\r\n\r\n", "", "credit"),
+    ];
+    let shop = shop(1).await;
+    let (gate, agent, terms) = (shop.gate("a", ""), shop.agent(0), shop.terms(PRICE, None));
+    let (mut seen, mut credit) = (Vec::new(), 0);
+    for (steps, (name, first, then, _)) in (1..).zip(cases) {
+        let payment = agent.payment(&terms, steps * PRICE, PRICE);
+        let mut stream = begin_upload(&gate, "/work/rows", &payment, first).await;
+        stream.read_u8().await.unwrap();
+        let _ = stream.write_all(then.as_bytes()).await;
+        shop.api.gave_up.notified().await;
+        let mut answer = Vec::new();
+        let _ = stream.read_to_end(&mut answer).await;
+        assert!(!answer.ends_with(b"\r\n0\r\n\r\n"), "{name}: the answer must not look whole");
+        let replayed = agent.send(&format!("{}/work", gate.url), &payment, &Null).await;
+        let before = replace(&mut credit, replayed.credit());
+        let got = match (String::from_utf8_lossy(&answer).contains("\r\nwork"), credit > before) {
+            (true, true) => "both",
+            (true, false) => "work",
+            (false, true) => "credit",
+            (false, false) => "neither",
+        };
+        seen.push((name, got));
+    }
+    assert_eq!(seen, cases.map(|(name, .., due)| (name, due)));
+    shop.await_metric(&gate, "till_owed", PRICE).await;
+}
+
+/// Sends the head of a chunked request, and `chunks`.
+async fn begin_upload(gate: &Server, path: &str, payment: &Payment, chunks: &str) -> TcpStream {
+    let head = format!(
+        "POST {path} HTTP/1.1\r\nhost: gate\r\ntransfer-encoding: chunked\r\n\
+         payment-signature: {}\r\n\r\n{chunks}",
+        x402::to_header(payment).to_str().unwrap()
+    );
+    let mut stream = TcpStream::connect(gate.url.trim_start_matches("http://")).await.unwrap();
+    stream.write_all(head.as_bytes()).await.unwrap();
+    stream
 }
 
 #[tokio::test]

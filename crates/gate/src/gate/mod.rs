@@ -1,5 +1,6 @@
 //! The reverse proxy: a receipt first, and then the work.
 
+mod charge;
 mod config;
 mod events;
 mod lines;
@@ -9,13 +10,7 @@ mod streams;
 mod turns;
 mod upstream;
 
-use std::{
-    sync::{
-        Arc,
-        atomic::{AtomicBool, Ordering::Relaxed},
-    },
-    time::Duration,
-};
+use std::{sync::Arc, time::Duration};
 
 use anyhow::Result;
 use http_body_util::BodyExt;
@@ -31,6 +26,7 @@ use tokio::net::TcpListener;
 
 pub use self::config::Config;
 use self::{
+    charge::Charge,
     meter::{Meter, UNIT},
     routes::Price,
     streams::{Streams, Word},
@@ -145,25 +141,11 @@ impl Gate {
     /// One request, with both bodies passed on as they come.
     async fn forward(self: &Arc<Self>, request: Request, funds: Funds) -> Response {
         let (payer, mut charge) = (funds.account(), Charge { funds, gate: self.clone() });
-        let payer_broke_off = Arc::new(AtomicBool::new(false));
-        let broke_off = payer_broke_off.clone();
-        let blame = move |error| {
-            broke_off.store(true, Relaxed);
-            error
-        };
-        let request = request.map(|body| body.map_err(blame).boxed_unsync());
-        let response = self.upstream.call(request, Some(payer)).await;
+        let response = self.upstream.call(request.map(BodyExt::boxed_unsync), Some(payer)).await;
         if !response.as_ref().is_ok_and(|response| response.status().as_u16() < 400) {
             charge.waive();
         }
-        // A broken request breaks its answer too, so a payer could read nearly all and pay nothing.
-        let waive = move |error| {
-            if !payer_broke_off.load(Relaxed) {
-                charge.waive();
-            }
-            error
-        };
-        response.map_or_else(Into::into, |it| it.map(|body| body.map_err(waive).boxed_unsync()))
+        response.map_or_else(Into::into, |response| response.map(|answer| charge.body(answer)))
     }
 
     /// A request whose answer is paid for by the token. `funds` are the price of one unit.
@@ -251,24 +233,4 @@ fn offer(request: &Request, terms: &Requirements, error: &str) -> serde_json::Va
         "resource": {"url": format!("{scheme}://{host}{}", request.uri().path())},
         "accepts": [terms],
     })
-}
-
-/// A request's price, which is spent unless the API fails or we stop. Hanging up does not undo the work.
-struct Charge {
-    funds: Funds,
-    gate: Arc<Gate>,
-}
-
-impl Charge {
-    fn waive(&mut self) {
-        self.funds.trim(Amount::ZERO);
-    }
-}
-
-impl Drop for Charge {
-    fn drop(&mut self) {
-        if !self.gate.till.is_closed() {
-            self.funds.spend(self.funds.amount());
-        }
-    }
 }

@@ -23,7 +23,8 @@ use serde::{Deserialize, Serialize};
 use serde_json::json;
 use tokio::{
     net::TcpSocket,
-    time::{Instant, sleep, sleep_until},
+    sync::{Notify, mpsc},
+    time::{Instant, sleep, sleep_until, timeout},
 };
 
 /// Tokens are stamped with the microseconds since this.
@@ -40,6 +41,8 @@ pub struct Prompt {
 
 pub struct Api {
     pub url: String,
+    /// Told each time that `/work/rows` breaks off.
+    pub gave_up: Arc<Notify>,
     calls: Arc<AtomicU64>,
     connections: Arc<AtomicU64>,
 }
@@ -51,11 +54,12 @@ impl Api {
         socket.bind(([127, 0, 0, 1], 0).into()).unwrap();
         let (listener, (calls, connections)) = (socket.listen(4096).unwrap(), Default::default());
         let url = format!("http://{}", listener.local_addr().unwrap());
-        let api = Self { url, calls, connections };
+        let api = Self { url, gave_up: Arc::default(), calls, connections };
+        let gave_up = api.gave_up.clone();
         let (calls, connections) = (api.calls.clone(), api.connections.clone());
         let service = service_fn(move |request| {
             calls.fetch_add(1, SeqCst);
-            answer(request)
+            answer(request, gave_up.clone())
         });
         tokio::spawn(async move {
             while let Ok((stream, _)) = listener.accept().await {
@@ -79,9 +83,19 @@ impl Api {
 
 type Body = UnsyncBoxBody<Bytes, io::Error>;
 
-/// `/chat` streams. Anything else echoes the request, unless its path says to fail or never to end.
-async fn answer(request: Request<Incoming>) -> io::Result<Response<Body>> {
+/// `/chat` and `/work/rows` stream. Anything else echoes the request, unless its path says to fail or never to end.
+async fn answer(request: Request<Incoming>, gave_up: Arc<Notify>) -> io::Result<Response<Body>> {
     let (head, body) = request.into_parts();
+    if head.uri.path() == "/work/rows" {
+        let (out, mut made) = mpsc::channel(1);
+        tokio::spawn(async move {
+            rows(body, &out).await;
+            gave_up.notify_one();
+        });
+        let made = stream::poll_fn(move |context| made.poll_recv(context));
+        let pieces = made.map(|piece| Ok(Frame::data(piece))).chain(stream::once(break_off()));
+        return Ok(Response::new(StreamBody::new(pieces).boxed_unsync()));
+    }
     if head.uri.path() == "/work/endless" {
         tokio::spawn(body.collect());
         let begun = stream::iter([Ok(Frame::data("work".into()))]).chain(stream::pending());
@@ -112,6 +126,30 @@ async fn answer(request: Request<Incoming>) -> io::Result<Response<Body>> {
     Ok(response.header("content-type", kind).body(body).unwrap())
 }
 
+/// Works on a request as it comes: `w` asks for a piece of work, and `m` for more and more.
+/// Stops at anything else, or at a peer that keeps it waiting.
+async fn rows(mut request: Incoming, out: &mpsc::Sender<Bytes>) -> Option<()> {
+    let (patience, mut frame) = (Duration::from_millis(200), request.frame().await);
+    loop {
+        for row in frame?.ok()?.into_data().ok()? {
+            match row {
+                b'w' => out.send("work".into()).await.ok()?,
+                b'm' => loop {
+                    out.send_timeout("work".repeat(4096).into(), patience).await.ok()?;
+                },
+                _ => return None,
+            }
+        }
+        frame = timeout(patience, request.frame()).await.ok()?;
+    }
+}
+
+async fn break_off<T>() -> io::Result<T> {
+    // Lets what came before be flushed first.
+    sleep(Duration::from_millis(100)).await;
+    Err(io::Error::other("broken"))
+}
+
 /// Each token is its number and the time at which it was made.
 fn chat(prompt: Prompt) -> Body {
     let began = Instant::now();
@@ -128,9 +166,7 @@ fn chat(prompt: Prompt) -> Body {
     };
     let end = async move {
         if prompt.breaks {
-            // Lets the tokens be flushed first.
-            sleep(Duration::from_millis(100)).await;
-            return Err(io::Error::other("broken"));
+            return break_off().await;
         }
         Ok("data: [DONE]\n\n".to_string())
     };
