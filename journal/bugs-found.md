@@ -308,3 +308,37 @@ not challenged again. The test is unchanged.
 
 No wrong charge, lost wake-up or overtaken voucher was found, and no replaced test is weaker. But the simulation and the independent checker run with `root_gap` 0. With a gap of 2 wherever the lease allows it,
 60 seeds passed once. The wider gap while a demand holds a root has met no fault.
+
+## A payer could have its work and its money back
+
+*`a_payer_cannot_get_its_money_back_by_making_the_api_break_off`, which failed in four ways. Fixed by "Earn a request's price with the first byte of its answer".*
+See [paying-over-http.md](paying-over-http.md#who-broke-the-answer).
+
+## The check of order excused too much
+
+*Simulation at `ae66973` with the excuse taken out: 10 of seeds 0 to 599 failed in the usual story, and 10 in the busy one. No fault of the system.*
+
+`overtaken` excused any submission that was sent twice, for a reason that we had inferred and not traced. This is busy seed 2, for one pair:
+
+| ms | |
+|---|---|
+| 9,560 | The link sends total 341, and then a forgery for 335, both for the second time |
+| 10,050 | The hub's lease runs out |
+| 10,250 | The hub decides both, in order: 341 is accepted, and 335 refused. With no lease it may give no receipt (R14), so it says `Again` for 341 |
+| 10,260 | The link delivers the refusal, and sends 341 again |
+| 12,160 | With a new lease, 341 gets its original receipt: after the later one's outcome |
+
+All 20 were traced, and are alike: a receipt withheld for want of a lease, and passed by a refusal. The hub decided in the order sent, so
+the check was wrong to demand that order of the outcomes. But a lost connection was the cause in none, and the excuse covered those too.
+Now a submission may be passed only by one that was answered `Again` fewer times, which the link counts. Those seeds all pass, as do 100 of the dead hub.
+
+| Bug planted in the link | Of 48 seeds, caught with the old excuse | With the new |
+|---|---|---|
+| After a lost connection, it sends again newest first (now in `bugs.toml`) | **0** | 35 |
+| It does so with those that were answered `Again` | **0** | 2 |
+
+The trace also showed [protocol.md](../docs/protocol.md#submitting) to be wrong: it said that `Again` means "nothing was decided", and here the payer had been charged.
+Our link already took it as unknown. In busy seed 403, whose `retry_horizon` is 2, four such vouchers ended as `Superseded`, which is that horizon's known limit.
+
+A replica also says `Again` for an account so new that it had no key for it. By our reading a later voucher can then really be decided first,
+and be refused as early or supersede the other. That cause was in none of the 20.

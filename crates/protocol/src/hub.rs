@@ -95,7 +95,8 @@ pub enum Goodbye {
 pub enum Answer {
     Receipted(Step),
     Refused(Refusal),
-    /// Nothing was decided. Send the same bytes again, after a pause.
+    /// The outcome is unknown: it may have been accepted, with no lease to say so.
+    /// Send the same bytes again, after a pause.
     Again,
 }
 

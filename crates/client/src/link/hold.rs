@@ -177,7 +177,7 @@ mod tests {
         let (account, signature) = ("0/0".parse().unwrap(), Signature([0; 64]));
         let voucher = Voucher { account, provider: ProviderId(0), total: Amount(1), signature };
         let submission = Submission { voucher, attempt: 0.into(), price: None };
-        Sent { submission, token, resent: false }
+        Sent { submission, token, resent: false, put_off: 0 }
     }
 
     #[test]

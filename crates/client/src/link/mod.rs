@@ -51,6 +51,8 @@ pub struct Sent<T> {
     pub token: T,
     /// Whether it went out more than once. If so, a refusal says nothing of the earlier times.
     pub resent: bool,
+    /// How often it was answered "again". Only that lets a later one of its payer come back first.
+    pub put_off: u32,
 }
 
 impl<T> Sent<T> {
@@ -132,7 +134,7 @@ impl<T: Send + 'static> Link<T> {
         if shared.queue.len() + shared.holds.waiting() >= self.limits.queue {
             return Err(Full(token));
         }
-        let sent = Sent { submission, token, resent: false };
+        let sent = Sent { submission, token, resent: false, put_off: 0 };
         if shared.holds.holds(sent.payer()) {
             let held = shared.holds.push(sent, self.limits.queue / 2, Instant::now());
             return held.map_err(|sent| Full(sent.token));

@@ -51,7 +51,7 @@ struct Conversation {
     watch: Watch,
     /// Runs while answers are awaited.
     tick: Option<Pin<Box<Sleep>>>,
-    /// Runs before sending again what the hub did not decide.
+    /// Runs before sending again what was answered "again".
     pause: Option<Pin<Box<Sleep>>>,
     pauses: u32,
     /// Runs while a small frame waits for company.
@@ -202,7 +202,7 @@ impl<S: Sink> Task<S> {
         Poll::Ready(Ok(()))
     }
 
-    /// Once everything sent is answered, waits a little and starts over with the undecided.
+    /// Once everything sent is answered, waits a little and starts over with those put off.
     fn poll_pause(&mut self, talk: &mut Conversation, cx: &mut Context<'_>) -> Result<(), Trouble> {
         if !self.window.is_held() || self.window.awaits_answers() {
             return Ok(());

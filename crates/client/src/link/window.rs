@@ -126,7 +126,10 @@ impl<T> Window<T> {
                     place += 1;
                 }
                 Answer::Refused(refusal) => sink.deliver(sent, Err(refusal)),
-                Answer::Again => self.again.push(Sent { resent: true, ..sent }),
+                Answer::Again => {
+                    let put_off = sent.put_off.saturating_add(1);
+                    self.again.push(Sent { resent: true, put_off, ..sent });
+                }
             }
         }
         Ok(())

@@ -28,8 +28,8 @@ pub enum Till {
 
 struct Tell {
     record: Shared,
-    /// The highest exchange delivered, of each payer.
-    last: BTreeMap<AccountId, usize>,
+    /// Each payer's exchanges that were delivered, and how often each had been answered "again".
+    delivered: BTreeMap<AccountId, BTreeMap<usize, u32>>,
 }
 
 impl Sink for Tell {
@@ -37,12 +37,12 @@ impl Sink for Tell {
 
     fn deliver(&mut self, sent: Sent<Self::Token>, outcome: Result<Verified<'_>, Refusal>) {
         let (number, tell) = sent.token;
-        let last = self.last.entry(sent.submission.voucher.account).or_default();
-        *last = number.max(*last);
-        // One that was answered "again" rightly comes after those that were decided meanwhile.
-        if number < *last && !sent.resent {
+        let delivered = self.delivered.entry(sent.submission.voucher.account).or_default();
+        // A later one may pass only in a round in which this one was answered "again" and it was not.
+        if delivered.range(number..).any(|(_, put_off)| *put_off >= sent.put_off) {
             self.record.lock().violations.push(format!("overtaken: {:?}", sent.submission));
         }
+        delivered.insert(number, sent.put_off);
         let _ = tell.send((sent.resent, outcome.map(|verified| verified.statement)));
     }
 
@@ -63,7 +63,7 @@ impl Till {
         record: &Shared,
     ) -> Vec<Self> {
         let identity = Identity::new(Party::Provider(id), key.clone());
-        let tell = || Tell { record: record.clone(), last: BTreeMap::new() };
+        let tell = || Tell { record: record.clone(), delivered: BTreeMap::new() };
         let link =
             || Self::Link(Link::open(route.clone(), identity.clone(), Limits::default(), tell()));
         vec![link(), link(), Self::Library(Provider::new(client, id, key.clone()).into())]
