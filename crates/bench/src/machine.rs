@@ -3,10 +3,10 @@
 //! Most of this is read from Linux's `/proc`. Elsewhere the report says that it is unknown.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     convert::Infallible,
     fs::read_to_string,
-    ops::Range,
+    ops::{Range, RangeInclusive},
     path::{Path, PathBuf},
 };
 
@@ -17,7 +17,7 @@ use serde::Serialize;
 use tokio::time::sleep_until;
 
 use crate::{
-    time::{Clock, MILLISECOND, Micros},
+    time::{Clock, MILLISECOND, Micros, SECOND, seconds},
     workload::Workload,
 };
 
@@ -188,19 +188,33 @@ impl Meter {
     }
 }
 
-/// How many cores a virtual machine's host kept from it during the `measured` time, on average.
-pub async fn stolen_cores(clock: Clock, measured: Range<Micros>) -> Option<f64> {
-    let stolen_s = async |at| {
-        sleep_until(clock.instant(at)).await;
-        let ticks: f64 =
-            read_to_string("/proc/stat").ok()?.split_whitespace().nth(8)?.parse().ok()?;
-        Some(ticks / rustix::param::clock_ticks_per_second() as f64)
-    };
-    let (before, after) = (stolen_s(measured.start).await?, stolen_s(measured.end).await?);
-    Some(
-        (after - before)
-            / (clock.instant(measured.end) - clock.instant(measured.start)).as_secs_f64(),
-    )
+/// The processor time that a virtual machine's host had kept from it, at some times of a run.
+pub struct Stolen(BTreeMap<Micros, f64>);
+
+impl Stolen {
+    /// Looks each second, and when the `measured` time starts and ends.
+    pub async fn follow(clock: Clock, measured: Range<Micros>) -> Self {
+        let seconds = (0..measured.end).step_by(SECOND as usize);
+        let times: BTreeSet<_> = seconds.chain([measured.start, measured.end]).collect();
+        let mut stolen = BTreeMap::new();
+        for at in times {
+            sleep_until(clock.instant(at)).await;
+            stolen.extend(stolen_s().map(|so_far| (at, so_far)));
+        }
+        Self(stolen)
+    }
+
+    /// On average, between the first and the last look in that `span`.
+    pub fn cores(&self, span: RangeInclusive<Micros>) -> Option<f64> {
+        let mut looks = self.0.range(span);
+        let ((start, before), (end, after)) = (looks.next()?, looks.next_back()?);
+        Some((after - before) / seconds(end - start))
+    }
+}
+
+fn stolen_s() -> Option<f64> {
+    let ticks: f64 = read_to_string("/proc/stat").ok()?.split_whitespace().nth(8)?.parse().ok()?;
+    Some(ticks / rustix::param::clock_ticks_per_second() as f64)
 }
 
 fn cpu_s(pid: u32) -> Option<f64> {

@@ -12,6 +12,12 @@ use crate::{
     workload::Stream,
 };
 
+/// So many pairs of one rate are paid in turn. Drawn at random, a third of them would still be
+/// unpaid after a voucher each. Fewer are drawn, so that one pair's vouchers sometimes crowd.
+const MANY: u32 = 4096;
+/// A prime above any count, so steps of this size pass every pair, in a scattered order.
+const STEP: u64 = 11_400_714_819_323_198_549;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Kind {
     /// Raises its pair's total.
@@ -48,8 +54,12 @@ pub struct Traffic {
 
 #[derive(Clone)]
 enum Pick {
-    /// Needs no table, which matters when there are fifty million pairs.
     Even(u32),
+    /// Needs no table, which matters when there are fifty million pairs.
+    InTurn {
+        count: u32,
+        last: u32,
+    },
     Skewed(WeightedAliasIndex<f32>),
 }
 
@@ -64,7 +74,10 @@ impl Traffic {
     ) -> Self {
         let rate = rates.iter().sum();
         let pick = if rates.iter().all(|rate| *rate == rates[0]) {
-            Pick::Even(rates.len() as u32)
+            match rates.len() as u32 {
+                count @ ..MANY => Pick::Even(count),
+                count => Pick::InTurn { count, last: 0 },
+            }
         } else {
             let shares = rates.iter().map(|own| (own / rate) as f32).collect();
             Pick::Skewed(WeightedAliasIndex::new(shares).expect("some pair has a share"))
@@ -105,8 +118,12 @@ impl Iterator for Traffic {
         if let Some((_, pair)) = self.new.pop_front_if(|(due, _)| *due == at) {
             return Some(Arrival { at, pair, kind: Kind::Good, amount });
         }
-        let pair = match &self.pick {
+        let pair = match &mut self.pick {
             Pick::Even(count) => self.draws.random_range(0..*count),
+            Pick::InTurn { count, last } => {
+                *last = ((u64::from(*last) + STEP) % u64::from(*count)) as u32;
+                *last
+            }
             Pick::Skewed(table) => table.sample(&mut self.draws) as u32,
         };
         let kind = match self.draws.random::<f64>() {

@@ -3,6 +3,8 @@
 //! Pairs are nearly all of the work, and each provider's tree stands alone, so they are split
 //! into shares that can be sealed on different threads.
 
+use std::ops::Range;
+
 use meterline_protocol::{
     AccountIndex, AccountLeaf, HubId, LedgerId, PairLeaf, Proof, ProviderId, ProviderLeaf, Root,
     archive::Run,
@@ -10,6 +12,10 @@ use meterline_protocol::{
 use meterline_sumtree::Tree;
 
 use crate::Sealed;
+
+/// About how many changes are sorted out to their providers at a time, which takes 32 MB. All at
+/// once would use up the memory that is kept ready, and then verdicts would wait for fresh pages.
+const WAVE: usize = 2_000_000;
 
 /// The pair trees of every `of`-th provider, starting with provider `share`.
 pub struct PairTrees {
@@ -29,22 +35,37 @@ impl PairTrees {
 
     /// Takes in this share's changes, and returns what became of each provider that had any.
     pub fn seal(&mut self, sealed: &Sealed) -> Vec<Resealed> {
-        let (share, of) = (self.share, self.of);
-        let ours =
-            || sealed.pairs.iter().filter(move |((provider, _), _)| provider.0 % of == share);
-        // Counting first sizes each list exactly, which matters when there are fifty million.
-        let mut counts = Vec::new();
-        for ((provider, _), _) in ours() {
-            let place = (provider.0 / of) as usize;
+        self.seal_in_waves(sealed, WAVE)
+    }
+
+    fn seal_in_waves(&mut self, sealed: &Sealed, wave: usize) -> Vec<Resealed> {
+        let mut counts = vec![0; self.trees.len()];
+        for ((provider, _), _) in sealed.pairs.iter() {
+            let place = (provider.0 / self.of) as usize;
             counts.resize(counts.len().max(place + 1), 0);
-            counts[place] += 1;
+            counts[place] += usize::from(provider.0 % self.of == self.share);
         }
-        let mut lists: Vec<_> = counts.into_iter().map(Vec::with_capacity).collect();
-        for ((provider, account), total) in ours() {
-            lists[(provider.0 / of) as usize].push((account.0, PairLeaf { total }));
+        self.trees.resize_with(counts.len(), Tree::new);
+        waves(&counts, wave).flat_map(|places| self.seal_wave(sealed, places, &counts)).collect()
+    }
+
+    fn seal_wave(
+        &mut self,
+        sealed: &Sealed,
+        places: Range<usize>,
+        counts: &[usize],
+    ) -> Vec<Resealed> {
+        let (share, of, first) = (self.share, self.of, places.start as u32);
+        let providers = first * of..places.end as u32 * of;
+        let mut lists: Vec<_> =
+            counts[places.clone()].iter().map(|count| Vec::with_capacity(*count)).collect();
+        for ((provider, account), total) in sealed.pairs.iter() {
+            if providers.contains(&provider.0) && provider.0 % of == share {
+                lists[(provider.0 / of - first) as usize].push((account.0, PairLeaf { total }));
+            }
         }
-        self.trees.resize_with(self.trees.len().max(lists.len()), Tree::new);
-        let changed = (0..).zip(&mut self.trees).zip(lists).filter(|(_, list)| !list.is_empty());
+        let changed =
+            (first..).zip(&mut self.trees[places]).zip(lists).filter(|(_, list)| !list.is_empty());
         changed
             .map(|((place, tree), list)| {
                 let list = sorted(list);
@@ -102,7 +123,46 @@ impl PublicTrees {
     }
 }
 
+/// Cuts `counts` into runs, each of which ends as soon as it adds up to `size`.
+fn waves(counts: &[usize], size: usize) -> impl Iterator<Item = Range<usize>> {
+    let mut end = 0;
+    std::iter::from_fn(move || {
+        let (start, mut sum) = (end, 0);
+        while sum < size && end < counts.len() {
+            (sum, end) = (sum + counts[end], end + 1);
+        }
+        (sum > 0).then_some(start..end)
+    })
+}
+
 fn sorted<L>(mut leaves: Vec<(u32, L)>) -> Vec<(u32, L)> {
     leaves.sort_unstable_by_key(|(key, _)| *key);
     leaves
+}
+
+#[cfg(test)]
+mod tests {
+    use meterline_protocol::Amount;
+
+    use super::*;
+
+    #[test]
+    fn neither_shares_nor_waves_change_a_providers_leaf() {
+        let (seal, accounts, pairs) = Default::default();
+        let mut sealed = Sealed { seal, accounts, pairs };
+        // The squares leave some providers out, and give others many pairs.
+        for n in 1..500 {
+            sealed.pairs.push((ProviderId(n * n % 48), AccountIndex(n)), Amount(n.into()));
+        }
+        let leaves = |of, wave| {
+            let shares = PairTrees::shares(of).into_iter();
+            let all = shares.flat_map(|mut share| share.seal_in_waves(&sealed, wave));
+            sorted(all.map(|(leaf, run)| (run.provider.0, leaf)).collect())
+        };
+        let providers: Vec<_> = leaves(1, WAVE).iter().map(|(provider, _)| *provider).collect();
+        assert_eq!(providers, [0, 1, 4, 9, 16, 25, 33, 36]);
+        for (of, wave) in [(1, 1), (1, 100), (2, 1), (3, 100), (5, WAVE)] {
+            assert_eq!(leaves(of, wave), leaves(1, WAVE), "{of} shares, in waves of {wave}");
+        }
+    }
 }

@@ -39,6 +39,13 @@ fn traffic_has_the_rate_and_the_shares_that_the_file_asks_for() {
 }
 
 #[test]
+fn thousands_of_pairs_of_one_rate_are_paid_in_turn() {
+    let plan = plan("connections = 1", "payers = 4000\npayer_skew = 0");
+    let paid: BTreeSet<_> = arrivals(&plan).iter().map(|(arrival, _)| arrival.pair).collect();
+    assert_eq!((paid.len(), pairs(&plan).count()), (16_000, 16_000));
+}
+
+#[test]
 fn every_pair_is_distinct_and_on_its_providers_connection() {
     let plan = plan("resident_pairs = 700", "new_pairs = 0.01");
     let distinct: BTreeSet<_> = pairs(&plan).map(|pair| (pair.account, pair.provider)).collect();

@@ -180,6 +180,8 @@ pub struct SecondReport {
     /// Of the vouchers planned in this second.
     pub unserved: u64,
     pub wait_ms: Percentiles,
+    /// A host takes cores in spells of a few seconds, which the whole run's average hides.
+    pub stolen_cores: Option<f64>,
 }
 
 impl Machine {
@@ -279,7 +281,7 @@ fn series(workload: &Workload, tally: &Tally) -> Vec<SecondReport> {
         let unserved = second.due - second.waits.count();
         let (at_s, wait_ms) =
             (seconds(start) - workload.warmup_s, second.waits.percentiles(unserved));
-        SecondReport { at_s, receipts: second.receipts, unserved, wait_ms }
+        SecondReport { at_s, receipts: second.receipts, unserved, wait_ms, stolen_cores: None }
     });
     seconds.collect()
 }

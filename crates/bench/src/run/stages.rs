@@ -24,11 +24,11 @@ use crate::{
     check::{self, Chain, Findings, Promise},
     faults::{Injector, Span},
     load::{Harvest, Load, News, Scene},
-    machine::{Meter, stolen_cores},
+    machine::{Meter, Stolen},
     observe::{Observer, Seals, watch_seals},
     report::{Evidence, Machine, Report, Struck},
     settle::Settler,
-    time::Clock,
+    time::{Clock, SECOND},
 };
 
 pub struct Run<'a> {
@@ -70,16 +70,20 @@ impl<'a> Run<'a> {
         };
         let clock = Clock::start();
         self.news.send_modify(|news| news.clock = Some(clock));
-        let stolen = stolen_cores(clock, self.setting.workload.measured());
+        let measured = self.setting.workload.measured();
+        let stolen = Stolen::follow(clock, measured.clone());
         let loaded =
             async { try_join!(self.load_and_settle(load, &injector, clock), stolen.map(Ok)) };
-        let (outcome, stolen_cores) = select! {
+        let (outcome, stolen) = select! {
             loaded = loaded => loaded?,
             never = watch_seals(self.scene.routes.iter(), &self.seals, &self.news, clock) => match never {},
             never = self.measure(clock) => match never {},
         };
         let mut report = self.audit(outcome, clock, verifier);
-        report.machine.stolen_cores = stolen_cores;
+        report.machine.stolen_cores = stolen.cores(measured.start..=measured.end);
+        for (second, start) in report.seconds.iter_mut().zip((0..).step_by(SECOND as usize)) {
+            second.stolen_cores = stolen.cores(start..=start + SECOND);
+        }
         Ok(report)
     }
 
