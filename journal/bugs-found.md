@@ -311,8 +311,14 @@ No wrong charge, lost wake-up or overtaken voucher was found, and no replaced te
 
 ## A payer could have its work and its money back
 
-*`a_payer_cannot_get_its_money_back_by_making_the_api_break_off`, which failed in four ways. Fixed by "Earn a request's price with the first byte of its answer".*
-See [paying-over-http.md](paying-over-http.md#who-broke-the-answer).
+*`a_payer_cannot_get_its_money_back_by_making_the_api_break_off`, which failed in four ways. Fixed by `710b02b`, which also charged honest payers for the API's crashes.*
+
+Now three ways are closed everywhere, and the fourth only on a route that is `earned_at_first_byte`: see [paying-over-http.md](paying-over-http.md#who-broke-the-answer).
+The test became `an_answer_that_the_api_breaks_off_is_credit_unless_the_payer_is_to_blame`. It demands all five of its old outcomes of such a route, and has three honest rows more.
+Two rows were made exact, since the outcome now turns on it: the late bad row is sent after the first work and not the first header, and the request sent all at once has a `content-length`.
+
+Meanwhile `two_gates_that_share_nothing_serve_each_payment_once` failed once, in the tests' own agent. One `meterline_early` can make an agent take for lost a step whose answer is still to come,
+and this one panicked when that came. Both SDKs allow for it. Now the tests' agent and the sketch in x402.md do too. The test itself is unchanged.
 
 ## The check of order excused too much
 
@@ -342,3 +348,19 @@ Our link already took it as unknown. In busy seed 403, whose `retry_horizon` is 
 
 A replica also says `Again` for an account so new that it had no key for it. By our reading a later voucher can then really be decided first,
 and be refused as early or supersede the other. That cause was in none of the 20.
+
+**That breaks no promise about money.** Such an `Again` changes no state, and the copy sent after it is decided by the usual rules. With prices, the later voucher is `Early`, and each then buys its own step.
+With none, the later one's receipt covers both steps, and the other is truly `Superseded`. `a_voucher_that_is_passed_for_want_of_its_key_is_paid_for_once` shows both. One round is enough, since a replica
+has the key once it has applied the entry that said `Again`. Only the wording was wrong: protocol.md promised the order sent with no exception, and now names this one.
+
+### A review of the new check, by someone who did not write it
+
+- **It is at least as strict.** The old one fired for a late submission that was never sent twice. Such a one was never put off, so the new one fires too. It also fires after a lost connection, and for a
+  second delivery. The planted reversal was caught in 35 of 48 seeds again, and those seeds are clean without it.
+- **It raises no false alarm.** Whenever a later one is put off, an earlier one that is still open was put off just before. So one that is rightly passed has the higher count.
+- **Its excuse is a little wider than the traced cause,** in two ways. It covers every `Again`, and a receipt that passes as well as a refusal. That is right: a link cannot tell why it was put off, and the protocol allows both.
+  And it compares counts, not rounds. One that was put off stays excused against any that was not yet sent then, though a link must never send those past it. The old check excused that too.
+- We planted that bug: those put off go behind the rest of the window. It was not caught in 48 seeds of the usual story or 24 of the busy one. But those ended with the same tallies as without it, so it seems
+  never to have taken effect. That rule of the link's `Window` is thus beyond this check, and rests on reading.
+
+Accepted, with that gap.

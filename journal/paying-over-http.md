@@ -73,26 +73,29 @@ payer the benefit of the doubt. It would then keep replays of its largest step i
 That first fix blamed the payer only if its request ended in an error. We guessed that a stall would get round it, and tried
 that and its neighbours on real processes, against an API that works on a request as it comes and gives up on a peer after 200 ms:
 
-| The payer | Before | Now |
-|---|---|---|
-| reads its work, and stalls its upload | work **and** credit | work |
-| reads its work, and ends its upload with a row that the API chokes on | work **and** credit | work |
-| sends a whole request at once, with that row last | work **and** credit | work |
-| stops reading until the API gives up, and then reads what was on its way | work **and** credit | work |
-| sends only the bad row, and gets nothing | credit | credit |
+| The payer | That first fix | Earned at the first byte (`710b02b`) | Blamed by what the gate sees (now) |
+|---|---|---|---|
+| reads its work, and stalls its upload | work **and** credit | work | work |
+| reads its work, and ends its upload with a row that the API chokes on | work **and** credit | work | work |
+| stops reading until the API gives up, and then reads what was on its way | work **and** credit | work | work |
+| sends a whole request at once, with that row last | work **and** credit | work | work **and** credit |
+| sends only the bad row, and gets nothing | credit | credit | credit |
+| is honest, and the API crashes halfway | credit | **pays for half an answer** | credit |
 
-Credit pays for the next try, so this could be repeated for a step of 1 each. The options, by argument:
+Credit pays for the next try, so a trick can be repeated for a step of 1 each. Two options fell by argument. *Blaming a payer whose upload is
+unfinished at the break* closes only the first row. *Charging for the share that was sent* needs a length, which a streamed answer lacks. We built the other two.
 
-- *Blame a payer whose upload is unfinished at the break.* It closes only the first row.
-- *Or was unfinished when the answer began, or that has kept us waiting to write.* That needs a threshold, and leaves the third row,
-  where the gate sees just what it sees when the API crashes.
-- *Charge for the share that was sent.* A streamed answer has no length.
-- **The price is earned with the body's first byte.** Chosen. The gate no longer asks whose fault it was, as it never did on routes priced by the token.
+**The price is earned with the body's first byte** (`710b02b`, still in force at `bc02718`). The gate does not ask whose fault it was, and no trick is left. Once, on two cores, we sent 2,400
+of the first, fourth and fifth kind, 240 at a time: the 1,600 that got work were charged, and the other 800 were credit. We chose it at first, since an honest payer
+loses one price and the provider's loss had no bound. But we had promised that what is lost to an upstream error carries over, and had narrowed that promise to fit the fix.
+It also put the loss on the one party who can do nothing about it.
 
-Once, on two cores, we also sent 2,400 of the first, third and last kind, 240 at a time. The 1,600 that got work were charged, and the other 800 were credit.
+**A broken answer is credit, unless the gate saw the payer do what can cause one.** Chosen. That is an upload unfinished when the answer's body began, or an answer left unread for 100 ms.
+The waits are added up, because a trickle of reads can look to the API like one long stall. The 100 ms are a judgement: above a busy gate's own delays, and below any likely timeout of an API.
+Once, on two cores, we sent 2,400, 240 at a time. All 1,160 honest ones whose answer broke had credit, as did the 580 that got nothing. The 580 that stalled their upload and the 80 that stopped reading were charged.
 
-The cost is real: an honest payer whose answer breaks off halfway now pays for it, where it had credit. That is one price, lost to a
-provider that it had trusted with that price anyway. The other loss had no bound, and anyone could cause it.
+Its costs: the fourth row, where the gate sees just what it sees in the last; and an honest payer still pays for a crash if it was still uploading, or its link is too slow for a large answer.
+The provider can close the fourth row, by failing before it answers or pricing by the token. For one who can do neither, the loser remains as a route's `earned_at_first_byte`.
 
 What is left. An API that keeps the effects of a request which it then fails gives those away, and so does one whose headers are the work.
 And an answer that is open when the gate stops or dies is credit, so a payer that holds one open until then gets it free; it cannot cause the stop.

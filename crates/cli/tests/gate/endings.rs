@@ -1,4 +1,4 @@
-//! However a payment or a request ends, its step is work or credit, and never both.
+//! However a payment or a request ends, its step is work or credit, and never both for a whole answer.
 
 use std::mem::replace;
 
@@ -59,7 +59,7 @@ async fn a_payer_cannot_get_its_money_back_by_breaking_its_own_request() {
     let shop = shop(1).await;
     let (gate, agent, terms) = (shop.gate("a", ""), shop.agent(0), shop.terms(PRICE, None));
     let payment = agent.payment(&terms, PRICE, PRICE);
-    let mut stream = begin_upload(&gate, "/work/endless", &payment, "1\r\nx\r\n").await;
+    let mut stream = begin(&gate, "/work/endless", &payment, &chunked("1\r\nx\r\n")).await;
     let mut answer = Vec::new();
     while !answer.ends_with(b"work\r\n") {
         answer.push(stream.read_u8().await.unwrap());
@@ -70,46 +70,59 @@ async fn a_payer_cannot_get_its_money_back_by_breaking_its_own_request() {
 }
 
 #[tokio::test]
-async fn a_payer_cannot_get_its_money_back_by_making_the_api_break_off() {
-    // What it sends at once, and what once the answer has begun.
+async fn an_answer_that_the_api_breaks_off_is_credit_unless_the_payer_is_to_blame() {
+    let whole = |body: &str| format!("content-length: {}\r\n\r\n{body}", body.len());
+    let (one_row, bad_end) = (chunked("1\r\nw\r\n"), "1\r\n!\r\n0\r\n\r\n");
+    // What it sends at once, and what with the first work in hand. Then what it has in the end,
+    // by default and where the price is earned at the first byte.
     let cases = [
-        ("stalls its upload", "1\r\nw\r\n", "", "work"),
-        ("ends its upload with a bad row", "1\r\nw\r\n", "1\r\n!\r\n0\r\n\r\n", "work"),
-        ("sends all at once, a bad row last", "2\r\nw!\r\n0\r\n\r\n", "", "work"),
-        ("stops reading", "1\r\nm\r\n0\r\n\r\n", "", "work"),
-        ("gets nothing", "1\r\n!\r\n0\r\n\r\n", "", "credit"),
+        ("sends no body", whole(""), "", ["part and credit", "part"]),
+        ("sends a whole body", whole("w"), "", ["part and credit", "part"]),
+        ("ends its chunks in time", chunked("0\r\n\r\n"), "", ["part and credit", "part"]),
+        ("gets nothing", chunked(bad_end), "", ["credit"; 2]),
+        ("stalls its upload", one_row.clone(), "", ["part"; 2]),
+        ("ends its upload with a bad row", one_row, bad_end, ["part"; 2]),
+        ("stops reading", chunked("1\r\nm\r\n0\r\n\r\n"), "", ["part"; 2]),
+        // The known limit: to the gate, this is the second case.
+        ("sends all at once, a bad row last", whole("w!"), "", ["part and credit", "part"]),
     ];
     let shop = shop(1).await;
     let (gate, agent, terms) = (shop.gate("a", ""), shop.agent(0), shop.terms(PRICE, None));
-    let (mut seen, mut credit) = (Vec::new(), 0);
-    for (steps, (name, first, then, _)) in (1..).zip(cases) {
-        let payment = agent.payment(&terms, steps * PRICE, PRICE);
-        let mut stream = begin_upload(&gate, "/work/rows", &payment, first).await;
-        stream.read_u8().await.unwrap();
-        let _ = stream.write_all(then.as_bytes()).await;
-        shop.api.gave_up.notified().await;
-        let mut answer = Vec::new();
-        let _ = stream.read_to_end(&mut answer).await;
-        assert!(!answer.ends_with(b"\r\n0\r\n\r\n"), "{name}: the answer must not look whole");
-        let replayed = agent.send(&format!("{}/work", gate.url), &payment, &Null).await;
-        let before = replace(&mut credit, replayed.credit());
-        let got = match (String::from_utf8_lossy(&answer).contains("\r\nwork"), credit > before) {
-            (true, true) => "both",
-            (true, false) => "work",
-            (false, true) => "credit",
-            (false, false) => "neither",
-        };
-        seen.push((name, got));
+    let (mut total, mut credit) = (0, 0);
+    for (name, first, then, due) in cases {
+        for (path, due) in ["/work/rows", "/firm/rows"].into_iter().zip(due) {
+            total += PRICE;
+            let payment = agent.payment(&terms, total, PRICE);
+            let (mut stream, mut answer) = (begin(&gate, path, &payment, &first).await, Vec::new());
+            while !then.is_empty() && !answer.ends_with(b"work\r\n") {
+                answer.push(stream.read_u8().await.unwrap());
+            }
+            let _ = stream.write_all(then.as_bytes()).await;
+            shop.api.gave_up.notified().await;
+            let _ = stream.read_to_end(&mut answer).await;
+            assert!(!answer.ends_with(b"\r\n0\r\n\r\n"), "{name}: the answer must not look whole");
+            let replayed = agent.send(&format!("{}/work", gate.url), &payment, &Null).await;
+            let rise = replayed.credit() - replace(&mut credit, replayed.credit());
+            let got = match (String::from_utf8_lossy(&answer).contains("\r\nwork"), rise) {
+                (true, PRICE) => "part and credit",
+                (true, 0) => "part",
+                (false, PRICE) => "credit",
+                _ => "none of these",
+            };
+            assert_eq!(got, due, "{name}, at {path}");
+        }
     }
-    assert_eq!(seen, cases.map(|(name, .., due)| (name, due)));
-    shop.await_metric(&gate, "till_owed", PRICE).await;
+    shop.await_metric(&gate, "till_owed", 6 * PRICE).await;
 }
 
-/// Sends the head of a chunked request, and `chunks`.
-async fn begin_upload(gate: &Server, path: &str, payment: &Payment, chunks: &str) -> TcpStream {
+fn chunked(chunks: &str) -> String {
+    format!("transfer-encoding: chunked\r\n\r\n{chunks}")
+}
+
+/// Sends a request as far as `rest` goes, which starts with the header that frames its body.
+async fn begin(gate: &Server, path: &str, payment: &Payment, rest: &str) -> TcpStream {
     let head = format!(
-        "POST {path} HTTP/1.1\r\nhost: gate\r\ntransfer-encoding: chunked\r\n\
-         payment-signature: {}\r\n\r\n{chunks}",
+        "POST {path} HTTP/1.1\r\nhost: gate\r\npayment-signature: {}\r\n{rest}",
         x402::to_header(payment).to_str().unwrap()
     );
     let mut stream = TcpStream::connect(gate.url.trim_start_matches("http://")).await.unwrap();

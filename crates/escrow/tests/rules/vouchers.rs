@@ -144,6 +144,27 @@ fn a_replica_that_lags_does_not_refuse_an_account_that_exists() {
 }
 
 #[test]
+fn a_voucher_that_is_passed_for_want_of_its_key_is_paid_for_once() {
+    let (first, second, total) = (to(0, 10, 1), to(0, 20, 2), Amount::ZERO);
+    let cases = [
+        (
+            [first, second],
+            [receipt(0, 2), Refused(Superseded { total: Amount(20) }), receipt(0, 2)],
+        ),
+        (
+            [first, second].map(|it| priced(10, it)),
+            [Refused(Early { total }), receipt(0, 1), receipt(10, 2)],
+        ),
+    ];
+    for ([first, second], due) in cases {
+        let again = [second, first, second].map(Checked::Signed);
+        let batch = [Checked::KeyUnknown(first.account)].into_iter().chain(again).collect();
+        let answers = Hub::with_deposits(&[100]).submit(batch);
+        assert_eq!(answers.split_first(), Some((&Answer::Again, &due[..])));
+    }
+}
+
+#[test]
 fn a_receipt_that_was_given_before_is_marked_as_a_repeat() {
     let batch = [5, 5, 4, 6, 5].map(|total| Checked::Signed(payment(0, 0, total, total)));
     let applied = Hub::with_deposits(&[100]).escrow.apply(&Command::Vouchers(batch.into()));

@@ -1,43 +1,71 @@
-//! The price of one request, which is earned with the first byte of a good answer.
+//! The price of one request, and who bears it if the API breaks its answer off.
 //!
-//! A later break cannot undo that, because a payer can cause one in ways that we cannot tell from
-//! the API's own failure: it would read nearly all, and pay nothing.
+//! The payer has it as credit, unless we saw it do what can cause such a break: then it could read
+//! nearly all, and pay nothing. A whole request that makes the API fail looks just like a crash.
 
 use std::{
     pin::Pin,
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
     task::{Context, Poll, ready},
+    time::Duration,
 };
 
 use bytes::Bytes;
 use http_body_util::BodyExt;
-use hyper::body::{Frame, SizeHint};
+use hyper::body::{Body as _, Frame, Incoming, SizeHint};
 use meterline_protocol::Amount;
+use tokio::time::Instant;
 
 use super::{Gate, lines::Answer};
 use crate::{http::Body, till::Funds};
 
+/// A payer that leaves an answer unread for this long may be why the API gave up. The waits are
+/// added up, since many short ones here can be one long one to the API.
+const UNREAD: Duration = Duration::from_millis(100);
+
 /// It is spent when dropped, unless it was waived or we stop. Hanging up does not undo the work.
 pub struct Charge {
-    pub funds: Funds,
-    pub gate: Arc<Gate>,
+    funds: Funds,
+    gate: Arc<Gate>,
+    /// No later break makes it credit, once the answer's body has begun.
+    is_firm: bool,
+    is_uploaded: Arc<AtomicBool>,
 }
+
+/// A request's body, which says when the last of it has passed.
+struct Upload(Incoming, Arc<AtomicBool>);
 
 struct Charged {
     answer: Answer,
     charge: Charge,
     has_begun: bool,
+    /// When we gave out a piece, until we are asked for the next: at once, if the payer reads.
+    handed: Option<Instant>,
+    unread: Duration,
     /// Kept back for one poll, since a connection that meets an error drops what it has not written.
     broken: Option<hyper::Error>,
 }
 
 impl Charge {
+    pub fn new(funds: Funds, gate: Arc<Gate>, is_firm: bool) -> Self {
+        Self { funds, gate, is_firm, is_uploaded: Arc::default() }
+    }
+
     pub fn waive(&mut self) {
         self.funds.trim(Amount::ZERO);
     }
 
+    pub fn upload(&self, body: Incoming) -> Body {
+        self.is_uploaded.store(body.is_end_stream(), Relaxed);
+        Upload(body, self.is_uploaded.clone()).boxed_unsync()
+    }
+
     pub fn body(self, answer: Answer) -> Body {
-        Charged { answer, charge: self, has_begun: false, broken: None }.boxed_unsync()
+        let (has_begun, handed, unread, broken) = Default::default();
+        Charged { answer, charge: self, has_begun, handed, unread, broken }.boxed_unsync()
     }
 }
 
@@ -49,7 +77,7 @@ impl Drop for Charge {
     }
 }
 
-impl hyper::body::Body for Charged {
+impl hyper::body::Body for Upload {
     type Data = Bytes;
     type Error = hyper::Error;
 
@@ -57,20 +85,49 @@ impl hyper::body::Body for Charged {
         mut self: Pin<&mut Self>,
         context: &mut Context,
     ) -> Poll<Option<hyper::Result<Frame<Bytes>>>> {
-        if let Some(error) = self.broken.take() {
+        let frame = ready!(Pin::new(&mut self.0).poll_frame(context)).transpose()?;
+        if frame.as_ref().is_none_or(Frame::is_trailers) || self.0.is_end_stream() {
+            self.1.store(true, Relaxed);
+        }
+        Poll::Ready(frame.map(Ok))
+    }
+
+    fn is_end_stream(&self) -> bool {
+        self.0.is_end_stream()
+    }
+
+    fn size_hint(&self) -> SizeHint {
+        self.0.size_hint()
+    }
+}
+
+impl hyper::body::Body for Charged {
+    type Data = Bytes;
+    type Error = hyper::Error;
+
+    fn poll_frame(
+        self: Pin<&mut Self>,
+        context: &mut Context,
+    ) -> Poll<Option<hyper::Result<Frame<Bytes>>>> {
+        let Self { answer, charge, has_begun, handed, unread, broken } = self.get_mut();
+        if let Some(error) = broken.take() {
             return Poll::Ready(Some(Err(error)));
         }
-        match ready!(Pin::new(&mut self.answer).poll_frame(context)) {
+        *unread += handed.take().map_or(Duration::ZERO, |handed| handed.elapsed());
+        match ready!(Pin::new(answer).poll_frame(context)) {
             Some(Err(error)) => {
-                if !self.has_begun {
-                    self.charge.waive();
+                let is_earned = *has_begun && (charge.is_firm || *unread >= UNREAD);
+                if !is_earned {
+                    charge.waive();
                 }
-                self.broken = Some(error);
+                *broken = Some(error);
                 context.waker().wake_by_ref();
                 Poll::Pending
             }
             frame => {
-                self.has_begun = true;
+                // What is still to come of its request, the payer can choose with the work in hand.
+                charge.is_firm |= !charge.is_uploaded.load(Relaxed);
+                (*has_begun, *handed) = (true, Some(Instant::now()));
                 Poll::Ready(frame)
             }
         }

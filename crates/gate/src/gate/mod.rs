@@ -84,8 +84,9 @@ impl Gate {
                 let response = self.upstream.call(request.map(BodyExt::boxed_unsync), None).await;
                 response.map_or_else(Into::into, |response| response.map(BodyExt::boxed_unsync))
             }
-            Ok(Some(Price::PerRequest(price))) => self.sell(request, price, None).await,
-            Ok(Some(Price::PerUnit(price))) => self.sell(request, price, Some(UNIT)).await,
+            Ok(Some(
+                kind @ (Price::PerRequest(it) | Price::AtFirstByte(it) | Price::PerUnit(it)),
+            )) => self.sell(request, it, kind).await,
             Ok(None) => {
                 let message = format!("{method} {path} is not on offer here");
                 http::error(StatusCode::NOT_FOUND, "no_route", &message)
@@ -94,7 +95,8 @@ impl Gate {
         }
     }
 
-    async fn sell(self: Arc<Self>, request: Request, price: Amount, unit: Option<u64>) -> Response {
+    async fn sell(self: Arc<Self>, request: Request, price: Amount, kind: Price) -> Response {
+        let unit = matches!(kind, Price::PerUnit(_)).then_some(UNIT);
         let terms = Requirements::new(self.till.ledger(), self.till.provider(), price, unit);
         let Some(header) = request.headers().get(x402::SIGNATURE) else {
             let per = unit.map_or("request".into(), |tokens| format!("{tokens} tokens"));
@@ -126,7 +128,7 @@ impl Gate {
         };
         let mut response = match unit {
             Some(_) => self.stream(request, funds).await,
-            None => self.forward(request, funds).await,
+            None => self.forward(request, funds, matches!(kind, Price::AtFirstByte(_))).await,
         };
         if response.status().as_u16() >= 400 {
             self.till.saved().await;
@@ -139,9 +141,10 @@ impl Gate {
     }
 
     /// One request, with both bodies passed on as they come.
-    async fn forward(self: &Arc<Self>, request: Request, funds: Funds) -> Response {
-        let (payer, mut charge) = (funds.account(), Charge { funds, gate: self.clone() });
-        let response = self.upstream.call(request.map(BodyExt::boxed_unsync), Some(payer)).await;
+    async fn forward(self: &Arc<Self>, request: Request, funds: Funds, is_firm: bool) -> Response {
+        let (payer, mut charge) = (funds.account(), Charge::new(funds, self.clone(), is_firm));
+        let request = request.map(|body| charge.upload(body));
+        let response = self.upstream.call(request, Some(payer)).await;
         if !response.as_ref().is_ok_and(|response| response.status().as_u16() < 400) {
             charge.waive();
         }

@@ -13,6 +13,8 @@ use serde::Deserialize;
 pub enum Price {
     Free,
     PerRequest(Amount),
+    /// By the request, and earned even if the API then breaks its answer off.
+    AtFirstByte(Amount),
     PerUnit(Amount),
 }
 
@@ -33,6 +35,8 @@ struct Written {
     path: String,
     per_request: Option<Amount>,
     per_100_tokens: Option<Amount>,
+    #[serde(default)]
+    earned_at_first_byte: bool,
 }
 
 impl TryFrom<Written> for Route {
@@ -41,6 +45,7 @@ impl TryFrom<Written> for Route {
     fn try_from(route: Written) -> Result<Self, Self::Error> {
         let price = match (route.per_request, route.per_100_tokens) {
             (Some(Amount::ZERO), None) => Price::Free,
+            (Some(price), None) if route.earned_at_first_byte => Price::AtFirstByte(price),
             (Some(price), None) => Price::PerRequest(price),
             (None, Some(Amount::ZERO)) => return Err("for a free route write `per_request = 0`"),
             (None, Some(price)) => Price::PerUnit(price),

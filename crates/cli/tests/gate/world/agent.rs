@@ -70,13 +70,14 @@ impl Agent {
     fn answered(&self, payment: &Payment, settlement: &Settlement) {
         let (to, mut pair) = (payment.payload.voucher.total.0.0, self.pair.lock());
         let step = (to - payment.payload.step.0.0, to);
-        let place = pair.open.iter().position(|&open| open == step).unwrap();
-        pair.open.remove(place);
+        // Another's answer may have had it taken for lost. Then it says nothing of the gap.
+        let place = pair.open.iter().position(|&open| open == step);
+        let earlier = place.inspect(|&place| _ = pair.open.remove(place)).unwrap_or(0);
         let newest = settlement.extra.voucher.map(Voucher::from);
         let ours = newest.filter(|newest| newest.is_signed_by(&self.key.public(), self.ledger));
         let known = if settlement.success { to } else { ours.map_or(0, |ours| ours.total.0) };
         pair.settled = pair.settled.max(known);
-        let lost = pair.open[..place].iter().position(|step| step.0 == pair.settled);
+        let lost = pair.open[..earlier].iter().position(|step| step.0 == pair.settled);
         if let (Some(lost), Some("meterline_early")) = (lost, settlement.error_reason.as_deref()) {
             pair.open.remove(lost);
         }

@@ -41,7 +41,7 @@ pub struct Prompt {
 
 pub struct Api {
     pub url: String,
-    /// Told each time that `/work/rows` breaks off.
+    /// Told each time that a `/rows` breaks off.
     pub gave_up: Arc<Notify>,
     calls: Arc<AtomicU64>,
     connections: Arc<AtomicU64>,
@@ -83,10 +83,10 @@ impl Api {
 
 type Body = UnsyncBoxBody<Bytes, io::Error>;
 
-/// `/chat` and `/work/rows` stream. Anything else echoes the request, unless its path says to fail or never to end.
+/// `/chat` and any `/rows` stream. Anything else echoes the request, unless its path says to fail or never to end.
 async fn answer(request: Request<Incoming>, gave_up: Arc<Notify>) -> io::Result<Response<Body>> {
     let (head, body) = request.into_parts();
-    if head.uri.path() == "/work/rows" {
+    if head.uri.path().ends_with("/rows") {
         let (out, mut made) = mpsc::channel(1);
         tokio::spawn(async move {
             rows(body, &out).await;
@@ -126,10 +126,13 @@ async fn answer(request: Request<Incoming>, gave_up: Arc<Notify>) -> io::Result<
     Ok(response.header("content-type", kind).body(body).unwrap())
 }
 
-/// Works on a request as it comes: `w` asks for a piece of work, and `m` for more and more.
-/// Stops at anything else, or at a peer that keeps it waiting.
+/// Works on a request as it comes: `w` or an empty request asks for a piece of work, and `m` for more
+/// and more. Stops at anything else, at the end, or at a peer that keeps it waiting.
 async fn rows(mut request: Incoming, out: &mpsc::Sender<Bytes>) -> Option<()> {
     let (patience, mut frame) = (Duration::from_millis(200), request.frame().await);
+    if frame.is_none() {
+        out.send("work".into()).await.ok()?;
+    }
     loop {
         for row in frame?.ok()?.into_data().ok()? {
             match row {

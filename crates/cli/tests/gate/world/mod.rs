@@ -97,6 +97,7 @@ impl Shop {
             {settings}
             route = [
                 {{ path = '/chat', per_100_tokens = {UNIT_PRICE} }},
+                {{ path = '/firm/rows', per_request = {PRICE}, earned_at_first_byte = true }},
                 {{ path = '/work/*', per_request = {PRICE} }},
                 {{ path = '/free', per_request = 0 }},
             ]",
