@@ -3,7 +3,7 @@
 //! A connection never leaves its thread, so without them one core would be the limit for the
 //! busiest provider, and for all who share its thread.
 
-use std::sync::Arc;
+use std::{collections::VecDeque, sync::Arc};
 
 use bytes::Bytes;
 use meterline_host::Priority;
@@ -19,8 +19,7 @@ pub type Checked = (Batch, Bytes);
 type Errand = (Batch, oneshot::Sender<Checked>);
 
 pub struct Checkers {
-    /// The one that finished last is on top, with the warmest caches.
-    idle: Mutex<Vec<oneshot::Sender<Errand>>>,
+    pool: Mutex<Pool<Errand>>,
     /// A smaller batch is checked in about the time that it takes to hand it over and back.
     worth_lending: usize,
 }
@@ -28,15 +27,18 @@ pub struct Checkers {
 impl Checkers {
     pub fn start(hub: &Arc<Hub>) -> Arc<Self> {
         let tuning = &hub.config.tuning;
-        let checkers =
-            Arc::new(Self { idle: Mutex::default(), worth_lending: tuning.lent_batch() });
-        for _ in 0..tuning.checker_threads(&hub.host) {
+        let count = tuning.checker_threads(&hub.host);
+        let checkers = Arc::new(Self {
+            pool: Mutex::new(Pool::new(count)),
+            worth_lending: tuning.lent_batch(),
+        });
+        for _ in 0..count {
             hub.spawn("checker", Priority::Foreground, checkers.clone().serve(hub.clone()));
         }
         checkers
     }
 
-    /// If no checker is idle the caller does the work, here and now, so nothing ever queues.
+    /// If the checkers have enough to do, the caller does the work, here and now.
     pub fn check(
         &self,
         hub: &Hub,
@@ -44,10 +46,9 @@ impl Checkers {
         verifier: &mut Verifier,
     ) -> oneshot::Receiver<Checked> {
         let (done, checked) = oneshot::channel();
-        let checker = (batch.len() >= self.worth_lending).then(|| self.idle.lock().pop());
-        let kept = match checker.flatten() {
-            Some(checker) => checker.send((batch, done)).err(),
-            None => Some((batch, done)),
+        let kept = match batch.len() >= self.worth_lending {
+            true => self.pool.lock().lend((batch, done)),
+            false => Some((batch, done)),
         };
         if let Some(errand) = kept {
             run(hub, errand, verifier);
@@ -58,14 +59,69 @@ impl Checkers {
     async fn serve(self: Arc<Self>, hub: Arc<Hub>) {
         let mut verifier = Verifier::new();
         loop {
-            let (offer, errand) = oneshot::channel();
-            self.idle.lock().push(offer);
+            let errand = self.pool.lock().offer();
             run(&hub, errand.await.expect("an offer is kept until it is taken up"), &mut verifier);
         }
+    }
+}
+
+/// Matches errands with checkers.
+struct Pool<E> {
+    /// The one that finished last is on top, with the warmest caches.
+    idle: Vec<oneshot::Sender<E>>,
+    /// At most one for each checker. With none waiting, a checker that finishes stands idle for as
+    /// long as the lender is checking for itself, which under a backlog is half of the time.
+    waiting: VecDeque<E>,
+    checkers: usize,
+}
+
+impl<E> Pool<E> {
+    fn new(checkers: usize) -> Self {
+        Self { idle: Vec::new(), waiting: VecDeque::new(), checkers }
+    }
+
+    /// Returns the errand if there is no room for it.
+    fn lend(&mut self, errand: E) -> Option<E> {
+        match self.idle.pop() {
+            Some(checker) => checker.send(errand).err(),
+            None if self.waiting.len() >= self.checkers => Some(errand),
+            None => {
+                self.waiting.push_back(errand);
+                None
+            }
+        }
+    }
+
+    /// A checker's next errand, now or when there is one.
+    fn offer(&mut self) -> oneshot::Receiver<E> {
+        let (offer, errand) = oneshot::channel();
+        match self.waiting.pop_front() {
+            Some(waiting) => drop(offer.send(waiting)),
+            None => self.idle.push(offer),
+        }
+        errand
     }
 }
 
 fn run(hub: &Hub, (mut batch, done): Errand, verifier: &mut Verifier) {
     let command = batch.check(hub, verifier);
     let _ = done.send((batch, command));
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn errands_go_to_the_idle_then_wait_one_for_each_checker_and_then_come_back() {
+        assert_eq!(Pool::new(0).lend(1), Some(1));
+        let mut pool = Pool::new(2);
+        let idle = [pool.offer(), pool.offer()];
+        assert_eq!(
+            [1, 2, 3, 4, 5].map(|errand| pool.lend(errand)),
+            [None, None, None, None, Some(5)]
+        );
+        assert_eq!(idle.map(|mut offer| offer.try_recv().ok()), [Some(2), Some(1)]);
+        assert_eq!([(); 3].map(|()| pool.offer().try_recv().ok()), [Some(3), Some(4), None]);
+    }
 }
