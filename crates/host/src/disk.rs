@@ -41,6 +41,8 @@ pub trait File: Send + Sync {
     fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()>;
     /// After a failure nothing is known of earlier unsynced writes, even if a retry succeeds.
     async fn sync(&self) -> io::Result<()>;
+    /// Advice that what has been synced need not be kept in memory.
+    fn uncache(&self) {}
 }
 
 /// A real folder, locked against other processes.
@@ -136,5 +138,10 @@ impl File for fs::File {
 
     async fn sync(&self) -> io::Result<()> {
         self.sync_data()
+    }
+
+    #[cfg(target_os = "linux")]
+    fn uncache(&self) {
+        let _ = rustix::fs::fadvise(self, 0, None, rustix::fs::Advice::DontNeed);
     }
 }

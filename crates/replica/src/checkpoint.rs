@@ -227,6 +227,9 @@ impl Checkpoints {
             let unsynced = write(&Part::Chunk, &chunk)? - synced;
             if unsynced >= SYNC_BYTES {
                 file.sync().await?;
+                // So that the same few pages serve again. On a virtual machine, gigabytes of fresh
+                // ones cost half a core, and slow every other thread.
+                file.uncache();
                 let allowed = Duration::from_secs_f64(unsynced as f64 / self.bytes_per_s as f64);
                 sleep_until(since + allowed).await;
                 (synced, since) = (synced + unsynced, Instant::now());

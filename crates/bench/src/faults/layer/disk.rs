@@ -138,6 +138,10 @@ impl host::File for File {
         blocking(self.inner.sync())?;
         journal.clear()
     }
+
+    fn uncache(&self) {
+        self.inner.uncache();
+    }
 }
 
 #[cfg(test)]
