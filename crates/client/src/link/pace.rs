@@ -3,11 +3,22 @@
 //! A voucher that leaves at once is a packet each way, and a network or a hub runs out of packets
 //! long before it runs out of bytes. So the later its answers come, the longer a link leaves between
 //! frames, and what arrives meanwhile shares one. Distance alone is not lateness: only the wait
-//! beyond the connection's quickest counts. A link with nothing on its way never waits.
+//! beyond the connection's quickest counts.
+//!
+//! There are two gaps, and the longer holds. The *thrifty* one is short and comes early, before
+//! queues have formed. The other follows the lateness however far it goes, and ends with the answers.
 
 use std::{collections::VecDeque, time::Duration};
 
 use tokio::time::Instant;
+
+/// The thrifty gap is so many times the lateness beyond `PROMPT`, up to a limit.
+const THRIFT: u32 = 3;
+const PROMPT: Duration = Duration::from_millis(1);
+const LONGEST_THRIFT: Duration = Duration::from_millis(8);
+/// It follows an average that moves slowly, and that a stall hardly moves at all.
+const STANDING_SMOOTHING: u32 = 8;
+const STANDING_LATEST: Duration = Duration::from_millis(10);
 
 /// So much lateness comes of batching alone.
 const USUAL: Duration = Duration::from_millis(3);
@@ -28,22 +39,30 @@ const LARGE: usize = 64;
 pub struct Pace {
     /// When each left, and how many of its answers are still to come.
     frames: VecDeque<(Instant, usize)>,
+    last_left: Option<Instant>,
     quickest: Option<Duration>,
-    /// A moving average.
+    /// Moving averages: of the last few frames, and of more.
     lateness: Duration,
+    standing: Duration,
 }
 
 impl Pace {
     /// When a frame of so many submissions may leave, if not `now`.
     pub fn wait(&self, submissions: usize, now: Instant) -> Option<Instant> {
-        let (left, _) = self.frames.back().filter(|_| submissions < LARGE)?;
-        let gap = self.lateness.saturating_sub(USUAL) * FEW as u32 / submissions.max(FEW) as u32;
-        let gap = if self.lateness >= CONGESTED { CONGESTED_GAP } else { gap };
-        Some(*left + gap).filter(|due| *due > now)
+        let left = self.last_left.filter(|_| submissions < LARGE)?;
+        let shortened = |gap: Duration| gap * FEW as u32 / submissions.max(FEW) as u32;
+        let thrifty = (self.standing.saturating_sub(PROMPT) * THRIFT).min(LONGEST_THRIFT);
+        let gap = match () {
+            () if self.frames.is_empty() => shortened(thrifty),
+            () if self.lateness >= CONGESTED => CONGESTED_GAP,
+            () => shortened(thrifty.max(self.lateness.saturating_sub(USUAL))),
+        };
+        Some(left + gap).filter(|due| *due > now)
     }
 
     pub fn sent(&mut self, submissions: usize, now: Instant) {
         self.frames.push_back((now, submissions));
+        self.last_left = Some(now);
     }
 
     pub fn answered(&mut self, mut answers: usize, now: Instant) {
@@ -54,10 +73,15 @@ impl Pace {
             answers -= owed;
             let took = now - left;
             let quickest = *self.quickest.insert(self.quickest.map_or(took, |it| it.min(took)));
-            let late = (took - quickest).min(LATEST);
-            self.lateness = (self.lateness * (SMOOTHING - 1) + late) / SMOOTHING;
+            let late = took - quickest;
+            self.lateness = average(self.lateness, late.min(LATEST), SMOOTHING);
+            self.standing = average(self.standing, late.min(STANDING_LATEST), STANDING_SMOOTHING);
         }
     }
+}
+
+fn average(old: Duration, new: Duration, parts: u32) -> Duration {
+    (old * (parts - 1) + new) / parts
 }
 
 #[cfg(test)]
@@ -70,7 +94,7 @@ mod tests {
         for (answers_ms, submissions, gap_ms) in [
             (&[][..], 1, 0),
             (&[80, 80], 1, 0),
-            (&[3, 15], 1, 0),
+            (&[3, 11], 1, 0),
             (&[3, 47], 1, 8),
             (&[80, 124], 4, 8),
             (&[3, 47], 16, 2),
@@ -86,11 +110,33 @@ mod tests {
                 pace.answered(1, now);
                 pace.answered(2, now + Duration::from_millis(ms));
             }
-            assert_eq!(pace.wait(submissions, now), None, "nothing is on its way");
+            assert_eq!(pace.wait(submissions, now + LONGEST_THRIFT), None, "all is answered");
             pace.sent(1, now);
             let due = pace.wait(submissions, now).unwrap_or(now);
             assert_eq!(due - now, Duration::from_millis(gap_ms), "{answers_ms:?}");
             assert_eq!(pace.wait(submissions, due), None);
+        }
+    }
+
+    #[test]
+    fn a_standing_lateness_spaces_frames_even_when_all_is_answered() {
+        // How late so many frames were, the size of the next, and its gap.
+        for (late_ms, frames, submissions, gap_ms) in [
+            (1, 100, 1, 0),
+            (2, 100, 1, 3),
+            (3, 100, 1, 6),
+            (3, 100, 12, 2),
+            (3, 100, LARGE, 0),
+            (500, 100, 1, 8),
+            (500, 1, 1, 1),
+        ] {
+            let (mut pace, now) = (Pace::default(), Instant::now());
+            for late_ms in std::iter::once(0).chain(std::iter::repeat_n(late_ms, frames)) {
+                pace.sent(1, now);
+                pace.answered(1, now + Duration::from_millis(40 + late_ms));
+            }
+            let gap = pace.wait(submissions, now).unwrap_or(now) - now;
+            assert_eq!((gap.as_micros() + 500) / 1000, gap_ms, "{frames} by {late_ms} ms");
         }
     }
 }
