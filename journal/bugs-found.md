@@ -320,6 +320,40 @@ Two rows were made exact, since the outcome now turns on it: the late bad row is
 Meanwhile `two_gates_that_share_nothing_serve_each_payment_once` failed once, in the tests' own agent. One `meterline_early` can make an agent take for lost a step whose answer is still to come,
 and this one panicked when that came. Both SDKs allow for it. Now the tests' agent and the sketch in x402.md do too. The test itself is unchanged.
 
+### A review of those tests, by someone who did not write them
+
+**The broken-answer test is accepted.** Every test of `ae66973` is still there with its assertions, and none of them broke off a request's answer for an honest payer.
+So the new one is stricter. Against `710b02b` it gives up one outcome by default, which is the stated limit. Five wrong rules were planted in the gate:
+
+| A broken answer is | Caught by the older tests of endings and of a failed request | By the new one |
+|---|---|---|
+| never credit | no | yes |
+| never credit once its body has begun | no | yes |
+| always credit | yes | yes |
+| charged only for being left unread | yes | yes |
+| never charged for being left unread | no | yes |
+
+**But the promise is narrower than at `ae66973`, and than three pages said.** Then every honest payer had credit. The test's honest answers are at most four bytes, so we tried
+larger ones, once each, with a release build on a busy machine. The API sent all of it and then crashed:
+
+| Answer | Read at | Counted as unread | The honest payer has |
+|---|---|---|---|
+| 1 MB | full speed on loopback, or 100 Mbit/s | 1 to 3 ms | credit |
+| 10 MB | full speed | 21 and 29 ms | credit |
+| 10 MB | 100 Mbit/s | 339 ms | **no credit** |
+| 50 MB | 1 Gbit/s | 272 ms | **no credit** |
+| 100 MB | full speed | 100 and 347 ms | **no credit** |
+
+The gate counts all the time from one piece until it is asked for the next, so its own writing too. It costs one price, and breaks none of the five promises or R1 to R16.
+A sentence in each of guarantees.md, providers.md and x402.md gave no such exception, and now does. No test shows that the waits are added up.
+
+**The tests' agent was wrong, and not the gate.** We logged its answers in 48 runs, and twice met the state in which it used to panic. In one, the hub stood at 420 and truly called 430 to 440 early.
+The agent took 420 to 430 for lost, as x402.md tells it to, and signed it again. One copy was served and the other was a replay: two answers, for a step that it had listed once.
+Every answer of the gates was true. The test's assertions are unchanged, and still demand exactly 46 calls and 46 prices. 47 runs passed. Our own limit of 30 s
+ended the other after its last answer, while it waited for its root and claim; the test allows 120 s for each, and the rest took 15 to 26 s in all.
+
+**The new words about `Again` are true of the code,** and closer to R3 than the old. No rule promises an order across it, and the independent check of order is unchanged.
+
 ## The check of order excused too much
 
 *Simulation at `ae66973` with the excuse taken out: 10 of seeds 0 to 599 failed in the usual story, and 10 in the busy one. No fault of the system.*
@@ -364,3 +398,11 @@ has the key once it has applied the entry that said `Again`. Only the wording wa
   never to have taken effect. That rule of the link's `Window` is thus beyond this check, and rests on reading.
 
 Accepted, with that gap.
+
+## A demand's hold on the distance between roots ended a block early
+
+*The independent check, `run --floods` with seed 8370061 at `461bc6a`: `each_transaction_does_what_the_rules_say`.*
+
+The last demand was answered in block 72, with `finality` 3, so it held its root to the end of block 75. The hub's root 26 was in block 74, and the next was due four blocks later.
+The ledger took it in block 75. `hold_from` asked the question that finality asks after a block's last transaction, `now < until`, but `PostRoot` asks it during the block.
+A hub could thus get one root in early as a hold ran out. No payout, deadline or block of finality was wrong. It shows only if a root is offered in just that block, and no other test did that.

@@ -222,3 +222,18 @@ if `finality` is under 32. No payout was wrong. The page and one clause of the m
 with stretches from 1 to 12 and every deadline exact. Someone who did not make the change checked it. The clause was fitted to the source, so there the check only guards against change.
 
 **Still not tried on real processes:** a grace that is renewed, a full lane for presenting, a crown that is not empty, and faults at the full rate.
+
+## After the changes to the gate, the checkers and a link's pace, at 461bc6a
+
+Someone who wrote none of them [reviewed the changed tests](bugs-found.md#a-review-of-those-tests-by-someone-who-did-not-write-them) and read the documents again.
+The list of promises gained rows 71 and 72, neither of which this check covers. No check, limit, fault or load was changed. Each story was run once, with a release build.
+
+| Commit | Story | Seeds | Stolen CPU | Longest wait with a majority up | Result |
+|---|---|---|---|---|---|
+| 461bc6a | faults, exits | 2922876734, 2109682145 | 25% | 2.8 and 3.2 s | all kept, in 164 s: 72,756 submissions and 79 faults |
+| | floods | 8370061 | 2.6% | 2.5 s | **failed:** three roots were taken that the model refused. The other 31 checks held |
+
+**The failure was the ledger's:** [a hold ended one block early](bugs-found.md#a-demands-hold-on-the-distance-between-roots-ended-a-block-early). It was traced in the record, and the seed was not run again.
+A copy of the model with that same slip accepts the whole record, so nothing else differed. The model itself stays as it was: the protocol has roots become final after a block's last transaction, so until then they are held.
+
+This check reaches neither the gate nor the Rust link's pace, and its checkpoints are too small to be dropped from the page cache.
