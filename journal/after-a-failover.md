@@ -96,3 +96,27 @@ Then `headline` collapsed three times running, with no fault at all. That was [a
 The busy story lends batches and makes up `HoldBack`, and two planted bugs show that it notices either going out of order. It is a story of its own, so that no old seed's faults changed.
 Our first check of order was wrong: it failed 3 of the 200 usual seeds, all with a lease short enough to run out. A voucher that is answered "again" is rightly
 delivered after later ones that were decided. It now excuses a voucher that went out twice.
+
+## When all clients are cut off
+
+In one run of `failover`, with 2.3 cores stolen, cutting off all clients for a second cost 5.6 s. We blamed the 2,000 handshakes. To trace it, we cut them off
+every 12 to 18 s on the Zen 5, with the AVX2 verifier and one and a half times the rate, and changed the design from one cut to the next. Outages of up to 8.1 s came back.
+
+**It was not the handshakes.** Two seconds after a cut's start, the median wait was back under 130 ms in 27 cuts of 29. What lasted was the backlog in the
+busiest links, of 20,000 to 60,000 vouchers. A link is served by one intake thread, which was full, **while the checkers stood half idle,** at 4.6 to 5.3 cores of 9.
+Nothing queued for them. So whenever all three were busy the thread checked a batch itself, and they finished and waited for it.
+
+| Outage from the cut's start, s | One for each cut | The checkers' cores in the second after |
+|---|---|---|
+| As it was, in the four runs below | 1.4, 1.6; 3.4, 2.0, 1.7, 1.8; 3.7, 3.2, 8.1, 2.8; 4.9, 2.7, 2.0 | 4.6 to 5.3, in the last two runs |
+| Run 1: no rationing after a silence | 4.5, 4.5 | |
+| Run 2: batches get as long as the sockets took | 1.5, 2.3, 1.7, 4.8 | |
+| Run 3: two batches may wait for each checker | 4.6, 2.4, 0.9, 1.4 | 6.2 to 8.6 |
+| **Run 4: one may** | **1.9, 1.7, 1.0** | 7.1 to 7.9 |
+| Run 4: that, and batches get as long as the sockets | 1.5, 1.0, 1.5 | 6.6 to 7.4 |
+
+The host took between 0 and 10 cores in these seconds, and that matters as much as the design: both cuts without rationing met a bad spell, so they show only that our
+first guess, that rationing held the backlog up, was no cure. The checkers' share is the finding that does not depend on luck.
+
+We kept one batch for each checker. Under a flood on the Zen 3, changing every 2 s, the crowd's p99 in the median second was 33 ms with it and 39 without, so it does not feed a flood at the crowd's cost.
+Longer turns for batches may add a little, but three cuts cannot show it.

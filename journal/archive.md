@@ -68,7 +68,7 @@ A demander who chose the largest, in 20 pending roots, could ask for 200 million
 |---|---|---|---|---|
 | 40,405,262 | 5.0 s | 1.8 s | 107 MB | 7.6 s |
 
-The workload makes 40 million leaves and not 50, because it draws its pairs at random. In proportion, 50 million would be ready to send after 8.4 s.
+That count is [wrong](large-seal.md#a-mistake-in-our-figures): it is of the last root, and the one that was timed had about 33 million.
 The p99 of receipts was 31 to 64 ms in the five seconds of hashing, and 51 and 52 in the two of archiving. It was 18 to 46 in the seven seconds before the seal, so **the aim of 20 ms is missed with or without a seal,** and
 this run cannot show a cost of less than some 10 ms.
 

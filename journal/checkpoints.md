@@ -29,6 +29,26 @@ committed state, so it is safe on disk even if Raft then refuses its sender.
 checkpoint just as the log after it was purged, for ever. Keeping back to the previous checkpoint on every replica would be simpler,
 and would cost another 6 GB on each at all times.
 
+**It is kept out of the page cache.** See [below](#fresh-pages-again).
+
+## Fresh pages, again
+
+On the Zen 5 we had [cleared checkpoints of blame](tail.md#the-profile). On the Zen 3, `headline` cut into seconds said otherwise. With 50 million pairs, some replica is writing one nine
+tenths of the time. Each cost 0.55 of a core, three quarters of it in copying into the page cache: on a virtual machine, the first touch of a page is [slow](memory.md).
+In the six seconds with none under way, p50 was 5 to 6 ms and p99 12 to 26. While two were, p99 was 22 to 191, and some syncs of the log took 40 to 80 ms.
+
+Now the writer tells the kernel, after each sync, that those pages can go, so the same few serve again. In one run of two minutes, changing every 2 s:
+
+| | The writers' cores | p50 ms, in the median second | p99 |
+|---|---|---|---|
+| As it was | 0.5, and up to 2.0 | 10.7 | 27.8 |
+| Pages let go | 0.2, and up to 0.8 | 11.4 | 29.2 |
+| And a sync every 512 KiB, for 2 MiB | 0.2 | 8.6 | 26.0 |
+| No writing at all | 0 | 9.4 | 26.0 |
+
+So the processor time is saved, and **the waits cannot be told apart,** even from no checkpoint at all. The run as a whole had a p99 of 28.5 ms and none of the long syncs' bad spells,
+where the five runs of a minute before it on that machine had 67 to 173. That may be because few fresh pages were touched in any second, or luck. The price is that a restart reads its checkpoint from the disk.
+
 ## Measured
 
 A throw-away driver: three processes on one disk, 60 MB/s, a state of 600 MiB, on a busy machine. One follower was killed, wiped and restarted under load.

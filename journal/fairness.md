@@ -118,6 +118,29 @@ behind, which a busy customer can be after one unlucky pause. Now it must be two
 
 The price is that a flood can leave up to two seconds of itself behind. At `6658775` on the Zen 3, p99 in the three seconds after the flood was 29, 23 and 12 ms, and 47, 20 and 8 when it shared connections. Before it, 6 to 24.
 
+## The profile
+
+`overload` on a calm Zen 3, with its flood made to last 50 s, by a timer's samples of all cores. The hub served 1,017,000 a second, 617,000 of them the flood's.
+
+| | Before the flood | During it |
+|---|---|---|
+| The crowd's p50; p99, ms | 4; 10 to 11 | 11.6; 37 |
+| Checking a batch, with any wait for a checker, p99 | 1 | 6 to 9 |
+| A batch's way through the log, p99 | 5 | 9 to 18 |
+| Cores: intake, of 12 | 9.7 to 9.9 | 9.5 |
+| Checkers, of 9 | under 0.3 | 4.6 |
+| The generator, on 8 and three guests | 8.0 | 8.0, with three times the signing |
+
+Signatures are 41% of an intake thread's time, and the kernel 29%. No stage stalls: no sync took over 12 ms in the flood's seconds that we read, which were every third. **The hub is simply full, and by its own choice.**
+It gives the flood whatever does not make the log 4 ms late. So a crowd's voucher is checked among 256 where it was among some 20, and waits behind such batches at each step.
+To meet 20 ms the flood would have to be cut well before that, and [attempt 4](#4-a-cut-has-100-ms-to-work-takes-at-most-half-of-the-surge-and-is-not-made-if-it-cannot-help) showed what
+that does to a burst for which there is room.
+
+The crowd's p99 also grows as a flood goes on, from 22 to 28 ms in its first ten seconds to 29 to 90 after twenty. We take that to be the flood becoming usual, as it is meant to after half a minute.
+Two more attempts, changing every 2 s in that run, gave a p99 in the median second of 33 ms ([a batch may wait for each checker](after-a-failover.md#when-all-clients-are-cut-off)) and 34 (and longer turns for batches), against 39.
+
+On the Zen 5, with 11 cores stolen, 54 of the crowd's 18 million vouchers were unserved in one run. With 17 stolen and a flood of a minute, over 1% were.
+
 ## Not done
 
 - The losing attempts were not committed, and no row was repeated.

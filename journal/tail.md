@@ -21,7 +21,7 @@ time for a batch doubling in between. So each finding below rests on a cause tha
 | A frame, from the client and back | 5.2 | 15 |
 | A voucher, from its planned time | | 28 |
 
-**The disk was a wrong guess.** With checkpoints switched off, a million a second had p99 of 28 ms, against 34 with them.
+**The disk was a wrong guess,** at least [here](checkpoints.md#fresh-pages-again). With checkpoints switched off, a million a second had p99 of 28 ms, against 34 with them.
 The hub's own pipeline was a quarter of the tail. The rest was sockets, on both sides.
 
 | Share of the thread's time | Intake | Generator |
@@ -157,7 +157,41 @@ the claimants, **and expected that to be enough.** But a core that runs a low-pr
 That is a fault of measuring everything on one machine, and **no gain for a real hub.** It is kept for replicas of 8 cores or more, which always leave something. The hub's own sealer stays at a
 low priority, since a root must go out however busy the hub is. The three whole runs since had 74, 78 and 220 ms, all while the host took cores. In the calmest, the alternation was gone and the generator was 3 ms late, for 11.
 
-**The other rows.** `all-leaves` and `overload` have not been profiled. The first misses before its seal as well, so we guess that its cause is `headline`'s. On `flat` no frame can wait for company, so the generator's cores are full
+## A third look, second by second
+
+Two runs of one build differ more than most changes do, so we stopped comparing runs. An experimental build now changes a setting **every two seconds within one run,** and each second is
+filed under its setting, and under whether the host stole any cores in it. Reports now give that for each second.
+
+It showed first how much is the host's. It takes cores in spells of about three seconds, so a run's average says little. In one run of `all-leaves` on the Zen 5, seconds with under 0.3 of a core stolen had a p99
+of 20.6 ms in the median, and those with 1.5 or more had 43.
+
+**16. Keeping idle cores awake,** with a spinning thread on each at the lowest priority, in case the host is slow to wake them. Cores were stolen all the same, and the calm seconds were no better.
+
+**17. A gap before there is a queue.** With nearly a voucher to a frame, both sides ran at 90% and more. A link spaced its frames by its lateness less 3 ms, and never once all was answered.
+So the gap that would relieve them came only *with* a queue as long as itself, and every voucher waited for both. Now a second gap is three times the standing lateness beyond 1 ms, up to 8 ms,
+and holds even when nothing is on its way. Attempt 11 had tried the steepness without that, and by comparing runs.
+
+| p50; p99 ms, in the median calm second | Before | With it |
+|---|---|---|
+| Zen 3, `all-leaves` between seals | 8.2; 17.7 | 6.8; 14.0 |
+| Zen 3, `steady` at 750,000 | 8.9; 19.6 | 7.0; 15.7 |
+| Zen 3, `headline` (four settings without it) | 8.1 to 11.4; 25.3 to 29.2 | 7.7; 24.6 |
+| Zen 5, `all-leaves`, with four times the lateness beyond 1.5 ms | 7.2; 20.6 | 7.6; 19.5 |
+
+A factor of 1 gave 16.6 in the first row, and starting from 2 ms gave 15.7. COST
+
+**18. Lending every batch** of 16 or 48 and more, on `headline` with the AVX2 verifier. It moved 1.5 cores from the intake threads to the checkers, and the waits stayed: the generator was full.
+
+**19. [Checkpoints kept out of the page cache](checkpoints.md#fresh-pages-again).**
+
+**The other rows.** [`all-leaves`](large-seal.md), [`overload`](fairness.md#the-profile) and [`failover`](after-a-failover.md#when-all-clients-are-cut-off) have their own profiles. This is `flat`'s, on a calm Zen 3, at a p99 of 115 ms:
+
+| | Cores in use | In the kernel | Its dearest function |
+|---|---|---|---|
+| The generator, with 11 threads | **10.7** | 49% | 4.8%, waking the other side |
+| Intake, with 12 | 10.4 | 51% | 7.6%, multiplying in the field |
+
+The generator sent 25 ms late at p99, and a frame took 45 to 71 ms there and back, of which the check and the log were 13 to 20. A connection carries 31 vouchers a second, so no frame can wait for company, and the generator's cores are full
 at any pace. We tried io_uring, no guests, three, six, and six with a full load each: the last four gave 107, 68, 67 and 63 ms on the calm Zen 5.
 
 ## What is left

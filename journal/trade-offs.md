@@ -43,4 +43,4 @@ a lone receipt, and fewer for a run of them.
 |---|---|
 | The log store | A sync takes 0.3 to 0.7 ms on average and 1.3 to 3 at p99, at a million a second too. The tail that made us [write our own](log.md) has not come back |
 | Checkpoints in an embedded store | With none at all, p99 at a million a second went from 34 ms to 28, which is within what two equal runs differ by. No store could gain more than that |
-| BLAKE3 | SHA-256 is 1 to 3% of an intake thread, and a root of 40 million new leaves takes 5 s in the background. In earlier measurements BLAKE3's stable interface was the slower on inputs this small |
+| BLAKE3 | SHA-256 is 1 to 3% of an intake thread, and a root of 30 million new leaves takes 5 s in the background. In earlier measurements BLAKE3's stable interface was the slower on inputs this small |
