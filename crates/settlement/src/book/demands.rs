@@ -61,15 +61,15 @@ struct Hold {
 }
 
 impl Demands {
-    /// Whether demands on this root keep it, and every later one, from becoming final just now.
+    /// Whether demands on this root keep it, and every later one, from becoming final as block `now` ends.
     pub fn hold(&self, hub: HubId, epoch: Epoch, now: Height) -> bool {
         self.holds.get(&(hub, epoch)).is_some_and(|hold| hold.open > 0 || now < hold.until)
     }
 
-    /// Whether demands hold the root of `epoch`, or a later one.
+    /// Whether demands hold the root of `epoch`, or a later one, while block `now` is still open.
     pub fn hold_from(&self, hub: HubId, epoch: Epoch, now: Height) -> bool {
         let mut later = self.holds.range((hub, epoch)..=(hub, Epoch(u32::MAX)));
-        later.any(|(&(_, epoch), _)| self.hold(hub, epoch, now))
+        later.any(|(_, hold)| hold.open > 0 || now <= hold.until)
     }
 
     pub fn overdue(&self, hub: HubId, now: Height) -> bool {

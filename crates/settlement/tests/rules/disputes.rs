@@ -280,6 +280,27 @@ fn a_hub_that_withholds_every_root_can_charge_its_auditors_for_only_a_few() {
 }
 
 #[test]
+fn the_wide_gap_lasts_through_the_last_block_of_a_hold() {
+    let mut genesis = genesis();
+    genesis.terms = Terms { root_gap: 1, page_fee: Amount(1), ..genesis.terms };
+    let leaves = Leaves::at_genesis();
+    for (blocks, is_too_soon) in [(FINALITY - 1, true), (FINALITY, true), (FINALITY + 1, false)] {
+        let (mut book, wanted) = (Book::new(&genesis).unwrap(), demand(1, ACCOUNTS));
+        let post = |book: &mut Book| {
+            let root = leaves.root(book, 0, 0);
+            act(book, HUBS[0], Action::PostRoot(root))
+        };
+        post(&mut book).unwrap();
+        ask(&mut book, RICH, wanted, 1).unwrap();
+        act(&mut book, HUBS[0], answer(wanted, 0, leaves.opening(ACCOUNTS))).unwrap();
+        pass(&mut book, blocks);
+        let posted = post(&mut book);
+        assert_eq!(matches!(posted, Err(Failure::TooSoon { .. })), is_too_soon, "after {blocks}");
+        assert_eq!(posted.is_ok(), !is_too_soon);
+    }
+}
+
+#[test]
 fn the_largest_answers_fit_a_transaction() {
     // These keys give the last one the deepest walk there is.
     let comb = || (0..32).map(|bit| u32::MAX ^ 1 << (31 - bit)).chain([u32::MAX]);
