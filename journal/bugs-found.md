@@ -401,8 +401,9 @@ Accepted, with that gap.
 
 ## A demand's hold on the distance between roots ended a block early
 
-*The independent check, `run --floods` with seed 8370061 at `461bc6a`: `each_transaction_does_what_the_rules_say`.*
+*The independent check, `run --floods` with seed 8370061 at `461bc6a`: `each_transaction_does_what_the_rules_say`. Fixed by `8283f06`.*
 
 The last demand was answered in block 72, with `finality` 3, so it held its root to the end of block 75. The hub's root 26 was in block 74, and the next was due four blocks later.
 The ledger took it in block 75. `hold_from` asked the question that finality asks after a block's last transaction, `now < until`, but `PostRoot` asks it during the block.
 A hub could thus get one root in early as a hold ran out. No payout, deadline or block of finality was wrong. It shows only if a root is offered in just that block, and no other test did that.
+Now `the_wide_gap_lasts_through_the_last_block_of_a_hold` does, and the blocks on either side. The independent check is unchanged.

@@ -226,14 +226,20 @@ with stretches from 1 to 12 and every deadline exact. Someone who did not make t
 ## After the changes to the gate, the checkers and a link's pace, at 461bc6a
 
 Someone who wrote none of them [reviewed the changed tests](bugs-found.md#a-review-of-those-tests-by-someone-who-did-not-write-them) and read the documents again.
-The list of promises gained rows 71 and 72, neither of which this check covers. No check, limit, fault or load was changed. Each story was run once, with a release build.
+The list of promises gained rows 71 and 72, neither of which this check covers. No check, limit, fault or load was changed. Each row is one run, with a release build.
 
 | Commit | Story | Seeds | Stolen CPU | Longest wait with a majority up | Result |
 |---|---|---|---|---|---|
 | 461bc6a | faults, exits | 2922876734, 2109682145 | 25% | 2.8 and 3.2 s | all kept, in 164 s: 72,756 submissions and 79 faults |
 | | floods | 8370061 | 2.6% | 2.5 s | **failed:** three roots were taken that the model refused. The other 31 checks held |
+| 8283f06, with the fix | floods | 8370061 | 26% | 2.9 s | all kept |
+| | faults, exits | 3912140295, 4119710022 | 28% | 3.1 and 2.9 s | all kept, in 166 s: 76,042 submissions and 75 faults |
+| | floods | 678341546 | 9% | 3.2 s | all kept |
 
-**The failure was the ledger's:** [a hold ended one block early](bugs-found.md#a-demands-hold-on-the-distance-between-roots-ended-a-block-early). It was traced in the record, and the seed was not run again.
+**The failure was the ledger's:** [a hold ended one block early](bugs-found.md#a-demands-hold-on-the-distance-between-roots-ended-a-block-early). It was traced in the record, and the seed was not run again until the ledger was fixed.
 A copy of the model with that same slip accepts the whole record, so nothing else differed. The model itself stays as it was: the protocol has roots become final after a block's last transaction, so until then they are held.
+
+**The later runs do not prove the fix.** A seed does not pick the timing, and in neither did the hub offer an early root in the last block of its last hold.
+`the_wide_gap_lasts_through_the_last_block_of_a_hold` does just that.
 
 This check reaches neither the gate nor the Rust link's pace, and its checkpoints are too small to be dropped from the page cache.
