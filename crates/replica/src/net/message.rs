@@ -26,7 +26,7 @@ pub struct Hello {
 }
 
 impl Hello {
-    pub const VERSION: u8 = 5;
+    pub const VERSION: u8 = 6;
     pub const BYTES: usize = 12;
 }
 
