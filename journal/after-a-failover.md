@@ -119,4 +119,4 @@ The host took between 0 and 10 cores in these seconds, and that matters as much 
 first guess, that rationing held the backlog up, was no cure. The checkers' share is the finding that does not depend on luck.
 
 We kept one batch for each checker. Under a flood on the Zen 3, changing every 2 s, the crowd's p99 in the median second was 33 ms with it and 39 without, so it does not feed a flood at the crowd's cost.
-Longer turns for batches may add a little, but three cuts cannot show it.
+Longer turns for batches may add a little, but three cuts cannot show it. In the one whole run of `failover` since, on the Zen 3 with 5.3 cores stolen, the cut cost 0.8 s.

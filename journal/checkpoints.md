@@ -35,7 +35,7 @@ and would cost another 6 GB on each at all times.
 
 On the Zen 5 we had [cleared checkpoints of blame](tail.md#the-profile). On the Zen 3, `headline` cut into seconds said otherwise. With 50 million pairs, some replica is writing one nine
 tenths of the time. Each cost 0.55 of a core, three quarters of it in copying into the page cache: on a virtual machine, the first touch of a page is [slow](memory.md).
-In the six seconds with none under way, p50 was 5 to 6 ms and p99 12 to 26. While two were, p99 was 22 to 191, and some syncs of the log took 40 to 80 ms.
+In the six seconds with none under way, p50 was 5 to 6 ms and p99 12 to 26. In the first 35 s, when by their cost two were, p99 was 22 to 191, and some syncs of the log took 40 to 80 ms.
 
 Now the writer tells the kernel, after each sync, that those pages can go, so the same few serve again. In one run of two minutes, changing every 2 s:
 
@@ -46,8 +46,11 @@ Now the writer tells the kernel, after each sync, that those pages can go, so th
 | And a sync every 512 KiB, for 2 MiB | 0.2 | 8.6 | 26.0 |
 | No writing at all | 0 | 9.4 | 26.0 |
 
-So the processor time is saved, and **the waits cannot be told apart,** even from no checkpoint at all. The run as a whole had a p99 of 28.5 ms and none of the long syncs' bad spells,
-where the five runs of a minute before it on that machine had 67 to 173. That may be because few fresh pages were touched in any second, or luck. The price is that a restart reads its checkpoint from the disk.
+So the processor time is saved, and **the waits cannot be told apart,** even from no checkpoint at all. The run as a whole had a p99 of 28.5 ms,
+where the five runs of a minute before it on that machine had 67 to 173, **and we hoped that this was why. It was not:** the next calm run had 77, with pages let go throughout. All five of its bad seconds
+were among the first 21, like the worst of the profiled run's. There, the writers used twice the usual processor time for the first 35 s, so we suspect two checkpoints at once, left over from loading 50 million pairs, on the one disk.
+
+We kept it for the processor time. The price is that a restart reads its checkpoint from the disk, which we have not timed.
 
 ## Measured
 

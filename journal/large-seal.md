@@ -38,6 +38,8 @@ got 3.7 cores for 6.0, which would put 50 million leaves near the limit of 15 s,
 
 **4. [Frames spaced sooner](tail.md#a-third-look-second-by-second):** 14.0 ms against 17.7 between seals on the Zen 3, and 19.5 against 20.6 on the Zen 5. Kept.
 
+The whole workload has had one run since, on the Zen 3 with 4.1 cores stolen. Its root, of 50.0 million leaves, was in a block after 12.1 s. The p99 was 73 ms during the seal, and 74 over the run.
+
 ## A mistake in our figures
 
 We had reported "40.4 million new leaves". That was the size of the run's *last* root. The generator drew its pairs at random, so the seal that we timed held about 33 million,

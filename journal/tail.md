@@ -178,7 +178,16 @@ and holds even when nothing is on its way. Attempt 11 had tried the steepness wi
 | Zen 3, `headline` (four settings without it) | 8.1 to 11.4; 25.3 to 29.2 | 7.7; 24.6 |
 | Zen 5, `all-leaves`, with four times the lateness beyond 1.5 ms | 7.2; 20.6 | 7.6; 19.5 |
 
-A factor of 1 gave 16.6 in the first row, and starting from 2 ms gave 15.7. COST
+A factor of 1 gave 16.6 in the first row, and starting from 2 ms gave 15.7.
+The price is that a caller who waits for each answer may wait out a gap as well, of at most 8 ms. We looked for that, and for harm on a poor network, on separate machines, with `e5eb215` and `461bc6a` taking turns:
+
+| | Before | With it |
+|---|---|---|
+| `headline` without its resident pairs, p99 ms, nine runs of 15 to 20 s each | 108, 119, 139, 181, 190, 190, 196, 279, 346 | 130, 174, 183, 184, 206, 239, 240, 260, 264 |
+| `steady`, p99 ms, one run | 48 | 36 |
+| Beside it, receipts a second for eight callers who wait for each | 420 | 505 |
+
+None was unserved. The first row cannot tell them apart. A round trip there is longer than the gap, so the last does not show the worst case, which is a near hub that is a few milliseconds late.
 
 **18. Lending every batch** of 16 or 48 and more, on `headline` with the AVX2 verifier. It moved 1.5 cores from the intake threads to the checkers, and the waits stayed: the generator was full.
 
