@@ -3,7 +3,8 @@
 ## Problem
 
 `all-leaves` missed its p99 of 20 ms during the seal, with 41. It missed before the seal too, so **we guessed that the cause was `headline`'s, and did not look.**
-We then profiled a whole run, and cut it into seconds. That is the Zen 5, with 500,000 vouchers a second:
+We then profiled a whole run, and cut it into seconds. That is the Zen 5, with 500,000 vouchers a second.
+The run had a p99 of 51 ms, and 99 during the seal, with 1.8 cores stolen.
 
 | | p99 ms | Cores for the sealers | Of the escrow's thread, clearing fresh pages |
 |---|---|---|---|

@@ -201,7 +201,7 @@ None was unserved. The first row cannot tell them apart. A round trip there is l
 | Intake, with 12 | 10.4 | 51% | 7.6%, multiplying in the field |
 
 The generator sent 25 ms late at p99, and a frame took 45 to 71 ms there and back, of which the check and the log were 13 to 20. A connection carries 31 vouchers a second, so no frame can wait for company, and the generator's cores are full
-at any pace. We tried io_uring, no guests, three, six, and six with a full load each: the last four gave 107, 68, 67 and 63 ms on the calm Zen 5.
+at any pace. We tried io_uring, no guests, three, six, and six with a full load each: the last four gave 107, 68, 67 and 63 ms on the calm Zen 5. With 15 of its cores stolen, one run fell behind altogether, at 393,000 a second.
 
 ## What is left
 
