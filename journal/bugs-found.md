@@ -407,3 +407,11 @@ The last demand was answered in block 72, with `finality` 3, so it held its root
 The ledger took it in block 75. `hold_from` asked the question that finality asks after a block's last transaction, `now < until`, but `PostRoot` asks it during the block.
 A hub could thus get one root in early as a hold ran out. No payout, deadline or block of finality was wrong. It shows only if a root is offered in just that block, and no other test did that.
 Now `the_wide_gap_lasts_through_the_last_block_of_a_hold` does, and the blocks on either side. The independent check is unchanged.
+
+## A port that a test had let go was still taken
+
+*`./check`, once: `each_side_learns_the_others_key_and_an_impostor_is_refused` could not listen. The fault was the test's.*
+
+It found a free port by listening on one and dropping it. Another test in the same process starts programs, and a child holds a copy of every socket until its `exec`.
+Beside that test it failed 16 times in 3,000, and alone never. Now it holds the port without listening (`host::reserve`), and passed 3,000 times beside the other. Its assertions are the same.
+`Plan::local` probed ports in the same way, and the ledger's tests and the S3 server let go of ports that an outgoing connection could take. None of those was seen to fail; all are changed.

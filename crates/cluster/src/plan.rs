@@ -2,12 +2,12 @@
 
 use std::{
     collections::BTreeSet,
-    net::{IpAddr, Ipv4Addr, TcpListener},
+    net::{IpAddr, Ipv4Addr},
     path::Path,
 };
 
 use anyhow::{Context, Result, ensure};
-use meterline_host::{Os, System};
+use meterline_host::{Os, System, reserve};
 use meterline_protocol::{
     Amount, PublicKey,
     ledger::{GenesisAccount, Terms},
@@ -125,9 +125,9 @@ pub(crate) fn port(address: &str) -> Result<u16> {
 fn free_addresses() -> impl Iterator<Item = String> {
     let [a, b, c, d, e, ..] = Os.random().to_le_bytes();
     let own = Ipv4Addr::new(127, a.max(1), b, c.clamp(1, 254));
-    let host = if TcpListener::bind((own, 0)).is_ok() { own } else { Ipv4Addr::LOCALHOST };
+    let host = if reserve((own, 0).into()).is_ok() { own } else { Ipv4Addr::LOCALHOST };
     let skip = usize::from(u16::from_le_bytes([d, e])) % PORTS.len();
     let ports = PORTS.cycle().skip(skip).take(PORTS.len());
-    let free = ports.filter(move |&port| TcpListener::bind((host, port)).is_ok());
+    let free = ports.filter(move |&port| reserve((host, port).into()).is_ok());
     free.map(move |port| format!("{host}:{port}"))
 }

@@ -20,7 +20,7 @@ pub use disk::{Disk, File, Folder};
 pub use net::{Incoming, Listener, Net, Socket, Stream};
 pub use probe::Probe;
 pub use system::{Job, Os, Priority, System};
-pub use tls::Tls;
+pub use tls::{Tls, reserve};
 
 /// What a node runs on.
 #[derive(Clone)]

@@ -2,13 +2,13 @@
 
 use std::{fs, os::unix::fs::PermissionsExt};
 
-use meterline_host::{Folder, Net, Tls, frame, keyfile};
+use meterline_host::{Folder, Net, Tls, frame, keyfile, reserve};
 
 #[tokio::test]
 async fn each_side_learns_the_others_key_and_an_impostor_is_refused() {
     let [server, client, other] = [(); 3].map(|()| keyfile::generate());
-    let address =
-        std::net::TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().to_string();
+    let port = reserve(([127, 0, 0, 1], 0).into()).unwrap();
+    let address = port.local_addr().unwrap().to_string();
     let net = Tls::default();
     let mut listener = net.listen(&address, &server).await.unwrap();
     for (pinned, ours, connects) in

@@ -1,10 +1,10 @@
 //! Real replicas on loopback, as the client library and as a hostile client see them.
 
-use std::{net::TcpListener, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
 use futures_util::future::join_all;
 use meterline_client::ledger::{Error, Ledger, Network, Remote, status_of};
-use meterline_host::{Host, Net, Os, Stream, Tls, frame};
+use meterline_host::{Host, Net, Os, Stream, Tls, frame, reserve};
 use meterline_ledger::{Config, Identity, run_with};
 use meterline_protocol::{
     feed::{Cursor, Event},
@@ -13,6 +13,7 @@ use meterline_protocol::{
 };
 use tokio::{
     io::AsyncWriteExt,
+    net::TcpSocket,
     sync::{Notify, oneshot},
     task::JoinHandle,
 };
@@ -33,16 +34,17 @@ struct Group {
     configs: Vec<Config>,
     running: Vec<Option<(oneshot::Sender<()>, JoinHandle<()>)>>,
     _folder: tempfile::TempDir,
+    /// Held, so that no outgoing connection takes the port of a replica that is down.
+    _ports: Vec<TcpSocket>,
 }
 
 impl Group {
     async fn start(size: u8, max_connections: usize) -> Self {
         let folder = tempfile::tempdir().unwrap();
-        let ports =
-            Vec::from_iter((0..2 * size).map(|_| TcpListener::bind("127.0.0.1:0").unwrap()));
+        let port = |_| reserve(([127, 0, 0, 1], 0).into()).unwrap();
+        let ports = Vec::from_iter((0..2 * size).map(port));
         let mut addresses =
             Vec::from_iter(ports.iter().map(|p| p.local_addr().unwrap().to_string()));
-        drop(ports);
         let peers = addresses.split_off(size.into());
         let member = |(n, at)| format!("{{ address = '{at}', key = '{}' }}", key(n).public());
         let members = Vec::from_iter((100..).zip(&peers).map(member)).join(", ");
@@ -60,7 +62,7 @@ impl Group {
         let network =
             Network { ledger: genesis().id(), key: key(99).public(), addresses, archive: None };
         let running = configs.iter().map(|_| None).collect();
-        let mut group = Self { network, configs, running, _folder: folder };
+        let mut group = Self { network, configs, running, _folder: folder, _ports: ports };
         for n in 0..size.into() {
             let config = &group.configs[n];
             let host = Host::os(&config.folder).unwrap();

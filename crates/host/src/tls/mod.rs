@@ -13,6 +13,7 @@ use rustls::{
 use tokio::net::{TcpListener, TcpStream};
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
+pub use self::tcp::reserve;
 use self::{
     pin::{Pin, certificate, key_in, provider},
     tcp::{Tcp, bind, connect},

@@ -17,11 +17,19 @@ const BACKLOG: u32 = 16_384;
 
 pub async fn bind(address: &str) -> io::Result<TcpListener> {
     let address = tokio::net::lookup_host(address).await?.next();
-    let address = address.ok_or(io::ErrorKind::AddrNotAvailable)?;
+    reserve(address.ok_or(io::ErrorKind::AddrNotAvailable)?)?.listen(BACKLOG)
+}
+
+/// Fails if someone listens at `address`. While it is held, the system gives that port to no
+/// outgoing connection, but a listener may still take it.
+///
+/// Use it to look for a free port. A listener will not do: a program that another thread is just
+/// starting holds a copy of every socket, so the port may stay taken after it was dropped.
+pub fn reserve(address: SocketAddr) -> io::Result<TcpSocket> {
     let socket = socket(address)?;
     socket.set_reuseaddr(true)?;
     socket.bind(address)?;
-    socket.listen(BACKLOG)
+    Ok(socket)
 }
 
 pub async fn connect(address: &str) -> io::Result<TcpStream> {
