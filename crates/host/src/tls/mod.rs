@@ -1,5 +1,7 @@
 //! The real network: TLS 1.3 over TCP.
 
+#[cfg(target_os = "linux")]
+mod linux;
 mod pin;
 mod tcp;
 

@@ -45,13 +45,8 @@ pub async fn connect(address: &str) -> io::Result<TcpStream> {
 
 fn socket(address: SocketAddr) -> io::Result<TcpSocket> {
     let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
-    // BBR, a common default, spaces packets out, and every ten seconds nearly stops for 200 ms.
-    // Reno is the one that any user may ask for.
     #[cfg(target_os = "linux")]
-    {
-        let choose = |name| socket2::SockRef::from(&socket).set_tcp_congestion(name);
-        let _ = choose(b"cubic").or_else(|_| choose(b"reno"));
-    }
+    super::linux::tune(&socket);
     Ok(socket)
 }
 

@@ -1,0 +1,59 @@
+//! What Linux's TCP is asked to do differently. A kernel that cannot only costs time.
+
+use std::os::fd::AsRawFd;
+
+use socket2::SockRef;
+use tokio::net::TcpSocket;
+
+/// Since Linux 6.15.
+const TCP_RTO_MIN_US: i32 = 45;
+/// A small frame often travels alone, so only a timer can tell that it was lost. Linux waits 200 ms
+/// beyond the round trip. This is just above the 40 ms for which it may delay an acknowledgement.
+const RESEND_AFTER_US: i32 = 50_000;
+
+/// The connections that a listener takes inherit this.
+pub fn tune(socket: &TcpSocket) {
+    // BBR, a common default, spaces packets out, and every ten seconds nearly stops for 200 ms.
+    // Reno is the one that any user may ask for.
+    let choose = |name| SockRef::from(socket).set_tcp_congestion(name);
+    let _ = choose(b"cubic").or_else(|_| choose(b"reno"));
+    resend_after(socket, RESEND_AFTER_US);
+}
+
+#[expect(unsafe_code, reason = "no safe wrapper has this option")]
+fn resend_after(socket: &TcpSocket, us: i32) {
+    let (value, size) = ((&raw const us).cast(), size_of_val(&us) as libc::socklen_t);
+    // SAFETY: the kernel only reads `us`, which has this size and outlives the call.
+    unsafe { libc::setsockopt(socket.as_raw_fd(), libc::IPPROTO_TCP, TCP_RTO_MIN_US, value, size) };
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::net::TcpStream;
+
+    use super::{super::tcp, *};
+
+    /// `None` if this kernel has no such option.
+    #[expect(unsafe_code, reason = "no safe wrapper has this option")]
+    fn resends_after_us(tcp: &TcpStream) -> Option<i32> {
+        let (fd, mut us, mut size) = (tcp.as_raw_fd(), 0, size_of::<i32>() as libc::socklen_t);
+        let value = (&raw mut us).cast();
+        // SAFETY: the kernel writes at most `size` bytes, which `us` has.
+        let code =
+            unsafe { libc::getsockopt(fd, libc::IPPROTO_TCP, TCP_RTO_MIN_US, value, &mut size) };
+        (code == 0).then_some(us)
+    }
+
+    #[tokio::test]
+    async fn both_ends_of_a_connection_are_tuned() {
+        let listener = tcp::bind("127.0.0.1:0").await.unwrap();
+        let dialled = tcp::connect(&listener.local_addr().unwrap().to_string()).await.unwrap();
+        for end in [dialled, listener.accept().await.unwrap().0] {
+            let control = SockRef::from(&end).tcp_congestion().unwrap();
+            assert!(control.starts_with(b"cubic") || control.starts_with(b"reno"));
+            // The kernel rounds up to its tick.
+            let us = resends_after_us(&end);
+            assert!(us.is_none_or(|us| (50_000..60_000).contains(&us)), "{us:?}");
+        }
+    }
+}
