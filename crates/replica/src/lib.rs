@@ -39,6 +39,7 @@ mod record;
 mod recover;
 mod rejoin;
 mod replica;
+mod starving;
 mod threads;
 
 use std::io;

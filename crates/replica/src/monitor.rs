@@ -4,11 +4,12 @@
 use std::{collections::BTreeMap, sync::Arc, sync::atomic::Ordering, time::Duration};
 
 use openraft::{Instant as _, LogIdOptionExt, async_runtime::watch::WatchReceiver};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::{
     Error, ReplicaId, Status,
     lanes::Lanes,
+    net::Report,
     node::Node,
     policy::{self, Lag, SLOW_DISK, Standing},
     raft::{Raft, next_index},
@@ -51,7 +52,10 @@ pub async fn run<O>(node: Arc<Node>, lanes: Arc<Lanes<O>>) {
             trim(&node, raft).await;
         }
         node.publish(status);
-        let _ = timeout(node.config.tuning.heartbeats(1), votes.changed()).await;
+        let due = Instant::now() + node.config.tuning.heartbeats(1);
+        if timeout_at(due, votes.changed()).await.is_err() {
+            node.starving.lock().woke(due.elapsed());
+        }
     }
 }
 
@@ -114,7 +118,7 @@ impl Monitor<'_> {
         self.make_way(raft, status.leading, is_outdone).await;
     }
 
-    /// Lets another lead, if our disk is slow or the node has asked for it.
+    /// Lets another lead, if our disk is slow, we are starved, or the node has asked for it.
     async fn make_way(&mut self, raft: &Raft, is_leading: bool, is_outdone: bool) {
         let (node, now) = (self.node, Instant::now());
         let may_hand_over =
@@ -123,6 +127,12 @@ impl Monitor<'_> {
             tracing::warn!("this replica's disk is slow: handing over to another");
             self.handed_over = Some(now);
             hand_over(node, raft).await;
+        }
+        let level = is_leading.then(|| level_followers(node, raft));
+        let next = node.starving.lock().look(now, &node.config.tuning, level);
+        if let Some(next) = next {
+            tracing::warn!(%next, "this replica is short of processor time: handing over");
+            let _ = raft.trigger().transfer_leader(next).await;
         }
         if node.stepping_aside.swap(false, Ordering::Relaxed) && is_leading {
             let serving = node.reports().into_iter().filter(|(_, it)| it.serving).map(|(id, _)| id);
@@ -150,6 +160,14 @@ pub async fn hand_over(node: &Node, raft: &Raft) -> bool {
     let followers = followers.filter_map(|(id, report)| Some((id, report, *synced.get(&id)?)));
     let Some(successor) = policy::successor(followers) else { return false };
     raft.trigger().transfer_leader(successor).await.is_ok()
+}
+
+/// Those that have synced all that is committed, and so could take over at once.
+fn level_followers(node: &Node, raft: &Raft) -> Vec<(ReplicaId, Report)> {
+    let committed = raft.metrics().borrow_watched().cluster_committed.next_index();
+    let synced = synced_by_followers(node, raft);
+    let is_level = |id| synced.get(&id).is_some_and(|next| *next >= committed);
+    node.reports().into_iter().filter(|(id, _)| is_level(*id)).collect()
 }
 
 /// The next index that each follower needs. Empty unless we lead.

@@ -36,6 +36,7 @@ use crate::{
     reads::{self, Barrier},
     recover::{Recovered, recover},
     rejoin,
+    starving::Starving,
     threads::Threads,
 };
 
@@ -56,6 +57,7 @@ pub struct Node {
     /// When we last heard from a leader or, as one, from a majority.
     pub contact: Mutex<Option<Instant>>,
     pub is_stranded: AtomicBool,
+    pub starving: Mutex<Starving>,
     pub stepping_aside: Arc<AtomicBool>,
     is_stopping: AtomicBool,
     status: watch::Sender<Status>,
@@ -77,6 +79,7 @@ impl Node {
             serving: self.status.borrow().serving,
             disk_is_prompt: self.log.slow_for().is_zero(),
             checkpointing: self.checkpoints.is_building.load(Ordering::Relaxed),
+            lateness_us: self.starving.lock().lateness_us(),
         }
     }
 
@@ -206,6 +209,7 @@ async fn assemble<M: Machine>(
         inlet: Inlet::closed(),
         contact: Mutex::default(),
         is_stranded: false.into(),
+        starving: Mutex::default(),
         stepping_aside: parts.stepping_aside,
         is_stopping: false.into(),
         reports: Mutex::default(),

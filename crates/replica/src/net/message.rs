@@ -26,7 +26,7 @@ pub struct Hello {
 }
 
 impl Hello {
-    pub const VERSION: u8 = 6;
+    pub const VERSION: u8 = 7;
     pub const BYTES: usize = 12;
 }
 
@@ -100,6 +100,8 @@ pub struct Report {
     pub serving: bool,
     pub disk_is_prompt: bool,
     pub checkpointing: bool,
+    /// How late its timers have been firing.
+    pub lateness_us: u32,
 }
 
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
