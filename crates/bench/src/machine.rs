@@ -199,7 +199,7 @@ impl Stolen {
         let mut stolen = BTreeMap::new();
         for at in times {
             sleep_until(clock.instant(at)).await;
-            stolen.extend(stolen_s().map(|so_far| (at, so_far)));
+            stolen.extend(cores::stolen().map(|(so_far, _)| (at, so_far.as_secs_f64())));
         }
         Self(stolen)
     }
@@ -210,11 +210,6 @@ impl Stolen {
         let ((start, before), (end, after)) = (looks.next()?, looks.next_back()?);
         Some((after - before) / seconds(end - start))
     }
-}
-
-fn stolen_s() -> Option<f64> {
-    let ticks: f64 = read_to_string("/proc/stat").ok()?.split_whitespace().nth(8)?.parse().ok()?;
-    Some(ticks / rustix::param::clock_ticks_per_second() as f64)
 }
 
 fn cpu_s(pid: u32) -> Option<f64> {

@@ -3,6 +3,8 @@
 //! A receipt passes through six threads or so, most of which need a core for microseconds. Left to
 //! itself, the kernel often queues those behind a thread that is busy with sockets for milliseconds.
 
+use std::time::Duration;
+
 use crate::Priority;
 
 /// For a thread that has just started.
@@ -12,6 +14,15 @@ pub(crate) fn settle(priority: Priority) {
         Priority::Coalesced(_) => {}
         Priority::Background => system::give_way(),
     }
+}
+
+/// How long a virtual machine's host has kept its cores waiting, in all, and how many they are.
+pub fn stolen() -> Option<(Duration, u32)> {
+    let stat = std::fs::read_to_string("/proc/stat").ok()?;
+    let ticks = stat.split_whitespace().nth(8)?.parse().ok()?;
+    let cores = stat.lines().skip(1).take_while(|line| line.starts_with("cpu")).count();
+    let time = Duration::from_secs(ticks) / rustix::param::clock_ticks_per_second() as u32;
+    Some((time, cores.max(1) as u32))
 }
 
 pub use system::{allowed, pin, take_leftovers};

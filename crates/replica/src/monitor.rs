@@ -4,7 +4,7 @@
 use std::{collections::BTreeMap, sync::Arc, sync::atomic::Ordering, time::Duration};
 
 use openraft::{Instant as _, LogIdOptionExt, async_runtime::watch::WatchReceiver};
-use tokio::time::{Instant, sleep, timeout, timeout_at};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::{
     Error, ReplicaId, Status,
@@ -51,11 +51,10 @@ pub async fn run<O>(node: Arc<Node>, lanes: Arc<Lanes<O>>) {
             monitor.look(raft, lanes.is_open(), &mut status).await;
             trim(&node, raft).await;
         }
+        let stolen = || node.host.system.stolen();
+        node.starving.lock().measure(Instant::now(), &node.config.tuning, stolen);
         node.publish(status);
-        let due = Instant::now() + node.config.tuning.heartbeats(1);
-        if timeout_at(due, votes.changed()).await.is_err() {
-            node.starving.lock().woke(due.elapsed());
-        }
+        let _ = timeout(node.config.tuning.heartbeats(1), votes.changed()).await;
     }
 }
 
@@ -131,7 +130,7 @@ impl Monitor<'_> {
         let level = is_leading.then(|| level_followers(node, raft));
         let next = node.starving.lock().look(now, &node.config.tuning, level);
         if let Some(next) = next {
-            tracing::warn!(%next, "this replica is short of processor time: handing over");
+            tracing::warn!(%next, "this machine's host is starving it: handing over to another");
             let _ = raft.trigger().transfer_leader(next).await;
         }
         if node.stepping_aside.swap(false, Ordering::Relaxed) && is_leading {

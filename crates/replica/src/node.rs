@@ -79,7 +79,7 @@ impl Node {
             serving: self.status.borrow().serving,
             disk_is_prompt: self.log.slow_for().is_zero(),
             checkpointing: self.checkpoints.is_building.load(Ordering::Relaxed),
-            lateness_us: self.starving.lock().lateness_us(),
+            stolen_percent: self.starving.lock().stolen_percent,
         }
     }
 

@@ -100,8 +100,8 @@ pub struct Report {
     pub serving: bool,
     pub disk_is_prompt: bool,
     pub checkpointing: bool,
-    /// How late its timers have been firing.
-    pub lateness_us: u32,
+    /// How much of its cores' time a virtual machine's host has lately kept from it.
+    pub stolen_percent: u8,
 }
 
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]

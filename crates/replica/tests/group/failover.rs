@@ -86,6 +86,19 @@ async fn a_leader_with_a_slow_disk_hands_over_and_stops_serving() {
 }
 
 #[tokio::test]
+async fn a_starved_leader_hands_over_to_one_that_is_not_and_goes_on_serving() {
+    let (group, leader, writer) = busy_group(3).await;
+    let fed = (leader + 2) % 3;
+    for id in group.all().filter(|id| *id != fed) {
+        group.nodes[id].faults.starved.store(true, Relaxed);
+    }
+    group.until_status(fed, "a handover", |status| status.leading).await;
+    group.until_status(leader, "serving", |status| status.serving && !status.leading).await;
+    writer.makes_progress().await;
+    group.expect(&[writer.finish().await]).await;
+}
+
+#[tokio::test]
 async fn a_leader_that_is_stopped_hands_over_and_finishes_its_commands_first() {
     let mut group = Group::created(3).await;
     // So slow that a follower still trusts its leader long after the stop.

@@ -1,4 +1,4 @@
-//! A real disk and network, with switches.
+//! A real disk, network and machine, with switches.
 
 use std::{
     io,
@@ -12,7 +12,7 @@ use std::{
 };
 
 use async_trait::async_trait;
-use meterline_host::{Disk, File, Incoming, Listener, Net, Stream, Tls};
+use meterline_host::{Disk, File, Incoming, Job, Listener, Net, Os, Priority, Stream, System, Tls};
 use meterline_protocol::{PublicKey, SecretKey};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
@@ -21,6 +21,8 @@ pub struct Faults {
     pub slow_disk: AtomicBool,
     pub full_disk: AtomicBool,
     pub failing_sync: AtomicBool,
+    /// Its host takes half of every core, or says so.
+    pub starved: AtomicBool,
     pub slow_removal: AtomicBool,
     /// The connections that it makes are silent, while those made to it still work.
     pub cannot_call: AtomicBool,
@@ -40,6 +42,32 @@ pub struct Faulty<T>(pub T, pub Arc<Faults>);
 impl<T> Faulty<T> {
     fn file(&self, file: Arc<dyn File>) -> Arc<dyn File> {
         Arc::new(Faulty(file, self.1.clone()))
+    }
+}
+
+impl System for Faulty<Os> {
+    fn spawn(&self, name: &str, priority: Priority, job: Job) {
+        self.0.spawn(name, priority, job);
+    }
+
+    fn cores(&self) -> usize {
+        self.0.cores()
+    }
+
+    fn stolen(&self) -> Duration {
+        Duration::from_millis(if self.1.starved.load(Relaxed) { self.unix_ms() / 2 } else { 0 })
+    }
+
+    fn descriptors(&self) -> usize {
+        self.0.descriptors()
+    }
+
+    fn unix_ms(&self) -> u64 {
+        self.0.unix_ms()
+    }
+
+    fn random(&self) -> u64 {
+        self.0.random()
     }
 }
 

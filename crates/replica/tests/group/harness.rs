@@ -12,7 +12,7 @@ use std::{
     time::Duration,
 };
 
-use meterline_host::{Host, Tls, keyfile};
+use meterline_host::{Host, Os, Tls, keyfile};
 use meterline_protocol::SecretKey;
 use meterline_replica::{Config, Error, Lane, Machine, Member, Replica, ReplicaId, Status, Tuning};
 use tempfile::TempDir;
@@ -127,7 +127,8 @@ impl Group {
         let node = &mut self.nodes[id];
         let real = until("a free folder", async || Host::os(&node.folder).ok()).await;
         let net = Arc::new(Faulty(Tls::default(), node.faults.clone()));
-        let host = Host { net, disk: Arc::new(Faulty(real.disk, node.faults.clone())), ..real };
+        let disk = Arc::new(Faulty(real.disk, node.faults.clone()));
+        let host = Host { net, disk, system: Arc::new(Faulty(Os, node.faults.clone())) };
         let mut tape = Tape::default();
         tape.glitch = node.glitch.clone();
         node.replica =

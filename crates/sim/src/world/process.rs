@@ -147,6 +147,11 @@ impl meterline_host::System for System {
         self.cores
     }
 
+    /// Machines that stall are starved, so leaders hand over in the midst of other faults.
+    fn stolen(&self) -> Duration {
+        Duration::from_micros(self.clock.0.lock().micros).mul_f64(3.0 * self.stalls)
+    }
+
     fn descriptors(&self) -> usize {
         usize::MAX
     }
