@@ -5,8 +5,8 @@
 //! frames, and what arrives meanwhile shares one. Distance alone is not lateness: only the wait
 //! beyond the connection's quickest counts.
 //!
-//! There are two gaps, and the longer holds. The *thrifty* one is short and comes early, before
-//! queues have formed. The other follows the lateness however far it goes, and ends with the answers.
+//! There are two gaps, and the longer holds. The *thrifty* one comes early, before queues
+//! have formed, and moves slowly. The other follows the lateness however far it goes, and ends with the answers.
 
 use std::{collections::VecDeque, time::Duration};
 
@@ -16,6 +16,14 @@ use tokio::time::Instant;
 const THRIFT: u32 = 3;
 const PROMPT: Duration = Duration::from_millis(1);
 const LONGEST_THRIFT: Duration = Duration::from_millis(8);
+/// Once that has not been enough, and lateness stands beyond `STRAINED`, it rises again, steeply.
+const STRAIN: u32 = 9;
+const STRAINED: Duration = Duration::from_millis(5);
+/// It then lasts at most this many of the quickest answers, so a link that is near is left alone.
+const TRIPS: u32 = 8;
+/// Nor does it rise after so many frames that each left alone with all answered: that caller waits for every
+/// answer, so no company can come.
+const LONELY: u8 = 8;
 /// It follows an average that moves slowly, and that a stall hardly moves at all.
 const STANDING_SMOOTHING: u32 = 8;
 const STANDING_LATEST: Duration = Duration::from_millis(10);
@@ -44,6 +52,8 @@ pub struct Pace {
     /// Moving averages: of the last few frames, and of more.
     lateness: Duration,
     standing: Duration,
+    /// How many frames in a row have left alone.
+    lonely: u8,
 }
 
 impl Pace {
@@ -51,7 +61,7 @@ impl Pace {
     pub fn wait(&self, submissions: usize, now: Instant) -> Option<Instant> {
         let left = self.last_left.filter(|_| submissions < LARGE)?;
         let shortened = |gap: Duration| gap * FEW as u32 / submissions.max(FEW) as u32;
-        let thrifty = (self.standing.saturating_sub(PROMPT) * THRIFT).min(LONGEST_THRIFT);
+        let thrifty = self.thrifty_gap();
         let gap = match () {
             () if self.frames.is_empty() => shortened(thrifty),
             () if self.lateness >= CONGESTED => CONGESTED_GAP,
@@ -60,7 +70,16 @@ impl Pace {
         Some(left + gap).filter(|due| *due > now)
     }
 
+    fn thrifty_gap(&self) -> Duration {
+        let short = (self.standing.saturating_sub(PROMPT) * THRIFT).min(LONGEST_THRIFT);
+        let long = self.standing.saturating_sub(STRAINED) * STRAIN;
+        let longest = self.quickest.filter(|_| self.lonely < LONELY).unwrap_or_default() * TRIPS;
+        short.max(long.min(longest))
+    }
+
     pub fn sent(&mut self, submissions: usize, now: Instant) {
+        let is_alone = submissions == 1 && self.frames.is_empty();
+        self.lonely = if is_alone { self.lonely.saturating_add(1) } else { 0 };
         self.frames.push_back((now, submissions));
         self.last_left = Some(now);
     }
@@ -130,13 +149,35 @@ mod tests {
             (500, 100, 1, 8),
             (500, 1, 1, 1),
         ] {
-            let (mut pace, now) = (Pace::default(), Instant::now());
-            for late_ms in std::iter::once(0).chain(std::iter::repeat_n(late_ms, frames)) {
-                pace.sent(1, now);
-                pace.answered(1, now + Duration::from_millis(40 + late_ms));
-            }
-            let gap = pace.wait(submissions, now).unwrap_or(now) - now;
-            assert_eq!((gap.as_micros() + 500) / 1000, gap_ms, "{frames} by {late_ms} ms");
+            let gap = gap_after(40, late_ms, frames, 1, submissions);
+            assert_eq!(gap, gap_ms, "{frames} by {late_ms} ms");
         }
+    }
+
+    #[test]
+    fn a_strained_link_waits_longer_if_company_may_come_and_it_is_not_near() {
+        // The quickest answer, how late a hundred others were, their frames' size, and the next gap.
+        for (quickest_ms, late_ms, size, gap_ms) in [
+            (6, 5, 2, 8),
+            (6, 7, 2, 18),
+            (6, 10, 2, 45),
+            (60, 500, 2, 45),
+            (2, 10, 2, 16),
+            (1, 10, 2, 8),
+            (6, 10, 1, 8),
+        ] {
+            let gap = gap_after(quickest_ms, late_ms, 100, size, 1);
+            assert_eq!(gap, gap_ms, "{quickest_ms} and {late_ms} ms, in frames of {size}");
+        }
+    }
+
+    /// In ms, for the `next` submissions, once one quick frame and so many late ones are answered.
+    fn gap_after(quickest_ms: u64, late_ms: u64, frames: usize, size: usize, next: usize) -> u128 {
+        let (mut pace, now) = (Pace::default(), Instant::now());
+        for late_ms in std::iter::once(0).chain(std::iter::repeat_n(late_ms, frames)) {
+            pace.sent(size, now);
+            pace.answered(size, now + Duration::from_millis(quickest_ms + late_ms));
+        }
+        ((pace.wait(next, now).unwrap_or(now) - now).as_micros() + 500) / 1000
     }
 }
