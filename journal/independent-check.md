@@ -243,3 +243,29 @@ A copy of the model with that same slip accepts the whole record, so nothing els
 `the_wide_gap_lasts_through_the_last_block_of_a_hold` does just that.
 
 This check reaches neither the gate nor the Rust link's pace, and its checkpoints are too small to be dropped from the page cache.
+
+## After the starved leader and the quicker resend, at a74d749
+
+Someone who wrote none of the changes since 1a7adde read them, and the list of promises gained rows 73 and 74, neither of which this check covers.
+No check, limit, fault or load was changed. Each row is one run, with a release build, and the floods ran beside the other two stories. No sync was slow.
+
+| Commit | Story | Seeds | Stolen CPU | Longest wait with a majority up | Result |
+|---|---|---|---|---|---|
+| a74d749 | faults, exits | 663003731, 1135396974 | 3.3% | 2.9 and 3.2 s | all kept, in 169 s: 79,531 submissions and 85 faults |
+| | floods | 89010899 | 3.1% | 3.2 s | all kept |
+| a74d749, told that it is starved | faults, exits | 1802186811, 3551367649 | 3.8% | 2.8 and 3.3 s | all kept, in 172 s: 81,810 submissions and 90 faults |
+| | floods | 1814177991 | 3.8% | 2.5 s | all kept |
+
+**No leader was starved in the first two runs,** since all share one host. So in the last two a preloaded library, which is not kept, told each node
+at random that 0 or 60% of each spell was stolen. Leaders then asked to hand over 9, 9 and 6 times, amid the other faults. Loopback loses no packet, so no run tries the quicker resend, and none uses the Rust link's pace.
+
+**The changed tests are as strict as they were.** Those of the host, the ledger and S3 differ only in how they find a port. The stranger's greeting differs only in its version, and the pace's old table
+has the same rows. The group's made-up machine passes everything to the real one, but for stolen time, which is zero unless a test says so.
+The simulation keeps its dice and limits, but a machine that stalls now gives up the lead, so old seeds may play out differently. That reader ran neither it nor the Rust tests.
+
+**Reading found no wrong answer, loss or panic, but three needless or harmful handovers.** None was reproduced.
+
+- The successor may be one that cannot reach the ledger or the archive, even one that has just stepped aside for that. Nobody then posts or answers for 16 s.
+  That is far inside the default `answer` of 150 blocks, but it is the whole of the least that is allowed, 8.
+- A replica reports nothing stolen for its first 5 s. So where all lose more than a tenth, the leader hands over to whichever has just restarted.
+- A failed read of the stolen time counts as zero, so the next spell is charged with all that was stolen since the machine started.
