@@ -25,8 +25,8 @@ pub trait System: Send + Sync {
     fn spawn(&self, name: &str, priority: Priority, job: Job);
     /// How many cores this process may use.
     fn cores(&self) -> usize;
-    /// How long a virtual machine's host has kept its average core waiting, so far.
-    fn stolen(&self) -> Duration;
+    /// How long a virtual machine's host has kept its average core waiting, so far, if that is known.
+    fn stolen(&self) -> Option<Duration>;
     /// How many files and sockets this process may have open.
     fn descriptors(&self) -> usize;
     /// Milliseconds since 1970. It may jump, and differs between machines.
@@ -48,8 +48,8 @@ impl System for Os {
         std::thread::available_parallelism().map_or(1, usize::from)
     }
 
-    fn stolen(&self) -> Duration {
-        crate::cores::stolen().map_or(Duration::ZERO, |(time, cores)| time / cores)
+    fn stolen(&self) -> Option<Duration> {
+        crate::cores::stolen().map(|(time, cores)| time / cores)
     }
 
     fn descriptors(&self) -> usize {

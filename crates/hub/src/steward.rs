@@ -4,7 +4,14 @@
 //! machine and the ledger ignore repeats, so a change of leader needs no hand-over: the old one
 //! drops its duties wherever they stand, and the new one starts them afresh.
 
-use std::{convert::Infallible, sync::Arc, time::Duration};
+use std::{
+    convert::Infallible,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use meterline_client::ledger::{self, Ledger};
 use meterline_escrow::{Command, Head, Terms};
@@ -20,17 +27,19 @@ use crate::{Error, Hub, answers, archivist};
 const PAUSE: Duration = Duration::from_millis(250);
 /// A posted root shows in the feed a moment after its block. Post it again if it does not.
 const POST_PATIENCE: Duration = Duration::from_secs(10);
-/// A leader looks this often whether it can reach the ledger and the archive, and lets another try
-/// after so long without. That outlasts a failover of the ledger.
+/// A replica looks this often whether it can reach the ledger and the archive. A leader lets another
+/// try after so long without. That outlasts a failover of the ledger.
 const TOUCH_EVERY: Duration = Duration::from_secs(4);
 const OUT_OF_TOUCH: Duration = Duration::from_secs(16);
 
 /// Returns only if the replica must stop.
 pub async fn run(hub: &Arc<Hub>, ledger: &dyn Ledger) -> Error {
+    let last_write_failed = AtomicBool::new(false);
     tokio::select! {
         biased;
         error = attest(hub) => error,
-        error = lead(hub, ledger) => error,
+        error = lead(hub, ledger, &last_write_failed) => error,
+        never = volunteer(hub, ledger, &last_write_failed) => match never {},
     }
 }
 
@@ -66,7 +75,7 @@ async fn attest(hub: &Hub) -> Error {
     }
 }
 
-async fn lead(hub: &Arc<Hub>, ledger: &dyn Ledger) -> Error {
+async fn lead(hub: &Arc<Hub>, ledger: &dyn Ledger, last_write_failed: &AtomicBool) -> Error {
     let mut status = hub.replica.status();
     loop {
         // Until it serves, a new leader may still be applying old seals.
@@ -76,7 +85,7 @@ async fn lead(hub: &Arc<Hub>, ledger: &dyn Ledger) -> Error {
         tokio::select! {
             biased;
             _ = status.wait_for(|status| !status.leading) => {}
-            never = post(hub, ledger) => match never {},
+            never = post(hub, ledger, last_write_failed) => match never {},
             never = answers::run(hub, ledger) => match never {},
             never = archivist::prune(hub) => match never {},
             never = keep_in_touch(hub, ledger) => match never {},
@@ -90,15 +99,26 @@ async fn lead(hub: &Arc<Hub>, ledger: &dyn Ledger) -> Error {
 /// fellows, would otherwise sit there until the hub was frozen (R15).
 async fn keep_in_touch(hub: &Hub, ledger: &dyn Ledger) -> Infallible {
     loop {
-        let touch = async {
-            while ledger.hub(hub.config.hub).await.is_err() || hub.archive.reach().await.is_err() {
-                sleep(PAUSE * 4).await;
-            }
-        };
-        match timeout(OUT_OF_TOUCH, touch).await {
+        match timeout(OUT_OF_TOUCH, touch(hub, ledger)).await {
             Ok(()) => sleep(TOUCH_EVERY).await,
             Err(_) => let_another_lead(hub, "cannot reach the ledger or the archive"),
         }
+    }
+}
+
+/// Offers to relieve a starved leader, but only while we could post and answer in its place.
+async fn volunteer(hub: &Hub, ledger: &dyn Ledger, last_write_failed: &AtomicBool) -> Infallible {
+    loop {
+        let is_in_touch = timeout(TOUCH_EVERY, touch(hub, ledger)).await.is_ok();
+        hub.replica.volunteer(is_in_touch && !last_write_failed.load(Relaxed));
+        sleep(TOUCH_EVERY).await;
+    }
+}
+
+/// Returns once both the ledger and the archive have answered.
+async fn touch(hub: &Hub, ledger: &dyn Ledger) {
+    while ledger.hub(hub.config.hub).await.is_err() || hub.archive.reach().await.is_err() {
+        sleep(PAUSE * 4).await;
     }
 }
 
@@ -170,7 +190,7 @@ async fn seal(hub: &Hub) -> Infallible {
 }
 
 /// Posts each root that a majority has computed, once its leaves are in the archive (R13).
-async fn post(hub: &Arc<Hub>, ledger: &dyn Ledger) -> Infallible {
+async fn post(hub: &Arc<Hub>, ledger: &dyn Ledger, last_write_failed: &AtomicBool) -> Infallible {
     let (replicas, mut archived) = (hub.config.replica.members.len(), Epoch(0));
     let mut failing_since = None;
     loop {
@@ -182,7 +202,9 @@ async fn post(hub: &Arc<Hub>, ledger: &dyn Ledger) -> Infallible {
         };
         let root = when(hub, unposted).await;
         if archived < root.epoch {
-            match hub.aside("archivist", archivist::store(hub.clone(), root)).await {
+            let stored = hub.aside("archivist", archivist::store(hub.clone(), root)).await;
+            last_write_failed.store(stored.is_err(), Relaxed);
+            match stored {
                 Ok(()) => archived = root.epoch,
                 Err(error) => {
                     complain(format!("cannot archive epoch {}: {error}", root.epoch)).await;

@@ -117,27 +117,27 @@ impl Monitor<'_> {
         self.make_way(raft, status.leading, is_outdone).await;
     }
 
-    /// Lets another lead, if our disk is slow, we are starved, or the node has asked for it.
+    /// Lets another lead, if the node has asked for it, our disk is slow, or we are starved.
     async fn make_way(&mut self, raft: &Raft, is_leading: bool, is_outdone: bool) {
         let (node, now) = (self.node, Instant::now());
+        let level = is_leading.then(|| level_followers(node, raft));
+        let better_fed = node.starving.lock().look(now, &node.config.tuning, level);
         let may_hand_over =
             self.handed_over.is_none_or(|at| now - at > node.config.tuning.patience());
-        if is_leading && is_outdone && may_hand_over {
+        if node.wishes.steps_aside.swap(false, Ordering::Relaxed) && is_leading {
+            let serving = node.reports().into_iter().filter(|(_, it)| it.serving).map(|(id, _)| id);
+            if let Some(next) = serving.min_by_key(|id| id.0.wrapping_sub(node.config.id.0)) {
+                self.handed_over = Some(now);
+                let _ = raft.trigger().transfer_leader(next).await;
+            }
+        } else if is_leading && is_outdone && may_hand_over {
             tracing::warn!("this replica's disk is slow: handing over to another");
             self.handed_over = Some(now);
             hand_over(node, raft).await;
-        }
-        let level = is_leading.then(|| level_followers(node, raft));
-        let next = node.starving.lock().look(now, &node.config.tuning, level);
-        if let Some(next) = next {
+        } else if let Some(next) = better_fed.filter(|_| may_hand_over) {
             tracing::warn!(%next, "this machine's host is starving it: handing over to another");
+            self.handed_over = Some(now);
             let _ = raft.trigger().transfer_leader(next).await;
-        }
-        if node.stepping_aside.swap(false, Ordering::Relaxed) && is_leading {
-            let serving = node.reports().into_iter().filter(|(_, it)| it.serving).map(|(id, _)| id);
-            if let Some(next) = serving.min_by_key(|id| id.0.wrapping_sub(node.config.id.0)) {
-                let _ = raft.trigger().transfer_leader(next).await;
-            }
         }
     }
 }

@@ -40,6 +40,13 @@ use crate::{
     threads::Threads,
 };
 
+/// What the replica's owner has said about leading.
+#[derive(Default)]
+pub struct Wishes {
+    pub steps_aside: AtomicBool,
+    pub volunteers: AtomicBool,
+}
+
 /// What the tasks of the raft thread share.
 pub struct Node {
     pub host: Host,
@@ -58,7 +65,7 @@ pub struct Node {
     pub contact: Mutex<Option<Instant>>,
     pub is_stranded: AtomicBool,
     pub starving: Mutex<Starving>,
-    pub stepping_aside: Arc<AtomicBool>,
+    pub wishes: Arc<Wishes>,
     is_stopping: AtomicBool,
     status: watch::Sender<Status>,
     /// Each peer's last answer to a poll, and when it was asked.
@@ -80,6 +87,7 @@ impl Node {
             disk_is_prompt: self.log.slow_for().is_zero(),
             checkpointing: self.checkpoints.is_building.load(Ordering::Relaxed),
             stolen_percent: self.starving.lock().stolen_percent,
+            volunteers: self.wishes.volunteers.load(Ordering::Relaxed),
         }
     }
 
@@ -130,7 +138,7 @@ pub struct Parts<M: Machine> {
     pub peeks: mpsc::Receiver<Peek<M>>,
     pub barriers: mpsc::Receiver<Barrier>,
     pub status: watch::Sender<Status>,
-    pub stepping_aside: Arc<AtomicBool>,
+    pub wishes: Arc<Wishes>,
     pub alarm: Alarm,
 }
 
@@ -210,7 +218,7 @@ async fn assemble<M: Machine>(
         contact: Mutex::default(),
         is_stranded: false.into(),
         starving: Mutex::default(),
-        stepping_aside: parts.stepping_aside,
+        wishes: parts.wishes,
         is_stopping: false.into(),
         reports: Mutex::default(),
         host,

@@ -1,10 +1,7 @@
 //! The handle through which a node uses its replica.
 
 use std::{
-    sync::{
-        Arc,
-        atomic::{AtomicBool, Ordering::Relaxed},
-    },
+    sync::{Arc, atomic::Ordering::Relaxed},
     time::Duration,
 };
 
@@ -18,7 +15,7 @@ use crate::{
     apply::{Peek, Progress},
     error::Alarm,
     lanes::{Lanes, Origin},
-    node::{self, Parts},
+    node::{self, Parts, Wishes},
     reads::{self, Barrier},
 };
 
@@ -49,7 +46,7 @@ struct Inner<M: Machine> {
     barriers: mpsc::Sender<Barrier>,
     status: watch::Sender<Status>,
     alarm: Alarm,
-    stepping_aside: Arc<AtomicBool>,
+    wishes: Arc<Wishes>,
     stop: watch::Sender<()>,
 }
 
@@ -82,11 +79,11 @@ impl<M: Machine> Replica<M> {
             barriers,
             status: watch::Sender::default(),
             alarm: Alarm::default(),
-            stepping_aside: Arc::default(),
+            wishes: Arc::default(),
             stop: watch::Sender::default(),
         };
         let parts = Parts {
-            stepping_aside: inner.stepping_aside.clone(),
+            wishes: inner.wishes.clone(),
             host: host.clone(),
             config: Arc::new(config),
             key,
@@ -149,7 +146,13 @@ impl<M: Machine> Replica<M> {
     /// If this replica leads, it asks the next member that serves to take over. Members take their
     /// turns in a ring, so one that can do the job is reached, however many cannot.
     pub fn step_aside(&self) {
-        self.0.stepping_aside.store(true, Relaxed);
+        self.0.wishes.steps_aside.store(true, Relaxed);
+    }
+
+    /// Says whether this node could do all of a leader's work. A leader that is only slow hands over
+    /// to no other, and none volunteers until it says so. Elections take no notice.
+    pub fn volunteer(&self, could_lead: bool) {
+        self.0.wishes.volunteers.store(could_lead, Relaxed);
     }
 
     /// Hands over leadership, lets commands in flight finish, and waits for every thread to end.

@@ -26,7 +26,7 @@ pub struct Hello {
 }
 
 impl Hello {
-    pub const VERSION: u8 = 7;
+    pub const VERSION: u8 = 8;
     pub const BYTES: usize = 12;
 }
 
@@ -100,8 +100,10 @@ pub struct Report {
     pub serving: bool,
     pub disk_is_prompt: bool,
     pub checkpointing: bool,
-    /// How much of its cores' time a virtual machine's host has lately kept from it.
-    pub stolen_percent: u8,
+    /// How much of its cores' time a virtual machine's host has lately kept from it, if known.
+    pub stolen_percent: Option<u8>,
+    /// Its node says that it could do all of a leader's work.
+    pub volunteers: bool,
 }
 
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]

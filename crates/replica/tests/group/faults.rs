@@ -54,8 +54,9 @@ impl System for Faulty<Os> {
         self.0.cores()
     }
 
-    fn stolen(&self) -> Duration {
-        Duration::from_millis(if self.1.starved.load(Relaxed) { self.unix_ms() / 2 } else { 0 })
+    fn stolen(&self) -> Option<Duration> {
+        let ms = if self.1.starved.load(Relaxed) { self.unix_ms() / 2 } else { 0 };
+        Some(Duration::from_millis(ms))
     }
 
     fn descriptors(&self) -> usize {

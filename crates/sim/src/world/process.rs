@@ -148,8 +148,8 @@ impl meterline_host::System for System {
     }
 
     /// Machines that stall are starved, so leaders hand over in the midst of other faults.
-    fn stolen(&self) -> Duration {
-        Duration::from_micros(self.clock.0.lock().micros).mul_f64(3.0 * self.stalls)
+    fn stolen(&self) -> Option<Duration> {
+        Some(Duration::from_micros(self.clock.0.lock().micros).mul_f64(3.0 * self.stalls))
     }
 
     fn descriptors(&self) -> usize {
