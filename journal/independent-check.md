@@ -269,3 +269,31 @@ The simulation keeps its dice and limits, but a machine that stalls now gives up
   That is far inside the default `answer` of 150 blocks, but it is the whole of the least that is allowed, 8.
 - A replica reports nothing stolen for its first 5 s. So where all lose more than a tenth, the leader hands over to whichever has just restarted.
 - A failed read of the stolen time counts as zero, so the next spell is charged with all that was stolen since the machine started.
+
+## After the fixes to that handover, at de57eb3
+
+Someone who wrote none of [the fixes](starved-leader.md#what-review-found) read them and the documents. Row 73 gained the terms for a successor, and no other promise changed.
+No check, limit, fault or load was changed. Each row is one run, with a release build, and all four ran side by side. No sync was slow.
+
+| Commit | Story | Seeds | Stolen CPU | Longest wait with a majority up | Result |
+|---|---|---|---|---|---|
+| de57eb3 | faults, exits | 96492754, 2028465871 | 0.2% | 2.2 and 2.8 s | all kept, in 152 s: 90,324 submissions and 83 faults |
+| | floods | 2870023450 | 0.2% | 2.7 s | all kept |
+| de57eb3, told that it is starved | faults, exits | 4213322038, 1182675843 | 0.1% | 2.9 and 2.5 s | all kept, in 147 s: 93,370 submissions and 92 faults |
+| | floods | 118882089 | 0.1% | 2.6 s | all kept |
+
+The last two had made-up figures as before, and now one reading in ten also failed. Leaders asked to hand over 4, 9 and 3 times, 12 of them at hubs. Nothing checked to whom.
+
+**The three findings are fixed,** and one pass now names at most one successor. Reading found no wrong answer, loss or panic, and a request to step aside is never put off.
+
+**The changed tests are as strict as they were.** The table keeps its eight rows and their results, and gains three. The group's test has every replica volunteer, so the leader must still pick the one that is fed.
+The made-up machines give the same figures, and the stranger's greeting differs only in its version. That reader ran neither the Rust tests nor the simulation.
+
+**What is left costs only time.** None of it was reproduced.
+
+- **A failed write is remembered too long.** Only a later write clears it, and only a leader writes. While the archive is down for all, the lead goes round, and each replica fails in turn.
+  Once it is back, none of those followers volunteers until it has led again or restarted, so a starved leader stays.
+- **No test checks when a hub's replica volunteers.** The tests above are told who does, and the simulation does not judge it.
+- A follower only reads the archive, and a missing object counts as an answer. So one that cannot write there still volunteers until it has led and failed, and again after a restart. No root is then posted for 16 s.
+- A leader with a slow disk, or one that is stopped, still takes no notice of who volunteers, and may pick one that is cut off.
+- A starved leader's tenure starts again and doubles even when its handover is left out, for another within the last second. If that other fails, it waits a whole tenure more.
