@@ -35,11 +35,12 @@ const OUT_OF_TOUCH: Duration = Duration::from_secs(16);
 /// Returns only if the replica must stop.
 pub async fn run(hub: &Arc<Hub>, ledger: &dyn Ledger) -> Error {
     let last_write_failed = AtomicBool::new(false);
+    let say = |could_lead| hub.replica.volunteer(could_lead);
     tokio::select! {
         biased;
         error = attest(hub) => error,
         error = lead(hub, ledger, &last_write_failed) => error,
-        never = volunteer(hub, ledger, &last_write_failed) => match never {},
+        never = volunteer(|| touch(hub, ledger), &last_write_failed, say) => match never {},
     }
 }
 
@@ -106,11 +107,15 @@ async fn keep_in_touch(hub: &Hub, ledger: &dyn Ledger) -> Infallible {
     }
 }
 
-/// Offers to relieve a starved leader, but only while we could post and answer in its place.
-async fn volunteer(hub: &Hub, ledger: &dyn Ledger, last_write_failed: &AtomicBool) -> Infallible {
+/// Offers to take the lead, but only while we could post and answer with it.
+async fn volunteer<F: Future>(
+    touch: impl Fn() -> F,
+    last_write_failed: &AtomicBool,
+    say: impl Fn(bool),
+) -> Infallible {
     loop {
-        let is_in_touch = timeout(TOUCH_EVERY, touch(hub, ledger)).await.is_ok();
-        hub.replica.volunteer(is_in_touch && !last_write_failed.load(Relaxed));
+        let is_in_touch = timeout(TOUCH_EVERY, touch()).await.is_ok();
+        say(is_in_touch && !last_write_failed.load(Relaxed));
         sleep(TOUCH_EVERY).await;
     }
 }
@@ -257,4 +262,38 @@ async fn propose(hub: &Hub, command: Command) {
 pub async fn complain(trouble: impl std::fmt::Display) {
     tracing::warn!("settlement lags: {trouble}");
     sleep(PAUSE * 4).await;
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_replica_volunteers_only_while_it_could_settle() {
+        let [is_cut_off, last_write_failed, volunteers] = [false; 3].map(AtomicBool::new);
+        let touch = || async {
+            while is_cut_off.load(Relaxed) {
+                sleep(PAUSE).await;
+            }
+        };
+        let rules = async {
+            for (case, cut_off, failed, expected) in [
+                ("cut off from the start", true, false, false),
+                ("in touch", false, false, true),
+                ("cut off later", true, false, false),
+                ("back", false, false, true),
+                ("it can read the archive, but could not write it", false, true, false),
+                ("it has written since", false, false, true),
+            ] {
+                is_cut_off.store(cut_off, Relaxed);
+                last_write_failed.store(failed, Relaxed);
+                sleep(2 * TOUCH_EVERY + PAUSE).await;
+                assert_eq!(volunteers.load(Relaxed), expected, "{case}");
+            }
+        };
+        tokio::select! {
+            () = rules => {}
+            never = volunteer(touch, &last_write_failed, |it| volunteers.store(it, Relaxed)) => match never {},
+        }
+    }
 }

@@ -82,7 +82,8 @@ pub fn is_fit(report: &Report) -> bool {
 /// The best of the followers to hand over to, given how much of the log each has synced.
 pub fn successor(followers: impl Iterator<Item = (ReplicaId, Report, u64)>) -> Option<ReplicaId> {
     let serving = followers.filter(|(_, report, _)| report.serving);
-    serving.max_by_key(|(_, report, synced)| (report.disk_is_prompt, *synced)).map(|(id, ..)| id)
+    let best = serving.max_by_key(|(_, it, synced)| (it.disk_is_prompt, it.volunteers, *synced));
+    best.map(|(id, ..)| id)
 }
 
 /// `interval` is the larger of the floor and the last checkpoint, so checkpoints at most double
@@ -185,16 +186,20 @@ mod tests {
     }
 
     #[test]
-    fn the_successor_serves_and_has_a_prompt_disk_and_the_longest_log_in_that_order() {
-        let cases: [(&[_], _); 4] = [
-            (&[(true, true, 5), (true, true, 6)], Some(1)),
-            (&[(true, true, 5), (true, false, 6)], Some(0)),
-            (&[(true, false, 5), (false, true, 6)], Some(0)),
-            (&[(false, true, 5)], None),
+    fn the_successor_serves_has_a_prompt_disk_volunteers_and_has_the_longest_log_in_that_order() {
+        let cases: [(&[_], _); 7] = [
+            (&[(true, true, true, 5), (true, true, true, 6)], Some(1)),
+            (&[(true, true, false, 5), (true, true, false, 6)], Some(1)),
+            (&[(true, true, true, 5), (true, true, false, 6)], Some(0)),
+            (&[(true, true, true, 5), (true, false, true, 6)], Some(0)),
+            (&[(true, true, false, 5), (true, false, true, 6)], Some(0)),
+            (&[(true, false, false, 5), (false, true, true, 6)], Some(0)),
+            (&[(false, true, true, 5)], None),
         ];
         for (followers, expected) in cases {
-            let follower = |(id, &(serving, disk_is_prompt, synced))| {
-                (ReplicaId(id), Report { serving, disk_is_prompt, ..Report::default() }, synced)
+            let follower = |(id, &(serving, disk_is_prompt, volunteers, synced))| {
+                let report = Report { serving, disk_is_prompt, volunteers, ..Report::default() };
+                (ReplicaId(id), report, synced)
             };
             assert_eq!(successor((0..).zip(followers).map(follower)), expected.map(ReplicaId));
         }

@@ -149,8 +149,9 @@ impl<M: Machine> Replica<M> {
         self.0.wishes.steps_aside.store(true, Relaxed);
     }
 
-    /// Says whether this node could do all of a leader's work. A leader that is only slow hands over
-    /// to no other, and none volunteers until it says so. Elections take no notice.
+    /// Says whether this node could do all of a leader's work. None volunteers until it says so.
+    /// A starved leader hands over to no other, and one that stops or has a slow disk prefers such.
+    /// Elections take no notice.
     pub fn volunteer(&self, could_lead: bool) {
         self.0.wishes.volunteers.store(could_lead, Relaxed);
     }
