@@ -297,3 +297,20 @@ The made-up machines give the same figures, and the stranger's greeting differs 
 - A follower only reads the archive, and a missing object counts as an answer. So one that cannot write there still volunteers until it has led and failed, and again after a restart. No root is then posted for 16 s.
 - A leader with a slow disk, or one that is stopped, still takes no notice of who volunteers, and may pick one that is cut off.
 - A starved leader's tenure starts again and doubles even when its handover is left out, for another within the last second. If that other fails, it waits a whole tenure more.
+
+**Repeated after the last fix, at f73be4a,** by someone who did not write it. No check, limit, fault or load was changed. Each row is one run, with a release build, and they ran side by side.
+No sync was slow and no figures were made up, so only stopped leaders tried the new choice of a successor. Nothing checked whom they chose.
+
+| Commit | Story | Seeds | Stolen CPU | Longest wait with a majority up | Result |
+|---|---|---|---|---|---|
+| f73be4a | faults, exits | 1667870803, 1454654587 | 0.3% | 3.0 and 2.9 s | all kept, in 149 s: 78,470 submissions and 82 faults |
+| | floods | 3146237448 | 0.3% | 2.8 s | all kept |
+
+Reading found no wrong answer, loss or panic. The successor's table is as strict: each of its four rows is still there in substance, with its result, and three are new. That reader ran neither the Rust tests nor the simulation.
+
+- **Fixed, the fourth finding:** a leader that stops or has a slow disk now prefers a volunteer. A prompt disk still counts for more, and with no volunteer it hands over all the same.
+- **Mostly fixed, the second:** `a_replica_volunteers_only_while_it_could_settle` would fail, by reading, if the loop lost its timeout, ignored either condition or never changed its mind.
+  It is given a made-up `touch` and flag. So no test checks that the real one asks both the ledger and the archive, that a failed write sets the flag, or that the answer reaches the replica.
+- **The first, third and fifth stand.** A replica that remembers a failed write too long is now also passed over by a leader that stops.
+- **New, and not reproduced:** volunteering counts for more than the longest log, so a volunteer that serves but is behind is chosen before a level follower that does not volunteer.
+  If it cannot catch up in time, the handover becomes an ordinary election. That costs only time.
