@@ -89,7 +89,7 @@ their restart: each replays its log since its last checkpoint, and then has to g
 
 Then `headline` collapsed three times running, with no fault at all. That was [a link's new pace](tail.md), and the slow machine as leader.
 
-**Not done.** A slow leader still does not step aside. A link at home on a slow replica stays there. And the timeline came from a throw-away patch: the metrics do not show a thread's batches.
+**Not done.** A slow leader still does not step aside ([a starved one now does](starved-leader.md)). A link at home on a slow replica stays there. And the timeline came from a throw-away patch: the metrics do not show a thread's batches.
 
 ## Order, in the simulation
 

@@ -49,6 +49,7 @@ Now the writer tells the kernel, after each sync, that those pages can go, so th
 So the processor time is saved, and **the waits cannot be told apart,** even from no checkpoint at all. The run as a whole had a p99 of 28.5 ms,
 where the five runs of a minute before it on that machine had 67 to 173, **and we hoped that this was why. It was not:** the next calm run had 77, with pages let go throughout. All five of its bad seconds
 were among the first 21, like the worst of the profiled run's. There, the writers used twice the usual processor time for the first 35 s, so we suspect two checkpoints at once, left over from loading 50 million pairs, on the one disk.
+[It was the disk itself.](cold-disk.md)
 
 We kept it for the processor time. The price is that a restart reads its checkpoint from the disk, which we have not timed.
 
@@ -56,4 +57,4 @@ We kept it for the processor time. The price is that a restart reads its checkpo
 
 A throw-away driver: three processes on one disk, 60 MB/s, a state of 600 MiB, on a busy machine. One follower was killed, wiped and restarted under load.
 It was serving again after 5.3 s. The longest wait on the other two, over 32 s that held this and their own checkpoints, was 76 ms.
-6 GB has not been measured here.
+[performance.md](../docs/performance.md#recovery) has 50 million pairs.

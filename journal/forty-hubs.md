@@ -17,7 +17,7 @@ machine planned the fleet in about 30 s, the ledger's busiest replica used half 
 **What did appear was the worst machine of many.** The host took from 0 to 3 of each machine's 8 cores. Three hubs shed 93% of what was
 unserved, and the leader of each had lost 1.6 to 2.2 cores. In each, a follower's machine stood nearly idle; in the one whose log we read, that follower had fallen behind and stopped
 serving. We think that the leader's tunnel was full. Other hubs lost as much on some machine and served everything, so stolen cores are not the whole story.
-Such a leader still sends heartbeats, so it is not replaced. **Stepping aside when slow is not built:** a leader would have to know that another would do better.
+Such a leader still sends heartbeats, so it is not replaced. **Stepping aside when slow is not built:** a leader would have to know that another would do better. ([Later](starved-leader.md) it was.)
 
 ## A connection's window
 

@@ -47,6 +47,13 @@ We kept the rule that starts later, since it leaves a hub that is within 5 ms al
 - It does not apply after eight frames that each left alone. Such a caller waits for every answer, and would be cut to 22 a second for nothing. In the last four runs above it gave 79, 123, 120 and 99 with this guard, and 105, 136, 140 and 72 without.
 
 We looked for harm on one machine that is mostly calm: twelve of 8 cores, each running a quarter of `headline` with two cores a replica, at 100,000 to 190,000 a second. The median second's p99 was 26 to 68 ms before, and 23 to 77 with the rule as kept;
-it was lower on seven and higher on five. **It was not timed on a calm machine of 32 cores.**
+it was lower on seven and higher on five. Later we had a calm Zen 5 of 32 cores, and ran `headline` by turns:
+
+| | p50 ms | p99 | p99.9 | max |
+|---|---|---|---|---|
+| `5bb3f61`, before both changes | 4.9; 5.4; 4.1 | 41; 25.5; 19.6 | 98; 58; 83 | 144; 92; 119 |
+| `de57eb3` | 6.3; 4.5; 4.0 | 23.0; 21.6; 18.9 | 37; 44; 35 | 84; 88; 71 |
+
+That shows no harm. It does not show a gain, since [the disk](cold-disk.md) decides more, and later runs of the second were worse.
 
 The first try of that stalled on all twelve. Our experimental build let batches wait for three checkers, and so small a replica has none. The real one counts them.

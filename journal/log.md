@@ -40,6 +40,7 @@ A throw-away driver: three processes sharing one virtual disk with other work, 1
 proposal to output. Before entries were spaced (see [lanes.md](lanes.md)), in four runs of 5 to 10 s with one to three entries in flight,
 p50 was 1.2 to 2.3 ms. p99 was 3 to 15 ms in three of them and 110 ms in the fourth, whose cause we did not find. The writer took
 0.3 cores. At 200 commands a second, p50 was 1.0 ms on the leader and 1.2 to 1.3 on followers. Writing segments in advance has not been tried.
+Under `headline`, a sync took 0.4 to 0.7 ms while the log grew, and 0.3 to 0.45 in a reused file.
 
 ## Wrong guesses
 

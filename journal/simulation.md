@@ -56,6 +56,7 @@ At `b88d554`, with the archive, disputes, pacing and fairness in, fresh seeds 10
 
 At `6658775`, seeds from 200,000 on all passed at the first try: 20,000 usual ones, 2,000 of the dead hub and 4,000 of the busy one.
 At `e8374b9`, seeds from 300,000 on did too: 20,000, 2,000 and 2,000.
+At `a74d749`, from 500,000 on: 20,400, 2,040 and 4,080. At `f73be4a`, from 600,000 on: 20,160, 2,100 and 4,200.
 
 ## Planted bugs
 

@@ -36,7 +36,7 @@ We made the most starved of twelve machines the leader, and ran `fleet`'s traffi
 | It may step aside, and did in all three | 3.5, 0.2; 2.4, 1.1; 0.4, 0.1 | 37; 37; 31 | 205; 170; 89 |
 
 A machine that no longer leads loses less, so the second row's figures are partly its effect and partly luck. A second hub's leader was hardly starved when measured: 105 and 131 ms without, and 163, 172 and 125 with, and one run that our script began too soon.
-The handovers came during the warm-up, so **their own cost was not timed.**
+The handovers came during the warm-up, so **their own cost was not timed.** In a later one at full load, by the logs, the new leader stood after 39 ms.
 
 In the simulation, the machines whose threads stall now also report stolen time, so such handovers fall in the midst of other faults: in 15 of 20 seeds that we looked at.
 
@@ -50,3 +50,6 @@ Remembering who had stepped aside would have spared only those that had already 
 In the same seeds that leaves 1 of 694, cut off 9 ms before. A cut can go unnoticed for 8 s, which is no worse than a cut of the leader itself. Elections take no notice of it, since a leader that cannot settle is better than none.
 
 The same reader found three smaller faults, also fixed. A replica that had just started, or failed to read the count, reported a share that it did not know. And two reasons to hand over could name two successors at once.
+
+A second reading found that a leader that stops, or whose disk is slow, chose no better. Those now prefer a volunteer, even to a longer log. We left two things, which pull opposite ways:
+a replica that can read the archive but not write it volunteers until it has led and failed, and one whose write failed does not until it leads again or restarts. After a long outage of the archive, a starved leader may therefore stay.

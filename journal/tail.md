@@ -193,6 +193,8 @@ None was unserved. The first row cannot tell them apart. A round trip there is l
 
 **19. [Checkpoints kept out of the page cache](checkpoints.md#fresh-pages-again).**
 
+**20. [A longer gap, and a quicker resend](full-network.md).** **21. [Three ways round a disk that is slow at times](cold-disk.md).**
+
 **The other rows.** [`all-leaves`](large-seal.md), [`overload`](fairness.md#the-profile) and [`failover`](after-a-failover.md#when-all-clients-are-cut-off) have their own profiles. This is `flat`'s, on a calm Zen 3, at a p99 of 115 ms:
 
 | | Cores in use | In the kernel | Its dearest function |
