@@ -10,13 +10,13 @@ A run's p99 is mostly decided by whether it holds one. In four runs they came fi
 
 In a bad stretch the generator and the intake threads use *less* processor time, and the disk does half as many writes. So we timed every sync, in an experimental build:
 
-| One run, before and after its 41st second | Good | Bad |
+| Nearly all seconds of one run, before and after its 41st | Good | Bad |
 |---|---|---|
 | A sync of the log, on average; the longest in a second | 0.3 to 0.6 ms; 2 to 6 | 0.7 to 1.3; 8 to 12, and twice 30 to 55 |
 | A sync of 2 MiB of a checkpoint | 1.5 | 4.0 to 4.9 |
 | A receipt, p50; p99 | 3 to 5; 6 to 15 | 8 to 10; 17 to 22, and twice over 130 |
 
-It happens with no hub at all. A script that writes 2 MiB and syncs takes 0.6 to 1.1 ms for some gigabytes, and then 2 to 4.7 for several more. We think that the host has to find memory
+It happens with no hub at all. A script that writes 2 MiB and syncs takes 0.5 to 1.2 ms for some gigabytes, and then 1.5 to 4.7 for several more. We think that the host has to find memory
 for blocks that it has not held lately, as with [our own fresh pages](memory.md). Three replicas write 290 MB a second to this one virtual disk, and each one's sync waits behind the others'.
 
 ## What we tried
@@ -34,7 +34,7 @@ That halves it at best, and would keep a second checkpoint on the disk for good.
 | That, at a third of the pace | | 11.5; 10.6; 9.5 |
 | That, at a twelfth | | 15.8; 10.0; 10.7 |
 
-No setting brought a bad stretch within 20 ms: with hardly any checkpoint, its seconds still had a p99 of 22 to 115. The logs alone are enough. In good stretches the settings could not be told apart.
+No setting brought a bad stretch within 20 ms: with hardly any checkpoint, its seconds still had a p99 of 21 to 115. The logs alone are enough. In good stretches the settings could not be told apart.
 The third run had no bad stretch in three minutes, and a p99 of **12.1 ms,** against 23 and 53 for those two. It wrote fewer checkpoints than a real hub must, so it does not count towards the aim.
 
 ## Choice
