@@ -10,8 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     AccountIndex, AccountLeaf, Amount, AttemptId, Epoch, GroupProof, Height, HubId, LedgerId,
-    PairProof, Proof, ProviderId, ProviderLeaf, Receipt, Refusal, Root, Statement, Submission,
-    Voucher,
+    ProviderId, PublicKey, Receipt, Refusal, Statement, Submission, Voucher,
 };
 
 /// The longest frame that a hub reads.
@@ -45,6 +44,8 @@ pub enum Party {
     Provider(ProviderId),
     /// By the account's owner key or its signer key.
     Payer(AccountIndex),
+    /// The hub's operator, by the hub's hot key or its owner's key.
+    Operator,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -124,25 +125,19 @@ pub enum Query {
     Balance { account: AccountIndex },
     /// For its two parties. A pair's newest voucher and receipt, no older than the query.
     Pair { account: AccountIndex, provider: ProviderId },
-    /// Public. An account's leaf in a recent root.
-    AccountProof { epoch: Epoch, account: AccountIndex },
-    /// Public. A provider's leaf in a recent root.
-    ProviderProof { epoch: Epoch, provider: ProviderId },
-    /// For its provider only, since a proof shows the sums beside it. A pair's leaf in the
-    /// newest root that this replica has computed, which may not be in a block yet.
-    PairProof { account: AccountIndex, provider: ProviderId },
     /// Public. What this replica has answered since it started.
     Traffic,
+    /// For the operator of a hub that is closed on the ledger. It stops intake for good, and is
+    /// answered with the status once that is in the hub's log. Asking again does nothing, so ask
+    /// until the status says [`Retirement::Drained`].
+    Drain,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Finding {
-    Status(Status),
+    Status(Box<Status>),
     Balance(AccountLeaf),
     Pair(Option<Box<(Voucher, Receipt)>>),
-    AccountProof(Proof<AccountLeaf>),
-    ProviderProof(Proof<ProviderLeaf>),
-    PairProof(Box<(Root, PairProof)>),
     Traffic(Box<Traffic>),
 }
 
@@ -154,8 +149,8 @@ pub enum Denied {
     NotYours,
     #[error("the hub knows no such account: open it on the ledger, and wait for the next block")]
     UnknownAccount,
-    #[error("this replica does not hold that root: ask another, or use a newer root")]
-    NotHeld,
+    #[error("the hub is not closed: have its owner close it on the ledger, and wait for a block")]
+    NotClosed,
     #[error("the hub is frozen: present receipts and take refunds on the ledger")]
     Frozen,
 }
@@ -198,10 +193,75 @@ pub struct Status {
     /// The next block that it will apply.
     pub next_block: Height,
     pub frozen: bool,
+    /// Set if the ledger holds a root that this hub did not make. The hub has then stopped for good.
+    pub foreign_root: Option<ForeignRoot>,
+    pub retirement: Retirement,
     pub accounts: u32,
     pub pairs: u64,
+    /// The most pairs that the ledger lets this hub hold.
+    pub pair_limit: u64,
+    /// The hot key's balance on the ledger, which pays the fee of each root. It is `None` until
+    /// this replica has reached the ledger.
+    pub fee_balance: Option<Amount>,
+    /// What the ledger charges for one root.
+    pub root_fee: Amount,
+    pub quorum: u8,
+    pub validators: Vec<ValidatorStatus>,
     /// How many vouchers have ever raised a total.
     pub receipts: u64,
     /// How this replica checks signatures.
     pub verifier: String,
+}
+
+/// A root on the ledger that the hub did not make. Either the hub was restored from a backup and
+/// has forgotten receipts, or someone else holds its hot key.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[error(
+    "the ledger holds a root for epoch {epoch} that this hub did not make, so the hub has stopped \
+     for good. It was restored from a backup, or its hot key is stolen. Have its owner freeze it"
+)]
+pub struct ForeignRoot {
+    pub epoch: Epoch,
+}
+
+/// How far a hub has come towards being retired (S6).
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Retirement {
+    #[default]
+    Open,
+    /// The ledger takes no new accounts or deposits for the hub, which still takes vouchers.
+    Closed,
+    /// The hub takes no new vouchers, but some of its receipts are not in a root on the ledger yet.
+    Draining,
+    /// Every receipt is in a root on the ledger, so the owner can freeze the hub at no one's cost.
+    Drained,
+}
+
+/// What one replica knows about one of its hub's validators.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct ValidatorStatus {
+    pub key: PublicKey,
+    pub address: String,
+    pub state: ValidatorState,
+    /// The newest epoch whose leaves the validator said that it holds.
+    pub holds: Epoch,
+    /// Why it is unreachable or refusing. It is empty otherwise.
+    pub problem: String,
+}
+
+/// The outcome of a replica's latest exchange with a validator.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ValidatorState {
+    #[default]
+    Unreachable,
+    /// It lacks the leaves of the ledger's newest root, so it cannot sign the next.
+    Behind,
+    /// It refused the hub's root, or answered with a signature that the ledger would not accept.
+    Refusing,
+    Ready,
 }

@@ -24,12 +24,20 @@ pub enum Refusal {
     UnknownProvider,
     #[error("the pair's total is already {total}: sign a higher one (this one may have been paid)")]
     Superseded { total: Amount },
+    #[error("the hub is retired: withdraw the deposit, and open an account at {}", name(*successor))]
+    Retired { successor: Option<HubId> },
     #[error("the pair's total is only {total}: the voucher before this one has not arrived")]
     Early { total: Amount },
     #[error("the pair's total is {total}, so this voucher adds less than the price: sign again")]
     Underpaid { total: Amount },
     #[error("only {available} of the deposit is left: top it up on the ledger")]
     OverLimit { available: Amount },
-    #[error("the account or its hub has as many pairs as it may: pay a provider paid before")]
-    TooManyPairs,
+    #[error("the account has used its allowance of {allowance} pairs: buy more on the ledger")]
+    AllowanceUsed { allowance: u32 },
+    #[error("the hub has no room for a new pair: pay this provider from an account at another hub")]
+    HubFull,
+}
+
+fn name(successor: Option<HubId>) -> String {
+    successor.map_or("another hub".into(), |hub| format!("its successor, hub {hub}"))
 }
