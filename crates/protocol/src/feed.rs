@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::{AccountIndex, Amount, Epoch, Hash, Height, ProviderId, PublicKey};
+use crate::{AccountIndex, Amount, Epoch, Hash, Height, HubId, ProviderId, PublicKey};
 
 /// The most events in a page. Genesis alone may hold millions.
 pub const MAX_PAGE: usize = 4096;
@@ -17,32 +17,44 @@ pub enum Event {
         provider: ProviderId,
         key: PublicKey,
     },
+    /// The provider's payee has replaced its hot key. The old key no longer speaks for it (S9).
+    ProviderKeyReplaced {
+        provider: ProviderId,
+        key: PublicKey,
+    },
     /// Accounts open in the order of their indexes.
     AccountOpened {
         account: AccountIndex,
         owner: PublicKey,
         signer: PublicKey,
         deposit: Amount,
+        /// The account's allowance: the most pairs that it may have (S8).
+        pairs: u32,
     },
     Deposited {
         account: AccountIndex,
         amount: Amount,
+    },
+    /// The account's allowance rises by `pairs`. The ledger keeps the sum within a `u32`.
+    PairsBought {
+        account: AccountIndex,
+        pairs: u32,
     },
     /// The hub must release as much of `amount` as is neither spent nor released.
     WithdrawalRequested {
         account: AccountIndex,
         amount: Amount,
     },
-    /// The hub's root is in this block.
+    /// The hub's root is in this block, and so is final.
     RootPosted {
         epoch: Epoch,
         id: Hash,
     },
-    /// This root, and all before it, can be claimed against.
-    RootFinal {
-        epoch: Epoch,
+    /// The hub takes no more accounts or deposits. Its owner may name another successor later.
+    Closed {
+        successor: Option<HubId>,
     },
-    /// The hub is finished, for good.
+    /// The hub has ended, for good.
     Frozen,
 }
 

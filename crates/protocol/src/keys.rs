@@ -15,6 +15,12 @@ pub enum Domain {
     Voucher,
     Receipts,
     Transaction,
+    /// A hub's or a validator's signature on a root.
+    Root,
+    /// A validator's agreement to the replacement of a validator.
+    Replacement,
+    /// A key's agreement to become a provider's hot key.
+    ProviderKey,
 }
 
 impl Domain {
@@ -24,11 +30,18 @@ impl Domain {
             Self::Voucher => *b"\x04MLv1",
             Self::Receipts => *b"\x04MLr1",
             Self::Transaction => *b"\x04MLt1",
+            Self::Root => *b"\x04MLc1",
+            Self::Replacement => *b"\x04MLs1",
+            Self::ProviderKey => *b"\x04MLp1",
         }
     }
 }
 
-#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+/// An Ed25519 public key.
+///
+/// It has no default, because 32 zero bytes are a point of small order. Under ZIP-215 anyone can
+/// sign anything for such a key.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 #[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 pub struct PublicKey(#[serde(with = "hex")] pub [u8; 32]);
 hex_text!(PublicKey);

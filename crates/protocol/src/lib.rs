@@ -5,6 +5,7 @@
 
 mod amount;
 pub mod archive;
+mod certificate;
 pub mod feed;
 pub mod hub;
 mod ids;
@@ -16,6 +17,7 @@ mod root;
 mod voucher;
 
 pub use amount::Amount;
+pub use certificate::{Attestation, Certificate};
 pub use ids::{AccountId, AccountIndex, AttemptId, Epoch, Height, HubId, LedgerId, ProviderId};
 pub use keys::{Domain, PublicKey, SecretKey, Signature};
 pub use meterline_sumtree::{Hash, Node, Opening, PAGE, Proof};
@@ -25,7 +27,7 @@ pub use root::{AccountLeaf, PairLeaf, PairProof, ProviderLeaf, Root};
 pub use voucher::{Submission, Voucher};
 
 /// The version of the wire protocol that this build speaks.
-pub const VERSION: u16 = 1;
+pub const VERSION: u16 = 2;
 
 /// The encoding of `value`.
 pub fn encode(value: &impl borsh::BorshSerialize) -> Vec<u8> {

@@ -2,39 +2,48 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use super::{BadTerms, Terms};
+use super::{Admission, BadTerms, Terms, ValidatorInfo};
 use crate::{Amount, Hash, LedgerId, PublicKey, encode};
 
-const MAGIC: [u8; 8] = *b"MLgenes2";
+const MAGIC: [u8; 8] = *b"MLgenes3";
 
-/// Hubs, providers and accounts are numbered by their places here.
-#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+/// A ledger's first state. Hubs, providers and accounts are numbered by their places here, and
+/// nothing here pays a fee.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Genesis {
-    /// Random, so that two ledgers that start alike have different ids.
+    /// A random number, so that two ledgers that start alike have different ids.
     pub salt: u64,
+    /// The key that admits hubs. It has no power over a hub that exists.
+    pub admin: PublicKey,
     pub terms: Terms,
-    /// Bonds and deposits are money besides these.
+    /// The money on each key. The accounts' deposits are further money.
     pub balances: Vec<(PublicKey, Amount)>,
-    pub providers: Vec<PublicKey>,
+    pub providers: Vec<GenesisProvider>,
+    pub validators: Vec<ValidatorInfo>,
     pub hubs: Vec<GenesisHub>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct GenesisProvider {
+    pub key: PublicKey,
+    pub payee: PublicKey,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct GenesisHub {
-    /// Signs the hub's receipts and roots, and is its replicas' TLS key towards clients.
-    pub key: PublicKey,
-    /// Where its replicas take clients: `host:port`.
-    pub addresses: Vec<String>,
-    pub bond: Amount,
+    pub admission: Admission,
     pub accounts: Vec<GenesisAccount>,
 }
 
-/// Its keys are not tested for weakness, which for millions would take minutes at every start.
+/// An account that exists from the start. Its keys are not tested for weakness, because for
+/// millions of accounts that would take minutes at every start.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct GenesisAccount {
     pub owner: PublicKey,
     pub signer: PublicKey,
     pub deposit: Amount,
+    /// Its allowance of pairs.
+    pub pairs: u32,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -52,6 +61,19 @@ pub enum BadGenesis {
 }
 
 impl Genesis {
+    /// A ledger with default terms, no money and no parties.
+    pub fn empty(admin: PublicKey) -> Self {
+        Self {
+            salt: 0,
+            admin,
+            terms: Terms::default(),
+            balances: Vec::new(),
+            providers: Vec::new(),
+            validators: Vec::new(),
+            hubs: Vec::new(),
+        }
+    }
+
     /// The contents of a genesis file.
     pub fn to_bytes(&self) -> Vec<u8> {
         encode(&(MAGIC, self))

@@ -3,12 +3,11 @@
 //! `docs/protocol-ledger.md` is the specification.
 
 mod block;
-mod demand;
+mod committee;
 mod freeze;
 mod genesis;
 mod outcome;
 mod terms;
-mod told;
 mod transaction;
 mod view;
 pub mod wire;
@@ -16,14 +15,13 @@ pub mod wire;
 use std::time::Duration;
 
 pub use block::{Block, Entry, Header};
-pub use demand::{ANSWER_RATE, Answer, Demand, DemandInfo, LISTED_ROWS, ListedPair, Subject};
-pub use freeze::{Cause, Evidence, Freeze, PresentedRow, Recovered};
-pub use genesis::{BadGenesis, Genesis, GenesisAccount, GenesisHub};
+pub use committee::{Admission, PendingReplacement, Replacement, ValidatorInfo};
+pub use freeze::{Cause, FraudProof, Freeze, PresentedRow};
+pub use genesis::{BadGenesis, Genesis, GenesisAccount, GenesisHub, GenesisProvider};
 pub use outcome::{BadRow, Effect, Executed, Failure, Outcome, Rejection};
-pub use terms::{BadTerms, GRACE, Terms};
-pub use told::Told;
-pub use transaction::{Action, Body, ClaimRow, Transaction, TransactionId};
-pub use view::{AccountInfo, HubInfo, PostedRoot, ProviderInfo, Queued, Status};
+pub use terms::{BadTerms, Terms};
+pub use transaction::{Action, Body, ClaimRow, Transaction, TransactionId, provider_key_message};
+pub use view::{AccountInfo, Closed, HubInfo, PostedRoot, ProviderInfo, Queued, Status};
 
 /// The least time between two blocks (R10).
 pub const BLOCK_INTERVAL: Duration = Duration::from_secs(2);
@@ -37,14 +35,18 @@ pub const MAX_ROWS: usize = 64;
 pub const MAX_LIFETIME: u64 = 150;
 /// The least number of blocks for which a block, and so its outcomes, can be looked up.
 pub const KEPT_BLOCKS: u64 = 2 * MAX_LIFETIME;
-/// The most hubs on one ledger.
+/// The most live hubs on one ledger. Frozen hubs do not count.
 pub const MAX_HUBS: usize = 256;
+/// The most validators of one hub.
+pub const MAX_VALIDATORS: usize = 7;
+/// How many of each hub's newest roots the ledger keeps, and so accepts proofs against (S10).
+pub const KEPT_ROOTS: u32 = 256;
 /// The most replica addresses that a hub lists.
 pub const MAX_ADDRESSES: usize = 7;
 /// The longest address, in bytes.
 pub const MAX_ADDRESS: usize = 255;
 
-/// Whether a hub may list these addresses.
+/// Whether the ledger accepts this list of addresses.
 pub fn addresses_fit(addresses: &[String]) -> bool {
     (1..=MAX_ADDRESSES).contains(&addresses.len())
         && addresses.iter().all(|address| (1..=MAX_ADDRESS).contains(&address.len()))

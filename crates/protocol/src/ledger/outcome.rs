@@ -1,13 +1,15 @@
-//! What becomes of a transaction. It is either rejected, and reaches no block, or it is executed
-//! in exactly one block, where it has an effect or fails and changes nothing.
+//! What becomes of a transaction. Either it is rejected, reaches no block and costs nothing, or it
+//! pays its fee and is executed in exactly one block. There it has an effect, or it fails and
+//! changes nothing else.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Cause, Demand, MAX_ADDRESS, MAX_ADDRESSES, MAX_HUBS, MAX_LIFETIME, MAX_ROWS, MAX_TRANSACTION,
+    Cause, KEPT_ROOTS, MAX_ADDRESS, MAX_ADDRESSES, MAX_HUBS, MAX_LIFETIME, MAX_ROWS,
+    MAX_TRANSACTION, MAX_VALIDATORS,
 };
-use crate::{AccountId, Amount, Epoch, Height, HubId, LedgerId, PAGE, ProviderId, PublicKey};
+use crate::{AccountId, Amount, Epoch, Height, HubId, LedgerId, ProviderId, PublicKey};
 
 pub type Outcome = Result<Effect, Failure>;
 
@@ -24,10 +26,25 @@ pub enum Effect {
         to: PublicKey,
         amount: Amount,
     },
-    HubRegistered {
+    ValidatorRegistered,
+    HubAdmitted {
         hub: HubId,
     },
+    HubAddressesSet {
+        hub: HubId,
+    },
+    ReplacementAnnounced {
+        hub: HubId,
+        effective: Height,
+    },
+    HubClosed {
+        hub: HubId,
+        successor: Option<HubId>,
+    },
     ProviderRegistered {
+        provider: ProviderId,
+    },
+    ProviderKeyReplaced {
         provider: ProviderId,
     },
     AccountOpened {
@@ -37,6 +54,10 @@ pub enum Effect {
     Deposited {
         account: AccountId,
         amount: Amount,
+    },
+    PairsBought {
+        account: AccountId,
+        pairs: u32,
     },
     WithdrawalRequested {
         account: AccountId,
@@ -60,15 +81,6 @@ pub enum Effect {
         hub: HubId,
         cause: Cause,
     },
-    Demanded {
-        demand: Demand,
-        fee: Amount,
-        deadline: Height,
-    },
-    Answered {
-        demand: Demand,
-        page: u32,
-    },
     /// `short` is what was due and could not be paid, which happens only if the hub lied.
     Presented {
         provider: ProviderId,
@@ -80,10 +92,6 @@ pub enum Effect {
         account: AccountId,
         paid: Amount,
     },
-    Compensated {
-        provider: ProviderId,
-        paid: Amount,
-    },
 }
 
 /// Why one row paid less than it asked for. The other rows stand (R9).
@@ -91,10 +99,8 @@ pub enum Effect {
 #[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum BadRow {
-    #[error("the hub has no such root: check the hub and the epoch")]
+    #[error("that is not one of the hub's {KEPT_ROOTS} newest roots: use its newest")]
     UnknownRoot,
-    #[error("the root is not final yet: wait, or use the hub's newest final root")]
-    NotFinal,
     #[error("the proof does not show this party's leaf in that root: fetch it again")]
     BadProof,
     #[error("the hub's pool ran out, so its roots were false: the rest stays due")]
@@ -105,16 +111,18 @@ pub enum BadRow {
     BadVoucher,
 }
 
-/// Why a transaction in a block changed nothing.
+/// Why a transaction in a block changed nothing, apart from paying its fee.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(tag = "failure", rename_all = "snake_case")]
 pub enum Failure {
-    #[error("the sender's balance is only {balance}: transfer more to it first")]
-    InsufficientFunds { balance: Amount },
+    #[error(
+        "this needs {needed}, and the sender's balance is {balance}: transfer more to it first"
+    )]
+    InsufficientFunds { balance: Amount, needed: Amount },
     #[error("the amount is zero: name a positive one")]
     ZeroAmount,
-    #[error("the key is weak, so anyone could sign for it: generate another")]
+    #[error("a key is weak, so anyone could sign for it: generate another")]
     WeakKey,
     #[error("the ledger knows no such hub: list the hubs to find its id")]
     UnknownHub,
@@ -122,66 +130,78 @@ pub enum Failure {
     UnknownProvider,
     #[error("the ledger knows no such account: open it first")]
     UnknownAccount,
-    #[error("this key is already hub {hub}: use that, or another key")]
+    #[error("validator {key} has no addresses on the ledger: have its operator register it first")]
+    UnknownValidator { key: PublicKey },
+    #[error("this key is already the hot key of hub {hub}: generate another")]
     AlreadyHub { hub: HubId },
     #[error("this key is already provider {provider}: use that, or another key")]
     AlreadyProvider { provider: ProviderId },
-    #[error("this key already owns account {account}: top that up instead")]
+    #[error("this owner already has account {account} for that signer: top it up, or use another")]
     AlreadyOpen { account: AccountId },
-    #[error("the ledger has its {MAX_HUBS} hubs already")]
+    #[error("the ledger has {MAX_HUBS} live hubs already: retire one first")]
     TooManyHubs,
-    #[error("a hub lists 1 to {MAX_ADDRESSES} addresses, each of 1 to {MAX_ADDRESS} bytes")]
+    #[error("list 1 to {MAX_ADDRESSES} addresses, each of 1 to {MAX_ADDRESS} bytes")]
     BadAddresses,
-    #[error("a hub's bond must be at least {least}")]
-    SmallBond { least: Amount },
-    #[error("all that was ever deposited at this hub would pass 2^64 - 1 units: use another hub")]
+    #[error("list 1 to {MAX_VALIDATORS} validators, with a quorum that is a majority of them")]
+    BadQuorum,
+    #[error("a hub's hot key, owner key and validators' keys must all differ: generate another")]
+    RepeatedKey,
+    #[error("the hub holds as many accounts as its limit on pairs: use another hub")]
+    HubFull,
+    #[error("the hub's deposits or the account's allowance would overflow: use another")]
     Overflow,
-    #[error("only the account's owner key may do this")]
+    #[error("only the ledger's admin key may admit a hub: send this from that key")]
+    NotAdmin,
+    #[error("only the owner key of the account or hub may do this: send it from that key")]
     NotOwner,
-    #[error("only the hub's key may do this")]
-    NotHub,
+    #[error("only the provider's payee key may do this: send it from that key")]
+    NotPayee,
+    #[error("the new key has not signed its agreement: sign for this ledger and provider")]
+    NoConsent,
+    #[error("the hub is closed to accounts and deposits: move to {}", successor_name(*successor))]
+    Closed { successor: Option<HubId> },
+    #[error("the successor must be another hub that is open: list the hubs to find one")]
+    BadSuccessor,
     #[error("the hub is frozen: present receipts and take refunds, and use another hub")]
     Frozen,
-    #[error("the root is for another ledger")]
+    #[error("the root is for another ledger: send it there")]
     ForeignRoot,
+    #[error("the root is not signed by the hub's hot key: sign it with the key that was admitted")]
+    NotHub,
+    #[error("the signature of {key} does not cover this: ask for its signature again")]
+    BadAttestation { key: PublicKey },
+    #[error("{key} signed twice: list each validator once")]
+    RepeatedSigner { key: PublicKey },
+    #[error("{signed} of the hub's validators signed, and {quorum} must: collect more signatures")]
+    NoQuorum { signed: u8, quorum: u8 },
     #[error("the hub's next root must be for epoch {expected}")]
     WrongEpoch { expected: Epoch },
-    #[error("the root does not name the hub's newest root as the one before it")]
+    #[error("the root must name the hub's newest root as the one before it")]
     WrongPrevious,
     #[error("the root must have seen a finished block, no older than block {least}")]
     WrongSeen { least: Height },
-    #[error("the root's sum must be {deposited}, all that was deposited up to the block it saw")]
-    WrongSum { deposited: Amount },
-    #[error("the root's providers have earned less than the {earned} of the root before")]
-    EarningsFell { earned: Amount },
+    #[error("the key to be replaced is not one of the hub's validators: look them up")]
+    NotValidator,
+    #[error("the hub has announced {earlier} replacements: have the validators sign that count")]
+    StaleReplacement { earlier: u32 },
+    #[error("another replacement is pending: announce this one from block {effective}")]
+    ReplacementPending { effective: Height },
     #[error("{row}")]
     Row { row: BadRow },
     #[error("the hub is not silent: it may be frozen from block {from}, if it posts no newer root")]
     NotSilent { from: Height },
-    #[error("the evidence is genuine, but shows no fault")]
-    NoFault,
+    #[error("the receipt and the proof are genuine, but show no fraud: claim against the root")]
+    NoFraud,
     #[error("the hub is not frozen: claim and withdraw against its roots")]
     NotFrozen,
     #[error("receipts could be presented only up to block {closes}")]
     WindowClosed { closes: Height },
     #[error("receipts may be presented up to block {closes}: send this after it")]
     WindowOpen { closes: Height },
-    #[error("only the provider's own key may demand its pairs")]
-    NotProvider,
-    #[error("that root takes no more demands: name a newer one")]
-    TooLate,
-    #[error("that was demanded already: look up its answer")]
-    AlreadyDemanded,
-    #[error("a page of leaves starts at a multiple of {PAGE}")]
-    NotAPage,
-    #[error("this demand has 1 to {most} pages")]
-    BadPages { most: u32 },
-    #[error("there is no such demand, or no such page of it is open")]
-    NoDemand,
-    #[error("the answer does not show what was demanded, under that root")]
-    BadAnswer,
-    #[error("the hub's last root is too recent: post this one from block {from}")]
-    TooSoon { from: Height },
+}
+
+fn successor_name(successor: Option<HubId>) -> String {
+    successor.map_or("another hub".into(), |hub| format!("hub {hub}"))
 }
 
 /// Why a transaction was not queued.
@@ -197,6 +217,10 @@ pub enum Rejection {
     WrongLedger { this: LedgerId },
     #[error("the signature is not the sender's")]
     BadSignature,
+    #[error("the sender's key is weak, so anyone could sign for it: generate another")]
+    WeakKey,
+    #[error("the fee is {fee}, and the sender's balance is {balance}: transfer money to it first")]
+    CannotPayFee { balance: Amount, fee: Amount },
     #[error("the expiry is over {MAX_LIFETIME} blocks after block {height}: sign a nearer one")]
     TooEarly { height: Height },
     #[error("the transaction expired, and was never executed: sign a new one")]

@@ -1,4 +1,4 @@
-//! The windows and prices that a ledger fixes at genesis.
+//! The windows and fees that a ledger fixes at genesis (S7, S8).
 
 use std::time::Duration;
 
@@ -8,53 +8,44 @@ use serde::{Deserialize, Serialize};
 use super::BLOCK_INTERVAL;
 use crate::Amount;
 
-/// A failover may take 10 s, and then an answer needs a block or two to land.
-const LEAST_ANSWER: u32 = 8;
-
-/// When a demand or a receipt finds its lane full, no open window of that hub closes for this many
-/// blocks: enough to try again, and to get through the lane.
-pub const GRACE: u64 = 32;
-
-/// While a demand holds one of its roots, a hub's roots lie this many times `root_gap` apart.
-const HELD_GAPS: u32 = 4;
-
-/// Windows count blocks, so a ledger that stalls shortens none of them.
+/// A ledger's parameters. Windows count blocks, so a ledger that stalls shortens none of them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 #[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Terms {
-    /// A root in block `h` is final at the end of block `h + finality`, unless it is disputed.
-    pub finality: u32,
-    /// Seconds for which a hub may return receipts after sealing a root that reached a block (R14).
+    /// For how many seconds a hub may return receipts after the seal of its newest root on the
+    /// ledger (R14).
     pub lease_s: u32,
-    /// Anyone may freeze a hub whose roots have seen none of this many newest blocks.
+    /// Anyone may freeze a hub whose roots have seen none of this many newest blocks. It is also
+    /// the notice period for replacing a validator.
     pub silence: u32,
-    /// How long after a freeze newer receipts may be presented.
+    /// For how many blocks after a freeze providers may present receipts.
     pub presentation: u32,
-    /// How long presenting all of one hub's receipts takes, at worst.
+    /// How many blocks it takes, at worst, to present all of one hub's receipts.
     pub backlog: u32,
-    /// How long a hub has to answer a demand.
-    pub answer: u32,
-    /// The least blocks from one root of a hub to the next. It bounds what auditing can cost.
-    pub root_gap: u32,
-    /// The least bond of a hub.
-    pub bond: Amount,
-    /// What a demand costs, for each page of its answer.
-    pub page_fee: Amount,
+    /// What every transaction costs, whether it succeeds or fails. The fee is burned.
+    pub fee: Amount,
+    /// The further cost of opening an account, or of registering a provider or a validator. It is
+    /// burned too.
+    pub registration_fee: Amount,
+    /// The allowance of pairs that opening an account buys.
+    pub opening_pairs: u32,
+    /// What one pair of an allowance costs. It is paid to the hub's owner.
+    pub pair_price: Amount,
 }
 
 impl Default for Terms {
+    /// The lease is an hour, `silence` is a day, and `presentation` is three days.
     fn default() -> Self {
         Self {
-            finality: 300,
-            lease_s: 600,
-            silence: 1800,
-            presentation: 1800,
+            lease_s: 3600,
+            silence: 43_200,
+            presentation: 129_600,
             backlog: 900,
-            answer: 150,
-            root_gap: 10,
-            bond: Amount(1_000_000_000),
-            page_fee: Amount(10_000),
+            fee: Amount(1_000),
+            registration_fee: Amount(100_000),
+            opening_pairs: 1_000,
+            pair_price: Amount(100),
         }
     }
 }
@@ -68,33 +59,27 @@ pub struct BadTerms {
 }
 
 impl Terms {
-    /// For a cluster on one machine, where nobody wants to wait ten minutes to claim.
-    pub fn local() -> Self {
-        Self { finality: 1, root_gap: 0, ..Self::default() }
-    }
-
     pub fn lease(&self) -> Duration {
         Duration::from_secs(self.lease_s.into())
     }
 
-    /// The least blocks from one root of a hub to the next, while a demand holds one.
-    pub fn held_root_gap(&self) -> u32 {
-        self.root_gap.saturating_mul(HELD_GAPS)
+    /// The price of an allowance of `pairs`. It saturates, and no balance can pay that much.
+    pub fn price_of_pairs(&self, pairs: u32) -> Amount {
+        Amount(self.pair_price.0.saturating_mul(pairs.into()))
     }
 
-    /// Refuses windows that do not fit each other (R14).
+    /// All that opening an account costs its owner besides the deposit.
+    pub fn opening_cost(&self) -> Amount {
+        let pairs = self.price_of_pairs(self.opening_pairs);
+        self.fee.saturating_add(self.registration_fee).saturating_add(pairs)
+    }
+
+    /// Refuses windows that do not fit each other (R14, S7).
     pub fn check(&self) -> Result<(), BadTerms> {
         let block_s = BLOCK_INTERVAL.as_secs() as u32;
         let lease = self.lease_s.div_ceil(block_s);
         let rules = [
-            ("finality", self.finality, 1, "a root can be disputed before it is final"),
-            ("lease_s", self.lease_s, 3 * block_s, "a root can land before the lease ends"),
-            (
-                "lease_s",
-                self.lease_s,
-                self.held_root_gap().saturating_mul(4 * block_s),
-                "a hub that must keep `root_gap` has half of its lease to spare",
-            ),
+            ("lease_s", self.lease_s, 3 * block_s, "two roots can land before the lease ends"),
             ("silence", self.silence, lease, "a hub that holds a lease is not frozen as dead"),
             ("backlog", self.backlog, 1, "the last receipt can be presented"),
             (
@@ -103,7 +88,6 @@ impl Terms {
                 lease.saturating_add(self.backlog),
                 "it outlasts the lease and the backlog",
             ),
-            ("answer", self.answer, LEAST_ANSWER, "a hub that fails over can still answer"),
         ];
         match rules.into_iter().find(|(_, value, least, _)| value < least) {
             Some((term, _, least, reason)) => Err(BadTerms { term, least, reason }),

@@ -8,44 +8,56 @@ use std::fmt;
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use super::{Answer, Demand, Evidence, PresentedRow};
+use super::{Admission, FraudProof, PresentedRow, Replacement};
 use crate::{
-    AccountId, AccountLeaf, Amount, Domain, Epoch, Hash, Height, HubId, LedgerId, Proof,
-    ProviderId, ProviderLeaf, PublicKey, Root, SecretKey, Signature, encode, encode_array,
+    AccountId, AccountLeaf, Amount, Attestation, Certificate, Domain, Epoch, Hash, Height, HubId,
+    LedgerId, Proof, ProviderId, ProviderLeaf, PublicKey, Root, SecretKey, Signature, encode,
+    encode_array,
 };
 
 const TRANSACTION_TAG: u8 = 19;
 
+/// What a transaction does. Anyone may send an action unless its comment names a sender.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Action {
-    /// Moves money from the sender's balance to another.
+    /// Moves money from the sender's balance to another key's.
     Transfer { to: PublicKey, amount: Amount },
-    /// Makes the sender's key a hub's. The bond leaves the sender's balance.
-    RegisterHub { addresses: Vec<String>, bond: Amount },
-    /// Makes the sender's key a provider's. Its earnings go to that key's balance.
-    RegisterProvider,
-    /// Opens an account that the sender owns, funded from the sender's balance.
+    /// Registers the sender's key as a validator's, or changes the addresses that it registered.
+    RegisterValidator { address: String, proof_address: String },
+    /// Admits a hub. The sender must be the ledger's admin key.
+    AdmitHub(Admission),
+    /// Changes where a hub's replicas accept clients. The sender must be the hub's owner.
+    SetHubAddresses { hub: HubId, addresses: Vec<String> },
+    /// Announces the replacement of a validator, which takes effect `silence` blocks later. The
+    /// sender must be the hub's owner, and a quorum must have signed [`Replacement::message`].
+    ReplaceValidator { replacement: Replacement, validators: Vec<Attestation> },
+    /// Closes a hub to new accounts and deposits. The sender must be the hub's owner.
+    CloseHub { hub: HubId, successor: Option<HubId> },
+    /// Registers the sender's key as a provider's hot key. Its earnings go to `payee`.
+    RegisterProvider { payee: PublicKey },
+    /// Replaces a provider's hot key. The sender must be its payee, and the new key must have
+    /// signed [`provider_key_message`].
+    ReplaceProviderKey { provider: ProviderId, new_key: Attestation },
+    /// Opens an account that the sender owns, and buys its first allowance of pairs.
     OpenAccount { hub: HubId, signer: PublicKey, deposit: Amount },
     /// Tops up any account from the sender's balance.
     Deposit { account: AccountId, amount: Amount },
-    /// By the owner. Asks the hub to release up to `amount` more.
+    /// Raises an account's allowance of pairs. The sender must be the account's owner.
+    BuyPairs { account: AccountId, pairs: u32 },
+    /// Asks the hub to release up to `amount` more. The sender must be the account's owner.
     RequestWithdrawal { account: AccountId, amount: Amount },
-    /// By the hub's key. Posting a root that is already there succeeds, and does nothing.
-    PostRoot(Root),
-    /// By anyone. Pays the provider what each row proves it has earned, less what it was paid.
+    /// Posts a certified root, which is final at once. Posting it again succeeds and does nothing.
+    PostRoot { root: Box<Root>, certificate: Certificate },
+    /// Pays the provider's payee what each row proves that it has earned, less what was paid.
     Claim { provider: ProviderId, rows: Vec<ClaimRow> },
-    /// By anyone. Pays the owner what a final root shows as released, less what it has withdrawn.
+    /// Pays the account's owner what a root shows as released, less what it has withdrawn.
     Withdraw { account: AccountId, epoch: Epoch, proof: Proof<AccountLeaf> },
-    /// By anyone. Freezes a hub whose roots have seen none of the newest blocks.
+    /// Freezes a hub. Its owner may do that at any time, and anyone may once the hub is silent.
     Freeze { hub: HubId },
-    /// By anyone. Freezes a hub that the evidence shows to have lied.
-    Challenge { hub: HubId, evidence: Box<Evidence> },
-    /// Makes a hub show part of a root, in `pages` answers at most. The fee for them is burned.
-    Demand { demand: Demand, pages: u32 },
-    /// By the hub's key. Pages count from 0, and may come in any order. A repeat does nothing.
-    Answer { demand: Demand, page: u32, answer: Box<Answer> },
-    /// By anyone, in the window after a freeze. Pays receipts that the frozen root lacks (R12).
-    /// `proof` is the provider's in that root.
+    /// Freezes the hub that the receipt in the fraud proof names.
+    ProveFraud(Box<FraudProof>),
+    /// Pays receipts that the frozen root lacks, in the window after a freeze (R12). `proof` is
+    /// the provider's leaf in that root.
     Present {
         hub: HubId,
         hub_key: PublicKey,
@@ -53,13 +65,20 @@ pub enum Action {
         proof: Proof<ProviderLeaf>,
         rows: Vec<PresentedRow>,
     },
-    /// By anyone, after that window. Pays the owner all that is left. `proof` is in the frozen root.
+    /// Pays the account's owner all that is left, after that window. `proof` is the account's leaf
+    /// in the frozen root.
     Refund { account: AccountId, proof: Proof<AccountLeaf> },
-    /// By anyone, after that window. Pays the provider's shortfall from the bond, pro rata (R16).
-    Compensate { hub: HubId, provider: ProviderId },
 }
 
-/// A provider's leaf in one of a hub's final roots.
+/// What a key signs to agree to become the hot key of `provider`.
+///
+/// Without this signature, a payee could claim a stranger's key before the stranger registers it,
+/// and so collect the stranger's earnings.
+pub fn provider_key_message(ledger: LedgerId, provider: ProviderId) -> [u8; 17] {
+    encode_array(&(Domain::ProviderKey.prefix(), ledger, provider))
+}
+
+/// A provider's leaf in one of a hub's recent roots.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 pub struct ClaimRow {
     pub hub: HubId,

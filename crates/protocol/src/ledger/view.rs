@@ -3,33 +3,59 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use super::{Header, Terms};
+use super::{Header, PendingReplacement, Terms, ValidatorInfo};
 use crate::{AccountId, Amount, Height, HubId, ProviderId, PublicKey, Root};
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 pub struct HubInfo {
     pub id: HubId,
+    /// The hot key.
     pub key: PublicKey,
+    /// The cold key.
+    pub owner: PublicKey,
     pub addresses: Vec<String>,
-    pub bond: Amount,
+    /// The validators whose signatures count in the next block.
+    pub validators: Vec<ValidatorInfo>,
+    pub quorum: u8,
+    /// How many replacements of a validator have been announced, the pending one included.
+    pub replacements: u32,
+    pub pending_replacement: Option<PendingReplacement>,
+    pub max_pairs: u32,
+    /// The block that admitted it.
+    pub admitted: Height,
     /// All that was ever deposited at it.
     pub deposited: Amount,
     /// What is left of that after payouts (R9).
     pub pool: Amount,
     pub accounts: u32,
     pub newest: Option<PostedRoot>,
-    pub newest_final: Option<PostedRoot>,
+    pub closed: Option<Closed>,
     /// The block that froze it.
     pub frozen: Option<Height>,
+}
+
+impl HubInfo {
+    /// The first block in which anyone may freeze the hub, unless it posts a newer root (S6).
+    pub fn silent_from(&self, terms: &Terms) -> Height {
+        let seen = self.newest.map_or(Height(0), |newest| newest.root.seen);
+        Height(seen.max(self.admitted).0 + u64::from(terms.silence) + 1)
+    }
+}
+
+/// The state of a hub that its owner has closed to new accounts and deposits (S6).
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct Closed {
+    /// The hub to which its owner suggests that payers move.
+    pub successor: Option<HubId>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 #[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 pub struct PostedRoot {
     pub root: Root,
+    /// The block that holds it. A root is final from that block on.
     pub posted: Height,
-    /// The block at whose end it became final.
-    pub finalized: Option<Height>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -38,16 +64,23 @@ pub struct AccountInfo {
     pub id: AccountId,
     pub owner: PublicKey,
     pub signer: PublicKey,
+    /// The block that opened it.
+    pub opened: Height,
     /// All that was ever deposited in it.
     pub deposited: Amount,
     /// All that its owner was ever paid back.
     pub withdrawn: Amount,
+    /// Its allowance: the most pairs that it may have (S8).
+    pub pairs: u32,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 pub struct ProviderInfo {
     pub id: ProviderId,
+    /// The hot key, with which it connects to hubs and validators.
     pub key: PublicKey,
+    /// The cold key, to which its earnings are paid (S9).
+    pub payee: PublicKey,
     /// What its claims were ever paid, for each hub that has paid it, in the order of hubs.
     pub paid: Vec<(HubId, Amount)>,
 }
@@ -76,9 +109,10 @@ pub struct Status {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 #[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 pub struct Queued {
-    /// Roots and answers from hubs, and proofs that one has lied.
-    pub hubs: u32,
-    pub disputes: u32,
+    /// Roots that their hubs' hot keys sent.
+    pub roots: u32,
+    /// Freezes, fraud proofs and presented receipts.
+    pub exits: u32,
     pub ordinary: u32,
     pub claims: u32,
 }

@@ -7,11 +7,11 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::{
-    AccountInfo, Answer, Demand, DemandInfo, Entry, Executed, Freeze, Header, HubInfo, PostedRoot,
-    ProviderInfo, Recovered, Rejection, Status, Told, TransactionId,
+    AccountInfo, Entry, Executed, Freeze, Header, HubInfo, PostedRoot, ProviderInfo, Rejection,
+    Status, TransactionId, ValidatorInfo,
 };
 use crate::{
-    AccountId, AccountIndex, Amount, Epoch, Height, HubId, LedgerId, ProviderId, PublicKey,
+    AccountId, Amount, Epoch, Height, HubId, LedgerId, ProviderId, PublicKey,
     feed::{Cursor, Page},
 };
 
@@ -21,8 +21,10 @@ pub const MAX_REQUEST: usize = 64 << 10;
 pub const MAX_REPLY: usize = 1 << 20;
 /// A replica stops reading a connection that has this many requests unanswered.
 pub const MAX_UNANSWERED: usize = 512;
-/// The most entries of a block in one answer.
+/// The most entries of a block, or accounts of an owner, in one answer.
 pub const MAX_ENTRIES: usize = 1024;
+/// The most hubs in one answer.
+pub const MAX_LISTED_HUBS: usize = 128;
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Request {
@@ -91,6 +93,8 @@ pub enum Goodbye {
     WrongLedger { ledger: LedgerId },
     #[error("{0}")]
     Malformed(String),
+    #[error("this address serves only admitted hubs and their validators: use the public one")]
+    NotAdmitted,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -116,32 +120,30 @@ pub enum Query {
     },
     Balance(PublicKey),
     Hub(HubId),
-    Hubs,
+    /// The hubs from this id on, frozen ones included, [`MAX_LISTED_HUBS`] at most.
+    Hubs {
+        from: HubId,
+    },
+    /// One of the hub's [`super::KEPT_ROOTS`] newest roots.
     Root {
         hub: HubId,
         epoch: Epoch,
     },
     Account(AccountId),
-    /// The newest account that this key owns.
-    AccountOf(PublicKey),
-    Provider(ProviderId),
-    ProviderOf(PublicKey),
-    Freeze(HubId),
-    /// The hub's open demands, most urgent first, [`MAX_ENTRIES`] at most.
-    Demands(HubId),
-    Demand(Demand),
-    Answer {
-        demand: Demand,
-        page: u32,
+    /// The accounts that this key owns, oldest first, from number `skip` on, [`MAX_ENTRIES`] at most.
+    AccountsOf {
+        owner: PublicKey,
+        skip: u32,
     },
+    Provider(ProviderId),
+    /// The provider whose hot key this is.
+    ProviderOf(PublicKey),
+    Validator(PublicKey),
+    Freeze(HubId),
+    /// What the provider was paid for the receipts that it presented at a frozen hub.
     Recovered {
         hub: HubId,
         provider: ProviderId,
-    },
-    Told {
-        hub: HubId,
-        seen: Height,
-        from: AccountIndex,
     },
 }
 
@@ -157,11 +159,9 @@ pub enum Finding {
     Hubs(Vec<HubInfo>),
     Root(Option<PostedRoot>),
     Account(Option<AccountInfo>),
+    Accounts(Vec<AccountInfo>),
     Provider(Option<ProviderInfo>),
+    Validator(Option<ValidatorInfo>),
     Freeze(Option<Box<Freeze>>),
-    Demands(Vec<DemandInfo>),
-    Demand(Option<DemandInfo>),
-    Answer(Option<Box<Answer>>),
-    Recovered(Recovered),
-    Told(Vec<Told>),
+    Recovered(Amount),
 }

@@ -1,0 +1,64 @@
+//! A hub's fixed parameters, its validators, and how one validator is replaced (S1).
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+
+use crate::{Domain, Height, HubId, LedgerId, PublicKey, encode_array};
+
+/// What the ledger's admin key states when it admits a hub. All of these keys must differ.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Admission {
+    /// The hot key. It signs receipts and roots, and is the replicas' TLS key towards clients.
+    pub key: PublicKey,
+    /// The cold key. It changes addresses, closes and freezes the hub, and is paid for pairs.
+    pub owner: PublicKey,
+    /// Where the replicas accept clients, each as `host:port`.
+    pub addresses: Vec<String>,
+    /// The validators' keys. Each validator must have registered its addresses already.
+    pub validators: Vec<PublicKey>,
+    /// How many validators must sign a root. It must be a majority of them.
+    pub quorum: u8,
+    /// The most pairs that the hub may ever hold. It also limits the number of accounts.
+    pub max_pairs: u32,
+}
+
+/// A validator's key, and the addresses that it registered with that key.
+///
+/// Only the validator can change its addresses, so a hub's owner cannot hide the proofs from the
+/// hub's payers and providers.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct ValidatorInfo {
+    /// This key signs roots, and is the validator's TLS key at both addresses.
+    pub key: PublicKey,
+    /// Where it accepts hubs and other validators, as `host:port`.
+    pub address: String,
+    /// Where it serves proofs to the public, as `host:port`.
+    pub proof_address: String,
+}
+
+/// The replacement of one of a hub's validators, to which a quorum of them must agree.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct Replacement {
+    pub hub: HubId,
+    pub old: PublicKey,
+    pub new: PublicKey,
+    /// How many replacements the hub has announced before, so that no signature counts twice.
+    pub earlier: u32,
+}
+
+impl Replacement {
+    /// What a validator signs to agree to this replacement.
+    pub fn message(&self, ledger: LedgerId) -> [u8; 83] {
+        encode_array(&(Domain::Replacement.prefix(), ledger, self))
+    }
+}
+
+/// A replacement that has been announced, and whose notice period has not ended.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct PendingReplacement {
+    pub old: PublicKey,
+    pub new: ValidatorInfo,
+    /// The first block in which certificates count the new key instead of the old one.
+    pub effective: Height,
+}
