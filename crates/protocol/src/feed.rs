@@ -5,13 +5,19 @@ use serde::{Deserialize, Serialize};
 
 use crate::{AccountIndex, Amount, Epoch, Hash, Height, HubId, ProviderId, PublicKey};
 
-/// The most events in a page. Genesis alone may hold millions.
+/// The most events in a page, not counting [`Event::Block`]. Genesis alone may hold millions.
 pub const MAX_PAGE: usize = 4096;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 #[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(tag = "event", rename_all = "snake_case")]
 pub enum Event {
+    /// The events that follow, up to the next of these, are in this block. A page may span many
+    /// blocks, and a validator must know which events lie at or before a root's `seen`. So a page
+    /// has one of these before its first event of each block. A cursor's offset does not count them.
+    Block {
+        height: Height,
+    },
     /// Every hub hears of every provider, in the order of their ids.
     ProviderRegistered {
         provider: ProviderId,

@@ -14,6 +14,7 @@ pub mod ledger;
 mod receipt;
 mod refusal;
 mod root;
+pub mod validator;
 mod voucher;
 
 pub use amount::Amount;

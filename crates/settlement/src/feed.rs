@@ -48,7 +48,15 @@ impl Feed {
             let next_own = own.peek().map(|(at, _)| *at);
             shared.next_if(|(at, _)| next_own.is_none_or(|own| *at < own)).or_else(|| own.next())
         });
-        let events = both.by_ref().take(MAX_PAGE).map(|(_, event)| *event).collect();
+        let mut events = Vec::new();
+        let mut block = None;
+        for (Cursor { height, .. }, event) in both.by_ref().take(MAX_PAGE) {
+            if block != Some(height) {
+                block = Some(height);
+                events.push(Event::Block { height });
+            }
+            events.push(*event);
+        }
         let to = both.next().map_or(Cursor { height: end, offset: 0 }, |(at, _)| at);
         Page { from, to, events }
     }
