@@ -4,7 +4,7 @@
 //! bucket: its keys, its leaves and its top node. The nodes inside a bucket are recomputed when
 //! needed. Buckets are invisible in roots and proofs.
 
-use std::{iter, mem};
+use std::{iter, mem, sync::Arc};
 
 use crate::crown::{BRANCH, Crown};
 use crate::node::{Leaf, Node, crit_bit, side, split};
@@ -16,6 +16,9 @@ const BUCKET: usize = 24;
 const SOUND: &str = "a tree's leaves are well formed and their sum fits in a u64";
 
 /// A Merkle-sum tree. Leaves are added or replaced, never removed.
+///
+/// It is a persistent data structure: a clone takes constant time and shares all of its nodes with
+/// the original, and an update copies only the shared paths that it changes.
 #[derive(Clone, Debug)]
 pub struct Tree<L> {
     top: Subtree<L>,
@@ -32,7 +35,7 @@ enum Shape<L> {
     /// Two arrays rather than one of pairs, which alignment would pad by a third.
     Bucket { keys: Box<[u32]>, leaves: Box<[L]> },
     /// All keys below agree with `prefix` in the bits before `bit`.
-    Fork { prefix: u32, bit: u8, len: usize, children: Box<[Subtree<L>; 2]> },
+    Fork { prefix: u32, bit: u8, len: usize, children: Arc<[Subtree<L>; 2]> },
 }
 
 impl<L: Leaf> Tree<L> {
@@ -73,8 +76,7 @@ impl<L: Leaf> Tree<L> {
     }
 
     pub fn get(&self, key: u32) -> Option<&L> {
-        let (keys, leaves) = self.descend(key, |_| ());
-        Some(&leaves[keys.binary_search(&key).ok()?])
+        self.top.get(key)
     }
 
     /// The leaves, in the order of their keys.
@@ -93,10 +95,39 @@ impl<L: Leaf> Tree<L> {
         buckets.flatten()
     }
 
+    /// The leaves that `old` lacks or holds with another value, in the order of their keys.
+    ///
+    /// It skips each subtree whose hash is the same in both, so its cost follows the changes.
+    pub fn changes_since<'a>(&'a self, old: &'a Self) -> impl Iterator<Item = (u32, &'a L)>
+    where
+        L: PartialEq,
+    {
+        let mut ahead = vec![(&self.top, &old.top)];
+        let buckets = iter::from_fn(move || {
+            loop {
+                let (new, old) = ahead.pop()?;
+                if new.node == old.node {
+                    continue;
+                }
+                match &new.shape {
+                    Shape::Bucket { keys, leaves } => {
+                        let bucket = keys.iter().copied().zip(leaves);
+                        return Some(bucket.filter(move |&(key, leaf)| old.get(key) != Some(leaf)));
+                    }
+                    Shape::Fork { prefix, bit, children, .. } => {
+                        let [left, right] = old.halves(*prefix, *bit);
+                        ahead.extend([(&children[1], right), (&children[0], left)]);
+                    }
+                }
+            }
+        });
+        buckets.flatten()
+    }
+
     /// Proves what the tree holds under `key`, or that it holds nothing there.
     pub fn prove(&self, key: u32) -> Proof<L> {
         let mut steps = Vec::new();
-        let (mut keys, mut leaves) = self.descend(key, |step| steps.push(step));
+        let (mut keys, mut leaves) = self.top.descend(key, |step| steps.push(step));
         while let Some((bit, at)) = split(keys) {
             let halves = [(&keys[..at], &leaves[..at]), (&keys[at..], &leaves[at..])];
             let (other_keys, other_leaves) = halves[1 - side(key, bit)];
@@ -120,20 +151,6 @@ impl<L: Leaf> Tree<L> {
         }
         crown
     }
-
-    /// Follows `key` down to a bucket, reporting each fork on the way.
-    fn descend(&self, key: u32, mut passed: impl FnMut(Step)) -> (&[u32], &[L]) {
-        let mut subtree = &self.top;
-        loop {
-            match &subtree.shape {
-                Shape::Bucket { keys, leaves } => return (keys, leaves),
-                &Shape::Fork { bit, ref children, .. } => {
-                    passed(Step { bit, sibling: children[1 - side(key, bit)].node });
-                    subtree = &children[side(key, bit)];
-                }
-            }
-        }
-    }
 }
 
 impl<L: Leaf> Default for Tree<L> {
@@ -152,6 +169,37 @@ impl<L: Leaf> Subtree<L> {
         match &self.shape {
             Shape::Bucket { keys, .. } => keys.len(),
             Shape::Fork { len, .. } => *len,
+        }
+    }
+
+    fn get(&self, key: u32) -> Option<&L> {
+        let (keys, leaves) = self.descend(key, |_| ());
+        Some(&leaves[keys.binary_search(&key).ok()?])
+    }
+
+    /// Follows `key` down to a bucket, reporting each fork on the way.
+    fn descend(&self, key: u32, mut passed: impl FnMut(Step)) -> (&[u32], &[L]) {
+        let mut subtree = self;
+        loop {
+            match &subtree.shape {
+                Shape::Bucket { keys, leaves } => return (keys, leaves),
+                &Shape::Fork { bit, ref children, .. } => {
+                    passed(Step { bit, sibling: children[1 - side(key, bit)].node });
+                    subtree = &children[side(key, bit)];
+                }
+            }
+        }
+    }
+
+    /// For each child of another tree's fork, a subtree of this one that has all of our keys that
+    /// belong in that child.
+    fn halves(&self, prefix: u32, bit: u8) -> [&Self; 2] {
+        match &self.shape {
+            Shape::Fork { bit: ours, children, .. } if *ours < bit => {
+                children[side(prefix, *ours)].halves(prefix, bit)
+            }
+            Shape::Fork { bit: ours, children, .. } if *ours == bit => children.each_ref(),
+            _ => [self, self],
         }
     }
 
@@ -184,6 +232,7 @@ impl<L: Leaf> Subtree<L> {
             }
             Shape::Fork { bit, len, children, .. } => {
                 let at = changes.partition_point(|&(key, _)| side(key, *bit) == 0);
+                let children = Arc::make_mut(children);
                 let added = children[0].update(&changes[..at]) + children[1].update(&changes[at..]);
                 self.node = Node::inner(*bit, &children[0].node, &children[1].node).expect(SOUND);
                 *len += added;
@@ -198,9 +247,9 @@ impl<L: Leaf> Subtree<L> {
         let Shape::Fork { prefix, bit: old, len, .. } = self.shape else { return };
         let bit = crit_bit(prefix, first).min(crit_bit(prefix, last));
         if bit < old {
-            let mut children = Box::new([Subtree::empty(), Subtree::empty()]);
+            let mut children = [Subtree::empty(), Subtree::empty()];
             mem::swap(self, &mut children[side(prefix, bit)]);
-            self.shape = Shape::Fork { prefix, bit, len, children };
+            self.shape = Shape::Fork { prefix, bit, len, children: Arc::new(children) };
         }
     }
 
@@ -208,7 +257,7 @@ impl<L: Leaf> Subtree<L> {
     fn fork(&mut self, prefix: u32, bit: u8) {
         let Shape::Bucket { keys, leaves } = &self.shape else { return };
         let at = keys.partition_point(|&key| side(key, bit) == 0);
-        let children = Box::new([0..at, at..keys.len()].map(|half| {
+        let children = Arc::new([0..at, at..keys.len()].map(|half| {
             let mut child = Subtree::empty();
             if !half.is_empty() {
                 let (keys, leaves) = (keys[half.clone()].into(), leaves[half].into());

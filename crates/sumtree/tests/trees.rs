@@ -254,3 +254,27 @@ fn a_crown_and_one_branch_prove_and_open_as_the_whole_tree_does() {
         }
     }
 }
+
+proptest! {
+    #[test]
+    fn a_clone_keeps_its_leaves_and_changes_since_finds_exactly_what_differs(
+        shift in 0_u32..22,
+        before in prop::collection::btree_map(0_u32..1000, 0_u64..3, 0..400),
+        changes in prop::collection::btree_map(0_u32..1024, 0_u64..3, 0..400),
+    ) {
+        let spread = |leaves: &BTreeMap<u32, u64>| -> Vec<(u32, u64)> {
+            leaves.iter().map(|(key, total)| (key << shift, *total)).collect()
+        };
+        let old = tree(&spread(&before));
+        let mut new = old.clone();
+        new.update(&totals(&spread(&changes)));
+
+        let kept: Vec<_> = old.iter().map(|(key, leaf)| (key, leaf.0)).collect();
+        prop_assert_eq!(&kept, &spread(&before));
+        prop_assert_eq!(old.root(), reference(&kept, 0));
+        for (from, to) in [(&old, &new), (&new, &old)] {
+            let differing = to.iter().filter(|(key, leaf)| from.get(*key) != Some(leaf));
+            prop_assert!(to.changes_since(from).eq(differing));
+        }
+    }
+}
