@@ -39,6 +39,44 @@ groups:
         annotations:
           summary: "The ledger has frozen {{ $labels.group }}. It returns no more receipts."
 
+      - alert: HubForeignRoot
+        expr: max by (group) (meterline_hub_foreign_root) == 1 unless max by (group) (meterline_hub_frozen) == 1
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.group }} has read a root that it did not make, and has stopped for good. It was restored from a backup, or its hot key is stolen. Freeze it."
+
+      # A root normally lands within 10 s of its seal, and one of 50 million new pairs within 90 s.
+      - alert: HubRootLate
+        expr: time() - max by (group) (meterline_hub_unposted_seal_timestamp_seconds > 0 and meterline_leading == 1) > 120
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.group }}'s root has waited {{ $value | humanizeDuration }} for a block. Look at its validators, its fee balance and the ledger."
+
+      - alert: HubValidatorNotReady
+        expr: max by (group, validator) (meterline_hub_validator_state) < 3
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: "Validator {{ $labels.validator }} cannot sign for {{ $labels.group }}. The hub's status says why."
+
+      # A pair is never deleted, so the only cure is a successor, and payers need time to move.
+      - alert: HubFillingUp
+        expr: |
+          max by (group) (meterline_hub_pairs / meterline_hub_pair_limit) >= 0.7
+            unless on (group) max by (group) (meterline_hub_retirement) > 0
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.group }} holds {{ $value | humanizePercentage }} of its limit on pairs. Admit a successor, and close it."
+
+      # At one root in 10 s, 25,000 roots last nearly three days.
+      - alert: HubLowOnFees
+        expr: |
+          min by (group) (meterline_hub_fee_balance / meterline_hub_root_fee) < 25000
+            unless on (group) max by (group) (meterline_hub_frozen) == 1
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.group }}'s hot key can pay for only {{ $value | humanize }} more roots. Transfer money to it."
+
       # The next seal waits until the last root is in a block, so an old seal means a stuck root.
       - alert: HubLeaseRunningOut
         expr: |

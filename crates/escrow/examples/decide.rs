@@ -17,7 +17,7 @@ fn main() {
     let pairs = std::env::args()
         .nth(1)
         .map_or(1_200_000, |pairs| pairs.parse().expect("a number of pairs"));
-    let (mut escrow, key) = (Escrow::new(1), PublicKey::default());
+    let (mut escrow, key) = (Escrow::new(1), PublicKey([1; 32]));
     let providers =
         (0..PROVIDERS as u32).map(|n| Event::ProviderRegistered { provider: ProviderId(n), key });
     let accounts = (0..ACCOUNTS as u32).map(|n| Event::AccountOpened {
@@ -25,6 +25,7 @@ fn main() {
         owner: key,
         signer: key,
         deposit: Amount(1 << 45),
+        pairs: u32::MAX,
     });
     let (from, to) = (Cursor::default(), Cursor { height: Height(1), offset: 0 });
     escrow.apply(&Command::Ledger(Page { from, to, events: providers.chain(accounts).collect() }));

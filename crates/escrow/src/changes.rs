@@ -32,8 +32,10 @@ pub struct Tracked<V> {
     /// Its place in that epoch's changes.
     #[borsh(skip)]
     slot: u32,
-    /// Its value before that epoch. With it, any checkpoint can rebuild the newest root.
-    before: V,
+    /// Its values at the last two seals before that epoch, newest first. With them, any checkpoint
+    /// can rebuild the two newest roots. The ledger's root is one of those, because a seal waits
+    /// until the root before it is posted.
+    sealed: [V; 2],
 }
 
 impl<V: Copy + BorshSerialize> Tracked<V> {
@@ -55,23 +57,33 @@ impl<V: Copy + BorshSerialize> Tracked<V> {
         if self.changed_in == open {
             changes.0.change(self.slot).1 = value;
         } else {
-            (self.before, self.changed_in, self.slot) = (self.now, open, changes.push(key, value));
+            let changed_last_epoch = self.changed_in.next() == open;
+            let older = if changed_last_epoch { self.sealed[0] } else { self.now };
+            self.sealed = [self.now, older];
+            self.changed_in = open;
+            self.slot = changes.push(key, value);
         }
         self.now = value;
     }
 
-    /// After a restore: lists it again if it changed in the open epoch. Returns its sealed value.
+    /// Its value at the seal that ended `epoch`, which must be one of the two newest seals.
+    pub fn at_seal(&self, epoch: Epoch) -> V {
+        match self.changed_in.0.saturating_sub(epoch.0) {
+            0 => self.now,
+            epochs_later => self.sealed[epochs_later as usize - 1],
+        }
+    }
+
+    /// After a restore, lists it again if it changed in the open epoch.
     pub fn relist<K: Copy + BorshSerialize>(
         &mut self,
         key: K,
         open: Epoch,
         changes: &mut Changes<K, V>,
-    ) -> V {
-        if self.changed_in != open {
-            return self.now;
+    ) {
+        if self.changed_in == open {
+            self.slot = changes.push(key, self.now);
         }
-        self.slot = changes.push(key, self.now);
-        self.before
     }
 
     /// Brings into the cache what [`Self::set`] is likely to write.

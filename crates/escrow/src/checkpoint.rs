@@ -9,7 +9,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use meterline_protocol::{AccountIndex, Amount, Epoch, encode};
 
 use crate::{
-    Changes, Escrow, Head, Sealed,
+    Escrow, Head, Sealed,
     history::{Overtaken, Pages},
 };
 
@@ -102,37 +102,75 @@ impl Restore {
         Ok(())
     }
 
-    /// Also returns the newest seal, if any, with *all* of its leaves, for trees that are empty.
-    pub fn finish(self) -> io::Result<(Escrow, Option<Sealed>)> {
+    /// Also returns the two newest seals, or as many as there have been, to be applied in order
+    /// to empty trees. The first has all of its leaves, and the second exactly those that it changed.
+    pub fn finish(self) -> io::Result<(Escrow, Vec<Sealed>)> {
         let Self { mut escrow, outline, rows } = self;
         let sizes = outline.map(|all| [all.providers, all.accounts, all.pairs, all.history]);
         if sizes.map(|sizes| sizes.map(u64::from).iter().sum()) != Some(rows) {
             return Err(io::Error::other("a checkpoint lacks some of its rows"));
         }
-        let (open, seal) = (escrow.head.epochs.open, escrow.head.epochs.seal);
-        let mut sealed = Sealed { seal, accounts: Changes::default(), pairs: Changes::default() };
-        for index in (0..escrow.accounts.len()).map(AccountIndex) {
-            let leaf = escrow.accounts.change(index.0).leaf.relist(
-                index,
-                open,
-                &mut escrow.changed_accounts,
-            );
-            if index.0 < seal.accounts {
-                sealed.accounts.push(index, leaf);
+        let mut older = Sealed::empty(escrow.head.epochs.seal_before);
+        let mut newest = Sealed::empty(escrow.head.epochs.seal);
+        let open = escrow.head.epochs.open;
+        if older.seal.epoch.min(newest.seal.epoch).0.saturating_add(2) < open.0 {
+            return Err(io::Error::other("a checkpoint's seals are not its two newest"));
+        }
+        escrow.index_accounts(&mut older, &mut newest)?;
+        escrow.index_pairs(&mut older, &mut newest)?;
+        let seals = [older, newest].into_iter().filter(|sealed| sealed.seal.epoch > Epoch(0));
+        Ok((escrow, seals.collect()))
+    }
+}
+
+impl Escrow {
+    /// Rebuilds the lists of changed accounts for the open epoch and for the two newest seals.
+    fn index_accounts(&mut self, older: &mut Sealed, newest: &mut Sealed) -> io::Result<()> {
+        let open = self.head.epochs.open;
+        for index in (0..self.accounts.len()).map(AccountIndex) {
+            let leaf = &mut self.accounts.change(index.0).leaf;
+            if leaf.changed_in() > open {
+                return Err(io::Error::other("a checkpoint has an account from a later epoch"));
+            }
+            leaf.relist(index, open, &mut self.changed_accounts);
+            let value_at = |sealed: &Sealed| {
+                (index.0 < sealed.seal.accounts).then(|| leaf.at_seal(sealed.seal.epoch))
+            };
+            let old = value_at(older);
+            let new = value_at(newest);
+            if let Some(old) = old {
+                older.accounts.push(index, old);
+            }
+            if let Some(new) = new.filter(|new| old != Some(*new)) {
+                newest.accounts.push(index, new);
             }
         }
-        for row in 0..escrow.pairs.len() {
-            let pair = escrow.pairs.change(row);
-            let key = (pair.provider, pair.account);
-            if pair.account.0 >= escrow.accounts.len() {
+        Ok(())
+    }
+
+    /// Does the same for pairs, and rebuilds each account's index of its pairs.
+    fn index_pairs(&mut self, older: &mut Sealed, newest: &mut Sealed) -> io::Result<()> {
+        let open = self.head.epochs.open;
+        for row in 0..self.pairs.len() {
+            let pair = self.pairs.change(row);
+            if pair.account.0 >= self.accounts.len() {
                 return Err(io::Error::other("a checkpoint has a pair without an account"));
             }
-            escrow.accounts.change(pair.account.0).link(pair.provider, row);
-            let total = pair.total.relist(key, open, &mut escrow.changed_pairs);
-            if total > Amount::ZERO {
-                sealed.pairs.push(key, total);
+            if pair.total.changed_in() > open {
+                return Err(io::Error::other("a checkpoint has a pair from a later epoch"));
+            }
+            self.accounts.change(pair.account.0).link(pair.provider, row);
+            let key = (pair.provider, pair.account);
+            pair.total.relist(key, open, &mut self.changed_pairs);
+            let old = pair.total.at_seal(older.seal.epoch);
+            let new = pair.total.at_seal(newest.seal.epoch);
+            if old > Amount::ZERO {
+                older.pairs.push(key, old);
+            }
+            if new > old {
+                newest.pairs.push(key, new);
             }
         }
-        Ok((escrow, (seal.epoch > Epoch(0)).then_some(sealed)))
+        Ok(())
     }
 }

@@ -2,8 +2,8 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use meterline_protocol::{
-    AccountIndex, Amount, AttemptId, Epoch, HubId, LedgerId, ProviderId, Root, Signature,
-    Submission, feed::Page,
+    AccountIndex, Amount, AttemptId, Attestation, Epoch, HubId, LedgerId, ProviderId, PublicKey,
+    Root, Signature, Submission, feed::Page, ledger::ValidatorInfo,
 };
 use serde::{Deserialize, Serialize};
 
@@ -24,6 +24,14 @@ pub enum Command {
     },
     /// Settings go through the log, so that replicas configured apart still decide alike.
     Terms(Terms),
+    /// A validator's signature on the root of the newest seal. Any replica may collect one, and
+    /// the log carries it to whichever replica leads when there is a quorum (S3).
+    Certified {
+        root: Root,
+        attestation: Attestation,
+    },
+    /// Stops intake for good, if the ledger has closed the hub (S6).
+    Drain,
 }
 
 /// A submission, after a replica has tried its signature.
@@ -54,24 +62,59 @@ impl From<&Submission> for Payment {
     }
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+/// The hub's settings: the leader's own `limits`, and a copy of what the ledger says about the hub.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Terms {
     pub limits: Limits,
-    /// How long the hub may go on after the seal of its newest posted root. The ledger sets it.
+    /// How long the hub may return receipts after the seal of its newest posted root (R14).
     pub lease_ms: u64,
-    /// Whose state this is, once the ledger has confirmed it. Each replica holds its own
-    /// configuration to this.
+    /// Whose state this is, once the ledger has confirmed it. Each replica checks its own
+    /// configuration against this.
     pub name: Option<(LedgerId, HubId)>,
+    /// The hub's cold key.
+    pub owner: Option<PublicKey>,
+    /// The most pairs that the hub may hold. Validators refuse a root with more (S1).
+    pub max_pairs: u32,
+    /// The validators whose signatures the ledger counts, and how many of them must sign a root.
+    pub validators: Vec<ValidatorInfo>,
+    pub quorum: u8,
+    /// The validator that is about to replace one of those. It is asked to sign already, so that
+    /// the replacement does not void a certificate.
+    pub incoming: Option<ValidatorInfo>,
 }
 
-/// What bounds a hub's memory.
+impl Default for Terms {
+    /// The terms of a hub that has not read the ledger yet, and so has no accounts and no lease.
+    fn default() -> Self {
+        Self {
+            limits: Limits::default(),
+            lease_ms: 0,
+            name: None,
+            owner: None,
+            max_pairs: u32::MAX,
+            validators: Vec::new(),
+            quorum: u8::MAX,
+            incoming: None,
+        }
+    }
+}
+
+impl Terms {
+    /// The validators that are asked to sign, the incoming one included.
+    pub fn signers(&self) -> impl Iterator<Item = &ValidatorInfo> {
+        self.validators.iter().chain(&self.incoming)
+    }
+
+    pub(crate) fn has_signer(&self, key: PublicKey) -> bool {
+        self.signers().any(|validator| validator.key == key)
+    }
+}
+
+/// The limits on memory that a hub's operator chooses. The limit on pairs is on the ledger.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 #[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Limits {
-    /// A pair takes about 150 bytes, trees included.
-    pub pairs: u32,
-    pub pairs_per_account: u32,
     /// How many overtaken statements are kept for retries (R4), at 36 bytes each. Size it to
     /// outlast a failover at the hub's peak rate.
     pub retry_horizon: u32,
@@ -79,6 +122,6 @@ pub struct Limits {
 
 impl Default for Limits {
     fn default() -> Self {
-        Self { pairs: 100_000_000, pairs_per_account: u32::MAX, retry_horizon: 1 << 24 }
+        Self { retry_horizon: 1 << 24 }
     }
 }

@@ -1,20 +1,22 @@
-//! An epoch's way from open to claimable.
+//! The stages of an epoch, from open to posted.
 //!
 //! ```text
-//! open --Seal--> sealed --Computed by a majority--> agreed --RootPosted--> posted --RootFinal--> claimable
+//! open --Seal--> sealed --Computed by a majority--> agreed --Certified by a quorum--> certified
+//!      --RootPosted--> posted, which is final
 //! ```
 //!
 //! A seal waits until the root before it is posted. So there is never a queue of roots: a hub
-//! that cannot reach the ledger just has a long epoch.
+//! that cannot reach the ledger or a quorum of its validators just has a long epoch.
 
-use std::mem::take;
+use std::mem::{replace, take};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use meterline_protocol::{
-    AccountIndex, AccountLeaf, Amount, Epoch, Hash, Height, ProviderId, Root,
+    AccountIndex, AccountLeaf, Amount, Attestation, Epoch, Hash, Height, ProviderId, PublicKey,
+    Root, hub::Retirement,
 };
 
-use crate::{Changes, Escrow, Head};
+use crate::{Changes, Escrow, Head, Terms};
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Epochs {
@@ -22,14 +24,16 @@ pub struct Epochs {
     pub open: Epoch,
     /// The seal of the epoch before that. Its epoch is 0 until the first.
     pub seal: Seal,
-    /// What each replica has computed for that seal.
+    /// The seal before that one.
+    pub(crate) seal_before: Seal,
+    /// What each replica has computed for the newest seal.
     attested: Vec<(u8, Root)>,
+    /// The validators' signatures on the newest seal's root, at most one from each.
+    signatures: Vec<Attestation>,
     /// The newest root seen in a block, its id, and the date of its seal.
     pub posted: Epoch,
     posted_id: Hash,
     posted_sealed_at_ms: u64,
-    /// The newest final root.
-    pub claimable: Epoch,
 }
 
 /// The end of an epoch: all of its root that is not a tree.
@@ -51,16 +55,23 @@ pub struct Sealed {
     pub pairs: Changes<(ProviderId, AccountIndex), Amount>,
 }
 
+impl Sealed {
+    pub(crate) fn empty(seal: Seal) -> Self {
+        Self { seal, accounts: Changes::default(), pairs: Changes::default() }
+    }
+}
+
 impl Default for Epochs {
     fn default() -> Self {
         Self {
             open: Epoch(1),
             seal: Seal::default(),
+            seal_before: Seal::default(),
             attested: Vec::new(),
+            signatures: Vec::new(),
             posted: Epoch(0),
             posted_id: Hash::default(),
             posted_sealed_at_ms: 0,
-            claimable: Epoch(0),
         }
     }
 }
@@ -83,12 +94,33 @@ impl Epochs {
         }
     }
 
+    pub fn is_signed_by(&self, validator: PublicKey) -> bool {
+        self.signatures.iter().any(|attestation| attestation.key == validator)
+    }
+
+    /// Keeps a signature only if the ledger would count it. One that the ledger rejects would fail
+    /// every transaction that carried it, and could never be replaced.
+    pub(crate) fn certify(&mut self, terms: &Terms, root: &Root, attestation: &Attestation) {
+        let is_ours = self.attested.iter().any(|(_, attested)| attested == root);
+        let is_needed = terms.has_signer(attestation.key) && !self.is_signed_by(attestation.key);
+        if is_ours && is_needed && attestation.verifies(&root.message()) {
+            self.signatures.push(*attestation);
+        }
+    }
+
+    /// Drops the signature of a validator that has been replaced.
+    pub(crate) fn follow_validators(&mut self, terms: &Terms) {
+        self.signatures.retain(|attestation| terms.has_signer(attestation.key));
+    }
+
     /// Returns whether the root is ours.
     pub(crate) fn note_posted(&mut self, epoch: Epoch, id: Hash) -> bool {
         let ours =
             epoch == self.seal.epoch && self.attested.iter().any(|(_, root)| root.id() == id);
         if ours {
-            (self.posted, self.posted_id, self.posted_sealed_at_ms) = (epoch, id, self.seal.at_ms);
+            self.posted = epoch;
+            self.posted_id = id;
+            self.posted_sealed_at_ms = self.seal.at_ms;
         }
         ours
     }
@@ -97,20 +129,56 @@ impl Epochs {
 impl Head {
     /// Whether the open epoch can be sealed now. A root must not end in the middle of a block.
     pub fn can_seal(&self) -> bool {
-        !self.frozen && self.epochs.posted == self.epochs.seal.epoch && self.cursor.seen().is_some()
+        let last_root_landed = self.epochs.posted == self.epochs.seal.epoch;
+        !self.has_ended() && last_root_landed && self.cursor.seen().is_some()
+    }
+
+    /// Whether the hub will never again return a receipt or post a root.
+    pub fn has_ended(&self) -> bool {
+        self.frozen || self.foreign_root.is_some()
+    }
+
+    /// The root that waits for signatures or for a block. Validators sign one root for each epoch,
+    /// so they are offered only the one that a majority of `replicas` computed (S3).
+    pub fn unposted_root(&self, replicas: usize) -> Option<Root> {
+        let root = self.epochs.agreed(replicas)?;
+        (root.epoch > self.epochs.posted && !self.has_ended()).then_some(*root)
+    }
+
+    /// The validators' signatures on the newest seal's root, once they make a quorum.
+    pub fn quorum_signatures(&self) -> Option<&[Attestation]> {
+        let signed = self.terms.validators.iter().filter(|it| self.epochs.is_signed_by(it.key));
+        (signed.count() >= usize::from(self.terms.quorum)).then_some(&self.epochs.signatures)
+    }
+
+    pub fn retirement(&self) -> Retirement {
+        match (self.closed, self.last_intake_epoch) {
+            (None, _) => Retirement::Open,
+            (Some(_), None) => Retirement::Closed,
+            (Some(_), Some(last)) if self.epochs.posted < last => Retirement::Draining,
+            (Some(_), Some(_)) => Retirement::Drained,
+        }
     }
 
     /// The date from which the hub must return no receipt (R14).
     pub fn lease_ends_ms(&self) -> u64 {
         match self.epochs.posted {
             Epoch(0) => 0,
-            _ if self.frozen => 0,
+            _ if self.has_ended() => 0,
             _ => self.epochs.posted_sealed_at_ms.saturating_add(self.terms.lease_ms),
         }
     }
 }
 
 impl Escrow {
+    /// Stops intake, but only at a closed hub. Otherwise the ledger would go on taking deposits
+    /// that could never be spent.
+    pub(crate) fn drain(&mut self) {
+        if self.head.retirement() == Retirement::Closed {
+            self.head.last_intake_epoch = Some(self.head.epochs.open);
+        }
+    }
+
     /// Takes constant time, however much has changed.
     pub(crate) fn seal(&mut self, epoch: Epoch, at_ms: u64) -> Option<Sealed> {
         if epoch != self.head.epochs.open || !self.head.can_seal() {
@@ -125,7 +193,10 @@ impl Escrow {
             accounts: self.accounts.len(),
         };
         let epochs = &mut self.head.epochs;
-        (epochs.open, epochs.seal, epochs.attested) = (epoch.next(), seal, Vec::new());
+        epochs.open = epoch.next();
+        epochs.seal_before = replace(&mut epochs.seal, seal);
+        epochs.attested.clear();
+        epochs.signatures.clear();
         self.head.record([epoch.0.into(), self.changed_pairs.count().into()]);
         Some(Sealed {
             seal,

@@ -3,9 +3,11 @@
 use meterline_protocol::{
     AccountIndex, AccountLeaf, Amount,
     feed::{Event, Page},
+    hub::ForeignRoot,
+    ledger::Closed,
 };
 
-use crate::{Account, AccountKeys, Escrow};
+use crate::{Account, Escrow};
 
 impl Escrow {
     /// Applies a page only if it starts at the cursor, so each event counts once, whoever leads.
@@ -20,26 +22,37 @@ impl Escrow {
 
     fn observe(&mut self, event: &Event) {
         match *event {
+            Event::Block { .. } => {}
             Event::ProviderRegistered { provider, key } => {
                 assert_eq!(provider.0, self.providers.len(), "the ledger skipped a provider");
-                self.providers.push(key);
+                self.providers.push(key.0);
             }
-            Event::AccountOpened { account, owner, signer, deposit } => {
+            Event::ProviderKeyReplaced { provider, key } => {
+                *self.providers.change(provider.0) = key.0;
+            }
+            Event::AccountOpened { account, owner, signer, deposit, pairs } => {
                 assert_eq!(account.0, self.accounts.len(), "the ledger skipped an account");
-                self.accounts
-                    .push(Account { keys: AccountKeys { owner, signer }, ..Account::default() });
+                let row = self.accounts.push(Account::default());
+                row.owner = owner.0;
+                row.signer = signer.0;
+                row.allowance = pairs;
                 self.deposit(account, deposit);
             }
             Event::Deposited { account, amount } => self.deposit(account, amount),
+            Event::PairsBought { account, pairs } => {
+                self.accounts.change(account.0).allowance += pairs;
+            }
             Event::WithdrawalRequested { account, amount } => {
                 self.fund(account, |leaf| leaf.released += amount.min(leaf.available()));
             }
-            // A root that we did not make means that another history holds our key, or that we
-            // have lost ours. Either way, our receipts would be worthless.
             Event::RootPosted { epoch, id } => {
-                self.head.frozen |= !self.head.epochs.note_posted(epoch, id)
+                // A root that we did not make means that someone else holds our key, or that we
+                // were restored from a backup. Either way, no root would honour our receipts.
+                if !self.head.epochs.note_posted(epoch, id) {
+                    self.head.foreign_root.get_or_insert(ForeignRoot { epoch });
+                }
             }
-            Event::RootFinal { epoch } => self.head.epochs.claimable = epoch,
+            Event::Closed { successor } => self.head.closed = Some(Closed { successor }),
             Event::Frozen => self.head.frozen = true,
         }
     }

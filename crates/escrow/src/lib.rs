@@ -5,10 +5,11 @@
 //! payers, and the hottest payer's escrow is exact without a lock.
 //!
 //! ```text
-//! Command::Vouchers --> Escrow --> an answer for each
-//! Command::Ledger   -->   |
-//! Command::Seal     -->   '--> Sealed (what changed) --> Trees --> Root
-//! Command::Computed <-----------------------------------------------'
+//! Command::Vouchers  --> Escrow --> an answer for each
+//! Command::Ledger    -->   |
+//! Command::Seal      -->   '--> Sealed (what changed) --> Trees --> Root --> validators
+//! Command::Computed  <-----------------------------------------------'          |
+//! Command::Certified <----------------------------------------------------------'
 //! ```
 //!
 //! Nothing here knows a socket, disk, clock or thread.
@@ -25,10 +26,11 @@ mod vouchers;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use meterline_protocol::{
-    AccountId, AccountIndex, AccountLeaf, Amount, AttemptId, HubId, ProviderId, PublicKey,
+    AccountId, AccountIndex, AccountLeaf, Amount, AttemptId, Epoch, HubId, ProviderId, PublicKey,
     Signature, Voucher,
     feed::Cursor,
-    hub::{Answer, Step},
+    hub::{Answer, ForeignRoot, Step},
+    ledger::Closed,
 };
 
 pub use self::{
@@ -36,14 +38,15 @@ pub use self::{
     checkpoint::Restore,
     command::{Checked, Command, Limits, Payment, Terms},
     epochs::{Epochs, Seal, Sealed},
-    trees::{PairTrees, PublicTrees, Resealed},
+    trees::{PairTrees, PublicTrees, Resealed, SealedPair},
 };
 use self::{changes::Tracked, checkpoint::Saving, history::History, table::Table};
 
 /// Everything that a hub's replicas agree on.
 pub struct Escrow {
     head: Head,
-    providers: Table<PublicKey>,
+    /// Each provider's hot key.
+    providers: Table<[u8; 32]>,
     accounts: Table<Account>,
     pairs: Table<Pair>,
     history: History,
@@ -61,8 +64,14 @@ pub struct Head {
     /// All deposits behind the cursor.
     pub deposited: Amount,
     pub epochs: Epochs,
-    /// The hub issues no more receipts, ever.
+    /// Set once the ledger takes no more accounts or deposits for this hub (S6).
+    pub closed: Option<Closed>,
+    /// Set once the operator has stopped intake. No receipt is of a later epoch than this.
+    pub last_intake_epoch: Option<Epoch>,
+    /// Whether the ledger has frozen the hub.
     pub frozen: bool,
+    /// The first root on the ledger that this hub did not make, if there is one.
+    pub foreign_root: Option<ForeignRoot>,
     /// How many vouchers have raised a total.
     pub receipts: u64,
     /// A rolling hash of all results, for replicas to compare (R8).
@@ -70,7 +79,7 @@ pub struct Head {
 }
 
 /// Who may speak for an account. Neither key ever changes.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct AccountKeys {
     pub owner: PublicKey,
     pub signer: PublicKey,
@@ -84,7 +93,10 @@ struct Account {
     #[borsh(skip)]
     pairs: hashbrown::HashTable<(ProviderId, u32)>,
     leaf: Tracked<AccountLeaf>,
-    keys: AccountKeys,
+    /// The most pairs that it may have (S8).
+    allowance: u32,
+    owner: [u8; 32],
+    signer: [u8; 32],
 }
 
 /// A pair's newest statement, and the payer's signature that earned it.
@@ -143,9 +155,14 @@ impl Escrow {
             Command::Ledger(page) => self.follow(page),
             Command::Computed { replica, root } => self.head.epochs.attest(*replica, root),
             Command::Terms(terms) => {
-                self.head.terms = *terms;
+                self.head.terms = terms.clone();
+                self.head.epochs.follow_validators(terms);
                 self.history.set_horizon(terms.limits.retry_horizon);
             }
+            Command::Certified { root, attestation } => {
+                self.head.epochs.certify(&self.head.terms, root, attestation);
+            }
+            Command::Drain => self.drain(),
         }
         Applied::Noted
     }
@@ -162,12 +179,18 @@ impl Escrow {
         self.pairs.len()
     }
 
+    /// Whether a seal now would change any leaf. A new pair total always changes its account.
+    pub fn has_changes(&self) -> bool {
+        self.changed_accounts.count() > 0
+    }
+
     pub fn provider_key(&self, provider: ProviderId) -> Option<PublicKey> {
-        self.providers.get(provider.0).copied()
+        self.providers.get(provider.0).copied().map(PublicKey)
     }
 
     pub fn account_keys(&self, account: AccountIndex) -> Option<AccountKeys> {
-        Some(self.accounts.get(account.0)?.keys)
+        let account = self.accounts.get(account.0)?;
+        Some(AccountKeys { owner: PublicKey(account.owner), signer: PublicKey(account.signer) })
     }
 
     pub fn balance(&self, account: AccountIndex) -> Option<AccountLeaf> {
@@ -184,6 +207,18 @@ impl Escrow {
         let pair = &self.pairs[self.accounts.get(index.0)?.row_of(provider)?];
         let (account, total) = (AccountId { hub, index }, pair.total.now());
         Some((Voucher { account, provider, total, signature: pair.signature }, pair.step()))
+    }
+
+    /// The total and the signature of each pair's newest voucher, or `None` if a pair is unknown.
+    ///
+    /// A payment overwrites its pair's voucher, so the total may be above the sealed one. That is
+    /// enough for a validator (S2). The lookup goes one level at a time, so that the cache misses
+    /// of different pairs overlap.
+    pub fn newest_vouchers(&self, pairs: &[SealedPair]) -> Option<Vec<(Amount, Signature)>> {
+        let row = |&(index, provider, _): &SealedPair| self.accounts.get(index.0)?.row_of(provider);
+        let rows: Vec<_> = pairs.iter().map(row).collect::<Option<_>>()?;
+        let pairs = rows.into_iter().map(|row| &self.pairs[row]);
+        Some(pairs.map(|pair| (pair.total.now(), pair.signature)).collect())
     }
 }
 

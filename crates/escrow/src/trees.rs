@@ -6,8 +6,7 @@
 use std::ops::Range;
 
 use meterline_protocol::{
-    AccountIndex, AccountLeaf, HubId, LedgerId, PairLeaf, Proof, ProviderId, ProviderLeaf, Root,
-    archive::Run,
+    AccountIndex, AccountLeaf, Amount, HubId, LedgerId, PairLeaf, ProviderId, ProviderLeaf, Root,
 };
 use meterline_sumtree::Tree;
 
@@ -18,14 +17,15 @@ use crate::Sealed;
 const WAVE: usize = 2_000_000;
 
 /// The pair trees of every `of`-th provider, starting with provider `share`.
+#[derive(Clone)]
 pub struct PairTrees {
     share: u32,
     of: u32,
     trees: Vec<Tree<PairLeaf>>,
 }
 
-/// A provider's new leaf, and those of its pairs that changed, packed for the archive.
-pub type Resealed = (ProviderLeaf, Run);
+/// A provider whose pairs a seal changed, and its new leaf.
+pub type Resealed = (ProviderId, ProviderLeaf);
 
 impl PairTrees {
     /// Empty trees for all providers, in `of` shares.
@@ -68,10 +68,8 @@ impl PairTrees {
             (first..).zip(&mut self.trees[places]).zip(lists).filter(|(_, list)| !list.is_empty());
         changed
             .map(|((place, tree), list)| {
-                let list = sorted(list);
-                tree.update(&list);
-                let run = Run::pack(ProviderId(place * of + share), tree, list.into_iter());
-                (ProviderLeaf { pairs: tree.root() }, run)
+                tree.update(&sorted(list));
+                (ProviderId(place * of + share), ProviderLeaf { pairs: tree.root() })
             })
             .collect()
     }
@@ -79,10 +77,6 @@ impl PairTrees {
     pub fn of(shares: &[Self], provider: ProviderId) -> Option<&Tree<PairLeaf>> {
         let provider = provider.0 as usize;
         shares[provider % shares.len()].trees.get(provider / shares.len())
-    }
-
-    pub fn prove(shares: &[Self], account: AccountIndex, provider: ProviderId) -> Proof<PairLeaf> {
-        Self::of(shares, provider).unwrap_or(&Tree::new()).prove(account.0)
     }
 }
 
@@ -104,8 +98,9 @@ impl PublicTrees {
     ) -> Root {
         self.accounts
             .update(&sorted(sealed.accounts.iter().map(|(index, leaf)| (index.0, leaf)).collect()));
-        self.providers
-            .update(&sorted(providers.iter().map(|(leaf, run)| (run.provider.0, *leaf)).collect()));
+        self.providers.update(&sorted(
+            providers.iter().map(|(provider, leaf)| (provider.0, *leaf)).collect(),
+        ));
         let (seal, accounts, providers) =
             (sealed.seal, self.accounts.root(), self.providers.root());
         let root = Root {
@@ -120,6 +115,46 @@ impl PublicTrees {
         // Accounts and pairs are kept apart, so this compares two separate sets of books.
         assert_eq!(root.sum(), Some(seal.deposited), "epoch {} does not add up", seal.epoch);
         root
+    }
+}
+
+/// A pair that a seal changed, and its total at that seal.
+pub type SealedPair = (AccountIndex, ProviderId, Amount);
+
+impl Sealed {
+    /// The changed pairs in the order that validators take them: by account, and then by provider.
+    /// They come in several lists, so that a large seal is never copied whole.
+    pub fn pairs_by_account(&self) -> impl Iterator<Item = Vec<SealedPair>> + Send + '_ {
+        self.pairs_by_account_in_waves(WAVE)
+    }
+
+    /// Sorts each wave by counting, which takes linear time.
+    fn pairs_by_account_in_waves(&self, wave: usize) -> impl Iterator<Item = Vec<SealedPair>> {
+        let mut counts = vec![0; self.seal.accounts as usize];
+        for ((_, account), _) in self.pairs.iter() {
+            counts[account.0 as usize] += 1;
+        }
+        let ranges: Vec<_> = waves(&counts, wave).collect();
+        ranges.into_iter().map(move |accounts| {
+            let mut next_place = Vec::with_capacity(accounts.len());
+            let mut length = 0;
+            for count in &counts[accounts.clone()] {
+                next_place.push(length);
+                length += count;
+            }
+            let mut list = vec![(AccountIndex(0), ProviderId(0), Amount::ZERO); length];
+            for ((provider, account), total) in self.pairs.iter() {
+                if accounts.contains(&(account.0 as usize)) {
+                    let place = &mut next_place[account.0 as usize - accounts.start];
+                    list[*place] = (account, provider, total);
+                    *place += 1;
+                }
+            }
+            for pairs in list.chunk_by_mut(|a, b| a.0 == b.0) {
+                pairs.sort_unstable_by_key(|(_, provider, _)| *provider);
+            }
+            list
+        })
     }
 }
 
@@ -142,14 +177,26 @@ fn sorted<L>(mut leaves: Vec<(u32, L)>) -> Vec<(u32, L)> {
 
 #[cfg(test)]
 mod tests {
-    use meterline_protocol::Amount;
-
     use super::*;
 
     #[test]
+    fn pairs_come_sorted_by_account_in_waves_of_any_size() {
+        let mut sealed = Sealed::empty(crate::Seal { accounts: 50, ..Default::default() });
+        let mut expected = Vec::new();
+        for n in 1..500 {
+            let pair = (AccountIndex(n * n % 48), ProviderId(n * 7 % 500), Amount(n.into()));
+            sealed.pairs.push((pair.1, pair.0), pair.2);
+            expected.push(pair);
+        }
+        expected.sort();
+        for wave in [1, 100, WAVE] {
+            assert_eq!(Vec::from_iter(sealed.pairs_by_account_in_waves(wave).flatten()), expected);
+        }
+    }
+
+    #[test]
     fn neither_shares_nor_waves_change_a_providers_leaf() {
-        let (seal, accounts, pairs) = Default::default();
-        let mut sealed = Sealed { seal, accounts, pairs };
+        let mut sealed = Sealed::empty(Default::default());
         // The squares leave some providers out, and give others many pairs.
         for n in 1..500 {
             sealed.pairs.push((ProviderId(n * n % 48), AccountIndex(n)), Amount(n.into()));
@@ -157,7 +204,7 @@ mod tests {
         let leaves = |of, wave| {
             let shares = PairTrees::shares(of).into_iter();
             let all = shares.flat_map(|mut share| share.seal_in_waves(&sealed, wave));
-            sorted(all.map(|(leaf, run)| (run.provider.0, leaf)).collect())
+            sorted(all.map(|(provider, leaf)| (provider.0, leaf)).collect())
         };
         let providers: Vec<_> = leaves(1, WAVE).iter().map(|(provider, _)| *provider).collect();
         assert_eq!(providers, [0, 1, 4, 9, 16, 25, 33, 36]);

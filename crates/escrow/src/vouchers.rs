@@ -14,7 +14,12 @@ const STRIDE: usize = 64;
 
 impl Escrow {
     pub(crate) fn decide_all(&mut self, batch: &[Checked]) -> Verdicts {
-        let (mut answers, mut repeats) = (Vec::with_capacity(batch.len()), Vec::new());
+        if self.head.foreign_root.is_some() && !self.head.frozen {
+            // This state may have forgotten receipts, so even a refusal from it could be false.
+            return Verdicts { answers: vec![Answer::Again; batch.len()], repeats: Vec::new() };
+        }
+        let mut answers = Vec::with_capacity(batch.len());
+        let mut repeats = Vec::new();
         for stride in batch.chunks(STRIDE) {
             self.warm(stride);
             for checked in stride {
@@ -54,6 +59,10 @@ impl Escrow {
                 .and_then(|row| self.original(row, payment))
                 .ok_or(Refusal::Superseded { total });
         }
+        if self.head.last_intake_epoch.is_some() {
+            let successor = self.head.closed.and_then(|closed| closed.successor);
+            return Err(Refusal::Retired { successor });
+        }
         let rise = payment.total - total;
         match payment.price {
             Some(price) if rise > price => return Err(Refusal::Early { total }),
@@ -64,11 +73,11 @@ impl Escrow {
         if rise > available {
             return Err(Refusal::OverLimit { available });
         }
-        let limits = self.head.terms.limits;
-        let full = self.pairs.len() >= limits.pairs
-            || account.pairs.len() >= limits.pairs_per_account as usize;
-        if row.is_none() && full {
-            return Err(Refusal::TooManyPairs);
+        if row.is_none() && self.pairs.len() >= self.head.terms.max_pairs {
+            return Err(Refusal::HubFull);
+        }
+        if row.is_none() && account.pairs.len() >= account.allowance as usize {
+            return Err(Refusal::AllowanceUsed { allowance: account.allowance });
         }
         Ok(self.accept(row, payment, rise))
     }

@@ -9,7 +9,7 @@ use meterline_protocol::{HubId, SecretKey};
 use meterline_verify::Verifier;
 use serde::{Deserialize, Serialize};
 
-/// For a replica's files, its threads, its fellows, the ledger, the archive and its metrics.
+/// For a replica's files, its threads, its fellows, the ledger, the validators and its metrics.
 const OWN_DESCRIPTORS: usize = 952;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -24,24 +24,15 @@ pub struct Config {
     pub key_file: PathBuf,
     /// The key that its fellow replicas know this one by.
     pub replica_key_file: PathBuf,
-    /// How long an epoch lasts, if the root before it has reached a block by then.
+    /// How long an epoch lasts, if a leaf has changed and the root before it is in a block by then.
     pub epoch_ms: u64,
-    /// Where it stores each root's leaves (R13): a folder, or `s3://bucket/prefix`. It must be the
-    /// same for all replicas, and outlive them all.
-    #[serde(default = "default_archive")]
-    pub archive: String,
     pub replica: meterline_replica::Config,
     pub network: Network,
-    /// The leader's apply to all.
+    /// Every replica decides by the leader's limits, whatever its own file says.
     #[serde(default)]
     pub limits: Limits,
     #[serde(default)]
     pub tuning: Tuning,
-}
-
-/// Replicas whose folders lie side by side share it.
-fn default_archive() -> String {
-    "../archive".into()
 }
 
 /// Settings that change speed and memory, and never a verdict.
@@ -63,10 +54,9 @@ pub struct Tuning {
     pub connections_per_party: usize,
     /// Of those who speak for nobody, and again of those who have not said yet.
     pub anonymous_connections: usize,
-    /// How fast pairs are archived. A burst could hold up the log, on a disk or a link.
-    pub archive_bytes_per_s: u64,
-    /// How many roots before the newest final one stay in the archive. Nobody's money needs them.
-    pub archive_old_roots: u32,
+    /// How fast leaves are sent to each validator. A burst could delay the log on a shared link,
+    /// and reading the vouchers takes time from the thread that decides new ones.
+    pub validator_bytes_per_s: u64,
 }
 
 impl Default for Tuning {
@@ -80,8 +70,7 @@ impl Default for Tuning {
             connections: None,
             connections_per_party: 256,
             anonymous_connections: 1024,
-            archive_bytes_per_s: 64 << 20,
-            archive_old_roots: 32,
+            validator_bytes_per_s: 100_000_000,
         }
     }
 }
@@ -127,8 +116,7 @@ impl Config {
                 !self.network.addresses.is_empty(),
                 "`network.addresses` must list the ledger's replicas",
             ),
-            (!self.archive.is_empty(), "`archive` must be a folder, or s3://bucket/prefix"),
-            (tuning.archive_bytes_per_s > 0, "`tuning.archive_bytes_per_s` must be above 0"),
+            (tuning.validator_bytes_per_s > 0, "`tuning.validator_bytes_per_s` must be above 0"),
             (threads(tuning.intake_threads), "`tuning.intake_threads` must be from 1 to 256"),
             (tuning.checker_threads <= Some(256), "`tuning.checker_threads` must be 256 at most"),
             (threads(tuning.sealer_threads), "`tuning.sealer_threads` must be from 1 to 256"),

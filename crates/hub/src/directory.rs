@@ -1,11 +1,12 @@
-//! Every party's keys, readable from any thread without a lock.
+//! Every party's keys, readable from any thread.
 //!
-//! A key never changes and an id is never reused, so the directory may be short but never wrong.
+//! An account's keys never change and an id is never reused, so vouchers are checked without a
+//! lock, and a lagging copy is incomplete but never wrong. Only a provider's key can be replaced.
 
 use std::{ops::Range, sync::OnceLock};
 
 use meterline_escrow::{AccountKeys, Escrow, Head};
-use meterline_protocol::{AccountIndex, ProviderId, PublicKey, hub::Party};
+use meterline_protocol::{AccountIndex, ProviderId, PublicKey};
 use meterline_verify::{Key, Verifier};
 use parking_lot::Mutex;
 use tokio::sync::watch;
@@ -15,14 +16,14 @@ const PREPARED_AHEAD: u32 = 200_000;
 
 #[derive(Default)]
 pub struct Directory {
-    providers: boxcar::Vec<PublicKey>,
+    providers: boxcar::Vec<Mutex<PublicKey>>,
     accounts: boxcar::Vec<Account>,
     /// Accounts below this are prepared, or about to be.
     prepared: Mutex<u32>,
 }
 
 pub struct Account {
-    keys: AccountKeys,
+    pub keys: AccountKeys,
     signer: OnceLock<Option<Key>>,
 }
 
@@ -41,11 +42,30 @@ impl Directory {
     /// Adds the parties that are new. Only the state machine's thread calls it.
     pub fn catch_up(&self, escrow: &Escrow) {
         while let Some(key) = escrow.provider_key(ProviderId(self.providers.count() as u32)) {
-            self.providers.push(key);
+            self.providers.push(Mutex::new(key));
         }
         while let Some(keys) = escrow.account_keys(AccountIndex(self.accounts.count() as u32)) {
             self.accounts.push(Account { keys, signer: OnceLock::new() });
         }
+    }
+
+    /// Copies these providers' keys again, since they may have been replaced (S9).
+    pub fn refresh_providers(&self, escrow: &Escrow, providers: impl Iterator<Item = ProviderId>) {
+        for provider in providers {
+            if let Some(listed) = self.providers.get(provider.0 as usize)
+                && let Some(key) = escrow.provider_key(provider)
+            {
+                *listed.lock() = key;
+            }
+        }
+    }
+
+    pub fn provider_count(&self) -> u32 {
+        self.providers.count() as u32
+    }
+
+    pub fn provider_key(&self, provider: ProviderId) -> Option<PublicKey> {
+        Some(*self.providers.get(provider.0 as usize)?.lock())
     }
 
     pub fn account(&self, index: AccountIndex) -> Option<&Account> {
@@ -60,18 +80,6 @@ impl Directory {
         let mut prepared = self.prepared.lock();
         let end = self.account_count().min(PREPARED_AHEAD).min(*prepared + 64);
         Some(std::mem::replace(&mut *prepared, end)..end).filter(|run| !run.is_empty())
-    }
-
-    /// Whether `key` speaks for `party`, or `None` if the party is not listed.
-    pub fn speaks_for(&self, key: Option<PublicKey>, party: Party) -> Option<bool> {
-        Some(match party {
-            Party::Anyone => true,
-            Party::Provider(provider) => key == Some(*self.providers.get(provider.0 as usize)?),
-            Party::Payer(index) => {
-                let AccountKeys { owner, signer } = self.account(index)?.keys;
-                key == Some(owner) || key == Some(signer)
-            }
-        })
     }
 }
 

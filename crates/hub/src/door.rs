@@ -78,6 +78,8 @@ impl Door {
         let theirs = inside.by_party.get(&party).map_or(0, |tally| Arc::strong_count(tally) - 1);
         let room = match party {
             Party::Anyone => theirs < tuning.anonymous_connections,
+            // A crowd must not keep the operator from draining the hub.
+            Party::Operator => theirs < tuning.connections_per_party,
             _ => theirs < tuning.connections_per_party && inside.named < self.most_named,
         };
         room.then(|| {
@@ -119,18 +121,39 @@ pub async fn admit(hub: &Hub, hello: Hello, key: Option<PublicKey>) -> Result<Pa
     if (hello.ledger, hello.hub) != (ledger, id) {
         return Err(Goodbye::WrongHub { ledger, hub: id });
     }
-    if party != Party::Anyone && !hub.serves_within(PATIENCE).await {
+    if may_submit(party) && !hub.serves_within(PATIENCE).await {
         return Err(Goodbye::Elsewhere);
     }
-    if hub.view.directory.speaks_for(key, party).is_none() {
+    if speaks_for(hub, key, party) != Some(true) {
         // Our copy may lag. After a read it has all that the hub knew when the hello came (R3).
         hub.replica.read(|_| ()).await.map_err(|_| Goodbye::Elsewhere)?;
     }
-    match hub.view.directory.speaks_for(key, party) {
+    match speaks_for(hub, key, party) {
         None => Err(Goodbye::UnknownParty),
         Some(false) => Err(Goodbye::WrongKey),
         Some(true) => hub.door.enter(party, &hub.config.tuning).ok_or(Goodbye::Crowded),
     }
+}
+
+pub fn may_submit(party: Party) -> bool {
+    matches!(party, Party::Provider(_) | Party::Payer(_))
+}
+
+/// Whether `key` speaks for `party`, or `None` if this replica does not know the party.
+pub fn speaks_for(hub: &Hub, key: Option<PublicKey>, party: Party) -> Option<bool> {
+    let directory = &hub.view.directory;
+    Some(match party {
+        Party::Anyone => true,
+        Party::Provider(provider) => key == Some(directory.provider_key(provider)?),
+        Party::Payer(index) => {
+            let keys = directory.account(index)?.keys;
+            key == Some(keys.owner) || key == Some(keys.signer)
+        }
+        Party::Operator => {
+            let owner = hub.view.head.borrow().terms.owner;
+            key.is_some_and(|key| key == hub.key.public() || Some(key) == owner)
+        }
+    })
 }
 
 #[cfg(test)]

@@ -3,43 +3,43 @@
 //! ```text
 //!  clients <--> intake threads --lane--> log --> machine --answers--> the same intake thread
 //!               (admit, verify,                     |
-//!                sign receipts)                     '--seal--> sealer --> trees, proofs
-//!                                                                 |
-//!  ledger <---> steward: follows blocks, calls seals, posts roots <'
-//!               |- archivist: stores a root's leaves first, and prunes old ones
-//!               '- answers: meets demands, from the archive
+//!                sign receipts)                     '--seal--> sealer --> root, changed leaves
+//!                                                                              |
+//!  validators <--> certifier: sends the leaves, and logs the signatures <------'
+//!  ledger <------> steward: follows blocks, calls seals, and posts each certified root
 //! ```
 
-mod answers;
-mod archivist;
+mod certifier;
 mod config;
 mod directory;
 mod door;
+mod duties;
 mod intake;
 mod machine;
 mod queries;
-mod recall;
 mod sealer;
 mod steward;
 mod tally;
 
-use std::{io, sync::Arc, time::Duration};
+use std::{convert::Infallible, io, sync::Arc, time::Duration};
 
-use meterline_archive::{Archive, Store};
 use meterline_client::ledger::Remote;
+use meterline_escrow::{Command, Head};
 use meterline_host::{Host, Priority, Probe};
 use meterline_protocol::{
-    Epoch, SecretKey,
+    Epoch, SecretKey, encode,
     hub::{Status, Traffic},
 };
-use meterline_replica::Replica;
-use tokio::sync::{oneshot, watch};
+use meterline_replica::{Replica, Unknown};
+use parking_lot::Mutex;
+use tokio::sync::watch;
 
 pub use self::config::{Config, Keys, Tuning};
 use self::{
+    certifier::ValidatorStates,
     door::Door,
+    duties::Fees,
     machine::{Machine, View},
-    recall::Recall,
     sealer::Roots,
     tally::Tally,
 };
@@ -67,8 +67,9 @@ struct Hub {
     replica: Replica<Machine>,
     view: Arc<View>,
     roots: Roots,
-    archive: Archive,
-    recall: Recall,
+    validators: ValidatorStates,
+    /// What this replica last read on the ledger about the hot key's money.
+    fees: Mutex<Option<Fees>>,
     door: Door,
     tally: Tally,
     surge: Arc<intake::Surge>,
@@ -91,17 +92,14 @@ pub async fn run(
     shutdown: impl Future<Output = ()>,
 ) -> Result<(), Error> {
     let keys = Keys::read(&config)?;
-    config.check().map_err(Error::Config)?;
-    let store = meterline_archive::open(&config.archive)?;
-    run_with(host, config, keys, store, probe, shutdown).await
+    run_with(host, config, keys, probe, shutdown).await
 }
 
-/// As [`run`], for those who bring their own keys and archive.
+/// As [`run`], for those who bring their own keys.
 pub async fn run_with(
     host: Host,
     config: Config,
     keys: Keys,
-    store: Arc<dyn Store>,
     probe: Probe<(Status, Traffic)>,
     shutdown: impl Future<Output = ()>,
 ) -> Result<(), Error> {
@@ -111,11 +109,10 @@ pub async fn run_with(
     let replica =
         Replica::start(host.clone(), config.replica.clone(), keys.replica, machine).await?;
     let ledger = Remote::connect(host.net.clone(), host.system.clone(), &config.network);
-    let (recall, recalls) = Recall::new();
     let hub = Arc::new(Hub {
-        archive: Archive::new(store, config.network.ledger, config.hub),
-        recall,
-        roots: Roots::new(config.tuning.sealer_threads(&host)),
+        roots: Roots::default(),
+        validators: ValidatorStates::default(),
+        fees: Mutex::default(),
         door: Door::new(&config.tuning, host.system.descriptors()),
         tally: Tally::default(),
         surge: Arc::default(),
@@ -129,7 +126,7 @@ pub async fn run_with(
     let probed = hub.clone();
     probe.attach(move || (queries::status(&probed), probed.tally.read()));
     hub.spawn("sealer", Priority::Background, sealer::run(hub.clone(), seals));
-    hub.spawn("recall", Priority::Background, recall::run(hub.clone(), recalls));
+    hub.spawn("certifier", Priority::Background, certifier::run(hub.clone()));
     // After a start, the intake threads' cores are idle until the log has been replayed.
     for _ in 0..hub.config.tuning.intake_threads(&hub.host) {
         let view = hub.view.clone();
@@ -142,6 +139,8 @@ pub async fn run_with(
         error = hub.replica.failed() => Err(error.into()),
         () = shutdown => Ok(()),
         error = steward::run(&hub, &ledger) => Err(error),
+        never = duties::run(&hub, &ledger) => match never {},
+        never = hub.report_foreign_root() => match never {},
         never = hub.keep_phase() => match never {},
         never = intake::run(&hub, listener) => match never {},
     };
@@ -168,21 +167,24 @@ impl Hub {
         });
     }
 
-    /// Does `job` on a background thread, for as long as the caller waits for it.
-    async fn aside<T: Send + 'static>(
-        &self,
-        name: &str,
-        job: impl Future<Output = T> + Send + 'static,
-    ) -> T {
-        let (mut done, result) = oneshot::channel();
-        self.host.spawn(name, Priority::Background, async move {
-            tokio::select! {
-                biased;
-                () = done.closed() => {}
-                value = job => drop(done.send(value)),
+    /// Waits until this replica's state has what `find` looks for.
+    async fn when<T>(&self, find: impl Fn(&Head) -> Option<T>) -> T {
+        let mut head = self.view.head.subscribe();
+        loop {
+            if let Some(found) = find(&head.borrow_and_update()) {
+                return found;
             }
-        });
-        result.await.expect("the thread runs to its end")
+            head.changed().await.expect("the view holds the sender");
+        }
+    }
+
+    /// Tries once to append a command to the log. On success, this replica has applied it.
+    async fn propose(&self, command: Command) -> Result<(), Unknown> {
+        self.replica.propose(encode(&command).into()).await.map(drop)
+    }
+
+    fn replica_count(&self) -> usize {
+        self.config.replica.members.len()
     }
 
     /// Whether a receipt may leave at this instant (R14).
@@ -197,7 +199,14 @@ impl Hub {
         tokio::time::timeout(patience, serving).await.is_ok()
     }
 
-    async fn keep_phase(&self) -> std::convert::Infallible {
+    /// The process stays up, so that its status and its health check can give the reason too.
+    async fn report_foreign_root(&self) -> Infallible {
+        let foreign_root = self.when(|head| head.foreign_root).await;
+        tracing::error!("{foreign_root}");
+        std::future::pending().await
+    }
+
+    async fn keep_phase(&self) -> Infallible {
         let (mut status, mut head) = (self.replica.status(), self.view.head.subscribe());
         loop {
             // A frozen hub serves refusals, so that its clients learn what has happened.

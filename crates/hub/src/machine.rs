@@ -4,11 +4,12 @@ use std::{
     io,
     sync::{
         Arc,
-        atomic::{AtomicU64, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
     },
 };
 
 use meterline_escrow::{Applied, Command, Escrow, Head, Restore, Verdicts};
+use meterline_protocol::{ProviderId, feed::Event};
 use tokio::sync::{mpsc, watch};
 
 use crate::{directory::Directory, sealer::Work};
@@ -24,6 +25,8 @@ pub struct View {
     pub directory: Directory,
     pub pairs: AtomicU64,
     pub receipts: AtomicU64,
+    /// Whether a leaf has changed since the newest seal.
+    pub has_changes: AtomicBool,
 }
 
 pub struct Machine {
@@ -41,6 +44,7 @@ impl Machine {
             directory: Directory::default(),
             pairs: AtomicU64::new(0),
             receipts: AtomicU64::new(0),
+            has_changes: AtomicBool::new(false),
         });
         let (sealer, seals) = mpsc::channel(SEALS_QUEUED);
         (
@@ -53,9 +57,11 @@ impl Machine {
     fn publish_counts(&self) {
         self.view.pairs.store(self.escrow.pair_count().into(), Relaxed);
         self.view.receipts.store(self.escrow.head().receipts, Relaxed);
+        self.view.has_changes.store(self.escrow.has_changes(), Relaxed);
     }
 
     fn publish_head(&self) {
+        self.publish_counts();
         self.view.directory.catch_up(&self.escrow);
         self.view.head.send_replace(self.escrow.head().clone());
     }
@@ -79,6 +85,13 @@ impl meterline_replica::Machine for Machine {
             }
             Applied::Sealed(sealed) => self.hand_over(Work::Seal(sealed)),
             Applied::Noted => {}
+        }
+        if let Command::Ledger(page) = &command {
+            let replaced = page.events.iter().filter_map(|event| match event {
+                Event::ProviderKeyReplaced { provider, .. } => Some(*provider),
+                _ => None,
+            });
+            self.view.directory.refresh_providers(&self.escrow, replaced);
         }
         self.publish_head();
         Verdicts::default()
@@ -108,12 +121,13 @@ impl meterline_replica::Machine for Machine {
 
     fn finish_restore(&mut self) {
         let restored = self.restore.take().expect("a restore has begun").finish();
-        let (escrow, sealed) = restored.expect("a checkpoint that passed its checksums is whole");
+        let (escrow, seals) = restored.expect("a checkpoint that passed its checksums is whole");
         self.escrow = escrow;
-        if let Some(sealed) = sealed {
+        for sealed in seals {
             self.hand_over(Work::Seal(Box::new(sealed)));
         }
-        self.publish_counts();
+        let directory = &self.view.directory;
+        directory.refresh_providers(&self.escrow, (0..directory.provider_count()).map(ProviderId));
         self.publish_head();
     }
 }

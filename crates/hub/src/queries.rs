@@ -1,26 +1,24 @@
-//! Questions, and who may ask them. Account and provider leaves are public; a pair is not.
+//! Queries, and who may make them. Proofs are not among them: validators serve those (S4).
 
 use std::sync::atomic::Ordering::Relaxed;
 
+use meterline_escrow::Command;
 use meterline_protocol::{
-    AccountIndex, Epoch, Group, ProviderId, Receipt,
-    hub::{Denied, Finding, Party, Query, Status},
+    AccountIndex, Amount, Epoch, Group, ProviderId, Receipt,
+    hub::{Denied, Finding, Party, Query, Retirement, Status},
 };
 use meterline_verify::Verifier;
 
-use crate::{Hub, Phase, recall};
+use crate::{Hub, Phase};
 
 fn may_ask(party: Party, query: Query) -> bool {
     match query {
-        Query::Status
-        | Query::Traffic
-        | Query::AccountProof { .. }
-        | Query::ProviderProof { .. } => true,
+        Query::Status | Query::Traffic => true,
         Query::Balance { account } => party == Party::Payer(account),
         Query::Pair { account, provider } => {
             party == Party::Payer(account) || party == Party::Provider(provider)
         }
-        Query::PairProof { provider, .. } => party == Party::Provider(provider),
+        Query::Drain => party == Party::Operator,
     }
 }
 
@@ -28,25 +26,38 @@ pub async fn answer(hub: &Hub, party: Party, query: Query) -> Result<Finding, De
     if !may_ask(party, query) {
         return Err(Denied::NotYours);
     }
-    let trees = |epoch| recall::root(hub, epoch);
-    Ok(match query {
-        Query::Status => Finding::Status(status(hub)),
-        Query::Traffic => Finding::Traffic(Box::new(hub.tally.read())),
+    match query {
+        Query::Status => Ok(Finding::Status(Box::new(status(hub)))),
+        Query::Traffic => Ok(Finding::Traffic(Box::new(hub.tally.read()))),
+        // A restored hub has forgotten receipts, so what it would say about a balance is false.
+        _ if has_stopped(hub) => Err(Denied::Again),
         Query::Balance { account } => {
             let leaf = hub.replica.read(move |machine| machine.escrow.balance(account)).await;
-            Finding::Balance(leaf.map_err(|_| Denied::Again)?.ok_or(Denied::UnknownAccount)?)
+            Ok(Finding::Balance(leaf.map_err(|_| Denied::Again)?.ok_or(Denied::UnknownAccount)?))
         }
-        Query::Pair { account, provider } => pair(hub, account, provider).await?,
-        Query::AccountProof { epoch, account } => {
-            Finding::AccountProof(trees(epoch).await?.trees.accounts.prove(account.0))
-        }
-        Query::ProviderProof { epoch, provider } => {
-            Finding::ProviderProof(trees(epoch).await?.trees.providers.prove(provider.0))
-        }
-        Query::PairProof { account, provider } => Finding::PairProof(Box::new(
-            hub.roots.prove_pair(account, provider).ok_or(Denied::Again)?,
-        )),
-    })
+        Query::Pair { account, provider } => pair(hub, account, provider).await,
+        Query::Drain => drain(hub).await,
+    }
+}
+
+fn has_stopped(hub: &Hub) -> bool {
+    let head = hub.view.head.borrow();
+    head.foreign_root.is_some() && !head.frozen
+}
+
+/// The state machine decides whether the hub is closed, since this replica's copy may lag.
+async fn drain(hub: &Hub) -> Result<Finding, Denied> {
+    if hub.view.head.borrow().last_intake_epoch.is_none() {
+        hub.propose(Command::Drain).await.map_err(|_| Denied::Again)?;
+    }
+    let status = status(hub);
+    match status.retirement {
+        Retirement::Drained => {}
+        _ if status.frozen => return Err(Denied::Frozen),
+        Retirement::Open => return Err(Denied::NotClosed),
+        Retirement::Closed | Retirement::Draining => {}
+    }
+    Ok(Finding::Status(Box::new(status)))
 }
 
 async fn pair(hub: &Hub, account: AccountIndex, provider: ProviderId) -> Result<Finding, Denied> {
@@ -68,9 +79,8 @@ async fn pair(hub: &Hub, account: AccountIndex, provider: ProviderId) -> Result<
 
 pub fn status(hub: &Hub) -> Status {
     let replica = hub.replica.status().borrow().clone();
-    let newest =
-        hub.roots.newest.borrow().as_ref().map(|computed| (computed.root.epoch, computed.at_ms));
-    let (computed, computed_at_ms) = newest.unwrap_or((Epoch(0), 0));
+    let (computed, computed_at_ms) = hub.roots.newest_epoch().unwrap_or((Epoch(0), 0));
+    let fees = *hub.fees.lock();
     let head = hub.view.head.borrow().clone();
     Status {
         replica: hub.config.replica.id.0,
@@ -84,8 +94,15 @@ pub fn status(hub: &Hub) -> Status {
         computed_at_ms,
         next_block: head.cursor.height,
         frozen: head.frozen,
+        foreign_root: head.foreign_root,
+        retirement: head.retirement(),
         accounts: hub.view.directory.account_count(),
         pairs: hub.view.pairs.load(Relaxed),
+        pair_limit: head.terms.max_pairs.into(),
+        fee_balance: fees.map(|fees| fees.balance),
+        root_fee: fees.map_or(Amount::ZERO, |fees| fees.root_fee),
+        quorum: head.terms.quorum,
+        validators: head.terms.signers().map(|info| hub.validators.status(info)).collect(),
         receipts: hub.view.receipts.load(Relaxed),
         verifier: Verifier::name().into(),
     }
@@ -96,21 +113,22 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_pair_is_shown_only_to_its_parties() {
-        let (account, provider, epoch) = (AccountIndex(1), ProviderId(2), Epoch(1));
+    fn a_pair_is_shown_only_to_its_parties_and_only_the_operator_drains() {
+        let account = AccountIndex(1);
+        let provider = ProviderId(2);
         let parties = [
             Party::Payer(account),
             Party::Provider(provider),
             Party::Payer(AccountIndex(2)),
             Party::Provider(ProviderId(1)),
             Party::Anyone,
+            Party::Operator,
         ];
         for (query, allowed) in [
-            (Query::Balance { account }, [true, false, false, false, false]),
-            (Query::Pair { account, provider }, [true, true, false, false, false]),
-            (Query::PairProof { account, provider }, [false, true, false, false, false]),
-            (Query::AccountProof { epoch, account }, [true; 5]),
-            (Query::ProviderProof { epoch, provider }, [true; 5]),
+            (Query::Balance { account }, [true, false, false, false, false, false]),
+            (Query::Pair { account, provider }, [true, true, false, false, false, false]),
+            (Query::Drain, [false, false, false, false, false, true]),
+            (Query::Status, [true; 6]),
         ] {
             assert_eq!(parties.map(|party| may_ask(party, query)), allowed, "{query:?}");
         }

@@ -4,50 +4,42 @@
 //! machine and the ledger ignore repeats, so a change of leader needs no hand-over: the old one
 //! drops its duties wherever they stand, and the new one starts them afresh.
 
-use std::{
-    convert::Infallible,
-    sync::{
-        Arc,
-        atomic::{AtomicBool, Ordering::Relaxed},
-    },
-    time::Duration,
-};
+use std::{convert::Infallible, sync::atomic::Ordering::Relaxed, time::Duration};
 
-use meterline_client::ledger::{self, Ledger};
+use meterline_client::ledger::Ledger;
 use meterline_escrow::{Command, Head, Terms};
 use meterline_protocol::{
-    Epoch, Height, encode,
-    ledger::{Action, Failure},
+    Attestation, Certificate, Epoch, Height,
+    hub::Retirement,
+    ledger::{Action, HubInfo},
 };
-use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
-use crate::{Error, Hub, answers, archivist};
+use crate::{Error, Hub};
 
-/// Between a try that did not work and the next.
+/// The backoff after a proposal that failed, and the interval at which an idle hub looks for work.
 const PAUSE: Duration = Duration::from_millis(250);
-/// A posted root shows in the feed a moment after its block. Post it again if it does not.
-const POST_PATIENCE: Duration = Duration::from_secs(10);
-/// A replica looks this often whether it can reach the ledger and the archive. A leader lets another
-/// try after so long without. That outlasts a failover of the ledger.
-const TOUCH_EVERY: Duration = Duration::from_secs(4);
-const OUT_OF_TOUCH: Duration = Duration::from_secs(16);
+/// A posted root shows in the feed a moment after its block. It is posted again if it does not.
+const POST_TIMEOUT: Duration = Duration::from_secs(10);
+/// A hub at which no leaf changes seals this many times in each lease. So it pays few fees, and an
+/// outage still finds it with nearly all of its lease.
+const IDLE_SEALS_PER_LEASE: u64 = 16;
 
 /// Returns only if the replica must stop.
-pub async fn run(hub: &Arc<Hub>, ledger: &dyn Ledger) -> Error {
-    let last_write_failed = AtomicBool::new(false);
-    let say = |could_lead| hub.replica.volunteer(could_lead);
+pub async fn run(hub: &Hub, ledger: &dyn Ledger) -> Error {
     tokio::select! {
         biased;
         error = attest(hub) => error,
-        error = lead(hub, ledger, &last_write_failed) => error,
-        never = volunteer(|| touch(hub, ledger), &last_write_failed, say) => match never {},
+        error = lead(hub, ledger) => error,
     }
 }
 
 /// Every replica says which root it computed, and stops if the majority says otherwise (R8).
 async fn attest(hub: &Hub) -> Error {
-    let (replica, replicas) = (hub.config.replica.id.0, hub.config.replica.members.len());
-    let (mut head, mut newest) = (hub.view.head.subscribe(), hub.roots.newest.subscribe());
+    let replica = hub.config.replica.id.0;
+    let replicas = hub.replica_count();
+    let mut head = hub.view.head.subscribe();
+    let mut newest = hub.roots.subscribe();
     loop {
         let Head { epochs, terms, .. } = head.borrow_and_update().clone();
         // A root bears the configured name, and an attestation cannot be taken back.
@@ -58,7 +50,7 @@ async fn attest(hub: &Hub) -> Error {
                 "`hub` must be {id} and `network.ledger` {ledger}, as they are in this group's log"
             ));
         }
-        let ours = newest.borrow_and_update().as_ref().map(|computed| computed.root);
+        let ours = newest.borrow_and_update().newest_root();
         if let Some(root) = ours.filter(|root| root.epoch == epochs.seal.epoch) {
             if epochs.agreed(replicas).is_some_and(|agreed| *agreed != root) {
                 return Error::Diverged(root.epoch);
@@ -76,7 +68,7 @@ async fn attest(hub: &Hub) -> Error {
     }
 }
 
-async fn lead(hub: &Arc<Hub>, ledger: &dyn Ledger, last_write_failed: &AtomicBool) -> Error {
+async fn lead(hub: &Hub, ledger: &dyn Ledger) -> Error {
     let mut status = hub.replica.status();
     loop {
         // Until it serves, a new leader may still be applying old seals.
@@ -86,61 +78,27 @@ async fn lead(hub: &Arc<Hub>, ledger: &dyn Ledger, last_write_failed: &AtomicBoo
         tokio::select! {
             biased;
             _ = status.wait_for(|status| !status.leading) => {}
-            never = post(hub, ledger, last_write_failed) => match never {},
-            never = answers::run(hub, ledger) => match never {},
-            never = archivist::prune(hub) => match never {},
-            never = keep_in_touch(hub, ledger) => match never {},
+            never = post(hub, ledger) => match never {},
             never = seal(hub) => match never {},
             error = follow(hub, ledger) => return error,
         }
     }
 }
 
-/// Only the leader posts and answers. One that is cut off from the outside, but not from its
-/// fellows, would otherwise sit there until the hub was frozen (R15).
-async fn keep_in_touch(hub: &Hub, ledger: &dyn Ledger) -> Infallible {
-    loop {
-        match timeout(OUT_OF_TOUCH, touch(hub, ledger)).await {
-            Ok(()) => sleep(TOUCH_EVERY).await,
-            Err(_) => let_another_lead(hub, "cannot reach the ledger or the archive"),
-        }
-    }
-}
-
-/// Offers to take the lead, but only while we could post and answer with it.
-async fn volunteer<F: Future>(
-    touch: impl Fn() -> F,
-    last_write_failed: &AtomicBool,
-    say: impl Fn(bool),
-) -> Infallible {
-    loop {
-        let is_in_touch = timeout(TOUCH_EVERY, touch()).await.is_ok();
-        say(is_in_touch && !last_write_failed.load(Relaxed));
-        sleep(TOUCH_EVERY).await;
-    }
-}
-
-/// Returns once both the ledger and the archive have answered.
-async fn touch(hub: &Hub, ledger: &dyn Ledger) {
-    while ledger.hub(hub.config.hub).await.is_err() || hub.archive.reach().await.is_err() {
-        sleep(PAUSE * 4).await;
-    }
-}
-
-fn let_another_lead(hub: &Hub, trouble: &str) {
-    tracing::warn!("{trouble}: letting another lead");
-    hub.replica.step_aside();
-}
-
-/// Copies the ledger's terms into the log, and then its events.
+/// Copies the hub's terms and its events from the ledger into the log.
 async fn follow(hub: &Hub, ledger: &dyn Ledger) -> Error {
-    let terms = match terms(hub, ledger).await {
-        Ok(terms) => terms,
-        Err(error) => return error,
-    };
-    while hub.view.head.borrow().terms != terms {
-        propose(hub, Command::Terms(terms)).await;
+    // The first copy makes sure that we are the hub we think we are, before any event is applied.
+    if let Err(error) = copy_terms(hub, ledger).await {
+        return error;
     }
+    tokio::select! {
+        biased;
+        never = copy_events(hub, ledger) => match never {},
+        error = keep_copying_terms(hub, ledger) => error,
+    }
+}
+
+async fn copy_events(hub: &Hub, ledger: &dyn Ledger) -> Infallible {
     loop {
         let cursor = hub.view.head.borrow().cursor;
         match ledger.feed(hub.config.hub, cursor).await {
@@ -151,88 +109,108 @@ async fn follow(hub: &Hub, ledger: &dyn Ledger) -> Error {
     }
 }
 
-/// Also makes sure that we are the hub we think we are, before any of its events is applied.
-async fn terms(hub: &Hub, ledger: &dyn Ledger) -> Result<Terms, Error> {
-    let (id, key, limits) = (hub.config.hub, hub.key.public(), hub.config.limits);
+/// Validators and their addresses can change in any block, and the feed has no event for that.
+async fn keep_copying_terms(hub: &Hub, ledger: &dyn Ledger) -> Error {
+    let mut copied_at = Height(0);
     loop {
-        match tokio::try_join!(biased; ledger.hub(id), ledger.status()) {
-            Ok((Some(info), _)) if info.key != key => {
-                let theirs = info.key;
-                return Err(Error::Config(format!(
-                    "`key_file` holds {key}, but hub {id}'s key is {theirs}"
-                )));
-            }
-            Ok((Some(_), status)) => {
-                let lease_ms = u64::from(status.terms.lease_s) * 1000;
-                if hub.config.epoch_ms > lease_ms / 2 {
-                    let rule = format!(
-                        "`epoch_ms` must be at most {}, half of the ledger's lease",
-                        lease_ms / 2
-                    );
-                    return Err(Error::Config(rule));
-                }
-                return Ok(Terms { limits, lease_ms, name: Some((hub.config.network.ledger, id)) });
-            }
-            Ok((None, _)) => complain(format!("hub {id} is not registered yet")).await,
-            Err(error) => complain(error).await,
+        copied_at = hub.when(|head| Some(head.cursor.height).filter(|at| *at > copied_at)).await;
+        if let Err(error) = copy_terms(hub, ledger).await {
+            return error;
         }
     }
 }
 
-/// Ends each epoch when its time is up. The first ends at once, because the lease starts with it.
+async fn copy_terms(hub: &Hub, ledger: &dyn Ledger) -> Result<(), Error> {
+    let id = hub.config.hub;
+    let terms = loop {
+        match tokio::try_join!(biased; ledger.hub(id), ledger.status()) {
+            Ok((Some(info), status)) => break terms(hub, info, status.terms.lease())?,
+            Ok((None, _)) => complain(format!("hub {id} is not admitted yet")).await,
+            Err(error) => complain(error).await,
+        }
+    };
+    while hub.view.head.borrow().terms != terms {
+        propose(hub, Command::Terms(terms.clone())).await;
+    }
+    Ok(())
+}
+
+/// Combines what the ledger says with this replica's configuration, if the two fit.
+fn terms(hub: &Hub, info: HubInfo, lease: Duration) -> Result<Terms, Error> {
+    let key = hub.key.public();
+    if info.key != key {
+        let rule = format!("`key_file` holds {key}, but hub {}'s key is {}", info.id, info.key);
+        return Err(Error::Config(rule));
+    }
+    let lease_ms = lease.as_millis() as u64;
+    if hub.config.epoch_ms > lease_ms / 2 {
+        let rule =
+            format!("`epoch_ms` must be at most {}, half of the ledger's lease", lease_ms / 2);
+        return Err(Error::Config(rule));
+    }
+    Ok(Terms {
+        limits: hub.config.limits,
+        lease_ms,
+        name: Some((hub.config.network.ledger, info.id)),
+        owner: Some(info.owner),
+        max_pairs: info.max_pairs,
+        validators: info.validators,
+        quorum: info.quorum,
+        incoming: info.pending_replacement.map(|pending| pending.new),
+    })
+}
+
+/// Ends each epoch when its time is up.
 async fn seal(hub: &Hub) -> Infallible {
-    let length = hub.config.epoch_ms;
     loop {
         let last = hub.view.head.borrow().epochs.seal;
         // Another machine may have dated it. If its clock is ahead, the epoch is at worst doubled.
-        let age = hub.host.system.unix_ms().saturating_sub(last.at_ms);
-        let left = if last.epoch == Epoch(0) { 0 } else { length.saturating_sub(age) };
-        sleep_until(Instant::now() + Duration::from_millis(left)).await;
-        when(hub, |head| head.can_seal().then_some(())).await;
-        propose(hub, Command::Seal { epoch: last.epoch.next(), at_ms: hub.host.system.unix_ms() })
-            .await;
+        let age_ms = hub.host.system.unix_ms().saturating_sub(last.at_ms);
+        let since = Instant::now();
+        loop {
+            let head = hub.when(|head| head.can_seal().then(|| head.clone())).await;
+            let has_changes = hub.view.has_changes.load(Relaxed);
+            let length_ms = epoch_length_ms(&head, has_changes, hub.config.epoch_ms);
+            let left = Duration::from_millis(length_ms.saturating_sub(age_ms));
+            let left = left.saturating_sub(since.elapsed());
+            if left.is_zero() {
+                break;
+            }
+            sleep(left.min(PAUSE)).await;
+        }
+        let at_ms = hub.host.system.unix_ms();
+        propose(hub, Command::Seal { epoch: last.epoch.next(), at_ms }).await;
     }
 }
 
-/// Posts each root that a majority has computed, once its leaves are in the archive (R13).
-async fn post(hub: &Arc<Hub>, ledger: &dyn Ledger, last_write_failed: &AtomicBool) -> Infallible {
-    let (replicas, mut archived) = (hub.config.replica.members.len(), Epoch(0));
-    let mut failing_since = None;
+/// How long the open epoch should last, as things stand.
+fn epoch_length_ms(head: &Head, has_changes: bool, epoch_ms: u64) -> u64 {
+    // The lease starts with the first root, and a draining hub has no more vouchers to wait for.
+    let is_first = head.epochs.seal.epoch == Epoch(0);
+    if is_first || head.retirement() == Retirement::Draining {
+        0
+    } else if has_changes {
+        epoch_ms
+    } else {
+        epoch_ms.max(head.terms.lease_ms / IDLE_SEALS_PER_LEASE)
+    }
+}
+
+/// Posts each root once the log holds a quorum's signatures on it (S3).
+async fn post(hub: &Hub, ledger: &dyn Ledger) -> Infallible {
+    let certified = |head: &Head| {
+        Some((head.unposted_root(hub.replica_count())?, head.quorum_signatures()?.to_vec()))
+    };
     loop {
-        let unposted = |head: &Head| {
-            head.epochs
-                .agreed(replicas)
-                .filter(|root| root.epoch > head.epochs.posted && !head.frozen)
-                .copied()
-        };
-        let root = when(hub, unposted).await;
-        if archived < root.epoch {
-            let stored = hub.aside("archivist", archivist::store(hub.clone(), root)).await;
-            last_write_failed.store(stored.is_err(), Relaxed);
-            match stored {
-                Ok(()) => archived = root.epoch,
-                Err(error) => {
-                    complain(format!("cannot archive epoch {}: {error}", root.epoch)).await;
-                    // It may be only this machine that can read the archive but not write it.
-                    if failing_since.get_or_insert_with(Instant::now).elapsed() > OUT_OF_TOUCH {
-                        let_another_lead(hub, "cannot write the archive");
-                        failing_since = None;
-                    }
-                    continue;
-                }
-            }
-        }
-        failing_since = None;
-        match ledger.execute(&hub.key, Action::PostRoot(root)).await {
+        let (root, validators) = hub.when(certified).await;
+        let hub_signature = Attestation::sign(&hub.key, &root.message());
+        let certificate = Certificate { hub: hub_signature, validators };
+        match ledger.execute(&hub.key, Action::PostRoot { root: Box::new(root), certificate }).await
+        {
             Ok(_) => {
                 tracing::info!(epoch = %root.epoch, earned = root.providers.sum, "posted a root");
-                let seen = when(hub, |head| (head.epochs.posted >= root.epoch).then_some(()));
-                let _ = timeout(POST_PATIENCE, seen).await;
-            }
-            Err(ledger::Error::Failed(Failure::TooSoon { from })) => {
-                if let Err(error) = ledger.reach(Height(from.0 - 1)).await {
-                    complain(error).await;
-                }
+                let seen = hub.when(|head| (head.epochs.posted >= root.epoch).then_some(()));
+                let _ = timeout(POST_TIMEOUT, seen).await;
             }
             Err(error) => {
                 complain(format!("cannot post the root of epoch {}: {error}", root.epoch)).await
@@ -241,59 +219,43 @@ async fn post(hub: &Arc<Hub>, ledger: &dyn Ledger, last_write_failed: &AtomicBoo
     }
 }
 
-/// Waits until the state has what `find` looks for.
-pub async fn when<T>(hub: &Hub, find: impl Fn(&Head) -> Option<T>) -> T {
-    let mut head = hub.view.head.subscribe();
-    loop {
-        if let Some(found) = find(&head.borrow_and_update()) {
-            return found;
-        }
-        head.changed().await.expect("the view holds the sender");
-    }
-}
-
 /// Tries once. The caller learns from the state whether it worked.
 async fn propose(hub: &Hub, command: Command) {
-    if hub.replica.propose(encode(&command).into()).await.is_err() {
+    if hub.propose(command).await.is_err() {
         sleep(PAUSE).await;
     }
 }
 
-pub async fn complain(trouble: impl std::fmt::Display) {
+async fn complain(trouble: impl std::fmt::Display) {
     tracing::warn!("settlement lags: {trouble}");
     sleep(PAUSE * 4).await;
 }
 
 #[cfg(test)]
 mod tests {
+    use meterline_protocol::ledger::Closed;
+
     use super::*;
 
-    #[tokio::test(start_paused = true)]
-    async fn a_replica_volunteers_only_while_it_could_settle() {
-        let [is_cut_off, last_write_failed, volunteers] = [false; 3].map(AtomicBool::new);
-        let touch = || async {
-            while is_cut_off.load(Relaxed) {
-                sleep(PAUSE).await;
-            }
-        };
-        let rules = async {
-            for (case, cut_off, failed, expected) in [
-                ("cut off from the start", true, false, false),
-                ("in touch", false, false, true),
-                ("cut off later", true, false, false),
-                ("back", false, false, true),
-                ("it can read the archive, but could not write it", false, true, false),
-                ("it has written since", false, false, true),
-            ] {
-                is_cut_off.store(cut_off, Relaxed);
-                last_write_failed.store(failed, Relaxed);
-                sleep(2 * TOUCH_EVERY + PAUSE).await;
-                assert_eq!(volunteers.load(Relaxed), expected, "{case}");
-            }
-        };
-        tokio::select! {
-            () = rules => {}
-            never = volunteer(touch, &last_write_failed, |it| volunteers.store(it, Relaxed)) => match never {},
+    #[test]
+    fn an_epoch_is_long_only_while_nobody_waits_for_its_root() {
+        let mut idle = Head::default();
+        idle.terms.lease_ms = 3_600_000;
+        idle.epochs.seal.epoch = Epoch(5);
+        idle.epochs.posted = Epoch(5);
+        let closed = Head { closed: Some(Closed { successor: None }), ..idle.clone() };
+        let draining = Head { last_intake_epoch: Some(Epoch(6)), ..closed.clone() };
+        let drained = Head { last_intake_epoch: Some(Epoch(5)), ..closed.clone() };
+        for (case, head, has_changes, length_ms) in [
+            ("new", &Head::default(), false, 0),
+            ("idle", &idle, false, 225_000),
+            ("busy", &idle, true, 10_000),
+            ("closed", &closed, true, 10_000),
+            ("draining", &draining, false, 0),
+            ("drained", &drained, false, 225_000),
+            ("drained, with a withdrawal", &drained, true, 10_000),
+        ] {
+            assert_eq!(epoch_length_ms(head, has_changes, 10_000), length_ms, "{case}");
         }
     }
 }

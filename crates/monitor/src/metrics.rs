@@ -23,6 +23,10 @@ pub trait Vitals: Send + Sync + 'static {
 /// The status of a hub's or the ledger's replica.
 pub trait Replica: Send + Sync + 'static {
     fn role(&self) -> Role<'_>;
+    /// Why it has stopped for good, if it has.
+    fn stopped(&self) -> Option<String> {
+        None
+    }
     fn measure(&self, sheet: &mut Sheet) -> fmt::Result;
 }
 
@@ -55,8 +59,14 @@ impl Replica for (hub::Status, Traffic) {
         Role { replica, leader, serving, waiting_for }
     }
 
+    fn stopped(&self) -> Option<String> {
+        let foreign_root = self.0.foreign_root.filter(|_| !self.0.frozen)?;
+        Some(foreign_root.to_string())
+    }
+
     fn measure(&self, sheet: &mut Sheet) -> fmt::Result {
         let (status, traffic) = self;
+        measure_settlement(status, sheet)?;
         let (sealed, computed) = (seconds(status.sealed_at_ms), seconds(status.computed_at_ms));
         sheet.gauges(&[
             ("hub_frozen", "1 once the ledger has frozen the hub", status.frozen.into()),
@@ -90,6 +100,43 @@ impl Replica for (hub::Status, Traffic) {
             sheet.0.encode_descriptor("hub_wait_seconds", help, None, MetricType::Histogram)?;
         waits.encode_histogram::<NoLabelSet>(sum, count, &buckets, None)
     }
+}
+
+/// The metrics of what could keep a hub's roots from the ledger.
+fn measure_settlement(status: &hub::Status, sheet: &mut Sheet) -> fmt::Result {
+    let is_waiting = status.posted.next() < status.epoch && !status.frozen;
+    let waiting_since = if is_waiting { seconds(status.sealed_at_ms) } else { 0.0 };
+    let is_stopped = status.foreign_root.is_some();
+    let retirement = status.retirement as u8;
+    sheet.gauges(&[
+        (
+            "hub_unposted_seal_timestamp_seconds",
+            "When the seal was made whose root is not in a block yet, or 0 if there is none",
+            waiting_since,
+        ),
+        (
+            "hub_foreign_root",
+            "1 once the hub has read a root that it did not make",
+            is_stopped.into(),
+        ),
+        ("hub_retirement", "0 open, 1 closed, 2 draining, 3 drained", retirement.into()),
+        ("hub_pair_limit", "The most pairs that the hub may hold", status.pair_limit as f64),
+        ("hub_quorum", "How many validators must sign a root", status.quorum.into()),
+    ])?;
+    if let Some(balance) = status.fee_balance {
+        sheet.gauges(&[
+            ("hub_fee_balance", "The hot key's balance on the ledger, in units", balance.0 as f64),
+            ("hub_root_fee", "What posting one root costs, in units", status.root_fee.0 as f64),
+        ])?;
+    }
+    let each = |value: fn(&hub::ValidatorStatus) -> u32| {
+        let gauge = move |validator| ConstGauge::new(f64::from(value(validator)));
+        status.validators.iter().map(move |it| (it.key.to_string(), gauge(it)))
+    };
+    let help = "As this replica sees each validator: 0 unreachable, 1 behind, 2 refusing, 3 ready";
+    sheet.family("hub_validator_state", help, "validator", each(|it| it.state as u32))?;
+    let help = "The newest epoch whose leaves each validator says that it holds";
+    sheet.family("hub_validator_epoch", help, "validator", each(|it| it.holds.0))
 }
 
 impl Replica for ledger::Status {
@@ -146,7 +193,7 @@ impl<V: Vitals> Collector for Scrape<V> {
 
 impl<R: Replica> Vitals for R {
     fn hindrance(&self) -> Option<String> {
-        self.role().hindrance()
+        self.stopped().or_else(|| self.role().hindrance())
     }
 
     fn measure(&self, sheet: &mut Sheet) -> fmt::Result {

@@ -32,10 +32,10 @@ pub enum Refusal {
     Underpaid { total: Amount },
     #[error("only {available} of the deposit is left: top it up on the ledger")]
     OverLimit { available: Amount },
-    #[error("the account has used its allowance of {allowance} pairs: buy more on the ledger")]
-    AllowanceUsed { allowance: u32 },
     #[error("the hub has no room for a new pair: pay this provider from an account at another hub")]
     HubFull,
+    #[error("the account has used its allowance of {allowance} pairs: buy more on the ledger")]
+    AllowanceUsed { allowance: u32 },
 }
 
 fn name(successor: Option<HubId>) -> String {

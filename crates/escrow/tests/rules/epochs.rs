@@ -2,8 +2,10 @@
 
 use meterline_escrow::{Command, PairTrees, Terms};
 use meterline_protocol::{
-    AccountIndex, Amount, Epoch, Hash, Height, PairProof, ProviderId, Root,
+    AccountIndex, Amount, Attestation, Epoch, Hash, Height, PairProof, ProviderId, Root, SecretKey,
     feed::{Cursor, Event, Page},
+    hub::{ForeignRoot, Retirement},
+    ledger::ValidatorInfo,
 };
 
 use crate::{Hub, opened, payment};
@@ -16,7 +18,7 @@ fn a_root_holds_what_was_receipted_before_its_seal_and_chains_to_the_last() {
     hub.pay(payment(1, 2, 9, 2));
     let proven = |hub: &Hub, root: &Root, account| {
         let (account, provider) = (AccountIndex(account), ProviderId(2));
-        let pair = PairTrees::prove(&hub.pairs, account, provider);
+        let pair = PairTrees::of(&hub.pairs, provider).unwrap().prove(account.0);
         PairProof { provider: hub.public.providers.prove(2), pair }.verify(root, account, provider)
     };
     assert_eq!((proven(&hub, &first, 1), proven(&hub, &first, 0)), (Ok(Amount(7)), Ok(Amount(0))));
@@ -73,7 +75,80 @@ fn the_lease_runs_from_the_seal_of_the_newest_posted_root() {
 
 #[test]
 fn a_hub_that_sees_a_root_it_did_not_make_stops_for_good() {
+    for (case, epoch) in [("another root for its seal", 2), ("a root after its seal", 3)] {
+        let mut hub = Hub::with_deposits(&[100]);
+        hub.escrow.apply(&Command::Terms(Terms { lease_ms: 600, ..Terms::default() }));
+        let first = hub.seal(0).unwrap();
+        hub.post(first);
+        let root = hub.seal(0).unwrap();
+        hub.escrow.apply(&Command::Computed { replica: 0, root });
+        assert_eq!(hub.escrow.head().unposted_root(1), Some(root));
+        let epoch = Epoch(epoch);
+        hub.block(vec![Event::RootPosted { epoch, id: Hash([1; 32]) }]);
+        let head = hub.escrow.head();
+        assert_eq!(head.foreign_root, Some(ForeignRoot { epoch }), "{case}");
+        assert_eq!(head.unposted_root(1), None, "{case}");
+        assert_eq!(head.lease_ends_ms(), 0, "{case}");
+        assert!(!head.can_seal(), "{case}");
+    }
+}
+
+#[test]
+fn a_quorum_is_of_distinct_current_validators_who_signed_this_root() {
+    let keys = [0, 1, 2, 3].map(|seed| SecretKey::from_seed([seed; 32]));
+    let committee = |members: [usize; 3], incoming: Option<usize>| {
+        let info = |member: usize| ValidatorInfo {
+            key: keys[member].public(),
+            address: String::new(),
+            proof_address: String::new(),
+        };
+        let validators = members.map(info).into();
+        let incoming = incoming.map(info);
+        Command::Terms(Terms { validators, incoming, quorum: 2, ..Terms::default() })
+    };
     let mut hub = Hub::with_deposits(&[100]);
-    hub.block(vec![Event::RootPosted { epoch: Epoch(1), id: Hash([1; 32]) }]);
-    assert!(hub.escrow.head().frozen);
+    let root = hub.seal(0).unwrap();
+    let other = Root { seen: Height(9), ..root };
+    let signs = |validator: usize, signed: Root, claimed: Root| Command::Certified {
+        root: claimed,
+        attestation: Attestation::sign(&keys[validator], &signed.message()),
+    };
+    hub.escrow.apply(&Command::Computed { replica: 0, root });
+    for (case, command, has_quorum) in [
+        ("no signature", committee([0, 1, 2], None), false),
+        ("one", signs(0, root, root), false),
+        ("the same again", signs(0, root, root), false),
+        ("a stranger", signs(3, root, root), false),
+        ("a false signature", signs(1, other, root), false),
+        ("another root", signs(1, other, other), false),
+        ("the stranger's signature was not kept", committee([0, 1, 3], None), false),
+        ("a replacement is announced", committee([0, 1, 2], Some(3)), false),
+        ("the incoming validator signs", signs(3, root, root), false),
+        ("it takes its place", committee([0, 1, 3], None), true),
+        ("a signer is replaced", committee([2, 1, 3], None), false),
+        ("another signs", signs(1, root, root), true),
+    ] {
+        hub.escrow.apply(&command);
+        assert_eq!(hub.escrow.head().quorum_signatures().is_some(), has_quorum, "{case}");
+    }
+    hub.post(root);
+    hub.seal(0).unwrap();
+    assert_eq!(hub.escrow.head().quorum_signatures(), None);
+}
+
+#[test]
+fn a_hub_is_drained_once_the_epoch_of_its_last_receipt_is_posted() {
+    let mut hub = Hub::with_deposits(&[100]);
+    hub.block(vec![Event::Closed { successor: None }]);
+    let earlier = hub.seal(0).unwrap();
+    hub.pay(payment(0, 0, 5, 1));
+    assert_eq!(hub.escrow.head().retirement(), Retirement::Closed);
+    hub.escrow.apply(&Command::Drain);
+    hub.post(earlier);
+    let last = hub.seal(0).unwrap();
+    assert_eq!(hub.escrow.head().retirement(), Retirement::Draining);
+    hub.post(last);
+    hub.escrow.apply(&Command::Drain);
+    assert_eq!(hub.escrow.head().retirement(), Retirement::Drained);
+    assert_eq!(last.providers.sum, 5);
 }

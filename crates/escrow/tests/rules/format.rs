@@ -1,6 +1,8 @@
 //! What a hub leaves on disk. If this changes, so must the version in the replica's `format.rs`.
 
-use meterline_protocol::{Epoch, Hash, HubId, LedgerId, encode};
+use meterline_protocol::{
+    Attestation, Epoch, Hash, HubId, LedgerId, encode, ledger::ValidatorInfo,
+};
 
 use super::*;
 
@@ -18,10 +20,24 @@ fn the_bytes_of_commands_and_checkpoints_never_change() {
         Command::Seal { epoch: Epoch(2), at_ms: 8 },
         Command::Computed { replica: 1, root },
         Command::Terms(meterline_escrow::Terms {
-            limits: meterline_escrow::Limits { pairs: 9, pairs_per_account: 10, retry_horizon: 11 },
+            limits: meterline_escrow::Limits { retry_horizon: 11 },
             lease_ms: 12,
             name: Some((LedgerId([13; 8]), HubId(14))),
+            owner: Some(PublicKey([15; 32])),
+            max_pairs: 16,
+            validators: vec![ValidatorInfo {
+                key: PublicKey([17; 32]),
+                address: "a:1".into(),
+                proof_address: "b:2".into(),
+            }],
+            quorum: 18,
+            incoming: None,
         }),
+        Command::Certified {
+            root,
+            attestation: Attestation { key: PublicKey([19; 32]), signature: Signature([20; 64]) },
+        },
+        Command::Drain,
     ];
     hub.escrow.begin_checkpoint();
     let chunks: Vec<_> = std::iter::from_fn(|| hub.escrow.next_chunk()).collect();
@@ -29,8 +45,8 @@ fn the_bytes_of_commands_and_checkpoints_never_change() {
     assert_eq!(
         digests,
         [
-            "feb0cb2dbad8b51ee3f25a9ce953454c250e77b1967d2d4b7fefe7ec6d8dad2b",
-            "6196cab08da17025b1617f49b30d3faf5554b5b7278f072ae8944c7d0e722262"
+            "7cc988e0906d742fa706bfc4131536c97cc8d88f3a35a0175881b1199566a264",
+            "1232af4681ab2f05eac3136ab9ef483876a481f15aac75ab2e12bc213dbcb3d0"
         ]
     );
 }

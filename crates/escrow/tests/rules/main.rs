@@ -6,7 +6,7 @@ mod model;
 mod vouchers;
 
 use meterline_escrow::{
-    Applied, Checked, Command, Escrow, PairTrees, Payment, PublicTrees, Sealed,
+    Applied, Checked, Command, Escrow, PairTrees, Payment, PublicTrees, Sealed, SealedPair,
 };
 use meterline_protocol::{
     AccountIndex, Amount, Height, HubId, LedgerId, ProviderId, PublicKey, Root, Signature,
@@ -21,16 +21,23 @@ struct Hub {
     escrow: Escrow,
     pairs: Vec<PairTrees>,
     public: PublicTrees,
+    /// The pairs that the newest seal changed.
+    changed: Vec<SealedPair>,
 }
 
 impl Hub {
     fn around(escrow: Escrow) -> Self {
-        Self { escrow, pairs: PairTrees::shares(2), public: PublicTrees::default() }
+        Self {
+            escrow,
+            pairs: PairTrees::shares(2),
+            public: PublicTrees::default(),
+            changed: Vec::new(),
+        }
     }
 
     fn with_deposits(deposits: &[u64]) -> Self {
         let mut hub = Self::around(Escrow::new(1));
-        let key = PublicKey::default();
+        let key = PublicKey([1; 32]);
         let providers =
             (0..PROVIDERS).map(|n| Event::ProviderRegistered { provider: ProviderId(n), key });
         hub.block(
@@ -73,6 +80,7 @@ impl Hub {
     fn root_of(&mut self, sealed: &Sealed) -> Root {
         let providers: Vec<_> =
             self.pairs.iter_mut().flat_map(|share| share.seal(sealed)).collect();
+        self.changed = sealed.pairs_by_account().flatten().collect();
         self.public.seal(LedgerId::default(), HubId(0), sealed, &providers)
     }
 
@@ -83,12 +91,13 @@ impl Hub {
 }
 
 fn opened(account: u32, deposit: u64) -> Event {
-    let key = PublicKey::default();
+    let key = PublicKey([2; 32]);
     Event::AccountOpened {
         account: AccountIndex(account),
         owner: key,
         signer: key,
         deposit: Amount(deposit),
+        pairs: PROVIDERS,
     }
 }
 

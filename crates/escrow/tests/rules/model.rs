@@ -121,7 +121,7 @@ enum Seen {
     Nothing,
 }
 
-fn run(hub: &mut Hub, op: Op, newest: &mut Option<Root>) -> Seen {
+fn run(hub: &mut Hub, op: Op, roots: &mut Vec<Root>) -> Seen {
     let event = match op {
         Op::Pay(new) => return Seen::Answer(hub.pay(new)),
         Op::Open(deposit) => opened(hub.escrow.account_count(), deposit),
@@ -132,7 +132,8 @@ fn run(hub: &mut Hub, op: Op, newest: &mut Option<Root>) -> Seen {
             Event::WithdrawalRequested { account: AccountIndex(n), amount: Amount(amount) }
         }
         Op::Seal => {
-            let root = *newest.insert(hub.seal(0).unwrap());
+            let root = hub.seal(0).unwrap();
+            roots.push(root);
             hub.post(root);
             return Seen::Trees((root.accounts, root.providers));
         }
@@ -141,13 +142,13 @@ fn run(hub: &mut Hub, op: Op, newest: &mut Option<Root>) -> Seen {
     Seen::Nothing
 }
 
-fn restore(chunks: &[Vec<u8>]) -> std::io::Result<(Hub, Option<Root>)> {
+fn restore(chunks: &[Vec<u8>]) -> std::io::Result<(Hub, Vec<Root>)> {
     let mut restore = Restore::new(2);
     chunks.iter().try_for_each(|chunk| restore.chunk(chunk))?;
-    let (escrow, sealed) = restore.finish()?;
+    let (escrow, seals) = restore.finish()?;
     let mut hub = Hub::around(escrow);
-    let root = sealed.map(|sealed| hub.root_of(&sealed));
-    Ok((hub, root))
+    let roots = seals.iter().map(|sealed| hub.root_of(sealed)).collect();
+    Ok((hub, roots))
 }
 
 proptest! {
@@ -157,26 +158,31 @@ proptest! {
         after in proptest::collection::vec(op(), 0..80),
         pace in 1..20usize,
     ) {
-        let (mut hub, mut newest) = (Hub::with_deposits(&[70, 40]), None);
+        let mut hub = Hub::with_deposits(&[70, 40]);
+        let mut roots = Vec::new();
         let mut model = Model { funds: vec![(70, 0), (40, 0)], statements: Vec::new(), epoch: Epoch(1) };
         for op in before {
-            prop_assert_eq!(run(&mut hub, op, &mut newest), model.run(op));
+            prop_assert_eq!(run(&mut hub, op, &mut roots), model.run(op));
         }
         hub.escrow.begin_checkpoint();
-        let (root_then, mut chunks, mut seen) = (newest, Vec::new(), Vec::new());
+        let two_newest_roots = roots[roots.len().saturating_sub(2)..].to_vec();
+        let changed_by_newest = hub.changed.clone();
+        let mut chunks = Vec::new();
+        let mut seen = Vec::new();
         for ops in after.chunks(pace) {
             for &op in ops {
                 seen.push(model.run(op));
-                prop_assert_eq!(Some(&run(&mut hub, op, &mut newest)), seen.last());
+                prop_assert_eq!(Some(&run(&mut hub, op, &mut roots)), seen.last());
             }
             chunks.extend(hub.escrow.next_chunk());
         }
         chunks.extend(std::iter::from_fn(|| hub.escrow.next_chunk()));
 
         prop_assert!(restore(&chunks[..chunks.len() - 1]).is_err());
-        let (mut twin, mut root) = restore(&chunks).unwrap();
-        prop_assert_eq!(root, root_then);
-        prop_assert_eq!(after.iter().map(|op| run(&mut twin, *op, &mut root)).collect::<Vec<_>>(), seen);
+        let (mut twin, mut rebuilt) = restore(&chunks).unwrap();
+        prop_assert_eq!(&rebuilt, &two_newest_roots);
+        prop_assert_eq!(&twin.changed, &changed_by_newest);
+        prop_assert_eq!(after.iter().map(|op| run(&mut twin, *op, &mut rebuilt)).collect::<Vec<_>>(), seen);
         prop_assert_eq!(twin.escrow.head(), hub.escrow.head());
         let voucher = |hub: &Hub| hub.escrow.newest(HubId(0), AccountIndex(0), ProviderId(1));
         prop_assert_eq!(voucher(&twin), voucher(&hub));

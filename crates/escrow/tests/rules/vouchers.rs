@@ -2,7 +2,7 @@
 
 use meterline_escrow::{Applied, Checked, Command, Limits, Payment, Terms};
 use meterline_protocol::{
-    AccountIndex, Amount, Epoch,
+    AccountIndex, Amount, Epoch, Hash, HubId, PublicKey,
     Refusal::*,
     feed::Event,
     hub::{Answer, Answer::Refused, Step},
@@ -13,7 +13,8 @@ use crate::{Hub, payment};
 enum Row {
     Pay(Payment, Answer),
     Ledger(Event),
-    Limit(Limits),
+    Set(Terms),
+    Drain,
 }
 use Row::*;
 
@@ -24,9 +25,8 @@ fn check(rows: &[Row]) {
         match *row {
             Pay(payment, expected) => assert_eq!(hub.pay(payment), expected, "row {number}"),
             Ledger(event) => hub.block(vec![event]),
-            Limit(limits) => {
-                drop(hub.escrow.apply(&Command::Terms(Terms { limits, ..Terms::default() })))
-            }
+            Set(ref terms) => drop(hub.escrow.apply(&Command::Terms(terms.clone()))),
+            Drain => drop(hub.escrow.apply(&Command::Drain)),
         }
     }
 }
@@ -73,7 +73,7 @@ fn a_retry_gets_its_own_statement_and_a_replay_buys_nothing() {
 #[test]
 fn beyond_the_horizon_only_the_newest_statement_can_be_had() {
     check(&[
-        Limit(Limits { retry_horizon: 1, ..Limits::default() }),
+        Set(Terms { limits: Limits { retry_horizon: 1 }, ..Terms::default() }),
         Pay(to(0, 1, 1), receipt(0, 1)),
         Pay(to(1, 1, 2), receipt(0, 2)),
         Pay(to(1, 2, 3), receipt(1, 3)),
@@ -111,15 +111,67 @@ fn a_withdrawal_releases_only_what_is_unspent() {
 
 #[test]
 fn a_full_hub_refuses_new_pairs_and_serves_the_old() {
-    let all = Limits::default();
-    for limits in [Limits { pairs: 1, ..all }, Limits { pairs_per_account: 1, ..all }] {
-        check(&[
-            Limit(limits),
-            Pay(to(0, 1, 1), receipt(0, 1)),
-            Pay(to(1, 1, 2), Refused(TooManyPairs)),
-            Pay(to(0, 2, 3), receipt(1, 3)),
-        ]);
-    }
+    check(&[
+        Set(Terms { max_pairs: 1, ..Terms::default() }),
+        Pay(to(0, 1, 1), receipt(0, 1)),
+        Pay(to(1, 1, 2), Refused(HubFull)),
+        Pay(to(0, 2, 3), receipt(1, 3)),
+    ]);
+}
+
+#[test]
+fn an_account_has_as_many_pairs_as_it_has_bought() {
+    let account = AccountIndex(1);
+    let key = PublicKey([3; 32]);
+    check(&[
+        Ledger(Event::AccountOpened {
+            account,
+            owner: key,
+            signer: key,
+            deposit: Amount(9),
+            pairs: 1,
+        }),
+        Pay(payment(1, 0, 1, 1), receipt(0, 1)),
+        Pay(payment(1, 1, 1, 2), Refused(AllowanceUsed { allowance: 1 })),
+        Pay(payment(1, 0, 2, 3), receipt(1, 3)),
+        Pay(to(1, 1, 4), receipt(0, 4)),
+        Ledger(Event::PairsBought { account, pairs: 1 }),
+        Pay(payment(1, 1, 1, 2), receipt(0, 2)),
+        Pay(payment(1, 2, 1, 5), Refused(AllowanceUsed { allowance: 2 })),
+        // Buying more would not help at a full hub, so that refusal comes first.
+        Set(Terms { max_pairs: 3, ..Terms::default() }),
+        Pay(payment(1, 2, 1, 5), Refused(HubFull)),
+    ]);
+}
+
+#[test]
+fn only_a_closed_hub_drains_and_it_still_answers_retries() {
+    let successor = Some(HubId(7));
+    check(&[
+        Drain,
+        Pay(to(0, 1, 1), receipt(0, 1)),
+        Ledger(Event::Closed { successor: None }),
+        Pay(to(0, 2, 2), receipt(1, 2)),
+        Drain,
+        Pay(to(0, 3, 3), Refused(Retired { successor: None })),
+        Ledger(Event::Closed { successor }),
+        Pay(to(1, 1, 4), Refused(Retired { successor })),
+        Pay(to(0, 1, 1), receipt(0, 1)),
+        Pay(to(0, 2, 2), receipt(1, 2)),
+    ]);
+}
+
+#[test]
+fn a_hub_that_has_read_a_foreign_root_decides_nothing_until_it_is_frozen() {
+    check(&[
+        Pay(to(0, 1, 1), receipt(0, 1)),
+        Ledger(Event::RootPosted { epoch: Epoch(1), id: Hash([1; 32]) }),
+        Pay(to(0, 1, 1), Answer::Again),
+        Pay(to(0, 101, 2), Answer::Again),
+        Pay(payment(1, 0, 1, 3), Answer::Again),
+        Ledger(Event::Frozen),
+        Pay(to(0, 2, 4), Refused(Frozen)),
+    ]);
 }
 
 #[test]

@@ -3,7 +3,10 @@
 use std::{convert::Infallible, io, sync::Arc, time::Duration};
 
 use meterline_host::{Incoming, Stream, frame};
-use meterline_protocol::hub::{Goodbye, MAX_REQUEST, MAX_SUBMISSIONS, Party, Reply, Request};
+use meterline_protocol::{
+    PublicKey,
+    hub::{Goodbye, MAX_REQUEST, MAX_SUBMISSIONS, Party, Reply, Request},
+};
 use tokio::{
     io::{AsyncWriteExt, ReadHalf, WriteHalf},
     sync::OwnedSemaphorePermit,
@@ -34,17 +37,17 @@ pub async fn run(
         greeted = timeout(GREETING, Box::pin(greet(&hub, incoming, &mut frames))) => greeted,
         () = hub.door.must_make_way() => return,
     };
-    let Ok(Some((stream, pass))) = greeted else { return };
+    let Ok(Some((stream, pass, key))) = greeted else { return };
     drop(porch);
     let client = Client::new(pass);
-    let seat = (client.pass.party != Party::Anyone).then(|| desk.seat(&client));
+    let seat = door::may_submit(client.pass.party).then(|| desk.seat(&client));
     match seat {
         Some(None) => client.dismiss(Goodbye::Elsewhere),
         _ => client.reply(&Reply::Welcome),
     }
     let (input, output) = tokio::io::split(stream);
     let reading = async {
-        let Err(error) = read(&hub, &client, seat.flatten(), frames, input).await;
+        let Err(error) = read(&hub, &client, key, seat.flatten(), frames, input).await;
         if let Some(goodbye) = error {
             client.dismiss(goodbye);
             std::future::pending().await
@@ -61,7 +64,7 @@ async fn greet(
     hub: &Hub,
     incoming: Box<dyn Incoming>,
     frames: &mut frame::Reader,
-) -> Option<(Stream, door::Pass)> {
+) -> Option<(Stream, door::Pass, Option<PublicKey>)> {
     let (mut stream, key) = incoming.secure().await.ok()?;
     let admitted = match frames.next(&mut stream).await {
         Ok(Request::Hello(hello)) => door::admit(hub, hello, key).await,
@@ -69,7 +72,7 @@ async fn greet(
         Err(error) => Err(explain(error)?),
     };
     match admitted {
-        Ok(pass) => Some((stream, pass)),
+        Ok(pass) => Some((stream, pass, key)),
         Err(goodbye) => {
             frame::send(&mut stream, &Reply::Goodbye(goodbye)).await.ok()?;
             stream.shutdown().await.ok().and(None)
@@ -81,6 +84,7 @@ async fn greet(
 async fn read(
     hub: &Hub,
     client: &Client,
+    key: Option<PublicKey>,
     seat: Option<Seat<'_>>,
     mut frames: frame::Reader,
     mut input: ReadHalf<Stream>,
@@ -91,6 +95,11 @@ async fn read(
             Some(_) => frames.next(&mut input).await,
             None => timeout(ANONYMOUS_IDLE, frames.next(&mut input)).await.map_err(|_| None)?,
         };
+        // A provider's key can be replaced while it is connected, as it is after a theft (S9).
+        let party = client.pass.party;
+        if matches!(party, Party::Provider(_)) && door::speaks_for(hub, key, party) != Some(true) {
+            return Err(Some(Goodbye::WrongKey));
+        }
         match (request.map_err(explain)?, &seat) {
             (Request::Submit(submissions), _) if submissions.len() > MAX_SUBMISSIONS => {
                 return Err(Some(malformed(format!(
@@ -110,7 +119,7 @@ async fn read(
             }
             // One at a time, which bounds what a connection's questions can cost.
             (Request::Ask { id, query }, _) => {
-                let result = Box::pin(queries::answer(hub, client.pass.party, query)).await;
+                let result = Box::pin(queries::answer(hub, party, query)).await;
                 client.reply(&Reply::Found { id, result });
             }
             (Request::Hello(_), _) => return Err(Some(malformed("say hello only once"))),

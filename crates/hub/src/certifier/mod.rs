@@ -1,0 +1,257 @@
+//! Collects the validators' signatures on each root, and refills validators that need it (S2, S3).
+//!
+//! Every replica runs one task for each validator, and the tasks share nothing. So a validator
+//! that is dead, slow or lying delays only its own signature.
+//!
+//! Sending a root's leaves is heavy, so validators are spread over the replicas. Each validator
+//! has a first replica, which offers it the root at once. The others follow in turn, a second
+//! apart, unless its signature is in the log by then. A validator takes one offer at a time and
+//! lets the rest wait. So if the first replica is down, or its copy of a voucher is damaged and
+//! refused, the next one takes over with no coordination.
+//!
+//! A signature goes into the log, and whichever replica leads posts the root once there is a quorum.
+
+mod link;
+mod offer;
+mod refill;
+
+use std::{collections::BTreeMap, convert::Infallible, sync::Arc, time::Duration};
+
+use futures_util::future::join_all;
+use meterline_escrow::{Command, Head, Sealed};
+use meterline_protocol::{
+    Epoch, PublicKey, Root,
+    hub::{ValidatorState, ValidatorStatus},
+    ledger::ValidatorInfo,
+    validator::Refusal,
+};
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep, sleep_until};
+
+use self::link::Error;
+use crate::Hub;
+
+/// How much longer each replica waits before its offer than the one before it in turn.
+const TURN: Duration = Duration::from_secs(1);
+/// How often a replica asks a validator for its status, and whether it needs a refill.
+const POLL_INTERVAL: Duration = Duration::from_secs(4);
+/// The backoff after an offer that failed. It doubles up to [`POLL_INTERVAL`].
+const FIRST_BACKOFF: Duration = Duration::from_millis(250);
+
+/// What this replica last learned about each validator, for its status and metrics.
+#[derive(Default)]
+pub struct ValidatorStates(Mutex<BTreeMap<PublicKey, ValidatorStatus>>);
+
+impl ValidatorStates {
+    pub fn status(&self, info: &ValidatorInfo) -> ValidatorStatus {
+        self.0.lock().get(&info.key).cloned().unwrap_or_else(|| ValidatorStatus {
+            key: info.key,
+            address: info.address.clone(),
+            state: ValidatorState::Unreachable,
+            holds: Epoch(0),
+            problem: "this replica has not asked it yet".into(),
+        })
+    }
+}
+
+pub async fn run(hub: Arc<Hub>) {
+    loop {
+        let validators: Vec<_> = hub.view.head.borrow().terms.signers().cloned().collect();
+        hub.validators.0.lock().clear();
+        let changed = hub.when(|head| head.terms.signers().ne(&validators).then_some(()));
+        let tasks = validators.iter().enumerate().map(|(place, info)| {
+            let turn = turn(hub.config.replica.id.0.into(), hub.replica_count(), place);
+            Certifier::new(&hub, info, TURN * turn as u32).run()
+        });
+        tokio::select! {
+            biased;
+            () = changed => {}
+            _ = join_all(tasks), if !validators.is_empty() => {}
+        }
+    }
+}
+
+/// How many replicas offer a root to the validator at `place` before this one does.
+fn turn(replica: usize, replicas: usize, place: usize) -> usize {
+    (replica + replicas - place % replicas) % replicas
+}
+
+/// This replica's dealings with one validator.
+struct Certifier<'a> {
+    hub: &'a Hub,
+    validator: &'a ValidatorInfo,
+    /// How long this replica leaves a new root to the replicas before it in turn.
+    delay: Duration,
+    /// The epoch of the root last offered, and how many of those offers failed.
+    epoch: Epoch,
+    failures: u32,
+    /// How many of those failures were offers that ran out of time.
+    timeouts: u32,
+    /// Whether the validator turned down the last root that it answered for.
+    is_refusing: bool,
+    next_offer: Instant,
+    next_poll: Instant,
+    next_refill: Instant,
+}
+
+impl<'a> Certifier<'a> {
+    fn new(hub: &'a Hub, validator: &'a ValidatorInfo, delay: Duration) -> Self {
+        let now = Instant::now();
+        Self {
+            hub,
+            validator,
+            delay,
+            epoch: Epoch(0),
+            failures: 0,
+            timeouts: 0,
+            is_refusing: false,
+            next_offer: now,
+            next_poll: now,
+            next_refill: now,
+        }
+    }
+
+    async fn run(mut self) -> Infallible {
+        loop {
+            let next_poll = self.next_poll;
+            tokio::select! {
+                biased;
+                (root, changes) = self.next_root() => self.certify(root, &changes).await,
+                () = sleep_until(next_poll) => self.poll().await,
+            }
+        }
+    }
+
+    /// The root that this validator has still to sign, if there is one.
+    fn unsigned_root(&self, head: &Head) -> Option<Root> {
+        let root = head.unposted_root(self.hub.replica_count())?;
+        (!head.epochs.is_signed_by(self.validator.key)).then_some(root)
+    }
+
+    /// Waits until it is this replica's turn to offer a root whose changes it holds. Cancel-safe.
+    async fn next_root(&mut self) -> (Root, Arc<Sealed>) {
+        let mut head = self.hub.view.head.subscribe();
+        let mut held = self.hub.roots.subscribe();
+        let mut status = self.hub.replica.status();
+        loop {
+            let root = self.unsigned_root(&head.borrow_and_update());
+            if let Some(root) = root.filter(|root| root.epoch != self.epoch) {
+                self.epoch = root.epoch;
+                self.failures = 0;
+                self.timeouts = 0;
+                self.next_offer = Instant::now() + self.delay;
+            }
+            // A replica that is replaying its log would offer roots that landed long ago.
+            let is_current = status.borrow_and_update().serving;
+            let changes = root.and_then(|root| held.borrow_and_update().changes(&root));
+            let offer = root.zip(changes).filter(|_| is_current);
+            tokio::select! {
+                biased;
+                () = sleep_until(self.next_offer), if offer.is_some() => {
+                    return offer.expect("the branch is enabled only with an offer");
+                }
+                Ok(()) = head.changed() => {}
+                Ok(()) = held.changed() => {}
+                Ok(()) = status.changed() => {}
+            }
+        }
+    }
+
+    async fn certify(&mut self, root: Root, changes: &Sealed) {
+        let key = self.validator.key;
+        // The offer goes on if this root lands, so that a validator that was not needed for the
+        // quorum still gets the epoch. It ends if the next one lands too.
+        let is_pointless = self.hub.when(|head| {
+            let is_signed = head.epochs.seal.epoch == root.epoch && head.epochs.is_signed_by(key);
+            (is_signed || head.epochs.posted > root.epoch || head.has_ended()).then_some(())
+        });
+        let offered = tokio::select! {
+            biased;
+            offered = offer::offer(self.hub, self.validator, root, changes, self.timeouts) => offered,
+            () = is_pointless => return,
+        };
+        match offered {
+            Ok(attestation) => {
+                self.is_refusing = false;
+                self.note(ValidatorState::Ready, None, String::new());
+                if self.hub.propose(Command::Certified { root, attestation }).await.is_err() {
+                    sleep(FIRST_BACKOFF).await;
+                }
+                // The state may drop a signature, as it does a replaced validator's.
+                self.next_offer = Instant::now() + FIRST_BACKOFF;
+            }
+            Err(error) => self.back_off(&error),
+        }
+    }
+
+    /// No refusal is final. The validator's own state may be at fault, or this replica's.
+    fn back_off(&mut self, error: &Error) {
+        let backoff = FIRST_BACKOFF * (1 << self.failures.min(4));
+        self.next_offer = Instant::now() + backoff;
+        self.failures += 1;
+        match error {
+            Error::Refused(Refusal::Refilling { .. }) => self.next_poll = Instant::now(),
+            Error::Refused(Refusal::Stale { .. } | Refusal::Frozen) | Error::Restoring => return,
+            Error::TooSlow => self.timeouts += 1,
+            _ => {}
+        }
+        self.is_refusing |= error.state() == ValidatorState::Refusing;
+        self.note(error.state(), None, error.to_string());
+    }
+
+    /// Asks for the validator's status, and refills it if none of its peers can.
+    async fn poll(&mut self) {
+        let began = Instant::now();
+        let may_refill = began >= self.next_refill;
+        match refill::poll(self.hub, self.validator, may_refill).await {
+            Ok(status) if status.held < status.newest => {
+                self.note(ValidatorState::Behind, Some(status.held), String::new());
+            }
+            Ok(status) => {
+                // Another replica may have got a signature since this one was refused.
+                self.is_refusing &=
+                    !self.hub.view.head.borrow().epochs.is_signed_by(self.validator.key);
+                if !self.is_refusing {
+                    self.note(ValidatorState::Ready, Some(status.held), String::new());
+                }
+            }
+            Err(error) => self.note(error.state(), None, error.to_string()),
+        }
+        // A lying validator could ask for refills without end. It gets half of this task's time.
+        let now = Instant::now();
+        if may_refill {
+            self.next_refill = now + (now - began);
+        }
+        self.next_poll = now + POLL_INTERVAL;
+    }
+
+    fn note(&self, state: ValidatorState, holds: Option<Epoch>, problem: String) {
+        let old = self.hub.validators.status(self.validator);
+        let address = &self.validator.address;
+        if state != old.state && state != ValidatorState::Ready {
+            tracing::warn!(address, ?state, "a validator cannot sign: {problem}");
+        }
+        let holds = holds.unwrap_or(old.holds);
+        let status = ValidatorStatus { state, holds, problem, ..old };
+        self.hub.validators.0.lock().insert(status.key, status);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn validators_are_spread_evenly_and_each_replica_has_a_turn_at_each() {
+        for (replicas, first_for) in [(1, &[4][..]), (3, &[2, 1, 1]), (5, &[1, 1, 1, 1, 0])] {
+            let firsts =
+                |replica| (0..4).filter(|&place| turn(replica, replicas, place) == 0).count();
+            assert_eq!(Vec::from_iter((0..replicas).map(firsts)), first_for);
+            for place in 0..4 {
+                let mut turns = Vec::from_iter((0..replicas).map(|id| turn(id, replicas, place)));
+                turns.sort();
+                assert_eq!(turns, Vec::from_iter(0..replicas));
+            }
+        }
+    }
+}
