@@ -15,6 +15,9 @@ pub struct Config {
     pub folder: PathBuf,
     /// Where it takes clients: `host:port`.
     pub listen: String,
+    /// Where it accepts only admitted hubs and their validators: `host:port`. It serves them on a
+    /// thread of their own, so that no flood of `listen` delays a root. Keep this address private.
+    pub admitted_listen: String,
     /// The genesis file, which must be the same at every replica.
     pub genesis_file: PathBuf,
     /// The file of [`Identity::key`].

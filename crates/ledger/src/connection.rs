@@ -8,7 +8,7 @@ use std::{convert::Infallible, io, sync::Arc, time::Duration};
 use futures_util::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
 use meterline_host::{Incoming, Stream, frame};
 use meterline_protocol::{
-    Height, LedgerId, VERSION,
+    Height, LedgerId, PublicKey, VERSION,
     ledger::{
         Status,
         wire::{Goodbye, MAX_REQUEST, MAX_UNANSWERED, Query, Reply, Request},
@@ -36,8 +36,17 @@ const READ_AHEAD: usize = 16;
 /// Replies that are ready together are written together, up to about this many bytes.
 const BATCH: usize = 16 << 10;
 
-/// What connections share.
+/// Whom a listener serves.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Audience {
+    Anyone,
+    /// Callers who prove the key of an admitted hub, or of one of its validators.
+    Admitted,
+}
+
+/// What one listener's connections share.
 pub struct Node {
+    pub audience: Audience,
     pub id: ReplicaId,
     pub ledger: LedgerId,
     pub replica: Replica<Mock>,
@@ -70,13 +79,26 @@ impl From<frame::Error> for End {
     }
 }
 
-/// `heard` is kept at the time of the newest request.
-pub async fn serve(incoming: Box<dyn Incoming>, node: Arc<Node>, heard: watch::Sender<Instant>) {
-    let Ok(Ok((stream, _))) = timeout(PATIENCE, incoming.secure()).await else { return };
+/// What a listener needs to know about a connection, in order to choose one to evict.
+#[derive(Clone, Copy)]
+pub struct Activity {
+    /// The admitted key that the caller has proved, on the listener that asks for one.
+    pub key: Option<PublicKey>,
+    /// When its newest request arrived.
+    pub heard: Instant,
+}
+
+/// Serves one connection to its end, and keeps `activity` up to date.
+pub async fn serve(
+    incoming: Box<dyn Incoming>,
+    node: Arc<Node>,
+    activity: watch::Sender<Activity>,
+) {
+    let Ok(Ok((stream, key))) = timeout(PATIENCE, incoming.secure()).await else { return };
     let (from, to) = tokio::io::split::<Stream>(stream);
-    let mut ear = Ear { from, reader: frame::Reader::new(MAX_REQUEST), heard };
+    let mut ear = Ear { from, reader: frame::Reader::new(MAX_REQUEST), activity };
     let mut mouth = Mouth { to, bytes: Vec::new(), written: 0 };
-    let Err(End(Some(last))) = node.converse(&mut ear, &mut mouth).await else { return };
+    let Err(End(Some(last))) = node.converse(key, &mut ear, &mut mouth).await else { return };
     frame::put(&mut mouth.bytes, &last);
     if mouth.flush().await.is_ok() {
         // Closing with unread input resets the connection, which could lose those words.
@@ -91,9 +113,18 @@ pub async fn serve(incoming: Box<dyn Incoming>, node: Arc<Node>, heard: watch::S
 impl Node {
     async fn converse(
         &self,
+        key: Option<PublicKey>,
         ear: &mut Ear<impl AsyncRead + Unpin>,
         mouth: &mut Mouth<impl AsyncWrite + Unpin>,
     ) -> Result<Infallible, End> {
+        if self.audience == Audience::Admitted {
+            if !key.is_some_and(|key| self.view.chain().book().is_admitted(&key)) {
+                // A replica that is not serving may not have heard of the admission yet.
+                let serving = self.replica.status().borrow().serving;
+                return Err(if serving { Goodbye::NotAdmitted } else { Goodbye::Elsewhere }.into());
+            }
+            ear.activity.send_modify(|activity| activity.key = key);
+        }
         timeout(PATIENCE, self.greet(ear)).await.map_err(|_| End(None))??;
         frame::put(&mut mouth.bytes, &Reply::Welcome { height: self.view.height() });
         let (requests, mut waiting) = mpsc::channel(READ_AHEAD);
@@ -211,7 +242,7 @@ impl Node {
             serving: raft.serving,
             waiting_for: raft.waiting_for.iter().map(|replica| replica.0).collect(),
             newest: chain.newest(),
-            queued: *self.view.queued.borrow(),
+            queued: self.view.latest().queued(),
             providers: chain.book().provider_count(),
             terms: chain.book().terms(),
         }
@@ -227,13 +258,13 @@ async fn reach(mut view: View, height: Height) -> bool {
 struct Ear<R> {
     from: R,
     reader: frame::Reader,
-    heard: watch::Sender<Instant>,
+    activity: watch::Sender<Activity>,
 }
 
 impl<R: AsyncRead + Unpin> Ear<R> {
     async fn next(&mut self) -> Result<Request, frame::Error> {
         let request = self.reader.next(&mut self.from).await?;
-        self.heard.send_replace(Instant::now());
+        self.activity.send_modify(|activity| activity.heard = Instant::now());
         Ok(request)
     }
 }

@@ -1,4 +1,7 @@
-//! Threads that check transactions, and propose the sound ones to the log in batches.
+//! Threads that verify transactions, and propose the sound ones to the log in batches.
+//!
+//! A transaction is first screened against this replica's newest state. So a repeat, or one that
+//! is expired or cannot pay its fee, costs no signature check and never reaches the log (S8).
 
 use std::{
     collections::VecDeque,
@@ -6,13 +9,13 @@ use std::{
 };
 
 use meterline_host::{Host, Priority};
-use meterline_protocol::{LedgerId, encode};
+use meterline_protocol::encode;
 use meterline_replica::{Lane, Replica};
+use meterline_settlement::{Chain, Checked, Envelope};
 use tokio::sync::{mpsc, oneshot};
 
-use crate::machine::{Command, Mock, Verdict};
+use crate::machine::{Command, Mock, Verdict, View};
 
-const MAX_THREADS: usize = 4;
 /// Transactions in one log entry, and waiting for one thread.
 const BATCH: usize = 64;
 /// Entries that one thread has on their way through the log.
@@ -30,13 +33,13 @@ pub struct Intake {
 }
 
 impl Intake {
-    pub fn start(host: &Host, replica: &Replica<Mock>, ledger: LedgerId) -> Self {
+    pub fn start(host: &Host, replica: &Replica<Mock>, view: &View, threads: usize) -> Self {
         let start = |_| {
             let (offers, waiting) = mpsc::channel(BATCH);
-            host.spawn("intake", Priority::Foreground, run(waiting, replica.clone(), ledger));
+            host.spawn("intake", Priority::Foreground, run(waiting, replica.clone(), view.clone()));
             offers
         };
-        let threads = (0..host.system.cores().clamp(1, MAX_THREADS)).map(start).collect();
+        let threads = (0..threads).map(start).collect();
         Self { threads, turn: AtomicUsize::new(0) }
     }
 
@@ -49,7 +52,7 @@ impl Intake {
     }
 }
 
-async fn run(mut waiting: mpsc::Receiver<Offer>, replica: Replica<Mock>, ledger: LedgerId) {
+async fn run(mut waiting: mpsc::Receiver<Offer>, replica: Replica<Mock>, view: View) {
     let (mut lane, mut offers) = (replica.lane(), Vec::new());
     let mut proposed = VecDeque::<Vec<oneshot::Sender<Verdict>>>::new();
     loop {
@@ -67,28 +70,39 @@ async fn run(mut waiting: mpsc::Receiver<Offer>, replica: Replica<Mock>, ledger:
                 if count == 0 {
                     return;
                 }
-                proposed.extend(propose(&mut lane, ledger, offers.drain(..)));
+                proposed.extend(propose(&mut lane, &view.latest(), offers.drain(..)));
             }
         }
     }
 }
 
-/// Rejects the unsound offers and proposes the rest. Returns who waits for that proposal.
+/// Answers the offers that need no log entry, and proposes the rest. Returns who waits for that
+/// proposal.
 fn propose(
     lane: &mut Lane<Vec<Verdict>>,
-    ledger: LedgerId,
+    chain: &Chain,
     offers: impl Iterator<Item = Offer>,
 ) -> Option<Vec<oneshot::Sender<Verdict>>> {
-    let (mut batch, mut askers) = (Vec::new(), Vec::new());
+    let mut batch = Vec::new();
+    let mut askers = Vec::new();
     for Offer { transaction, verdict } in offers.filter(|offer| !offer.verdict.is_closed()) {
-        match meterline_settlement::check(ledger, &transaction) {
+        match verify(chain, &transaction) {
             Ok(checked) => {
                 batch.push(checked);
                 askers.push(verdict);
             }
-            Err(rejection) => drop(verdict.send(Err(rejection))),
+            Err(answer) => drop(verdict.send(answer)),
         }
     }
     let sent = !batch.is_empty() && lane.propose(encode(&Command::Admit(batch)).into()).is_ok();
     sent.then_some(askers)
+}
+
+/// Verifies a transaction, unless it can be answered without that.
+fn verify(chain: &Chain, transaction: &[u8]) -> Result<Checked, Verdict> {
+    let envelope = Envelope::decode(chain.book().ledger(), transaction).map_err(Err)?;
+    match chain.screen(&envelope) {
+        Some(verdict) => Err(verdict),
+        None => envelope.verify().map_err(Err),
+    }
 }

@@ -5,24 +5,37 @@
 //!                pacer (the leader, every 2 s) ----^
 //! ```
 //!
-//! The queue is replicated state, so a block is one tiny log entry that executes what is queued.
+//! The mempool is replicated state, so a block is one tiny log entry that executes what is queued.
+//!
+//! There are two listeners, each with its own event loop and intake. One is public. The other
+//! serves only admitted hubs and their validators, so roots never queue behind strangers (S8).
 
 mod config;
 mod connection;
-mod door;
 mod intake;
+mod listener;
 mod machine;
 mod pacer;
 
-use std::{io, sync::Arc};
+use std::{io, num::NonZeroUsize, sync::Arc};
 
-use meterline_host::{Host, Probe};
+use meterline_host::{Host, Priority, Probe};
 use meterline_protocol::ledger::{BadGenesis, Genesis, Status};
 use meterline_replica::Replica;
 use meterline_settlement::Chain;
+use tokio::sync::oneshot;
 
 pub use crate::config::{Config, Identity};
-use crate::{connection::Node, intake::Intake, machine::Mock};
+use crate::{
+    connection::{Audience, Node},
+    intake::Intake,
+    machine::Mock,
+};
+
+/// The most threads that verify the public's transactions.
+const MAX_INTAKE_THREADS: usize = 4;
+/// The most connections of hubs and validators. It leaves room for every replica of every hub.
+const MAX_ADMITTED_CONNECTIONS: NonZeroUsize = NonZeroUsize::new(2048).expect("it is not zero");
 
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
@@ -58,21 +71,36 @@ pub async fn run_with(
     drop(genesis);
     let (id, ledger) = (config.replica.id, view.chain().book().ledger());
     let listener = host.net.listen(&config.listen, &identity.key).await?;
+    let admitted_listener = host.net.listen(&config.admitted_listen, &identity.key).await?;
     let replica =
         Replica::start(host.clone(), config.replica, identity.replica_key, machine).await?;
     // Its leader needs nothing from outside.
     replica.volunteer(true);
     tracing::info!(%ledger, listen = config.listen, "the ledger replica has started");
 
-    let intake = Intake::start(&host, &replica, ledger);
-    let node = Arc::new(Node { id, ledger, replica: replica.clone(), view: view.clone(), intake });
-    let probed = node.clone();
+    let node = |audience, threads| {
+        let intake = Intake::start(&host, &replica, &view, threads);
+        Arc::new(Node { audience, id, ledger, replica: replica.clone(), view: view.clone(), intake })
+    };
+    let public = node(Audience::Anyone, host.system.cores().clamp(1, MAX_INTAKE_THREADS));
+    let admitted = node(Audience::Admitted, 1);
+    let probed = admitted.clone();
     probe.attach(move || probed.status());
+
+    // The public gets a thread of its own, so that a flood of it cannot delay the pacer either.
+    let (_running, stopped) = oneshot::channel::<()>();
+    host.spawn("public", Priority::Foreground, async move {
+        tokio::select! {
+            biased;
+            _ = stopped => {}
+            never = listener::run(listener, public, config.max_connections) => match never {},
+        }
+    });
     let result = tokio::select! {
         () = shutdown => Ok(()),
         error = replica.failed() => Err(error.into()),
         () = pacer::run(&replica, view, &*host.system) => Ok(()),
-        never = door::run(listener, node, config.max_connections) => match never {},
+        never = listener::run(admitted_listener, admitted, MAX_ADMITTED_CONNECTIONS) => match never {},
     };
     replica.stop().await;
     result

@@ -5,7 +5,7 @@ use std::{io, sync::Arc};
 use borsh::{BorshDeserialize, BorshSerialize};
 use meterline_protocol::{
     Height,
-    ledger::{Queued, Rejection, wire::Admitted},
+    ledger::{Rejection, wire::Admitted},
 };
 use meterline_replica::Machine;
 use meterline_settlement::{Chain, Checked, Chunks};
@@ -38,12 +38,17 @@ impl Tip {
 #[derive(Clone)]
 pub struct View {
     pub tip: watch::Receiver<Tip>,
-    pub queued: watch::Receiver<Queued>,
+    /// The chain as of the newest log entry, with the fees and the mempool that came since the tip.
+    latest: watch::Receiver<Arc<Chain>>,
 }
 
 impl View {
     pub fn chain(&self) -> Arc<Chain> {
         self.tip.borrow().chain.clone()
+    }
+
+    pub fn latest(&self) -> Arc<Chain> {
+        self.latest.borrow().clone()
     }
 
     pub fn height(&self) -> Height {
@@ -55,15 +60,15 @@ pub struct Mock {
     chain: Chain,
     saving: Option<Chunks>,
     tip: watch::Sender<Tip>,
-    queued: watch::Sender<Queued>,
+    latest: watch::Sender<Arc<Chain>>,
 }
 
 impl Mock {
     pub fn new(chain: Chain) -> (Self, View) {
-        let (tip, queued) =
-            (watch::Sender::new(Tip::of(&chain, Instant::now())), watch::Sender::default());
-        let view = View { tip: tip.subscribe(), queued: queued.subscribe() };
-        (Self { chain, saving: None, tip, queued }, view)
+        let tip = watch::Sender::new(Tip::of(&chain, Instant::now()));
+        let latest = watch::Sender::new(Arc::new(chain.clone()));
+        let view = View { tip: tip.subscribe(), latest: latest.subscribe() };
+        (Self { chain, saving: None, tip, latest }, view)
     }
 }
 
@@ -84,7 +89,7 @@ impl Machine for Mock {
                 }
             }
         }
-        self.queued.send_replace(self.chain.queued());
+        self.latest.send_replace(Arc::new(self.chain.clone()));
         verdicts
     }
 
@@ -112,7 +117,7 @@ impl Machine for Mock {
 
     fn finish_restore(&mut self) {
         self.tip.send_replace(Tip::of(&self.chain, Instant::now()));
-        self.queued.send_replace(self.chain.queued());
+        self.latest.send_replace(Arc::new(self.chain.clone()));
     }
 }
 

@@ -1,4 +1,4 @@
-//! The whole ledger: a queue, the blocks made from it, and the book that they change.
+//! The whole ledger: a mempool, the blocks made from it, and the book that they change.
 
 use std::io;
 
@@ -6,14 +6,15 @@ use meterline_protocol::{
     Hash, Height,
     ledger::{
         BadGenesis, Entry, Genesis, Header, MAX_LIFETIME, Queued, Rejection,
-        wire::{Admitted, Finding, Query},
+        wire::{Admitted, Finding, MAX_ENTRIES, MAX_LISTED_HUBS, Query},
     },
 };
 
 use crate::{
-    Book, Checked, Chunks,
+    Book, Checked, Chunks, Envelope,
+    check::Summary,
     history::History,
-    queue::{Lane, Queue},
+    mempool::{Mempool, TxClass},
     table::Table,
 };
 
@@ -21,7 +22,7 @@ use crate::{
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Chain {
     book: Book,
-    queue: Queue,
+    mempool: Mempool,
     history: History,
 }
 
@@ -41,7 +42,7 @@ impl Chain {
     }
 
     pub fn queued(&self) -> Queued {
-        self.queue.lengths()
+        self.mempool.lengths()
     }
 
     /// A hash over every outcome so far (R8).
@@ -49,51 +50,74 @@ impl Chain {
         self.history.digest()
     }
 
-    /// Queues a transaction, which is then certain to be executed. A repeat does nothing (R9).
-    pub fn admit(&mut self, mut transaction: Checked) -> Result<Admitted, Rejection> {
-        let (Checked { id, sender, expires, .. }, height) = (&transaction, self.newest().height);
-        if self.history.knows(id) {
-            let executed = self.history.executed(id);
-            return Ok(executed.map_or(Admitted::Queued { after: height }, Admitted::Executed));
+    /// The answer to a transaction, if it can be given without verifying anything: the transaction
+    /// is a repeat, or the mempool would reject it. `None` means that it is worth verifying.
+    pub fn screen(&self, envelope: &Envelope) -> Option<Result<Admitted, Rejection>> {
+        match self.repeat(&envelope.summary) {
+            Some(admitted) => Some(Ok(admitted)),
+            None => self.place(&envelope.summary).err().map(Err),
         }
+    }
+
+    /// Charges a transaction's fee and queues it. It is then certain to be executed. A repeat does
+    /// nothing, and costs nothing (R9).
+    pub fn admit(&mut self, transaction: Checked) -> Result<Admitted, Rejection> {
+        let summary = transaction.summary;
+        if let Some(admitted) = self.repeat(&summary) {
+            return Ok(admitted);
+        }
+        let class = self.place(&summary)?;
+        self.book.charge_fee(summary.sender)?;
+        self.mempool.push(class, transaction);
+        self.history.expect(summary.id);
+        Ok(Admitted::Queued { after: self.newest().height })
+    }
+
+    /// What became of the transaction, if it was admitted before.
+    fn repeat(&self, summary: &Summary) -> Option<Admitted> {
+        if !self.history.knows(&summary.id) {
+            return None;
+        }
+        let queued = Admitted::Queued { after: self.newest().height };
+        Some(self.history.executed(&summary.id).map_or(queued, Admitted::Executed))
+    }
+
+    /// The class in which a new transaction would wait, or why it would be rejected.
+    fn place(&self, summary: &Summary) -> Result<TxClass, Rejection> {
+        let height = self.newest().height;
         // It cannot have been queued before block `earliest` was finished.
-        let earliest = Height(expires.0.saturating_sub(MAX_LIFETIME));
+        let earliest = Height(summary.expires.0.saturating_sub(MAX_LIFETIME));
         if height < earliest {
             return Err(Rejection::TooEarly { height });
         }
-        if height >= *expires {
+        if height >= summary.expires {
             let would_know = self.history.oldest().0 <= earliest.0 + 1;
             return Err(if would_know { Rejection::Expired } else { Rejection::Forgotten });
         }
-        let (id, lane) = (*id, self.book.lane(sender, &transaction.operation, &self.queue));
-        if lane == Lane::Ordinary {
-            transaction.operation.shed_answer();
-        }
-        if self.queue.is_full(lane) {
-            if matches!(lane, Lane::Demands | Lane::Disputes) {
-                self.book.turned_away(&transaction.operation);
-            }
-            return Err(Rejection::QueueFull);
-        }
-        self.queue.push(lane, transaction);
-        self.history.expect(id);
-        Ok(Admitted::Queued { after: height })
+        self.book.can_pay_fee(&summary.sender)?;
+        let class = match summary.class {
+            TxClass::Root(hub) if !self.book.is_hot_key(hub, &summary.sender) => TxClass::Ordinary,
+            class => class,
+        };
+        if self.mempool.is_full(class) { Err(Rejection::QueueFull) } else { Ok(class) }
     }
 
     /// Makes the next block. Whoever calls this keeps the pace (R10).
     pub fn make_block(&mut self, unix_ms: u64) {
-        let transactions = self.queue.take_block();
+        let transactions = self.mempool.take_block();
         let header = Header {
             height: Height(self.newest().height.0 + 1),
             unix_ms,
             transactions: transactions.len() as u32,
-            bytes: transactions.iter().map(|transaction| u64::from(transaction.bytes)).sum(),
+            bytes: transactions.iter().map(|checked| u64::from(checked.summary.bytes)).sum(),
         };
-        let entries = transactions.iter().map(|transaction| {
-            let Checked { id, sender, ref operation, .. } = **transaction;
-            Entry { id, sender, outcome: self.book.execute(sender, operation) }
-        });
-        self.history.record(header, entries.collect());
+        let mut entries = Vec::with_capacity(transactions.len());
+        for transaction in &transactions {
+            let Summary { id, sender, .. } = transaction.summary;
+            let outcome = self.book.execute(sender, &transaction.operation);
+            entries.push(Entry { id, sender, outcome });
+        }
+        self.history.record(header, entries);
         self.book.end_block();
     }
 
@@ -105,19 +129,16 @@ impl Chain {
             Query::Feed { hub, from } => Finding::Feed(book.feed(hub, from)),
             Query::Balance(key) => Finding::Balance(book.balance(&key)),
             Query::Hub(hub) => Finding::Hub(book.hub(hub).map(Box::new)),
-            Query::Hubs => Finding::Hubs(book.hubs()),
+            Query::Hubs { from } => Finding::Hubs(book.hubs(from).take(MAX_LISTED_HUBS).collect()),
             Query::Root { hub, epoch } => Finding::Root(book.root(hub, epoch)),
             Query::Account(account) => Finding::Account(book.account(account)),
-            Query::AccountOf(owner) => Finding::Account(book.account_of(&owner)),
+            Query::AccountsOf { owner, after } => {
+                Finding::Accounts(book.accounts_of(owner, after).take(MAX_ENTRIES).collect())
+            }
             Query::Provider(provider) => Finding::Provider(book.provider(provider)),
             Query::ProviderOf(key) => Finding::Provider(book.provider_of(&key)),
+            Query::Validator(key) => Finding::Validator(book.validator(&key)),
             Query::Freeze(hub) => Finding::Freeze(book.freeze(hub).map(Box::new)),
-            Query::Demands(hub) => Finding::Demands(book.open_demands(hub)),
-            Query::Demand(demand) => Finding::Demand(book.demand(demand)),
-            Query::Answer { demand, page } => {
-                Finding::Answer(book.answer(demand, page).cloned().map(Box::new))
-            }
-            Query::Told { hub, seen, from } => Finding::Told(book.told(hub, seen, from)),
             Query::Recovered { hub, provider } => Finding::Recovered(book.recovered(hub, provider)),
         }
     }
@@ -137,7 +158,7 @@ impl Chain {
     }
 
     fn tables(&mut self) -> impl Iterator<Item = &mut dyn Table> {
-        let Self { book, queue, history } = self;
-        history.tables().into_iter().chain([queue.table()]).chain(book.tables())
+        let Self { book, mempool, history } = self;
+        history.tables().into_iter().chain([mempool.table()]).chain(book.tables())
     }
 }

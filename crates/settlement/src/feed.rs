@@ -1,6 +1,6 @@
 //! Every hub's feed, since genesis.
 //!
-//! Within a block, a hub hears first of the new providers, which are stored once for all hubs,
+//! Within a block, a hub hears first of providers and their keys, which are stored once for all hubs,
 //! and then of its own events in the order they happened.
 
 use std::iter;

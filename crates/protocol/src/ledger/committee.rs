@@ -45,20 +45,27 @@ pub struct Replacement {
     pub new: PublicKey,
     /// How many replacements the hub has announced before, so that no signature counts twice.
     pub earlier: u32,
+    /// The last block in which it may be announced. An approval that was abandoned must lapse,
+    /// because its new key may have leaked since.
+    pub expires: Height,
 }
 
 impl Replacement {
     /// What a validator signs to agree to this replacement.
-    pub fn message(&self, ledger: LedgerId) -> [u8; 83] {
+    pub fn message(&self, ledger: LedgerId) -> [u8; 91] {
         encode_array(&(Domain::Replacement.prefix(), ledger, self))
     }
 }
 
-/// A replacement that has been announced, and whose notice period has not ended.
+/// A replacement that has been announced, and has not taken effect.
+///
+/// It takes effect with the first root, from block `due` on, that a quorum of the new set has
+/// signed. Until then a quorum of the old set can certify roots. So the newest root is always
+/// vouched for by a quorum of the listed validators.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 pub struct PendingReplacement {
     pub old: PublicKey,
     pub new: ValidatorInfo,
-    /// The first block in which certificates count the new key instead of the old one.
-    pub effective: Height,
+    /// The first block after the notice period.
+    pub due: Height,
 }

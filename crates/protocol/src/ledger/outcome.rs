@@ -35,7 +35,7 @@ pub enum Effect {
     },
     ReplacementAnnounced {
         hub: HubId,
-        effective: Height,
+        due: Height,
     },
     HubClosed {
         hub: HubId,
@@ -184,8 +184,10 @@ pub enum Failure {
     NotValidator,
     #[error("the hub has announced {earlier} replacements: have the validators sign that count")]
     StaleReplacement { earlier: u32 },
-    #[error("another replacement is pending: announce this one from block {effective}")]
-    ReplacementPending { effective: Height },
+    #[error("another replacement is pending: wait for a root to complete it, from block {due}")]
+    ReplacementPending { due: Height },
+    #[error("the validators' approval has expired: have them sign a new one")]
+    ApprovalExpired,
     #[error("{row}")]
     Row { row: BadRow },
     #[error("the hub is not silent: it may be frozen from block {from}, if it posts no newer root")]

@@ -14,7 +14,7 @@ pub struct HubInfo {
     /// The cold key.
     pub owner: PublicKey,
     pub addresses: Vec<String>,
-    /// The validators whose signatures count in the next block.
+    /// The validators in force. A quorum of them has signed the newest root.
     pub validators: Vec<ValidatorInfo>,
     pub quorum: u8,
     /// How many replacements of a validator have been announced, the pending one included.

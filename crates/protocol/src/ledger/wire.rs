@@ -130,10 +130,11 @@ pub enum Query {
         epoch: Epoch,
     },
     Account(AccountId),
-    /// The accounts that this key owns, oldest first, from number `skip` on, [`MAX_ENTRIES`] at most.
+    /// The accounts that this key owns, by hub and then by signer, [`MAX_ENTRIES`] at most. With
+    /// `after`, the list starts behind that account.
     AccountsOf {
         owner: PublicKey,
-        skip: u32,
+        after: Option<AccountId>,
     },
     Provider(ProviderId),
     /// The provider whose hot key this is.

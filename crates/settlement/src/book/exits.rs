@@ -1,39 +1,30 @@
-//! Winding up a frozen hub (R12, R16).
+//! Freezing a hub, and paying out its pool afterwards (S6, R12).
 //!
-//! Providers claim against its last final root as before, and for a while may present newer
-//! receipts, each paid out of what its own payer has left. Payers then take the rest. Only a hub
-//! that lied can have receipted more than that, and its bond is shared among those it shorted.
+//! A hub is frozen at its newest root. Providers claim against that root as before. For a fixed
+//! window they may also present newer receipts, each of which is paid out of what its own payer
+//! has left. After the window, each payer is refunded the rest.
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use imbl::OrdMap;
 use meterline_protocol::{
-    AccountId, AccountLeaf, Amount, Height, HubId, ProviderId, PublicKey,
+    AccountId, AccountLeaf, Amount, Height, HubId, ProviderId, PublicKey, Root,
     feed::Event,
-    ledger::{BadRow, Cause, Effect, Failure, Freeze, Outcome, Recovered},
+    ledger::{AccountInfo, BadRow, Cause, Effect, Failure, Freeze, Outcome},
 };
 
 use super::Book;
 use crate::{
-    check::{Presented, Shown, Side},
+    check::{Fraud, Presented, Proven},
     table::Table,
 };
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub(super) struct Frozen {
-    pub height: Height,
-    cause: Cause,
-    /// The bond at the freeze, and the sum of all providers' shortfalls.
-    bond: Amount,
-    short: u128,
-}
-
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub(super) struct Exits {
-    /// Each pair's highest presented total, where that is above its frozen leaf.
+    /// Each pair's highest presented total, where that is above its leaf in the frozen root.
     presented: OrdMap<(AccountId, ProviderId), Amount>,
-    /// What those have cost each account.
+    /// What presented receipts have cost each account.
     charged: OrdMap<AccountId, Amount>,
-    recovered: OrdMap<(HubId, ProviderId), Recovered>,
+    /// What presented receipts have paid each provider.
+    recovered: OrdMap<(HubId, ProviderId), Amount>,
 }
 
 impl Exits {
@@ -42,23 +33,61 @@ impl Exits {
     }
 }
 
+/// What one presented receipt came to.
+struct Charge {
+    paid: Amount,
+    /// What was due beyond the account's remainder. Only a hub that lied receipts that much.
+    short: Amount,
+}
+
 impl Book {
-    pub(super) fn freeze_hub(&mut self, id: HubId, cause: Cause) -> Effect {
+    /// Freezes a hub at its owner's request, or at anyone's once it has been silent.
+    ///
+    /// Silence counts from the block that the newest root saw, and not from the block that holds
+    /// it. Otherwise a hub could post roots for ever and never see a withdrawal request.
+    pub(super) fn request_freeze(&mut self, sender: PublicKey, id: HubId) -> Outcome {
+        if self.live_hub(id)?.owner == sender {
+            return Ok(self.freeze_hub(id, Cause::Owner));
+        }
+        let from = self.hub(id).ok_or(Failure::UnknownHub)?.silent_from(&self.head.terms);
+        if self.head.now < from {
+            return Err(Failure::NotSilent { from });
+        }
+        Ok(self.freeze_hub(id, Cause::Silence))
+    }
+
+    pub(super) fn prove_fraud(&mut self, fraud: &Fraud) -> Outcome {
+        if self.live_hub(fraud.hub)?.key != fraud.hub_key {
+            return Err(Failure::Row { row: BadRow::BadReceipt });
+        }
+        let root = self.kept_root(fraud.hub, fraud.root_epoch);
+        let rooted = root.and_then(|root| fraud.rooted.under(&root.providers));
+        let rooted = rooted.map_err(|row| Failure::Row { row })?;
+        if fraud.root_epoch < fraud.receipt_epoch || rooted >= fraud.receipted {
+            return Err(Failure::NoFraud);
+        }
+        Ok(self.freeze_hub(fraud.hub, Cause::Fraud))
+    }
+
+    /// A freeze also cancels a pending replacement, since the validators in force hold the root.
+    fn freeze_hub(&mut self, id: HubId, cause: Cause) -> Effect {
         let hub = &mut self.hubs[&id];
-        hub.frozen = Some(Frozen { height: self.head.now, cause, bond: hub.bond, short: 0 });
+        hub.frozen = Some((self.head.now, cause));
+        hub.committee.pending = None;
         self.tell(id, Event::Frozen);
         Effect::Frozen { hub: id, cause }
     }
 
     pub fn freeze(&self, id: HubId) -> Option<Freeze> {
         let hub = self.hubs.get(&id)?;
-        let Frozen { height, cause, .. } = hub.frozen?;
-        let root = self.root(id, hub.newest_final).map(|posted| posted.root);
-        let closes = hub.grace.extend(Height(height.0 + u64::from(self.head.terms.presentation)));
+        let (height, cause) = hub.frozen?;
+        let root = self.kept_root(id, hub.newest).ok().copied();
+        let closes = Height(height.0 + u64::from(self.head.terms.presentation));
         Some(Freeze { height, cause, root, closes })
     }
 
-    pub fn recovered(&self, hub: HubId, provider: ProviderId) -> Recovered {
+    /// What the provider was paid for the receipts that it presented at the hub.
+    pub fn recovered(&self, hub: HubId, provider: ProviderId) -> Amount {
         self.exits.recovered.get(&(hub, provider)).copied().unwrap_or_default()
     }
 
@@ -67,131 +96,102 @@ impl Book {
         self.freeze(hub).ok_or(Failure::NotFrozen)
     }
 
-    fn wound_up(&self, hub: HubId) -> Result<Freeze, Failure> {
-        let freeze @ Freeze { closes, .. } = self.frozen(hub)?;
-        if self.head.now <= closes { Err(Failure::WindowOpen { closes }) } else { Ok(freeze) }
-    }
-
     pub(super) fn present(
         &mut self,
-        (hub, hub_key): (HubId, PublicKey),
+        hub: HubId,
+        hub_key: PublicKey,
         provider: ProviderId,
         rows: &[Result<Presented, BadRow>],
     ) -> Outcome {
-        let freeze @ Freeze { closes, .. } = self.frozen(hub)?;
-        if closes < self.head.now {
-            return Err(Failure::WindowClosed { closes });
+        let freeze = self.frozen(hub)?;
+        if self.head.now > freeze.closes {
+            return Err(Failure::WindowClosed { closes: freeze.closes });
         }
-        let payee = self.provider_by_id(provider)?.key;
+        let payee = self.known_provider(provider)?.payee;
         if hub_key != self.hubs[&hub].key {
             return Err(Failure::Row { row: BadRow::BadReceipt });
         }
-        let (mut paid, mut short, mut bad_rows) = (Amount::ZERO, Amount::ZERO, Vec::new());
-        let mut recovered = self.recovered(hub, provider);
+        let mut paid = Amount::ZERO;
+        let mut short = Amount::ZERO;
+        let mut bad_rows = Vec::new();
         for (place, row) in (0..=u8::MAX).zip(rows) {
-            let row = row.as_ref().map_err(|bad| *bad);
-            match row.and_then(|row| self.charge(hub, &freeze, provider, row)) {
-                Ok((charged, unpaid)) => {
-                    paid += charged;
+            let charge = match row {
+                Ok(row) => self.charge(hub, &freeze, provider, row),
+                Err(bad) => Err(*bad),
+            };
+            match charge {
+                Ok(charge) => {
+                    paid += charge.paid;
                     // A hub and a payer can sign any total between them.
-                    short += unpaid.min(Amount::MAX - recovered.short - short);
+                    short = short.saturating_add(charge.short);
                 }
                 Err(bad) => bad_rows.push((place, bad)),
             }
         }
-        if (paid, short) != (Amount::ZERO, Amount::ZERO) {
-            recovered.paid += paid;
-            recovered.short += short;
-            self.exits.recovered.insert((hub, provider), recovered);
-            self.hubs[&hub].frozen.as_mut().expect("it is frozen").short += u128::from(short.0);
+        if paid > Amount::ZERO {
+            *self.exits.recovered.entry((hub, provider)).or_default() += paid;
             self.credit(payee, paid);
         }
         Ok(Effect::Presented { provider, paid, short, bad_rows })
     }
 
-    /// Takes what is due on one receipt from its account. Returns that, and what was not there.
+    /// Takes what is due on one receipt from its account's remainder.
     fn charge(
         &mut self,
         hub: HubId,
         freeze: &Freeze,
         provider: ProviderId,
         row: &Presented,
-    ) -> Result<(Amount, Amount), BadRow> {
-        if !self.is_signer(hub, row.account, &row.signer) {
-            return Err(BadRow::BadVoucher);
-        }
-        let account = AccountId { hub, index: row.account };
-        let sealed = self.read_frozen(freeze, account, Side::Providers, &row.sealed)?;
-        let left = self.remainder(freeze, account, &row.leaf)?;
-        let before = self.exits.presented.get(&(account, provider)).copied().unwrap_or(sealed);
+    ) -> Result<Charge, BadRow> {
+        let id = AccountId { hub, index: row.account };
+        let account = self.accounts.get(&id).filter(|account| account.signer == row.signer);
+        let account = account.ok_or(BadRow::BadVoucher)?;
+        let rooted = match root_holding(freeze, account) {
+            Some(root) => row.rooted.under(&root.providers)?,
+            None => Amount::ZERO,
+        };
+        let remainder = self.remainder(freeze, account, &row.leaf)?;
+        let before = self.exits.presented.get(&(id, provider)).copied().unwrap_or(rooted);
         let due = row.total.saturating_sub(before);
-        let charged = self.draw(hub, due.min(left));
+        let paid = self.draw(hub, due.min(remainder));
         if due > Amount::ZERO {
-            self.exits.presented.insert((account, provider), row.total);
-            *self.exits.charged.entry(account).or_default() += charged;
+            self.exits.presented.insert((id, provider), row.total);
+            *self.exits.charged.entry(id).or_default() += paid;
         }
-        Ok((charged, due - charged))
+        Ok(Charge { paid, short: due - paid })
     }
 
-    /// All its deposits on the ledger, less the frozen leaf's `spent`, payouts and charges (R12).
-    fn remainder(
-        &self,
-        freeze: &Freeze,
-        id: AccountId,
-        leaf: &Shown<AccountLeaf>,
-    ) -> Result<Amount, BadRow> {
-        let spent = self.read_frozen(freeze, id, Side::Accounts, leaf)?.spent;
-        let (account, charged) = (&self.accounts[&id], self.exits.charged.get(&id).copied());
-        let gone = [spent, account.withdrawn, charged.unwrap_or_default()];
-        Ok(gone.into_iter().fold(account.told.deposited, Amount::saturating_sub))
-    }
-
-    /// An account that had no money when the frozen root was sealed needs no proof from it.
-    fn read_frozen<T: Copy + Default>(
-        &self,
-        freeze: &Freeze,
-        account: AccountId,
-        side: Side,
-        shown: &Shown<T>,
-    ) -> Result<T, BadRow> {
-        match freeze.root.filter(|root| self.told_by(account, root.seen).deposited > Amount::ZERO) {
-            Some(root) => shown.under(side.of(&root)).ok_or(BadRow::BadProof),
-            None => Ok(T::default()),
+    pub(super) fn refund(&mut self, id: AccountId, leaf: &Proven<AccountLeaf>) -> Outcome {
+        let account = self.accounts.get(&id).ok_or(Failure::UnknownAccount)?;
+        let freeze = self.frozen(id.hub)?;
+        if self.head.now <= freeze.closes {
+            return Err(Failure::WindowOpen { closes: freeze.closes });
         }
-    }
-
-    pub(super) fn refund(&mut self, id: AccountId, leaf: &Shown<AccountLeaf>) -> Outcome {
-        let owner = self.accounts.get(&id).ok_or(Failure::UnknownAccount)?.owner;
-        let left = self.remainder(&self.wound_up(id.hub)?, id, leaf);
-        let paid = self.draw(id.hub, left.map_err(|row| Failure::Row { row })?);
-        self.accounts[&id].withdrawn += paid;
-        self.credit(owner, paid);
+        let remainder =
+            self.remainder(&freeze, account, leaf).map_err(|row| Failure::Row { row })?;
+        let paid = self.pay_owner(id, remainder);
         Ok(Effect::Refunded { account: id, paid })
     }
 
-    pub(super) fn compensate(&mut self, hub: HubId, provider: ProviderId) -> Outcome {
-        self.wound_up(hub)?;
-        let payee = self.provider_by_id(provider)?.key;
-        let Frozen { bond, short: all, .. } = self.hubs[&hub].frozen.expect("it is frozen");
-        let Recovered { short, compensated, .. } = self.recovered(hub, provider);
-        let share = (u128::from(short.0) * u128::from(bond.0)).checked_div(all).unwrap_or(0);
-        let paid = short.min(u64::try_from(share).map_or(Amount::MAX, Amount)) - compensated;
-        if paid > Amount::ZERO {
-            self.exits.recovered[&(hub, provider)].compensated += paid;
-            self.hubs[&hub].bond -= paid;
-            self.credit(payee, paid);
-        }
-        Ok(Effect::Compensated { provider, paid })
+    /// An account's deposits, less what the frozen root shows it spent, what its owner was paid
+    /// back, and what presented receipts have cost it.
+    fn remainder(
+        &self,
+        freeze: &Freeze,
+        account: &AccountInfo,
+        leaf: &Proven<AccountLeaf>,
+    ) -> Result<Amount, BadRow> {
+        let spent = match root_holding(freeze, account) {
+            Some(root) => leaf.under(&root.accounts)?.spent,
+            None => Amount::ZERO,
+        };
+        let charged = self.exits.charged.get(&account.id).copied().unwrap_or_default();
+        let gone = [spent, account.withdrawn, charged];
+        Ok(gone.into_iter().fold(account.deposited, Amount::saturating_sub))
     }
+}
 
-    /// A hub that only fell silent, and shorted nobody, gets its bond back. Any other forfeits it.
-    pub(super) fn return_bond(&mut self, id: HubId) {
-        let closing = self.freeze(id).is_some_and(|freeze| freeze.closes == self.head.now);
-        if closing
-            && let Some(Frozen { cause: Cause::Silence, short: 0, .. }) = self.hubs[&id].frozen
-        {
-            let bond = std::mem::take(&mut self.hubs[&id].bond);
-            self.credit(self.hubs[&id].key, bond);
-        }
-    }
+/// The frozen root, if it had seen the account open. A newer account needs no proofs.
+fn root_holding<'a>(freeze: &'a Freeze, account: &AccountInfo) -> Option<&'a Root> {
+    freeze.root.as_ref().filter(|root| account.opened <= root.seen)
 }

@@ -1,32 +1,50 @@
-//! Block 0, made by the same rules as any other, out of money that is minted for the purpose.
+//! Block 0. It passes the same checks as any other block, but its money is minted and it pays no
+//! fees.
 
 use meterline_protocol::{
     Amount, HubId, PublicKey,
-    ledger::{BadGenesis, Failure, Genesis, GenesisAccount, Outcome, addresses_fit},
+    ledger::{BadGenesis, Failure, Genesis, GenesisAccount, GenesisProvider},
 };
 
 use super::{Book, Head};
-use crate::check::is_weak;
+use crate::check::{check_admission, check_validator, is_weak};
 
 impl Book {
     pub fn new(genesis: &Genesis) -> Result<Self, BadGenesis> {
         genesis.terms.check()?;
         supply(genesis).ok_or(BadGenesis::TooMuchMoney)?;
-        let head = Head { ledger: genesis.id(), terms: genesis.terms, ..Head::default() };
+        check_key(genesis.admin)?;
+        let head = Head {
+            ledger: genesis.id(),
+            admin: Some(genesis.admin),
+            terms: genesis.terms,
+            ..Head::default()
+        };
         let mut book = Self { head, ..Self::default() };
-        for &key in &genesis.providers {
-            blame(key, strong(key).and_then(|()| book.register_provider(key)))?;
+        for &GenesisProvider { key, payee } in &genesis.providers {
+            check_key(key)?;
+            if payee != key {
+                check_key(payee)?;
+            }
+            book.check_unused(&key).map_err(refused(key))?;
+            book.add_provider(key, payee);
+        }
+        for validator in &genesis.validators {
+            let key = validator.key;
+            check_key(key)?;
+            check_validator(&validator.address, &validator.proof_address).map_err(refused(key))?;
+            book.validators.insert(key, validator.clone());
         }
         for (id, hub) in (0..).map(HubId).zip(&genesis.hubs) {
-            let fit = addresses_fit(&hub.addresses).then_some(()).ok_or(Failure::BadAddresses);
-            book.credit(hub.key, hub.bond);
-            let register = |()| book.register_hub(hub.key, &hub.addresses, hub.bond);
-            blame(hub.key, strong(hub.key).and(fit).and_then(register))?;
-            for &GenesisAccount { owner, signer, deposit } in &hub.accounts {
-                book.credit(owner, deposit);
-                blame(owner, book.open(owner, id, signer, deposit))?;
+            let key = hub.admission.key;
+            check_admission(&hub.admission).map_err(refused(key))?;
+            book.admit_hub(genesis.admin, &hub.admission).map_err(refused(key))?;
+            for &GenesisAccount { owner, signer, deposit, pairs } in &hub.accounts {
+                book.check_new_account(owner, id, signer, deposit).map_err(refused(owner))?;
+                book.add_account(owner, id, signer, deposit, pairs);
             }
         }
+        // A weak key can send no transaction, so money on one is lost and harms nobody else.
         for &(key, amount) in &genesis.balances {
             book.credit(key, amount);
         }
@@ -35,18 +53,17 @@ impl Book {
     }
 }
 
-/// All the money there will ever be, unless that overflows.
+/// All the money that there will ever be, unless that overflows.
 fn supply(genesis: &Genesis) -> Option<Amount> {
     let balances = genesis.balances.iter().map(|(_, amount)| *amount);
-    let bonds = genesis.hubs.iter().map(|hub| hub.bond);
     let deposits = genesis.hubs.iter().flat_map(|hub| &hub.accounts).map(|account| account.deposit);
-    balances.chain(bonds).chain(deposits).try_fold(Amount::ZERO, Amount::checked_add)
+    balances.chain(deposits).try_fold(Amount::ZERO, Amount::checked_add)
 }
 
-fn strong(key: PublicKey) -> Result<(), Failure> {
-    if is_weak(&key) { Err(Failure::WeakKey) } else { Ok(()) }
+fn check_key(key: PublicKey) -> Result<(), BadGenesis> {
+    if is_weak(&key) { Err(refused(key)(Failure::WeakKey)) } else { Ok(()) }
 }
 
-fn blame(key: PublicKey, outcome: Outcome) -> Result<(), BadGenesis> {
-    outcome.map(drop).map_err(|failure| BadGenesis::Entry { key, failure })
+fn refused(key: PublicKey) -> impl Fn(Failure) -> BadGenesis {
+    move |failure| BadGenesis::Entry { key, failure }
 }

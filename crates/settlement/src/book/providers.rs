@@ -1,0 +1,65 @@
+//! Providers: each has a hot key with which it works, and a cold payee key that is paid (S9).
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use meterline_protocol::{
+    ProviderId, PublicKey,
+    feed::Event,
+    ledger::{Effect, Failure, Outcome},
+};
+
+use super::Book;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(super) struct Provider {
+    pub key: PublicKey,
+    pub payee: PublicKey,
+}
+
+impl Book {
+    pub(super) fn register_provider(&mut self, key: PublicKey, payee: PublicKey) -> Outcome {
+        self.check_unused(&key)?;
+        self.charge_registration(key)?;
+        Ok(Effect::ProviderRegistered { provider: self.add_provider(key, payee) })
+    }
+
+    pub(super) fn add_provider(&mut self, key: PublicKey, payee: PublicKey) -> ProviderId {
+        let provider = ProviderId(self.provider_count());
+        self.providers.insert(provider, Provider { key, payee });
+        self.provider_ids.insert(key, provider);
+        self.feed.tell(None, self.head.now, Event::ProviderRegistered { provider, key });
+        provider
+    }
+
+    /// Replaces a hot key. Vouchers name the provider's id and not its key, so no pair changes.
+    pub(super) fn replace_provider_key(
+        &mut self,
+        sender: PublicKey,
+        provider: ProviderId,
+        key: PublicKey,
+    ) -> Outcome {
+        let old = self.known_provider(provider)?;
+        if old.payee != sender {
+            return Err(Failure::NotPayee);
+        }
+        self.check_unused(&key)?;
+        // Every hub must process the event, as it must a registration, so it costs as much.
+        self.charge_registration(sender)?;
+        self.provider_ids.remove(&old.key);
+        self.provider_ids.insert(key, provider);
+        self.providers[&provider].key = key;
+        self.feed.tell(None, self.head.now, Event::ProviderKeyReplaced { provider, key });
+        Ok(Effect::ProviderKeyReplaced { provider })
+    }
+
+    /// Fails if `key` is some provider's hot key.
+    pub(super) fn check_unused(&self, key: &PublicKey) -> Result<(), Failure> {
+        match self.provider_ids.get(key) {
+            Some(&provider) => Err(Failure::AlreadyProvider { provider }),
+            None => Ok(()),
+        }
+    }
+
+    pub(super) fn known_provider(&self, id: ProviderId) -> Result<Provider, Failure> {
+        self.providers.get(&id).copied().ok_or(Failure::UnknownProvider)
+    }
+}

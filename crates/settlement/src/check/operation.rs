@@ -1,0 +1,235 @@
+//! Turns an action into an operation: its keys are tested, its signatures are verified against
+//! the keys that came with them, and its proofs are reduced.
+//!
+//! The book later checks that those keys are the registered ones, and that each proof leads to a
+//! root that was posted.
+
+use std::collections::BTreeSet;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use meterline_protocol::{
+    AccountId, AccountLeaf, Amount, Attestation, Certificate, Epoch, HubId, LedgerId, ProviderId,
+    PublicKey, Root,
+    ledger::{
+        Action, Admission, BadRow, Failure, MAX_VALIDATORS, Replacement, addresses_fit,
+        provider_key_message,
+    },
+};
+
+use super::{Earned, Fraud, Presented, Proven, is_weak, proofs};
+
+/// An action that has passed every check that needs no state, or the failure of such a check.
+///
+/// A transaction that fails here was still signed, so it pays its fee and takes its place in a
+/// block.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Operation(pub(crate) Result<Op, Failure>);
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) enum Op {
+    Transfer {
+        to: PublicKey,
+        amount: Amount,
+    },
+    RegisterValidator {
+        address: String,
+        proof_address: String,
+    },
+    AdmitHub(Box<Admission>),
+    SetHubAddresses {
+        hub: HubId,
+        addresses: Vec<String>,
+    },
+    /// `signers` are distinct, and each signed the replacement.
+    ReplaceValidator {
+        replacement: Replacement,
+        signers: Vec<PublicKey>,
+    },
+    CloseHub {
+        hub: HubId,
+        successor: Option<HubId>,
+    },
+    RegisterProvider {
+        payee: PublicKey,
+    },
+    ReplaceProviderKey {
+        provider: ProviderId,
+        key: PublicKey,
+    },
+    OpenAccount {
+        hub: HubId,
+        signer: PublicKey,
+        deposit: Amount,
+    },
+    Deposit {
+        account: AccountId,
+        amount: Amount,
+    },
+    BuyPairs {
+        account: AccountId,
+        pairs: u32,
+    },
+    RequestWithdrawal {
+        account: AccountId,
+        amount: Amount,
+    },
+    /// `signers` are distinct, and they and `hub_key` each signed the root.
+    PostRoot {
+        root: Box<Root>,
+        hub_key: PublicKey,
+        signers: Vec<PublicKey>,
+    },
+    Claim {
+        provider: ProviderId,
+        rows: Vec<Earned>,
+    },
+    Withdraw {
+        account: AccountId,
+        epoch: Epoch,
+        leaf: Proven<AccountLeaf>,
+    },
+    Freeze {
+        hub: HubId,
+    },
+    ProveFraud(Box<Fraud>),
+    Present {
+        hub: HubId,
+        hub_key: PublicKey,
+        provider: ProviderId,
+        rows: Vec<Result<Presented, BadRow>>,
+    },
+    Refund {
+        account: AccountId,
+        leaf: Proven<AccountLeaf>,
+    },
+}
+
+impl Operation {
+    pub fn of(ledger: LedgerId, action: Action) -> Self {
+        Self(reduce(ledger, action))
+    }
+}
+
+fn reduce(ledger: LedgerId, action: Action) -> Result<Op, Failure> {
+    check_arguments(&action)?;
+    Ok(match action {
+        Action::Transfer { to, amount } => Op::Transfer { to, amount },
+        Action::RegisterValidator { address, proof_address } => {
+            Op::RegisterValidator { address, proof_address }
+        }
+        Action::AdmitHub(admission) => Op::AdmitHub(Box::new(admission)),
+        Action::SetHubAddresses { hub, addresses } => Op::SetHubAddresses { hub, addresses },
+        Action::ReplaceValidator { replacement, validators } => {
+            let signers = signers(&validators, &replacement.message(ledger))?;
+            Op::ReplaceValidator { replacement, signers }
+        }
+        Action::CloseHub { hub, successor } => Op::CloseHub { hub, successor },
+        Action::RegisterProvider { payee } => Op::RegisterProvider { payee },
+        Action::ReplaceProviderKey { provider, new_key } => {
+            if !new_key.verifies(&provider_key_message(ledger, provider)) {
+                return Err(Failure::NoConsent);
+            }
+            Op::ReplaceProviderKey { provider, key: new_key.key }
+        }
+        Action::OpenAccount { hub, signer, deposit } => Op::OpenAccount { hub, signer, deposit },
+        Action::Deposit { account, amount } => Op::Deposit { account, amount },
+        Action::BuyPairs { account, pairs } => Op::BuyPairs { account, pairs },
+        Action::RequestWithdrawal { account, amount } => Op::RequestWithdrawal { account, amount },
+        Action::PostRoot { root, certificate } => certified(ledger, root, &certificate)?,
+        Action::Claim { provider, rows } => {
+            let rows = rows.iter().map(|row| proofs::earned(provider, row)).collect();
+            Op::Claim { provider, rows }
+        }
+        Action::Withdraw { account, epoch, proof } => {
+            Op::Withdraw { account, epoch, leaf: proofs::account_leaf(&proof, account.index) }
+        }
+        Action::Freeze { hub } => Op::Freeze { hub },
+        Action::ProveFraud(fraud) => {
+            let fraud = proofs::fraud(ledger, &fraud).map_err(|row| Failure::Row { row })?;
+            Op::ProveFraud(Box::new(fraud))
+        }
+        Action::Present { hub, hub_key, provider, proof, rows } => {
+            let presenter = proofs::Presenter::new(ledger, hub, hub_key, provider, &proof);
+            let rows = rows.iter().map(|row| presenter.row(row)).collect();
+            Op::Present { hub, hub_key, provider, rows }
+        }
+        Action::Refund { account, proof } => {
+            Op::Refund { account, leaf: proofs::account_leaf(&proof, account.index) }
+        }
+    })
+}
+
+/// Checks the keys and addresses that an action names. The sender's key was tested already.
+fn check_arguments(action: &Action) -> Result<(), Failure> {
+    match action {
+        Action::Transfer { to: key, .. }
+        | Action::RegisterProvider { payee: key }
+        | Action::ReplaceProviderKey { new_key: Attestation { key, .. }, .. }
+        | Action::ReplaceValidator { replacement: Replacement { new: key, .. }, .. }
+        | Action::OpenAccount { signer: key, .. } => check_key(key),
+        Action::RegisterValidator { address, proof_address } => {
+            check_validator(address, proof_address)
+        }
+        Action::AdmitHub(admission) => check_admission(admission),
+        Action::SetHubAddresses { addresses, .. } => check_addresses(addresses),
+        _ => Ok(()),
+    }
+}
+
+fn check_key(key: &PublicKey) -> Result<(), Failure> {
+    if is_weak(key) { Err(Failure::WeakKey) } else { Ok(()) }
+}
+
+fn check_addresses(addresses: &[String]) -> Result<(), Failure> {
+    if addresses_fit(addresses) { Ok(()) } else { Err(Failure::BadAddresses) }
+}
+
+pub(crate) fn check_validator(address: &str, proof_address: &str) -> Result<(), Failure> {
+    check_addresses(&[address.to_owned(), proof_address.to_owned()])
+}
+
+/// Checks a hub's addresses, its quorum, and that its keys are strong and all differ (S1).
+pub(crate) fn check_admission(admission: &Admission) -> Result<(), Failure> {
+    check_addresses(&admission.addresses)?;
+    let validators = admission.validators.len();
+    let majorities = validators / 2 + 1..=validators;
+    if validators > MAX_VALIDATORS || !majorities.contains(&usize::from(admission.quorum)) {
+        return Err(Failure::BadQuorum);
+    }
+    let mut keys = BTreeSet::new();
+    for key in [&admission.key, &admission.owner].into_iter().chain(&admission.validators) {
+        check_key(key)?;
+        if !keys.insert(key) {
+            return Err(Failure::RepeatedKey);
+        }
+    }
+    Ok(())
+}
+
+fn certified(ledger: LedgerId, root: Box<Root>, certificate: &Certificate) -> Result<Op, Failure> {
+    if root.ledger != ledger {
+        return Err(Failure::ForeignRoot);
+    }
+    let message = root.message();
+    if !certificate.hub.verifies(&message) {
+        return Err(Failure::NotHub);
+    }
+    let signers = signers(&certificate.validators, &message)?;
+    Ok(Op::PostRoot { root, hub_key: certificate.hub.key, signers })
+}
+
+/// The keys that signed `message`. One false or repeated attestation fails them all.
+fn signers(attestations: &[Attestation], message: &[u8]) -> Result<Vec<PublicKey>, Failure> {
+    let mut signers = Vec::new();
+    for attestation in attestations {
+        let key = attestation.key;
+        if signers.contains(&key) {
+            return Err(Failure::RepeatedSigner { key });
+        }
+        if !attestation.verifies(message) {
+            return Err(Failure::BadAttestation { key });
+        }
+        signers.push(key);
+    }
+    Ok(signers)
+}
