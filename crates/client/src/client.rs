@@ -3,41 +3,46 @@
 use std::{collections::BTreeMap, fs, io, path::Path, sync::Arc};
 
 use futures_util::future::join_all;
-use meterline_archive::{self as archive, Archive, Copying, Store};
 use meterline_host::{Net, Os, System, Tls};
 use meterline_protocol::{
-    Epoch, Height, HubId, Root,
-    ledger::{HubInfo, PostedRoot},
+    AccountId, Amount, Epoch, Height, HubId, PublicKey, Root,
+    ledger::{AccountInfo, HubInfo, Terms},
 };
 use parking_lot::Mutex;
+use tokio::sync::OnceCell;
 
-use crate::{Error, Ledger, Network, PATIENCE, Route, ledger::Remote};
+use crate::{
+    Error, Ledger, Network, PATIENCE, Route,
+    ledger::{ProofSource, Remote},
+    proofs::ConnectionPool,
+};
 
 /// Blocks without a root that a usual epoch and a failover do not explain.
 const QUIET: u64 = 12;
+/// How many transaction fees a deposit leaves on the owner's key (S8). Without any, the owner
+/// could not ask for its deposit back.
+const RESERVED_FEES: u64 = 10;
 
 /// A handle on one Meterline network. Clones share their connections.
 #[derive(Clone)]
 pub struct Client {
-    net: Arc<dyn Net>,
+    pub(crate) net: Arc<dyn Net>,
     pub(crate) system: Arc<dyn System>,
     ledger: Arc<dyn Ledger>,
-    store: Result<Arc<dyn Store>, archive::Error>,
+    terms: Arc<OnceCell<Terms>>,
+    pub(crate) extra_proof_sources: Arc<[ProofSource]>,
+    pub(crate) connections: Arc<ConnectionPool>,
     routes: Arc<Mutex<BTreeMap<HubId, Arc<Route>>>>,
 }
 
 impl Network {
-    /// Reads a `network.toml`. An archive's folder is relative to it.
+    /// Reads a `network.toml`.
     pub fn read(path: impl AsRef<Path>) -> io::Result<Self> {
         let read = || {
-            let mut network: Self =
+            let network: Self =
                 toml::from_str(&fs::read_to_string(&path)?).map_err(io::Error::other)?;
             if network.addresses.is_empty() {
                 return Err(io::Error::other("`addresses` is empty: list the ledger's replicas"));
-            }
-            if let Some(folder) = network.archive.as_mut().filter(|at| !at.contains("://")) {
-                let beside = std::path::absolute(&path)?.with_file_name("").join(&folder);
-                *folder = beside.to_string_lossy().into();
             }
             Ok(network)
         };
@@ -53,30 +58,38 @@ impl Client {
     pub fn connect(network: &Network) -> Self {
         let (net, system) = (Arc::new(Tls::default()), Arc::new(Os));
         let ledger = Arc::new(Remote::connect(net.clone(), system.clone(), network));
-        let location = network.archive.as_deref().ok_or(archive::Error::Unknown);
-        let store = location.and_then(|location| Ok(archive::open(location)?));
-        Self { store, ..Self::new(net, system, ledger) }
+        Self::new(net, system, ledger).with_proof_sources(&network.proof_sources)
     }
 
     /// For another ledger, or a simulated network.
     pub fn new(net: Arc<dyn Net>, system: Arc<dyn System>, ledger: Arc<dyn Ledger>) -> Self {
-        Self { net, system, ledger, store: Err(archive::Error::Unknown), routes: Arc::default() }
+        Self {
+            net,
+            system,
+            ledger,
+            terms: Arc::default(),
+            extra_proof_sources: Arc::default(),
+            connections: Arc::default(),
+            routes: Arc::default(),
+        }
     }
 
-    /// Reads hubs' leaves from `store`, whatever the network file says.
-    pub fn with_archive(self, store: Arc<dyn Store>) -> Self {
-        Self { store: Ok(store), ..self }
+    /// Asks these sources for proofs before it asks a hub's validators.
+    pub fn with_proof_sources(self, sources: &[ProofSource]) -> Self {
+        Self { extra_proof_sources: sources.into(), ..self }
     }
 
-    /// Keeps in `copy` whatever it reads from the archive, which a hub that lies may later empty.
-    pub fn keeping(self, copy: Arc<dyn Store>) -> Self {
-        let store = self.store.clone().map(|source| Arc::new(Copying { source, copy }) as _);
-        Self { store, ..self }
+    /// The ledger's windows and fees, which never change.
+    pub async fn terms(&self) -> Result<Terms, Error> {
+        let look_up = async || Ok::<_, Error>(self.ledger.status().await?.terms);
+        self.terms.get_or_try_init(look_up).await.copied()
     }
 
-    /// The hub's leaves, which are there whether or not the hub is.
-    pub fn archive(&self, hub: HubId) -> Result<Archive, archive::Error> {
-        Ok(Archive::new(self.store.clone()?, self.ledger.id(), hub))
+    /// The most that `key` can deposit with a transaction that costs `cost`, and still pay the
+    /// fees for getting the deposit back.
+    pub async fn depositable(&self, key: PublicKey, cost: Amount) -> Result<Amount, Error> {
+        let reserve = Amount(self.terms().await?.fee.0.saturating_mul(RESERVED_FEES));
+        Ok(self.ledger.balance(key).await?.saturating_sub(cost).saturating_sub(reserve))
     }
 
     pub fn ledger(&self) -> &Arc<dyn Ledger> {
@@ -92,12 +105,30 @@ impl Client {
         }
     }
 
+    /// The way to a hub, at the addresses that `hub` lists.
     pub fn route_to(&self, hub: &HubInfo) -> Arc<Route> {
-        let route = || {
-            let (net, system) = (self.net.clone(), self.system.clone());
-            Route::new(net, system, self.ledger.id(), hub.id, hub.key, hub.addresses.clone())
-        };
-        self.routes.lock().entry(hub.id).or_insert_with(route).clone()
+        let mut routes = self.routes.lock();
+        if let Some(route) = routes.get(&hub.id) {
+            route.set_addresses(&hub.addresses);
+            if route.addresses().len() == hub.addresses.len() {
+                return route.clone();
+            }
+        }
+        let route = Route::new(
+            self.net.clone(),
+            self.system.clone(),
+            self.ledger.id(),
+            hub.id,
+            hub.key,
+            hub.addresses.clone(),
+        );
+        route.follow(self.ledger.clone());
+        routes.insert(hub.id, route.clone());
+        route
+    }
+
+    pub async fn account(&self, account: AccountId) -> Result<AccountInfo, Error> {
+        self.ledger.account(account).await?.ok_or(Error::UnknownAccount(account))
     }
 
     pub async fn hub(&self, hub: HubId) -> Result<HubInfo, Error> {
@@ -106,7 +137,7 @@ impl Client {
 
     /// Waits until what the hub receipted in `epoch` can be claimed.
     pub async fn finality(&self, hub: HubId, epoch: Epoch) -> Result<Root, Error> {
-        self.await_root(hub, |hub| hub.newest_final.filter(|last| last.root.epoch >= epoch)).await
+        self.await_root(hub, |root| root.epoch >= epoch).await
     }
 
     /// Waits until all that the hub has receipted by now can be claimed.
@@ -115,23 +146,24 @@ impl Client {
         self.hub(hub).await?;
         let now = self.ledger.reach(Height(0)).await?;
         // A root that has seen a later block was sealed later.
-        self.await_root(hub, |hub| hub.newest_final.filter(|last| last.root.seen > now)).await
+        self.await_root(hub, |root| root.seen > now).await
     }
 
     /// Resolves once the hub has posted nothing for a while, and no replica of it serves. Race it
     /// against a wait for a root, which otherwise lasts until the hub is frozen.
     pub async fn outage(&self, hub: HubId) -> Error {
         let watch = async {
-            let (mut height, silence) = (Height(0), self.ledger.status().await?.terms.silence);
+            let terms = self.terms().await?;
+            let mut height = Height(0);
             loop {
                 height = Height(self.ledger.reach(height).await?.0 + 1);
                 let info = self.hub(hub).await?;
-                let (posted, seen) =
-                    info.newest.map_or((0, 0), |last| (last.posted.0, last.root.seen.0));
                 if info.frozen.is_some() {
                     return Ok(Error::Frozen(hub));
-                } else if height.0 > posted + QUIET && !self.serves(&info).await {
-                    return Ok(Error::Down { hub, from: Height(seen + u64::from(silence) + 1) });
+                }
+                let posted = info.newest.map_or(info.admitted, |last| last.posted);
+                if height.0 > posted.0 + QUIET && !self.serves(&info).await {
+                    return Ok(Error::Down { hub, from: info.silent_from(&terms) });
                 }
             }
         };
@@ -144,17 +176,17 @@ impl Client {
         join_all(asked).await.iter().flatten().any(|status| status.serving)
     }
 
-    /// Looks at the hub after each block, until `pick` finds a root or none can come any more.
+    /// Looks at the hub after each block, until its newest root is `wanted` or it is frozen.
     pub(crate) async fn await_root(
         &self,
         hub: HubId,
-        pick: impl Fn(&HubInfo) -> Option<PostedRoot>,
+        wanted: impl Fn(&Root) -> bool,
     ) -> Result<Root, Error> {
         let mut height = Height(0);
         loop {
             height = Height(self.ledger.reach(height).await?.0 + 1);
             let info = self.hub(hub).await?;
-            match pick(&info) {
+            match info.newest.filter(|newest| wanted(&newest.root)) {
                 Some(posted) => return Ok(posted.root),
                 None if info.frozen.is_some() => return Err(Error::Frozen(hub)),
                 None => {}

@@ -32,7 +32,7 @@ pub enum Reason {
     NotOurs { ours: ProviderId },
     #[error("the ledger knows no hub {0}: check the account")]
     UnknownHub(HubId),
-    /// The provider's own limit (R16). The hub was not asked.
+    /// The provider's own limit (S5). The hub was not asked.
     #[error("the provider takes at most {room} more through this hub just now: pay less, or later")]
     OverCap { room: Amount },
 }
@@ -45,9 +45,10 @@ impl Reason {
         match self {
             Self::Hub(Superseded { .. } | Underpaid { .. }) | Self::Replay(_) => true,
             Self::Hub(WrongHub { .. } | BadSignature | Frozen) => true,
+            Self::Hub(Retired { .. } | HubFull) => true,
             Self::NotOurs { .. } | Self::UnknownHub(_) => true,
             Self::Hub(Early { .. } | OverLimit { .. }) | Self::OverCap { .. } => false,
-            Self::Hub(UnknownAccount | UnknownProvider | TooManyPairs) => false,
+            Self::Hub(UnknownAccount | UnknownProvider | AllowanceUsed { .. }) => false,
         }
     }
 }

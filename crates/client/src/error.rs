@@ -8,8 +8,16 @@ use crate::{Trouble, ledger};
 pub enum Error {
     #[error(transparent)]
     Ledger(#[from] ledger::Error),
-    #[error(transparent)]
-    Archive(#[from] meterline_archive::Error),
+    #[error("no validator of hub {hub} gave a proof ({why}): try again, or add a proof source")]
+    NoProof { hub: HubId, why: String },
+    #[error("hub {0} has posted no root yet: wait for its first")]
+    NoRoot(HubId),
+    #[error("the provider's earnings go to {0}: register a new hot key to have another payee")]
+    WrongPayee(PublicKey),
+    #[error(
+        "at most {most} can be deposited, so that the owner keeps money for fees: deposit less"
+    )]
+    FeeReserve { most: Amount },
     #[error("hub {hub}: {trouble}")]
     Hub { hub: HubId, trouble: Trouble },
     #[error("the ledger knows no hub {0}: list the hubs to find its id")]
@@ -24,8 +32,6 @@ pub enum Error {
     WrongSigner(PublicKey),
     #[error("only {left} may still be signed for: top up the deposit, or raise the budget")]
     OverBudget { left: Amount },
-    #[error("the account has paid more than {0} providers, so its listing is cut short: say more")]
-    MoreProviders(u32),
     #[error("hub {0} is posting roots, so it cannot be frozen: claim or withdraw as usual")]
     Alive(HubId),
     #[error("hub {hub} is down: wait for it, or exit once it can be frozen, from block {from}")]

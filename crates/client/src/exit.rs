@@ -1,73 +1,165 @@
-//! Getting out of a hub that is dead or frozen, with no help from it (R12).
+//! Getting a payer's money out of a hub: by withdrawal while the hub lives, and by refund once it
+//! is frozen (R12). None of this contacts the hub.
 //!
 //! Every step can be repeated, and then pays nothing more. So after any error, begin again.
 
 use meterline_protocol::{
     AccountId, Amount, Height, HubId, Proof, SecretKey,
-    ledger::{Action, Effect, Failure, Freeze},
+    ledger::{AccountInfo, Action, Effect, Failure, Freeze},
 };
 
-use crate::{Client, Error, Identity, ledger};
+use crate::{Client, Error, ledger};
+
+/// The result of moving a deposit to another hub.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Moved {
+    /// What the old hub's pool paid the owner.
+    pub recovered: Amount,
+    /// The owner's account at the new hub, which has the same signer.
+    pub account: AccountId,
+    /// What went into that account. It is less than `recovered` if the owner needed some for fees.
+    pub deposited: Amount,
+}
 
 impl Client {
-    /// Waits out the hub's silence, and freezes it unless another has. Fails if it posts two roots
-    /// meanwhile: one may have been on its way when it died. Any key will do.
+    /// Asks the hub, through the ledger, to release up to `amount`. Returns the request's block.
+    pub async fn request_withdrawal(
+        &self,
+        owner: &SecretKey,
+        account: AccountId,
+        amount: Amount,
+    ) -> Result<Height, Error> {
+        let action = Action::RequestWithdrawal { account, amount };
+        let executed = self.ledger().submit(owner, action).await?;
+        executed.outcome.map_err(ledger::Error::from)?;
+        Ok(executed.height)
+    }
+
+    /// Has the owner paid what the newest root shows as released and not yet withdrawn. Returns
+    /// what that was. Any key that can pay the fee will do.
+    pub async fn collect(&self, key: &SecretKey, account: AccountId) -> Result<Amount, Error> {
+        let hub = self.hub(account.hub).await?;
+        if hub.newest.is_none() {
+            return Ok(Amount::ZERO);
+        }
+        let mut proven = self.account_leaves(&hub, &[account.index]).await?;
+        let found = proven.items.remove(0);
+        let withdrawn = self.account(account).await?.withdrawn;
+        if found.leaf.is_none_or(|leaf| leaf.released <= withdrawn) {
+            return Ok(Amount::ZERO);
+        }
+        let action = Action::Withdraw { account, epoch: proven.root.epoch, proof: found.proof };
+        match self.ledger().execute(key, action).await? {
+            Effect::Withdrawn { paid, .. } => Ok(paid),
+            _ => Err(ledger::Error::Nonsense.into()),
+        }
+    }
+
+    /// Requests a withdrawal, waits for a root that has seen the request, and collects.
+    pub async fn withdraw(
+        &self,
+        owner: &SecretKey,
+        account: AccountId,
+        amount: Amount,
+    ) -> Result<Amount, Error> {
+        let asked = self.request_withdrawal(owner, account, amount).await?;
+        self.await_root(account.hub, |root| root.seen >= asked).await?;
+        self.collect(owner, account).await
+    }
+
+    /// Waits until the hub is silent, and freezes it unless someone else has. It fails if the hub
+    /// posts two roots meanwhile; one may have been on its way when the hub died. Any key that can
+    /// pay the fee will do.
     pub async fn freeze(&self, key: &SecretKey, hub: HubId) -> Result<Freeze, Error> {
         let ledger = self.ledger();
-        let silence = u64::from(ledger.status().await?.terms.silence);
-        let newest = async || {
-            let root = self.hub(hub).await?.newest.map(|newest| newest.root);
-            Ok::<_, Error>(root.map_or((0, 0), |root| (root.epoch.0, root.seen.0)))
-        };
-        let (epoch, seen) = newest().await?;
-        let mut from = Height(seen + silence + 1);
+        let terms = self.terms().await?;
+        let first_epoch = self.hub(hub).await?.newest_epoch();
         let mut next = Height(0);
         loop {
             next = Height(ledger.reach(next).await?.0 + 1);
             if let Some(freeze) = ledger.freeze(hub).await? {
                 return Ok(freeze);
-            } else if newest().await?.0 > epoch + 1 {
+            }
+            let info = self.hub(hub).await?;
+            if info.newest_epoch() > first_epoch.next() {
                 return Err(Error::Alive(hub));
-            } else if next >= from
-                // A new hub's silence counts from its registration, which only the ledger knows.
-                && let Err(Failure::NotSilent { from: later }) =
-                    ledger.submit(key, Action::Freeze { hub }).await?.outcome
-            {
-                from = later;
+            }
+            if next >= info.silent_from(&terms) {
+                // If this fails, a root or another freeze came first, and the next turn sees it.
+                ledger.submit(key, Action::Freeze { hub }).await?;
             }
         }
     }
 
-    /// Waits until a frozen hub's window for receipts has closed, however often that is put off.
-    pub(crate) async fn await_closing(&self, hub: HubId) -> Result<(), Error> {
-        let mut reached = Height(0);
-        while let Some(freeze) = self.ledger().freeze(hub).await?
-            && reached < freeze.closes
-        {
-            reached = self.ledger().reach(freeze.closes).await?;
+    /// Freezes the account's hub if need be, waits while providers present their receipts, and has
+    /// the owner paid all that is left. Returns what that was. Any key that can pay the fee will do.
+    pub async fn refund(&self, key: &SecretKey, account: AccountId) -> Result<Amount, Error> {
+        let opened = self.account(account).await?.opened;
+        let freeze = self.freeze(key, account.hub).await?;
+        self.ledger().reach(freeze.closes).await?;
+        let mut proof = Proof::default();
+        if freeze.root.is_some_and(|root| opened <= root.seen) {
+            let hub = self.hub(account.hub).await?;
+            proof = self.account_leaves(&hub, &[account.index]).await?.items.remove(0).proof;
         }
-        Ok(())
+        match self.ledger().execute(key, Action::Refund { account, proof }).await? {
+            Effect::Refunded { paid, .. } => Ok(paid),
+            _ => Err(ledger::Error::Nonsense.into()),
+        }
     }
 
-    /// Freezes the account's hub if need be, waits while providers present their receipts, and
-    /// has the owner paid all that is left. Returns what that was. Any key will do.
-    pub async fn refund(&self, key: &SecretKey, account: AccountId) -> Result<Amount, Error> {
-        self.ledger().account(account).await?.ok_or(Error::UnknownAccount(account))?;
-        let root = self.freeze(key, account.hub).await?.root;
-        self.await_closing(account.hub).await?;
-        let found = match root {
-            Some(root) => self
-                .account_leaf(&root, account.index, &Identity::ANYONE)
-                .await
-                .map(|(_, proof)| proof),
-            None => Ok(Proof::default()),
+    /// Takes all that is unspent out of `account`, and deposits it at the hub `to` (S6).
+    ///
+    /// At a live hub that takes one root. At a frozen hub it waits for the refund. If it is
+    /// interrupted, the money is either still in the old account or on the owner's key.
+    pub async fn move_account(
+        &self,
+        owner: &SecretKey,
+        account: AccountId,
+        to: HubId,
+    ) -> Result<Moved, Error> {
+        let old = self.account(account).await?;
+        if old.owner != owner.public() {
+            return Err(ledger::Error::Failed(Failure::NotOwner).into());
+        }
+        let target = self.hub(to).await?;
+        if to == account.hub || target.closed.is_some() || target.frozen.is_some() {
+            return Err(ledger::Error::Failed(Failure::BadSuccessor).into());
+        }
+        let recovered = match self.withdraw(owner, account, Amount::MAX).await {
+            Err(Error::Frozen(_) | Error::Ledger(ledger::Error::Failed(Failure::Frozen))) => {
+                self.refund(owner, account).await?
+            }
+            withdrawn => withdrawn?,
         };
-        // An account that is newer than the frozen root needs no proof, so try in any case.
-        let proof = found.clone().unwrap_or_default();
-        match self.ledger().execute(key, Action::Refund { account, proof }).await {
-            Ok(Effect::Refunded { paid, .. }) => Ok(paid),
-            Ok(_) => Err(ledger::Error::Nonsense.into()),
-            Err(error) => Err(found.err().unwrap_or(error.into())),
+        self.redeposit(owner, &old, to, recovered).await
+    }
+
+    /// Opens an account like `old` at the hub `to`, or tops up the one that is there.
+    async fn redeposit(
+        &self,
+        owner: &SecretKey,
+        old: &AccountInfo,
+        to: HubId,
+        recovered: Amount,
+    ) -> Result<Moved, Error> {
+        let terms = self.terms().await?;
+        let owned = self.ledger().accounts_of(old.owner).await?;
+        let existing = owned.iter().find(|it| it.id.hub == to && it.signer == old.signer);
+        let cost = if existing.is_some() { terms.fee } else { terms.opening_cost() };
+        let deposited = recovered.min(self.depositable(old.owner, cost).await?);
+        let action = match existing {
+            Some(existing) if deposited == Amount::ZERO => {
+                return Ok(Moved { recovered, account: existing.id, deposited });
+            }
+            Some(existing) => Action::Deposit { account: existing.id, amount: deposited },
+            None => Action::OpenAccount { hub: to, signer: old.signer, deposit: deposited },
+        };
+        match self.ledger().execute(owner, action).await? {
+            Effect::AccountOpened { account, .. } | Effect::Deposited { account, .. } => {
+                Ok(Moved { recovered, account, deposited })
+            }
+            _ => Err(ledger::Error::Nonsense.into()),
         }
     }
 }

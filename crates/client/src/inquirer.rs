@@ -1,4 +1,4 @@
-//! Questions to a hub. They have a connection of their own, so that a proof never holds up a
+//! Questions to a hub. They have a connection of their own, so that a question never holds up a
 //! receipt.
 
 use std::{sync::Arc, time::Duration};
@@ -85,7 +85,7 @@ impl Route {
     /// How the replica at this place among [`Self::addresses`] says it is doing.
     pub async fn status(&self, replica: usize, within: Duration) -> Result<Status, Trouble> {
         match self.ask_replica(replica, [Query::Status], within).await? {
-            [Some(Finding::Status(status))] => Ok(status),
+            [Some(Finding::Status(status))] => Ok(*status),
             _ => Err(Trouble::nonsense("an answer to another question")),
         }
     }
@@ -98,7 +98,7 @@ impl Route {
     ) -> Result<(Status, Traffic), Trouble> {
         match self.ask_replica(replica, [Query::Status, Query::Traffic], within).await? {
             [Some(Finding::Status(status)), Some(Finding::Traffic(traffic))] => {
-                Ok((status, *traffic))
+                Ok((*status, *traffic))
             }
             _ => Err(Trouble::nonsense("an answer to another question")),
         }

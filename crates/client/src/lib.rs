@@ -3,7 +3,7 @@
 //! A [`Payer`] locks a deposit and signs vouchers against it. A [`Provider`] turns each voucher
 //! into a receipt before it serves, and claims its earnings whenever it likes. Both find their
 //! hubs on the ledger, follow failovers, and believe nothing that they have not verified.
-//! An [`Auditor`] checks what a hub posts, and has it frozen if it lies or dies.
+//! Their proofs come from the hub's validators, so they can leave a hub that has died.
 //!
 //! ```no_run
 //! use meterline_client::{Client, Network, Outcome, Payer, Provider, keyfile};
@@ -11,7 +11,9 @@
 //!
 //! # async fn example() -> Result<(), Box<dyn std::error::Error>> {
 //! let client = Client::connect(&Network::read("network.toml")?);
-//! let provider = Provider::register(&client, keyfile::read("provider.key".as_ref())?).await?;
+//! let payee = keyfile::read("payee.key".as_ref())?.public();
+//! let key = keyfile::read("provider.key".as_ref())?;
+//! let provider = Provider::register(&client, key, payee).await?;
 //! let key = keyfile::read("payer.key".as_ref())?;
 //! let payer = Payer::open(&client, key, HubId(0), Amount(1_000_000)).await?;
 //!
@@ -33,7 +35,6 @@
 //! Beneath them are the [`link`] that carries vouchers to one hub, the [`Inquirer`] that asks it
 //! questions, and the [`Ledger`] interface.
 
-mod auditor;
 mod client;
 mod courier;
 mod error;
@@ -45,21 +46,24 @@ mod lobby;
 mod payer;
 mod proofs;
 mod provider;
+mod retire;
 mod route;
 mod trouble;
 mod way;
 
-pub use auditor::{Auditor, Sighting};
 pub use client::Client;
 pub use courier::{Outcome, Reason};
 pub use error::Error;
+pub use exit::Moved;
 pub use inquirer::Inquirer;
 pub use ledger::{Ledger, Network};
-pub use meterline_archive as archive;
 pub use meterline_host::keyfile;
 pub use meterline_protocol as protocol;
 pub use payer::{Keys, Payer};
-pub use provider::{Claim, Earnings, Exit, Inclusion, Provider};
+pub use proofs::{Proven, ProvenLeaf, ProvenPair};
+pub use protocol::validator::proofs::MAX_KEYS as MAX_PROOFS;
+pub use provider::{Claim, Earnings, Exit, ExitProof, Inclusion, Provider};
+pub use retire::WoundUp;
 pub use route::{Identity, Route};
 pub use trouble::Trouble;
 

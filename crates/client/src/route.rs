@@ -4,7 +4,7 @@
 use std::{
     cell::RefCell,
     sync::{
-        Arc,
+        Arc, OnceLock,
         atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed},
     },
     time::Duration,
@@ -19,10 +19,10 @@ use meterline_verify::{Check, Key, Verifier};
 use parking_lot::Mutex;
 use tokio::{
     sync::Semaphore,
-    time::{Instant, sleep},
+    time::{Instant, sleep, timeout},
 };
 
-use crate::Trouble;
+use crate::{Ledger, Trouble};
 
 /// How long the first try at a connection may take. It doubles after each silence, twice, so
 /// that a hub that is only slow to shake hands is reached in the end.
@@ -38,6 +38,9 @@ const VISITS: usize = 16;
 const SHUNNED: Duration = Duration::from_secs(10);
 /// A group's answers all arrive within milliseconds, so few groups need be remembered.
 const CHECKED_GROUPS: usize = 1024;
+
+/// The least time between two lookups of a hub's addresses.
+const ADDRESS_LOOKUP_INTERVAL: Duration = Duration::from_secs(4);
 
 /// Whom a connection speaks for, and the key that proves it.
 #[derive(Clone, Debug)]
@@ -69,10 +72,13 @@ pub struct Route {
     replicas: Vec<Replica>,
     next_home: AtomicUsize,
     checked: Vec<Mutex<Option<Signed>>>,
+    /// Where to look the hub's addresses up again, and when that was last done.
+    address_source: OnceLock<Arc<dyn Ledger>>,
+    looked_up: Mutex<Option<Instant>>,
 }
 
 struct Replica {
-    address: String,
+    address: Mutex<String>,
     /// Rises as long as any connection hears from the replica.
     pulse: AtomicU64,
     /// When it was last found silent, and its pulse then.
@@ -106,7 +112,7 @@ impl Route {
     ) -> Arc<Self> {
         assert!(!addresses.is_empty(), "a hub has an address");
         let replica = |address| Replica {
-            address,
+            address: Mutex::new(address),
             pulse: 0.into(),
             silent: None.into(),
             handshakes: Semaphore::new(HANDSHAKES),
@@ -120,6 +126,8 @@ impl Route {
             next_home: usize::from(system.random() as u16).into(),
             replicas: addresses.into_iter().map(replica).collect(),
             checked: (0..CHECKED_GROUPS).map(|_| None.into()).collect(),
+            address_source: OnceLock::new(),
+            looked_up: Mutex::new(None),
             net,
             system,
             ledger,
@@ -141,8 +149,38 @@ impl Route {
         self.key
     }
 
-    pub fn addresses(&self) -> impl ExactSizeIterator<Item = &str> {
-        self.replicas.iter().map(|replica| replica.address.as_str())
+    pub fn addresses(&self) -> impl ExactSizeIterator<Item = String> {
+        self.replicas.iter().map(|replica| replica.address.lock().clone())
+    }
+
+    /// Makes the route look the hub's addresses up on `ledger` whenever no replica can be reached,
+    /// since the hub's owner may have changed them (S1).
+    pub(crate) fn follow(&self, ledger: Arc<dyn Ledger>) {
+        self.address_source.get_or_init(|| ledger);
+    }
+
+    /// The number of replicas stays as it was, so addresses are repeated or left out to fit it.
+    pub(crate) fn set_addresses(&self, addresses: &[String]) {
+        for (replica, address) in self.replicas.iter().zip(addresses.iter().cycle()) {
+            replica.address.lock().clone_from(address);
+        }
+    }
+
+    /// Looks the addresses up in the background, so that a slow ledger delays no failover.
+    fn refresh_addresses(self: &Arc<Self>) {
+        let Some(ledger) = self.address_source.get().cloned() else { return };
+        let mut looked_up = self.looked_up.lock();
+        if looked_up.is_some_and(|at| at.elapsed() < ADDRESS_LOOKUP_INTERVAL) {
+            return;
+        }
+        *looked_up = Some(Instant::now());
+        let route = self.clone();
+        tokio::spawn(async move {
+            if let Ok(Ok(Some(hub))) = timeout(ADDRESS_LOOKUP_INTERVAL, ledger.hub(route.hub)).await
+            {
+                route.set_addresses(&hub.addresses);
+            }
+        });
     }
 
     /// Checks the hub's signature on a group, unless some connection has done so lately.
@@ -197,8 +235,8 @@ impl Route {
         }
         let number = self.replicas[replica].begun.fetch_add(1, Relaxed) + 1;
         let greet = async {
-            let address = &self.replicas[replica].address;
-            let mut stream = self.net.dial(address, self.key, identity.key.as_ref()).await?;
+            let address = self.replicas[replica].address.lock().clone();
+            let mut stream = self.net.dial(&address, self.key, identity.key.as_ref()).await?;
             let (ledger, hub, party) = (self.ledger, self.hub, identity.party);
             let hello = Request::Hello(Hello { version: VERSION, ledger, hub, party });
             frame::send(&mut stream, &hello).await?;
@@ -283,6 +321,9 @@ impl Search {
             sleep(self.route.jitter(most)).await;
         }
         let count = self.route.replicas.len();
+        if self.failures as usize >= count {
+            self.route.refresh_addresses();
+        }
         let mut ring = (self.next..self.next + count).map(|replica| replica % count);
         let replica = ring.find(|&replica| !self.route.is_shunned(replica)).unwrap_or(self.next);
         let within = GREETING * (1 << self.silences.min(2));

@@ -80,7 +80,14 @@ pub async fn run_with(
 
     let node = |audience, threads| {
         let intake = Intake::start(&host, &replica, &view, threads);
-        Arc::new(Node { audience, id, ledger, replica: replica.clone(), view: view.clone(), intake })
+        Arc::new(Node {
+            audience,
+            id,
+            ledger,
+            replica: replica.clone(),
+            view: view.clone(),
+            intake,
+        })
     };
     let public = node(Audience::Anyone, host.system.cores().clamp(1, MAX_INTAKE_THREADS));
     let admitted = node(Audience::Admitted, 1);
@@ -88,7 +95,7 @@ pub async fn run_with(
     probe.attach(move || probed.status());
 
     // The public gets a thread of its own, so that a flood of it cannot delay the pacer either.
-    let (_running, stopped) = oneshot::channel::<()>();
+    let (running, stopped) = oneshot::channel::<()>();
     host.spawn("public", Priority::Foreground, async move {
         tokio::select! {
             biased;
@@ -102,6 +109,7 @@ pub async fn run_with(
         () = pacer::run(&replica, view, &*host.system) => Ok(()),
         never = listener::run(admitted_listener, admitted, MAX_ADMITTED_CONNECTIONS) => match never {},
     };
+    drop(running);
     replica.stop().await;
     result
 }

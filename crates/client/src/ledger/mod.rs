@@ -6,13 +6,11 @@ mod session;
 
 use async_trait::async_trait;
 use meterline_protocol::{
-    AccountId, AccountIndex, Amount, Epoch, Height, HubId, LedgerId, ProviderId, PublicKey,
-    SecretKey,
+    AccountId, Amount, Epoch, Height, HubId, LedgerId, ProviderId, PublicKey, SecretKey,
     feed::{Cursor, Page},
     ledger::{
-        AccountInfo, Action, Answer, Block, Demand, DemandInfo, Effect, Executed, Failure, Freeze,
-        HubInfo, PostedRoot, ProviderInfo, Recovered, Rejection, Status, Told, Transaction,
-        wire::Goodbye,
+        AccountInfo, Action, Block, Effect, Executed, Failure, Freeze, HubInfo, PostedRoot,
+        ProviderInfo, Rejection, Status, Transaction, ValidatorInfo, wire::Goodbye,
     },
 };
 use serde::{Deserialize, Serialize};
@@ -28,9 +26,19 @@ pub struct Network {
     pub key: PublicKey,
     /// Where its replicas take clients: `host:port`.
     pub addresses: Vec<String>,
-    /// Where its hubs keep their leaves (R13): a folder, or `s3://bucket/prefix`.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub archive: Option<String>,
+    /// Further places to ask for proofs, such as a copy of a validator's store (S4).
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub proof_sources: Vec<ProofSource>,
+}
+
+/// A server of proofs. It need not be trusted, because every proof is verified.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ProofSource {
+    /// Its TLS key.
+    pub key: PublicKey,
+    /// Where it serves proofs: `host:port`.
+    pub address: String,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -80,24 +88,19 @@ pub trait Ledger: Send + Sync {
 
     async fn balance(&self, key: PublicKey) -> Result<Amount, Error>;
     async fn hub(&self, hub: HubId) -> Result<Option<HubInfo>, Error>;
+    /// Every hub that was ever admitted, in the order of their ids.
     async fn hubs(&self) -> Result<Vec<HubInfo>, Error>;
+    /// One of the hub's newest roots. Older ones are not kept.
     async fn root(&self, hub: HubId, epoch: Epoch) -> Result<Option<PostedRoot>, Error>;
     async fn account(&self, account: AccountId) -> Result<Option<AccountInfo>, Error>;
-    /// The newest account that `owner` owns.
-    async fn account_of(&self, owner: PublicKey) -> Result<Option<AccountInfo>, Error>;
+    async fn accounts_of(&self, owner: PublicKey) -> Result<Vec<AccountInfo>, Error>;
     async fn provider(&self, provider: ProviderId) -> Result<Option<ProviderInfo>, Error>;
     async fn provider_of(&self, key: PublicKey) -> Result<Option<ProviderInfo>, Error>;
     /// `None` while the hub is not frozen.
     async fn freeze(&self, hub: HubId) -> Result<Option<Freeze>, Error>;
-    /// The hub's most urgent open demands, in the order in which it must answer them.
-    async fn demands(&self, hub: HubId) -> Result<Vec<DemandInfo>, Error>;
-    async fn demand(&self, demand: Demand) -> Result<Option<DemandInfo>, Error>;
-    async fn answer(&self, demand: Demand, page: u32) -> Result<Option<Answer>, Error>;
-    /// What a provider got from a frozen hub, besides its claims.
-    async fn recovered(&self, hub: HubId, provider: ProviderId) -> Result<Recovered, Error>;
-    /// What the leaves of a root that has `seen` that block must show, for some accounts from
-    /// `from` on. Empty past the last.
-    async fn told(&self, hub: HubId, seen: Height, from: AccountIndex) -> Result<Vec<Told>, Error>;
+    async fn validator(&self, key: PublicKey) -> Result<Option<ValidatorInfo>, Error>;
+    /// What a provider was paid for the receipts that it presented at a frozen hub.
+    async fn recovered(&self, hub: HubId, provider: ProviderId) -> Result<Amount, Error>;
     /// The terms, the queue and who leads.
     async fn status(&self) -> Result<Status, Error>;
 }

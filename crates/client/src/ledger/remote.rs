@@ -5,14 +5,14 @@ use std::{sync::Arc, time::Duration};
 use async_trait::async_trait;
 use meterline_host::{Net, System};
 use meterline_protocol::{
-    AccountId, AccountIndex, Amount, Epoch, Height, HubId, LedgerId, ProviderId, PublicKey,
-    SecretKey, encode,
+    AccountId, Amount, Epoch, Height, HubId, LedgerId, ProviderId, PublicKey, SecretKey, encode,
     feed::{Cursor, Page},
     ledger::{
-        AccountInfo, Action, Answer, Block, Demand, DemandInfo, Executed, Freeze, HubInfo,
-        MAX_LIFETIME, MAX_TRANSACTION, PostedRoot, ProviderInfo, Recovered, Rejection, Status,
-        Told, Transaction,
-        wire::{Admitted, Finding, MAX_UNANSWERED, Query, Reply, Request},
+        AccountInfo, Action, Block, Executed, Freeze, HubInfo, MAX_LIFETIME, MAX_TRANSACTION,
+        PostedRoot, ProviderInfo, Rejection, Status, Transaction, ValidatorInfo,
+        wire::{
+            Admitted, Finding, MAX_ENTRIES, MAX_LISTED_HUBS, MAX_UNANSWERED, Query, Reply, Request,
+        },
     },
 };
 use tokio::sync::Semaphore;
@@ -54,9 +54,32 @@ impl Remote {
         network: &Network,
         patience: Duration,
     ) -> Self {
+        Self::open(net, system, network, None, patience)
+    }
+
+    /// As [`Self::with_patience`], for a hub or a validator. `network` lists the ledger's
+    /// addresses for admitted keys, and `key` is the hub's hot key or the validator's key. Until
+    /// the ledger has admitted a hub that names this key, calls fail with `NotAdmitted`.
+    pub fn connect_admitted(
+        net: Arc<dyn Net>,
+        system: Arc<dyn System>,
+        network: &Network,
+        key: &SecretKey,
+        patience: Duration,
+    ) -> Self {
+        Self::open(net, system, network, Some(key.clone()), patience)
+    }
+
+    fn open(
+        net: Arc<dyn Net>,
+        system: Arc<dyn System>,
+        network: &Network,
+        key: Option<SecretKey>,
+        patience: Duration,
+    ) -> Self {
         Self {
             id: network.ledger,
-            line: Line::open(net, network.clone(), system.random(), patience),
+            line: Line::open(net, network.clone(), key, system.random(), patience),
             system,
             claims: Semaphore::new(MAX_CLAIMS),
             others: Semaphore::new(MAX_OTHERS),
@@ -191,7 +214,16 @@ impl Ledger for Remote {
     }
 
     async fn hubs(&self) -> Result<Vec<HubInfo>, Error> {
-        Ok(find!(self, Query::Hubs, Hubs))
+        let mut hubs = Vec::new();
+        while let Ok(from) = hubs.len().try_into().map(HubId) {
+            let page = find!(self, Query::Hubs { from }, Hubs);
+            let is_last = page.len() < MAX_LISTED_HUBS;
+            hubs.extend(page);
+            if is_last {
+                break;
+            }
+        }
+        Ok(hubs)
     }
 
     async fn root(&self, hub: HubId, epoch: Epoch) -> Result<Option<PostedRoot>, Error> {
@@ -202,8 +234,17 @@ impl Ledger for Remote {
         Ok(find!(self, Query::Account(account), Account))
     }
 
-    async fn account_of(&self, owner: PublicKey) -> Result<Option<AccountInfo>, Error> {
-        Ok(find!(self, Query::AccountOf(owner), Account))
+    async fn accounts_of(&self, owner: PublicKey) -> Result<Vec<AccountInfo>, Error> {
+        let mut accounts = Vec::<AccountInfo>::new();
+        loop {
+            let after = accounts.last().map(|last| last.id);
+            let page = find!(self, Query::AccountsOf { owner, after }, Accounts);
+            let is_last = page.len() < MAX_ENTRIES;
+            accounts.extend(page);
+            if is_last {
+                return Ok(accounts);
+            }
+        }
     }
 
     async fn provider(&self, provider: ProviderId) -> Result<Option<ProviderInfo>, Error> {
@@ -218,24 +259,12 @@ impl Ledger for Remote {
         Ok(find!(self, Query::Freeze(hub), Freeze).map(|freeze| *freeze))
     }
 
-    async fn demands(&self, hub: HubId) -> Result<Vec<DemandInfo>, Error> {
-        Ok(find!(self, Query::Demands(hub), Demands))
+    async fn validator(&self, key: PublicKey) -> Result<Option<ValidatorInfo>, Error> {
+        Ok(find!(self, Query::Validator(key), Validator))
     }
 
-    async fn demand(&self, demand: Demand) -> Result<Option<DemandInfo>, Error> {
-        Ok(find!(self, Query::Demand(demand), Demand))
-    }
-
-    async fn answer(&self, demand: Demand, page: u32) -> Result<Option<Answer>, Error> {
-        Ok(find!(self, Query::Answer { demand, page }, Answer).map(|answer| *answer))
-    }
-
-    async fn recovered(&self, hub: HubId, provider: ProviderId) -> Result<Recovered, Error> {
+    async fn recovered(&self, hub: HubId, provider: ProviderId) -> Result<Amount, Error> {
         Ok(find!(self, Query::Recovered { hub, provider }, Recovered))
-    }
-
-    async fn told(&self, hub: HubId, seen: Height, from: AccountIndex) -> Result<Vec<Told>, Error> {
-        Ok(find!(self, Query::Told { hub, seen, from }, Told))
     }
 
     async fn status(&self) -> Result<Status, Error> {

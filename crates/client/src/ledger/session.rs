@@ -13,7 +13,7 @@ use std::{
 
 use meterline_host::{Net, Stream, frame};
 use meterline_protocol::{
-    Height, VERSION,
+    Height, SecretKey, VERSION,
     ledger::{
         Status,
         wire::{Goodbye, MAX_REPLY, MAX_UNANSWERED, Reply, Request},
@@ -36,7 +36,7 @@ const PAUSE: Duration = Duration::from_millis(50);
 
 /// Asks one replica how it is doing, whether it is serving or not.
 pub async fn status_of(net: &dyn Net, network: &Network, address: &str) -> Result<Status, Error> {
-    match greet(net, network, address, Request::Status { id: 0 }).await? {
+    match greet(net, network, address, None, Request::Status { id: 0 }).await? {
         (Reply::Status { status, .. }, ..) => Ok(status),
         _ => Err(Error::Nonsense),
     }
@@ -47,10 +47,11 @@ async fn greet(
     net: &dyn Net,
     network: &Network,
     address: &str,
+    key: Option<&SecretKey>,
     first: Request,
 ) -> Result<(Reply, Stream, frame::Reader), Error> {
     let exchange = async {
-        let mut stream = net.dial(address, network.key, None).await?;
+        let mut stream = net.dial(address, network.key, key).await?;
         frame::send(&mut stream, &first).await?;
         let mut reader = frame::Reader::new(MAX_REPLY);
         Ok::<_, frame::Error>((reader.next(&mut stream).await?, stream, reader))
@@ -89,11 +90,17 @@ struct News {
 
 impl Line {
     /// `first` picks the replica to try first, so that clients spread over them.
-    pub fn open(net: Arc<dyn Net>, network: Network, first: u64, patience: Duration) -> Self {
+    pub fn open(
+        net: Arc<dyn Net>,
+        network: Network,
+        key: Option<SecretKey>,
+        first: u64,
+        patience: Duration,
+    ) -> Self {
         let (calls, waiting) = mpsc::channel(MAX_UNANSWERED);
         let trouble = watch::Sender::new(Error::Nonsense);
         let news = Arc::new(News { height: watch::Sender::new(None), trouble });
-        let keeper = Keeper { net, network, waiting, news: news.clone() };
+        let keeper = Keeper { net, network, key, waiting, news: news.clone() };
         let task = tokio::spawn(keeper.run(first as u16, patience));
         Self { next_id: AtomicU32::new(0), calls, news, task }
     }
@@ -146,6 +153,8 @@ impl Drop for Line {
 struct Keeper {
     net: Arc<dyn Net>,
     network: Network,
+    /// The key that it proves to the ledger, if any.
+    key: Option<SecretKey>,
     waiting: mpsc::Receiver<Call>,
     news: Arc<News>,
 }
@@ -180,7 +189,7 @@ impl Keeper {
         let address = turn.checked_rem(addresses.len()).map(|index| &addresses[index]);
         let address = address.ok_or_else(|| unreachable("no address is given"))?;
         let hello = Request::Hello { version: VERSION, ledger: self.network.ledger };
-        match greet(&*self.net, &self.network, address, hello).await? {
+        match greet(&*self.net, &self.network, address, self.key.as_ref(), hello).await? {
             (Reply::Welcome { height }, stream, reader) => {
                 self.news.learn(height);
                 Ok((stream, reader))

@@ -44,7 +44,8 @@ pub struct Payer {
 }
 
 impl Payer {
-    /// Opens an account at `hub`, funded from the owner's balance, and waits until the hub has it.
+    /// Opens an account at `hub`, and waits until the hub has it. The owner's balance pays for the
+    /// deposit, the fees and the first allowance of pairs.
     pub async fn open(
         client: &Client,
         keys: impl Into<Keys>,
@@ -52,6 +53,8 @@ impl Payer {
         deposit: Amount,
     ) -> Result<Self, Error> {
         let keys: Keys = keys.into();
+        keep_fee_reserve(client, &keys.owner, deposit, client.terms().await?.opening_cost())
+            .await?;
         let action = Action::OpenAccount { hub, signer: keys.signer.public(), deposit };
         match client.ledger().execute(&keys.owner, action).await? {
             Effect::AccountOpened { account, .. } => Self::attach(client, keys, account).await,
@@ -59,19 +62,25 @@ impl Payer {
         }
     }
 
-    /// Carries on with the account that the owner already has.
+    /// Carries on with the owner's newest account for this signer.
     pub async fn resume(client: &Client, keys: impl Into<Keys>) -> Result<Self, Error> {
         let keys: Keys = keys.into();
         let owner = keys.owner.public();
-        let info = client.ledger().account_of(owner).await?.ok_or(Error::NoAccount(owner))?;
+        let owned = client.ledger().accounts_of(owner).await?;
+        // If no account has this signer, `attach` says which signer the newest one has.
+        let rank =
+            |account: &&AccountInfo| (account.signer == keys.signer.public(), account.opened);
+        let info = owned.iter().max_by_key(rank).ok_or(Error::NoAccount(owner))?;
         Self::attach(client, keys, info.id).await
     }
 
-    /// As [`Self::resume`], without the signer's key: for anything but signing vouchers.
-    pub async fn manage(client: &Client, owner: SecretKey) -> Result<Self, Error> {
-        let public = owner.public();
-        let info = client.ledger().account_of(public).await?.ok_or(Error::NoAccount(public))?;
-        Self::connect(client, owner.into(), info).await
+    /// Carries on with an account without its signer's key, for anything but signing vouchers.
+    pub async fn manage(
+        client: &Client,
+        owner: SecretKey,
+        account: AccountId,
+    ) -> Result<Self, Error> {
+        Self::connect(client, owner.into(), client.account(account).await?).await
     }
 
     /// Carries on with an account by its id. To pay, the signer's key alone will do.
@@ -81,7 +90,7 @@ impl Payer {
         account: AccountId,
     ) -> Result<Self, Error> {
         let keys: Keys = keys.into();
-        let info = account_info(client, account).await?;
+        let info = client.account(account).await?;
         if info.signer != keys.signer.public() {
             return Err(Error::WrongSigner(info.signer));
         }
@@ -162,9 +171,11 @@ impl Payer {
 
     /// Tops up from the owner's balance, and waits until the hub has seen it.
     pub async fn deposit(&self, amount: Amount) -> Result<AccountLeaf, Error> {
+        let fee = self.client.terms().await?.fee;
+        keep_fee_reserve(&self.client, &self.keys.owner, amount, fee).await?;
         let action = Action::Deposit { account: self.account, amount };
         self.client.ledger().execute(&self.keys.owner, action).await?;
-        let deposited = account_info(&self.client, self.account).await?.deposited;
+        let deposited = self.client.account(self.account).await?.deposited;
         let deadline = Instant::now() + PATIENCE;
         loop {
             match self.balance().await? {
@@ -177,43 +188,31 @@ impl Payer {
         }
     }
 
+    /// Raises the account's allowance of pairs, at the owner's expense (S8). The hub honours it
+    /// once it has read the block.
+    pub async fn buy_pairs(&self, pairs: u32) -> Result<(), Error> {
+        let action = Action::BuyPairs { account: self.account, pairs };
+        self.client.ledger().execute(&self.keys.owner, action).await?;
+        Ok(())
+    }
+
     /// Takes back up to `amount` of what is unspent, and returns what was paid out. This waits
-    /// for a root to become final; if it is interrupted, finish with [`Self::collect`].
+    /// for a root. If it is interrupted, finish with [`Self::collect`].
     pub async fn withdraw(&self, amount: Amount) -> Result<Amount, Error> {
         let asked = self.request_withdrawal(amount).await?;
-        let hub = self.account.hub;
-        self.client
-            .await_root(hub, |hub| hub.newest_final.filter(|last| last.root.seen >= asked))
-            .await?;
+        self.client.await_root(self.account.hub, |root| root.seen >= asked).await?;
         self.balance().await?;
         self.collect().await
     }
 
-    /// Asks the hub, through the ledger, to release up to `amount`. Returns the request's block.
+    /// As [`Client::request_withdrawal`].
     pub async fn request_withdrawal(&self, amount: Amount) -> Result<Height, Error> {
-        let action = Action::RequestWithdrawal { account: self.account, amount };
-        let executed = self.client.ledger().submit(&self.keys.owner, action).await?;
-        executed.outcome.map_err(ledger::Error::from)?;
-        Ok(executed.height)
+        self.client.request_withdrawal(&self.keys.owner, self.account, amount).await
     }
 
-    /// Pays the owner what the newest final root shows as released and not yet withdrawn.
+    /// As [`Client::collect`].
     pub async fn collect(&self) -> Result<Amount, Error> {
-        let (account, hub) = (self.account, self.account.hub);
-        let Some(posted) = self.client.hub(hub).await?.newest_final else {
-            return Ok(Amount::ZERO);
-        };
-        let (leaf, proof) =
-            self.client.account_leaf(&posted.root, account.index, &self.courier.identity).await?;
-        let withdrawn = account_info(&self.client, account).await?.withdrawn;
-        if leaf.is_none_or(|leaf| leaf.released <= withdrawn) {
-            return Ok(Amount::ZERO);
-        }
-        let action = Action::Withdraw { account, epoch: posted.root.epoch, proof };
-        match self.client.ledger().execute(&self.keys.owner, action).await? {
-            Effect::Withdrawn { paid, .. } => Ok(paid),
-            _ => Err(ledger::Error::Nonsense.into()),
-        }
+        self.client.collect(&self.keys.owner, self.account).await
     }
 
     /// Only our own signature is believed, so a hub cannot talk a total up.
@@ -236,6 +235,13 @@ impl Payer {
     }
 }
 
-async fn account_info(client: &Client, account: AccountId) -> Result<AccountInfo, Error> {
-    client.ledger().account(account).await?.ok_or(Error::UnknownAccount(account))
+/// Refuses a deposit that would leave the owner unable to pay the fees for getting it back.
+async fn keep_fee_reserve(
+    client: &Client,
+    owner: &SecretKey,
+    deposit: Amount,
+    cost: Amount,
+) -> Result<(), Error> {
+    let most = client.depositable(owner.public(), cost).await?;
+    if deposit > most { Err(Error::FeeReserve { most }) } else { Ok(()) }
 }

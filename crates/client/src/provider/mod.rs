@@ -3,17 +3,18 @@
 mod recover;
 mod settle;
 
-use std::time::Duration;
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use meterline_protocol::{
-    Amount, HubId, ProviderId, SecretKey, Submission, Voucher,
+    Amount, HubId, ProviderId, PublicKey, SecretKey, Submission, Voucher,
     hub::Party,
-    ledger::{Action, Effect, Failure},
+    ledger::{Action, Failure, ProviderInfo},
 };
+use parking_lot::Mutex;
 use tokio::time::Instant;
 
 pub use self::{
-    recover::Exit,
+    recover::{Exit, ExitProof},
     settle::{Claim, Earnings, Inclusion},
 };
 use crate::{Client, Error, Identity, Outcome, Reason, courier::Courier, ledger};
@@ -26,22 +27,30 @@ pub struct Provider {
     id: ProviderId,
     key: SecretKey,
     courier: Courier,
+    /// Frozen hubs whose last root has been claimed in full. Later claims skip them.
+    paid_off: Arc<Mutex<BTreeSet<HubId>>>,
 }
 
 impl Provider {
-    /// Registers `key` on the ledger, unless it is registered already. Earnings go to that key.
-    pub async fn register(client: &Client, key: SecretKey) -> Result<Self, Error> {
-        match Self::resume(client, key.clone()).await {
-            Err(Error::NotRegistered(_)) => {}
-            found => return found,
-        }
-        match client.ledger().execute(&key, Action::RegisterProvider).await {
-            Ok(Effect::ProviderRegistered { provider })
-            | Err(ledger::Error::Failed(Failure::AlreadyProvider { provider })) => {
-                Ok(Self::new(client, provider, key))
+    /// Registers `key` on the ledger as a provider's hot key, unless it is registered already.
+    ///
+    /// Earnings go to `payee`, which should be a cold key, and which can replace the hot one (S9).
+    /// The hot key pays for registering, and for each claim.
+    pub async fn register(
+        client: &Client,
+        key: SecretKey,
+        payee: PublicKey,
+    ) -> Result<Self, Error> {
+        if client.ledger().provider_of(key.public()).await?.is_none() {
+            match client.ledger().execute(&key, Action::RegisterProvider { payee }).await {
+                Ok(_) | Err(ledger::Error::Failed(Failure::AlreadyProvider { .. })) => {}
+                Err(error) => return Err(error.into()),
             }
-            Ok(_) => Err(ledger::Error::Nonsense.into()),
-            Err(error) => Err(error.into()),
+        }
+        let provider = Self::resume(client, key).await?;
+        match provider.info().await?.payee {
+            registered if registered == payee => Ok(provider),
+            registered => Err(Error::WrongPayee(registered)),
         }
     }
 
@@ -55,7 +64,7 @@ impl Provider {
     /// For a provider that knows its id. Nothing is checked until a hub is reached.
     pub fn new(client: &Client, id: ProviderId, key: SecretKey) -> Self {
         let courier = Courier::new(client, Identity::new(Party::Provider(id), key.clone()));
-        Self { client: client.clone(), id, key, courier }
+        Self { client: client.clone(), id, key, courier, paid_off: Arc::default() }
     }
 
     /// How long to wait for a hub before an outcome counts as unknown. The default, 15 s,
@@ -67,6 +76,12 @@ impl Provider {
 
     pub fn id(&self) -> ProviderId {
         self.id
+    }
+
+    /// The provider as the ledger has it now.
+    pub async fn info(&self) -> Result<ProviderInfo, Error> {
+        let info = self.client.ledger().provider(self.id).await?;
+        info.ok_or(Error::NotRegistered(self.key.public()))
     }
 
     pub fn client(&self) -> &Client {

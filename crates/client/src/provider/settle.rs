@@ -4,12 +4,11 @@ use borsh::BorshSerialize;
 use futures_util::future::join_all;
 use meterline_protocol::{
     AccountId, Amount, Epoch, HubId, PairProof, ProviderLeaf, Root, encode,
-    hub::{Finding, Query},
-    ledger::{Action, BadRow, ClaimRow, Effect, Failure, HubInfo, MAX_ROWS, MAX_TRANSACTION},
+    ledger::{Action, ClaimRow, Effect, Failure, HubInfo, MAX_ROWS, MAX_TRANSACTION},
 };
 
 use super::Provider;
-use crate::{Error, Inquirer, ledger, proofs::Proven};
+use crate::{Error, ProvenLeaf, ledger};
 
 /// Room for a transaction's fields other than its rows.
 const ENVELOPE: usize = 256;
@@ -24,7 +23,7 @@ pub struct Claim {
     pub missed: Vec<(HubId, Error)>,
 }
 
-/// What a hub's newest final root proves.
+/// What a hub's newest root proves.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Earnings {
     pub hub: HubId,
@@ -45,80 +44,77 @@ pub struct Inclusion {
 }
 
 impl Provider {
-    /// Claims all that final roots show as earned and unpaid, from every hub, in one transaction
-    /// if it fits. Claiming twice pays once.
+    /// Claims all that roots show as earned and unpaid, from every hub, in one transaction if it
+    /// fits. Claiming twice pays once.
     pub async fn claim(&self) -> Result<Claim, Error> {
-        let ledger = self.client.ledger();
-        let info =
-            ledger.provider(self.id).await?.ok_or(Error::NotRegistered(self.key.public()))?;
-        let hubs = ledger.hubs().await?;
-        let (mut claim, mut rows) = (Claim::default(), Vec::new());
-        for (hub, proven) in hubs.iter().zip(join_all(hubs.iter().map(|hub| self.row(hub))).await) {
-            match proven {
-                Ok(Some((row @ ClaimRow { hub, epoch, .. }, earned)))
-                    if earned > info.paid_by(hub) =>
-                {
-                    claim.rows.push(Earnings {
-                        hub,
-                        epoch,
-                        earned,
-                        due: earned - info.paid_by(hub),
-                    });
-                    rows.push(row);
+        self.claim_from(&self.client.ledger().hubs().await?).await
+    }
+
+    /// As [`Self::claim`], from these hubs only.
+    pub async fn claim_from(&self, hubs: &[HubInfo]) -> Result<Claim, Error> {
+        let info = self.info().await?;
+        let hubs = Vec::from_iter(hubs.iter().filter(|hub| self.may_owe(hub)));
+        let leaves = join_all(hubs.iter().map(|hub| self.leaf(hub))).await;
+        let mut claim = Claim::default();
+        let mut rows = Vec::new();
+        for (hub, found) in hubs.into_iter().zip(leaves) {
+            let (root, ProvenLeaf { leaf, proof }) = match found {
+                Ok(found) => found,
+                Err(error) => {
+                    claim.missed.push((hub.id, error));
+                    continue;
                 }
-                Ok(_) => {}
-                Err(error) => claim.missed.push((hub.id, error)),
+            };
+            let earned = leaf.map_or(Amount::ZERO, |leaf| leaf.earned());
+            let due = earned.saturating_sub(info.paid_by(hub.id));
+            if due > Amount::ZERO {
+                claim.rows.push(Earnings { hub: hub.id, epoch: root.epoch, earned, due });
+                rows.push(ClaimRow { hub: hub.id, epoch: root.epoch, proof });
+            } else if hub.frozen.is_some() {
+                self.paid_off.lock().insert(hub.id);
             }
         }
         for rows in transactions(rows, 0) {
-            let hubs: Vec<HubId> = rows.iter().map(|row| row.hub).collect();
-            let action = Action::Claim { provider: self.id, rows };
-            let Effect::Claimed { paid, bad_rows, .. } = ledger.execute(&self.key, action).await?
-            else {
-                return Err(ledger::Error::Nonsense.into());
-            };
-            claim.paid += paid;
-            let missed = |(place, row): (u8, BadRow)| {
-                Some((*hubs.get(usize::from(place))?, Error::Ledger(Failure::Row { row }.into())))
-            };
-            claim.missed.extend(bad_rows.into_iter().filter_map(missed));
+            self.send_claim(rows, &mut claim).await?;
         }
         Ok(claim)
     }
 
-    /// Our leaf in the hub's newest final root, checked against the ledger's copy of that root.
-    async fn row(&self, info: &HubInfo) -> Result<Option<(ClaimRow, Amount)>, Error> {
-        let Some(posted) = info.newest_final.filter(|last| last.root.providers.sum > 0) else {
-            return Ok(None);
+    /// Whether it is worth asking the hub's validators for a proof.
+    fn may_owe(&self, hub: &HubInfo) -> bool {
+        let anyone_earned = hub.newest.is_some_and(|newest| newest.root.providers.sum > 0);
+        anyone_earned && hub.pool > Amount::ZERO && !self.paid_off.lock().contains(&hub.id)
+    }
+
+    /// Sends one transaction, and adds its outcome to `claim`.
+    async fn send_claim(&self, rows: Vec<ClaimRow>, claim: &mut Claim) -> Result<(), Error> {
+        let hubs = Vec::from_iter(rows.iter().map(|row| row.hub));
+        let action = Action::Claim { provider: self.id, rows };
+        let effect = self.client.ledger().execute(&self.key, action).await?;
+        let Effect::Claimed { paid, bad_rows, .. } = effect else {
+            return Err(ledger::Error::Nonsense.into());
         };
-        let (hub, epoch) = (info.id, posted.root.epoch);
-        let (leaf, proof) = self.leaf(&posted.root).await?;
-        Ok(leaf.map(|leaf| leaf.earned()).map(|earned| (ClaimRow { hub, epoch, proof }, earned)))
-    }
-
-    /// Our leaf in a root that is on the ledger, with its proof. `None` if it is proven absent.
-    pub async fn leaf(&self, root: &Root) -> Result<Proven<ProviderLeaf>, Error> {
-        self.client.provider_leaf(root, self.id, &self.courier.identity).await
-    }
-
-    /// Proves what `account` has paid us, under its hub's newest root. Waits for that root to
-    /// reach the ledger, since until then it is only the hub's word.
-    pub async fn prove(&self, account: AccountId) -> Result<Inclusion, Error> {
-        let hub = account.hub;
-        let mut inquirer =
-            Inquirer::new(self.client.route(hub).await?, self.courier.identity.clone());
-        let query = Query::PairProof { account: account.index, provider: self.id };
-        let found = inquirer.ask(query, self.courier.patience).await.map_err(Error::at(hub))?;
-        let Finding::PairProof(found) = found else { return Err(Error::off_topic(hub)) };
-        let (root, proof) = *found;
-        let total = proof.verify(&root, account.index, self.id);
-        let total = total.map_err(|_| Error::nonsense(hub, "a false proof"))?;
-        let posted = |hub: &HubInfo| hub.newest.filter(|last| last.root.epoch >= root.epoch);
-        self.client.await_root(hub, posted).await?;
-        match self.client.ledger().root(hub, root.epoch).await? {
-            Some(posted) if posted.root == root => Ok(Inclusion { root, total, proof }),
-            _ => Err(Error::nonsense(hub, "a root that is not the ledger's")),
+        claim.paid += paid;
+        for (place, row) in bad_rows {
+            let hub = *hubs.get(usize::from(place)).ok_or(ledger::Error::Nonsense)?;
+            claim.missed.push((hub, Error::Ledger(Failure::Row { row }.into())));
         }
+        Ok(())
+    }
+
+    /// Our leaf in the hub's newest root, or in a later one that has landed since, with that root.
+    pub async fn leaf(&self, hub: &HubInfo) -> Result<(Root, ProvenLeaf<ProviderLeaf>), Error> {
+        let mut proven = self.client.provider_leaves(hub, &[self.id]).await?;
+        Ok((proven.root, proven.items.remove(0)))
+    }
+
+    /// Proves what `account` has paid us, under its hub's newest root.
+    pub async fn prove(&self, account: AccountId) -> Result<Inclusion, Error> {
+        let hub = self.client.hub(account.hub).await?;
+        let mut proven =
+            self.client.pair_leaves(&hub, self.id, &self.key, &[account.index]).await?;
+        let pair = proven.items.remove(0);
+        Ok(Inclusion { root: proven.root, total: pair.total, proof: pair.proof })
     }
 }
 

@@ -82,7 +82,7 @@ impl Hub {
     /// A client that knows the way here, and whose ledger is never asked.
     pub fn client(&self) -> Client {
         let (key, addresses) = (key().public(), Vec::from(["0", "1", "2"].map(String::from)));
-        let network = Network { ledger: LEDGER, key, addresses: addresses.clone(), archive: None };
+        let network = Network { ledger: LEDGER, key, addresses: addresses.clone(), proof_sources: Vec::new() };
         let nowhere = Self::default();
         nowhere.0.lock().moods = [Mood::Dead; 3];
         let ledger = Remote::connect(Arc::new(nowhere), Arc::new(Os), &network);
@@ -132,7 +132,7 @@ impl Hub {
                 }
                 (_, Request::Hello(_)) => Reply::Welcome,
                 (_, Request::Ask { id, .. }) => {
-                    Reply::Found { id, result: Ok(Finding::Status(Status::default())) }
+                    Reply::Found { id, result: Ok(Finding::Status(Box::default())) }
                 }
                 (_, Request::Submit(submissions)) => {
                     delay = Duration::from_secs(match mood {
@@ -171,7 +171,7 @@ impl Hub {
             } else if mood == Mood::Early {
                 Answer::Refused(Refusal::Early { total: Amount::ZERO })
             } else if voucher.total == REFUSED {
-                Answer::Refused(Refusal::TooManyPairs)
+                Answer::Refused(Refusal::HubFull)
             } else {
                 hashes.push(step.statement(LEDGER, voucher).hash());
                 if matches!(mood, Mood::Well | Mood::Busy) {

@@ -4,7 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use super::{Header, PendingReplacement, Terms, ValidatorInfo};
-use crate::{AccountId, Amount, Height, HubId, ProviderId, PublicKey, Root};
+use crate::{AccountId, Amount, Epoch, Height, HubId, ProviderId, PublicKey, Root};
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 pub struct HubInfo {
@@ -35,6 +35,11 @@ pub struct HubInfo {
 }
 
 impl HubInfo {
+    /// The epoch of its newest root, or 0 if it has posted none.
+    pub fn newest_epoch(&self) -> Epoch {
+        self.newest.map_or(Epoch(0), |newest| newest.root.epoch)
+    }
+
     /// The first block in which anyone may freeze the hub, unless it posts a newer root (S6).
     pub fn silent_from(&self, terms: &Terms) -> Height {
         let seen = self.newest.map_or(Height(0), |newest| newest.root.seen);

@@ -1,0 +1,132 @@
+//! An operator's part in retiring a hub (S6).
+//!
+//! The owner closes the hub, and payers move away. The operator then drains it, so that its last
+//! root holds every receipt. The owner freezes it, and after the window anyone pays out the rest
+//! of its pool. Closing and freezing are plain ledger actions; the other two steps are here.
+
+use futures_util::future::try_join_all;
+use meterline_protocol::{
+    AccountId, AccountIndex, Amount, Height, HubId, Proof, ProviderId, SecretKey,
+    hub::{Finding, Party, Query, Retirement},
+    ledger::{Action, ClaimRow, Effect, Failure, HubInfo},
+};
+
+use crate::{Client, Error, Identity, Inquirer, MAX_PROOFS, PATIENCE, ledger};
+
+/// How many batches of proofs are paid out at once. Their transactions fit into one block.
+const CONCURRENT_BATCHES: usize = 64;
+
+/// What was paid out of a frozen hub's pool on its parties' behalf.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct WoundUp {
+    pub claimed: Amount,
+    pub refunded: Amount,
+}
+
+impl Client {
+    /// Stops a closed hub's intake for good, and waits until every receipt is in a root on the
+    /// ledger. `key` is the hub's hot key or its owner's.
+    pub async fn drain(&self, key: &SecretKey, hub: HubId) -> Result<(), Error> {
+        let identity = Identity::new(Party::Operator, key.clone());
+        let mut inquirer = Inquirer::new(self.route(hub).await?, identity);
+        let mut next = Height(0);
+        loop {
+            next = Height(self.ledger().reach(next).await?.0 + 1);
+            match inquirer.ask(Query::Drain, PATIENCE).await.map_err(Error::at(hub))? {
+                Finding::Status(status) if status.retirement == Retirement::Drained => {
+                    return Ok(());
+                }
+                Finding::Status(status) if status.frozen => return Err(Error::Frozen(hub)),
+                Finding::Status(_) => {}
+                _ => return Err(Error::off_topic(hub)),
+            }
+        }
+    }
+
+    /// Waits for a frozen hub's window to close, and sends every claim and refund that is still
+    /// due. The pool is then empty, and the validators can forget the hub. `key` pays the fees.
+    pub async fn wind_up(&self, key: &SecretKey, hub: HubId) -> Result<WoundUp, Error> {
+        let freeze = self.ledger().freeze(hub).await?;
+        let freeze = freeze.ok_or(ledger::Error::Failed(Failure::NotFrozen))?;
+        self.ledger().reach(freeze.closes).await?;
+        let hub = self.hub(hub).await?;
+        let mut paid = WoundUp::default();
+        if hub.pool == Amount::ZERO {
+            return Ok(paid);
+        }
+        if hub.newest.is_some() {
+            let providers = self.ledger().status().await?.providers;
+            let providers = Vec::from_iter((0..providers).map(ProviderId));
+            for round in providers.chunks(MAX_PROOFS * CONCURRENT_BATCHES) {
+                let batches = round.chunks(MAX_PROOFS).map(|it| self.claim_for(key, &hub, it));
+                paid.claimed += try_join_all(batches).await?.into_iter().sum();
+            }
+        }
+        // Claims alone may have emptied the pool, and then the validators serve no more proofs.
+        let accounts = Vec::from_iter((0..hub.accounts).map(AccountIndex));
+        for round in accounts.chunks(MAX_PROOFS * CONCURRENT_BATCHES) {
+            if self.hub(hub.id).await?.pool == Amount::ZERO {
+                break;
+            }
+            let batches = round.chunks(MAX_PROOFS).map(|it| self.refund_for(key, &hub, it));
+            paid.refunded += try_join_all(batches).await?.into_iter().sum();
+        }
+        Ok(paid)
+    }
+
+    async fn claim_for(
+        &self,
+        key: &SecretKey,
+        hub: &HubInfo,
+        providers: &[ProviderId],
+    ) -> Result<Amount, Error> {
+        let proven = self.provider_leaves(hub, providers).await?;
+        let mut actions = Vec::new();
+        for (&provider, found) in providers.iter().zip(proven.items) {
+            let Some(leaf) = found.leaf else { continue };
+            let info = self.ledger().provider(provider).await?;
+            if info.is_some_and(|info| info.paid_by(hub.id) < leaf.earned()) {
+                let row = ClaimRow { hub: hub.id, epoch: proven.root.epoch, proof: found.proof };
+                actions.push(Action::Claim { provider, rows: vec![row] });
+            }
+        }
+        self.pay_out(key, actions).await
+    }
+
+    async fn refund_for(
+        &self,
+        key: &SecretKey,
+        hub: &HubInfo,
+        accounts: &[AccountIndex],
+    ) -> Result<Amount, Error> {
+        let mut leaves = Vec::new();
+        if hub.newest.is_some() {
+            leaves = self.account_leaves(hub, accounts).await?.items;
+        }
+        let mut leaves = leaves.into_iter();
+        let mut actions = Vec::new();
+        for &index in accounts {
+            let found = leaves.next();
+            let spent = found.as_ref().and_then(|it| it.leaf).unwrap_or_default().spent;
+            let account = AccountId { hub: hub.id, index };
+            let info = self.account(account).await?;
+            if info.deposited.saturating_sub(spent) > info.withdrawn {
+                let proof = found.map_or_else(Proof::default, |it| it.proof);
+                actions.push(Action::Refund { account, proof });
+            }
+        }
+        self.pay_out(key, actions).await
+    }
+
+    async fn pay_out(&self, key: &SecretKey, actions: Vec<Action>) -> Result<Amount, Error> {
+        let sent = actions.into_iter().map(|action| self.ledger().execute(key, action));
+        let mut sum = Amount::ZERO;
+        for effect in try_join_all(sent).await? {
+            match effect {
+                Effect::Claimed { paid, .. } | Effect::Refunded { paid, .. } => sum += paid,
+                _ => return Err(ledger::Error::Nonsense.into()),
+            }
+        }
+        Ok(sum)
+    }
+}
