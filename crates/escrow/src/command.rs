@@ -3,7 +3,9 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use meterline_protocol::{
     AccountIndex, Amount, AttemptId, Attestation, Epoch, HubId, LedgerId, ProviderId, PublicKey,
-    Root, Signature, Submission, feed::Page, ledger::ValidatorInfo,
+    Root, Signature, Submission,
+    feed::Page,
+    ledger::{PendingReplacement, ValidatorInfo},
 };
 use serde::{Deserialize, Serialize};
 
@@ -78,9 +80,9 @@ pub struct Terms {
     /// The validators whose signatures the ledger counts, and how many of them must sign a root.
     pub validators: Vec<ValidatorInfo>,
     pub quorum: u8,
-    /// The validator that is about to replace one of those. It is asked to sign already, so that
-    /// the replacement does not void a certificate.
-    pub incoming: Option<ValidatorInfo>,
+    /// The announced replacement of one of those. It takes effect with the first root after its
+    /// notice that a quorum of the new set has signed, so the incoming validator is asked too.
+    pub replacement: Option<PendingReplacement>,
 }
 
 impl Default for Terms {
@@ -94,7 +96,7 @@ impl Default for Terms {
             max_pairs: u32::MAX,
             validators: Vec::new(),
             quorum: u8::MAX,
-            incoming: None,
+            replacement: None,
         }
     }
 }
@@ -102,7 +104,7 @@ impl Default for Terms {
 impl Terms {
     /// The validators that are asked to sign, the incoming one included.
     pub fn signers(&self) -> impl Iterator<Item = &ValidatorInfo> {
-        self.validators.iter().chain(&self.incoming)
+        self.validators.iter().chain(self.replacement.as_ref().map(|pending| &pending.new))
     }
 
     pub(crate) fn has_signer(&self, key: PublicKey) -> bool {

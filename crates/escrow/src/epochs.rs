@@ -145,10 +145,23 @@ impl Head {
         (root.epoch > self.epochs.posted && !self.has_ended()).then_some(*root)
     }
 
-    /// The validators' signatures on the newest seal's root, once they make a quorum.
+    /// The validators' signatures on the newest seal's root, once the ledger would accept them.
     pub fn quorum_signatures(&self) -> Option<&[Attestation]> {
-        let signed = self.terms.validators.iter().filter(|it| self.epochs.is_signed_by(it.key));
-        (signed.count() >= usize::from(self.terms.quorum)).then_some(&self.epochs.signatures)
+        let current = self.terms.validators.iter().map(|validator| validator.key);
+        let is_enough =
+            self.is_signed_by_quorum_of(current) || self.completes_replacement() == Some(true);
+        is_enough.then_some(&self.epochs.signatures)
+    }
+
+    /// Whether those signatures would put a replacement into effect, or `None` if none is due.
+    pub fn completes_replacement(&self) -> Option<bool> {
+        let pending = self.terms.replacement.as_ref().filter(|it| it.due <= self.cursor.height)?;
+        let next = self.terms.signers().map(|validator| validator.key);
+        Some(self.is_signed_by_quorum_of(next.filter(|key| *key != pending.old)))
+    }
+
+    fn is_signed_by_quorum_of(&self, validators: impl Iterator<Item = PublicKey>) -> bool {
+        validators.filter(|key| self.epochs.is_signed_by(*key)).count() >= self.terms.quorum.into()
     }
 
     pub fn retirement(&self) -> Retirement {

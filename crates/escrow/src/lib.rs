@@ -179,11 +179,6 @@ impl Escrow {
         self.pairs.len()
     }
 
-    /// Whether a seal now would change any leaf. A new pair total always changes its account.
-    pub fn has_changes(&self) -> bool {
-        self.changed_accounts.count() > 0
-    }
-
     pub fn provider_key(&self, provider: ProviderId) -> Option<PublicKey> {
         self.providers.get(provider.0).copied().map(PublicKey)
     }

@@ -24,9 +24,10 @@ pub struct Config {
     pub key_file: PathBuf,
     /// The key that its fellow replicas know this one by.
     pub replica_key_file: PathBuf,
-    /// How long an epoch lasts, if a leaf has changed and the root before it is in a block by then.
+    /// How long an epoch lasts, if the root before it is in a block by then.
     pub epoch_ms: u64,
     pub replica: meterline_replica::Config,
+    /// The ledger. Its `addresses` are those of its listener for admitted hubs, not the public one.
     pub network: Network,
     /// Every replica decides by the leader's limits, whatever its own file says.
     #[serde(default)]

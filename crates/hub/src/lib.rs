@@ -44,6 +44,9 @@ use self::{
     tally::Tally,
 };
 
+/// How long a call to the ledger is retried before it is reported. It outlasts a failover.
+const LEDGER_TIMEOUT: Duration = Duration::from_secs(15);
+
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
     #[error("in the hub's configuration, {0}")]
@@ -108,7 +111,13 @@ pub async fn run_with(
     let (machine, view, seals) = Machine::new(host.system.random());
     let replica =
         Replica::start(host.clone(), config.replica.clone(), keys.replica, machine).await?;
-    let ledger = Remote::connect(host.net.clone(), host.system.clone(), &config.network);
+    let ledger = Remote::connect_admitted(
+        host.net.clone(),
+        host.system.clone(),
+        &config.network,
+        &keys.hub,
+        LEDGER_TIMEOUT,
+    );
     let hub = Arc::new(Hub {
         roots: Roots::default(),
         validators: ValidatorStates::default(),

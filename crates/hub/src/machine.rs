@@ -4,7 +4,7 @@ use std::{
     io,
     sync::{
         Arc,
-        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
+        atomic::{AtomicU64, Ordering::Relaxed},
     },
 };
 
@@ -25,8 +25,6 @@ pub struct View {
     pub directory: Directory,
     pub pairs: AtomicU64,
     pub receipts: AtomicU64,
-    /// Whether a leaf has changed since the newest seal.
-    pub has_changes: AtomicBool,
 }
 
 pub struct Machine {
@@ -44,7 +42,6 @@ impl Machine {
             directory: Directory::default(),
             pairs: AtomicU64::new(0),
             receipts: AtomicU64::new(0),
-            has_changes: AtomicBool::new(false),
         });
         let (sealer, seals) = mpsc::channel(SEALS_QUEUED);
         (
@@ -57,7 +54,6 @@ impl Machine {
     fn publish_counts(&self) {
         self.view.pairs.store(self.escrow.pair_count().into(), Relaxed);
         self.view.receipts.store(self.escrow.head().receipts, Relaxed);
-        self.view.has_changes.store(self.escrow.has_changes(), Relaxed);
     }
 
     fn publish_head(&self) {

@@ -4,26 +4,24 @@
 //! machine and the ledger ignore repeats, so a change of leader needs no hand-over: the old one
 //! drops its duties wherever they stand, and the new one starts them afresh.
 
-use std::{convert::Infallible, sync::atomic::Ordering::Relaxed, time::Duration};
+use std::{convert::Infallible, time::Duration};
 
 use meterline_client::ledger::Ledger;
 use meterline_escrow::{Command, Head, Terms};
 use meterline_protocol::{
     Attestation, Certificate, Epoch, Height,
-    hub::Retirement,
     ledger::{Action, HubInfo},
 };
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{sleep, timeout};
 
 use crate::{Error, Hub};
 
-/// The backoff after a proposal that failed, and the interval at which an idle hub looks for work.
+/// The backoff after a proposal that failed.
 const PAUSE: Duration = Duration::from_millis(250);
 /// A posted root shows in the feed a moment after its block. It is posted again if it does not.
 const POST_TIMEOUT: Duration = Duration::from_secs(10);
-/// A hub at which no leaf changes seals this many times in each lease. So it pays few fees, and an
-/// outage still finds it with nearly all of its lease.
-const IDLE_SEALS_PER_LEASE: u64 = 16;
+/// How long a root that could be posted waits for the signatures that would complete a replacement.
+const REPLACEMENT_WAIT: Duration = Duration::from_secs(3);
 
 /// Returns only if the replica must stop.
 pub async fn run(hub: &Hub, ledger: &dyn Ledger) -> Error {
@@ -156,43 +154,27 @@ fn terms(hub: &Hub, info: HubInfo, lease: Duration) -> Result<Terms, Error> {
         max_pairs: info.max_pairs,
         validators: info.validators,
         quorum: info.quorum,
-        incoming: info.pending_replacement.map(|pending| pending.new),
+        replacement: info.pending_replacement,
     })
 }
 
-/// Ends each epoch when its time is up.
+/// Ends each epoch when its time is up, even if nothing has changed. That renews the lease, and
+/// lets everyone tell a hub that is idle from one that is dead.
 async fn seal(hub: &Hub) -> Infallible {
     loop {
         let last = hub.view.head.borrow().epochs.seal;
         // Another machine may have dated it. If its clock is ahead, the epoch is at worst doubled.
         let age_ms = hub.host.system.unix_ms().saturating_sub(last.at_ms);
-        let since = Instant::now();
-        loop {
-            let head = hub.when(|head| head.can_seal().then(|| head.clone())).await;
-            let has_changes = hub.view.has_changes.load(Relaxed);
-            let length_ms = epoch_length_ms(&head, has_changes, hub.config.epoch_ms);
-            let left = Duration::from_millis(length_ms.saturating_sub(age_ms));
-            let left = left.saturating_sub(since.elapsed());
-            if left.is_zero() {
-                break;
-            }
-            sleep(left.min(PAUSE)).await;
-        }
+        let left = Duration::from_millis(hub.config.epoch_ms.saturating_sub(age_ms));
+        // The lease starts with the first root, and a draining hub has no vouchers to wait for.
+        let is_urgent = hub.when(|head| {
+            let is_last = head.last_intake_epoch == Some(head.epochs.open);
+            (last.epoch == Epoch(0) || is_last).then_some(())
+        });
+        let _ = timeout(left, is_urgent).await;
+        hub.when(|head| head.can_seal().then_some(())).await;
         let at_ms = hub.host.system.unix_ms();
         propose(hub, Command::Seal { epoch: last.epoch.next(), at_ms }).await;
-    }
-}
-
-/// How long the open epoch should last, as things stand.
-fn epoch_length_ms(head: &Head, has_changes: bool, epoch_ms: u64) -> u64 {
-    // The lease starts with the first root, and a draining hub has no more vouchers to wait for.
-    let is_first = head.epochs.seal.epoch == Epoch(0);
-    if is_first || head.retirement() == Retirement::Draining {
-        0
-    } else if has_changes {
-        epoch_ms
-    } else {
-        epoch_ms.max(head.terms.lease_ms / IDLE_SEALS_PER_LEASE)
     }
 }
 
@@ -202,6 +184,10 @@ async fn post(hub: &Hub, ledger: &dyn Ledger) -> Infallible {
         Some((head.unposted_root(hub.replica_count())?, head.quorum_signatures()?.to_vec()))
     };
     loop {
+        hub.when(certified).await;
+        // If the outgoing validator were always among the first to sign, it would never be replaced.
+        let complete = hub.when(|head| (head.completes_replacement() != Some(false)).then_some(()));
+        let _ = timeout(REPLACEMENT_WAIT, complete).await;
         let (root, validators) = hub.when(certified).await;
         let hub_signature = Attestation::sign(&hub.key, &root.message());
         let certificate = Certificate { hub: hub_signature, validators };
@@ -229,33 +215,4 @@ async fn propose(hub: &Hub, command: Command) {
 async fn complain(trouble: impl std::fmt::Display) {
     tracing::warn!("settlement lags: {trouble}");
     sleep(PAUSE * 4).await;
-}
-
-#[cfg(test)]
-mod tests {
-    use meterline_protocol::ledger::Closed;
-
-    use super::*;
-
-    #[test]
-    fn an_epoch_is_long_only_while_nobody_waits_for_its_root() {
-        let mut idle = Head::default();
-        idle.terms.lease_ms = 3_600_000;
-        idle.epochs.seal.epoch = Epoch(5);
-        idle.epochs.posted = Epoch(5);
-        let closed = Head { closed: Some(Closed { successor: None }), ..idle.clone() };
-        let draining = Head { last_intake_epoch: Some(Epoch(6)), ..closed.clone() };
-        let drained = Head { last_intake_epoch: Some(Epoch(5)), ..closed.clone() };
-        for (case, head, has_changes, length_ms) in [
-            ("new", &Head::default(), false, 0),
-            ("idle", &idle, false, 225_000),
-            ("busy", &idle, true, 10_000),
-            ("closed", &closed, true, 10_000),
-            ("draining", &draining, false, 0),
-            ("drained", &drained, false, 225_000),
-            ("drained, with a withdrawal", &drained, true, 10_000),
-        ] {
-            assert_eq!(epoch_length_ms(head, has_changes, 10_000), length_ms, "{case}");
-        }
-    }
 }

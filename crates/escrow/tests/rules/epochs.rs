@@ -5,7 +5,7 @@ use meterline_protocol::{
     AccountIndex, Amount, Attestation, Epoch, Hash, Height, PairProof, ProviderId, Root, SecretKey,
     feed::{Cursor, Event, Page},
     hub::{ForeignRoot, Retirement},
-    ledger::ValidatorInfo,
+    ledger::{PendingReplacement, ValidatorInfo},
 };
 
 use crate::{Hub, opened, payment};
@@ -96,15 +96,19 @@ fn a_hub_that_sees_a_root_it_did_not_make_stops_for_good() {
 #[test]
 fn a_quorum_is_of_distinct_current_validators_who_signed_this_root() {
     let keys = [0, 1, 2, 3].map(|seed| SecretKey::from_seed([seed; 32]));
-    let committee = |members: [usize; 3], incoming: Option<usize>| {
+    let committee = |members: [usize; 3], replacement: Option<(usize, u64)>| {
         let info = |member: usize| ValidatorInfo {
             key: keys[member].public(),
             address: String::new(),
             proof_address: String::new(),
         };
         let validators = members.map(info).into();
-        let incoming = incoming.map(info);
-        Command::Terms(Terms { validators, incoming, quorum: 2, ..Terms::default() })
+        let replacement = replacement.map(|(new, due)| PendingReplacement {
+            old: keys[members[2]].public(),
+            new: info(new),
+            due: Height(due),
+        });
+        Command::Terms(Terms { validators, replacement, quorum: 2, ..Terms::default() })
     };
     let mut hub = Hub::with_deposits(&[100]);
     let root = hub.seal(0).unwrap();
@@ -122,8 +126,10 @@ fn a_quorum_is_of_distinct_current_validators_who_signed_this_root() {
         ("a false signature", signs(1, other, root), false),
         ("another root", signs(1, other, other), false),
         ("the stranger's signature was not kept", committee([0, 1, 3], None), false),
-        ("a replacement is announced", committee([0, 1, 2], Some(3)), false),
+        ("a replacement is announced", committee([0, 1, 2], Some((3, 2))), false),
         ("the incoming validator signs", signs(3, root, root), false),
+        ("its notice is over", committee([0, 1, 2], Some((3, 1))), true),
+        ("the outgoing one is not of the new set", committee([1, 2, 0], Some((3, 1))), false),
         ("it takes its place", committee([0, 1, 3], None), true),
         ("a signer is replaced", committee([2, 1, 3], None), false),
         ("another signs", signs(1, root, root), true),

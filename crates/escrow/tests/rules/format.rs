@@ -31,7 +31,7 @@ fn the_bytes_of_commands_and_checkpoints_never_change() {
                 proof_address: "b:2".into(),
             }],
             quorum: 18,
-            incoming: None,
+            replacement: None,
         }),
         Command::Certified {
             root,
