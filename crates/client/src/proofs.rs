@@ -9,10 +9,13 @@ use std::{collections::VecDeque, time::Duration};
 use futures_util::{StreamExt, stream::FuturesUnordered};
 use meterline_host::{Stream, frame};
 use meterline_protocol::{
-    AccountIndex, AccountLeaf, Amount, Node, PairProof, Proof, ProviderId, ProviderLeaf, PublicKey,
-    Root, SecretKey, VERSION,
-    ledger::HubInfo,
-    validator::proofs::{Finding, MAX_REPLY, MAX_WAIT, Query, Reply, Request},
+    AccountIndex, AccountLeaf, Amount, Epoch, HubId, Node, PairProof, Proof, ProviderId,
+    ProviderLeaf, PublicKey, Root, SecretKey, VERSION,
+    ledger::{HubInfo, ValidatorInfo},
+    validator::{
+        Status,
+        proofs::{Finding, MAX_REPLY, MAX_WAIT, Query, Reply, Request},
+    },
 };
 use meterline_sumtree::Leaf;
 use parking_lot::Mutex;
@@ -91,8 +94,31 @@ impl ConnectionPool {
     }
 }
 
-/// Each of these calls takes at most [`crate::MAX_PROOFS`] keys.
+impl From<&ValidatorInfo> for ProofSource {
+    fn from(validator: &ValidatorInfo) -> Self {
+        Self { key: validator.key, address: validator.proof_address.clone() }
+    }
+}
+
+/// Each call for leaves takes at most [`crate::MAX_PROOFS`] keys.
 impl Client {
+    /// What one validator says about one hub, or why it said nothing.
+    pub async fn validator_status(
+        &self,
+        validator: &ValidatorInfo,
+        hub: HubId,
+    ) -> Result<Status, String> {
+        let ledger = self.ledger().id();
+        let request =
+            Request { version: VERSION, ledger, hub, at_least: Epoch(0), query: Query::Status };
+        match timeout(REQUEST_TIMEOUT, self.exchange(&validator.into(), None, &request)).await {
+            Ok(Ok(Finding::Status(status))) => Ok(status),
+            Ok(Ok(_)) => Err("it answered another question".into()),
+            Ok(Err(why)) => Err(why),
+            Err(_) => Err("it does not answer".into()),
+        }
+    }
+
     pub async fn account_leaves(
         &self,
         hub: &HubInfo,
@@ -189,10 +215,7 @@ impl Client {
         let mut validators = Vec::from_iter(&hub.validators);
         let first = self.system.random() as usize % validators.len().max(1);
         validators.rotate_left(first);
-        let listed = validators.into_iter().chain(incoming).map(|validator| ProofSource {
-            key: validator.key,
-            address: validator.proof_address.clone(),
-        });
+        let listed = validators.into_iter().chain(incoming).map(ProofSource::from);
         self.extra_proof_sources.iter().cloned().chain(listed).collect()
     }
 

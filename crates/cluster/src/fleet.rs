@@ -67,7 +67,7 @@ impl Fleet {
         self.routes[usize::from(hub.0)].clone()
     }
 
-    /// The ledger's replicas, and then each hub's.
+    /// The ledger's replicas, the validators, and then each hub's replicas.
     pub fn nodes(&self) -> &[Node] {
         &self.nodes
     }
@@ -125,6 +125,18 @@ impl Fleet {
                 let status = ledger::status_of(&net, self.network(), address);
                 let status = timeout(ANSWER, status).await.ok()?.ok()?;
                 (status.leader, status.serving)
+            }
+            Group::Validators => {
+                // A validator serves once it holds the newest root of every hub.
+                let validator = &self.layout.validators[usize::from(replica)];
+                for route in &self.routes {
+                    let status = self.client.validator_status(validator, route.hub());
+                    let status = timeout(ANSWER, status).await.ok()?.ok()?;
+                    if status.held < status.newest {
+                        return Some(Standing { leading: false, serving: false });
+                    }
+                }
+                (None, true)
             }
             Group::Hub(hub) => {
                 let status = self.route(hub).status(replica.into(), ANSWER).await.ok()?;

@@ -1,6 +1,6 @@
 //! Gives a plan its keys and its genesis, and writes each node's folder.
 //!
-//! A folder holds its own replica's key and its own group's, and no other secret.
+//! A node's folder holds its own key and its group's, and no other secret.
 
 use std::{collections::BTreeMap, fs, mem::take, net::SocketAddr, path::Path};
 
@@ -8,14 +8,14 @@ use anyhow::{Context, Result, ensure};
 use meterline_client::Network;
 use meterline_host::{Host, keyfile};
 use meterline_protocol::{
-    HubId, SecretKey,
-    ledger::{Genesis, GenesisHub},
+    HubId, PublicKey, SecretKey,
+    ledger::{Admission, Genesis, GenesisHub, ValidatorInfo},
 };
 use toml::{Table, Value, toml};
 
 use crate::{
-    Group, Layout, NodeId, Plan, Site,
-    layout::{CONFIG, DATA, GENESIS, NETWORK},
+    Group, HubPlan, Layout, NodeId, Plan, Site, ValidatorSite,
+    layout::{COLD_KEYS, CONFIG, DATA, GENESIS, NETWORK},
     plan::port,
 };
 
@@ -24,23 +24,31 @@ pub struct Founding {
     pub network: Network,
     pub genesis: Genesis,
     plan: Plan,
-    crews: BTreeMap<Group, Crew>,
+    groups: BTreeMap<Group, ReplicaGroup>,
+    /// The validators' keys. One is `None` if its operator holds it.
+    validator_keys: Vec<Option<SecretKey>>,
+    /// The admin's and owners' keys that were made here, by name.
+    cold_keys: Vec<(String, SecretKey)>,
 }
 
-/// One group's key, and its replicas' places and keys.
-struct Crew {
+/// The key of a hub or of the ledger, and its replicas' addresses and keys.
+struct ReplicaGroup {
     group: Group,
     key: SecretKey,
     members: Vec<(Site, SecretKey)>,
 }
 
-impl Crew {
-    fn new(group: Group, sites: &[Site], key: impl Fn(&str) -> SecretKey) -> Self {
-        let member = |(replica, site): (u8, &Site)| {
-            (site.clone(), key(&NodeId { group, replica }.to_string()))
-        };
-        let members = (0..).zip(sites).map(member).collect();
+impl ReplicaGroup {
+    fn new(group: Group, sites: Vec<Site>, key: impl Fn(&str) -> SecretKey) -> Self {
+        let keys = group.nodes(sites.len()).map(|node| key(&node.to_string()));
+        let members = sites.into_iter().zip(keys).collect();
         Self { group, key: key(&group.to_string()), members }
+    }
+}
+
+impl ValidatorSite {
+    pub fn info(&self, key: PublicKey) -> ValidatorInfo {
+        ValidatorInfo { key, address: self.hubs.clone(), proof_address: self.proofs.clone() }
     }
 }
 
@@ -49,11 +57,14 @@ impl Plan {
     pub async fn write(self, folder: &Path) -> Result<Layout> {
         let write = async {
             let founding = self.with_keys(|_| keyfile::generate())?;
-            let (network, genesis) = (founding.network.clone(), &founding.genesis);
-            let mut layout = Layout::new(std::path::absolute(folder)?, network, genesis);
+            let network = founding.network.clone();
+            let layout = Layout::new(std::path::absolute(folder)?, network, &founding.genesis);
             ensure!(!layout.network_file().exists(), "it holds one already: choose another folder");
             founding.write(folder, &layout.nodes).await?;
-            layout.network = Network::read(layout.network_file())?;
+            fs::create_dir_all(folder.join(COLD_KEYS))?;
+            for (name, key) in &founding.cold_keys {
+                keyfile::write(&folder.join(COLD_KEYS).join(format!("{name}.key")), key)?;
+            }
             Ok(layout)
         };
         write.await.with_context(|| format!("cannot lay out a fleet in {}", folder.display()))
@@ -62,59 +73,138 @@ impl Plan {
     /// `key` is asked once for each name. If it gives the same on two machines, so does this.
     pub fn with_keys(mut self, key: impl Fn(&str) -> SecretKey) -> Result<Founding> {
         self.check()?;
-        let hubs = (0..).map(|hub| Group::Hub(HubId(hub)));
-        let groups = hubs.clone().zip(self.hubs.iter().map(|hub| &hub.replicas));
-        let groups = groups.chain([(Group::Ledger, &self.ledger)]);
-        let crews: BTreeMap<_, _> =
-            groups.map(|(group, sites)| (group, Crew::new(group, sites, &key))).collect();
-        // The lists are moved, since they may hold millions.
-        let hubs = self.hubs.iter_mut().zip(hubs).map(|(hub, group)| GenesisHub {
-            key: crews[&group].key.public(),
-            addresses: clients(&hub.replicas),
-            bond: self.terms.bond,
-            accounts: take(&mut hub.accounts),
-        });
-        let ledger_key = crews[&Group::Ledger].key.public();
-        let genesis = Genesis {
-            hubs: hubs.collect(),
-            salt: u64::from_le_bytes(*ledger_key.0.first_chunk().expect("a key has 32 bytes")),
-            terms: self.terms,
-            balances: take(&mut self.balances),
-            providers: take(&mut self.providers),
+        let mut cold_keys = Vec::new();
+        let mut cold_key = |given: Option<PublicKey>, name: String| {
+            if let Some(given) = given {
+                return given;
+            }
+            let made = key(&name);
+            cold_keys.push((name, made.clone()));
+            made.public()
         };
-        let (addresses, archive) = (clients(&self.ledger), Some(self.archive.clone()));
-        let network = Network { ledger: genesis.id(), key: ledger_key, addresses, archive };
-        Ok(Founding { network, genesis, plan: self, crews })
+        let mut genesis = Genesis::empty(cold_key(self.admin, "admin".into()));
+        let mut operators = vec![genesis.admin];
+
+        let mut validator_keys = Vec::new();
+        for (node, site) in Group::Validators.nodes(self.validators.len()).zip(&self.validators) {
+            let made = key(&node.to_string());
+            genesis.validators.push(site.info(site.key.unwrap_or(made.public())));
+            validator_keys.push(site.key.is_none().then_some(made));
+        }
+        let validators = Vec::from_iter(genesis.validators.iter().map(|validator| validator.key));
+        operators.extend(&validators);
+
+        let mut groups = BTreeMap::new();
+        for index in 0..self.hubs.len() {
+            let group = Group::Hub(HubId(index as u16));
+            let hub = &self.hubs[index];
+            let replicas = ReplicaGroup::new(group, hub.replicas.clone(), &key);
+            let owner = cold_key(hub.owner, format!("{group}-owner"));
+            let admission = self.admission(hub, replicas.key.public(), owner, &validators);
+            operators.extend([admission.key, admission.owner]);
+            // The lists are moved, since they may hold millions.
+            let accounts = take(&mut self.hubs[index].accounts);
+            genesis.hubs.push(GenesisHub { admission, accounts });
+            groups.insert(group, replicas);
+        }
+
+        let sites = self.ledger.iter().cloned();
+        let sites = sites.map(|site| Site { clients: site.clients, peers: site.peers }).collect();
+        let ledger = ReplicaGroup::new(Group::Ledger, sites, &key);
+        let ledger_key = ledger.key.public();
+        groups.insert(Group::Ledger, ledger);
+
+        genesis.salt = u64::from_le_bytes(*ledger_key.0.first_chunk().expect("a key has 32 bytes"));
+        genesis.terms = self.terms;
+        genesis.providers = take(&mut self.providers);
+        genesis.balances = take(&mut self.balances);
+        genesis.balances.extend(operators.into_iter().map(|key| (key, self.fee_money)));
+        let network = Network {
+            ledger: genesis.id(),
+            key: ledger_key,
+            addresses: self.ledger.iter().map(|site| site.clients.clone()).collect(),
+            proof_sources: Vec::new(),
+        };
+        Ok(Founding { network, genesis, plan: self, groups, validator_keys, cold_keys })
     }
 
-    /// Writes the folders of a hub at `sites` that a running ledger knows as `hub`, by `key`.
-    pub async fn write_newcomer(
+    /// What the ledger's admin must state in order to admit `hub` with these keys.
+    pub fn admission(
         &self,
-        (hub, key, sites): (HubId, SecretKey, &[Site]),
+        hub: &HubPlan,
+        key: PublicKey,
+        owner: PublicKey,
+        validators: &[PublicKey],
+    ) -> Admission {
+        Admission {
+            key,
+            owner,
+            addresses: hub.addresses(),
+            validators: validators.to_vec(),
+            quorum: self.quorum(),
+            max_pairs: hub.max_pairs,
+        }
+    }
+
+    /// Writes the folders of a hub that a running ledger has admitted as `id`, with hot key `key`.
+    pub async fn write_hub(
+        &self,
+        hub: &HubPlan,
+        id: HubId,
+        key: SecretKey,
         network: &Network,
         folder: &Path,
     ) -> Result<Vec<NodeId>> {
-        let crew = Crew { key, ..Crew::new(Group::Hub(hub), sites, |_| keyfile::generate()) };
-        let mut nodes = Vec::new();
-        for replica in (0..).take(sites.len()) {
-            self.write_node(&crew, replica, network, folder).await?;
-            nodes.push(NodeId { group: crew.group, replica });
+        let group = Group::Hub(id);
+        let replicas = ReplicaGroup::new(group, hub.replicas.clone(), |_| keyfile::generate());
+        let replicas = ReplicaGroup { key, ..replicas };
+        let nodes = Vec::from_iter(group.nodes(hub.replicas.len()));
+        for node in &nodes {
+            self.write_replica(&replicas, node.replica, network, folder).await?;
         }
         Ok(nodes)
     }
 
-    async fn write_node(
+    /// Writes a validator's folder. Without `key`, its operator must put `validator.key` there.
+    pub fn write_validator(
         &self,
-        crew: &Crew,
+        node: NodeId,
+        key: Option<&SecretKey>,
+        network: &Network,
+        parent: &Path,
+    ) -> Result<()> {
+        let site = &self.validators[usize::from(node.replica)];
+        let folder = parent.join(node.to_string());
+        fs::create_dir_all(folder.join(DATA))?;
+        if let Some(key) = key {
+            keyfile::write(&folder.join("validator.key"), key)?;
+        }
+        let mut config = toml! {
+            folder = DATA
+            key_file = "validator.key"
+            listen = (self.bound(&site.hubs)?)
+            proofs_listen = (self.bound(&site.proofs)?)
+            network = (self.admitted_network(network)?)
+        };
+        if let Some(store) = &site.store {
+            config.insert("store".into(), store.as_str().into());
+        }
+        merge(&mut config, &self.validator_tuning);
+        write_synced(&folder.join(CONFIG), toml::to_string_pretty(&config)?.as_bytes())
+    }
+
+    async fn write_replica(
+        &self,
+        replicas: &ReplicaGroup,
         replica: u8,
         network: &Network,
         parent: &Path,
     ) -> Result<()> {
-        let folder = parent.join(NodeId { group: crew.group, replica }.to_string());
-        let (site, replica_key) = &crew.members[usize::from(replica)];
-        let key_file = format!("{}.key", crew.group.kind());
+        let folder = parent.join(NodeId { group: replicas.group, replica }.to_string());
+        let (site, replica_key) = &replicas.members[usize::from(replica)];
+        let key_file = format!("{}.key", replicas.group.kind());
         fs::create_dir_all(folder.join(DATA))?;
-        keyfile::write(&folder.join(&key_file), &crew.key)?;
+        keyfile::write(&folder.join(&key_file), &replicas.key)?;
         keyfile::write(&folder.join("replica.key"), replica_key)?;
         let member = |(site, key): &(Site, SecretKey)| {
             toml! {
@@ -131,27 +221,30 @@ impl Plan {
             [replica]
             id = replica
             listen = (self.bound(&site.peers)?)
-            members = (crew.members.iter().map(member).collect::<Vec<Table>>())
+            members = (replicas.members.iter().map(member).collect::<Vec<Table>>())
         };
-        let (own, tuning) = match crew.group {
-            Group::Ledger => (toml! { genesis_file = GENESIS }, &self.ledger_tuning),
-            Group::Hub(HubId(hub)) => {
-                let beside =
-                    !self.archive.contains("://") && Path::new(&self.archive).is_relative();
-                let network = Network { archive: None, ..network.clone() };
-                let own = toml! {
-                    hub = (i64::from(hub))
-                    epoch_ms = (i64::try_from(self.epoch_ms)?)
-                    archive = (format!("{}{}", if beside { "../" } else { "" }, self.archive))
-                    network = (Table::try_from(network)?)
-                };
-                (own, &self.hub_tuning)
-            }
-        };
-        merge(&mut config, &own);
-        merge(&mut config, tuning);
+        if let Group::Hub(HubId(hub)) = replicas.group {
+            config.extend(toml! {
+                hub = (i64::from(hub))
+                epoch_ms = (i64::try_from(self.epoch_ms)?)
+                network = (self.admitted_network(network)?)
+            });
+            merge(&mut config, &self.hub_tuning);
+        } else {
+            config.extend(toml! {
+                admitted_listen = (self.bound(&self.ledger[usize::from(replica)].admitted)?)
+                genesis_file = GENESIS
+            });
+            merge(&mut config, &self.ledger_tuning);
+        }
         write_synced(&folder.join(CONFIG), toml::to_string_pretty(&config)?.as_bytes())?;
         found(&folder.join(DATA), &config["replica"].clone().try_into()?).await
+    }
+
+    /// The network as hubs and validators see it, with the ledger's addresses for admitted keys.
+    fn admitted_network(&self, network: &Network) -> Result<Table> {
+        let addresses = self.ledger.iter().map(|site| site.admitted.clone()).collect();
+        Ok(Table::try_from(Network { addresses, proof_sources: Vec::new(), ..*network })?)
     }
 
     fn bound(&self, address: &str) -> Result<String> {
@@ -165,11 +258,17 @@ impl Founding {
     pub async fn write(&self, folder: &Path, nodes: &[NodeId]) -> Result<()> {
         fs::create_dir_all(folder)?;
         write_synced(&folder.join(NETWORK), toml::to_string_pretty(&self.network)?.as_bytes())?;
-        for node in nodes {
-            let crew = self.crews.get(&node.group);
-            let crew = crew.filter(|crew| usize::from(node.replica) < crew.members.len());
-            let crew = crew.with_context(|| format!("the fleet has no {node}"))?;
-            self.plan.write_node(crew, node.replica, &self.network, folder).await?;
+        for &node in nodes {
+            let index = usize::from(node.replica);
+            let unknown = || format!("the fleet has no {node}");
+            if node.group == Group::Validators {
+                let key = self.validator_keys.get(index).with_context(unknown)?;
+                self.plan.write_validator(node, key.as_ref(), &self.network, folder)?;
+                continue;
+            }
+            let replicas = self.groups.get(&node.group).filter(|it| index < it.members.len());
+            let replicas = replicas.with_context(unknown)?;
+            self.plan.write_replica(replicas, node.replica, &self.network, folder).await?;
             if node.group == Group::Ledger {
                 let path = folder.join(node.to_string()).join(GENESIS);
                 write_synced(&path, &self.genesis.to_bytes())?;
@@ -188,10 +287,6 @@ pub async fn found(data: &Path, config: &meterline_replica::Config) -> Result<()
 fn write_synced(path: &Path, bytes: &[u8]) -> Result<()> {
     let written = fs::write(path, bytes).and_then(|()| fs::File::open(path)?.sync_all());
     written.with_context(|| format!("cannot write {}", path.display()))
-}
-
-fn clients(sites: &[Site]) -> Vec<String> {
-    sites.iter().map(|site| site.clients.clone()).collect()
 }
 
 fn merge(into: &mut Table, from: &Table) {

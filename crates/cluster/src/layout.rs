@@ -8,17 +8,23 @@ use std::{
 
 use anyhow::{Context, Result};
 use meterline_client::Network;
-use meterline_protocol::{HubId, PublicKey, ledger::Genesis};
+use meterline_protocol::{
+    HubId, PublicKey,
+    ledger::{Genesis, ValidatorInfo},
+};
 
 pub(crate) const CONFIG: &str = "node.toml";
 pub(crate) const DATA: &str = "data";
 pub(crate) const NETWORK: &str = "network.toml";
 pub(crate) const GENESIS: &str = "genesis.bin";
+/// The folder of the keys that belong on no node: the admin's, and the hubs' owners'.
+pub(crate) const COLD_KEYS: &str = "cold-keys";
 
-/// Replicas that hold the same state.
+/// The ledger's replicas, the validators, or one hub's replicas.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Group {
     Ledger,
+    Validators,
     Hub(HubId),
 }
 
@@ -27,21 +33,27 @@ impl Group {
     pub fn kind(self) -> &'static str {
         match self {
             Self::Ledger => "ledger",
+            Self::Validators => "validator",
             Self::Hub(_) => "hub",
         }
+    }
+
+    /// The group's first `count` nodes.
+    pub fn nodes(self, count: usize) -> impl Iterator<Item = NodeId> {
+        (0..).take(count).map(move |replica| NodeId { group: self, replica })
     }
 }
 
 impl fmt::Display for Group {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
-            Self::Ledger => f.pad("ledger"),
+            Self::Ledger | Self::Validators => f.pad(self.kind()),
             Self::Hub(hub) => f.pad(&format!("hub{hub}")),
         }
     }
 }
 
-/// Written `ledger-2` or `hub0-1`, which is also the name of its folder.
+/// Written `ledger-2`, `validator-3` or `hub0-1`, which is also the name of its folder.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct NodeId {
     pub group: Group,
@@ -62,11 +74,12 @@ impl FromStr for NodeId {
             let (group, replica) = name.split_once('-')?;
             let group = match group {
                 "ledger" => Group::Ledger,
+                "validator" => Group::Validators,
                 hub => Group::Hub(HubId(hub.strip_prefix("hub")?.parse().ok()?)),
             };
             Some(Self { group, replica: replica.parse().ok()? })
         };
-        parse().ok_or_else(|| "a node is named like ledger-2 or hub0-1".into())
+        parse().ok_or_else(|| "a node is named like ledger-2, validator-3 or hub0-1".into())
     }
 }
 
@@ -76,6 +89,7 @@ pub struct Layout {
     pub network: Network,
     /// Each hub's key, and where its replicas take clients.
     pub hubs: Vec<(PublicKey, Vec<String>)>,
+    pub validators: Vec<ValidatorInfo>,
     pub nodes: Vec<NodeId>,
 }
 
@@ -91,14 +105,25 @@ impl Layout {
     }
 
     pub(crate) fn new(folder: PathBuf, network: Network, genesis: &Genesis) -> Self {
-        let hubs: Vec<_> =
-            genesis.hubs.iter().map(|hub| (hub.key, hub.addresses.clone())).collect();
-        let groups =
-            (0..).zip(&hubs).map(|(hub, (_, sites))| (Group::Hub(HubId(hub)), sites.len()));
-        let groups = [(Group::Ledger, network.addresses.len())].into_iter().chain(groups);
-        let members =
-            |(group, count)| (0..).take(count).map(move |replica| NodeId { group, replica });
-        Self { nodes: groups.flat_map(members).collect(), folder, network, hubs }
+        let admissions = genesis.hubs.iter().map(|hub| &hub.admission);
+        let hubs = Vec::from_iter(admissions.map(|hub| (hub.key, hub.addresses.clone())));
+        let validators = genesis.validators.clone();
+        let mut nodes = Vec::from_iter(Group::Ledger.nodes(network.addresses.len()));
+        nodes.extend(Group::Validators.nodes(validators.len()));
+        for (hub, (_, addresses)) in (0..).map(HubId).zip(&hubs) {
+            nodes.extend(Group::Hub(hub).nodes(addresses.len()));
+        }
+        Self { folder, network, hubs, validators, nodes }
+    }
+
+    /// The file of the ledger's admin key, unless the fleet file named that key.
+    pub fn admin_key_file(&self) -> PathBuf {
+        self.folder.join(COLD_KEYS).join("admin.key")
+    }
+
+    /// The file of a hub's owner key, unless the fleet file named that key.
+    pub fn owner_key_file(&self, hub: HubId) -> PathBuf {
+        self.folder.join(COLD_KEYS).join(format!("{}-owner.key", Group::Hub(hub)))
     }
 
     pub fn network_file(&self) -> PathBuf {

@@ -6,8 +6,9 @@
 //!
 //! ```text
 //! network.toml                 all that a client needs
+//! cold-keys/                   the admin's and the hubs' owners' keys, which go on no node
 //! ledger-0/  hub0-0/  ...      node.toml, its keys, and once it runs, log
-//!     data/                    the replica's disk, and nothing else
+//!     data/                    the node's disk, and nothing else
 //! ```
 
 mod fleet;
@@ -20,4 +21,4 @@ pub use fleet::Fleet;
 pub use founding::{Founding, found};
 pub use layout::{Group, Layout, NodeId};
 pub use node::{Launch, Node};
-pub use plan::{HubPlan, Plan, Site};
+pub use plan::{HubPlan, LEDGER_REPLICAS, LedgerSite, Plan, Site, VALIDATORS, ValidatorSite};

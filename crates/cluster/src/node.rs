@@ -26,21 +26,26 @@ use crate::{
 /// How long a node may take to hand over and exit.
 const GRACE: Duration = Duration::from_secs(20);
 
-/// How nodes are started: `program [leading_args] hub|ledger run node.toml --tethered`.
+/// How nodes are started: `program [leading_args] hub|ledger|validator run node.toml --tethered`.
 #[derive(Clone, Debug)]
 pub struct Launch {
     pub program: PathBuf,
     pub leading_args: Vec<String>,
     /// The cores that a node is pinned to. Those not listed run wherever the caller may.
     pub cores: BTreeMap<NodeId, Vec<usize>>,
-    /// Whether the ledger's nodes, unless pinned, run only on cores that would be idle.
-    pub ledger_gives_way: bool,
+    /// Whether the ledger's nodes and the validators, unless pinned, run only on cores that would
+    /// otherwise be idle.
+    pub others_give_way: bool,
 }
 
 impl Launch {
     pub fn new(program: impl Into<PathBuf>) -> Self {
-        let (leading_args, cores) = Default::default();
-        Self { program: program.into(), leading_args, cores, ledger_gives_way: false }
+        Self {
+            program: program.into(),
+            leading_args: Vec::new(),
+            cores: BTreeMap::new(),
+            others_give_way: false,
+        }
     }
 
     pub fn this_program() -> Result<Self> {
@@ -80,7 +85,7 @@ impl Node {
         command.stdin(Stdio::piped()).stdout(log.try_clone()?).stderr(log);
         let spawned = match self.launch.cores.get(&self.id) {
             Some(cores) => spawn_after(|| cores::pin(cores), &mut command),
-            None if self.launch.ledger_gives_way && self.id.group == Group::Ledger => {
+            None if self.launch.others_give_way && !matches!(self.id.group, Group::Hub(_)) => {
                 let prepare = || {
                     cores::take_leftovers();
                     Ok(())

@@ -9,10 +9,16 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use meterline_host::{Os, System, reserve};
 use meterline_protocol::{
-    Amount, PublicKey,
-    ledger::{GenesisAccount, Terms},
+    Amount, HubId, PublicKey,
+    ledger::{GenesisAccount, GenesisProvider, MAX_VALIDATORS, Terms},
 };
 use serde::Deserialize;
+
+use crate::{Group, NodeId};
+
+/// How many replicas the ledger has, and how many validators there are, unless a file says.
+pub const LEDGER_REPLICAS: usize = 3;
+pub const VALIDATORS: usize = 4;
 
 /// Below the ports that systems give to outgoing connections, so none takes a stopped node's.
 const PORTS: std::ops::Range<u16> = 10_000..32_000;
@@ -20,16 +26,22 @@ const PORTS: std::ops::Range<u16> = 10_000..32_000;
 #[derive(Clone, Debug, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Plan {
-    pub ledger: Vec<Site>,
+    pub ledger: Vec<LedgerSite>,
+    /// The validators, which all hubs share.
+    pub validators: Vec<ValidatorSite>,
+    /// How many of them must sign a root. By default it is two thirds, rounded up.
+    pub quorum: Option<u8>,
+    /// The key that admits hubs. By default, one is made.
+    pub admin: Option<PublicKey>,
     #[serde(rename = "hub")]
     pub hubs: Vec<HubPlan>,
     /// What nodes bind to, if not the hosts that others call them by.
     pub listen: Option<IpAddr>,
     pub epoch_ms: u64,
-    /// Where hubs keep their leaves (R13): `s3://bucket/prefix`, or a folder that all replicas of a
-    /// hub share. A relative one lies beside the nodes' folders.
-    #[serde(default = "default_archive")]
-    pub archive: String,
+    /// What genesis gives the admin key, each validator, and each hub's hot key and owner key, so
+    /// that they can pay fees.
+    #[serde(default = "default_fee_money")]
+    pub fee_money: Amount,
     #[serde(default)]
     pub terms: Terms,
     /// Who holds money at genesis, besides the deposits in `hubs`.
@@ -37,19 +49,27 @@ pub struct Plan {
     pub balances: Vec<(PublicKey, Amount)>,
     /// Who is a provider at genesis, in the order of their ids.
     #[serde(default)]
-    pub providers: Vec<PublicKey>,
+    pub providers: Vec<GenesisProvider>,
     /// Merged into the `node.toml` of every hub replica.
     #[serde(default)]
     pub hub_tuning: toml::Table,
     /// Merged into the `node.toml` of every ledger replica.
     #[serde(default)]
     pub ledger_tuning: toml::Table,
+    /// Merged into the `node.toml` of every validator.
+    #[serde(default)]
+    pub validator_tuning: toml::Table,
 }
 
 #[derive(Clone, Debug, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct HubPlan {
     pub replicas: Vec<Site>,
+    /// The hub's cold key. By default, one is made.
+    pub owner: Option<PublicKey>,
+    /// The most pairs that the hub may ever hold. A pair takes about 170 bytes at each replica.
+    #[serde(default = "default_max_pairs")]
+    pub max_pairs: u32,
     /// The accounts that are open at genesis, in the order of their indexes.
     #[serde(skip)]
     pub accounts: Vec<GenesisAccount>,
@@ -61,6 +81,36 @@ pub struct HubPlan {
 pub struct Site {
     pub clients: String,
     pub peers: String,
+}
+
+/// Where one replica of the ledger is.
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct LedgerSite {
+    pub clients: String,
+    /// Where it serves only hubs and validators.
+    pub admitted: String,
+    pub peers: String,
+}
+
+/// Where one validator is, and what it keeps its leaves in.
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ValidatorSite {
+    /// Where it accepts hubs and other validators.
+    pub hubs: String,
+    /// Where it serves proofs to the public.
+    pub proofs: String,
+    /// The public half of its key, if its own operator has made one. By default, one is made.
+    pub key: Option<PublicKey>,
+    /// `s3://bucket/prefix`, which no other validator may share. By default it uses its folder.
+    pub store: Option<String>,
+}
+
+impl HubPlan {
+    pub fn addresses(&self) -> Vec<String> {
+        self.replicas.iter().map(|site| site.clients.clone()).collect()
+    }
 }
 
 impl Plan {
@@ -75,44 +125,109 @@ impl Plan {
     pub(crate) fn check(&self) -> Result<()> {
         self.terms.check()?;
         ensure!(self.epoch_ms > 0, "epoch_ms must be above 0");
+        for replicas in self.hubs.iter().map(|hub| hub.replicas.len()).chain([self.ledger.len()]) {
+            ensure!([1, 3, 5].contains(&replicas), "a group has 1, 3 or 5 replicas");
+        }
+        let validators = self.validators.len();
+        ensure!(
+            (1..=MAX_VALIDATORS).contains(&validators),
+            "list 1 to {MAX_VALIDATORS} validators"
+        );
+        let majorities = validators / 2 + 1..=validators;
+        ensure!(
+            majorities.contains(&self.quorum().into()),
+            "the quorum must be a majority of the {validators} validators"
+        );
+        let hubs = self.hubs.iter().flat_map(|hub| &hub.replicas);
+        let hubs = hubs.flat_map(|site| [&site.clients, &site.peers]);
+        let ledger = self.ledger.iter().flat_map(|it| [&it.clients, &it.admitted, &it.peers]);
+        let validators = self.validators.iter().flat_map(|site| [&site.hubs, &site.proofs]);
         let mut taken = BTreeSet::new();
-        for sites in self.hubs.iter().map(|hub| &hub.replicas).chain([&self.ledger]) {
-            ensure!([1, 3, 5].contains(&sites.len()), "a group has 1, 3 or 5 replicas");
-            for address in sites.iter().flat_map(|site| [&site.clients, &site.peers]) {
-                port(address)?;
-                ensure!(taken.insert(address), "{address} is given twice");
-            }
+        for address in hubs.chain(ledger).chain(validators) {
+            port(address)?;
+            ensure!(taken.insert(address), "{address} is given twice");
+        }
+        for store in self.validators.iter().filter_map(|site| site.store.as_ref()) {
+            ensure!(taken.insert(store), "two validators share the store {store}");
         }
         Ok(())
     }
 
-    /// A ledger of three replicas and `hubs` hubs of `replicas` each, on loopback, with short
-    /// windows and nobody in it.
+    pub fn quorum(&self) -> u8 {
+        self.quorum.unwrap_or((2 * self.validators.len()).div_ceil(3) as u8)
+    }
+
+    /// A ledger of three replicas, four validators, and `hubs` hubs of `replicas` each, on
+    /// loopback, with nobody in it.
     pub fn local(hubs: u16, replicas: u8) -> Result<Self> {
         let mut free = free_addresses();
-        let mut address = || free.next().context("there are not enough free ports on loopback");
-        let mut sites = |count: u8| -> Result<Vec<Site>> {
-            (0..count).map(|_| Ok(Site { clients: address()?, peers: address()? })).collect()
-        };
-        let ledger = sites(3)?;
-        let hub = |_| Ok(HubPlan { replicas: sites(replicas)?, accounts: Vec::new() });
-        Ok(Self {
-            ledger,
-            hubs: (0..hubs).map(hub).collect::<Result<_>>()?,
+        Self::at(hubs, replicas, |_| {
+            free.next().context("there are too few free ports on loopback")
+        })
+    }
+
+    /// As [`Self::local`], with each address of each node taken from `address`.
+    pub fn at(
+        hubs: u16,
+        replicas: u8,
+        mut address: impl FnMut(NodeId) -> Result<String>,
+    ) -> Result<Self> {
+        let mut plan = Self {
+            ledger: Vec::new(),
+            validators: Vec::new(),
+            quorum: None,
+            admin: None,
+            hubs: Vec::new(),
             listen: None,
             epoch_ms: 2000,
-            archive: default_archive(),
-            terms: Terms::local(),
+            fee_money: default_fee_money(),
+            terms: Terms::default(),
             balances: Vec::new(),
             providers: Vec::new(),
             hub_tuning: toml::Table::new(),
             ledger_tuning: toml::Table::new(),
-        })
+            validator_tuning: toml::Table::new(),
+        };
+        for node in Group::Ledger.nodes(LEDGER_REPLICAS) {
+            let site = LedgerSite {
+                clients: address(node)?,
+                admitted: address(node)?,
+                peers: address(node)?,
+            };
+            plan.ledger.push(site);
+        }
+        for node in Group::Validators.nodes(VALIDATORS) {
+            let site = ValidatorSite {
+                hubs: address(node)?,
+                proofs: address(node)?,
+                key: None,
+                store: None,
+            };
+            plan.validators.push(site);
+        }
+        for hub in (0..hubs).map(HubId) {
+            let site = |node| Ok(Site { clients: address(node)?, peers: address(node)? });
+            plan.hubs.push(HubPlan {
+                replicas: Group::Hub(hub)
+                    .nodes(replicas.into())
+                    .map(site)
+                    .collect::<Result<_>>()?,
+                owner: None,
+                max_pairs: default_max_pairs(),
+                accounts: Vec::new(),
+            });
+        }
+        Ok(plan)
     }
 }
 
-fn default_archive() -> String {
-    "archive".into()
+/// At the default fee, this pays for a root every 30 s for nearly a year.
+fn default_fee_money() -> Amount {
+    Amount(1_000_000_000)
+}
+
+fn default_max_pairs() -> u32 {
+    100_000_000
 }
 
 pub(crate) fn port(address: &str) -> Result<u16> {

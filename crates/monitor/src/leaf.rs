@@ -1,44 +1,35 @@
 //! An account's or a provider's public leaf, proven against a root from the ledger.
 
-use std::time::Duration;
-
 use anyhow::{Context, Result, bail};
-use meterline_client::{Client, Identity, Inquirer};
-use meterline_protocol::{
-    AccountIndex, HubId, ProviderId,
-    hub::{Finding, Query},
-};
+use meterline_client::Client;
+use meterline_protocol::{AccountIndex, HubId, ProviderId};
 use serde_json::{Value, json};
 
-const PATIENCE: Duration = Duration::from_secs(3);
-
-/// `path` is `HUB/newest|final/account|provider/NUMBER`. A null leaf is proven to be absent.
+/// Looks up `HUB/account|provider/NUMBER` in the hub's newest root. A null leaf is proven absent.
 pub async fn look_up(client: &Client, path: &str) -> Result<Value> {
-    let [hub, root @ ("newest" | "final"), kind @ ("account" | "provider"), number] =
-        *path.split('/').collect::<Vec<_>>()
+    let [hub, kind @ ("account" | "provider"), number] = *path.split('/').collect::<Vec<_>>()
     else {
-        bail!("ask for HUB/newest|final/account|provider/NUMBER");
+        bail!("ask for HUB/account|provider/NUMBER");
     };
     let hub: HubId = hub.parse().ok().context("a hub is a number, such as 0")?;
     let key: u32 =
         number.parse().ok().with_context(|| format!("give the {kind}'s number, such as 0"))?;
-    let info = client.hub(hub).await?;
-    let posted = if root == "final" { info.newest_final } else { info.newest };
-    let posted = posted.context("the hub has no such root yet: wait for a few blocks")?;
-    let (root, epoch) = (posted.root, posted.root.epoch);
-    let query = match kind {
-        "account" => Query::AccountProof { epoch, account: AccountIndex(key) },
-        _ => Query::ProviderProof { epoch, provider: ProviderId(key) },
+    let hub = client.hub(hub).await?;
+    let (root, mut found) = if kind == "account" {
+        let proven = client.account_leaves(&hub, &[AccountIndex(key)]).await?;
+        let item = &proven.items[0];
+        (
+            proven.root,
+            json!({ "top": proven.root.accounts, "leaf": item.leaf, "proof": item.proof }),
+        )
+    } else {
+        let proven = client.provider_leaves(&hub, &[ProviderId(key)]).await?;
+        let item = &proven.items[0];
+        (
+            proven.root,
+            json!({ "top": proven.root.providers, "leaf": item.leaf, "proof": item.proof }),
+        )
     };
-    let mut inquirer = Inquirer::new(client.route_to(&info), Identity::ANYONE);
-    let (leaf, proof, top) = match (query, inquirer.ask(query, PATIENCE).await?) {
-        (Query::AccountProof { .. }, Finding::AccountProof(proof)) => {
-            (json!(proof.verify(&root.accounts, key)?), json!(proof), root.accounts)
-        }
-        (Query::ProviderProof { .. }, Finding::ProviderProof(proof)) => {
-            (json!(proof.verify(&root.providers, key)?), json!(proof), root.providers)
-        }
-        _ => bail!("the hub answered another question"),
-    };
-    Ok(json!({ "posted": posted, "top": top, "leaf": leaf, "proof": proof }))
+    found["posted"] = json!(client.ledger().root(hub.id, root.epoch).await?);
+    Ok(found)
 }

@@ -158,9 +158,9 @@ impl Replica for ledger::Status {
                 self.terms.lease_s.into(),
             ),
         ])?;
-        let ledger::Queued { hubs, disputes, ordinary, claims } = self.queued;
+        let ledger::Queued { roots, exits, ordinary, claims } = self.queued;
         let queued =
-            [("hubs", hubs), ("disputes", disputes), ("ordinary", ordinary), ("claims", claims)];
+            [("roots", roots), ("exits", exits), ("ordinary", ordinary), ("claims", claims)];
         let queued = queued.map(|(class, count)| (class, ConstGauge::new(f64::from(count))));
         sheet.family("ledger_queued", "Transactions that wait for a block", "class", queued)
     }

@@ -27,7 +27,7 @@ use crate::{
 const PATIENCE: Duration = Duration::from_millis(1500);
 /// How many surveys the plots go back.
 const HISTORY: usize = 120;
-/// How many sealed epochs of each hub are shown, besides the newest final one.
+/// How many sealed epochs of each hub are shown.
 const EPOCHS: u32 = 4;
 
 pub struct Survey {
@@ -121,7 +121,7 @@ impl Hub {
         let answers =
             join_all((0..route.addresses().len()).map(|at| route.vitals(at, PATIENCE))).await;
         let replicas: Vec<_> =
-            route.addresses().zip(&answers).map(|(at, it)| replica(at, it)).collect();
+            route.addresses().zip(&answers).map(|(at, it)| replica(&at, it)).collect();
         self.reading = answers.into_iter().map(Result::ok).collect();
         let statuses = self.reading.iter().flatten().map(|(status, _)| status);
         let status = statuses.max_by_key(|it| (it.epoch, it.computed, it.receipts)).cloned();
@@ -147,14 +147,13 @@ impl Hub {
     }
 
     async fn note_roots(&mut self, client: &Client) {
-        for posted in [self.info.newest, self.info.newest_final].into_iter().flatten() {
+        if let Some(posted) = self.info.newest {
             self.ways.entry(posted.root.epoch).or_default().posted = Some(posted);
         }
         let newest = self.ways.keys().next_back().map_or(0, |epoch| epoch.0);
-        let last_final = self.info.newest_final.map(|posted| posted.root.epoch);
-        self.ways.retain(|&epoch, _| newest - epoch.0 < EPOCHS || Some(epoch) == last_final);
+        self.ways.retain(|&epoch, _| newest - epoch.0 < EPOCHS);
         for (&epoch, way) in &mut self.ways {
-            if way.posted.is_none_or(|posted| posted.finalized.is_none())
+            if way.posted.is_none()
                 && let Ok(posted) = client.ledger().root(self.info.id, epoch).await
             {
                 way.posted = posted;

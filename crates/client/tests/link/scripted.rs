@@ -7,7 +7,7 @@ use meterline_client::{Client, Network, Route, ledger::Remote};
 use meterline_host::{Listener, Net, Os, Stream, frame};
 use meterline_protocol::{
     AccountIndex, Amount, Epoch, Group, HubId, LedgerId, PublicKey, Refusal, SecretKey, Submission,
-    hub::{Answer, Finding, Goodbye, MAX_REQUEST, Reply, Request, Status, Step},
+    hub::{Answer, Finding, Goodbye, MAX_REQUEST, Reply, Request, Step},
     ledger::HubInfo,
 };
 use parking_lot::Mutex;
@@ -82,24 +82,33 @@ impl Hub {
     /// A client that knows the way here, and whose ledger is never asked.
     pub fn client(&self) -> Client {
         let (key, addresses) = (key().public(), Vec::from(["0", "1", "2"].map(String::from)));
-        let network = Network { ledger: LEDGER, key, addresses: addresses.clone(), proof_sources: Vec::new() };
+        let network = Network {
+            ledger: LEDGER,
+            key,
+            addresses: addresses.clone(),
+            proof_sources: Vec::new(),
+        };
         let nowhere = Self::default();
         nowhere.0.lock().moods = [Mood::Dead; 3];
         let ledger = Remote::connect(Arc::new(nowhere), Arc::new(Os), &network);
         let client = Client::new(Arc::new(self.clone()), Arc::new(Os), Arc::new(ledger));
-        let (bond, deposited, pool, accounts, newest, newest_final, frozen) = Default::default();
-        let id = HubId(0);
         client.route_to(&HubInfo {
-            id,
+            id: HubId(0),
             key,
+            owner: key,
             addresses,
-            bond,
-            deposited,
-            pool,
-            accounts,
-            newest,
-            newest_final,
-            frozen,
+            validators: Vec::new(),
+            quorum: 0,
+            replacements: 0,
+            pending_replacement: None,
+            max_pairs: 0,
+            admitted: Default::default(),
+            deposited: Amount::ZERO,
+            pool: Amount::ZERO,
+            accounts: 0,
+            newest: None,
+            closed: None,
+            frozen: None,
         });
         client
     }

@@ -4,14 +4,13 @@ import { count, facts, get, h, table } from "./show.js";
 
 function show({ kind, number, hub }, { posted, top, leaf, proof }) {
   const { epoch } = posted.root;
-  const standing = posted.finalized == null ? "is not final yet" : `is final since block ${count(posted.finalized)}`;
   const verdict = `Proven ${leaf ? "present" : "absent"}: ${kind} ${number} at hub ${hub}.`;
   const { deposited, spent, released, pairs } = leaf ?? {};
   const figures = leaf && (pairs ? { earned: pairs.sum } : { deposited, spent, released });
   const node = (name, { hash, sum }) => [name, h("span.mono", hash), count(sum)];
   const siblings = proof.steps.map(({ bit, sibling }) => node(`sibling at bit ${bit}`, sibling));
   return [
-    h("p", h("b.good", verdict), ` The root of epoch ${epoch} is in block ${count(posted.posted)}, and ${standing}.`),
+    h("p", h("b.good", verdict), ` The root of epoch ${epoch} is in block ${count(posted.posted)}.`),
     figures && facts(Object.fromEntries(Object.entries(figures).map(([name, value]) => [name, count(value)]))),
     table("table", ["From the root down", "Hash", "Sum"], [node(`all ${kind}s`, top), ...siblings]),
   ];
@@ -22,8 +21,8 @@ export function offerLookup(form, place) {
   form.addEventListener("submit", async (event) => {
     event.preventDefault();
     const asked = (newest = Object.fromEntries(new FormData(form)));
-    const href = `api/leaf/${asked.hub}/${asked.root}/${asked.kind}/${asked.number}`;
-    place.replaceChildren(h("p.faint", "Asking the hub"));
+    const href = `api/leaf/${asked.hub}/${asked.kind}/${asked.number}`;
+    place.replaceChildren(h("p.faint", "Asking a validator"));
     const shown = await get(href).then(
       (found) => [show(asked, found), Object.assign(h("a.faint", "As JSON"), { href })],
       (error) => h("p.bad", error.message),

@@ -19,7 +19,7 @@ use tokio::{
 use crate::{leaf, survey::Survey};
 
 const CONNECTIONS: usize = 256;
-/// Each takes one of a hub's anonymous connections.
+/// Each takes a connection to a validator.
 const LOOKUPS: usize = 8;
 /// Hubs choose some of the text on the page, so nothing but our own files may run or load.
 const POLICY: &str = "default-src 'self'; img-src data:";

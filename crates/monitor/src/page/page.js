@@ -4,7 +4,7 @@ import { offerLookup } from "./leaf.js";
 import { legend, plot } from "./plot.js";
 import { brief, count, facts, get, h, table } from "./show.js";
 
-const CLASSES = { hubs: "Roots and answers", disputes: "Disputes", ordinary: "Deposits and others", claims: "Claims" };
+const CLASSES = { roots: "Roots", exits: "Exits", ordinary: "Deposits and others", claims: "Claims" };
 const byId = (id) => document.getElementById(id);
 const sum = (values) =>
   values.some((value) => value != null) ? values.reduce((all, value) => all + (value ?? 0), 0) : null;
@@ -53,25 +53,22 @@ function groupCard(name, group, ...rest) {
   return Object.assign(card, { id: name.toLowerCase().replace(" ", "-") });
 }
 
-/** One epoch's way: sealed, its root computed, that root in a block, and final. */
-function way([epoch, { sealed_at_ms, computed, computed_at_ms, posted }], ledger, now) {
+/** One epoch's progress: sealed, its root computed, and that root certified and in a block. */
+function way([epoch, { sealed_at_ms, computed, computed_at_ms, posted }], now) {
   const step = (done, words) => h(done ? "span.step.done" : "span.step", words);
   const took = sealed_at_ms && computed_at_ms ? `in ${brief(Math.max(0, computed_at_ms - sealed_at_ms))} ms` : "done";
-  const left =
-    posted && ledger && posted.posted + ledger.terms.finality - Math.max(ledger.newest.height, posted.posted);
-  const wait = left > 0 ? `${count(left)} to go` : "waiting";
   return [
     h("b", epoch),
     step(true, sealed_at_ms ? ago(now, sealed_at_ms) : "done"),
     computed || posted ? step(true, took) : step(false, "hashing"),
     step(posted, posted ? `#${posted.posted}` : "waiting"),
-    step(posted?.finalized != null, posted?.finalized != null ? `#${posted.finalized}` : wait),
   ];
 }
 
-function hubCard(hub, ledger, now) {
+function hubCard(hub, now) {
   const { info, status, ways } = hub;
-  const rows = Object.entries(ways).map((entry) => way(entry, ledger, now));
+  const ready = status?.validators.filter(({ state }) => state === "ready").length;
+  const rows = Object.entries(ways).map((entry) => way(entry, now));
   return groupCard(
     `Hub ${info.id}`,
     hub,
@@ -80,8 +77,9 @@ function hubCard(hub, ledger, now) {
       accounts: count(info.accounts),
       pairs: count(status?.pairs),
       pool: count(info.pool),
+      validators: status ? `${ready} of ${info.validators.length} ready, ${info.quorum} needed` : "–",
     }),
-    table("table.ways", ["Epoch", "Sealed", "Root", "In block", "Final"], rows.reverse()),
+    table("table.ways", ["Epoch", "Sealed", "Root", "In block"], rows.reverse()),
   );
 }
 
@@ -114,7 +112,7 @@ function drawFleet(picture) {
   const now = history.at(-1).at_ms;
   byId("network").textContent = `ledger ${ledger.id}`;
   drawPlots(picture);
-  byId("groups").replaceChildren(...hubs.map((hub) => hubCard(hub, ledger.status, now)), ledgerCard(ledger, now));
+  byId("groups").replaceChildren(...hubs.map((hub) => hubCard(hub, now)), ledgerCard(ledger, now));
   const groups = [ledger, ...hubs];
   const replicas = groups.flatMap((group) => group.replicas);
   const tone = ["bad", "warn", "good"].find((tone) => groups.some((group) => health(group)[0] === tone));

@@ -1,6 +1,7 @@
 //! Block 0: who and what a ledger starts with. It holds deposits, but no totals (R10).
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use serde::Deserialize;
 
 use super::{Admission, BadTerms, Terms, ValidatorInfo};
 use crate::{Amount, Hash, LedgerId, PublicKey, encode};
@@ -23,7 +24,8 @@ pub struct Genesis {
     pub hubs: Vec<GenesisHub>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct GenesisProvider {
     pub key: PublicKey,
     pub payee: PublicKey,
