@@ -4,7 +4,7 @@ use std::{path::PathBuf, time::Duration};
 
 use anyhow::{Context, Result};
 use meterline_client::{Client, Network};
-use meterline_gate::{Config, Facilitator, Gate, Till};
+use meterline_gate::{Config, Facilitator, Gate, Origin, Till};
 use meterline_host::Probe;
 use meterline_keeper::Policy;
 use meterline_monitor::Vitals;
@@ -49,7 +49,7 @@ impl GateArgs {
     pub async fn run(self) -> Result<()> {
         let config = Config::read(&self.file)?;
         let (listener, probe) = (listen(&config.listen).await?, self.http.open().await?);
-        let gate = Gate::open(config).await?;
+        let gate = Gate::open(config, listener.local_addr()?).await?;
         let vitals = gate.vitals();
         probe.attach(move || vitals.clone());
         let shutdown = ready(&listener)?;
@@ -64,6 +64,10 @@ pub struct FacilitatorArgs {
     /// Keep it private: only your own service needs to reach it
     #[arg(long, default_value = "127.0.0.1:8403", value_name = "ADDRESS")]
     listen: String,
+    /// An origin at which agents reach your service, such as https://api.example.com. Repeat it
+    /// for each one. Payments that are bound to any other origin are refused
+    #[arg(long = "origin", value_name = "URL", required = true)]
+    origins: Vec<Origin>,
     /// Where this instance keeps receipts and credit
     #[arg(long, default_value = "facilitator-data")]
     folder: PathBuf,
@@ -86,7 +90,7 @@ impl FacilitatorArgs {
         let vitals = till.vitals();
         probe.attach(move || vitals.clone());
         let shutdown = ready(&listener)?;
-        Facilitator::new(till).serve(listener, shutdown).await
+        Facilitator::new(till, self.origins).serve(listener, shutdown).await
     }
 }
 

@@ -10,7 +10,7 @@ use serde_json::json;
 use tokio::net::TcpListener;
 
 use crate::{
-    Till,
+    Origin, Till, binding,
     failure::Failure,
     http::{self, Request, Response},
     x402::{self, Payload, Payment, Requirements, Settlement},
@@ -21,6 +21,8 @@ const MOST_CONNECTIONS: usize = 4096;
 /// Settles for the one provider whose till it has.
 pub struct Facilitator {
     till: Till,
+    /// Where agents reach the provider's service.
+    origins: Vec<Origin>,
 }
 
 #[derive(Deserialize)]
@@ -31,8 +33,8 @@ struct Call {
 }
 
 impl Facilitator {
-    pub fn new(till: Till) -> Self {
-        Self { till }
+    pub fn new(till: Till, origins: Vec<Origin>) -> Self {
+        Self { till, origins }
     }
 
     pub async fn serve(self, on: TcpListener, shutdown: impl Future<Output = ()>) -> Result<()> {
@@ -80,7 +82,8 @@ impl Facilitator {
         let terms = Requirements::new(self.till.ledger(), self.till.provider(), price, None);
         terms.check(&call.payment_requirements)?;
         terms.check(&payment.accepted)?;
-        Ok((payment.payload, price))
+        let payload = binding::verify(&payment.payload, self.till.ledger(), &self.origins)?;
+        Ok((payload, price))
     }
 
     async fn settle(&self, order: Result<(Payload, Amount), Failure>) -> Settlement {

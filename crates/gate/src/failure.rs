@@ -14,6 +14,12 @@ pub enum Failure {
     Version,
     #[error("these are not the terms on offer: {0}")]
     Terms(String),
+    #[error("the payment has no `binding` to the origin that it was sent to")]
+    NoBinding,
+    #[error("the payment is bound to {0}, which is not among this server's `origins`")]
+    WrongOrigin(String),
+    #[error("the `binding` is not signed by the voucher's signer, for this voucher and origin")]
+    BadBinding,
     #[error("{0}")]
     Refused(Box<Reason>, Box<Standing>),
     #[error("step and credit come to less than {0}: the step is now credit, so pay again in full")]
@@ -36,6 +42,9 @@ impl Failure {
             Self::Malformed(_) => "invalid_payload",
             Self::Version => "invalid_x402_version",
             Self::Terms(_) => "invalid_payment_requirements",
+            Self::NoBinding => "meterline_no_binding",
+            Self::WrongOrigin(_) => "meterline_wrong_origin",
+            Self::BadBinding => "meterline_bad_binding",
             Self::Short(..) => "meterline_short",
             Self::Pending(_) => "settlement_pending",
             Self::Busy => "meterline_busy",
@@ -59,6 +68,9 @@ impl Failure {
         match self {
             Self::Malformed(_) | Self::Version => StatusCode::BAD_REQUEST,
             Self::Terms(_) | Self::Refused(..) | Self::Short(..) => StatusCode::PAYMENT_REQUIRED,
+            Self::NoBinding | Self::WrongOrigin(_) | Self::BadBinding => {
+                StatusCode::PAYMENT_REQUIRED
+            }
             Self::Pending(_) | Self::Busy => StatusCode::SERVICE_UNAVAILABLE,
         }
     }

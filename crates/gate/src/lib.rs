@@ -11,6 +11,7 @@
 //! The till turns a payment into funds, exactly once. The [`Gate`] spends them as it releases
 //! work, and whatever it does not spend is the payer's credit.
 
+mod binding;
 mod facilitator;
 mod failure;
 mod gate;
@@ -19,6 +20,7 @@ mod till;
 mod vitals;
 pub mod x402;
 
+pub use binding::{Binding, Origin};
 pub use facilitator::Facilitator;
 pub use gate::{Config, Gate};
 pub use till::Till;

@@ -2,10 +2,10 @@
 
 use base64::{Engine, prelude::BASE64_STANDARD};
 use hyper::header::{HeaderName, HeaderValue};
-use meterline_protocol::{AccountId, Amount, LedgerId, ProviderId, Signature, Voucher};
+use meterline_protocol::{AccountId, Amount, LedgerId, ProviderId, PublicKey, Signature, Voucher};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
-use crate::failure::Failure;
+use crate::{Binding, failure::Failure};
 
 pub const VERSION: u64 = 2;
 pub const SCHEME: &str = "batch-settlement";
@@ -109,14 +109,24 @@ impl Requirements {
 pub struct Payment {
     pub x402_version: u64,
     pub accepted: Requirements,
-    pub payload: Payload,
+    pub payload: WirePayload,
 }
 
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+/// A payment's payload as it arrived. Nothing in it has been verified.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct WirePayload {
+    pub voucher: JsonVoucher,
+    pub step: Text<Amount>,
+    pub binding: Option<Binding>,
+}
+
+/// A payload whose voucher and binding were both signed by `signer`.
+#[derive(Clone, Copy, Debug)]
 pub struct Payload {
     pub voucher: JsonVoucher,
     /// By how much the voucher raises the pair's total.
     pub step: Text<Amount>,
+    pub signer: PublicKey,
 }
 
 impl Payment {
@@ -131,7 +141,7 @@ impl Payment {
         }
         let payment: Self =
             serde_json::from_value(json).map_err(|error| Failure::Malformed(error.to_string()))?;
-        let Payload { voucher, step } = payment.payload;
+        let WirePayload { voucher, step, .. } = payment.payload;
         if step.0 == Amount::ZERO || step.0 > voucher.total.0 {
             return Err(Failure::Malformed("`step` must be from 1 to the voucher's total".into()));
         }

@@ -13,6 +13,8 @@ use crate::ids::hex_text;
 #[derive(Clone, Copy, Debug)]
 pub enum Domain {
     Voucher,
+    /// A voucher together with the HTTP origin that it was sent to.
+    Binding,
     Receipts,
     Transaction,
 }
@@ -22,6 +24,7 @@ impl Domain {
     pub const fn prefix(self) -> [u8; 5] {
         match self {
             Self::Voucher => *b"\x04MLv1",
+            Self::Binding => *b"\x04MLo1",
             Self::Receipts => *b"\x04MLr1",
             Self::Transaction => *b"\x04MLt1",
         }

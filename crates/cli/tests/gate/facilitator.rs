@@ -8,12 +8,14 @@ use serde_json::{Value, json};
 
 use crate::{
     shop,
-    world::{PRICE, Server, Shop},
+    world::{ORIGIN, PRICE, Server, Shop},
 };
 
 fn start(shop: &Shop) -> Server {
     let files = "--network network.toml --key provider.key --folder data";
-    shop.server(&format!("facilitator {files} --listen 127.0.0.1:0 --claim-every-s 1"))
+    shop.server(&format!(
+        "facilitator {files} --origin {ORIGIN} --listen 127.0.0.1:0 --claim-every-s 1"
+    ))
 }
 
 async fn post(shop: &Shop, url: &str, payment: &Payment, terms: &Requirements) -> Value {
@@ -39,6 +41,14 @@ async fn a_payment_succeeds_once() {
     for wrong in [work_first, shop.terms(PRICE + 1, None)] {
         let answer = post(&shop, &settle, &payment, &wrong).await;
         assert_eq!(answer["errorReason"], "invalid_payment_requirements");
+    }
+    let mut unbound = payment.clone();
+    unbound.payload.binding = None;
+    let mut relayed = payment.clone();
+    relayed.payload.binding.as_mut().unwrap().origin = "https://evil.example".into();
+    for (wrong, code) in [(unbound, "meterline_no_binding"), (relayed, "meterline_wrong_origin")] {
+        assert_eq!(post(&shop, &settle, &wrong, &terms).await["errorReason"], code);
+        assert_eq!(post(&shop, &verify, &wrong, &terms).await["invalidReason"], code);
     }
     let valid = post(&shop, &verify, &payment, &terms).await;
     assert_eq!(valid, json!({"isValid": true, "payer": "0/0"}));

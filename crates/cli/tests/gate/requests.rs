@@ -5,7 +5,7 @@ use std::time::Duration;
 use futures_util::future::join_all;
 use meterline_cluster::Group;
 use meterline_gate::x402::{self, Payment};
-use meterline_protocol::{HubId, Receipt};
+use meterline_protocol::{HubId, ProviderId, Receipt};
 use serde_json::{Value::Null, json};
 use tokio::time::{sleep, timeout};
 
@@ -29,6 +29,13 @@ async fn a_request_is_served_after_its_receipt_and_bad_ones_cause_no_work() {
         *payment.pointer_mut(pointer).unwrap() = value;
         x402::to_header(&payment)
     };
+    // The signer really signs these, so that they get past the check of the binding.
+    let signed_for = |account: &str, provider| {
+        let mut agent = agent.clone();
+        agent.account = account.parse().unwrap();
+        agent.provider = ProviderId(provider);
+        x402::to_header(&agent.payment(&terms, PRICE, PRICE))
+    };
     let too_much = agent.payment(&terms, DEPOSIT + 1, DEPOSIT + 1);
     let cases = [
         ("%%%".parse().unwrap(), 400, "invalid_payload"),
@@ -40,10 +47,17 @@ async fn a_request_is_served_after_its_receipt_and_bad_ones_cause_no_work() {
         (changed("/accepted/amount", json!("9")), 402, "invalid_payment_requirements"),
         (changed("/accepted/network", json!("eip155:1")), 402, "invalid_payment_requirements"),
         (changed("/payload/voucher/total", json!("20")), 402, "meterline_bad_signature"),
-        (changed("/payload/voucher/account", json!("0/1")), 402, "meterline_bad_signature"),
-        (changed("/payload/voucher/account", json!("0/99")), 402, "meterline_unknown_account"),
-        (changed("/payload/voucher/account", json!("9/0")), 402, "meterline_unknown_account"),
-        (changed("/payload/voucher/provider", json!("1")), 402, "meterline_refused"),
+        (changed("/payload/binding", Null), 402, "meterline_no_binding"),
+        (changed("/payload/binding/origin", json!(gate.url)), 402, "meterline_wrong_origin"),
+        (
+            changed("/payload/binding/signature", json!("00".repeat(64))),
+            402,
+            "meterline_bad_binding",
+        ),
+        (signed_for("0/1", 0), 402, "meterline_bad_signature"),
+        (signed_for("0/99", 0), 402, "meterline_unknown_account"),
+        (signed_for("9/0", 0), 402, "meterline_unknown_account"),
+        (signed_for("0/0", 1), 402, "meterline_refused"),
         (x402::to_header(&too_much), 402, "insufficient_funds"),
     ];
     for (header, status, reason) in cases {

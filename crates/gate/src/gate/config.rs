@@ -13,12 +13,16 @@ use meterline_protocol::Amount;
 use serde::Deserialize;
 
 use super::{meter::UNIT, routes::Route};
+use crate::Origin;
 
 /// `docs/providers.md` describes each field.
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Config {
     pub listen: String,
+    /// Where agents reach this gateway. By default, the address that it listens on.
+    #[serde(default)]
+    pub origins: Vec<Origin>,
     pub upstream: String,
     #[serde(default)]
     pub upstream_headers: BTreeMap<String, String>,

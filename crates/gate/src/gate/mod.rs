@@ -10,9 +10,9 @@ mod streams;
 mod turns;
 mod upstream;
 
-use std::{sync::Arc, time::Duration};
+use std::{net::SocketAddr, sync::Arc, time::Duration};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use http_body_util::BodyExt;
 use hyper::{
     Method, StatusCode,
@@ -34,7 +34,7 @@ use self::{
     upstream::Upstream,
 };
 use crate::{
-    Till, Vitals,
+    Origin, Till, Vitals, binding,
     failure::Failure,
     http::{self, Request, Response},
     till::Funds,
@@ -52,7 +52,14 @@ pub struct Gate {
 }
 
 impl Gate {
-    pub async fn open(config: Config) -> Result<Self> {
+    pub async fn open(mut config: Config, address: SocketAddr) -> Result<Self> {
+        if config.origins.is_empty() {
+            config.origins = Origin::of_listener(address);
+        }
+        ensure!(
+            !config.origins.is_empty(),
+            "set `origins` to where agents reach this gateway, such as [\"https://api.example.com\"]"
+        );
         let figures = Arc::<GateFigures>::default();
         let upstream = Upstream::new(&config, figures.silences.clone())?;
         let streams = Streams::new(config.instance.as_deref());
@@ -111,14 +118,18 @@ impl Gate {
             Ok(payment) => payment,
             Err(failure) => return self.refuse(&failure, None),
         };
+        let payload = match self.verify(&payment) {
+            Ok(payload) => payload,
+            Err(failure) => return self.refuse(&failure, None),
+        };
         let buy = async {
             terms.check(&payment.accepted)?;
-            self.till.buy(payment.payload, price).await
+            self.till.buy(payload, price).await
         };
         let (funds, sale) = match buy.await {
             Ok(bought) => bought,
             Err(failure) => {
-                let mut response = self.refuse(&failure, Some(payment.payload));
+                let mut response = self.refuse(&failure, Some(payload));
                 if response.status() == StatusCode::PAYMENT_REQUIRED {
                     let offer = offer(&request, &terms, failure.code());
                     response.headers_mut().insert(x402::REQUIRED, x402::to_header(&offer));
@@ -201,8 +212,8 @@ impl Gate {
         }
         let missing = || Failure::Malformed("there is no PAYMENT-SIGNATURE header".into());
         let header = request.headers().get(x402::SIGNATURE).ok_or_else(missing);
-        let payload = match header.and_then(Payment::from_header) {
-            Ok(payment) => payment.payload,
+        let payload = match header.and_then(Payment::from_header).and_then(|it| self.verify(&it)) {
+            Ok(payload) => payload,
             Err(failure) => return self.refuse(&failure, None),
         };
         match self.till.take(payload).await {
@@ -215,6 +226,10 @@ impl Gate {
             }
             Err(failure) => self.refuse(&failure, Some(payload)),
         }
+    }
+
+    fn verify(&self, payment: &Payment) -> Result<Payload, Failure> {
+        binding::verify(&payment.payload, self.till.ledger(), &self.config.origins)
     }
 
     fn refuse(&self, failure: &Failure, payload: Option<Payload>) -> Response {

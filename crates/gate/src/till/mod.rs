@@ -188,7 +188,7 @@ impl Till {
     }
 
     pub(crate) fn settlement(&self, Sale { payload, receipt }: &Sale) -> Settlement {
-        let Payload { voucher, step } = *payload;
+        let Payload { voucher, step, .. } = *payload;
         Settlement {
             success: true,
             transaction: voucher.id(),

@@ -9,18 +9,25 @@ use hyper_util::{
     client::legacy::{Client, connect::HttpConnector},
     rt::TokioExecutor,
 };
-use meterline_gate::x402::{self, Bill, Need, Payload, Payment, Requirements, Settlement, Text};
+use meterline_gate::{
+    Binding,
+    x402::{self, Bill, Need, Payment, Requirements, Settlement, Text, WirePayload},
+};
 use meterline_protocol::{AccountId, Amount, LedgerId, ProviderId, SecretKey, Voucher};
 use parking_lot::Mutex;
 use serde_json::{Value, json};
 use tokio::{task::JoinHandle, time::Instant};
 
-use super::api::{DAWN, Prompt};
+use super::{
+    ORIGIN,
+    api::{DAWN, Prompt},
+};
 
 #[derive(Clone)]
 pub struct Agent {
     ledger: LedgerId,
     pub account: AccountId,
+    pub provider: ProviderId,
     pub key: SecretKey,
     pair: Arc<Mutex<Pair>>,
     http: Client<HttpConnector, Full<Bytes>>,
@@ -40,7 +47,7 @@ impl Agent {
         let mut tcp = HttpConnector::new();
         tcp.set_nodelay(true);
         let http = Client::builder(TokioExecutor::new()).build(tcp);
-        Self { ledger, account, key, pair: Arc::default(), http }
+        Self { ledger, account, provider: ProviderId(0), key, pair: Arc::default(), http }
     }
 
     /// The highest total that it knows the hub to have.
@@ -51,8 +58,9 @@ impl Agent {
     /// Exactly this voucher, whatever came before.
     pub fn payment(&self, terms: &Requirements, total: u64, step: u64) -> Payment {
         let voucher =
-            Voucher::sign(&self.key, self.ledger, self.account, ProviderId(0), Amount(total));
-        let payload = Payload { voucher: voucher.into(), step: Text(Amount(step)) };
+            Voucher::sign(&self.key, self.ledger, self.account, self.provider, Amount(total));
+        let binding = Some(Binding::sign(&self.key, self.ledger, &voucher, ORIGIN));
+        let payload = WirePayload { voucher: voucher.into(), step: Text(Amount(step)), binding };
         Payment { x402_version: 2, accepted: terms.clone(), payload }
     }
 

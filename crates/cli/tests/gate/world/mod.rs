@@ -25,6 +25,8 @@ use tokio::time::{sleep, timeout};
 
 use self::{agent::Agent, api::Api, relay::Relay};
 
+/// Every server claims this origin, as the instances behind one load balancer do.
+pub const ORIGIN: &str = "https://shop.example";
 pub const DEPOSIT: u64 = 1_000_000;
 /// Of anything below `/work`.
 pub const PRICE: u64 = 10;
@@ -88,6 +90,7 @@ impl Shop {
     pub fn gate(&self, name: &str, settings: &str) -> Server {
         let file = format!(
             "listen = '127.0.0.1:0'
+            origins = ['{ORIGIN}']
             upstream = '{}'
             upstream_headers = {{ authorization = 'ours' }}
             network_file = 'network.toml'
