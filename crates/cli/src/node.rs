@@ -29,6 +29,12 @@ pub enum Command {
         /// Exit at once when standard input closes, so as not to outlive the parent
         #[arg(long)]
         tethered: bool,
+        /// For this start, do not wait for peers that are gone for good. This can lose confirmed data
+        ///
+        /// The replica carries on with its own disk and with what the peers that answer can give
+        /// it. Read "A lost majority" in docs/operations.md first.
+        #[arg(long)]
+        unsafe_skip_restart_barrier: bool,
         #[command(flatten)]
         http: serve::Exposure,
     },
@@ -60,10 +66,11 @@ type Open = fn(&Path) -> io::Result<Host>;
 
 impl Command {
     pub async fn hub(self, open: Open) -> Result<()> {
-        let config: meterline_hub::Config = self.enter()?;
+        let mut config: meterline_hub::Config = self.enter()?;
         match self {
             Self::Found { .. } => meterline_cluster::found(&config.folder, &config.replica).await,
-            Self::Run { http, .. } => {
+            Self::Run { http, unsafe_skip_restart_barrier, .. } => {
+                config.replica.unsafe_skip_restart_barrier = unsafe_skip_restart_barrier;
                 let (probe, host) = (http.open().await?, open(&config.folder)?);
                 Ok(meterline_hub::run(host, config, probe, process::interrupted()?).await?)
             }
@@ -71,10 +78,11 @@ impl Command {
     }
 
     pub async fn ledger(self, open: Open) -> Result<()> {
-        let config: meterline_ledger::Config = self.enter()?;
+        let mut config: meterline_ledger::Config = self.enter()?;
         match self {
             Self::Found { .. } => meterline_cluster::found(&config.folder, &config.replica).await,
-            Self::Run { http, .. } => {
+            Self::Run { http, unsafe_skip_restart_barrier, .. } => {
+                config.replica.unsafe_skip_restart_barrier = unsafe_skip_restart_barrier;
                 let (probe, host) = (http.open().await?, open(&config.folder)?);
                 Ok(meterline_ledger::run(host, config, probe, process::interrupted()?).await?)
             }

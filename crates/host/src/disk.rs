@@ -29,6 +29,9 @@ pub trait Disk: Send + Sync {
     /// Those who have the file open can go on reading it.
     fn remove(&self, name: &str) -> io::Result<()>;
     async fn sync(&self) -> io::Result<()>;
+    /// Opens or creates a small file in the machine's memory. It outlives the process and whatever
+    /// happens to the folder, but not a loss of power. All folders of a machine share the names.
+    fn memory_file(&self, name: &str) -> io::Result<Arc<dyn File>>;
 }
 
 /// Writes and changes of size survive a loss of power only after [`File::sync`].
@@ -115,6 +118,10 @@ impl Disk for Folder {
 
     async fn sync(&self) -> io::Result<()> {
         self.handle.sync_all()
+    }
+
+    fn memory_file(&self, name: &str) -> io::Result<Arc<dyn File>> {
+        Ok(Arc::new(crate::memory::open(&self.path, name)?))
     }
 }
 

@@ -8,6 +8,7 @@ pub mod cores;
 mod disk;
 pub mod frame;
 pub mod keyfile;
+pub mod memory;
 mod net;
 mod probe;
 mod system;

@@ -70,8 +70,13 @@ impl Machine {
 impl meterline_replica::Machine for Machine {
     type Output = Verdicts;
 
+    fn is_well_formed(command: &[u8]) -> bool {
+        borsh::from_slice::<Command>(command).is_ok()
+    }
+
     fn apply(&mut self, command: &[u8]) -> Verdicts {
-        let command: Command = borsh::from_slice(command).expect("only replicas write the log");
+        let command: Command =
+            borsh::from_slice(command).expect("it was decoded before it was appended");
         match self.escrow.apply(&command) {
             Applied::Answers(verdicts) => {
                 self.publish_counts();

@@ -70,9 +70,13 @@ impl Mock {
 impl Machine for Mock {
     type Output = Vec<Verdict>;
 
+    fn is_well_formed(command: &[u8]) -> bool {
+        borsh::from_slice::<Command>(command).is_ok()
+    }
+
     fn apply(&mut self, command: &[u8]) -> Self::Output {
         let mut verdicts = Vec::new();
-        match borsh::from_slice(command).expect("the log holds only what a replica encoded") {
+        match borsh::from_slice(command).expect("it was decoded before it was appended") {
             Command::Admit(batch) => {
                 verdicts.extend(batch.into_iter().map(|checked| self.chain.admit(checked)));
             }

@@ -44,7 +44,7 @@ impl Role<'_> {
         (!self.serving).then(|| match (self.waiting_for, self.leader) {
             ([], None) => "has no leader".into(),
             ([], Some(_)) => "is catching up, or its hub has no lease (R14)".into(),
-            (others, _) => format!("waits at the restart gate for replicas {others:?} (R7)"),
+            (others, _) => format!("waits at the restart barrier for replicas {others:?} (R7)"),
         })
     }
 }
@@ -157,7 +157,7 @@ impl<R: Replica> Vitals for R {
             ("has_leader", "1 if it knows a leader", role.leader.is_some().into()),
             (
                 "awaited_replicas",
-                "Peers it waits for at the restart gate",
+                "Peers it waits for at the restart barrier",
                 role.waiting_for.len() as f64,
             ),
         ])?;
@@ -206,7 +206,7 @@ mod tests {
             (true, None, &[], "ready"),
             (false, None, &[], "no leader"),
             (false, Some(1), &[], "catching up"),
-            (false, None, &[2], "restart gate for replicas [2]"),
+            (false, None, &[2], "restart barrier for replicas [2]"),
         ] {
             let said = Role { replica: 0, leader, serving, waiting_for }.hindrance();
             assert!(said.as_deref().unwrap_or("ready").contains(words), "{said:?}");

@@ -1,8 +1,10 @@
 //! Replicas compare their results as they go (R8).
 //!
 //! Digests are rolling, so a difference shows at every later entry and sampling misses nothing.
+//! A replica that a majority contradicts stops. If replicas differ and no result has a majority,
+//! as when one of three is down, none of them serves until a majority agrees with it again.
 
-use std::sync::Arc;
+use std::sync::{Arc, atomic::Ordering::Relaxed};
 
 use futures_util::future::join_all;
 use tokio::time::sleep;
@@ -16,9 +18,13 @@ use crate::{
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Verdict {
-    /// As far as anybody said.
+    /// Nobody differs, but too few answered to make a majority.
+    Unchallenged,
+    /// Nobody differs, and a majority of the group has our result.
     Agreed,
-    /// Somebody is wrong, but no majority says that it is us.
+    /// Somebody is wrong, and a majority of the group has our result.
+    Upheld,
+    /// Somebody is wrong, and no result has a majority.
     Disputed,
     Outvoted,
 }
@@ -26,11 +32,15 @@ enum Verdict {
 fn judge(ours: u64, theirs: &[u64], majority: usize) -> Verdict {
     let holders = |digest| theirs.iter().filter(|other| *other == digest).count();
     if theirs.iter().any(|digest| *digest != ours && holders(digest) >= majority) {
-        Verdict::Outvoted
-    } else if holders(&ours) < theirs.len() {
-        Verdict::Disputed
-    } else {
-        Verdict::Agreed
+        return Verdict::Outvoted;
+    }
+    let somebody_differs = holders(&ours) < theirs.len();
+    let we_have_a_majority = 1 + holders(&ours) >= majority;
+    match (somebody_differs, we_have_a_majority) {
+        (false, false) => Verdict::Unchallenged,
+        (false, true) => Verdict::Agreed,
+        (true, true) => Verdict::Upheld,
+        (true, false) => Verdict::Disputed,
     }
 }
 
@@ -48,8 +58,14 @@ pub async fn run(node: Arc<Node>) {
             }
             return node.disk.alarm.raise(Error::Diverged(index));
         }
-        if verdict == Verdict::Disputed && before == Verdict::Agreed {
-            tracing::error!(index, "another replica's results differ from this one's");
+        match verdict {
+            Verdict::Disputed => node.is_disputed.store(true, Relaxed),
+            Verdict::Agreed | Verdict::Upheld => node.is_disputed.store(false, Relaxed),
+            // A dispute does not end merely because the other side has fallen silent.
+            Verdict::Unchallenged | Verdict::Outvoted => {}
+        }
+        if verdict != before && matches!(verdict, Verdict::Disputed | Verdict::Upheld) {
+            tracing::error!(index, ?verdict, "another replica's results differ from this one's");
         }
         before = verdict;
     }
@@ -78,10 +94,13 @@ mod tests {
     #[test]
     fn only_a_majority_that_agrees_can_outvote_a_replica() {
         let ours = 7;
-        let cases: [(&[u64], usize, _); 8] = [
+        let cases: [(&[u64], usize, _); 11] = [
             (&[], 1, Agreed),
             (&[7, 7], 2, Agreed),
-            (&[7, 8], 2, Disputed),
+            (&[], 2, Unchallenged),
+            (&[7], 3, Unchallenged),
+            (&[7, 8], 2, Upheld),
+            (&[7, 7, 8, 8], 3, Upheld),
             (&[8], 2, Disputed),
             (&[8, 9], 2, Disputed),
             (&[8, 8], 2, Outvoted),

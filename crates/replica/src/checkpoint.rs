@@ -24,7 +24,7 @@ use tokio::{
 
 use crate::{
     MAX_CHUNK_BYTES, ReplicaId,
-    error::invalid,
+    error::{invalid, unreadable},
     lanes::Sessions,
     log::DiskThreads,
     raft::{self, Position, Types},
@@ -146,7 +146,7 @@ impl Reader {
             return Err(self.damaged());
         }
         let mut bytes = vec![0; length];
-        self.file.read_at(&mut bytes, self.offset)?;
+        self.file.read_at(&mut bytes, self.offset).map_err(|error| unreadable(NAME, &error))?;
         Ok(bytes)
     }
 

@@ -37,10 +37,11 @@ pub struct Config {
     pub listen: String,
     /// The same list on every replica, for the life of the group.
     pub members: Vec<Member>,
-    /// Start without hearing from every other replica. If this disk is older than it should be,
-    /// that **can lose confirmed data**. For one start, when the others are gone for good.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub skip_restart_gate: bool,
+    /// Passes the restart barrier without hearing from every other replica. If this disk is older
+    /// than it should be, that **can lose confirmed data**. It cannot be set in a file, where it
+    /// would stay in force at every later start.
+    #[serde(skip)]
+    pub unsafe_skip_restart_barrier: bool,
     #[serde(default)]
     pub tuning: Tuning,
 }
@@ -98,7 +99,7 @@ impl Tuning {
 
 impl Config {
     pub fn new(id: ReplicaId, listen: String, members: Vec<Member>) -> Self {
-        Self { id, listen, members, skip_restart_gate: false, tuning: Tuning::default() }
+        Self { id, listen, members, unsafe_skip_restart_barrier: false, tuning: Tuning::default() }
     }
 
     pub(crate) fn check(&self) -> Result<(), Error> {

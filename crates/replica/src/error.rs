@@ -18,12 +18,12 @@ pub enum Error {
     Damaged(String),
     #[error(
         "{0}, and a group of one has no peer to repair it from: \
-         restore the folder from a backup, or create the group if it is new"
+         bring back the disk that it last wrote, or create the group if it is new"
     )]
     BeyondRepair(String),
     #[error(
         "this replica's results at log entry {0} differ from the majority's: check its hardware \
-         and version; when started again it will discard its state and fetch theirs"
+         and version; when started again it will set its state aside and fetch theirs"
     )]
     Diverged(u64),
     #[error("a sound checkpoint cannot be restored ({0}): run the version that wrote it")]
@@ -55,6 +55,11 @@ impl From<io::Error> for Error {
 /// Bytes from a disk or a peer are not what they should be.
 pub(crate) fn invalid(what: impl Into<String>) -> io::Error {
     io::Error::new(io::ErrorKind::InvalidData, what.into())
+}
+
+/// A read that fails counts as damage, so that the next start has the file replaced from a peer.
+pub(crate) fn unreadable(name: &str, error: &io::Error) -> io::Error {
+    invalid(format!("{name} cannot be read: {error}"))
 }
 
 /// No answer came in time. A command may or may not have been applied, or may yet be.

@@ -33,7 +33,7 @@ fn messages() {
     decoder::<Call>(drop);
     decoder::<Reply>(drop);
     decoder(|appended: Appended| drop(AppendResult::<Types>::from(appended)));
-    decoder(|(append, batches): (Append, Vec<u8>)| drop(append.join(batches.into())));
+    decoder(|(append, batches): (Append, Vec<u8>)| drop(append.join(batches.into(), |_| true)));
 }
 
 /// Sessions are maps, whose entries may come in any order. Nothing hashes or signs them.

@@ -11,28 +11,30 @@
 //! Consensus is openraft's. Around it are the parts that it leaves to us:
 //!
 //! - `lanes`: ordered, exactly-once proposals from any replica, whoever leads.
-//! - `log`, `checkpoint`, `recover`: what is on disk, and what to do when that is damaged.
+//! - `log`, `checkpoint`, `recover`, `quarantine`: what is on disk, and what to do when that is damaged.
 //! - `apply`: the machine's thread.
 //! - `net`: authenticated links between replicas.
-//! - `gate`, `rejoin`: a restarted replica does not trust its disk to be recent (R7).
+//! - `barrier`, `rejoin`, `log::witness`: the restart barrier (R7), which keeps a replica with an
+//!   old disk from voting.
 //! - `audit`: replicas compare their results (R8).
 //! - `policy`, `monitor`: when to serve, hand over, checkpoint and purge.
 
 mod apply;
 mod audit;
+mod barrier;
 mod checkpoint;
 mod config;
 mod error;
 mod format;
 #[cfg(test)]
 mod fuzz;
-mod gate;
 mod lanes;
 mod log;
 mod monitor;
 mod net;
 mod node;
 mod policy;
+mod quarantine;
 mod raft;
 mod reads;
 mod record;
@@ -56,6 +58,10 @@ pub const MAX_CHUNK_BYTES: usize = 16 << 20;
 /// The state that is replicated. Every replica of a group must start from an equal one.
 pub trait Machine: Send + 'static {
     type Output: Send + 'static;
+
+    /// Whether [`Machine::apply`] can decode this command. No replica appends a command that fails
+    /// this check, because once committed it would stop every replica at every start.
+    fn is_well_formed(command: &[u8]) -> bool;
 
     /// Deterministic. The output goes to the proposer if that is this process, and is dropped
     /// otherwise.

@@ -43,7 +43,7 @@ pub async fn run<O>(node: Arc<Node>, lanes: Arc<Lanes<O>>) {
     let mut votes = node.log.votes();
     loop {
         let mut status = Status {
-            waiting_for: node.gate.lock().waiting_for().to_vec(),
+            waiting_for: node.barrier.lock().waiting_for().to_vec(),
             applied: node.progress.applied(),
             ..Status::default()
         };
@@ -107,7 +107,7 @@ impl Monitor<'_> {
         let is_answered = is_leader || leaders_word.is_some();
         let committed = (is_led && is_answered).then_some(committed);
         let is_level = self.standing.look(is_away, committed, status.applied);
-        status.serving = is_level && has_caught_up && !is_outdone && node.gate.lock().is_open();
+        status.serving = is_level && has_caught_up && !is_outdone && node.barrier.lock().is_open();
 
         // Commands travel on connections that we make, and a firewall can cut just those.
         self.unheard_since = self.unheard_since.or(Some(now)).filter(|_| is_led && !is_answered);

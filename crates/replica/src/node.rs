@@ -9,7 +9,7 @@ use std::{
     time::Duration,
 };
 
-use meterline_host::{Host, Listener, Priority};
+use meterline_host::{File, Host, Listener, Priority};
 use meterline_protocol::SecretKey;
 use parking_lot::Mutex;
 use tokio::{
@@ -22,11 +22,11 @@ use crate::{
     Config, Error, Machine, ReplicaId, Status,
     apply::{Applier, Peek, Progress, Worker},
     audit,
+    barrier::{DiskState, RestartBarrier},
     checkpoint::Checkpoints,
     error::Alarm,
-    gate::Gate,
     lanes::{
-        Lanes, forward,
+        CommandCheck, Lanes, forward,
         merge::{self, Inlet},
     },
     log::{DiskThreads, Log},
@@ -57,9 +57,12 @@ pub struct Node {
     pub checkpoints: Arc<Checkpoints>,
     pub progress: Arc<Progress>,
     pub peers: Arc<Peers>,
-    pub gate: Mutex<Gate>,
-    /// Set once the gate has a floor.
+    pub barrier: Mutex<RestartBarrier>,
+    /// Set once the restart barrier has a floor.
     pub raft: OnceLock<Raft>,
+    pub is_well_formed: CommandCheck,
+    /// A peer's results differ from ours, and no majority has said which are right (R8).
+    pub is_disputed: AtomicBool,
     pub inlet: Inlet,
     /// When we last heard from a leader or, as one, from a majority.
     pub contact: Mutex<Option<Instant>>,
@@ -79,7 +82,7 @@ impl Node {
             ballot: self.log.ballot(),
             last: self.log.last(),
             applied: self.progress.applied(),
-            lost_data: self.gate.lock().lost_data(),
+            lost_data: self.barrier.lock().lost_data(),
             leading: self.log.leader() == Some(self.config.id),
             stranded: self.is_stranded.load(Ordering::Relaxed),
             silence_ms: self.silence().as_millis().try_into().unwrap_or(u64::MAX),
@@ -117,6 +120,7 @@ impl Node {
 
     pub fn publish(&self, mut status: Status) {
         status.serving &= !self.is_stopping.load(Ordering::Relaxed);
+        status.serving &= !self.is_disputed.load(Ordering::Relaxed);
         self.status.send_if_modified(|old| {
             if (old.leader, old.serving) != (status.leader, status.serving) {
                 let (replica, leader) = (self.config.id.0, status.leader.map(|id| id.0));
@@ -200,7 +204,7 @@ async fn assemble<M: Machine>(
         host, config, key, machine, lanes, progress, peeks, barriers, status, alarm, ..
     } = parts;
     let disk = DiskThreads::start(threads, alarm.clone());
-    let (log, checkpoints, lost_data) = open_disk(&host, &config, threads, &disk).await?;
+    let (log, checkpoints, disk_state) = open_disk(&host, &config, threads, &disk).await?;
     let listener = host.net.listen(&config.listen, &key).await;
     let listener = listener.map_err(|error| Error::Listen(error.to_string()))?;
 
@@ -212,7 +216,9 @@ async fn assemble<M: Machine>(
     let node = Arc::new(Node {
         boot: lanes.origin.boot,
         peers: Arc::new(Peers::new(&host, config.clone(), key)),
-        gate: Mutex::new(Gate::new(&config, lost_data)),
+        barrier: Mutex::new(RestartBarrier::new(&config, disk_state)),
+        is_well_formed: M::is_well_formed,
+        is_disputed: false.into(),
         raft: OnceLock::new(),
         inlet: Inlet::closed(),
         contact: Mutex::default(),
@@ -238,17 +244,31 @@ async fn open_disk(
     config: &Arc<Config>,
     threads: &Threads,
     disk: &DiskThreads,
-) -> Result<(Log, Arc<Checkpoints>, bool), Error> {
+) -> Result<(Log, Arc<Checkpoints>, DiskState), Error> {
     let (folder, members, chores) = (host.disk.clone(), config.clone(), disk.chores.clone());
     let recovered = disk.reader.run(async move { Ok(recover(&*folder, &members, chores).await) });
     let Recovered { log, checkpoint, lost_data } = recovered.await??;
-    let log = Log::open(host, &config.tuning, threads, disk.clone(), log).await?;
+    let memory = witness_memory(host, config);
+    let log =
+        Log::open(host, &config.tuning, threads, disk.clone(), log, memory, lost_data).await?;
+    let disk_state = DiskState::new(log.is_current(), lost_data);
     if let Some(last) = checkpoint.as_ref().and_then(|checkpoint| checkpoint.header.last) {
         log.align(last);
     }
     log.flush().await?;
     let pace = config.tuning.checkpoint_bytes_per_s;
-    Ok((log, Arc::new(Checkpoints::new(host.clone(), disk.clone(), pace, checkpoint)), lost_data))
+    Ok((log, Arc::new(Checkpoints::new(host.clone(), disk.clone(), pace, checkpoint)), disk_state))
+}
+
+/// The memory file is named after the replica's key and not its folder. If an operator moves the
+/// replica to a new folder and later back, the old folder must not find a record that matches it.
+fn witness_memory(host: &Host, config: &Config) -> Option<Arc<dyn File>> {
+    let key = config.member(config.id)?.key;
+    let memory = host.disk.memory_file(&key.to_string());
+    if let Err(error) = &memory {
+        tracing::warn!(%error, "cannot keep a record in memory: every start will wait for peers");
+    }
+    memory.ok()
 }
 
 fn start_tasks<O: Send + 'static>(

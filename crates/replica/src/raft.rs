@@ -70,7 +70,7 @@ impl fmt::Debug for Batch {
 }
 
 /// A vote, without whether a majority has granted it. Ordered as Raft orders votes.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 #[derive(BorshSerialize, BorshDeserialize)]
 pub struct Ballot {
     pub term: u64,
@@ -88,7 +88,7 @@ impl Ballot {
 }
 
 /// Names one log entry. Of two logs, the one whose last position is greater is the more recent.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 #[derive(BorshSerialize, BorshDeserialize)]
 pub struct Position {
     pub leader: Ballot,

@@ -1,7 +1,8 @@
 //! Founding a group, and deciding after a restart what on the disk can be kept.
 //!
 //! A replica that lost anything it had synced says so, on disk and to its peers, until they have
-//! made it whole. The restart gate keeps it from voting on what it has forgotten.
+//! made it whole. The restart barrier keeps it from voting on what it has forgotten.
+//! Recovery removes nothing that was synced: what it cannot use goes into `quarantine`.
 
 use std::io;
 
@@ -12,11 +13,12 @@ use crate::{
     checkpoint::{self, Checkpoint},
     format,
     log::{self, Found},
+    quarantine::Quarantine,
     raft::Kind,
     threads::Helper,
 };
 
-/// An empty file: something synced was lost, and the gate has not been passed since.
+/// An empty file: something synced was lost, and the barrier has not been passed since.
 pub const LOST: &str = "lost-data";
 /// An empty file: this replica's results differed from the majority's (R8).
 pub const DIVERGED: &str = "diverged";
@@ -58,14 +60,14 @@ pub async fn recover(disk: &dyn Disk, config: &Config, chores: Helper) -> Result
             Ok(checkpoint)
         }
     });
-    let (log, checkpoint, ruin) = match usable {
+    let (mut log, checkpoint, unusable) = match usable {
         Ok(checkpoint) => (log, checkpoint, None),
         Err(why) => (Found::default(), None, Some(why)),
     };
     check_members(config, &log, checkpoint.as_ref())?;
 
     let no_log = log.is_empty().then(|| "there is no log".into());
-    let loss = ruin.clone().or(log.damage.clone()).or(no_log);
+    let loss = unusable.clone().or(log.damage.clone()).or(no_log);
     if let Some(why) = &loss {
         if config.members.len() == 1 {
             return Err(Error::BeyondRepair(why.clone()));
@@ -73,7 +75,15 @@ pub async fn recover(disk: &dyn Disk, config: &Config, chores: Helper) -> Result
         tracing::warn!("{why}: this replica will be repaired from its peers before it votes");
         leave_note(disk, LOST).await?;
     }
-    for name in names.iter().filter(|name| is_litter(name) || ruin.is_some() && is_state(name)) {
+    let quarantine = Quarantine::new(&names);
+    if unusable.is_some() {
+        for name in names.iter().filter(|name| is_state(name)) {
+            quarantine.take(disk, name)?;
+        }
+    } else if log.damage.is_some() {
+        log.set_aside_damage(disk, &quarantine).await?;
+    }
+    for name in names.iter().filter(|name| is_litter(name)) {
         disk.remove(name)?;
     }
     format::mark(disk, &names)?;

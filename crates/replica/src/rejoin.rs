@@ -1,4 +1,4 @@
-//! Takes a replica through the restart gate (R7), and starts Raft on the way.
+//! Takes a replica through the restart barrier (R7), and starts Raft on the way.
 
 use std::{convert::Infallible, sync::Arc, time::Duration};
 
@@ -9,9 +9,10 @@ use tokio::time::{Instant, sleep};
 use crate::{
     Error,
     apply::Applier,
-    gate::{Floor, Step},
+    barrier::{Floor, Step},
     net::{Call, Network, Reply},
     node::Node,
+    quarantine,
     raft::{self, Position, Raft},
     recover,
 };
@@ -22,19 +23,25 @@ const COMPLAIN_EVERY: Duration = Duration::from_secs(10);
 
 /// Waits for a floor, then starts Raft, which will follow a leader but not stand for election.
 pub async fn start_raft(node: &Node, applier: Applier) -> Result<Raft, Error> {
-    if node.config.skip_restart_gate {
+    if node.config.unsafe_skip_restart_barrier {
         tracing::warn!(
-            "skip_restart_gate is set: if this disk is old or damaged, data that was confirmed as \
-             saved can be lost. Remove the setting as soon as this replica is up"
+            "--unsafe-skip-restart-barrier is set: if this disk is old or damaged, data that was \
+             confirmed as saved can be lost. Leave the flag out at the next start"
         );
     }
-    let floor = find_floor(node).await;
+    let is_open = node.barrier.lock().is_open();
+    let floor = if is_open {
+        tracing::info!("this disk is the one that this replica last wrote: it waits for no peer");
+        Floor::default()
+    } else {
+        find_floor(node).await
+    };
     // A checkpoint can reach the disk ahead of the vote for the leader that sent it.
     let ballot = floor.ballot.max(node.log.last().unwrap_or_default().leader);
     if ballot > node.log.ballot() {
         node.log.store_vote(ballot.vote(false)).await?;
     }
-    node.gate.lock().adopt(floor);
+    node.barrier.lock().adopt(floor);
 
     let network =
         Network { peers: node.peers.clone(), log: node.log.clone(), disk: node.disk.clone() };
@@ -45,12 +52,12 @@ pub async fn start_raft(node: &Node, applier: Applier) -> Result<Raft, Error> {
 
 /// Waits until the synced log has reached the floor, then lets Raft stand for election.
 pub async fn catch_up(node: &Node, raft: &Raft) -> Result<(), Error> {
-    let lost_data = node.gate.lock().lost_data();
+    let lost_data = node.barrier.lock().lost_data();
     let mut synced = node.log.synced();
     let reached = async {
         loop {
             let last = *synced.borrow_and_update();
-            if node.gate.lock().is_reached_by(last) {
+            if node.barrier.lock().is_reached_by(last) {
                 return last;
             }
             // With a timeout, since a new floor may be lower.
@@ -62,18 +69,24 @@ pub async fn catch_up(node: &Node, raft: &Raft) -> Result<(), Error> {
         last = reached => last,
         never = renew_floor(node, raft) => match never {},
     };
+    let disk = node.host.disk.clone();
+    let is_overridden = node.config.unsafe_skip_restart_barrier;
     // The note goes first, so that a replica which has served is never again counted as damaged.
     if lost_data {
-        let disk = node.host.disk.clone();
-        node.disk
-            .chores
-            .run(async move { recover::remove_note(&*disk, recover::LOST).await })
-            .await?;
+        let disk = disk.clone();
+        let remove_note = async move {
+            if is_overridden {
+                quarantine::keep_for_operator(&*disk).await?;
+            }
+            recover::remove_note(&*disk, recover::LOST).await
+        };
+        node.disk.chores.run(remove_note).await?;
         tracing::info!("this replica has been repaired");
     }
-    let is_open = node.gate.lock().synced(last);
+    node.log.barrier_passed()?;
+    let is_open = node.barrier.lock().synced(last);
     raft.runtime_config().elect(is_open);
-    Ok(())
+    Ok(node.disk.chores.run(async move { quarantine::clear(&*disk).await }).await?)
 }
 
 /// The floor may name an entry that was never committed and that no leader will send.
@@ -89,7 +102,7 @@ async fn renew_floor(node: &Node, raft: &Raft) -> Infallible {
                 raft.vote(VoteRequest::new(floor.ballot.vote(false), Some(longest.into()))).await;
         }
         if floor.ballot <= node.log.ballot() && node.log.flush().await.is_ok() {
-            node.gate.lock().adopt(floor);
+            node.barrier.lock().adopt(floor);
         }
     }
 }
@@ -99,7 +112,7 @@ async fn find_floor(node: &Node) -> Floor {
     loop {
         let poll = async |peer| (peer, node.peers.poll(peer).await);
         let round = join_all(node.config.others().map(poll)).await;
-        let step = node.gate.lock().polled(&round);
+        let step = node.barrier.lock().polled(&round);
         match step {
             Step::Found(floor) => return floor,
             Step::Confirm => continue,
@@ -120,17 +133,18 @@ async fn find_floor(node: &Node) -> Floor {
 }
 
 fn complain(node: &Node, step: Step) {
-    let gate = node.gate.lock();
-    let missing: Vec<_> = gate.waiting_for().iter().map(|id| id.0).collect();
+    let barrier = node.barrier.lock();
+    let missing: Vec<_> = barrier.waiting_for().iter().map(|id| id.0).collect();
     if step == Step::MajorityLost {
         tracing::error!(
-            "most replicas have an empty or damaged disk, so confirmed data may be gone. Bring back \
-             a disk, or set skip_restart_gate on each replica to carry on with what is left"
+            "most replicas have an empty or damaged disk, so confirmed data may be gone. Files \
+             that could not be used are kept as damaged-*. Bring back a disk, or restart with \
+             --unsafe-skip-restart-barrier to carry on with what is left"
         );
     } else if !missing.is_empty() {
         tracing::warn!(
             "waiting to hear from replicas {missing:?}, to be sure that this disk is not old. Start \
-             them; if they are gone for good, see skip_restart_gate"
+             them; if they are gone for good, see --unsafe-skip-restart-barrier"
         );
     }
 }

@@ -25,10 +25,10 @@ pub struct Status {
     /// The leader, if one has been heard from lately.
     pub leader: Option<ReplicaId>,
     pub leading: bool,
-    /// Past the restart gate, not lagging, and in touch with a leader or with a majority that is
+    /// Past the restart barrier, not lagging, and in touch with a leader or with a majority that is
     /// about to elect one. Otherwise clients are better off elsewhere, though lanes still work.
     pub serving: bool,
-    /// Those whose silence keeps this replica behind the restart gate.
+    /// Those whose silence keeps this replica behind the restart barrier.
     pub waiting_for: Vec<ReplicaId>,
     /// The index of the last log entry applied here.
     pub applied: u64,
@@ -71,9 +71,10 @@ impl<M: Machine> Replica<M> {
         }
         let (peeks, peek_queue) = mpsc::channel(reads::WAITING);
         let (barriers, barrier_queue) = mpsc::channel(reads::WAITING);
+        let origin = Origin { replica: config.id, boot: host.system.random() };
         let inner = Inner {
             deadline: Duration::from_millis(config.tuning.deadline_ms),
-            lanes: Arc::new(Lanes::new(Origin { replica: config.id, boot: host.system.random() })),
+            lanes: Arc::new(Lanes::new(origin, M::is_well_formed)),
             progress: Arc::default(),
             peeks,
             barriers,
@@ -110,7 +111,7 @@ impl<M: Machine> Replica<M> {
     /// Applies one command, at most once.
     ///
     /// # Panics
-    /// If the command is longer than [`crate::MAX_COMMAND_BYTES`].
+    /// If the command is longer than [`crate::MAX_COMMAND_BYTES`], or is not well formed.
     pub async fn propose(&self, command: Bytes) -> Result<M::Output, Unknown> {
         let mut lane = self.lane();
         lane.propose(command).expect("a new lane has room");

@@ -87,10 +87,12 @@ impl Run {
         let (trade, result) = ((scenario.clone(), record.clone()), ending.clone());
         world.start(clients, async move |host| {
             let ended = match story {
-                Story::Faults | Story::Busy => match load::run(host, trade.0, trade.1).await {
-                    Ok(closing) => Ok(Some(closing)),
-                    Err(error) => return Exit::Failed(format!("{error:#}")),
-                },
+                Story::Faults | Story::Busy | Story::Amnesia => {
+                    match load::run(host, trade.0, trade.1).await {
+                        Ok(closing) => Ok(Some(closing)),
+                        Err(error) => return Exit::Failed(format!("{error:#}")),
+                    }
+                }
                 Story::DeadHub => load::dead_hub::run(host, trade.0, trade.1).await.map(|()| None),
             };
             result.replace(Some(ended.map_err(|error| format!("{error:#}"))));

@@ -29,6 +29,8 @@ pub enum Story {
     Busy,
     /// One hub meets demands through faults, and then dies for good.
     DeadHub,
+    /// Replicas forget what they helped to commit, again and again. It tests the restart barrier.
+    Amnesia,
 }
 
 /// A set of replicas.
@@ -57,6 +59,8 @@ pub struct Settings {
     /// One fault at a time, on a minority, so that the promised 10 s must hold throughout.
     pub gentle: bool,
     pub busy: bool,
+    /// Every episode is aimed at the restart barrier.
+    pub amnesia: bool,
     pub tick: Millis,
     pub weather: Weather,
     pub sync_ms: Millis,
@@ -84,6 +88,7 @@ impl Settings {
         Self {
             gentle,
             busy: false,
+            amnesia: false,
             tick: dice.pick(&[2, 5, 5, 10]),
             weather: Weather { max_delay: dice.pick(&[0, 5, 20]), loss },
             sync_ms: dice.pick(&[0, 4, 12, 30]),
@@ -102,6 +107,17 @@ impl Settings {
     fn with_a_death(self, dice: &mut Dice) -> Self {
         let dies_at = Some(self.calm_at + dice.roll(30_000..=34_000));
         Self { hubs: 1, lease_s: dice.pick(&[8, 20]), dies_at, ..self }
+    }
+
+    fn with_amnesia(self, dice: &mut Dice) -> Self {
+        Self {
+            amnesia: true,
+            gentle: false,
+            hubs: 1,
+            hub_replicas: dice.pick(&[3, 3, 3, 5]),
+            ledger_replicas: 1,
+            ..self
+        }
     }
 
     pub fn terms(&self) -> Terms {
@@ -175,6 +191,7 @@ impl Scenario {
             Story::Faults => Settings::draw(dice),
             Story::Busy => Settings { busy: true, ..Settings::draw(dice) },
             Story::DeadHub => Settings::draw(dice).with_a_death(dice),
+            Story::Amnesia => Settings::draw(dice).with_amnesia(dice),
         };
         let hub_keys: Vec<_> = settings.hub_ids().map(|_| dice.key()).collect();
         let providers: Vec<_> = (0..dice.roll(1..=4)).map(|_| dice.key()).collect();

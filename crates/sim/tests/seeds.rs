@@ -19,7 +19,7 @@ fn every_promise_holds_and_everything_is_tried() {
         serde_json::from_str(printed.lines().last().unwrap()).unwrap();
     let answers = "Read Receipted Superseded Early Underpaid OverLimit BadSignature";
     let effects = "AccountOpened Deposited WithdrawalRequested RootPosted Claimed Withdrawn";
-    let harms = "Stop Kill PowerLoss Fuse Wipe Rewind Corrupt Pause Isolate Deafen Mute CutLeader \
+    let harms = "Stop Kill PowerLoss Fuse Wipe Rewind Corrupt Unreadable Pause Isolate Deafen Mute CutLeader \
                  CutOutside CutClients Reset SlowDisk FailingDisk FullDisk SkewClock Storm";
     for kind in [answers, effects, harms].into_iter().flat_map(str::split_whitespace) {
         assert!(counts.get(kind) >= Some(&20), "too little of {kind} in {counts:?}");
@@ -47,6 +47,16 @@ fn lent_batches_and_held_payers_keep_their_order() {
     let (passed, printed) = sim(&["run", "16", "--story", "busy"]);
     assert!(passed, "replay with `cargo run -p meterline-sim replay SEED --story busy`\n{printed}");
     assert!(printed.contains("HoldBack"), "{printed}");
+}
+
+#[test]
+fn a_replica_that_forgets_loses_no_receipt() {
+    let (passed, printed) = sim(&["run", "24", "--story", "amnesia"]);
+    assert!(
+        passed,
+        "replay with `cargo run -p meterline-sim replay SEED --story amnesia`\n{printed}"
+    );
+    assert!(printed.contains("Rewind") && printed.contains("Wipe"), "{printed}");
 }
 
 /// The report holds a hash of every byte that crossed the network, and of when it did.

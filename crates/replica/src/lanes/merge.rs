@@ -12,7 +12,7 @@ use openraft::impls::ProgressResponder;
 use parking_lot::Mutex;
 use tokio::{sync::mpsc, time::Instant};
 
-use super::Item;
+use super::check_batch;
 use crate::{
     ReplicaId,
     error::invalid,
@@ -102,16 +102,10 @@ pub async fn receive(node: &Node, peer: ReplicaId, mut link: Link) -> io::Result
             () = inlet.closed() => return Ok(()),
             frame = link.reader.receive() => frame?,
         };
-        // What gets into the log must not be able to stop every replica that applies it.
-        let mut rest = piece.clone();
-        loop {
-            if Item::take(&mut rest)?.0.origin().replica != peer {
-                return Err(invalid("a replica forwarded another's commands"));
-            }
-            if rest.is_empty() {
-                break;
-            }
+        if piece.is_empty() {
+            return Err(invalid("a replica forwarded nothing"));
         }
+        check_batch(piece.clone(), Some(peer), node.is_well_formed)?;
         if inlet.send(piece).await.is_err() {
             return Ok(());
         }

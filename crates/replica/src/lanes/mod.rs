@@ -12,6 +12,7 @@ mod tests;
 
 use std::{
     collections::{BTreeSet, VecDeque},
+    io,
     sync::Arc,
 };
 
@@ -20,12 +21,35 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, mpsc};
 
 pub use self::sessions::{Item, Origin, Session, Sessions, Ticket};
-use crate::{Broken, Full};
+use crate::{Broken, Full, ReplicaId, error::invalid};
 
 /// The longest command.
 pub const MAX_COMMAND_BYTES: usize = 4 << 20;
 /// How many of a lane's commands may be waiting for their outputs to be taken.
 pub const MAX_IN_FLIGHT: usize = 128;
+
+/// The machine's [`crate::Machine::is_well_formed`].
+pub type CommandCheck = fn(&[u8]) -> bool;
+
+/// Decodes every item and command in a batch that a peer has sent, before it may be appended.
+/// If a follower forwarded the batch, all its items must be that follower's own.
+pub fn check_batch(
+    mut batch: Bytes,
+    forwarded_by: Option<ReplicaId>,
+    is_well_formed: CommandCheck,
+) -> io::Result<()> {
+    while !batch.is_empty() {
+        let (item, command) = Item::take(&mut batch)?;
+        if forwarded_by.is_some_and(|peer| peer != item.origin().replica) {
+            return Err(invalid("a replica forwarded another's commands"));
+        }
+        if matches!(item, Item::Command { .. }) && !is_well_formed(&command) {
+            tracing::warn!("refused a command that cannot be decoded: check the peers' versions");
+            return Err(invalid("a command that cannot be decoded"));
+        }
+    }
+    Ok(())
+}
 
 /// Commands are applied in the order proposed, once each, through any change of leader.
 /// Dropping a lane abandons what is in flight; what does get applied is always a prefix.
@@ -39,9 +63,11 @@ pub struct Lane<O> {
 
 impl<O> Lane<O> {
     /// # Panics
-    /// If the command is longer than [`MAX_COMMAND_BYTES`].
+    /// If the command is longer than [`MAX_COMMAND_BYTES`], or if the machine cannot decode it.
+    /// Either is a bug in this process, and it is better to stop one replica than all of them.
     pub fn propose(&mut self, command: Bytes) -> Result<(), Full> {
         assert!(command.len() <= MAX_COMMAND_BYTES, "a command is at most 4 MiB");
+        assert!((self.lanes.is_well_formed)(&command), "the machine cannot decode this command");
         if self.in_flight == MAX_IN_FLIGHT {
             return Err(Full);
         }
@@ -83,6 +109,7 @@ impl<O> Drop for Lane<O> {
 /// All of this process's lanes.
 pub(crate) struct Lanes<O> {
     pub origin: Origin,
+    is_well_formed: CommandCheck,
     table: Mutex<Table<O>>,
     /// There may be something to send.
     news: Notify,
@@ -139,7 +166,7 @@ impl<O> Table<O> {
 }
 
 impl<O> Lanes<O> {
-    pub fn new(origin: Origin) -> Self {
+    pub fn new(origin: Origin, is_well_formed: CommandCheck) -> Self {
         let table = Table {
             slots: Vec::new(),
             free: Vec::new(),
@@ -149,7 +176,7 @@ impl<O> Lanes<O> {
             applied: 0,
             stage: Stage::Opening { generation: 1, is_sent: false },
         };
-        Self { origin, table: Mutex::new(table), news: Notify::new() }
+        Self { origin, is_well_formed, table: Mutex::new(table), news: Notify::new() }
     }
 
     pub fn lane(self: &Arc<Self>) -> Lane<O> {

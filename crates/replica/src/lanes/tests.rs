@@ -53,7 +53,7 @@ fn session(origin: Origin, generation: u64, slots: &[(u16, (u64, u64))]) -> Sess
 }
 
 fn open_lanes() -> Arc<Lanes<u8>> {
-    let lanes = Arc::new(Lanes::new(ME));
+    let lanes = Arc::new(Lanes::new(ME, |_| true));
     lanes.follow(&session(ME, 1, &[]));
     lanes
 }
@@ -66,7 +66,7 @@ fn unsent(lanes: &Lanes<u8>) -> Vec<Ticket> {
 
 #[test]
 fn commands_wait_for_the_session_which_outbids_earlier_boots() {
-    let lanes = Arc::new(Lanes::<u8>::new(ME));
+    let lanes = Arc::new(Lanes::<u8>::new(ME, |_| true));
     let mut lane = lanes.lane();
     lane.propose(Bytes::new()).unwrap();
     let opening = |generation| [(Item::Open { origin: ME, generation }, Bytes::new())];

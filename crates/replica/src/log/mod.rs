@@ -10,12 +10,13 @@ pub mod segment;
 mod store;
 #[cfg(test)]
 mod tests;
+pub mod witness;
 mod writer;
 
 use std::{io, ops::Range, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use meterline_host::{Host, Priority};
+use meterline_host::{File, Host, Priority};
 use parking_lot::Mutex;
 use tokio::{
     sync::{mpsc, oneshot, watch},
@@ -31,11 +32,12 @@ use self::{
     index::Slot,
     meter::Meter,
     segment::{Record, Segment},
+    witness::{Witness, WitnessFile},
     writer::{Filled, Write, Writer},
 };
 use crate::{
     ReplicaId, Tuning,
-    error::{Alarm, invalid},
+    error::{Alarm, invalid, unreadable},
     raft::{Ballot, Head, Kind, Position, Vote, next_index},
     record,
     threads::{Helper, Threads, stopping},
@@ -73,6 +75,7 @@ struct Shared {
     state: Mutex<State>,
     vote: watch::Sender<Option<Vote>>,
     synced: watch::Sender<Option<Position>>,
+    witness: Mutex<WitnessFile>,
 }
 
 struct State {
@@ -94,14 +97,18 @@ pub async fn found(host: &Host, members: Vec<ReplicaId>) -> io::Result<()> {
 
 impl Log {
     /// Carries on from the sound part of what was found, in a new segment.
+    /// `memory` is the file that holds the record of the [`witness`].
     pub async fn open(
         host: &Host,
         tuning: &Tuning,
         threads: &Threads,
         disk: DiskThreads,
         mut found: Found,
+        memory: Option<Arc<dyn File>>,
+        lost_data: bool,
     ) -> io::Result<Self> {
         let number = found.segments.last().map_or(0, |last| last.segment.number + 1);
+        let end = found.end();
         let on_disk = host.clone();
         let resume = async move {
             found.close(&*on_disk.disk).await?;
@@ -115,6 +122,7 @@ impl Log {
             // Whoever led before the restart must prove that it still does.
             vote: watch::Sender::new(vote.map(|ballot| ballot.vote(false))),
             synced: watch::Sender::new(last),
+            witness: Mutex::new(WitnessFile::open(memory, end, lost_data, segment.salt)?),
         });
         let (prepared, ready) = mpsc::channel(1);
         let (retire, retired) = mpsc::unbounded_channel();
@@ -142,6 +150,16 @@ impl Log {
             let _ = alarm.check(writer.run(&mut queue).await);
         });
         Ok(Self { shared, writes, disk })
+    }
+
+    /// Whether the log is known to hold all that this replica has ever acknowledged.
+    pub fn is_current(&self) -> bool {
+        self.shared.witness.lock().disk_is_current()
+    }
+
+    /// From now on the witness vouches for this log, so that a restart can skip the barrier.
+    pub fn barrier_passed(&self) -> io::Result<()> {
+        self.shared.witness.lock().update(Witness::barrier_passed)
     }
 
     /// Makes the log agree with a checkpoint, which may have reached the disk ahead of it.
@@ -269,7 +287,8 @@ fn load(slot: Slot) -> io::Result<(Head, Bytes)> {
     }
     let place = slot.place.expect("a batch is evicted only once it is on disk");
     let mut bytes = vec![0; place.length];
-    place.segment.file.read_at(&mut bytes, place.offset)?;
+    let read = place.segment.file.read_at(&mut bytes, place.offset);
+    read.map_err(|error| unreadable(&place.segment.name(), &error))?;
     let body = record::body(&bytes, place.segment.salt);
     let expected = borsh::to_vec(&Record::Entry(slot.head.clone()))?;
     if !body.is_some_and(|body| body.starts_with(&expected)) {

@@ -11,9 +11,12 @@ use meterline_host::Disk;
 use super::{
     index::{Index, Place},
     segment::{self, Record, Segment},
+    witness::LogEnd,
     writer::Filled,
 };
 use crate::{
+    error::unreadable,
+    quarantine::Quarantine,
     raft::{Ballot, Head, Position, next_index},
     record,
 };
@@ -26,6 +29,8 @@ pub struct Found {
     pub(super) segments: Vec<Filled>,
     /// The last segment's offset and bytes, from its last mark to the end of its sound records.
     tail: (u64, Vec<u8>),
+    /// The length of the last segment's sound records, without its [`Record::End`].
+    bytes_before_end: u64,
     /// Whether the last segment lacks its [`Record::End`].
     unfinished: bool,
     /// Segments past the end of the sound part.
@@ -41,7 +46,11 @@ pub fn scan(disk: &dyn Disk) -> io::Result<Found> {
         let Some((number, salt)) = segment::parse(&name) else { continue };
         let segment = Arc::new(Segment { number, salt, file: disk.open(&name)? });
         let mut bytes = vec![0; segment.file.size()? as usize];
-        segment.file.read_at(&mut bytes, 0)?;
+        if let Err(error) = segment.file.read_at(&mut bytes, 0) {
+            found.damage.get_or_insert(unreadable(&name, &error).to_string());
+            found.beyond.push(name);
+            continue;
+        }
         // Only its opening mark shows that the segment before it was synced. Without one, that
         // segment is the tail, even if it has its `End`, and must be synced before it is trusted.
         let is_begun = bytes.starts_with(&segment::mark(salt));
@@ -66,6 +75,7 @@ impl Found {
     fn replay<'a>(&mut self, segment: Arc<Segment>, bytes: &'a [u8]) -> &'a [u8] {
         let (mut offset, mut marked, mut below) = (0, 0, 0);
         self.unfinished = true;
+        self.bytes_before_end = 0;
         while self.unfinished
             && let Some(mut body) = record::body(&bytes[offset..], segment.salt)
         {
@@ -87,6 +97,9 @@ impl Found {
                 Err(_) => break,
             }
             offset += length;
+            if self.unfinished {
+                self.bytes_before_end = offset as u64;
+            }
         }
         self.tail = (marked as u64, bytes[marked..offset].to_vec());
         self.segments.push(Filled { segment, below });
@@ -105,6 +118,27 @@ impl Found {
     pub fn reaches(&self, checkpoint: Option<Position>) -> bool {
         let first = self.first().map_or(0, |head| head.position.index);
         first.max(next_index(self.index.purged())) <= next_index(checkpoint)
+    }
+
+    /// Where the sound part ends.
+    pub(super) fn end(&self) -> Option<LogEnd> {
+        let segment = self.segments.last()?.segment.salt;
+        Some(LogEnd { segment, bytes: self.bytes_before_end })
+    }
+
+    /// Puts in quarantine all that [`Found::close`] would otherwise cut off.
+    pub async fn set_aside_damage(
+        &mut self,
+        disk: &dyn Disk,
+        quarantine: &Quarantine,
+    ) -> io::Result<()> {
+        if let Some(last) = self.segments.last().filter(|_| self.unfinished) {
+            quarantine.take_copy(disk, &last.segment.name()).await?;
+        }
+        for name in self.beyond.drain(..) {
+            quarantine.take(disk, &name)?;
+        }
+        Ok(())
     }
 
     /// Cuts off all but the sound part, and makes that durable.

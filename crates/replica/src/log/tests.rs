@@ -37,7 +37,7 @@ impl Rig {
         let tuning = Tuning { segment_bytes, cache_bytes: 0, ..Tuning::default() };
         let (threads, found) = (Threads::new(host.clone()), scan(&*host.disk).unwrap());
         let disk = DiskThreads::start(&threads, Alarm::default());
-        let log = Log::open(&host, &tuning, &threads, disk, found).await.unwrap();
+        let log = Log::open(&host, &tuning, &threads, disk, found, None, false).await.unwrap();
         Self { folder, host, threads, log }
     }
 
@@ -80,6 +80,9 @@ struct Idle;
 
 impl Machine for Idle {
     type Output = ();
+    fn is_well_formed(_: &[u8]) -> bool {
+        true
+    }
     fn apply(&mut self, _: &[u8]) {}
     fn digest(&self) -> u64 {
         0
@@ -101,7 +104,7 @@ impl StoreBuilder<Types, Log, Applier, Rig> for Idle {
         let log = rig.log.clone();
         let checkpoints = Checkpoints::new(rig.host.clone(), log.disk.clone(), u64::MAX, None);
         let (applier, mut jobs) = Applier::new(Arc::new(checkpoints));
-        let lanes = Arc::new(Lanes::new(Origin { replica: ReplicaId(0), boot: 0 }));
+        let lanes = Arc::new(Lanes::new(Origin { replica: ReplicaId(0), boot: 0 }, |_| true));
         let mut worker = Worker::new(Idle, log.clone(), lanes, Arc::default(), mpsc::channel(1).1);
         let work = async move { worker.run(&mut jobs).await.unwrap() };
         rig.threads.spawn("machine", Priority::Foreground, work);

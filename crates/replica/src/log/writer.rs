@@ -14,6 +14,7 @@ use super::{
     Shared,
     index::Place,
     segment::{self, Record, Segment},
+    witness::LogEnd,
 };
 use crate::{
     raft::{Ballot, Position, next_index},
@@ -90,8 +91,10 @@ impl Writer {
             last = write.last;
             next = if self.buffer.len() < GROUP_BYTES { queue.try_recv().ok() } else { None };
         }
+        let bytes = self.offset + self.buffer.len() as u64;
+        let end = LogEnd { segment: self.current.segment.salt, bytes };
         // If the next segment is not ready, this one grows on: commits never wait for it.
-        let is_full = self.offset + self.buffer.len() as u64 >= self.segment_bytes;
+        let is_full = bytes >= self.segment_bytes;
         let successor = if is_full { self.ready.try_recv().ok() } else { None };
         if successor.is_some() {
             self.add(&Record::End, &[]);
@@ -100,6 +103,9 @@ impl Writer {
         self.shared.state.lock().meter.begin(Instant::now());
         self.write_buffer()?;
         self.current.segment.file.sync().await?;
+        // The witness must cover a write before anyone is told that it is synced.
+        let next_segment = successor.as_ref().map(|segment| segment.salt);
+        self.shared.witness.lock().update(|witness| witness.synced(end, next_segment))?;
         waiting.into_iter().for_each(|on_synced| on_synced());
 
         self.publish(places, last);

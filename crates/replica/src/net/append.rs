@@ -22,6 +22,7 @@ use super::{
 };
 use crate::{
     ReplicaId,
+    lanes::CommandCheck,
     log::Log,
     raft::{Raft, Types},
     threads::stopping,
@@ -128,7 +129,7 @@ impl Pipeline {
 }
 
 /// The follower's end.
-pub async fn receive(raft: &Raft, link: Link) -> io::Result<()> {
+pub async fn receive(raft: &Raft, link: Link, is_well_formed: CommandCheck) -> io::Result<()> {
     let Link { mut reader, mut writer } = link;
     let (requests, mut received) = mpsc::channel(1);
     let answers_wanted = Mutex::new(VecDeque::new());
@@ -138,7 +139,7 @@ pub async fn receive(raft: &Raft, link: Link) -> io::Result<()> {
             // closing first could reset the connection before the refusal has reached it.
             if let Ok(place) = requests.reserve().await {
                 answers_wanted.lock().push_back(wants_answer);
-                place.send(append.join(batches)?);
+                place.send(append.join(batches, is_well_formed)?);
             }
         }
         io::Result::<()>::Err(io::ErrorKind::ConnectionAborted.into())

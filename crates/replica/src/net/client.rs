@@ -80,7 +80,7 @@ fn unreachable(error: io::Error) -> RPCError<Types> {
 }
 
 fn gated() -> RPCError<Types> {
-    unreachable(io::Error::other("the peer is behind its restart gate"))
+    unreachable(io::Error::other("the peer is behind its restart barrier"))
 }
 
 impl NetStreamAppend<Types> for Client {

@@ -11,6 +11,7 @@ use openraft::raft::{
 use crate::{
     ReplicaId,
     error::invalid,
+    lanes::{CommandCheck, check_batch},
     raft::{self, Ballot, Head, Kind, Position, Types, Vote, next_index},
 };
 
@@ -67,7 +68,7 @@ pub enum Call {
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub enum Reply {
-    /// Gated, not the leader, or the like.
+    /// Behind the restart barrier, not the leader, or the like.
     Unable,
     Report(Report),
     Appended(Appended),
@@ -174,7 +175,12 @@ impl Append {
         (Self { leader: Ballot::of(&request.vote), previous, committed, entries }, batches)
     }
 
-    pub fn join(self, mut batches: Bytes) -> io::Result<AppendEntriesRequest<Types>> {
+    /// Checks the entries too, so that a faulty leader cannot give us one that we cannot apply.
+    pub fn join(
+        self,
+        mut batches: Bytes,
+        is_well_formed: CommandCheck,
+    ) -> io::Result<AppendEntriesRequest<Types>> {
         let (mut before, mut entries) = (self.previous, Vec::with_capacity(self.entries.len()));
         for head in &self.entries {
             let in_order =
@@ -183,7 +189,9 @@ impl Append {
                 return Err(invalid("entries that no leader would send"));
             }
             before = Some(head.position);
-            entries.push(head.join(raft::take_bytes(&mut batches, head.batch_bytes())?));
+            let batch = raft::take_bytes(&mut batches, head.batch_bytes())?;
+            check_batch(batch.clone(), None, is_well_formed)?;
+            entries.push(head.join(batch));
         }
         Ok(AppendEntriesRequest {
             vote: self.leader.vote(true),

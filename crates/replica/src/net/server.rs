@@ -118,7 +118,7 @@ async fn serve(node: Arc<Node>, peer: ReplicaId, purpose: Purpose, link: Link) {
     let served = match (purpose, node.raft.get()) {
         (Purpose::Calls, _) => answer_calls(&node, peer, link).await,
         (_, None) => Ok(()),
-        (Purpose::Append, Some(raft)) => append::receive(raft, link).await,
+        (Purpose::Append, Some(raft)) => append::receive(raft, link, node.is_well_formed).await,
         (Purpose::Forward, Some(_)) => merge::receive(&node, peer, link).await,
         (Purpose::Checkpoint, Some(raft)) => transfer::receive(&node, raft, link).await,
     };
@@ -139,10 +139,10 @@ async fn answer_calls(node: &Node, peer: ReplicaId, mut link: Link) -> io::Resul
 }
 
 async fn answer(node: &Node, raft: &Raft, peer: ReplicaId, call: Call) -> Option<Reply> {
-    let may_vote_for = |last| node.gate.lock().may_vote_for(last);
+    let may_vote_for = |last| node.barrier.lock().may_vote_for(last);
     Some(match call {
         Call::Heartbeat(append) => {
-            let request = append.join(Bytes::new()).ok()?;
+            let request = append.join(Bytes::new(), node.is_well_formed).ok()?;
             Reply::Appended(raft.append_entries(request).await.ok()?.into())
         }
         Call::PreVote(candidacy) if may_vote_for(candidacy.last) => {
@@ -151,7 +151,7 @@ async fn answer(node: &Node, raft: &Raft, peer: ReplicaId, call: Call) -> Option
         Call::Vote(candidacy) if may_vote_for(candidacy.last) => {
             raft.vote(candidacy.into()).await.ok()?.into()
         }
-        Call::Transfer { from, to, last } if node.gate.lock().is_open() => {
+        Call::Transfer { from, to, last } if node.barrier.lock().is_open() => {
             let request = TransferLeaderRequest::new(from.vote(true), to, last.map(Into::into));
             raft.handle_transfer_leader(request).await.ok()?.ok()?;
             Reply::Transferring

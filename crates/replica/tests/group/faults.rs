@@ -24,6 +24,8 @@ pub struct Faults {
     /// Its host takes half of every core, or says so.
     pub starved: AtomicBool,
     pub slow_removal: AtomicBool,
+    /// Reads fail in the files whose names begin with this, if they are opened while it is set.
+    pub unreadable: parking_lot::Mutex<Option<&'static str>>,
     /// The connections that it makes are silent, while those made to it still work.
     pub cannot_call: AtomicBool,
     /// Odd while cut off. A stream works only in the era it was opened in, and then falls silent.
@@ -83,7 +85,11 @@ impl Disk for Faulty<Arc<dyn Disk>> {
     }
 
     fn open(&self, name: &str) -> io::Result<Arc<dyn File>> {
-        Ok(self.file(self.0.open(name)?))
+        let file = self.0.open(name)?;
+        if self.1.unreadable.lock().is_some_and(|prefix| name.starts_with(prefix)) {
+            return Ok(Arc::new(Unreadable(file)));
+        }
+        Ok(self.file(file))
     }
 
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {
@@ -99,6 +105,10 @@ impl Disk for Faulty<Arc<dyn Disk>> {
 
     async fn sync(&self) -> io::Result<()> {
         self.0.sync().await
+    }
+
+    fn memory_file(&self, name: &str) -> io::Result<Arc<dyn File>> {
+        self.0.memory_file(name)
     }
 }
 
@@ -131,6 +141,31 @@ impl File for Faulty<Arc<dyn File>> {
         if self.1.failing_sync.load(Relaxed) {
             return Err(io::Error::other("sync failed"));
         }
+        self.0.sync().await
+    }
+}
+
+struct Unreadable(Arc<dyn File>);
+
+#[async_trait]
+impl File for Unreadable {
+    fn size(&self) -> io::Result<u64> {
+        self.0.size()
+    }
+
+    fn resize(&self, size: u64) -> io::Result<()> {
+        self.0.resize(size)
+    }
+
+    fn read_at(&self, _: &mut [u8], _: u64) -> io::Result<()> {
+        Err(io::Error::other("input/output error"))
+    }
+
+    fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
+        self.0.write_at(bytes, offset)
+    }
+
+    async fn sync(&self) -> io::Result<()> {
         self.0.sync().await
     }
 }

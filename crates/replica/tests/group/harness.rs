@@ -26,6 +26,9 @@ use crate::{
 /// Only there to end a test that hangs.
 const PATIENCE: Duration = Duration::from_secs(60);
 
+/// Long enough for several elections, if the barrier allowed any.
+pub const A_WHILE: Duration = Duration::from_secs(2);
+
 pub async fn soon<T>(what: &str, work: impl Future<Output = T>) -> T {
     tokio::time::timeout(PATIENCE, work).await.unwrap_or_else(|_| panic!("gave up on: {what}"))
 }
@@ -196,6 +199,11 @@ impl Group {
 
     pub fn wipe(&self, id: usize) {
         self.files(id, "").iter().for_each(|file| fs::remove_file(file).unwrap());
+    }
+
+    /// Drops what a stopped replica's machine held in memory, as a loss of power would.
+    pub fn lose_memory(&self, id: usize) {
+        meterline_host::memory::forget(&self.nodes[id].folder).unwrap();
     }
 
     pub fn back_up(&self, id: usize) {

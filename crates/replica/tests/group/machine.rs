@@ -49,6 +49,10 @@ impl Machine for Tape {
     /// The command's count.
     type Output = u32;
 
+    fn is_well_formed(command: &[u8]) -> bool {
+        command.len() >= size_of::<u64>()
+    }
+
     fn apply(&mut self, command: &[u8]) -> u32 {
         let id = u64::from_le_bytes(*command.last_chunk().unwrap());
         self.push(id ^ u64::from(self.glitch.swap(false, Ordering::Relaxed)));

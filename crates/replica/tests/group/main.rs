@@ -5,5 +5,7 @@ mod faults;
 mod harness;
 mod lanes;
 mod machine;
+mod malformed;
 mod repair;
+mod restart;
 mod strangers;

@@ -1,17 +1,14 @@
 //! Empty, old and damaged disks, and a machine that goes wrong.
 
-use std::{fs, path::Path, sync::atomic::Ordering::Relaxed, time::Duration};
+use std::{fs, path::Path, sync::atomic::Ordering::Relaxed};
 
 use meterline_replica::{Broken, Error, ReplicaId, Status};
 use tokio::time::sleep;
 
 use crate::{
-    harness::{Group, soon, until},
+    harness::{A_WHILE, Group, soon, until},
     machine::command,
 };
-
-/// Long enough for several elections, if the gate allowed any.
-const A_WHILE: Duration = Duration::from_secs(2);
 
 fn flip(file: &Path, offset: usize) {
     let mut bytes = fs::read(file).unwrap();
@@ -59,6 +56,99 @@ async fn a_replica_repairs_itself_whatever_became_of_its_disk() {
     }
 }
 
+/// The contents of a stopped or waiting replica's files.
+fn contents(group: &Group, id: usize) -> Vec<Vec<u8>> {
+    // A replica that has just started may still be renaming its files.
+    group.files(id, "").iter().filter_map(|file| fs::read(file).ok()).collect()
+}
+
+#[tokio::test]
+async fn damage_on_every_replica_erases_nothing_and_an_operator_can_undo_it() {
+    for (prefix, offset) in [("checkpoint", 200), ("log-", 20)] {
+        let mut group = Group::serving(3).await;
+        let mut written = 0;
+        for id in group.all() {
+            written = write_past_a_purge(&group, id, written).await;
+        }
+        group.kill(group.all()).await;
+        for id in group.all() {
+            group.back_up(id);
+            flip(&group.files(id, prefix)[0], offset);
+            let state = [group.files(id, "checkpoint"), group.files(id, "log-")].concat();
+            let before: Vec<_> = state.iter().map(|file| fs::read(file).unwrap()).collect();
+            // The second start must not replace or remove what the first one set aside.
+            for _ in 0..2 {
+                group.kill([id]).await;
+                group.start([id]).await;
+            }
+            sleep(A_WHILE / 2).await;
+            let after = contents(&group, id);
+            assert!(before.iter().all(|file| after.contains(file)), "{prefix} of replica {id}");
+        }
+        assert!(group.all().all(|id| !group.status(id).serving));
+
+        group.kill(group.all()).await;
+        group.rewind(0);
+        group.rewind(1);
+        group.start(group.all()).await;
+        group.expect(&[(1, written)]).await;
+        until("a clean folder", async || group.files(2, "damaged-").is_empty().then_some(())).await;
+    }
+}
+
+#[tokio::test]
+async fn a_file_that_cannot_be_read_is_replaced_from_a_peer() {
+    let mut group = Group::serving(3).await;
+    let mut written = 0;
+    for prefix in ["checkpoint", "log-"] {
+        written = write_past_a_purge(&group, 0, written).await;
+        group.kill([0]).await;
+        *group.nodes[0].faults.unreadable.lock() = Some(prefix);
+        group.nodes[0].faults.toggle_network();
+        group.start([0]).await;
+        assert!(!group.files(0, &format!("damaged-1-{prefix}")).is_empty());
+        *group.nodes[0].faults.unreadable.lock() = None;
+        group.nodes[0].faults.toggle_network();
+        group.expect(&[(1, written)]).await;
+        until("a clean folder", async || group.files(0, "damaged-").is_empty().then_some(())).await;
+    }
+}
+
+#[tokio::test]
+async fn what_was_set_aside_is_kept_for_good_if_the_barrier_is_overridden() {
+    let mut group = Group::keeping_its_log(3).await;
+    group.write(0, 1, 0..5).await;
+    group.expect(&[(1, 5)]).await;
+    group.kill([1, 2]).await;
+    flip(&group.files(1, "log-")[0], 20);
+    group.nodes[1].config.unsafe_skip_restart_barrier = true;
+    group.start([1]).await;
+    group.until_status(1, "serving", |status| status.serving).await;
+
+    group.kill([1]).await;
+    group.nodes[1].config.unsafe_skip_restart_barrier = false;
+    group.start([1]).await;
+    group.expect(&[(1, 5)]).await;
+    assert!(!group.files(1, "kept-damaged-1-log-").is_empty());
+}
+
+#[tokio::test]
+async fn two_replicas_whose_results_differ_serve_nobody_until_the_third_decides() {
+    let mut group = Group::keeping_its_log(3).await;
+    group.kill([2]).await;
+    group.nodes[0].glitch.store(true, Relaxed);
+    group.write(1, 1, 0..5).await;
+    sleep(A_WHILE).await;
+    for id in [0, 1] {
+        group.until_status(id, "not serving", |status| !status.serving).await;
+    }
+    group.start([2]).await;
+    assert!(matches!(soon("a failure", group.replica(0).failed()).await, Error::Diverged(_)));
+    group.kill([0]).await;
+    group.until_status(1, "serving", |status| status.serving).await;
+    group.expect(&[(1, 5)]).await;
+}
+
 /// The simulation's seed 6866. An operator who sees it serve may go on to wipe the next.
 #[tokio::test]
 async fn a_replica_that_serves_no_longer_counts_as_damaged() {
@@ -90,7 +180,7 @@ async fn a_group_that_is_due_a_checkpoint_before_its_first_election_can_restart(
 }
 
 /// The case that R7 exists for: of the two that confirmed a command, one is down and the other
-/// has forgotten it. Without the gate, that one and the third would carry on without it.
+/// has forgotten it. Without the barrier, that one and the third would carry on without it.
 #[tokio::test]
 async fn a_replica_with_an_old_disk_waits_for_the_one_that_remembers() {
     let group = Group::created(3).await;
@@ -134,7 +224,7 @@ async fn a_group_that_lost_most_of_its_disks_waits_for_an_operator() {
     assert!(group.all().all(|id| group.status(id).leader.is_none()));
 
     group.kill(group.all()).await;
-    group.nodes.iter_mut().for_each(|node| node.config.skip_restart_gate = true);
+    group.nodes.iter_mut().for_each(|node| node.config.unsafe_skip_restart_barrier = true);
     group.start([0, 1]).await;
     group.expect(&[(1, 5)]).await;
 }

@@ -4,6 +4,7 @@
 //! only a minority of a group has lost saved data at a time. A replica counts as such until it says
 //! that it serves again.
 
+mod amnesia;
 mod lookout;
 mod script;
 
@@ -64,7 +65,7 @@ impl Nemesis {
         }
         let due: Vec<_> = self.coming.extract_if(.., |strike| strike.from <= now).collect();
         for mut strike in due {
-            if matches!(strike.harm, Harm::Wipe | Harm::Rewind | Harm::Corrupt)
+            if matches!(strike.harm, Harm::Wipe | Harm::Rewind | Harm::Corrupt | Harm::Unreadable)
                 && !self.may_damage(strike)
             {
                 strike.harm = Harm::PowerLoss;
@@ -119,7 +120,10 @@ impl Nemesis {
 
     fn begin(&mut self, strike: Strike, world: &mut World, fleet: &mut Fleet) {
         let id = fleet.node(strike.group, strike.replica).machine;
-        if matches!(strike.harm, Harm::Kill | Harm::Wipe | Harm::Rewind | Harm::Corrupt) {
+        if matches!(
+            strike.harm,
+            Harm::Kill | Harm::Wipe | Harm::Rewind | Harm::Corrupt | Harm::Unreadable
+        ) {
             world.kill(id);
         }
         let drive = world.machine(id).drive.clone();
@@ -130,6 +134,7 @@ impl Nemesis {
             Harm::Wipe => drive.replace(Image::default()),
             Harm::Rewind => drive.replace(self.backups[&id].clone()),
             Harm::Corrupt => (0..self.dice.roll(1..=4)).for_each(|_| drive.flip_byte()),
+            Harm::Unreadable => drive.break_sector(),
             Harm::Reset => world.network.lock().reset(id, self.dice.pick(&[0.3, 1.0])),
             Harm::SkewClock => {
                 let mut within = |most: u64| self.dice.roll(0..=2 * most) as i64 - most as i64;
@@ -159,7 +164,7 @@ impl Nemesis {
             self.active.iter().filter(on_it).any(|strike| harms.contains(&strike.harm))
         };
         let node = fleet.node(group, replica);
-        node.held_down = has(&[Stop, Kill, PowerLoss, Wipe, Rewind, Corrupt]);
+        node.held_down = has(&[Stop, Kill, PowerLoss, Wipe, Rewind, Corrupt, Unreadable]);
         let machine = world.machine(node.machine);
         machine.paused = has(&[Pause]);
         machine.drive.trouble(|trouble| {

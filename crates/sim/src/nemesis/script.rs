@@ -2,6 +2,7 @@
 
 use meterline_protocol::HubId;
 
+use super::amnesia;
 use crate::{
     dice::Dice,
     scenario::{Group, Settings},
@@ -19,6 +20,8 @@ pub enum Harm {
     Wipe,
     Rewind,
     Corrupt,
+    /// The replica is killed, and one sector of one of its files can never be read again.
+    Unreadable,
     Pause,
     /// Cut off from its fellow replicas: both ways, one way, or only from the leader.
     Isolate,
@@ -39,7 +42,7 @@ pub enum Harm {
 
 use Harm::*;
 
-const HARMS: [Harm; 20] = [
+const HARMS: [Harm; 21] = [
     Stop,
     Kill,
     PowerLoss,
@@ -60,6 +63,7 @@ const HARMS: [Harm; 20] = [
     FullDisk,
     SkewClock,
     Storm,
+    Unreadable,
 ];
 
 /// `rank` 0 is whoever leads when the episode begins; the others follow in a random order.
@@ -80,6 +84,9 @@ pub struct Episode {
 
 /// The episodes of a run, in order.
 pub fn draw(settings: &Settings, dice: &mut Dice) -> Vec<Episode> {
+    if settings.amnesia {
+        return amnesia::episodes(settings, dice);
+    }
     // A leader that only its fellows can hear must not keep the hub from answering (R15).
     if settings.dies_at.is_some() && settings.gentle && dice.chance(0.4) {
         let blows = vec![Blow { after: 0, lasts: settings.calm_at, rank: 0, harm: CutOutside }];
@@ -99,7 +106,7 @@ pub fn draw(settings: &Settings, dice: &mut Dice) -> Vec<Episode> {
         let blows = match dice.roll(0..=11) {
             _ if settings.gentle => minority(size, harm, 15_000, dice),
             0 => blackout(size, dice),
-            1 if size > 1 => amnesia(size, dice),
+            1 | 5 if size > 1 => amnesia::draw(size, dice),
             2 => one_by_one(size, harm, dice),
             4 => aftershock(size, dice),
             3 if dice.chance(0.3) => siege(size, dice),
@@ -138,19 +145,6 @@ fn aftershock(size: usize, dice: &mut Dice) -> Vec<Blow> {
         [slow, kill, Blow { after: killed + then, lasts: 0, rank, harm: PowerLoss }]
     };
     (0..size).flat_map(blows).collect()
-}
-
-/// What the restart gate is for (R7). A bare majority commits while the rest lag. Then one of that
-/// majority forgets, and is left alone with the laggards.
-fn amnesia(size: usize, dice: &mut Dice) -> Vec<Blow> {
-    let (forgetful, after) = (size / 2, dice.roll(300..=2500));
-    let (loss, apart) = (dice.pick(&[Wipe, Rewind, Corrupt]), dice.roll(1500..=5000));
-    let blow = |rank: usize| match rank.cmp(&forgetful) {
-        std::cmp::Ordering::Less => Blow { after, lasts: apart, rank, harm: Isolate },
-        std::cmp::Ordering::Equal => Blow { after, lasts: 0, rank, harm: loss },
-        std::cmp::Ordering::Greater => Blow { after: 0, lasts: after, rank, harm: Kill },
-    };
-    (0..size).map(blow).collect()
 }
 
 /// Keeps hubs and ledger apart, for long enough that a short lease runs out.

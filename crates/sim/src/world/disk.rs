@@ -15,7 +15,7 @@ use async_trait::async_trait;
 use meterline_host::{Disk, File};
 use parking_lot::Mutex;
 
-use super::Millis;
+use super::{Millis, memory::MemoryFile};
 use crate::dice::Dice;
 
 const SECTOR: usize = 512;
@@ -48,6 +48,8 @@ struct Inode {
     cached: Vec<u8>,
     synced: Vec<u8>,
     unsynced: Vec<(u64, Change)>,
+    /// A read that covers this byte fails.
+    bad_sector: Option<usize>,
 }
 
 #[derive(Clone)]
@@ -82,6 +84,8 @@ impl Change {
 
 struct State {
     image: Image,
+    /// The machine's memory files. They stay when the disk is replaced, and go with the power.
+    memory: BTreeMap<String, Arc<MemoryFile>>,
     changes: u64,
     trouble: Trouble,
     /// Whether a call has failed lately.
@@ -138,6 +142,7 @@ impl Drive {
         let (image, trouble, silence) = (Image::default(), Trouble::default(), Box::new(silence));
         let state = State {
             image,
+            memory: BTreeMap::new(),
             changes: 0,
             trouble,
             failed_a_call: false,
@@ -181,7 +186,8 @@ impl Drive {
     }
 
     pub(super) fn lose_power(&self) {
-        let State { image, dice, fuse, blown, .. } = &mut *self.0.lock();
+        let State { image, memory, dice, fuse, blown, .. } = &mut *self.0.lock();
+        memory.clear();
         *fuse = None;
         if let Some(then) = blown.take() {
             *image = then;
@@ -202,6 +208,19 @@ impl Drive {
 
     /// Changes one byte of one file, behind the program's back.
     pub fn flip_byte(&self) {
+        self.spoil_a_byte(|inode, place, dice| {
+            let mask = dice.roll(1..=255) as u8;
+            inode.cached[place] ^= mask;
+            inode.synced.get_mut(place).into_iter().for_each(|byte| *byte ^= mask);
+        });
+    }
+
+    /// Makes every read of one byte of one file fail from now on.
+    pub fn break_sector(&self) {
+        self.spoil_a_byte(|inode, place, _| inode.bad_sector = Some(place));
+    }
+
+    fn spoil_a_byte(&self, spoil: impl FnOnce(&mut Inode, usize, &mut Dice)) {
         let State { image, dice, .. } = &mut *self.0.lock();
         let mut files: Vec<usize> = image.names.values().copied().collect();
         files.retain(|&inode| !image.inodes[inode].cached.is_empty());
@@ -209,9 +228,8 @@ impl Drive {
             return;
         }
         let inode = &mut image.inodes[dice.pick(&files)];
-        let (place, mask) = (dice.index(inode.cached.len()), dice.roll(1..=255) as u8);
-        inode.cached[place] ^= mask;
-        inode.synced.get_mut(place).into_iter().for_each(|byte| *byte ^= mask);
+        let place = dice.index(inode.cached.len());
+        spoil(inode, place, dice);
     }
 
     /// Waits as long as a sync takes. Returns the number of the last change that it covers.
@@ -276,6 +294,10 @@ impl Disk for Drive {
         }
         Ok(())
     }
+
+    fn memory_file(&self, name: &str) -> io::Result<Arc<dyn File>> {
+        Ok(self.0.lock().memory.entry(name.into()).or_default().clone())
+    }
 }
 
 struct Handle {
@@ -295,8 +317,13 @@ impl File for Handle {
     }
 
     fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
-        let (state, offset) = (self.drive.0.lock(), offset as usize);
-        let bytes = state.image.inodes[self.inode].cached.get(offset..offset + buffer.len());
+        let mut state = self.drive.0.lock();
+        let range = offset as usize..offset as usize + buffer.len();
+        if state.image.inodes[self.inode].bad_sector.is_some_and(|place| range.contains(&place)) {
+            state.failed_a_call = true;
+            return Err(io::Error::other("input/output error"));
+        }
+        let bytes = state.image.inodes[self.inode].cached.get(range);
         buffer.copy_from_slice(bytes.ok_or(ErrorKind::UnexpectedEof)?);
         Ok(())
     }

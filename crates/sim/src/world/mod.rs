@@ -5,6 +5,7 @@
 //! dropping of a runtime, a pause is a runtime that is not stepped, and computing takes no time.
 
 mod disk;
+mod memory;
 mod network;
 mod process;
 mod socket;

@@ -102,6 +102,10 @@ impl host::Disk for Disk {
         blocking(self.inner.sync())?;
         self.shadow.folder_synced()
     }
+
+    fn memory_file(&self, name: &str) -> io::Result<Arc<dyn host::File>> {
+        self.inner.memory_file(name)
+    }
 }
 
 struct File {
@@ -175,15 +179,20 @@ mod tests {
         disk.create("replaced").unwrap();
         disk.create("unlisted").unwrap().sync().await.unwrap();
 
-        // A plain restart saves nothing.
+        let memory = format!("test-{}", std::process::id());
+        disk.memory_file(&memory).unwrap().write_at(b"record", 0).unwrap();
+
+        // A plain restart saves nothing, and leaves the machine's memory as it was.
         drop(disk);
         let disk = boot();
+        assert_eq!(disk.memory_file(&memory).unwrap().size().unwrap(), 6);
         disk.open("overwritten").unwrap().write_at(b"yyy", 0).unwrap();
         disk.open("synced").unwrap().write_at(b"S", 0).unwrap();
         disk.open("synced").unwrap().sync().await.unwrap();
         drop(disk);
 
         lose_unsynced(&data).unwrap();
+        assert_eq!(boot().memory_file(&memory).unwrap().size().unwrap(), 0);
         let read =
             |name: String| format!("{name}={}", fs::read_to_string(data.join(&name)).unwrap());
         let found: Vec<String> = boot().list().unwrap().into_iter().map(read).collect();

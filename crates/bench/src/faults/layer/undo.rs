@@ -125,15 +125,21 @@ impl Journal {
     }
 }
 
-/// Takes out of a dead node's folder all that it had not synced.
+/// Does to a dead node what a loss of power would. It takes out of the folder all that was not
+/// synced, and drops what the machine held in memory: the node's memory files and cached pages.
 pub fn lose_unsynced(data: &Path) -> io::Result<()> {
+    meterline_host::memory::forget(data)?;
     let shadow = Shadow::open(data)?;
     let names: BTreeMap<u64, String> =
         serde_json::from_slice(&fs::read(shadow.folder.join(NAMES))?)?;
     fs::read_dir(data)?.try_for_each(|entry| fs::remove_file(entry?.path()))?;
     for (inode, name) in names {
         fs::hard_link(shadow.folder.join(inode.to_string()), data.join(&name))?;
-        shadow.journal(inode)?.undo(&fs::File::options().write(true).open(data.join(name))?)?;
+        let file = fs::File::options().write(true).open(data.join(name))?;
+        shadow.journal(inode)?.undo(&file)?;
+        // The kernel drops only clean pages.
+        file.sync_data()?;
+        meterline_host::File::uncache(&file);
     }
     forget(data)
 }

@@ -1,9 +1,11 @@
-//! The restart gate (R7). Pure; `rejoin` drives it.
+//! The restart barrier (R7) keeps a replica that may have forgotten something from voting.
 //!
-//! Raft is safe only if a replica remembers its vote and its log, and a replica cannot tell that
-//! its own disk is old. So after every start it first learns a **floor** from the others: a vote
-//! and a log position at least as high as any it can have vouched for. It runs no Raft before it
-//! has one, and takes part in no election on a log below it.
+//! Raft is safe only if a replica remembers its vote and its log, and a disk that is old looks
+//! sound. So a replica that cannot prove its disk to be current first learns a **floor** from its
+//! peers: a vote and a log position at least as high as any that it can have acknowledged. It runs
+//! no Raft before it has a floor, and it takes part in no election on a log below that floor.
+//!
+//! This module does no I/O. `rejoin` drives it, and `model` checks it exhaustively.
 
 use crate::{
     Config, ReplicaId,
@@ -11,14 +13,35 @@ use crate::{
     raft::{Ballot, Position},
 };
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+/// What a replica knows about its own disk when it starts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum DiskState {
+    /// The witness shows that the disk holds all that this replica has acknowledged.
+    Current,
+    /// The disk looks sound, but it may be an old copy.
+    Unproven,
+    /// The disk was empty or damaged, at this start or at one that did not pass the barrier.
+    Lost,
+}
+
+impl DiskState {
+    pub fn new(is_current: bool, lost_data: bool) -> Self {
+        match (lost_data, is_current) {
+            (true, _) => Self::Lost,
+            (false, true) => Self::Current,
+            (false, false) => Self::Unproven,
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Floor {
     pub ballot: Ballot,
     pub last: Option<Position>,
 }
 
 impl Floor {
-    /// From an entry that names this boot, and so was committed without this replica.
+    /// The floor given by an entry that names this boot, and so was committed after it began.
     pub fn committed(entry: Position) -> Self {
         Self { ballot: entry.leader, last: Some(entry) }
     }
@@ -27,7 +50,7 @@ impl Floor {
 /// What to do after a round of polls.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Step {
-    /// Store its ballot, then [`Gate::adopt`] it.
+    /// Store its ballot, then [`RestartBarrier::adopt`] it.
     Found(Floor),
     /// Everyone answered. Poll again at once, to see that nobody restarted meanwhile.
     Confirm,
@@ -39,7 +62,8 @@ pub enum Step {
     MajorityLost,
 }
 
-pub struct Gate {
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct RestartBarrier {
     majority: usize,
     is_overridden: bool,
     lost_data: bool,
@@ -50,16 +74,18 @@ pub struct Gate {
     is_open: bool,
 }
 
-impl Gate {
-    pub fn new(config: &Config, lost_data: bool) -> Self {
+impl RestartBarrier {
+    pub fn new(config: &Config, disk: DiskState) -> Self {
+        // A replica that has forgotten nothing is an ordinary Raft node, and needs no floor.
+        let is_open = disk == DiskState::Current;
         Self {
             majority: config.majority(),
-            is_overridden: config.skip_restart_gate,
-            lost_data,
+            is_overridden: config.unsafe_skip_restart_barrier,
+            lost_data: disk == DiskState::Lost,
             boots: None,
             waiting_for: config.others().collect(),
-            floor: None,
-            is_open: false,
+            floor: is_open.then(Floor::default),
+            is_open,
         }
     }
 
@@ -82,9 +108,9 @@ impl Gate {
             leader.map_or(Step::Wait, |(id, _)| Step::AskLeader(id))
         } else if self.boots != boots_before {
             Step::Confirm
-        } else if lost + usize::from(self.lost_data) >= self.majority && leader.is_none() {
-            // A sitting leader has every committed entry. Failing one, only an intact majority
-            // is sure to overlap the majority that confirmed each.
+        } else if lost + usize::from(self.lost_data) >= self.majority {
+            // Only an intact majority is sure to overlap the majority that confirmed each entry.
+            // A peer that says it leads is no help: it may have been deposed without knowing it.
             Step::MajorityLost
         } else {
             Step::Found(floor)
@@ -104,7 +130,7 @@ impl Gate {
         self.floor.is_some_and(|floor| last >= floor.last)
     }
 
-    /// Takes the end of this replica's synced log. Returns whether the gate is open.
+    /// Takes the end of this replica's synced log. Returns whether the barrier is open.
     pub fn synced(&mut self, last: Option<Position>) -> bool {
         if self.is_reached_by(last) {
             self.is_open = true;
@@ -141,10 +167,11 @@ mod tests {
     use super::{Step::*, *};
     use crate::Member;
 
-    fn gate(size: u8, lost_data: bool, is_overridden: bool) -> Gate {
+    fn barrier(size: u8, lost_data: bool, is_overridden: bool) -> RestartBarrier {
         let member = |id| Member { address: String::new(), key: PublicKey([id; 32]) };
         let config = Config::new(ReplicaId(0), String::new(), (0..size).map(member).collect());
-        Gate::new(&Config { skip_restart_gate: is_overridden, ..config }, lost_data)
+        let config = Config { unsafe_skip_restart_barrier: is_overridden, ..config };
+        RestartBarrier::new(&config, DiskState::new(false, lost_data))
     }
 
     fn ballot(term: u64) -> Ballot {
@@ -163,8 +190,8 @@ mod tests {
         Some(Report { ballot: ballot(term), last, ..Report::default() })
     }
 
-    fn poll(gate: &mut Gate, reports: &[Option<Report>]) -> Step {
-        gate.polled(&(1..).map(ReplicaId).zip(reports.iter().copied()).collect::<Vec<_>>())
+    fn poll(barrier: &mut RestartBarrier, reports: &[Option<Report>]) -> Step {
+        barrier.polled(&(1..).map(ReplicaId).zip(reports.iter().copied()).collect::<Vec<_>>())
     }
 
     #[test]
@@ -197,15 +224,15 @@ mod tests {
             ("a deposed one cannot", &[(&[deposed, new, old, down], Wait)]),
         ];
         for (case, rounds) in cases {
-            let mut gate = gate(rounds[0].0.len() as u8 + 1, false, false);
+            let mut barrier = barrier(rounds[0].0.len() as u8 + 1, false, false);
             for (reports, step) in rounds {
-                assert_eq!(poll(&mut gate, reports), *step, "{case}");
+                assert_eq!(poll(&mut barrier, reports), *step, "{case}");
             }
         }
     }
 
     #[test]
-    fn lost_disks_stop_the_gate_only_if_they_are_a_majority_and_nobody_leads() {
+    fn lost_disks_stop_the_barrier_if_they_are_a_majority_even_if_somebody_leads() {
         let intact = up(3, at(2, 5));
         let leader = intact.map(|report| Report { leading: true, ..report });
         let lost = Some(Report { lost_data: true, ..Report::default() });
@@ -214,48 +241,56 @@ mod tests {
             (false, &[lost, intact], true),
             (true, &[lost, intact], false),
             (false, &[lost, lost], false),
-            (true, &[lost, leader], true),
+            (true, &[lost, leader], false),
             (true, &[lost, intact, intact, intact], true),
             (true, &[lost, lost, intact, intact], false),
         ];
         for (lost_data, reports, passes) in cases {
-            let mut gate = gate(reports.len() as u8 + 1, lost_data, false);
-            poll(&mut gate, reports);
+            let mut barrier = barrier(reports.len() as u8 + 1, lost_data, false);
+            poll(&mut barrier, reports);
             let step = if passes { Found(floor(3, at(2, 5))) } else { MajorityLost };
-            assert_eq!(poll(&mut gate, reports), step, "{lost_data} {reports:?}");
+            assert_eq!(poll(&mut barrier, reports), step, "{lost_data} {reports:?}");
         }
     }
 
     #[test]
     fn it_says_for_whom_it_waits_unless_it_is_overridden() {
         let reports = [None, up(3, at(2, 5)), None, up(1, None)];
-        let mut waiting = gate(5, true, false);
+        let mut waiting = barrier(5, true, false);
         assert_eq!(poll(&mut waiting, &reports), Wait);
         assert_eq!(waiting.waiting_for(), [ReplicaId(1), ReplicaId(3)]);
-        assert_eq!(poll(&mut gate(5, true, true), &reports), Found(floor(3, at(2, 5))));
+        assert_eq!(poll(&mut barrier(5, true, true), &reports), Found(floor(3, at(2, 5))));
     }
 
     #[test]
-    fn nothing_below_the_floor_gets_a_vote_or_opens_the_gate() {
-        let mut gate = gate(3, true, false);
-        assert!(!gate.synced(at(9, 9)) && !gate.may_vote_for(at(9, 9)), "there is no floor yet");
-        gate.adopt(floor(3, at(2, 5)));
+    fn nothing_below_the_floor_gets_a_vote_or_opens_the_barrier() {
+        let mut barrier = barrier(3, true, false);
+        assert!(
+            !barrier.synced(at(9, 9)) && !barrier.may_vote_for(at(9, 9)),
+            "there is no floor yet"
+        );
+        barrier.adopt(floor(3, at(2, 5)));
         for below in [None, at(1, 99), at(2, 4)] {
-            assert!(!gate.may_vote_for(below) && !gate.synced(below) && gate.lost_data());
+            assert!(!barrier.may_vote_for(below) && !barrier.synced(below) && barrier.lost_data());
         }
-        assert!(gate.may_vote_for(at(2, 5)) && gate.may_vote_for(at(3, 1)) && !gate.is_open());
+        assert!(
+            barrier.may_vote_for(at(2, 5)) && barrier.may_vote_for(at(3, 1)) && !barrier.is_open()
+        );
 
-        gate.adopt(floor(3, at(2, 4)));
-        assert!(gate.synced(at(2, 4)) && !gate.lost_data(), "a newer floor may be lower");
-        assert!(gate.synced(None) && gate.may_vote_for(None), "from now on Raft is the judge");
+        barrier.adopt(floor(3, at(2, 4)));
+        assert!(barrier.synced(at(2, 4)) && !barrier.lost_data(), "a newer floor may be lower");
+        assert!(
+            barrier.synced(None) && barrier.may_vote_for(None),
+            "from now on Raft is the judge"
+        );
     }
 
     #[test]
     fn each_floor_needs_two_rounds_of_its_own() {
-        let (mut gate, reports) = (gate(3, false, false), [up(1, at(1, 1)); 2]);
-        poll(&mut gate, &reports);
-        let Found(floor) = poll(&mut gate, &reports) else { panic!("everyone answered twice") };
-        gate.adopt(floor);
-        assert_eq!(poll(&mut gate, &reports), Confirm);
+        let (mut barrier, reports) = (barrier(3, false, false), [up(1, at(1, 1)); 2]);
+        poll(&mut barrier, &reports);
+        let Found(floor) = poll(&mut barrier, &reports) else { panic!("everyone answered twice") };
+        barrier.adopt(floor);
+        assert_eq!(poll(&mut barrier, &reports), Confirm);
     }
 }

@@ -1,0 +1,168 @@
+//! The witness: a record of where the synced log ends, kept in the machine's memory.
+//!
+//! It lets a replica skip the restart barrier (R7) after an ordinary restart. The record is updated
+//! after each sync and before anything in that sync is acknowledged. So if the log on disk reaches
+//! the recorded place, it holds every vote and entry that this replica has acknowledged.
+//!
+//! The record is not on the disk, so a disk that is rewound does not take the record back with it.
+//! A loss of power erases the record, and the replica then waits at the barrier.
+
+use std::{io, sync::Arc};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use meterline_host::File;
+
+use crate::record;
+
+/// A place in the log's files.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub struct LogEnd {
+    /// The segment's random salt. Every start opens a new segment, so two logs that share a salt
+    /// were written by the same process, and one is a prefix of the other.
+    pub segment: u64,
+    /// The length of its records. The closing `End` record does not count, because recovery adds
+    /// one to whatever log it finds, and that must not make an old log look longer.
+    pub bytes: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub struct WitnessRecord {
+    /// `None` until something is synced to an empty disk.
+    pub synced: Option<LogEnd>,
+    /// The salt of the segment that the writer is about to begin, if it is about to begin one.
+    pub next_segment: Option<u64>,
+}
+
+impl WitnessRecord {
+    /// Whether a log whose sound part ends at `found` is the one that this record describes.
+    ///
+    /// A log that goes on in an unknown segment does not match. Some other process has written to
+    /// it, perhaps on another machine, and we cannot know how much that process acknowledged.
+    fn matches(&self, found: LogEnd) -> bool {
+        let reaches = |end: LogEnd| found.segment == end.segment && found.bytes >= end.bytes;
+        self.synced.is_some_and(reaches) || self.next_segment == Some(found.segment)
+    }
+}
+
+/// Decides what the memory should hold. It does no I/O, so that the model checker can drive it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Witness {
+    latest: WitnessRecord,
+    /// Whether the disk is known to hold all that this replica has ever acknowledged.
+    disk_is_current: bool,
+}
+
+impl Witness {
+    /// `previous` is what the memory held at this start, and `found` is where the sound part of the
+    /// log ends. The writer will carry on in `next_segment`.
+    pub fn at_start(
+        previous: Option<WitnessRecord>,
+        found: Option<LogEnd>,
+        lost_data: bool,
+        next_segment: u64,
+    ) -> Self {
+        let matches = previous.zip(found).is_some_and(|(record, found)| record.matches(found));
+        let latest = WitnessRecord { synced: found, next_segment: Some(next_segment) };
+        Self { latest, disk_is_current: matches && !lost_data }
+    }
+
+    pub fn disk_is_current(&self) -> bool {
+        self.disk_is_current
+    }
+
+    pub fn synced(&mut self, end: LogEnd, next_segment: Option<u64>) {
+        self.latest = WitnessRecord { synced: Some(end), next_segment };
+    }
+
+    pub fn barrier_passed(&mut self) {
+        self.disk_is_current = true;
+    }
+
+    /// A replica behind the barrier keeps no record, or a second restart would let it through.
+    pub fn record(&self) -> Option<WitnessRecord> {
+        self.disk_is_current.then_some(self.latest)
+    }
+}
+
+/// A [`Witness`] and the memory file that holds its record.
+pub struct WitnessFile {
+    witness: Witness,
+    /// `None` if this machine offers no such memory. Every start then waits at the barrier.
+    file: Option<Arc<dyn File>>,
+}
+
+impl WitnessFile {
+    /// Compares the previous record with the disk, and then replaces or erases it.
+    pub fn open(
+        file: Option<Arc<dyn File>>,
+        found: Option<LogEnd>,
+        lost_data: bool,
+        next_segment: u64,
+    ) -> io::Result<Self> {
+        let previous = file.as_deref().and_then(read);
+        let witness = Witness::at_start(previous, found, lost_data, next_segment);
+        let mut this = Self { witness, file };
+        this.save()?;
+        Ok(this)
+    }
+
+    pub fn disk_is_current(&self) -> bool {
+        self.witness.disk_is_current()
+    }
+
+    /// Makes a change, and saves the record that results.
+    pub fn update(&mut self, change: impl FnOnce(&mut Witness)) -> io::Result<()> {
+        change(&mut self.witness);
+        self.save()
+    }
+
+    /// Fails only if an outdated record may remain, since that could vouch for an old disk.
+    fn save(&mut self) -> io::Result<()> {
+        let Some(file) = &self.file else { return Ok(()) };
+        let Some(latest) = self.witness.record() else { return file.resize(0) };
+        let mut bytes = Vec::new();
+        record::put(&mut bytes, 0, &latest, &[]);
+        if let Err(error) = file.write_at(&bytes, 0) {
+            tracing::warn!(%error, "cannot write to memory: the next start will wait for peers");
+            file.resize(0)?;
+            self.file = None;
+        }
+        Ok(())
+    }
+}
+
+fn read(file: &dyn File) -> Option<WitnessRecord> {
+    let mut bytes = vec![0; file.size().ok()? as usize];
+    file.read_at(&mut bytes, 0).ok()?;
+    borsh::from_slice(record::body(&bytes, 0)?).ok()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn end(segment: u64, bytes: u64) -> Option<LogEnd> {
+        Some(LogEnd { segment, bytes })
+    }
+
+    #[test]
+    fn only_the_log_that_was_last_written_is_current() {
+        let record = Some(WitnessRecord { synced: end(7, 100), next_segment: Some(8) });
+        let cases = [
+            ("the same log", record, end(7, 100), false, true),
+            ("with a write that was not acknowledged", record, end(7, 150), false, true),
+            ("with the next segment begun", record, end(8, 20), false, true),
+            ("rewound within the segment", record, end(7, 99), false, false),
+            ("rewound to an earlier segment", record, end(6, 500), false, false),
+            ("continued by another process", record, end(9, 500), false, false),
+            ("wiped", record, None, true, false),
+            ("with damage elsewhere", record, end(7, 100), true, false),
+            ("after a loss of power", None, end(7, 100), false, false),
+        ];
+        for (case, previous, found, lost_data, is_current) in cases {
+            let witness = Witness::at_start(previous, found, lost_data, 10);
+            assert_eq!(witness.disk_is_current(), is_current, "{case}");
+            assert_eq!(witness.record().is_some(), is_current, "{case}");
+        }
+    }
+}

@@ -1,0 +1,96 @@
+//! Which restarts wait at the restart barrier (R7), and which do not.
+
+use std::sync::atomic::Ordering::Relaxed;
+
+use meterline_replica::ReplicaId;
+use tokio::time::{sleep, timeout};
+
+use crate::harness::{A_WHILE, Group};
+
+#[tokio::test]
+async fn with_one_of_three_down_a_second_restarts_without_waiting_for_it() {
+    let mut group = Group::serving(3).await;
+    group.kill([2]).await;
+    // Enough is written for the log to move on to new segments between the restarts.
+    for round in 0..4 {
+        group.write(0, 1, 200 * round..200 * (round + 1)).await;
+        let restarted = if round < 2 { vec![1] } else { vec![0, 1] };
+        group.kill(restarted.clone()).await;
+        group.start(restarted).await;
+    }
+    group.expect(&[(1, 800)]).await;
+}
+
+#[tokio::test]
+async fn a_replica_that_cannot_prove_its_disk_current_waits_however_often_it_restarts() {
+    let harms: [fn(&Group, usize); 3] = [Group::lose_memory, Group::rewind, Group::wipe];
+    for harm in harms {
+        let mut group = Group::keeping_its_log(3).await;
+        group.kill([2]).await;
+        // The copy is taken while the replica runs, so the rewind stays within one segment.
+        group.write(0, 1, 0..1).await;
+        group.back_up(1);
+        group.write(0, 1, 1..5).await;
+        group.kill([1]).await;
+        harm(&group, 1);
+        for _ in 0..2 {
+            group.kill([1]).await;
+            group.start([1]).await;
+            group.until_status(1, "waiting", |status| status.waiting_for == [ReplicaId(2)]).await;
+        }
+        sleep(A_WHILE).await;
+        assert!(!group.status(1).serving);
+        group.start([2]).await;
+        group.expect(&[(1, 5)]).await;
+    }
+}
+
+/// A replica that has a floor but has not reached it must not vote for a peer that lags.
+#[tokio::test]
+async fn a_wiped_replica_does_not_elect_a_peer_that_lacks_what_it_forgot() {
+    let mut group = Group::keeping_its_log(3).await;
+    let leader = group.leader().await;
+    let (wiped, lagging) = ((leader + 1) % 3, (leader + 2) % 3);
+    group.nodes[lagging].faults.toggle_network();
+    group.write(leader, 1, 0..5).await;
+    group.kill([wiped]).await;
+    group.wipe(wiped);
+    // The leader still answers polls, but it can send its log to nobody.
+    group.nodes[leader].faults.cannot_call.store(true, Relaxed);
+    group.nodes[lagging].faults.toggle_network();
+    group.start([wiped]).await;
+
+    let read = timeout(2 * A_WHILE, group.replica(lagging).read(|tape| tape.of(1).len())).await;
+    assert!(matches!(read, Err(_) | Ok(Ok(5))), "confirmed commands are gone: {read:?}");
+    group.nodes[leader].faults.cannot_call.store(false, Relaxed);
+    group.expect(&[(1, 5)]).await;
+}
+
+#[tokio::test]
+async fn a_deposed_leader_and_two_empty_disks_wait_for_an_operator() {
+    let mut group = Group::keeping_its_log(3).await;
+    let deposed = group.leader().await;
+    let others = [(deposed + 1) % 3, (deposed + 2) % 3];
+    group.write(deposed, 1, 0..5).await;
+    group.nodes[deposed].faults.toggle_network();
+    group.write(others[0], 1, 5..10).await;
+    group.kill(others).await;
+    others.iter().for_each(|id| group.wipe(*id));
+    group.nodes[deposed].faults.toggle_network();
+    group.start(others).await;
+
+    let read = timeout(4 * A_WHILE, group.replica(deposed).read(|tape| tape.of(1).len())).await;
+    assert!(read.is_err(), "the group resumed without confirmed commands: {read:?}");
+    assert!(group.all().all(|id| !group.status(id).serving));
+}
+
+#[tokio::test]
+async fn a_deposed_leader_answers_no_read() {
+    let group = Group::keeping_its_log(3).await;
+    let deposed = group.leader().await;
+    group.write(deposed, 1, 0..5).await;
+    group.nodes[deposed].faults.toggle_network();
+    group.write((deposed + 1) % 3, 1, 5..10).await;
+    let read = timeout(A_WHILE, group.replica(deposed).read(|tape| tape.of(1).len())).await;
+    assert!(read.is_err(), "a stale read: {read:?}");
+}
