@@ -1,0 +1,90 @@
+//! Checks one frame of an offer's pairs. Frames are independent, so any thread may check any.
+
+use std::sync::Arc;
+
+use meterline_protocol::{
+    AccountId, AccountIndex, Amount, ProviderId, PublicKey, Root, Voucher,
+    validator::{FalseRoot, PairChange, PairChanges},
+};
+use meterline_verify::{Check, Key, Verifier};
+
+use crate::{Snapshot, builder::Bounds};
+
+/// How many signatures are verified together. Their key tables, of 6.6 KB each, are then dropped.
+const BATCH: usize = 256;
+
+/// All that is needed to check the pairs of one offered root.
+pub struct VoucherChecker {
+    pub(crate) root: Root,
+    /// The leaves of the root before.
+    pub(crate) base: Arc<Snapshot>,
+    pub(crate) signers: Arc<Vec<PublicKey>>,
+    pub(crate) bounds: Bounds,
+}
+
+/// A frame whose pairs all exist, have not fallen, and are covered by their payers' vouchers.
+pub struct CheckedPairs {
+    /// The frame's first and last pair, unless it is empty.
+    pub(crate) span: Option<[(AccountIndex, ProviderId); 2]>,
+    pub(crate) count: u64,
+    pub(crate) risen: Vec<RisenPair>,
+}
+
+pub(crate) struct RisenPair {
+    pub account: AccountIndex,
+    pub provider: ProviderId,
+    pub total: Amount,
+    pub rise: Amount,
+}
+
+impl VoucherChecker {
+    pub fn check(&self, frame: &PairChanges) -> Result<CheckedPairs, FalseRoot> {
+        let changes = frame.unpack().or(Err(FalseRoot::Malformed))?;
+        let mut risen = Vec::with_capacity(changes.len());
+        let mut vouchers = Vec::with_capacity(changes.len());
+        for change in &changes {
+            let &PairChange { account, provider, total, .. } = change;
+            self.bounds.check_pair(account, provider)?;
+            let old = self.base.pairs_of(provider).and_then(|pairs| pairs.get(account.0));
+            let old = old.map_or(Amount::ZERO, |leaf| leaf.total);
+            let rise = total.checked_sub(old).ok_or(FalseRoot::PairFell { account, provider })?;
+            // A restarted hub sends unchanged pairs too, and they need no voucher.
+            if rise > Amount::ZERO {
+                risen.push(RisenPair { account, provider, total, rise });
+                vouchers.push(change);
+            }
+        }
+        for batch in vouchers.chunks(BATCH) {
+            self.verify(batch)?;
+        }
+        let key = |change: &PairChange| (change.account, change.provider);
+        let span = changes.first().zip(changes.last()).map(|(first, last)| [key(first), key(last)]);
+        Ok(CheckedPairs { span, count: changes.len() as u64, risen })
+    }
+
+    /// Verifies by ZIP-215, exactly as the hub did. A stricter rule would refuse honest roots.
+    fn verify(&self, batch: &[&PairChange]) -> Result<(), FalseRoot> {
+        let by_account = || batch.chunk_by(|a, b| a.account == b.account);
+        let signer = |run: &[&PairChange]| &self.signers[run[0].account.0 as usize];
+        let keys: Vec<Key> = by_account().map(|run| Key::registered(&signer(run).0)).collect();
+        let key_of_each =
+            by_account().zip(&keys).flat_map(|(run, key)| run.iter().map(move |_| key));
+        let messages: Vec<_> = batch.iter().map(|change| self.message(change)).collect();
+        let checks: Vec<Check> = (batch.iter().zip(&messages).zip(key_of_each))
+            .map(|((change, message), key)| Check { key, message, signature: &change.signature.0 })
+            .collect();
+        let mut verdicts = Vec::new();
+        Verifier::new().verify(&checks, &mut verdicts);
+        match verdicts.iter().position(|is_valid| !is_valid).map(|place| batch[place]) {
+            None => Ok(()),
+            Some(&PairChange { account, provider, .. }) => {
+                Err(FalseRoot::BadVoucher { account, provider })
+            }
+        }
+    }
+
+    fn message(&self, change: &PairChange) -> [u8; 31] {
+        let account = AccountId { hub: self.root.hub, index: change.account };
+        Voucher::message(self.root.ledger, account, change.provider, change.signed_total)
+    }
+}
