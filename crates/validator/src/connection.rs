@@ -1,0 +1,106 @@
+//! A connection to a hub or another validator, on which every read and write has a timeout.
+
+use std::{io, pin::pin, time::Duration};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use meterline_host::{Stream, frame};
+use meterline_protocol::validator::{
+    FalseRoot, HEARTBEAT, IDLE_TIMEOUT, MAX_FRAME, Refusal, Reply, Stage,
+};
+use tokio::{
+    io::{ReadHalf, WriteHalf},
+    time::timeout,
+};
+
+/// A receiver stops reading while it hashes, which can take seconds on a busy machine.
+const WRITE_TIMEOUT: Duration = Duration::from_secs(60);
+/// How long a refused caller gets to notice its refusal.
+const LINGER: Duration = Duration::from_secs(1);
+
+/// Why an exchange ended early.
+#[derive(Debug, thiserror::Error)]
+pub(crate) enum Failure {
+    #[error(transparent)]
+    Refused(#[from] Refusal),
+    #[error(transparent)]
+    Connection(#[from] io::Error),
+}
+
+impl From<FalseRoot> for Failure {
+    fn from(reason: FalseRoot) -> Self {
+        Self::Refused(reason.into())
+    }
+}
+
+impl Failure {
+    pub fn out_of_place() -> Self {
+        Refusal::Malformed("a frame does not belong at this point of the exchange".into()).into()
+    }
+}
+
+pub(crate) struct Connection {
+    pub reader: Reader,
+    pub writer: Writer,
+}
+
+pub(crate) struct Reader {
+    stream: ReadHalf<Stream>,
+    frames: frame::Reader,
+    /// How many bytes of frames have been read since this was last reset.
+    pub bytes: u64,
+}
+
+pub(crate) struct Writer(WriteHalf<Stream>);
+
+impl Connection {
+    pub fn new(stream: Stream) -> Self {
+        let (stream, writer) = tokio::io::split(stream);
+        let reader = Reader { stream, frames: frame::Reader::new(MAX_FRAME), bytes: 0 };
+        Self { reader, writer: Writer(writer) }
+    }
+
+    /// Sends a refusal and closes the connection.
+    pub async fn refuse(mut self, refusal: Refusal) {
+        let _ = timeout(LINGER, async {
+            self.writer.send(&Reply::Refused(refusal)).await?;
+            // Closing a socket with unread data resets it, which could discard the refusal.
+            tokio::io::copy(&mut self.reader.stream, &mut tokio::io::sink()).await
+        })
+        .await;
+    }
+}
+
+impl Reader {
+    pub async fn next<T: BorshDeserialize>(&mut self) -> Result<T, Failure> {
+        let read = timeout(IDLE_TIMEOUT, self.frames.next_bytes(&mut self.stream)).await;
+        let malformed = |error: frame::Error| Refusal::Malformed(error.to_string()).into();
+        let bytes = read.map_err(io::Error::from)?.map_err(|error| match error {
+            frame::Error::Closed => Failure::Connection(io::ErrorKind::UnexpectedEof.into()),
+            frame::Error::Io(error) => Failure::Connection(error),
+            _ => malformed(error),
+        })?;
+        self.bytes += bytes.len() as u64;
+        borsh::from_slice(&bytes).map_err(|error| malformed(frame::Error::Malformed(error)))
+    }
+}
+
+impl Writer {
+    pub async fn send(&mut self, message: &(impl BorshSerialize + Sync)) -> io::Result<()> {
+        timeout(WRITE_TIMEOUT, frame::send(&mut self.0, message)).await?
+    }
+
+    /// Runs `work`, and sends a heartbeat each second until it ends.
+    ///
+    /// The work goes on if the caller has left, so that it finds the result when it asks again.
+    pub async fn while_working<T>(&mut self, stage: Stage, work: impl Future<Output = T>) -> T {
+        let mut work = pin!(work);
+        loop {
+            if let Ok(result) = timeout(HEARTBEAT, &mut work).await {
+                return result;
+            }
+            if self.send(&Reply::Working(stage)).await.is_err() {
+                return work.await;
+            }
+        }
+    }
+}

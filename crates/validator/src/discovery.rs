@@ -1,0 +1,60 @@
+//! Finds on the ledger the hubs that this validator serves, and keeps what it knows of them fresh.
+
+use std::{collections::BTreeSet, convert::Infallible, sync::Arc};
+
+use meterline_host::Priority;
+use meterline_protocol::{Height, ledger::HubInfo};
+use tokio::time::Instant;
+
+use crate::{
+    Node,
+    hub::{self, ServedHub},
+    ledger::retry,
+    storage::Storage,
+};
+
+pub(crate) async fn run(node: &Arc<Node>) -> Infallible {
+    // The hubs whose objects have been deleted since the start.
+    let mut cleared = BTreeSet::new();
+    let mut next_block = Height(0);
+    loop {
+        let height = retry("reach the ledger", || node.ledger.reach(next_block)).await;
+        let is_first_listing = next_block == Height(0);
+        for info in retry("list the ledger's hubs", || node.ledger.hubs()).await {
+            if let Some(served) = node.hub(info.id) {
+                served.info.send_replace(info);
+            } else if hub::has_paid_out(&info) {
+                if !node.config.read_only && cleared.insert(info.id) {
+                    clear(node, &info);
+                }
+            } else if should_serve(node, &info, is_first_listing).await {
+                start(node, info, is_first_listing);
+            }
+        }
+        *node.vitals.ledger_read_at.lock() = Some(Instant::now());
+        next_block = Height(height.0 + 1);
+    }
+}
+
+async fn should_serve(node: &Node, info: &HubInfo, is_first_listing: bool) -> bool {
+    if !node.config.read_only {
+        return hub::validators(info).any(|validator| validator.key == node.key.public());
+    }
+    let storage = Storage::new(node, info.id);
+    is_first_listing && !retry("list the store", || storage.list()).await.is_empty()
+}
+
+fn start(node: &Arc<Node>, info: HubInfo, is_first_listing: bool) {
+    let name = format!("hub {}", info.id);
+    tracing::info!("serving {name}");
+    let (served, connections) = ServedHub::new(node, info);
+    node.hubs.write().insert(served.id, served.clone());
+    let job = hub::run(node.clone(), served, connections, is_first_listing);
+    node.spawn(&name, Priority::Background, job);
+}
+
+/// Deletes whatever the store has of a hub that owes nobody anything (S6).
+fn clear(node: &Node, info: &HubInfo) {
+    let storage = Storage::new(node, info.id);
+    node.spawn("clear", Priority::Background, async move { storage.clear().await });
+}

@@ -1,0 +1,251 @@
+//! One hub that the validator serves, and the thread that does all the I/O for it.
+
+use std::{
+    convert::Infallible,
+    mem,
+    sync::{Arc, atomic::AtomicBool},
+};
+
+use meterline_protocol::{
+    Amount, Height, HubId, PublicKey,
+    ledger::{HubInfo, ValidatorInfo},
+    validator::{Refusal, Reply, Request, Stage},
+};
+use meterline_validator_core::HubState;
+use tokio::{
+    sync::{Mutex, mpsc, watch},
+    task::JoinSet,
+};
+
+use crate::{
+    HubCounters, Node,
+    connection::{Connection, Failure},
+    ledger::retry,
+    offer, refill,
+    slots::Slots,
+    storage::Storage,
+};
+
+/// The most connections for one hub: enough for seven replicas and seven validators, twice over.
+const MAX_CONNECTIONS: usize = 32;
+
+type Caller = (Connection, PublicKey);
+
+pub(crate) struct ServedHub {
+    pub id: HubId,
+    /// The ledger's record of the hub, as of a recent block.
+    pub info: watch::Sender<HubInfo>,
+    /// Never borrowed across an `await`, since the proof thread reads it too.
+    pub state: watch::Sender<HubState>,
+    pub storage: Storage,
+    /// Held while the hub sends an offer or a refill, so that it has the memory for only one.
+    pub sending: Mutex<()>,
+    /// Whether the feed has been read up to date and the store has been loaded.
+    pub is_loaded: watch::Sender<bool>,
+    /// Whether every other validator has failed to refill this one, so that the hub should.
+    pub peers_cannot_refill: AtomicBool,
+    pub counters: parking_lot::Mutex<HubCounters>,
+    callers: mpsc::Sender<Caller>,
+}
+
+/// The hub's validators, and the one that is about to replace one of them.
+pub(crate) fn validators(info: &HubInfo) -> impl Iterator<Item = &ValidatorInfo> {
+    info.validators.iter().chain(info.pending_replacement.as_ref().map(|pending| &pending.new))
+}
+
+/// Whether the hub is frozen and its pool is empty, so that nobody needs a proof ever again.
+pub(crate) fn has_paid_out(info: &HubInfo) -> bool {
+    info.frozen.is_some() && info.pool == Amount::ZERO
+}
+
+impl ServedHub {
+    pub fn new(node: &Node, info: HubInfo) -> (Arc<Self>, mpsc::Receiver<Caller>) {
+        let (callers, connections) = mpsc::channel(MAX_CONNECTIONS);
+        let hub = Self {
+            id: info.id,
+            state: watch::Sender::new(HubState::new(node.ledger.id(), info.id, info.max_pairs)),
+            storage: Storage::new(node, info.id),
+            info: watch::Sender::new(info),
+            sending: Mutex::new(()),
+            is_loaded: watch::Sender::new(false),
+            peers_cannot_refill: AtomicBool::new(false),
+            counters: parking_lot::Mutex::default(),
+            callers,
+        };
+        (Arc::new(hub), connections)
+    }
+
+    pub fn is_hot_key(&self, key: PublicKey) -> bool {
+        self.info.borrow().key == key
+    }
+
+    pub fn is_validator(&self, key: PublicKey) -> bool {
+        validators(&self.info.borrow()).any(|validator| validator.key == key)
+    }
+
+    /// Hands a connection to the hub's thread, or drops it if too many are waiting there.
+    pub fn take_connection(&self, connection: Connection, key: PublicKey) {
+        let _ = self.callers.try_send((connection, key));
+    }
+
+    pub async fn until_loaded(&self) {
+        let _ = self.is_loaded.subscribe().wait_for(|is_loaded| *is_loaded).await;
+    }
+
+    pub async fn wait_until(&self, is_ready: impl FnMut(&HubState) -> bool) {
+        let _ = self.state.subscribe().wait_for(is_ready).await;
+    }
+
+    /// Changes the state, and wakes those who wait for it.
+    pub fn update<T>(&self, change: impl FnOnce(&mut HubState) -> T) -> T {
+        // Freeing a large snapshot is slow, so it must not happen while the state is locked.
+        let _snapshots = {
+            let state = self.state.borrow();
+            (state.held().clone(), state.signed().cloned())
+        };
+        let mut result = None;
+        self.state.send_modify(|state| result = Some(change(state)));
+        result.expect("`send_modify` calls its argument")
+    }
+}
+
+/// Serves the hub until it no longer needs this validator.
+///
+/// `was_listed_at_start` says that an earlier run of this validator may have signed for the hub.
+pub(crate) async fn run(
+    node: Arc<Node>,
+    hub: Arc<ServedHub>,
+    connections: mpsc::Receiver<Caller>,
+    was_listed_at_start: bool,
+) {
+    let keep_leaves = async {
+        let tip = retry("reach the ledger", || node.ledger.reach(Height(0))).await;
+        follow_through(&node, &hub, tip).await;
+        hub.storage.load(&hub, was_listed_at_start).await;
+        hub.is_loaded.send_replace(true);
+        let follow = follow_through(&node, &hub, Height(u64::MAX));
+        if node.config.read_only {
+            return follow.await;
+        }
+        tokio::join!(follow, refill::from_peers(&node, &hub), hub.storage.maintain(&hub));
+    };
+    tokio::select! {
+        biased;
+        () = until_released(&node, &hub) => {}
+        () = keep_leaves => {}
+        never = accept(&node, &hub, connections) => match never {},
+    }
+    tracing::info!("hub {} no longer needs this validator", hub.id);
+    if !node.config.read_only {
+        hub.storage.clear().await;
+    }
+    node.hubs.write().remove(&hub.id);
+}
+
+/// Reads the hub's feed until it is past that block.
+async fn follow_through(node: &Node, hub: &ServedHub, block: Height) {
+    loop {
+        let from = hub.state.borrow().cursor();
+        if from.height > block {
+            return;
+        }
+        let page = retry("read a hub's feed", || node.ledger.feed(hub.id, from)).await;
+        let newest = hub.info.borrow().newest;
+        hub.update(|state| {
+            if let Some(newest) = newest {
+                state.forget_events_of(&newest.root);
+            }
+            state.follow(&page);
+        });
+    }
+}
+
+/// Waits until the hub has paid out, or until this validator has been replaced and its successors
+/// have certified a root without it. Until then it may be the only honest holder of the leaves.
+async fn until_released(node: &Node, hub: &ServedHub) {
+    let mut newest_when_replaced = None;
+    let is_released = |info: &HubInfo| {
+        let newest = info.newest.map(|posted| posted.root.epoch);
+        let is_listed = validators(info).any(|validator| validator.key == node.key.public());
+        if is_listed || node.config.read_only {
+            newest_when_replaced = None;
+        } else if newest_when_replaced.is_none() {
+            newest_when_replaced = Some(newest);
+        }
+        has_paid_out(info) || newest_when_replaced.is_some_and(|then| newest > then)
+    };
+    let _ = hub.info.subscribe().wait_for(is_released).await;
+}
+
+async fn accept(
+    node: &Arc<Node>,
+    hub: &Arc<ServedHub>,
+    mut connections: mpsc::Receiver<Caller>,
+) -> Infallible {
+    let slots = Slots::new(MAX_CONNECTIONS);
+    let mut tasks = JoinSet::new();
+    loop {
+        let (connection, key) = connections.recv().await.expect("the hub holds the sender");
+        let (slot, eviction) = slots.admit(Some(key)).await;
+        let conversation = converse(node.clone(), hub.clone(), connection, key);
+        while tasks.try_join_next().is_some() {}
+        tasks.spawn(eviction.interrupts(async move {
+            let _slot = slot;
+            conversation.await
+        }));
+    }
+}
+
+async fn converse(
+    node: Arc<Node>,
+    hub: Arc<ServedHub>,
+    mut connection: Connection,
+    key: PublicKey,
+) {
+    let failure = loop {
+        let result = exchange(&node, &hub, &mut connection, key).await;
+        hub.counters.lock().bytes_received += mem::take(&mut connection.reader.bytes);
+        if let Err(failure) = result {
+            break failure;
+        }
+        tokio::task::yield_now().await;
+    };
+    if let Failure::Refused(refusal) = failure {
+        if let Refusal::FalseRoot(_) | Refusal::SignedAnother { .. } = refusal {
+            tracing::warn!("refused a root of hub {}: {refusal}", hub.id);
+            hub.counters.lock().false_roots += 1;
+        }
+        connection.refuse(refusal).await;
+    }
+}
+
+/// Reads one request, and sees it through.
+async fn exchange(
+    node: &Node,
+    hub: &ServedHub,
+    connection: &mut Connection,
+    key: PublicKey,
+) -> Result<(), Failure> {
+    let request = connection.reader.next().await?;
+    // Until the store has been loaded, nothing is known of earlier signatures.
+    connection.writer.while_working(Stage::Waiting, hub.until_loaded()).await;
+    match request {
+        Request::Status => {
+            let status = hub.state.borrow().status();
+            Ok(connection.writer.send(&Reply::Status(status)).await?)
+        }
+        Request::Offer(root) if hub.is_hot_key(key) => {
+            offer::take(node, hub, connection, root).await
+        }
+        Request::OfferRefill if hub.is_hot_key(key) => {
+            refill::from_hub(node, hub, connection).await
+        }
+        Request::Refill { have } if hub.is_validator(key) => {
+            refill::give(node, hub, &mut connection.writer, have).await
+        }
+        Request::Offer(_) | Request::OfferRefill | Request::Refill { .. } => {
+            Err(Refusal::WrongKey.into())
+        }
+        _ => Err(Failure::out_of_place()),
+    }
+}

@@ -1,0 +1,129 @@
+//! What a validator reports to metrics and health checks.
+
+use std::time::Duration;
+
+use meterline_protocol::validator::{Status, proofs::Reply};
+use parking_lot::Mutex;
+use tokio::time::Instant;
+
+use crate::{Node, hub::ServedHub};
+
+/// A validator that has seen no block for this long is unhealthy. A failover takes far less.
+const LEDGER_TIMEOUT: Duration = Duration::from_secs(30);
+
+#[derive(Clone, Debug, Default)]
+pub struct Vitals {
+    /// How long ago it last read a new block. `None` until it has reached the ledger.
+    pub ledger_age: Option<Duration>,
+    pub hubs: Vec<HubVitals>,
+    pub proofs: ProofCounters,
+}
+
+#[derive(Clone, Debug)]
+pub struct HubVitals {
+    pub status: Status,
+    /// Whether it has read the hub's feed and loaded the store. Until then `status` means little.
+    pub is_loaded: bool,
+    /// How many pairs are in the root that it holds.
+    pub pairs: u64,
+    /// The size of the stored objects that it has written or read since it started, and still keeps.
+    pub store_bytes: u64,
+    /// Why the last attempt to write to the store failed, if it did.
+    pub store_error: Option<String>,
+    pub counters: HubCounters,
+}
+
+/// Counts since the validator started.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct HubCounters {
+    pub roots_signed: u64,
+    /// Offers that it refused as false, or as a second root for one epoch.
+    pub false_roots: u64,
+    pub refills: u64,
+    /// In offers and refills.
+    pub bytes_received: u64,
+    /// How long the newest root took, from the start of its changes to its signature.
+    pub last_check: Duration,
+}
+
+/// Counts since the validator started.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct ProofCounters {
+    pub connections: u64,
+    pub answered: u64,
+    pub denied: u64,
+}
+
+/// The figures that belong to no single hub.
+#[derive(Default)]
+pub(crate) struct NodeVitals {
+    pub ledger_read_at: Mutex<Option<Instant>>,
+    pub proofs: Mutex<ProofCounters>,
+}
+
+impl Vitals {
+    pub(crate) fn of(node: &Node) -> Self {
+        Self {
+            ledger_age: node.vitals.ledger_read_at.lock().map(|read_at| read_at.elapsed()),
+            hubs: node.hubs.read().values().map(|hub| HubVitals::of(hub)).collect(),
+            proofs: *node.vitals.proofs.lock(),
+        }
+    }
+
+    pub fn is_healthy(&self) -> bool {
+        self.problems().is_empty()
+    }
+
+    /// One sentence for each reason why this validator should be counted as a fault.
+    pub fn problems(&self) -> Vec<String> {
+        let mut problems = Vec::new();
+        if self.ledger_age.is_none_or(|age| age > LEDGER_TIMEOUT) {
+            problems.push("it reads no new blocks from the ledger".to_string());
+        }
+        for hub in &self.hubs {
+            problems
+                .extend(hub.problem().map(|problem| format!("hub {}: {problem}", hub.status.hub)));
+        }
+        problems
+    }
+}
+
+impl HubVitals {
+    fn of(hub: &ServedHub) -> Self {
+        let state = hub.state.borrow();
+        Self {
+            status: state.status(),
+            is_loaded: *hub.is_loaded.borrow(),
+            pairs: state.held().pair_count(),
+            store_bytes: hub.storage.bytes(),
+            store_error: hub.storage.last_error(),
+            counters: *hub.counters.lock(),
+        }
+    }
+
+    pub fn problem(&self) -> Option<String> {
+        let Status { newest, held, faulty, frozen, .. } = self.status;
+        // A root lands as soon as a quorum has signed, so the slowest validator is often one behind.
+        let allowed_lag = if frozen { 0 } else { 1 };
+        if !self.is_loaded {
+            Some("it is loading its store".into())
+        } else if let Some(error) = &self.store_error {
+            Some(format!("it cannot write to its store: {error}"))
+        } else if newest.0.saturating_sub(held.0) > allowed_lag {
+            Some(format!("it holds the root of epoch {held}, and is refilling to epoch {newest}"))
+        } else if faulty {
+            Some("it may have lost a root that it signed, and is faulty until the next root".into())
+        } else {
+            None
+        }
+    }
+}
+
+impl ProofCounters {
+    pub(crate) fn count(&mut self, reply: &Reply) {
+        match reply {
+            Ok(_) => self.answered += 1,
+            Err(_) => self.denied += 1,
+        }
+    }
+}
