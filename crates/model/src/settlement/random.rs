@@ -1,0 +1,137 @@
+//! Random runs, which are longer than an exhaustive search can afford and mix every fault.
+
+use std::mem::discriminant;
+
+use rand::{RngExt, SeedableRng, seq::IndexedRandom};
+use rand_chacha::ChaCha8Rng;
+
+use super::{Action, Root, Scenario, World, scenario};
+
+const ATTEMPTS: usize = 1500;
+
+/// A run that starts at `World::new(&scenario)`.
+pub struct Run {
+    pub scenario: Scenario,
+    pub steps: Vec<Step>,
+}
+
+pub struct Step {
+    pub action: Action,
+    /// Refused actions are recorded too, since real code must refuse them as well.
+    pub is_accepted: bool,
+    pub world_after: World,
+}
+
+/// Draws a scenario and plays it. The same seed always gives the same run.
+pub fn random_run(seed: u64) -> Run {
+    let rng = &mut ChaCha8Rng::seed_from_u64(seed);
+    let scenario = random_scenario(rng);
+    let mut world = World::new(&scenario);
+    let mut steps = Vec::new();
+    for _ in 0..ATTEMPTS {
+        let Some(action) = random_action(&world, &scenario, rng) else { continue };
+        let next = world.after(&scenario, action);
+        world = next.unwrap_or(world);
+        steps.push(Step { action, is_accepted: next.is_some(), world_after: world });
+    }
+    Run { scenario, steps }
+}
+
+fn random_scenario(rng: &mut ChaCha8Rng) -> Scenario {
+    let hot_key_stolen = rng.random_bool(0.4);
+    let restore = rng.random_bool(0.2);
+    let hub_stays_up = !hot_key_stolen && !restore && rng.random_bool(0.3);
+    let lease = rng.random_range(1..=3);
+    Scenario {
+        name: "random",
+        honest_hub_runs: !hot_key_stolen || rng.random(),
+        hub_stays_up,
+        restore,
+        hot_key_stolen,
+        liars: rng.random_range(0..=2),
+        validators_in_step: false,
+        lost_stores: 8,
+        faulty_at_once: if hub_stays_up { 4 } else { 2 },
+        replacements: 3,
+        unused_keys_leak: rng.random_bool(0.3),
+        payouts: true,
+        lost_receipts: true,
+        closing: true,
+        providers: if rng.random_bool(0.1) { 1 } else { 2 },
+        signed: [(); 2].map(|()| [rng.random_range(0..6), rng.random_range(0..6)]),
+        opening: [rng.random_range(1..7), rng.random_range(0..4)],
+        deposits: 6,
+        requests: 6,
+        purchases: 2,
+        amounts: &[1, 2, 3],
+        prices: &[1, 2],
+        allowance: rng.random_range(1..=2),
+        pair_limit: rng.random_range(2..=4),
+        cap: rng.random_range(1..6),
+        roots: 12,
+        admitted_at: rng.random_range(0..3),
+        ticks: 12,
+        lease,
+        silence: lease + rng.random_range(0..3),
+        presentation: lease + rng.random_range(0..2),
+        ..scenario::HONEST
+    }
+}
+
+/// Draws a kind of action first, so that the kinds with many forms do not crowd out the others.
+fn random_action(world: &World, scenario: &Scenario, rng: &mut ChaCha8Rng) -> Option<Action> {
+    if world.can_forge(scenario) && rng.random_ratio(1, 100) {
+        return random_forgery(world, scenario, rng).map(Action::Forge);
+    }
+    let mut actions = Vec::new();
+    world.possible_actions(scenario, &mut actions);
+    let mut kinds: Vec<Action> = Vec::new();
+    for action in &actions {
+        if !kinds.iter().any(|kind| discriminant(kind) == discriminant(action)) {
+            kinds.push(*action);
+        }
+    }
+    let kind = kinds.choose_weighted(rng, |kind| weight(*kind)).ok()?;
+    actions.retain(|action| discriminant(action) == discriminant(kind));
+    // Old roots are mostly dead, so most draws among them would be wasted.
+    if rng.random_ratio(3, 4) {
+        actions.retain(|action| match *action {
+            Action::Sign { root, .. } | Action::Post { root, .. } => {
+                world.root(root).previous == world.ledger.newest()
+            }
+            _ => true,
+        });
+    }
+    actions.choose(rng).copied()
+}
+
+/// Actions that end or stall a hub are rare, so that most runs get far.
+fn weight(kind: Action) -> u32 {
+    use Action::*;
+    match kind {
+        ReplaceWithoutRoot | MisdirectValidators | ValidatorsLeave | PowerCut => 0,
+        FreezeByOwner | Close | StealKey { .. } => 1,
+        FreezeForSilence | FreezeForFraud | Failover | Backup | Restore => 5,
+        Tick | Wipe { .. } | Rewind { .. } | ApproveReplacement { .. } | BuyPair { .. } => 20,
+        Deposit { .. } | RequestWithdrawal { .. } | PayAndLoseReceipt { .. } => 20,
+        Sign { .. } | CatchUp { .. } | ReadBlock | Pay { .. } => 400,
+        _ => 100,
+    }
+}
+
+/// Half of these roots would pass a validator, and the others have one figure off by one.
+fn random_forgery(world: &World, scenario: &Scenario, rng: &mut ChaCha8Rng) -> Option<Root> {
+    let seen = rng.random_range(world.newest().seen..=world.ledger.height());
+    let mut root = *world.forgeries(scenario, seen).choose(rng)?;
+    let account = rng.random_range(0..2);
+    let leaf = &mut root.leaves.accounts[account];
+    let figure = match rng.random_range(0..8) {
+        0 => &mut leaf.deposited,
+        1 => &mut leaf.spent,
+        2 => &mut leaf.released,
+        3 => &mut root.leaves.pairs[account][rng.random_range(0..2)],
+        _ => return Some(root),
+    };
+    *figure = if rng.random() { *figure + 1 } else { figure.saturating_sub(1) };
+    Some(root)
+}
