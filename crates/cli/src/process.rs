@@ -19,7 +19,8 @@ pub enum LogFormat {
     Json,
 }
 
-/// Sends the log to standard error, filtered by `RUST_LOG`, and allows as many sockets as we may.
+/// Sends the log to standard error, filtered by `RUST_LOG`, turns off core files, and allows as
+/// many sockets as we may.
 /// Call it before any thread is started.
 pub fn prepare(is_node: bool, format: LogFormat) {
     let default = if is_node { "info,openraft=off" } else { "warn,meterline_keeper=info" };
@@ -30,6 +31,7 @@ pub fn prepare(is_node: bool, format: LogFormat) {
         LogFormat::Text => log.with_ansi(io::stderr().is_terminal()).init(),
         LogFormat::Json => log.json().flatten_event(true).init(),
     }
+    forbid_core_files();
     let limit = getrlimit(Resource::Nofile);
     let current = limit.maximum.or(limit.current.map(|current| current.max(MOST_DESCRIPTORS)));
     if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current, ..limit }) {
@@ -40,6 +42,17 @@ pub fn prepare(is_node: bool, format: LogFormat) {
         let highest = current.unwrap_or(MOST_DESCRIPTORS).min(READY_DESCRIPTORS) - 1;
         let _ = rustix::io::fcntl_dupfd_cloexec(io::stderr(), highest as i32);
     }
+}
+
+/// A panic aborts the process, and a core file would then hold its secret keys.
+fn forbid_core_files() {
+    if let Err(error) = setrlimit(Resource::Core, Rlimit { current: Some(0), maximum: Some(0) }) {
+        tracing::warn!(%error, "cannot turn off core files, which would hold keys: set ulimit -c 0");
+    }
+    // Linux ignores that limit when it pipes a core to a program, so all memory is left out as well.
+    // Some sandboxes lack this file.
+    #[cfg(target_os = "linux")]
+    let _ = std::fs::write("/proc/self/coredump_filter", "0");
 }
 
 /// Resolves on SIGTERM or Ctrl-C. From this call on, neither ends the process by itself.

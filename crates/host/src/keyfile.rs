@@ -18,7 +18,10 @@ pub fn write(path: &Path, key: &SecretKey) -> io::Result<()> {
     let write = || {
         let mut file = fs::File::options().write(true).create_new(true).mode(0o600).open(path)?;
         writeln!(file, "{}", hex::encode(key.expose_seed()))?;
-        file.sync_all()
+        file.sync_all()?;
+        // A power cut can still lose the file until its folder has been synced too.
+        let path = std::path::absolute(path)?;
+        fs::File::open(path.parent().expect("a file is in a folder"))?.sync_all()
     };
     write().map_err(|error| about(path, error))
 }

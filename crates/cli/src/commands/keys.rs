@@ -20,6 +20,9 @@ pub struct Args {
 #[derive(clap::Subcommand)]
 enum Command {
     /// Write a new key to a file that only you can read, and print its public half
+    ///
+    /// Use a key on one network only. What it signs on a test copy of a network is valid on the
+    /// real one too.
     New {
         /// It must not exist yet
         file: PathBuf,
