@@ -48,7 +48,7 @@ impl Default for Signature {
 }
 
 impl PublicKey {
-    /// Checks a signature by ZIP-215, the ledger's rule. Others may be stricter, never looser (R6).
+    /// Checks a signature by ZIP-215. Hubs, validators and the ledger must agree exactly (R6).
     pub fn verifies(&self, message: &[u8], signature: &Signature) -> bool {
         let signature = ed25519_zebra::Signature::from_bytes(&signature.0);
         ed25519_zebra::VerificationKey::try_from(self.0)

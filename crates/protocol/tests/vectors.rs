@@ -23,6 +23,21 @@ fn keys(key: &SecretKey) -> Value {
     json!({ "seed": hex::encode(key.expose_seed()), "public": key.public() })
 }
 
+/// One voucher under every kind of signature that ZIP-215 accepts, and under five that it refuses.
+fn odd_vouchers(signer: &SecretKey, usual: Voucher) -> Value {
+    let message = Voucher::message(LEDGER, usual.account, usual.provider, usual.total);
+    let voucher = |signature, is_valid| {
+        let voucher = Voucher { signature, ..usual };
+        assert_eq!(voucher.is_signed_by(&signer.public(), LEDGER), is_valid, "{signature}");
+        bytes(&voucher)
+    };
+    let valid = (0..meterline_odd_signatures::KINDS)
+        .map(|kind| voucher(meterline_odd_signatures::sign(signer, &message, kind), true));
+    let invalid = meterline_odd_signatures::invalid(signer, &message)
+        .map(|(flaw, signature)| (flaw, voucher(signature, false)));
+    json!({ "valid": Value::from_iter(valid), "invalid": Value::from_iter(invalid) })
+}
+
 fn payments() -> Value {
     let (signer, hub) = (SecretKey::from_seed([1; 32]), SecretKey::from_seed([2; 32]));
     let voucher = |n: u64| Voucher::sign(&signer, LEDGER, ACCOUNT, PROVIDER, Amount(100 * (n + 1)));
@@ -45,6 +60,7 @@ fn payments() -> Value {
         "signer": keys(&signer),
         "hub": keys(&hub),
         "voucher": both(&voucher(1)),
+        "odd_vouchers": odd_vouchers(&signer, voucher(1)),
         "voucher_message": bytes(&Voucher::message(LEDGER, ACCOUNT, PROVIDER, voucher(1).total)),
         "group": statements,
         "group_message": bytes(&group.message()),

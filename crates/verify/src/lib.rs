@@ -15,6 +15,10 @@ use curve25519_dalek::edwards::CompressedEdwardsY;
 
 /// A public key. Keep it for as long as it may sign: its first check costs as much as dozens,
 /// and may leave it holding a table of 6 KiB that makes the later ones fast.
+///
+/// A caller with too many keys to keep, such as a validator, should group its signatures by key,
+/// make each key with [`Key::registered`], check a few hundred signatures at a time, and then drop
+/// those keys. Tables are built several at once, so a batch should hold several keys.
 pub struct Key {
     bytes: [u8; 32],
     table: lanes::LazyTable,

@@ -39,3 +39,32 @@ fn weights(checks: &[Check]) -> ChaCha20Rng {
     }
     ChaCha20Rng::from_seed(hash.finalize().into())
 }
+
+#[cfg(test)]
+mod tests {
+    use rand::RngExt;
+
+    use super::*;
+    use crate::Key;
+
+    /// Whoever could change a signature without changing the weights could make two forgeries cancel.
+    #[test]
+    fn the_weights_depend_on_every_part_of_every_check() {
+        let keys = [Key::registered(&[1; 32]), Key::registered(&[2; 32])];
+        let check = Check { key: &keys[0], message: b"one", signature: &[0; 64] };
+        let mut other_s = [0; 64];
+        other_s[63] = 1;
+        let first_weight = |checks: [Check; 3]| weights(&checks).random::<u128>();
+        for changed in [
+            Check { key: &keys[1], ..check },
+            Check { message: b"two", ..check },
+            Check { signature: &other_s, ..check },
+        ] {
+            for place in 0..3 {
+                let mut checks = [check; 3];
+                checks[place] = changed;
+                assert_ne!(first_weight(checks), first_weight([check; 3]));
+            }
+        }
+    }
+}

@@ -98,6 +98,12 @@ impl<const BLOCKS: usize> Table<BLOCKS> {
         (0..count).map(table).collect()
     }
 
+    /// Lets a test damage the table.
+    #[cfg(test)]
+    pub fn addends_mut(&mut self) -> &mut [Addend] {
+        &mut self.0
+    }
+
     /// The scalar must be odd.
     #[inline(always)]
     pub fn times(&self, scalar: &Words) -> Multiple<'_, BLOCKS> {

@@ -4,11 +4,16 @@
 //! k = SHA-512(R, A, message). Each lane computes s B - k A for its own signature, so a forgery
 //! cannot spoil its neighbours. For an honest signature that point encodes to the very bytes of R,
 //! which settles it. Only otherwise is R decoded and the full equation tried.
+//!
+//! A table that was damaged in memory makes the sum leave the curve, where that equation can hold
+//! for a forgery. Such a check is handed to the library, which uses none of our tables.
 
 mod comb;
 mod field;
 mod point;
 mod scalar;
+#[cfg(test)]
+mod tests;
 
 use std::sync::{LazyLock, OnceLock};
 
@@ -17,12 +22,12 @@ use curve25519_dalek::constants::ED25519_BASEPOINT_COMPRESSED;
 use sha2::{Digest, Sha512};
 
 use self::comb::{BaseTable, KeyTable, Table, Terms};
-use self::field::{Field, MAX_LANES, Mask, Serial, Words, each_lane, has};
+use self::field::{Field, MAX_LANES, Mask, Serial, Words, ZERO, each_lane, has};
 #[cfg(target_arch = "x86_64")]
 pub use self::field::{avx2, ifma};
 use self::point::{Affine, Point};
 use self::scalar::{is_below_order, made_odd, reduced};
-use crate::{Check, Key, Verify};
+use crate::{Check, Key, Verify, portable};
 
 /// Multiples of -A, built at the key's first check. `None` if the key is not a point.
 pub type LazyTable = OnceLock<Option<KeyTable>>;
@@ -65,12 +70,20 @@ fn judge<F: Field>(
     for ((group, point), affine) in groups.zip(points).zip(Affine::all(points)) {
         let claimed = fill::<F, _>(group, |&i| halves(&checks[i])[0]);
         let mut holds = Mask::MAX;
-        if (0..group.len()).any(|lane| claimed[lane] != affine.encode(lane)) {
+        let mut is_on_curve = Mask::MAX;
+        // A sum that has collapsed to (0, 0) encodes as zeros, so a match on zeros proves nothing.
+        let is_in_doubt = |lane| claimed[lane] != affine.encode(lane) || claimed[lane] == ZERO;
+        if (0..group.len()).any(is_in_doubt) {
+            is_on_curve = affine.is_on_curve();
             let (r, is_point) = Point::decode(&claimed);
             holds = is_point & point.plus(&r.negate(Mask::MAX)).has_small_order();
         }
         for (lane, &i) in group.iter().enumerate() {
-            verdicts[i] = has(holds, lane);
+            if has(is_on_curve, lane) {
+                verdicts[i] = has(holds, lane);
+            } else {
+                portable::verify(&checks[i..=i], &mut verdicts[i..=i]);
+            }
         }
     }
 }

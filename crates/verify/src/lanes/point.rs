@@ -146,6 +146,14 @@ impl<F: Field> Affine<F> {
         })
     }
 
+    /// The lanes that satisfy the curve's equation. Only damaged memory or a bug fails this.
+    pub fn is_on_curve(&self) -> Mask {
+        let xx = self.x.times(&self.x);
+        let yy = self.y.times(&self.y);
+        let right_side = xx.times(&yy).mul(&F::splat(&D)).add(&F::splat(&ONE).loose());
+        yy.loose().sub(&xx.loose()).sub(&right_side).is_zero()
+    }
+
     pub fn encode(&self, lane: usize) -> Words {
         let mut encoding = self.y.residue(lane);
         encoding[3] |= self.x.residue(lane)[0] << 63;

@@ -38,6 +38,7 @@ macro_rules! field_tests {
             if $supported {
                 backend.check_random_limbs();
                 backend.check_numbers_around_p();
+                crate::lanes::tests::check_chosen_scalars_and_points::<$Tight>();
             }
         }
     };

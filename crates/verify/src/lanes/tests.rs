@@ -1,0 +1,230 @@
+//! Tests below the public interface, where a challenge can be chosen and a table can be damaged.
+
+use std::cell::Cell;
+
+use curve25519_dalek::{EdwardsPoint, Scalar, edwards::CompressedEdwardsY};
+use ed25519_zebra::{SigningKey, VerificationKeyBytes};
+use rand::{RngExt, SeedableRng, seq::IndexedRandom};
+use rand_chacha::ChaCha8Rng;
+
+use super::{field::Loose, point::Addend, *};
+use crate::Verifier;
+
+fn key(seed: u8) -> Key {
+    Key::registered(&VerificationKeyBytes::from(&SigningKey::from([seed; 32])).into())
+}
+
+fn sign(seed: u8, message: &[u8]) -> [u8; 64] {
+    SigningKey::from([seed; 32]).sign(message).to_bytes()
+}
+
+type Damage = fn(&mut [Addend]);
+
+fn damaged_key(seed: u8, damage: Damage) -> Key {
+    let mut key = key(seed);
+    build_tables::<Serial>(&[&key]);
+    damage(key.table.get_mut().unwrap().as_mut().unwrap().addends_mut());
+    key
+}
+
+#[test]
+fn a_damaged_table_changes_no_verdict() {
+    let damages: [(&str, Damage); 6] = [
+        ("one flipped bit", |table| table[5][0][0] ^= 1),
+        ("one flipped bit in a product", |table| table[63][2][1] ^= 1),
+        ("32 bytes of zeros", |table| table[5][2] = ZERO),
+        ("64 bytes of zeros", |table| table[5][..2].fill(ZERO)),
+        ("all zeros", |table| table.fill([ZERO; 3])),
+        ("all ones", |table| table.fill([[u64::MAX; 4]; 3])),
+    ];
+    let messages = Vec::from_iter((0..100u32).map(u32::to_le_bytes));
+    let honest = Vec::from_iter(messages.iter().map(|message| sign(1, message)));
+    let forged = sign(2, b"another message");
+    for (name, damage) in damages {
+        let key = &damaged_key(1, damage);
+        let mut checks = Vec::new();
+        for (message, honest) in messages.iter().zip(&honest) {
+            let signatures = [honest, &forged, &[0; 64]];
+            checks.extend(signatures.map(|signature| Check { key, message, signature }));
+        }
+        for mut verifier in Verifier::all() {
+            for batch_size in [1, checks.len()] {
+                let mut all = Vec::new();
+                for batch in checks.chunks(batch_size) {
+                    let mut verdicts = Vec::new();
+                    verifier.verify(batch, &mut verdicts);
+                    all.extend(verdicts);
+                }
+                assert!(all == [true, false, false].repeat(messages.len()), "{name}, {verifier:?}");
+            }
+        }
+    }
+}
+
+/// A batch shares one inversion, so one sum with a Z of zero spoils the sums of healthy keys too.
+#[test]
+fn a_damaged_table_changes_no_verdict_under_other_keys() {
+    let damaged = damaged_key(1, |table| table.fill([ZERO; 3]));
+    let healthy = key(2);
+    let signatures = [sign(1, b"paid"), [0; 64], sign(2, b"paid")];
+    let mut checks = Vec::new();
+    for (key, signature) in [&damaged, &healthy, &healthy].into_iter().zip(&signatures) {
+        checks.extend([Check { key, message: b"paid", signature }; MAX_LANES]);
+    }
+    for mut verifier in Verifier::all() {
+        let mut verdicts = Vec::new();
+        verifier.verify(&checks, &mut verdicts);
+        let expected = [true, false, true].map(|verdict| [verdict; MAX_LANES]);
+        assert_eq!(verdicts, expected.as_flattened(), "{verifier:?}");
+    }
+}
+
+// An attacker can try hashes until 64 bits of a point match, so no comparison may skip a bit.
+
+#[test]
+fn is_zero_looks_at_every_bit() {
+    for bit in 0..255 {
+        let mut words = ZERO;
+        words[bit / 64] = 1 << (bit % 64);
+        assert_eq!(Serial::splat(&words).is_zero(), 0, "bit {bit}");
+    }
+}
+
+#[test]
+fn every_bit_of_r_is_compared() {
+    let signature = sign(1, b"paid");
+    let good = Check { key: &key(1), message: b"paid", signature: &signature };
+    build_missing_tables::<Serial>(&[good]);
+    let sum = comb::combine::<Serial>(&[terms::<Serial>(&good)]);
+    for bit in 0..256 {
+        let mut altered = signature;
+        altered[bit / 8] ^= 1 << (bit % 8);
+        let mut verdicts = [true];
+        judge(&[Check { signature: &altered, ..good }], &[0], &[sum], &mut verdicts);
+        assert_eq!(verdicts, [false], "bit {bit}");
+    }
+}
+
+/// Mostly runs of zeros and of ones, which end at the edges of limbs, words or a comb's rows.
+fn extreme_bytes(rng: &mut ChaCha8Rng) -> [u8; 32] {
+    let run_length = *[1, 13, 51, 52, 64].choose(rng).unwrap();
+    let mut bytes = [0; 32];
+    let mut run_is_ones = false;
+    for bit in 0..256 {
+        if bit % run_length == 0 {
+            run_is_ones = rng.random();
+        }
+        bytes[bit / 8] |= u8::from(run_is_ones ^ rng.random_ratio(1, 200)) << (bit % 8);
+    }
+    bytes
+}
+
+fn extreme_point(rng: &mut ChaCha8Rng) -> (Key, EdwardsPoint) {
+    loop {
+        let bytes = extreme_bytes(rng);
+        if let Some(point) = CompressedEdwardsY(bytes).decompress() {
+            return (Key::registered(&bytes), point);
+        }
+    }
+}
+
+/// Compares s B - k A with the library's, for scalars that no hash would give and points with
+/// extreme limbs. Each backend's own test calls this.
+pub fn check_chosen_scalars_and_points<F: Field>() {
+    let rng = &mut ChaCha8Rng::seed_from_u64(1);
+    let times_eight =
+        |words: Words| CompressedEdwardsY(cast(words)).decompress().unwrap().mul_by_cofactor();
+    for _ in 0..300 {
+        let keys = Vec::from_iter((0..rng.random_range(1..=F::LANES)).map(|_| extreme_point(rng)));
+        build_tables::<F>(&Vec::from_iter(keys.iter().map(|(key, _)| key)));
+        let mut terms = Vec::new();
+        let mut expected = Vec::new();
+        for (key, point) in &keys {
+            let s = Scalar::from_bytes_mod_order(extreme_bytes(rng));
+            let hash =
+                [extreme_bytes(rng), if rng.random() { extreme_bytes(rng) } else { [0; 32] }];
+            let k = Scalar::from_bytes_mod_order_wide(&cast(hash));
+            let base_term = BASE.times(&made_odd(cast(s.to_bytes())));
+            terms.push((base_term, table(key).unwrap().times(&made_odd(reduced(cast(hash))))));
+            expected.push((EdwardsPoint::mul_base(&s) - point * k).mul_by_cofactor());
+        }
+        let together = Affine::all(&[comb::combine::<F>(&terms)]).next().unwrap();
+        for (lane, expected) in expected.into_iter().enumerate() {
+            let alone = Affine::all(&[comb::combine_alone::<F>(&terms[lane])]).next().unwrap();
+            assert_eq!(times_eight(together.encode(lane)), expected);
+            assert_eq!(times_eight(alone.encode(0)), expected);
+            assert!(has(together.is_on_curve(), lane));
+        }
+    }
+}
+
+/// A number, together with how many products have been summed to make it.
+#[derive(Clone, Copy)]
+struct Counted(Serial, u32);
+
+thread_local!(static MOST_PRODUCTS: Cell<u32> = const { Cell::new(0) });
+
+impl Counted {
+    fn sum(number: Serial, products: u32) -> Self {
+        MOST_PRODUCTS.set(MOST_PRODUCTS.get().max(products));
+        Counted(number, products)
+    }
+}
+
+impl Field for Counted {
+    const LANES: usize = 1;
+    type Loose = Counted;
+
+    fn with_features<T>(work: impl FnOnce() -> T) -> T {
+        work()
+    }
+    fn load<'a>(lane: impl Fn(usize) -> &'a Words) -> Self {
+        Counted(Serial::load(lane), 1)
+    }
+    fn lane(&self, _: usize) -> Serial {
+        self.0
+    }
+    fn loose(&self) -> Self {
+        *self
+    }
+    fn mul(&self, other: &Self) -> Self {
+        Counted(self.0.mul(&other.0), 1)
+    }
+    fn square(&self) -> Self {
+        Counted(self.0.square(), 1)
+    }
+}
+
+impl Loose for Counted {
+    type Tight = Counted;
+
+    fn add(&self, other: &Self) -> Self {
+        Counted::sum(self.0.add(&other.0), self.1 + other.1)
+    }
+    fn sub(&self, other: &Self) -> Self {
+        Counted::sum(self.0.sub(&other.0), self.1 + other.1)
+    }
+    fn negate(&self, mask: Mask) -> Self {
+        Counted(self.0.negate(mask), self.1)
+    }
+    /// Tightening does nothing in `Serial`, which makes that backend the worst case.
+    fn tighten(&self) -> Self {
+        *self
+    }
+}
+
+/// The proof of the arithmetic assumes this bound. The count does not depend on the data, so one
+/// pass through each formula shows that it holds for every input.
+#[test]
+fn no_formula_sums_more_than_four_products() {
+    let key = key(1);
+    let signature = sign(1, b"paid");
+    KeyTable::build(Point::<Counted>::decode(&[cast(key.bytes)]).0, 1);
+    let checks =
+        [b"paid", b"owed"].map(|message| Check { key: &key, message, signature: &signature });
+    let mut verdicts = [false; 2];
+    verify::<Counted>(&checks, &mut verdicts);
+    comb::combine_alone::<Counted>(&terms::<Counted>(&checks[0]));
+    assert_eq!(verdicts, [true, false]);
+    assert_eq!(MOST_PRODUCTS.get(), 4);
+}
