@@ -14,7 +14,7 @@ joining them would only multiply their sizes.
 
 | Search | Size | Result |
 |---|---|---|
-| 24 settlement scenarios, exhaustive | 5.2 million states | Every promise holds |
+| 24 settlement scenarios, exhaustive | 5.5 million states | Every promise holds |
 | Leadership, from all 64 patterns of faults | 960 states | Holds |
 | The default cap, against five kinds of hub | 212,000 states | Holds |
 | Random runs with every fault at once | 2,000 in `./check`; 50,000 once | Holds |
