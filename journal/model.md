@@ -88,6 +88,18 @@ The rule holds as written. The hub must enforce its own limit as well as each al
 nothing and one pair too many is an honest root refused (`HubLimitsPairs`). The fee must stay out of the pool, or the
 pool never empties (`PairFeeAvoidsPool`). Validators need not know allowances: the hub's limit bounds what they store.
 
+## Replaying it on the real code
+
+A model says nothing about the code unless the two agree. `tests/replay` plays the model's random runs on the real
+`Book`, `Escrow` and `HubState`, with real trees, proofs and all kinds of valid signature. It plays refused actions too.
+In 2,669 runs they agreed on 117,647 offers signed, 95,770 refused, 16,741 roots, 619 replacements and every payout.
+`./check` plays about 200 runs. It leaves out restored hubs and late admissions, and it drives the state machines and not the nodes.
+
+We planted six bugs in the real code, one at a time, and the replay catches each. At first it missed one, a validator that
+ignored vouchers' signatures. Our false roots then had one figure changed, which always broke a sum as well. They are now
+drawn from the roots that a validator would sign if it skipped exactly one check. The only disagreement that we saw was the
+replay's own fault: it had turned a root with an overdrawn leaf into the empty root, which is a true one.
+
 ## What it leaves out
 
 It has no transaction fees, queues, bytes, clock drift or forks, and no admin key, payee keys or credit at gateways.

@@ -70,7 +70,7 @@ impl World {
     }
 
     /// Whether the hub may give receipts (R14).
-    pub(super) fn has_lease(&self, scenario: &Scenario) -> bool {
+    pub fn has_lease(&self, scenario: &Scenario) -> bool {
         let is_current = self.ledger.now < self.hub.landed.at + scenario.lease();
         !self.hub.is_stopped
             && self.hub.landed.root != NO_ROOT

@@ -1,11 +1,12 @@
 //! Random runs, which are longer than an exhaustive search can afford and mix every fault.
 
-use std::mem::discriminant;
+use std::{collections::HashSet, mem::discriminant};
 
 use rand::{RngExt, SeedableRng, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
 
 use super::{Action, Root, Scenario, World, scenario};
+use crate::{Clause, Rules};
 
 const ATTEMPTS: usize = 1500;
 
@@ -119,19 +120,27 @@ fn weight(kind: Action) -> u32 {
     }
 }
 
-/// Half of these roots would pass a validator, and the others have one figure off by one.
+/// Half of these roots would pass a validator. The others would pass one that skipped a single check.
 fn random_forgery(world: &World, scenario: &Scenario, rng: &mut ChaCha8Rng) -> Option<Root> {
+    use Clause::*;
+    let checks = [
+        PairHasVoucher,
+        NoLeafFalls,
+        AccountExists,
+        ProviderExists,
+        DepositedMatches,
+        SpentIsSum,
+        NoOverdraft,
+        RequestsAreReleased,
+    ];
     let seen = rng.random_range(world.newest().seen..=world.ledger.height());
-    let mut root = *world.forgeries(scenario, seen).choose(rng)?;
-    let account = rng.random_range(0..2);
-    let leaf = &mut root.leaves.accounts[account];
-    let figure = match rng.random_range(0..8) {
-        0 => &mut leaf.deposited,
-        1 => &mut leaf.spent,
-        2 => &mut leaf.released,
-        3 => &mut root.leaves.pairs[account][rng.random_range(0..2)],
-        _ => return Some(root),
-    };
-    *figure = if rng.random() { *figure + 1 } else { figure.saturating_sub(1) };
-    Some(root)
+    let true_roots = world.forgeries(scenario, seen);
+    if rng.random() {
+        return true_roots.choose(rng).copied();
+    }
+    let careless = Scenario { rules: Rules::Without(*checks.choose(rng)?), ..*scenario };
+    let true_roots = HashSet::<Root>::from_iter(true_roots);
+    let mut false_roots = world.forgeries(&careless, seen);
+    false_roots.retain(|root| !true_roots.contains(root));
+    false_roots.choose(rng).copied()
 }
