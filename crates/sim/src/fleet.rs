@@ -2,20 +2,18 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use meterline_archive::Store;
 use meterline_host::Host;
 use meterline_protocol::SecretKey;
 use meterline_replica::{Member, ReplicaId};
 use tokio::sync::oneshot;
 
 use crate::{
-    archive::Distant,
     dice::Dice,
     scenario::{Group, Scenario},
-    world::{Exit, MachineId, Millis, World},
+    world::{Exit, Image, MachineId, Millis, World},
 };
 
-const RESTART_AFTER: Millis = 300;
+pub const RESTART_AFTER: Millis = 300;
 
 pub struct Fleet {
     scenario: Arc<Scenario>,
@@ -90,6 +88,12 @@ impl Fleet {
         }
     }
 
+    /// Every hub replica's disk, as a snapshot of its machine would have it.
+    pub fn back_up_hubs(&self, world: &mut World) -> Vec<(MachineId, Image)> {
+        let hubs = self.nodes.iter().filter(|((group, _), _)| *group != Group::Ledger);
+        hubs.map(|(_, node)| (node.machine, world.machine(node.machine).drive.image())).collect()
+    }
+
     /// Starts every node that should be running and is not.
     pub fn restart(&mut self, world: &mut World) {
         for (&(group, replica), node) in &mut self.nodes {
@@ -151,6 +155,7 @@ impl Seat {
         let (folder, key_file, replica_key_file) = Default::default();
         let Group::Hub(hub) = group else {
             let config = meterline_ledger::Config {
+                admitted_listen: group.admitted_address(replica.id.0.into()),
                 folder,
                 listen,
                 key_file,
@@ -180,8 +185,7 @@ impl Seat {
             replica_key_file,
             replica,
             epoch_ms: scenario.settings.epoch_ms,
-            archive: "simulated".into(),
-            network: scenario.network(),
+            network: scenario.admitted_network(),
             limits: Default::default(),
             tuning: Default::default(),
         };
@@ -191,17 +195,13 @@ impl Seat {
             config.tuning.lent_batch = Some(1 + host.system.random() as usize % 2);
             config.tuning.checker_threads = Some(2);
         }
-        let mut store: Arc<dyn Store> = scenario.archive.clone();
-        if scenario.settings.dies_at.is_some() {
-            let mut dice = Dice::new(host.system.random());
-            config.tuning.archive_old_roots = dice.pick(&[0, 3, 32]);
-            config.tuning.lent_batch = Some(dice.pick(&[1, 2, 96]));
-            store = Arc::new(Distant { objects: scenario.archive.clone(), dice: dice.into() });
+        if scenario.settings.hub_ends() {
+            config.tuning.lent_batch = Some(Dice::new(host.system.random()).pick(&[1, 2, 96]));
         }
         let keys = meterline_hub::Keys {
             hub: scenario.hub_keys[usize::from(hub.0)].clone(),
             replica: key,
         };
-        Ok(meterline_hub::run_with(host, config, keys, store, Default::default(), shutdown).await?)
+        Ok(meterline_hub::run_with(host, config, keys, Default::default(), shutdown).await?)
     }
 }

@@ -1,4 +1,4 @@
-//! A whole fleet in one thread: the real hub, ledger and client code, on a simulated network,
+//! A whole fleet in one thread: the real hub, ledger, validator and client code, on a simulated network,
 //! disks and clocks. One seed picks the fleet, the load and the faults, and repeats exactly.
 //!
 //! ```text
@@ -7,7 +7,6 @@
 //!                     load (real clients) -> record -> check
 //! ```
 
-mod archive;
 mod check;
 mod dice;
 mod fleet;
@@ -15,6 +14,7 @@ mod load;
 mod nemesis;
 mod record;
 mod scenario;
+mod validators;
 mod world;
 
 use std::{cell::RefCell, collections::BTreeMap, rc::Rc, sync::Arc};
@@ -28,11 +28,14 @@ use self::{
     nemesis::{Lookout, Nemesis},
     record::{Closing, Shared},
     scenario::Scenario,
-    world::{Exit, Millis, World},
+    validators::Validators,
+    world::{Exit, Image, MachineId, Millis, World},
 };
 
 /// How long after the last fault all must be paid. It takes about ten blocks.
 const SETTLING: Millis = 60_000;
+/// A backup this old has missed at least two roots, so the ledger holds one that it did not make.
+const BACKUP_AGE: Millis = 15_000;
 /// Every replica must have served this recently when the run ends.
 const LATELY: Millis = 5_000;
 
@@ -56,6 +59,7 @@ pub fn simulate(story: Story, seed: u64) -> Report {
     let violation = violation.map(|first| check::receipts(&record).err().unwrap_or(first));
     let mut counts = record.counts();
     counts.extend(run.nemesis.dealt.iter().map(|(harm, &count)| (format!("{harm:?}"), count)));
+    counts.extend(run.validators.dealt.clone());
     Report { violation, fingerprint, counts }
 }
 
@@ -66,6 +70,9 @@ struct Run {
     scenario: Arc<Scenario>,
     world: World,
     fleet: Fleet,
+    validators: Validators,
+    /// The disks that the hub will be restored from.
+    backup: Option<Vec<(MachineId, Image)>>,
     nemesis: Nemesis,
     lookout: Lookout,
     record: Shared,
@@ -79,42 +86,49 @@ impl Run {
         tracing::info!("{settings:?}");
         let mut world = World::new(dice.fork(), settings.tick);
         world.network.lock().weather = settings.weather;
+        world.is_steady = settings.only_validators_fail;
         let fleet = Fleet::found(&mut world, &scenario, dice.fork());
+        let validators = Validators::new(&mut world, &scenario, dice.fork());
 
         let (lookout, tower) = (Lookout::default(), world.add("lookout"));
         world.start(tower, |host| lookout.clone().run(host, scenario.clone(), record.clone()));
         let (clients, ending) = (world.add("clients"), Rc::new(RefCell::new(None)));
         let (trade, result) = ((scenario.clone(), record.clone()), ending.clone());
         world.start(clients, async move |host| {
-            let ended = match story {
-                Story::Faults | Story::Busy | Story::Amnesia => {
-                    match load::run(host, trade.0, trade.1).await {
-                        Ok(closing) => Ok(Some(closing)),
-                        Err(error) => return Exit::Failed(format!("{error:#}")),
-                    }
+            let ended = if settings.hub_ends() {
+                load::ending::run(host, trade.0, trade.1).await.map(|()| None)
+            } else {
+                match load::run(host, trade.0, trade.1).await {
+                    Ok(closing) => Ok(Some(closing)),
+                    Err(error) => return Exit::Failed(format!("{error:#}")),
                 }
-                Story::DeadHub => load::dead_hub::run(host, trade.0, trade.1).await.map(|()| None),
             };
             result.replace(Some(ended.map_err(|error| format!("{error:#}"))));
             Exit::Done
         });
         let nemesis = Nemesis::new(settings, dice.fork(), lookout.clone(), clients);
-        Self { scenario, world, fleet, nemesis, lookout, record, ending }
+        Self { scenario, world, fleet, validators, backup: None, nemesis, lookout, record, ending }
     }
 
     /// Steps the world until the clients have settled.
     fn play(&mut self) -> Ending {
         let settings = self.scenario.settings;
-        while self.world.now() < settings.haunts_at().unwrap_or(settings.calm_at) + SETTLING {
+        while self.world.now() < settings.quiet_at() + SETTLING {
             self.nemesis.act(&mut self.world, &mut self.fleet);
             let now = Some(self.world.now());
             if settings.dies_at.is_some() && settings.dies_at <= now {
                 self.fleet.bury_hubs(&mut self.world, now < settings.haunts_at());
             }
+            self.back_up_or_restore();
             self.fleet.restart(&mut self.world);
+            self.validators.act(&mut self.world, &self.fleet);
             self.record.lock().now.ms = self.world.now() + settings.tick;
             for (machine, exit) in self.world.step() {
-                self.fleet.exited(&mut self.world, machine, exit)?;
+                if self.validators.runs_on(machine) {
+                    self.validators.exited(&mut self.world, machine, exit)?;
+                } else {
+                    self.fleet.exited(&mut self.world, machine, exit)?;
+                }
             }
             if let Some(violation) = self.record.lock().violations.first() {
                 return Err(violation.clone());
@@ -126,6 +140,20 @@ impl Run {
         let record = self.record.lock();
         let open = record.exchanges.iter().filter(|exchange| exchange.answer.is_none()).count();
         Err(format!("stuck: not settled {SETTLING} ms after the faults, with {open} vouchers open"))
+    }
+
+    /// Does what the documents forbid: takes all of the hub's replicas back to an earlier time.
+    fn back_up_or_restore(&mut self) {
+        let Some(restored_at) = self.scenario.settings.restored_at else { return };
+        let now = self.world.now();
+        if now >= restored_at {
+            for (machine, image) in self.backup.take().unwrap_or_default() {
+                self.world.cut_power(machine);
+                self.world.machine(machine).drive.replace(image);
+            }
+        } else if now >= restored_at - BACKUP_AGE && self.backup.is_none() {
+            self.backup = Some(self.fleet.back_up_hubs(&mut self.world));
+        }
     }
 
     fn judge(&self, closing: Closing) -> Result<(), String> {

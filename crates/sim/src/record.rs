@@ -1,6 +1,9 @@
 //! All that clients sent and got back. The checker sees nothing of a node but this.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use meterline_protocol::{
     AccountId, Amount, Epoch, HubId, ProviderId, PublicKey, Refusal, Root, Statement, Submission,
@@ -31,6 +34,8 @@ pub struct Record {
     pub blocks: Vec<Block>,
     /// All the money that each account's payer has so much as tried to deposit.
     pub offered: BTreeMap<AccountId, Amount>,
+    /// The replicas that were seen to lead each hub once it served.
+    pub leaders: BTreeMap<HubId, BTreeSet<u8>>,
     /// What was wrong at first sight.
     pub violations: Vec<String>,
     highest: BTreeMap<Pair, Amount>,
@@ -91,6 +96,10 @@ impl Record {
     /// Counts something that no answer or block shows.
     pub fn tally(&mut self, kind: String) {
         *self.tallies.entry(kind).or_default() += 1;
+    }
+
+    pub fn saw_leader(&mut self, hub: HubId, replica: u8) {
+        self.leaders.entry(hub).or_default().insert(replica);
     }
 
     /// How many answers there were of each kind.

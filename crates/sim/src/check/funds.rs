@@ -1,4 +1,5 @@
-//! The money that went into each account or was asked back, and in which block.
+//! The money that went into each account or was asked back, the pairs that it bought, and in which
+//! block.
 
 use std::collections::BTreeMap;
 
@@ -14,6 +15,8 @@ type Moves = BTreeMap<AccountId, Vec<(Height, Amount)>>;
 pub struct Funds {
     deposits: Moves,
     requests: Moves,
+    /// Each allowance that an account has had, in order.
+    allowances: BTreeMap<AccountId, Vec<(Height, u32)>>,
 }
 
 impl Funds {
@@ -23,8 +26,24 @@ impl Funds {
             scenario.payers.iter().filter_map(|payer| Some((payer.account?, payer.deposit)));
         let mut deposits: Moves = founders.map(|(id, sum)| (id, vec![(Height(0), sum)])).collect();
         let mut requests = Moves::new();
+        let founders =
+            scenario.payers.iter().filter_map(|payer| Some((payer.account?, payer.pairs)));
+        let mut allowances: BTreeMap<_, _> =
+            founders.map(|(id, pairs)| (id, vec![(Height(0), pairs)])).collect();
         for block in &closing.blocks {
             for effect in block.entries.iter().filter_map(|entry| entry.outcome.as_ref().ok()) {
+                let bought = match *effect {
+                    Effect::AccountOpened { account, .. } => {
+                        Some((account, scenario.settings.opening_pairs))
+                    }
+                    Effect::PairsBought { account, pairs } => Some((account, pairs)),
+                    _ => None,
+                };
+                if let Some((account, pairs)) = bought {
+                    let history = allowances.entry(account).or_default();
+                    let before = history.last().map_or(0, |(_, allowance)| *allowance);
+                    history.push((block.header.height, before + pairs));
+                }
                 let (moves, account, amount) = match *effect {
                     Effect::AccountOpened { account, deposit: amount }
                     | Effect::Deposited { account, amount } => (&mut deposits, account, amount),
@@ -36,7 +55,13 @@ impl Funds {
                 moves.entry(account).or_default().push((block.header.height, amount));
             }
         }
-        Self { deposits, requests }
+        Self { deposits, requests, allowances }
+    }
+
+    /// The allowances that the account has had up to a block, in rising order.
+    pub fn allowances(&self, account: AccountId, by: Height) -> impl Iterator<Item = u32> {
+        let history = self.allowances.get(&account).into_iter().flatten();
+        history.filter(move |(at, _)| *at <= by).map(|(_, allowance)| *allowance)
     }
 
     pub fn accounts(&self, hub: HubId, by: Height) -> impl Iterator<Item = AccountId> {

@@ -3,12 +3,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use meterline_protocol::{
-    AccountId, Amount, Epoch, Height, HubId, ProviderId,
+    AccountId, Amount, Epoch, Height, HubId, ProviderId, PublicKey,
     ledger::{Action, Effect, Executed},
 };
 
 use super::{
-    Chains, Verdict, demand,
+    Chains, Verdict, demand, fees,
     funds::{EVER, Funds},
     roots::{Leaves, Sealed},
 };
@@ -63,6 +63,7 @@ pub fn check(
     }
     demand!(sent.is_empty(), "lost block: no block holds {sent:?}");
     books.check_providers(scenario, chains)?;
+    books.check_hub_owners(scenario)?;
     books.check_payers(scenario, chains)
 }
 
@@ -84,6 +85,9 @@ impl Books<'_> {
                 Effect::AccountOpened { account, deposit }
             }
             (&Action::Deposit { account, amount }, ..) => Effect::Deposited { account, amount },
+            (&Action::BuyPairs { account, pairs }, ..) => Effect::PairsBought { account, pairs },
+            // The run waits for the replacement to take effect, and it moves no money.
+            (Action::ReplaceValidator { .. }, Ok(announced), _) => announced.clone(),
             (&Action::RequestWithdrawal { account, amount }, ..) => {
                 Effect::WithdrawalRequested { account, amount }
             }
@@ -106,11 +110,31 @@ impl Books<'_> {
         Ok(())
     }
 
+    /// What is left of a key's first money after its fees.
+    fn purse(&self, scenario: &Scenario, key: PublicKey) -> Amount {
+        PURSE - fees::paid_by(&scenario.genesis.terms, &self.closing.blocks, key)
+    }
+
+    /// A hub's owner is paid for the pairs that were bought there, outside the pool.
+    fn check_hub_owners(&self, scenario: &Scenario) -> Verdict {
+        for (hub, key) in scenario.settings.hub_ids().zip(&scenario.hub_owners) {
+            let earned = fees::earned_by_owner(&scenario.genesis.terms, &self.closing.blocks, hub);
+            let due = self.purse(scenario, key.public()) + earned;
+            let held = self.closing.balances[&key.public()];
+            demand!(held == due, "wrong payout: the owner of hub {hub} has {held}, not {due}");
+        }
+        Ok(())
+    }
+
+    /// Earnings go to the payee, and the hot key only pays fees (S9).
     fn check_providers(&self, scenario: &Scenario, chains: &Chains<'_>) -> Verdict {
         for (provider, key) in (0..).map(ProviderId).zip(&scenario.providers) {
             let pairs = chains.iter().filter(|(pair, _)| pair.1 == provider);
             let receipted: Amount = pairs.map(|(_, chain)| chain.highest()).sum();
-            let paid = self.closing.balances[&key.public()];
+            let held = self.closing.balances[&key.public()];
+            let due = self.purse(scenario, key.public());
+            demand!(held == due, "wrong payout: provider {provider}'s key has {held}, not {due}");
+            let paid = self.closing.balances[&scenario.payees[provider.0 as usize]];
             demand!(
                 paid == receipted,
                 "wrong payout: provider {provider} has receipts for {receipted}, and got {paid}"
@@ -128,7 +152,7 @@ impl Books<'_> {
             let withdrawn = self.withdrawn.get(&account).copied().unwrap_or_default();
             let granted = self.funds.deposited(account, Height(0));
             let (due, held) = (
-                PURSE + granted + withdrawn - deposited,
+                self.purse(scenario, payer.owner.public()) + granted + withdrawn - deposited,
                 self.closing.balances[&payer.owner.public()],
             );
             demand!(held == due, "wrong payout: the owner of {account} has {held}, not {due}");

@@ -3,11 +3,13 @@
 //! Each violation opens with a word or two that name the promise, and then gives the evidence.
 
 mod chain;
+pub mod fees;
 mod funds;
 mod ledger;
 mod refusals;
 mod roots;
 mod timing;
+mod validators;
 
 use std::collections::BTreeMap;
 
@@ -42,7 +44,9 @@ pub fn everything(scenario: &Scenario, record: &Record, closing: &Closing) -> Ve
     chain::check_ends(&chains, closing)?;
     let funds = funds::Funds::read(scenario, closing);
     let sealed = roots::recompute(closing, &chains, &funds)?;
+    roots::check_pair_limits(scenario, &sealed, &funds)?;
     ledger::check(scenario, record, closing, &chains, &funds, &sealed)?;
     refusals::check(scenario, &chains, &funds)?;
-    timing::check(scenario, record, closing)
+    timing::check(scenario, record, closing)?;
+    validators::check(scenario, record, closing)
 }

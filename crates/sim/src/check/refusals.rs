@@ -44,6 +44,14 @@ pub fn check(scenario: &Scenario, chains: &Chains<'_>, funds: &Funds) -> Verdict
                     asked.saturating_sub(exchange.floor) > available
                         && available >= least_available(chains, funds, account, answer.at)
                 }
+                Refusal::AllowanceUsed { allowance } => {
+                    funds.allowances(account, EVER).any(|had| had == allowance)
+                        && lacked_room(chains, exchange, allowance, |other| other == account)
+                }
+                Refusal::HubFull => {
+                    let limit = scenario.settings.max_pairs;
+                    lacked_room(chains, exchange, limit, |other| other.hub == account.hub)
+                }
                 _ => false,
             };
             demand!(true_then, "false refusal: {exchange:?}");
@@ -57,6 +65,24 @@ fn of_account<'a>(
     account: AccountId,
 ) -> impl Iterator<Item = &'a Chain<'a>> {
     chains.iter().filter(move |(pair, _)| pair.0 == account).map(|(_, chain)| chain)
+}
+
+/// Whether the exchange's pair can have been new while `limit` other pairs existed, of accounts
+/// that `count` against that limit.
+fn lacked_room(
+    chains: &Chains<'_>,
+    exchange: &Exchange,
+    limit: u32,
+    counts: impl Fn(AccountId) -> bool,
+) -> bool {
+    let answered = exchange.answer.map(|answer| answer.at);
+    let may_have_existed = |chain: &Chain<'_>| {
+        let earlier = chain.exchanges.iter().filter(|other| Some(other.sent) < answered);
+        earlier.map(|other| other.total()).any(|total| total > Amount::ZERO && chain.passes(total))
+    };
+    let others = chains.iter().filter(|(pair, _)| counts(pair.0) && **pair != exchange.pair());
+    let others = others.filter(|(_, chain)| may_have_existed(chain)).count();
+    exchange.floor == Amount::ZERO && others >= limit as usize
 }
 
 fn was_served(chains: &Chains<'_>, account: AccountId, by: Moment) -> bool {

@@ -11,8 +11,11 @@ use meterline_protocol::{
     ProviderLeaf, Root,
 };
 
-use super::{Chains, demand, funds::Funds};
-use crate::record::{Closing, Pair};
+use super::{Chains, Verdict, demand, funds::Funds};
+use crate::{
+    record::{Closing, Pair},
+    scenario::Scenario,
+};
 
 pub type Sealed = BTreeMap<(HubId, Epoch), Leaves>;
 
@@ -49,6 +52,27 @@ pub fn recompute(closing: &Closing, chains: &Chains<'_>, funds: &Funds) -> Resul
         demand!(is_sealed, "wrong root: none has the epoch of {statement:?}");
     }
     Ok(sealed)
+}
+
+/// No root has more pairs than its hub may hold, or than their accounts had bought by then (S8).
+pub fn check_pair_limits(scenario: &Scenario, sealed: &Sealed, funds: &Funds) -> Verdict {
+    for ((hub, epoch), leaves) in sealed {
+        let mut counts = BTreeMap::<AccountId, u32>::new();
+        for ((account, _), _) in leaves.pairs.iter().filter(|(_, total)| **total > Amount::ZERO) {
+            *counts.entry(*account).or_default() += 1;
+        }
+        let all: u32 = counts.values().sum();
+        let limit = scenario.settings.max_pairs;
+        demand!(all <= limit, "too many pairs: root {epoch} of hub {hub} has {all} of {limit}");
+        for (account, count) in counts {
+            let bought = funds.allowances(account, leaves.seen.unwrap_or_default()).last();
+            demand!(
+                Some(count) <= bought,
+                "too many pairs: {account} has {count} in root {epoch}, and bought {bought:?}"
+            );
+        }
+    }
+    Ok(())
 }
 
 fn pairs(

@@ -18,7 +18,7 @@ const OUTAGE: Millis = 10_000;
 /// A hub whose lease has run out must get two roots into blocks: one that is stale, and a new one.
 const RENEWAL: Millis = 10_000;
 /// A new hub serves once its first root is in a block.
-const FOUNDING: Millis = 6_000;
+pub const FOUNDING: Millis = 6_000;
 
 pub fn check(scenario: &Scenario, record: &Record, closing: &Closing) -> Verdict {
     let settings = &scenario.settings;

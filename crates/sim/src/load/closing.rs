@@ -4,14 +4,14 @@ use std::time::Duration;
 
 use anyhow::{Context, bail};
 use futures_util::future::{try_join, try_join_all};
-use meterline_client::{Identity, Inquirer};
+use meterline_client::{Error, Identity, Inquirer};
 use meterline_protocol::{
     AccountId, Epoch, Height, HubId, ProviderId,
     hub::{Finding, Party, Query},
-    ledger::{Action, Effect},
+    ledger::{Action, Block, Effect},
 };
 
-use super::{Market, Result};
+use super::{Market, Result, committee};
 use crate::{record::Closing, scenario};
 
 const PATIENCE: Duration = Duration::from_secs(20);
@@ -24,6 +24,7 @@ pub async fn settle(market: &Market, accounts: &[AccountId]) -> Result<Closing> 
     }
     for &hub in market.routes.keys() {
         await_last_root(market, hub, &closing).await?;
+        committee::await_recovery(market, hub).await?;
     }
     let withdraw_all = async |(keys, &account)| {
         while !withdraw(market, keys, account).await? {}
@@ -36,16 +37,18 @@ pub async fn settle(market: &Market, accounts: &[AccountId]) -> Result<Closing> 
     Ok(closing)
 }
 
-/// Takes what the newest final root has released. Returns whether the hub gave the proof.
+/// Takes what the newest root has released. Returns whether a validator gave the proof.
 pub async fn withdraw(market: &Market, keys: &scenario::Payer, account: AccountId) -> Result<bool> {
-    let query = |epoch| Query::AccountProof { epoch, account: account.index };
-    let Some((epoch, Finding::AccountProof(proof))) = market.prove(account.hub, query).await?
-    else {
-        return Ok(false);
+    let hub = market.client.hub(account.hub).await?;
+    let mut proven = match market.client.account_leaves(&hub, &[account.index]).await {
+        Ok(proven) => proven,
+        Err(Error::NoRoot(_) | Error::NoProof { .. }) => return Ok(false),
+        Err(error) => return Err(error.into()),
     };
-    let root = market.client.ledger().root(account.hub, epoch).await?.context("a root is gone")?;
-    if proof.verify(&root.root.accounts, account.index.0)?.is_some() {
-        let _ = market.transact(&keys.owner, Action::Withdraw { account, epoch, proof }, 1).await?;
+    let found = proven.items.remove(0);
+    if found.leaf.is_some() {
+        let action = Action::Withdraw { account, epoch: proven.root.epoch, proof: found.proof };
+        let _ = market.transact(&keys.owner, action, 1).await?;
     }
     Ok(true)
 }
@@ -98,12 +101,18 @@ async fn await_last_root(market: &Market, hub: HubId, closing: &Closing) -> Resu
     }
 }
 
-async fn read_ledger(market: &Market, closing: &mut Closing) -> Result<()> {
-    let (ledger, scenario) = (market.client.ledger(), &market.scenario);
+/// Every block after genesis, read afresh.
+pub async fn read_blocks(market: &Market) -> Result<Vec<Block>> {
+    let ledger = market.client.ledger();
     let heights = (1..=ledger.reach(Height(0)).await?.0).map(Height);
-    for block in try_join_all(heights.map(|height| ledger.block(height))).await? {
-        closing.blocks.push(block.context("a block is gone")?);
-    }
+    let blocks = try_join_all(heights.map(|height| ledger.block(height))).await?;
+    blocks.into_iter().collect::<Option<_>>().context("a block is gone")
+}
+
+async fn read_ledger(market: &Market, closing: &mut Closing) -> Result<()> {
+    let ledger = market.client.ledger();
+    let scenario = &market.scenario;
+    closing.blocks = read_blocks(market).await?;
     let posted = closing.blocks.iter().flat_map(|block| &block.entries).filter_map(|entry| {
         let Ok(Effect::RootPosted { hub, epoch }) = entry.outcome else { return None };
         Some(ledger.root(hub, epoch))
@@ -112,8 +121,10 @@ async fn read_ledger(market: &Market, closing: &mut Closing) -> Result<()> {
         let root = posted.context("a root is gone")?.root;
         closing.roots.insert((root.hub, root.epoch), root);
     }
-    for key in scenario.providers.iter().chain(scenario.payers.iter().map(|payer| &payer.owner)) {
-        closing.balances.insert(key.public(), ledger.balance(key.public()).await?);
+    let owners = scenario.payers.iter().map(|payer| &payer.owner).chain(&scenario.hub_owners);
+    let keys = owners.chain(&scenario.providers).map(|key| key.public());
+    for key in keys.chain(scenario.payees.iter().copied()) {
+        closing.balances.insert(key, ledger.balance(key).await?);
     }
     closing.pools.extend(ledger.hubs().await?.iter().map(|hub| (hub.id, hub.pool)));
     Ok(())

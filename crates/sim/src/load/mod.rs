@@ -1,19 +1,19 @@
 //! The customers: payers and providers on the real client library, who write down all they see.
 
 mod closing;
-pub mod dead_hub;
+mod committee;
+pub mod ending;
 mod meddler;
 mod payer;
 mod till;
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use futures_util::future::{try_join, try_join_all};
-use meterline_client::{Client, Identity, Inquirer, Route, ledger::Remote};
-use meterline_host::Host;
+use futures_util::future::{try_join_all, try_join3};
+use meterline_client::{Client, Error, Route, ledger::Remote};
+use meterline_host::{Host, Net};
 use meterline_protocol::{
-    Epoch, Height, HubId, ProviderId, SecretKey,
-    hub::{Finding, Query},
+    Amount, Height, HubId, ProviderId, SecretKey, Voucher,
     ledger::{Action, ClaimRow, Outcome},
 };
 use tokio::time::sleep;
@@ -21,7 +21,7 @@ use tokio::time::sleep;
 use self::{meddler::Meddler, payer::Payer, till::Till};
 use crate::{
     dice::Dice,
-    record::{Closing, Shared},
+    record::{Closing, Pair, Shared},
     scenario::Scenario,
     world::Millis,
 };
@@ -38,6 +38,7 @@ struct Market {
     scenario: Arc<Scenario>,
     record: Shared,
     client: Client,
+    net: Arc<dyn Net>,
     routes: BTreeMap<HubId, Arc<Route>>,
     /// Each provider has several instances at each hub, which share nothing.
     tills: BTreeMap<(HubId, ProviderId), Vec<Till>>,
@@ -50,8 +51,8 @@ pub async fn run(host: Host, scenario: Arc<Scenario>, record: Shared) -> Result<
     let payer = |keys| Payer::new(&market, keys, dice.fork()).run();
     let payers = try_join_all(market.scenario.payers.iter().map(payer));
     let claims = try_join_all(market.providers().map(|id| market.keep_claiming(id, dice.fork())));
-    let (accounts, _) = tokio::select! {
-        traded = try_join(payers, claims) => traded?,
+    let (accounts, ..) = tokio::select! {
+        traded = try_join3(payers, claims, committee::replace(&market)) => traded?,
         watched = market.watch_blocks() => match watched? {},
     };
     closing::settle(&market, &accounts).await
@@ -59,15 +60,15 @@ pub async fn run(host: Host, scenario: Arc<Scenario>, record: Shared) -> Result<
 
 impl Market {
     async fn open(host: Host, scenario: Arc<Scenario>, record: Shared) -> Result<Self> {
-        let (mut net, system) = (host.net, host.system);
+        let mut net = host.net.clone();
+        let system = host.system;
         let network = scenario.network();
         let ledger = Remote::with_patience(net.clone(), system.clone(), &network, Duration::MAX);
         if scenario.settings.busy {
             let dice = Dice::new(system.random()).into();
             net = Arc::new(Meddler { net, dice, record: record.clone() });
         }
-        let client =
-            Client::new(net, system, Arc::new(ledger)).with_archive(scenario.archive.clone());
+        let client = Client::new(net, system, Arc::new(ledger));
         let (mut routes, mut tills) = (BTreeMap::new(), BTreeMap::new());
         for hub in scenario.settings.hub_ids() {
             let route = client.route(hub).await?;
@@ -76,7 +77,7 @@ impl Market {
             }
             routes.insert(hub, route);
         }
-        Ok(Self { scenario, record, client, routes, tills })
+        Ok(Self { scenario, record, client, net: host.net, routes, tills })
     }
 
     fn is_open(&self) -> bool {
@@ -89,6 +90,25 @@ impl Market {
 
     fn provider_key(&self, provider: ProviderId) -> &SecretKey {
         &self.scenario.providers[provider.0 as usize]
+    }
+
+    /// One voucher in five has a signature of the kinds that most libraries refuse. The hub
+    /// receipts those, so a validator that refused them would end it.
+    fn sign(&self, signer: &SecretKey, pair: Pair, total: Amount, dice: &mut Dice) -> Voucher {
+        let (account, provider) = pair;
+        if dice.chance(0.8) {
+            return Voucher::sign(signer, self.scenario.ledger, account, provider, total);
+        }
+        self.record.lock().tally("OddSignature".into());
+        let kind = 1 + dice.index(meterline_odd_signatures::KINDS - 1);
+        meterline_odd_signatures::voucher(
+            signer,
+            self.scenario.ledger,
+            account,
+            provider,
+            total,
+            kind,
+        )
     }
 
     /// Sends one transaction `copies` times at once.
@@ -109,37 +129,23 @@ impl Market {
         }
     }
 
-    /// Asks a hub about its newest final root. `None` if there is none, or the hub will not say.
-    async fn prove(
-        &self,
-        hub: HubId,
-        query: impl FnOnce(Epoch) -> Query,
-    ) -> Result<Option<(Epoch, Finding)>> {
-        let Some(posted) = self.client.hub(hub).await?.newest_final else { return Ok(None) };
-        let mut inquirer = Inquirer::new(self.routes[&hub].clone(), Identity::ANYONE);
-        let finding = inquirer.ask(query(posted.root.epoch), PATIENCE).await;
-        Ok(finding.ok().map(|finding| (posted.root.epoch, finding)))
-    }
-
     /// A row for each hub where the provider has earned, and how many hubs gave no proof.
     async fn claim_rows(&self, provider: ProviderId) -> Result<(Vec<ClaimRow>, usize)> {
-        let (mut rows, mut missing) = (Vec::new(), 0);
+        let mut rows = Vec::new();
+        let mut missing = 0;
         for &hub in self.routes.keys() {
-            match self.prove(hub, |epoch| Query::ProviderProof { epoch, provider }).await? {
-                Some((epoch, Finding::ProviderProof(proof))) => {
-                    let row = ClaimRow { hub, epoch, proof };
-                    rows.extend(self.shows_earnings(&row, provider).await?.then_some(row));
+            match self.client.provider_leaves(&self.client.hub(hub).await?, &[provider]).await {
+                Ok(mut proven) => {
+                    let found = proven.items.remove(0);
+                    if found.leaf.is_some() {
+                        rows.push(ClaimRow { hub, epoch: proven.root.epoch, proof: found.proof });
+                    }
                 }
-                _ => missing += 1,
+                Err(Error::NoRoot(_) | Error::NoProof { .. }) => missing += 1,
+                Err(error) => return Err(error.into()),
             }
         }
         Ok((rows, missing))
-    }
-
-    async fn shows_earnings(&self, row: &ClaimRow, provider: ProviderId) -> Result<bool> {
-        let posted = self.client.ledger().root(row.hub, row.epoch).await?;
-        let root = posted.ok_or(anyhow::anyhow!("the root of {row:?} is gone"))?.root;
-        Ok(row.proof.verify(&root.providers, provider.0)?.is_some())
     }
 
     /// Claims now and then: twice over, and against old roots too.

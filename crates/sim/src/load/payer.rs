@@ -6,7 +6,7 @@ use anyhow::{bail, ensure};
 use futures_util::future::{join_all, try_join3};
 use meterline_client::{Identity, Inquirer};
 use meterline_protocol::{
-    AccountId, Amount, ProviderId, Refusal, Submission, Voucher,
+    AccountId, Amount, ProviderId, Refusal, Submission,
     hub::{Finding, Party, Query},
     ledger::{Action, Effect},
 };
@@ -23,6 +23,8 @@ pub struct Payer<'a> {
     totals: BTreeMap<ProviderId, Amount>,
     /// What the last refusal said was left.
     available: Option<Amount>,
+    /// Whether a refusal has said that its allowance of pairs is used up.
+    needs_pairs: bool,
     genuine: Vec<Submission>,
 }
 
@@ -31,7 +33,15 @@ type Move = (Submission, bool);
 
 impl<'a> Payer<'a> {
     pub fn new(market: &'a Market, keys: &'a scenario::Payer, dice: Dice) -> Self {
-        Self { market, keys, dice, totals: BTreeMap::new(), available: None, genuine: Vec::new() }
+        Self {
+            market,
+            keys,
+            dice,
+            totals: BTreeMap::new(),
+            available: None,
+            needs_pairs: false,
+            genuine: Vec::new(),
+        }
     }
 
     pub async fn run(mut self) -> Result<AccountId> {
@@ -44,6 +54,10 @@ impl<'a> Payer<'a> {
                 sleep(Duration::from_millis(self.dice.roll(0..=pace))).await;
                 let last = !self.market.is_open();
                 self.shop(account).await;
+                if std::mem::take(&mut self.needs_pairs) && self.dice.chance(0.3) {
+                    let buy = Action::BuyPairs { account, pairs: 1 };
+                    self.market.transact(&self.keys.owner, buy, 1).await??;
+                }
                 if last {
                     return Ok(account);
                 }
@@ -95,6 +109,7 @@ impl<'a> Payer<'a> {
                     | Refusal::Underpaid { total },
                 ) => *known = total.max(*known),
                 Err(Refusal::OverLimit { available }) => self.available = Some(available),
+                Err(Refusal::AllowanceUsed { .. }) => self.needs_pairs = true,
                 Err(_) => {}
             }
         }
@@ -126,7 +141,7 @@ impl<'a> Payer<'a> {
         total: Amount,
         price: Option<Amount>,
     ) -> Move {
-        let voucher = Voucher::sign(&self.keys.signer, self.market.scenario.ledger, id, to, total);
+        let voucher = self.market.sign(&self.keys.signer, (id, to), total, &mut self.dice);
         let submission = Submission { voucher, attempt: self.dice.any().into(), price };
         self.genuine.push(submission);
         (submission, false)

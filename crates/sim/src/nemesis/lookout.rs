@@ -44,6 +44,9 @@ impl Lookout {
                     None => ledger_status(&host, &scenario, replica).await,
                 };
                 if let Some((true, leader)) = status {
+                    if let (Group::Hub(hub), Some(leader)) = (group, leader) {
+                        record.lock().saw_leader(hub, leader);
+                    }
                     let mut sightings = self.0.lock();
                     let seen = sightings.entry((group, replica)).or_default();
                     seen.served = asked;
@@ -59,8 +62,11 @@ impl Lookout {
 
 fn route(host: &Host, scenario: &Scenario, group: Group) -> Option<Arc<Route>> {
     let Group::Hub(hub) = group else { return None };
-    let (net, system, info) =
-        (host.net.clone(), host.system.clone(), &scenario.genesis.hubs[usize::from(hub.0)]);
+    let (net, system, info) = (
+        host.net.clone(),
+        host.system.clone(),
+        &scenario.genesis.hubs[usize::from(hub.0)].admission,
+    );
     Some(Route::new(net, system, scenario.ledger, hub, info.key, info.addresses.clone()))
 }
 

@@ -87,7 +87,10 @@ pub fn draw(settings: &Settings, dice: &mut Dice) -> Vec<Episode> {
     if settings.amnesia {
         return amnesia::episodes(settings, dice);
     }
-    // A leader that only its fellows can hear must not keep the hub from answering (R15).
+    if settings.only_validators_fail {
+        return Vec::new();
+    }
+    // A leader that only its peers can hear must give way, or the hub is frozen as silent (S4).
     if settings.dies_at.is_some() && settings.gentle && dice.chance(0.4) {
         let blows = vec![Blow { after: 0, lasts: settings.calm_at, rank: 0, harm: CutOutside }];
         return vec![Episode { at: 6000, group: Group::Hub(HubId(0)), blows }];

@@ -50,12 +50,14 @@ pub struct World {
     dice: Dice,
     machines: Vec<Machine>,
     pub network: Arc<Mutex<Network>>,
+    /// If set, no thread is ever kept off its core, so no leader has a reason to hand over.
+    pub is_steady: bool,
 }
 
 impl World {
     pub fn new(mut dice: Dice, tick: Millis) -> Self {
         let network = Arc::new(Mutex::new(Network::new(dice.fork())));
-        Self { tick, now: 0, dice, machines: Vec::new(), network }
+        Self { tick, now: 0, dice, machines: Vec::new(), network, is_steady: false }
     }
 
     pub fn now(&self) -> Millis {
@@ -84,10 +86,11 @@ impl World {
         let machine = &mut self.machines[id.0];
         assert!(!machine.is_running(), "{} is already running", machine.name);
         self.network.lock().set_power(id, true);
+        let system = process::System::new(self.dice.fork(), machine.clock.clone(), self.is_steady);
         let host = Host {
             net: Arc::new(Port { network: self.network.clone(), machine: id }),
             disk: Arc::new(machine.drive.clone()),
-            system: Arc::new(process::System::new(self.dice.fork(), machine.clock.clone())),
+            system: Arc::new(system),
         };
         machine.process = Some(Process::new(self.dice.any(), main(host)));
     }

@@ -120,8 +120,9 @@ pub struct System {
 }
 
 impl System {
-    pub fn new(mut dice: Dice, clock: Clock) -> Self {
-        let (cores, stalls) = (dice.pick(&[1, 2, 4]), dice.pick(&[0.0, 0.01, 0.1]));
+    pub fn new(mut dice: Dice, clock: Clock, is_steady: bool) -> Self {
+        let cores = dice.pick(&[1, 2, 4]);
+        let stalls = if is_steady { 0.0 } else { dice.pick(&[0.0, 0.01, 0.1]) };
         Self { cores, stalls, dice: Mutex::new(dice), clock }
     }
 }

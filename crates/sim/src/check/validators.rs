@@ -1,0 +1,56 @@
+//! In a run where only validators fail: one is not felt, and two delay nothing but roots (S4).
+
+use meterline_protocol::{
+    HubId,
+    ledger::{BLOCK_INTERVAL, Effect},
+};
+
+use super::{Verdict, demand, timing::FOUNDING};
+use crate::{
+    record::{Closing, Record},
+    scenario::Scenario,
+    world::{DAWN_UNIX_MS, Millis},
+};
+
+/// Validators are never on a voucher's path, so an answer comes far sooner than any timeout for one.
+const ANSWER_WITHIN: Millis = 1000;
+/// The library holds a priced voucher for this long if the one before it never arrives, and then
+/// sends it once more (R5).
+const EARLY_HOLD: Millis = 3000;
+/// After an outage: the hub's backoff and its next poll, a refill, and a block.
+const CATCH_UP: Millis = 12_000;
+
+pub fn check(scenario: &Scenario, record: &Record, closing: &Closing) -> Verdict {
+    if !scenario.settings.only_validators_fail {
+        return Ok(());
+    }
+    for exchange in &record.exchanges {
+        let hold = exchange.submission.price.map_or(0, |_| EARLY_HOLD + ANSWER_WITHIN);
+        let due = exchange.sent.ms.max(FOUNDING) + hold + ANSWER_WITHIN;
+        let in_time = exchange.answer.is_some_and(|answer| answer.at.ms <= due);
+        demand!(in_time, "outage: {exchange:?} was due by {due} ms");
+    }
+    for (hub, leaders) in &record.leaders {
+        demand!(leaders.len() == 1, "deposed: hub {hub} was led by replicas {leaders:?}");
+    }
+    scenario.settings.hub_ids().try_for_each(|hub| check_roots(scenario, closing, hub))
+}
+
+/// A root follows the last within an epoch and two blocks: one that it may just miss while it is
+/// certified, and one that holds it.
+fn check_roots(scenario: &Scenario, closing: &Closing, hub: HubId) -> Verdict {
+    let gap = scenario.settings.epoch_ms + 2 * BLOCK_INTERVAL.as_millis() as Millis + 500;
+    let mut last = FOUNDING;
+    for block in &closing.blocks {
+        let now = block.header.unix_ms - DAWN_UNIX_MS;
+        let outages = scenario.validator_script.outages.iter().filter(|(from, _)| *from <= now);
+        let due = outages.map(|(_, until)| until + CATCH_UP).fold(last + gap, Millis::max);
+        demand!(now <= due, "late root: hub {hub} posted none from {last} ms to {now} ms");
+        let mut effects = block.entries.iter().filter_map(|entry| entry.outcome.as_ref().ok());
+        if effects.any(|effect| matches!(effect, Effect::RootPosted { hub: by, .. } if *by == hub))
+        {
+            last = last.max(now);
+        }
+    }
+    Ok(())
+}

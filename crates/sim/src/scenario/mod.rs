@@ -1,0 +1,212 @@
+//! What a seed decides before the run begins: the fleet, its settings and its customers.
+
+mod settings;
+
+use meterline_client::Network;
+use meterline_protocol::{
+    AccountId, AccountIndex, Amount, HubId, LedgerId, PublicKey, SecretKey,
+    ledger::{Admission, Genesis, GenesisAccount, GenesisHub, GenesisProvider},
+};
+use meterline_replica::Tuning;
+
+pub use self::settings::Settings;
+use crate::{
+    dice::Dice,
+    validators::{self, Script},
+};
+
+/// What each key that sends transactions starts with. It is more than any will ever need.
+pub const PURSE: Amount = Amount(1 << 40);
+/// A retry horizon that no run reaches.
+pub const ENDLESS_HORIZON: u32 = 1 << 16;
+
+/// What a run is about.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum Story {
+    /// Every promise holds through faults.
+    Faults,
+    /// The same, with the ways of a busy hub: batches are lent, and payers are held back.
+    Busy,
+    /// Only validators fail. One is not felt, two delay only roots, and one may be replaced.
+    Validators,
+    /// One hub is closed, drained and frozen in the midst of faults, and its payers move.
+    Retire,
+    /// After its faults, all of one hub's replicas are restored from an old backup.
+    Restore,
+    /// One hub stays up through faults, and then dies for good.
+    DeadHub,
+    /// Replicas forget what they helped to commit, again and again. It tests the restart barrier.
+    Amnesia,
+}
+
+/// A set of replicas.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Group {
+    Ledger,
+    Hub(HubId),
+}
+
+impl Group {
+    /// The name of a replica's machine.
+    pub fn machine(self, replica: usize) -> String {
+        match self {
+            Self::Ledger => format!("ledger-{replica}"),
+            Self::Hub(hub) => format!("hub{hub}-{replica}"),
+        }
+    }
+
+    pub fn client_address(self, replica: usize) -> String {
+        format!("{}:clients", self.machine(replica))
+    }
+
+    /// Where a replica of the ledger takes hubs and validators.
+    pub fn admitted_address(self, replica: usize) -> String {
+        format!("{}:admitted", self.machine(replica))
+    }
+}
+
+pub struct Payer {
+    pub owner: SecretKey,
+    pub signer: SecretKey,
+    pub hub: HubId,
+    pub deposit: Amount,
+    /// Its first allowance of pairs.
+    pub pairs: u32,
+    /// Of a hub's payers that may run dry only one does, which keeps the checker's search short.
+    pub withdraws: bool,
+    /// `None` for one that opens its account during the run.
+    pub account: Option<AccountId>,
+}
+
+pub struct Scenario {
+    pub settings: Settings,
+    pub tuning: Tuning,
+    pub genesis: Genesis,
+    pub ledger: LedgerId,
+    pub ledger_key: SecretKey,
+    pub hub_keys: Vec<SecretKey>,
+    pub hub_owners: Vec<SecretKey>,
+    /// The four validators' keys, and the spare's.
+    pub validator_keys: Vec<SecretKey>,
+    pub validator_script: Script,
+    /// The providers' hot keys, and the cold keys that their earnings go to.
+    pub providers: Vec<SecretKey>,
+    pub payees: Vec<PublicKey>,
+    /// A key with money and no role.
+    pub stranger: SecretKey,
+    pub payers: Vec<Payer>,
+}
+
+impl Scenario {
+    pub fn draw(story: Story, dice: &mut Dice) -> Self {
+        let settings = Settings::of(story, dice);
+        let providers: Vec<_> = (0..dice.roll(1..=4)).map(|_| dice.key()).collect();
+        let hubs_with_payers = if settings.hub_ends() { 1 } else { settings.hubs };
+        let payers = (0..hubs_with_payers).flat_map(|hub| payers(HubId(hub), &settings, dice));
+        let mut scenario = Self {
+            payers: payers.collect(),
+            settings,
+            tuning: tuning(dice),
+            genesis: Genesis::empty(dice.key().public()),
+            ledger: LedgerId::default(),
+            ledger_key: dice.key(),
+            hub_keys: settings.hub_ids().map(|_| dice.key()).collect(),
+            hub_owners: settings.hub_ids().map(|_| dice.key()).collect(),
+            validator_keys: (0..=validators::SPARE).map(|_| dice.key()).collect(),
+            validator_script: Script::draw(&settings, &mut dice.fork()),
+            payees: providers.iter().map(|_| dice.key().public()).collect(),
+            providers,
+            stranger: dice.key(),
+        };
+        scenario.genesis = scenario.write_genesis(dice.any());
+        scenario.ledger = scenario.genesis.id();
+        scenario
+    }
+
+    fn write_genesis(&self, salt: u64) -> Genesis {
+        let owners = self.payers.iter().map(|payer| &payer.owner);
+        let senders = owners.chain(&self.providers).chain(&self.hub_keys).chain(&self.hub_owners);
+        let provider =
+            |(key, &payee): (&SecretKey, _)| GenesisProvider { key: key.public(), payee };
+        let validator = |(index, key)| validators::info(index, key);
+        Genesis {
+            salt,
+            admin: self.genesis.admin,
+            terms: self.settings.terms(),
+            balances: senders.chain([&self.stranger]).map(|key| (key.public(), PURSE)).collect(),
+            providers: self.providers.iter().zip(&self.payees).map(provider).collect(),
+            validators: self.validator_keys.iter().enumerate().map(validator).collect(),
+            hubs: self.settings.hub_ids().map(|hub| self.genesis_hub(hub)).collect(),
+        }
+    }
+
+    fn genesis_hub(&self, hub: HubId) -> GenesisHub {
+        let validators = self.validator_keys.iter().take(validators::COUNT);
+        let admission = Admission {
+            key: self.hub_keys[usize::from(hub.0)].public(),
+            owner: self.hub_owners[usize::from(hub.0)].public(),
+            addresses: self.settings.client_addresses(Group::Hub(hub)),
+            validators: validators.map(SecretKey::public).collect(),
+            quorum: validators::QUORUM,
+            max_pairs: self.settings.max_pairs,
+        };
+        let founders =
+            self.payers.iter().filter(|payer| payer.hub == hub && payer.account.is_some());
+        let account = |payer: &Payer| GenesisAccount {
+            owner: payer.owner.public(),
+            signer: payer.signer.public(),
+            deposit: payer.deposit,
+            pairs: payer.pairs,
+        };
+        GenesisHub { admission, accounts: founders.map(account).collect() }
+    }
+
+    pub fn network(&self) -> Network {
+        let addresses = self.settings.client_addresses(Group::Ledger);
+        let key = self.ledger_key.public();
+        Network { ledger: self.ledger, key, addresses, proof_sources: Vec::new() }
+    }
+
+    /// The ledger as hubs and validators reach it.
+    pub fn admitted_network(&self) -> Network {
+        let replicas = 0..self.settings.ledger_replicas;
+        let addresses = replicas.map(|replica| Group::Ledger.admitted_address(replica)).collect();
+        Network { addresses, ..self.network() }
+    }
+}
+
+/// Sizes are tiny, so that logs are purged, read back from disk, and replaced by checkpoints.
+fn tuning(dice: &mut Dice) -> Tuning {
+    Tuning {
+        streams: dice.pick(&[1, 2, 6]),
+        entries_in_flight: dice.pick(&[1, 3, 8]),
+        segment_bytes: dice.pick(&[2 << 10, 16 << 10, 1 << 20]),
+        cache_bytes: dice.pick(&[0, 4 << 10, 1 << 20]),
+        checkpoint_floor_bytes: dice.pick(&[1 << 10, 8 << 10, 1 << 20]),
+        checkpoint_bytes_per_s: dice.pick(&[32 << 10, 256 << 20]),
+        ..Tuning::default()
+    }
+}
+
+/// The first never runs dry, the second soon does, and the last is not in the genesis.
+fn payers(hub: HubId, settings: &Settings, dice: &mut Dice) -> Vec<Payer> {
+    let count = dice.roll(3..=5) as u32;
+    let payer = |index| Payer {
+        owner: dice.key(),
+        signer: dice.key(),
+        hub,
+        deposit: Amount(match index {
+            0 => 1 << 30,
+            1 => dice.roll(1..=1000),
+            _ => dice.roll(1..=8000),
+        }),
+        pairs: if index + 1 < count {
+            dice.pick(&[1, 2, 1000, 1000])
+        } else {
+            settings.opening_pairs
+        },
+        withdraws: index == 0 || index == 2,
+        account: (index + 1 < count).then_some(AccountId { hub, index: AccountIndex(index) }),
+    };
+    (0..count).map(payer).collect()
+}

@@ -1,0 +1,180 @@
+//! The numbers of a run: the sizes of its groups, its timings, and the ledger's terms.
+
+use meterline_protocol::{HubId, ledger::Terms};
+
+use super::{ENDLESS_HORIZON, Group, Story};
+use crate::{
+    dice::Dice,
+    world::{Millis, Weather},
+};
+
+#[derive(Clone, Copy, Debug)]
+pub struct Settings {
+    /// One fault at a time, on a minority, so that the promised 10 s must hold throughout.
+    pub gentle: bool,
+    pub busy: bool,
+    /// Every episode is aimed at the restart barrier.
+    pub amnesia: bool,
+    pub tick: Millis,
+    pub weather: Weather,
+    pub sync_ms: Millis,
+    pub hubs: u16,
+    pub hub_replicas: usize,
+    pub ledger_replicas: usize,
+    pub epoch_ms: Millis,
+    pub lease_s: u32,
+    pub retry_horizon: u32,
+    /// When the last fault has ended.
+    pub calm_at: Millis,
+    /// When the hub dies for good, if it does.
+    pub dies_at: Option<Millis>,
+    /// When the hub is restored from a backup, if it is.
+    pub restored_at: Option<Millis>,
+    /// When its owner closes the hub, if it does.
+    pub closes_at: Option<Millis>,
+    pub only_validators_fail: bool,
+    /// Each hub's limit on pairs, and the allowance that opening an account buys.
+    pub max_pairs: u32,
+    pub opening_pairs: u32,
+}
+
+impl Settings {
+    pub fn of(story: Story, dice: &mut Dice) -> Self {
+        let usual = Self::draw(dice);
+        match story {
+            Story::Faults => usual,
+            Story::Busy => Self { busy: true, ..usual },
+            Story::Validators => usual.with_only_validators_failing(dice),
+            Story::Retire => usual.with_a_retirement(dice),
+            Story::Restore => usual.with_a_restore(dice),
+            Story::DeadHub => usual.with_a_death(dice),
+            Story::Amnesia => usual.with_amnesia(dice),
+        }
+    }
+
+    fn draw(dice: &mut Dice) -> Self {
+        let gentle = dice.chance(0.15);
+        let (sizes, loss, lease_s): (&[usize], _, _) = match gentle {
+            true => (&[3, 3, 5], 0.0, 600),
+            false => {
+                (&[1, 3, 3, 3, 5, 5], dice.pick(&[0.0, 0.0, 0.002]), dice.pick(&[600, 600, 8]))
+            }
+        };
+        Self {
+            gentle,
+            busy: false,
+            amnesia: false,
+            tick: dice.pick(&[2, 5, 5, 10]),
+            weather: Weather { max_delay: dice.pick(&[0, 5, 20]), loss },
+            sync_ms: dice.pick(&[0, 4, 12, 30]),
+            hubs: dice.pick(&[1, 1, 1, 2]),
+            hub_replicas: dice.pick(sizes),
+            ledger_replicas: dice.pick(sizes),
+            epoch_ms: dice.pick(&[500, 2000, 4000]),
+            lease_s,
+            retry_horizon: dice.pick(&[2, 40, ENDLESS_HORIZON, ENDLESS_HORIZON]),
+            calm_at: dice.roll(15_000..=if gentle { 60_000 } else { 40_000 }),
+            dies_at: None,
+            restored_at: None,
+            closes_at: None,
+            only_validators_fail: false,
+            max_pairs: dice.pick(&[6, 1000, 1000, 1000, 1000]),
+            opening_pairs: dice.pick(&[1, 2, 1000]),
+        }
+    }
+
+    /// The hub has half a minute after the faults to get a root in before it is silent.
+    fn with_a_death(self, dice: &mut Dice) -> Self {
+        let dies_at = Some(self.calm_at + dice.roll(30_000..=34_000));
+        Self { hubs: 1, lease_s: dice.pick(&[8, 20]), dies_at, ..self }
+    }
+
+    fn with_amnesia(self, dice: &mut Dice) -> Self {
+        Self {
+            amnesia: true,
+            gentle: false,
+            hubs: 1,
+            hub_replicas: dice.pick(&[3, 3, 3, 5]),
+            ledger_replicas: 1,
+            ..self
+        }
+    }
+
+    /// The hub has recovered from its faults by the time that the backup is taken.
+    fn with_a_restore(self, dice: &mut Dice) -> Self {
+        let restored_at = Some(self.calm_at + dice.roll(30_000..=34_000));
+        Self { hubs: 1, lease_s: dice.pick(&[8, 20]), restored_at, ..self }
+    }
+
+    /// The second hub is the successor. It has no payers of its own.
+    fn with_a_retirement(self, dice: &mut Dice) -> Self {
+        let closes_at = Some(dice.roll(8000..=self.calm_at));
+        Self { hubs: 2, lease_s: dice.pick(&[8, 20]), closes_at, ..self }
+    }
+
+    /// The lease outlasts the longest outage of the validators, and the run outlasts the notice
+    /// for replacing one.
+    fn with_only_validators_failing(self, dice: &mut Dice) -> Self {
+        Self {
+            only_validators_fail: true,
+            gentle: true,
+            weather: Weather { loss: 0.0, ..self.weather },
+            hub_replicas: dice.pick(&[3, 3, 5]),
+            ledger_replicas: 1,
+            lease_s: 60,
+            calm_at: dice.roll(50_000..=70_000),
+            ..self
+        }
+    }
+
+    pub fn hub_ends(&self) -> bool {
+        self.dies_at.or(self.restored_at).or(self.closes_at).is_some()
+    }
+
+    pub fn terms(&self) -> Terms {
+        let terms =
+            Terms { lease_s: self.lease_s, opening_pairs: self.opening_pairs, ..Terms::default() };
+        if self.hub_ends() {
+            // A hub with most replicas down is not up, so silence outlasts faults that are not gentle.
+            let silence = if self.gentle { 20 } else { 35 };
+            Terms { silence, backlog: 2, presentation: 12, ..terms }
+        } else if self.only_validators_fail {
+            Terms { silence: 30, ..terms }
+        } else {
+            terms
+        }
+    }
+
+    /// When the story's last event is over, and everyone has only to settle.
+    pub fn quiet_at(&self) -> Millis {
+        let ending = self.restored_at.or(self.closes_at).map(|at| at.max(self.calm_at) + 30_000);
+        self.haunts_at().or(ending).unwrap_or(self.calm_at)
+    }
+
+    /// When the dead hub's replicas start again, well after its freeze.
+    pub fn haunts_at(&self) -> Option<Millis> {
+        Some(self.dies_at? + Millis::from(self.terms().silence) * 2000 + 10_000)
+    }
+
+    pub fn groups(&self) -> impl Iterator<Item = Group> + use<> {
+        self.hub_ids().map(Group::Hub).chain([Group::Ledger])
+    }
+
+    pub fn hub_ids(&self) -> impl Iterator<Item = HubId> + use<> {
+        (0..self.hubs).map(HubId)
+    }
+
+    pub fn replicas(&self, group: Group) -> usize {
+        if group == Group::Ledger { self.ledger_replicas } else { self.hub_replicas }
+    }
+
+    /// Every replica of every group.
+    pub fn members(&self) -> impl Iterator<Item = (Group, usize)> {
+        self.groups()
+            .flat_map(|group| (0..self.replicas(group)).map(move |replica| (group, replica)))
+    }
+
+    pub fn client_addresses(&self, group: Group) -> Vec<String> {
+        (0..self.replicas(group)).map(|replica| group.client_address(replica)).collect()
+    }
+}
