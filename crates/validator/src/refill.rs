@@ -5,6 +5,7 @@
 //! meanwhile, the next refill carries only their changes, so a long one need never start again.
 
 use std::{
+    convert::Infallible,
     io, mem,
     sync::{Arc, atomic::Ordering},
     time::Duration,
@@ -16,7 +17,10 @@ use meterline_protocol::{
     validator::{Leaves, Refusal, Reply, Request, Stage},
 };
 use meterline_validator_core::{Export, Snapshot, TreeBuilder};
-use tokio::time::{sleep, timeout};
+use tokio::{
+    sync::watch,
+    time::{sleep, timeout},
+};
 
 use crate::{
     Node,
@@ -32,6 +36,9 @@ const LEDGER_LAG: Duration = Duration::from_secs(2);
 /// The time first allowed for a refill, so that a lying peer cannot prolong one for ever. It doubles
 /// after each round of the peers in which one ran out of time.
 const FIRST_TIMEOUT: Duration = Duration::from_secs(60);
+/// The hub's leaves are welcome too once no peer has sent any for this long. Peers that are dead,
+/// empty or stalling can take over a minute to fail one after another.
+const PEER_SILENCE: Duration = Duration::from_secs(3);
 const RETRY_DELAY: Duration = Duration::from_millis(500);
 
 /// Refills from the other validators whenever the newest root is missing. It never returns.
@@ -43,12 +50,14 @@ pub(crate) async fn from_peers(node: &Node, hub: &ServedHub) {
         hub.wait_until(|state| state.needs_refill()).await;
         drop(timeout(OFFER_GRACE, hub.sending.lock()).await);
         let held = hub.state.borrow().held().epoch();
+        let is_fed = watch::Sender::new(false);
         let has_failed = tokio::select! {
             biased;
             () = hub.wait_until(|state| !state.needs_refill() || state.held().epoch() > held) => false,
-            () = ask_each_peer(node, hub, &mut favourite, &mut allowed) => {
+            () = ask_each_peer(node, hub, &mut favourite, &mut allowed, &is_fed) => {
                 hub.state.borrow().held().epoch() == held
             }
+            never = welcome_hub_after_silence(hub, &is_fed) => match never {},
         };
         hub.peers_cannot_refill.store(has_failed, Ordering::Relaxed);
         if has_failed {
@@ -59,19 +68,27 @@ pub(crate) async fn from_peers(node: &Node, hub: &ServedHub) {
     }
 }
 
+async fn welcome_hub_after_silence(hub: &ServedHub, is_fed: &watch::Sender<bool>) -> Infallible {
+    let mut is_fed = is_fed.subscribe();
+    while timeout(PEER_SILENCE, is_fed.changed()).await.is_ok() || *is_fed.borrow() {}
+    hub.peers_cannot_refill.store(true, Ordering::Relaxed);
+    std::future::pending().await
+}
+
 /// Asks the peers one after another, until one has helped.
 async fn ask_each_peer(
     node: &Node,
     hub: &ServedHub,
     favourite: &mut usize,
     allowed: &mut Duration,
+    is_fed: &watch::Sender<bool>,
 ) {
     let info = hub.info.borrow().clone();
     let peers: Vec<_> = hub::validators(&info).filter(|it| it.key != node.key.public()).collect();
     let mut ran_out_of_time = false;
     for _ in 0..peers.len() {
         let peer = peers[*favourite % peers.len()];
-        match timeout(*allowed, fetch(node, hub, peer)).await {
+        match timeout(*allowed, fetch(node, hub, peer, is_fed)).await {
             Ok(Ok(())) => return,
             Ok(Err(failure)) => {
                 tracing::info!("{} cannot refill hub {}: {failure}", peer.address, hub.id)
@@ -85,7 +102,13 @@ async fn ask_each_peer(
     }
 }
 
-async fn fetch(node: &Node, hub: &ServedHub, peer: &ValidatorInfo) -> Result<(), Failure> {
+/// `is_fed` is true while this validator is busy with what the peer sent, and not waiting for it.
+async fn fetch(
+    node: &Node,
+    hub: &ServedHub,
+    peer: &ValidatorInfo,
+    is_fed: &watch::Sender<bool>,
+) -> Result<(), Failure> {
     let dial = node.host.net.dial(&peer.address, peer.key, Some(&node.key));
     let stream = timeout(DIAL_TIMEOUT, dial).await.map_err(io::Error::from)??;
     let Connection { mut reader, mut writer } = Connection::new(stream);
@@ -99,8 +122,18 @@ async fn fetch(node: &Node, hub: &ServedHub, peer: &ValidatorInfo) -> Result<(),
         hub.counters.lock().bytes_received += mem::take(&mut reader.bytes);
         match reply {
             Reply::Working(_) => {}
-            Reply::Leaves(leaves) => refill.add(&leaves).await?,
-            Reply::RefillEnd(root) => return refill.finish(root).await,
+            Reply::Leaves(leaves) => {
+                is_fed.send_replace(true);
+                let added = refill.add(&leaves).await;
+                is_fed.send_replace(false);
+                added?;
+            }
+            Reply::RefillEnd(root) => {
+                is_fed.send_replace(true);
+                let finished = refill.finish(root).await;
+                is_fed.send_replace(false);
+                return finished;
+            }
             Reply::Refused(refusal) => return Err(refusal.into()),
             _ => return Err(Failure::out_of_place()),
         }
