@@ -8,6 +8,24 @@ fn sim(arguments: &[&str]) -> (bool, String) {
     (output.status.success(), String::from_utf8(output.stdout).unwrap())
 }
 
+/// Runs a story's first seeds, which must pass, and must see each of `kinds` at least five times.
+fn run(story: &str, seeds: &str, kinds: &str) {
+    let (passed, printed) = sim(&["run", seeds, "--story", story]);
+    assert!(
+        passed,
+        "replay with `cargo run -p meterline-sim replay SEED --story {story}`\n{printed}"
+    );
+    let counts: BTreeMap<String, u64> =
+        serde_json::from_str(printed.lines().last().unwrap()).unwrap();
+    for kind in kinds.split_whitespace() {
+        assert!(counts.get(kind) >= Some(&5), "too little of {kind} in {counts:?}");
+    }
+}
+
+const VALIDATOR_HARMS: &str = "ValidatorDead ValidatorPowerLoss ValidatorFuse ValidatorPaused \
+    ValidatorSlowDisk ValidatorFailingDisk ValidatorCutFromLedger ValidatorCutFromHubs \
+    ValidatorWiped ValidatorRewound ValidatorCorrupted ValidatorLying";
+
 #[test]
 fn every_promise_holds_and_everything_is_tried() {
     let (passed, printed) = sim(&["run", "200"]);
@@ -17,29 +35,37 @@ fn every_promise_holds_and_everything_is_tried() {
     );
     let counts: BTreeMap<String, u64> =
         serde_json::from_str(printed.lines().last().unwrap()).unwrap();
-    let answers = "Read Receipted Superseded Early Underpaid OverLimit BadSignature";
-    let effects = "AccountOpened Deposited WithdrawalRequested RootPosted Claimed Withdrawn";
+    let answers = "Read Receipted Superseded Early Underpaid OverLimit BadSignature \
+                   AllowanceUsed HubFull OddSignature";
+    let effects = "AccountOpened Deposited WithdrawalRequested RootPosted Claimed Withdrawn \
+                   PairsBought";
     let harms = "Stop Kill PowerLoss Fuse Wipe Rewind Corrupt Unreadable Pause Isolate Deafen Mute CutLeader \
                  CutOutside CutClients Reset SlowDisk FailingDisk FullDisk SkewClock Storm";
-    for kind in [answers, effects, harms].into_iter().flat_map(str::split_whitespace) {
+    for kind in
+        [answers, effects, harms, VALIDATOR_HARMS].into_iter().flat_map(str::split_whitespace)
+    {
         assert!(counts.get(kind) >= Some(&20), "too little of {kind} in {counts:?}");
     }
 }
 
 #[test]
-fn a_hub_answers_through_faults_and_its_death_costs_nobody_a_unit() {
-    let (passed, printed) = sim(&["run", "40", "--story", "dead-hub"]);
-    assert!(
-        passed,
-        "replay with `cargo run -p meterline-sim replay SEED --story dead-hub`\n{printed}"
-    );
-    let counts: BTreeMap<String, u64> =
-        serde_json::from_str(printed.lines().last().unwrap()).unwrap();
-    for kind in
-        "Answered Presented Refunded Withdrawn FrozenBySilence FrozenByUnanswered".split(' ')
-    {
-        assert!(counts.get(kind) >= Some(&5), "too little of {kind} in {counts:?}");
-    }
+fn a_hub_stays_up_through_faults_and_its_death_costs_nobody_a_unit() {
+    run("dead-hub", "40", "Presented Refunded Withdrawn FrozenBySilence ValidatorWiped");
+}
+
+#[test]
+fn one_faulty_validator_is_not_felt_and_two_delay_only_roots() {
+    run("validators", "40", &format!("{VALIDATOR_HARMS} ValidatorCutFromOneReplica Replaced"));
+}
+
+#[test]
+fn a_retired_hub_pays_every_receipt_from_its_last_root() {
+    run("retire", "24", "DrainRefused Retired Drained Moved Claimed Refunded");
+}
+
+#[test]
+fn a_restored_hub_stops_and_says_why() {
+    run("restore", "12", "FrozenByOwner Refunded");
 }
 
 #[test]
