@@ -15,6 +15,7 @@ mod archivist;
 mod config;
 mod directory;
 mod door;
+mod duties;
 mod intake;
 mod machine;
 mod queries;

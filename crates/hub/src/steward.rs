@@ -4,14 +4,7 @@
 //! machine and the ledger ignore repeats, so a change of leader needs no hand-over: the old one
 //! drops its duties wherever they stand, and the new one starts them afresh.
 
-use std::{
-    convert::Infallible,
-    sync::{
-        Arc,
-        atomic::{AtomicBool, Ordering::Relaxed},
-    },
-    time::Duration,
-};
+use std::{convert::Infallible, sync::Arc, time::Duration};
 
 use meterline_client::ledger::{self, Ledger};
 use meterline_escrow::{Command, Head, Terms};
@@ -21,26 +14,24 @@ use meterline_protocol::{
 };
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
-use crate::{Error, Hub, answers, archivist};
+use crate::{
+    Error, Hub, answers, archivist,
+    duties::{self, Posting},
+};
 
 /// Between a try that did not work and the next.
 const PAUSE: Duration = Duration::from_millis(250);
 /// A posted root shows in the feed a moment after its block. Post it again if it does not.
 const POST_PATIENCE: Duration = Duration::from_secs(10);
-/// A replica looks this often whether it can reach the ledger and the archive. A leader lets another
-/// try after so long without. That outlasts a failover of the ledger.
-const TOUCH_EVERY: Duration = Duration::from_secs(4);
-const OUT_OF_TOUCH: Duration = Duration::from_secs(16);
 
 /// Returns only if the replica must stop.
 pub async fn run(hub: &Arc<Hub>, ledger: &dyn Ledger) -> Error {
-    let last_write_failed = AtomicBool::new(false);
-    let say = |could_lead| hub.replica.volunteer(could_lead);
+    let posting = Posting::default();
     tokio::select! {
         biased;
         error = attest(hub) => error,
-        error = lead(hub, ledger, &last_write_failed) => error,
-        never = volunteer(|| touch(hub, ledger), &last_write_failed, say) => match never {},
+        error = lead(hub, ledger, &posting) => error,
+        never = duties::report(hub, ledger, &posting) => match never {},
     }
 }
 
@@ -76,7 +67,7 @@ async fn attest(hub: &Hub) -> Error {
     }
 }
 
-async fn lead(hub: &Arc<Hub>, ledger: &dyn Ledger, last_write_failed: &AtomicBool) -> Error {
+async fn lead(hub: &Arc<Hub>, ledger: &dyn Ledger, posting: &Posting) -> Error {
     let mut status = hub.replica.status();
     loop {
         // Until it serves, a new leader may still be applying old seals.
@@ -86,50 +77,13 @@ async fn lead(hub: &Arc<Hub>, ledger: &dyn Ledger, last_write_failed: &AtomicBoo
         tokio::select! {
             biased;
             _ = status.wait_for(|status| !status.leading) => {}
-            never = post(hub, ledger, last_write_failed) => match never {},
+            never = post(hub, ledger, posting) => match never {},
             never = answers::run(hub, ledger) => match never {},
             never = archivist::prune(hub) => match never {},
-            never = keep_in_touch(hub, ledger) => match never {},
             never = seal(hub) => match never {},
             error = follow(hub, ledger) => return error,
         }
     }
-}
-
-/// Only the leader posts and answers. One that is cut off from the outside, but not from its
-/// fellows, would otherwise sit there until the hub was frozen (R15).
-async fn keep_in_touch(hub: &Hub, ledger: &dyn Ledger) -> Infallible {
-    loop {
-        match timeout(OUT_OF_TOUCH, touch(hub, ledger)).await {
-            Ok(()) => sleep(TOUCH_EVERY).await,
-            Err(_) => let_another_lead(hub, "cannot reach the ledger or the archive"),
-        }
-    }
-}
-
-/// Offers to take the lead, but only while we could post and answer with it.
-async fn volunteer<F: Future>(
-    touch: impl Fn() -> F,
-    last_write_failed: &AtomicBool,
-    say: impl Fn(bool),
-) -> Infallible {
-    loop {
-        let is_in_touch = timeout(TOUCH_EVERY, touch()).await.is_ok();
-        say(is_in_touch && !last_write_failed.load(Relaxed));
-        sleep(TOUCH_EVERY).await;
-    }
-}
-
-/// Returns once both the ledger and the archive have answered.
-async fn touch(hub: &Hub, ledger: &dyn Ledger) {
-    while ledger.hub(hub.config.hub).await.is_err() || hub.archive.reach().await.is_err() {
-        sleep(PAUSE * 4).await;
-    }
-}
-
-fn let_another_lead(hub: &Hub, trouble: &str) {
-    tracing::warn!("{trouble}: letting another lead");
-    hub.replica.step_aside();
 }
 
 /// Copies the ledger's terms into the log, and then its events.
@@ -195,9 +149,8 @@ async fn seal(hub: &Hub) -> Infallible {
 }
 
 /// Posts each root that a majority has computed, once its leaves are in the archive (R13).
-async fn post(hub: &Arc<Hub>, ledger: &dyn Ledger, last_write_failed: &AtomicBool) -> Infallible {
+async fn post(hub: &Arc<Hub>, ledger: &dyn Ledger, posting: &Posting) -> Infallible {
     let (replicas, mut archived) = (hub.config.replica.members.len(), Epoch(0));
-    let mut failing_since = None;
     loop {
         let unposted = |head: &Head| {
             head.epochs
@@ -208,21 +161,15 @@ async fn post(hub: &Arc<Hub>, ledger: &dyn Ledger, last_write_failed: &AtomicBoo
         let root = when(hub, unposted).await;
         if archived < root.epoch {
             let stored = hub.aside("archivist", archivist::store(hub.clone(), root)).await;
-            last_write_failed.store(stored.is_err(), Relaxed);
+            posting.record_write(stored.is_ok());
             match stored {
                 Ok(()) => archived = root.epoch,
                 Err(error) => {
                     complain(format!("cannot archive epoch {}: {error}", root.epoch)).await;
-                    // It may be only this machine that can read the archive but not write it.
-                    if failing_since.get_or_insert_with(Instant::now).elapsed() > OUT_OF_TOUCH {
-                        let_another_lead(hub, "cannot write the archive");
-                        failing_since = None;
-                    }
                     continue;
                 }
             }
         }
-        failing_since = None;
         match ledger.execute(&hub.key, Action::PostRoot(root)).await {
             Ok(_) => {
                 tracing::info!(epoch = %root.epoch, earned = root.providers.sum, "posted a root");
@@ -262,38 +209,4 @@ async fn propose(hub: &Hub, command: Command) {
 pub async fn complain(trouble: impl std::fmt::Display) {
     tracing::warn!("settlement lags: {trouble}");
     sleep(PAUSE * 4).await;
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[tokio::test(start_paused = true)]
-    async fn a_replica_volunteers_only_while_it_could_settle() {
-        let [is_cut_off, last_write_failed, volunteers] = [false; 3].map(AtomicBool::new);
-        let touch = || async {
-            while is_cut_off.load(Relaxed) {
-                sleep(PAUSE).await;
-            }
-        };
-        let rules = async {
-            for (case, cut_off, failed, expected) in [
-                ("cut off from the start", true, false, false),
-                ("in touch", false, false, true),
-                ("cut off later", true, false, false),
-                ("back", false, false, true),
-                ("it can read the archive, but could not write it", false, true, false),
-                ("it has written since", false, false, true),
-            ] {
-                is_cut_off.store(cut_off, Relaxed);
-                last_write_failed.store(failed, Relaxed);
-                sleep(2 * TOUCH_EVERY + PAUSE).await;
-                assert_eq!(volunteers.load(Relaxed), expected, "{case}");
-            }
-        };
-        tokio::select! {
-            () = rules => {}
-            never = volunteer(touch, &last_write_failed, |it| volunteers.store(it, Relaxed)) => match never {},
-        }
-    }
 }

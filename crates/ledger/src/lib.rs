@@ -60,8 +60,6 @@ pub async fn run_with(
     let listener = host.net.listen(&config.listen, &identity.key).await?;
     let replica =
         Replica::start(host.clone(), config.replica, identity.replica_key, machine).await?;
-    // Its leader needs nothing from outside.
-    replica.volunteer(true);
     tracing::info!(%ledger, listen = config.listen, "the ledger replica has started");
 
     let intake = Intake::start(&host, &replica, ledger);

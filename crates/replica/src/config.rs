@@ -49,8 +49,8 @@ pub struct Config {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields, default)]
 pub struct Tuning {
-    /// Every other time limit between replicas is a multiple of this: a silent leader is replaced
-    /// after 11 to 14 heartbeats. Keep it above the round trip.
+    /// The interval between Raft heartbeats. Timeouts between replicas are multiples of this plus a
+    /// third of the measured round-trip time, so distant replicas need no other value.
     pub heartbeat_ms: u64,
     /// How long `propose`, `read` and `peek` wait before they answer "unknown".
     pub deadline_ms: u64,
@@ -91,7 +91,7 @@ impl Tuning {
         Duration::from_millis(self.heartbeat_ms) * count
     }
 
-    /// How long a peer may leave us without an answer before we dial it afresh.
+    /// How long to wait for work that involves no round trip, such as winding down.
     pub(crate) fn patience(&self) -> Duration {
         self.heartbeats(20)
     }

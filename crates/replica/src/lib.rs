@@ -17,7 +17,8 @@
 //! - `barrier`, `rejoin`, `log::witness`: the restart barrier (R7), which keeps a replica with an
 //!   old disk from voting.
 //! - `audit`: replicas compare their results (R8).
-//! - `policy`, `monitor`: when to serve, hand over, checkpoint and purge.
+//! - `leadership`, `timeouts`: a leader that makes no progress is replaced.
+//! - `policy`, `monitor`: when to serve, checkpoint and purge.
 
 mod apply;
 mod audit;
@@ -29,6 +30,7 @@ mod format;
 #[cfg(test)]
 mod fuzz;
 mod lanes;
+mod leadership;
 mod log;
 mod monitor;
 mod net;
@@ -41,14 +43,15 @@ mod record;
 mod recover;
 mod rejoin;
 mod replica;
-mod starving;
 mod threads;
+mod timeouts;
 
 use std::io;
 
 pub use config::{Config, Member, ReplicaId, Tuning};
 pub use error::{Broken, Error, Full, Unknown};
 pub use lanes::{Lane, MAX_COMMAND_BYTES, MAX_IN_FLIGHT};
+pub use leadership::duty::Duty;
 pub use recover::create;
 pub use replica::{Replica, Status};
 

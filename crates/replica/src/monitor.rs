@@ -1,25 +1,40 @@
-//! Looks at this replica and its peers once a heartbeat, publishes the [`Status`], and acts on the
-//! `policy`.
+//! Looks at this replica and its peers once a heartbeat. It publishes the [`Status`], hands over by
+//! the rule in `leadership`, and starts checkpoints and purges by the `policy`.
 
-use std::{collections::BTreeMap, sync::Arc, sync::atomic::Ordering, time::Duration};
+use std::{
+    collections::BTreeMap,
+    convert::Infallible,
+    sync::{Arc, atomic::Ordering},
+    time::Duration,
+};
 
-use openraft::{Instant as _, LogIdOptionExt, async_runtime::watch::WatchReceiver};
-use tokio::time::{Instant, sleep, timeout};
+use openraft::{LogIdOptionExt, async_runtime::watch::WatchReceiver};
+use tokio::{
+    sync::watch,
+    task::JoinSet,
+    time::{Instant, sleep, timeout},
+};
 
 use crate::{
-    Error, ReplicaId, Status,
+    Config, Duty, Error, ReplicaId, Status,
     lanes::Lanes,
-    net::Report,
+    leadership::{
+        cpu_steal::CpuStealMonitor,
+        election,
+        health::{Health, Observation, SelfCheck, Stall},
+        succession::{self, Handover, Succession},
+    },
+    net::{Call, Report},
     node::Node,
-    policy::{self, Lag, SLOW_DISK, Standing},
+    policy::{self, Lag, Standing},
     raft::{Raft, next_index},
 };
 
-/// A replica stops serving after this many heartbeats without a leader...
-const PATIENCE: u32 = 7;
-/// ...or behind it. One that is only busy slows its own intake before that, and to send its clients
-/// away would load the others just when they are busy too.
-const LAG: u32 = 20;
+/// A replica that has had work for this many ticks, and has finished none, stops serving. That is
+/// long enough for a sick leader to be replaced, so clients are sent away only if that did not help.
+const STALLED_TICKS: u32 = 60;
+/// A healthy peer is polled and probed once in this many heartbeats.
+const POLL_HEARTBEATS: u32 = 3;
 
 /// Keeps a fresh report from one peer. It also keeps a link to it warm, for an election.
 pub async fn follow_peer(node: Arc<Node>, peer: ReplicaId) {
@@ -27,19 +42,44 @@ pub async fn follow_peer(node: Arc<Node>, peer: ReplicaId) {
         let asked = Instant::now();
         let report = node.peers.poll(peer).await;
         node.note_report(peer, asked, report);
-        let is_well = node.log.slow_for().is_zero() && report.is_some_and(|report| report.serving);
-        sleep(node.config.tuning.heartbeats(if is_well { 3 } else { 1 })).await;
+        let is_well = node.health.lock().failing().next().is_none()
+            && report.is_some_and(|report| report.serving);
+        sleep(node.config.tuning.heartbeats(if is_well { POLL_HEARTBEATS } else { 1 })).await;
     }
 }
 
-pub async fn run<O>(node: Arc<Node>, lanes: Arc<Lanes<O>>) {
-    let mut monitor = Monitor {
-        node: &node,
-        lag: Lag::default(),
-        standing: Standing::default(),
-        handed_over: None,
-        unheard_since: None,
-    };
+/// Keeps testing that large messages get to one peer and back. Polls stay small, so that a leader
+/// whose large messages are lost still learns that its followers are well.
+pub async fn probe_peer(node: Arc<Node>, peer: ReplicaId) {
+    loop {
+        if node.peers.call(peer, &Call::Probe).await.is_ok() {
+            node.probed.lock().insert(peer, Instant::now());
+        }
+        sleep(node.config.tuning.heartbeats(POLL_HEARTBEATS)).await;
+    }
+}
+
+/// Withdraws the status if the monitor stops renewing it, as it does when the raft thread hangs.
+/// This runs on another thread.
+pub async fn watchdog(
+    config: Arc<Config>,
+    mut liveness: watch::Receiver<()>,
+    status: watch::Sender<Status>,
+) -> Infallible {
+    loop {
+        liveness.mark_unchanged();
+        sleep(config.tuning.heartbeats(STALLED_TICKS / 2)).await;
+        if matches!(liveness.has_changed(), Ok(false)) {
+            status.send_modify(|status| {
+                status.serving = false;
+                status.leading = false;
+            });
+        }
+    }
+}
+
+pub async fn run<O>(node: Arc<Node>, lanes: Arc<Lanes<O>>, liveness: watch::Sender<()>) {
+    let mut monitor = Monitor::default();
     let mut votes = node.log.votes();
     loop {
         let mut status = Status {
@@ -47,126 +87,173 @@ pub async fn run<O>(node: Arc<Node>, lanes: Arc<Lanes<O>>) {
             applied: node.progress.applied(),
             ..Status::default()
         };
+        monitor.cpu_steal.measure(Instant::now(), || node.host.system.stolen());
         if let Some(raft) = node.raft.get() {
-            monitor.look(raft, lanes.is_open(), &mut status).await;
+            monitor.look(&node, raft, &lanes, &mut status);
             trim(&node, raft).await;
         }
-        let stolen = || node.host.system.stolen();
-        node.starving.lock().measure(Instant::now(), &node.config.tuning, stolen);
         node.publish(status);
+        liveness.send_replace(());
         let _ = timeout(node.config.tuning.heartbeats(1), votes.changed()).await;
     }
 }
 
-struct Monitor<'a> {
-    node: &'a Node,
-    lag: Lag,
+#[derive(Default)]
+struct Monitor {
+    self_check: SelfCheck,
+    cpu_steal: CpuStealMonitor,
+    succession: Succession,
+    /// The handover that is under way, if any.
+    handover: JoinSet<()>,
+    apply_lag: Lag,
     standing: Standing,
-    handed_over: Option<Instant>,
-    /// Since when the leader, though we hear it, has not answered our calls.
-    unheard_since: Option<Instant>,
+    /// These three time what can stand still: the log, our own commands, and our calls to the leader.
+    log_stall: Stall<u64>,
+    lanes_stall: Stall<u64>,
+    leader_unreached: Stall<ReplicaId>,
 }
 
-impl Monitor<'_> {
-    async fn look(&mut self, raft: &Raft, has_caught_up: bool, status: &mut Status) {
-        let (node, now) = (self.node, Instant::now());
+/// What this replica knows of its group at one moment.
+struct View {
+    now: Instant,
+    is_leader: bool,
+    reports: Vec<(ReplicaId, Report)>,
+    leaders_report: Option<Report>,
+    committed: u64,
+}
+
+impl Monitor {
+    fn look<O>(&mut self, node: &Arc<Node>, raft: &Raft, lanes: &Lanes<O>, status: &mut Status) {
         let metrics = raft.metrics().borrow_watched().clone();
         if let Err(fatal) = metrics.running_state {
             return node.disk.alarm.raise(Error::Raft(fatal.to_string()));
         }
         let leader = node.log.leader();
-        let is_leader = leader == Some(node.config.id);
-        let heard = metrics.last_leader_contact.max(metrics.last_quorum_acked);
-        let heard = heard.and_then(|heard| now.checked_sub(heard.elapsed()));
-        let is_own_majority = is_leader && node.config.majority() == 1;
-        let contact = (*node.contact.lock()).max(heard).max(is_own_majority.then_some(now));
-        *node.contact.lock() = contact;
-
-        let patience = node.config.tuning.heartbeats(PATIENCE);
         let reports = node.reports();
-        let has_contact = node.silence() < patience;
-        let leaders_word = reports.iter().find(|(id, _)| Some(*id) == leader).map(|(_, it)| it);
-        let in_vain = leaders_word.is_some_and(|report| report.stranded);
-        let was_heard = metrics.last_quorum_acked.is_some();
-        node.is_stranded.store(is_leader && was_heard && !has_contact, Ordering::Relaxed);
-
-        node.peers.throttle.lock().adjust(now, policy::stragglers(&node.config, &reports));
-
+        let leaders_report = reports.iter().find(|(id, _)| Some(*id) == leader).map(|(_, it)| *it);
         let committed = metrics.cluster_committed.index().unwrap_or_default();
-        let committed = committed.max(leaders_word.map_or(0, |report| report.applied));
-        let is_lagging =
-            self.lag.look(now, committed, status.applied) >= node.config.tuning.heartbeats(LAG);
-        let is_outdone = node.log.slow_for() >= SLOW_DISK
-            && node.reports_within(patience / 2).iter().any(|(.., report)| policy::is_fit(report));
+        let view = View {
+            now: Instant::now(),
+            is_leader: leader == Some(node.config.id),
+            committed: committed.max(leaders_report.map_or(0, |report| report.applied)),
+            reports,
+            leaders_report,
+        };
 
-        let is_led = has_contact && !in_vain;
+        let is_own_majority = view.is_leader && node.config.majority() == 1;
+        let (_, heard_at) = election::last_contact(raft);
+        let contact = (*node.contact.lock()).max(heard_at).max(is_own_majority.then_some(view.now));
+        *node.contact.lock() = contact;
+        let has_contact = node.silence() < node.peers.timeouts().lease();
+        let was_heard = metrics.last_quorum_acked.is_some();
+        node.is_stranded.store(view.is_leader && was_heard && !has_contact, Ordering::Relaxed);
+
+        let stragglers = policy::stragglers(&node.config, &view.reports);
+        node.peers.throttle.lock().adjust(view.now, stragglers);
+
+        let health = self.check_health(node, &view, status.applied);
+        let is_led = has_contact && !view.leaders_report.is_some_and(|report| report.stranded);
         status.leader = leader.filter(|_| is_led);
-        status.leading = is_leader && is_led;
+        status.leading = view.is_leader && is_led;
+        status.failing = health.failing().map(|duty| duty.name).collect();
         let is_between_leaders = !has_contact && expects_election(node);
-        let is_away = !(is_led || is_between_leaders) || is_lagging;
-        let is_answered = is_leader || leaders_word.is_some();
-        let committed = (is_led && is_answered).then_some(committed);
-        let is_level = self.standing.look(is_away, committed, status.applied);
-        status.serving = is_level && has_caught_up && !is_outdone && node.barrier.lock().is_open();
+        let is_away = !(is_led || is_between_leaders) || health.is_failing(Duty::APPLY);
+        let is_answered = view.is_leader || view.leaders_report.is_some();
+        let goal = (is_led && is_answered).then_some(view.committed);
+        let is_level = self.standing.look(is_away, goal, status.applied);
+        let is_stalled = self.is_stalled(node, &view, lanes, status);
+        status.serving = is_level
+            && lanes.is_open()
+            && node.barrier.lock().is_open()
+            && !is_stalled
+            && !is_outdone_by_a_faster_disk(node, &view, &health);
 
-        // Commands travel on connections that we make, and a firewall can cut just those.
-        self.unheard_since = self.unheard_since.or(Some(now)).filter(|_| is_led && !is_answered);
-        status.serving &=
-            self.unheard_since.is_none_or(|at| now - at < node.config.tuning.patience());
-
-        self.make_way(raft, status.leading, is_outdone).await;
+        self.hand_over_if_outdone(node, raft, &view, &health);
+        *node.health.lock() = health;
     }
 
-    /// Lets another lead, if the node has asked for it, our disk is slow, or we are starved.
-    async fn make_way(&mut self, raft: &Raft, is_leading: bool, is_outdone: bool) {
-        let (node, now) = (self.node, Instant::now());
-        let level = is_leading.then(|| level_followers(node, raft));
-        let better_fed = node.starving.lock().look(now, &node.config.tuning, level);
-        let may_hand_over =
-            self.handed_over.is_none_or(|at| now - at > node.config.tuning.patience());
-        if node.wishes.steps_aside.swap(false, Ordering::Relaxed) && is_leading {
-            let serving = node.reports().into_iter().filter(|(_, it)| it.serving).map(|(id, _)| id);
-            if let Some(next) = serving.min_by_key(|id| id.0.wrapping_sub(node.config.id.0)) {
-                self.handed_over = Some(now);
-                let _ = raft.trigger().transfer_leader(next).await;
-            }
-        } else if is_leading && is_outdone && may_hand_over {
-            tracing::warn!("this replica's disk is slow: handing over to another");
-            self.handed_over = Some(now);
-            hand_over(node, raft).await;
-        } else if let Some(next) = better_fed.filter(|_| may_hand_over) {
-            tracing::warn!(%next, "this machine's host is starving it: handing over to another");
-            self.handed_over = Some(now);
-            let _ = raft.trigger().transfer_leader(next).await;
-        }
+    fn check_health(&mut self, node: &Node, view: &View, applied: u64) -> Health {
+        let is_linked = |(id, report): &&(ReplicaId, Report)| {
+            let reaches_us = report.reaches & (1 << node.config.id.0) != 0;
+            report.is_voter && reaches_us && node.reaches(*id)
+        };
+        let last = node.log.last();
+        let synced = *node.log.synced().borrow();
+        let has_uncommitted = next_index(last) > view.committed + 1;
+        let seen = Observation {
+            is_voter: node.barrier.lock().is_open(),
+            is_connected: 1 + view.reports.iter().filter(is_linked).count()
+                >= node.config.majority(),
+            apply_lag: self.apply_lag.look(view.now, view.committed, applied),
+            committing_from: (view.is_leader && has_uncommitted).then_some(view.committed),
+            syncing_from: (synced < last).then_some(next_index(synced)),
+            slow_syncs: node.log.slow_for(),
+        };
+        let owner = node.owner_reports.lock();
+        let timeouts = node.peers.timeouts();
+        let health = self.self_check.look(view.now, timeouts, seen, owner.conditions(view.now));
+        Health { cpu_steal_percent: self.cpu_steal.percent, ..health }
+    }
+
+    /// Whether commands that are sent to this replica go nowhere.
+    fn is_stalled<O>(
+        &mut self,
+        node: &Node,
+        view: &View,
+        lanes: &Lanes<O>,
+        status: &Status,
+    ) -> bool {
+        let timeouts = node.peers.timeouts();
+        let newest = node.log.last().max(view.leaders_report.and_then(|report| report.last));
+        let has_unapplied = next_index(newest) > status.applied + 1;
+        let log = self.log_stall.look(view.now, has_unapplied.then_some(status.applied));
+        let own_commands = self.lanes_stall.look(view.now, lanes.progress());
+
+        // Commands travel on connections that we make, and a firewall can cut just those.
+        let unreached = status.leader.filter(|leader| !view.is_leader && !node.reaches(*leader));
+        let unreached = self.leader_unreached.look(view.now, unreached);
+        log.max(own_commands) >= timeouts.ticks(STALLED_TICKS) || unreached >= timeouts.link()
+    }
+
+    fn hand_over_if_outdone(
+        &mut self,
+        node: &Arc<Node>,
+        raft: &Raft,
+        view: &View,
+        health: &Health,
+    ) {
+        self.handover.try_join_next();
+        let may_hand_over = view.is_leader && self.handover.is_empty();
+        let followers = if may_hand_over { &view.reports[..] } else { &[] };
+        let timeouts = node.peers.timeouts();
+        let Some(Handover { successor, duty }) =
+            self.succession.look(view.now, timeouts, health, followers)
+        else {
+            return;
+        };
+        tracing::warn!(duty = duty.name, %successor, "a follower does better: handing over");
+        let node = node.clone();
+        let raft = raft.clone();
+        self.handover.spawn(async move { election::give_way(&node, &raft, successor).await });
     }
 }
 
+/// A follower with a slow disk sends its clients to a peer with a prompt one. A leader hands over
+/// first. If it cannot, its owner's duties need it to keep serving.
+fn is_outdone_by_a_faster_disk(node: &Node, view: &View, health: &Health) -> bool {
+    let recent = node.reports_within(node.peers.timeouts().lease() / 2);
+    let has_fit_peer = recent.iter().any(|(.., report)| policy::is_fit(report));
+    !view.is_leader && health.is_failing(Duty::SYNC) && has_fit_peer
+}
+
 fn expects_election(node: &Node) -> bool {
-    let tuning = &node.config.tuning;
-    let reports = node.reports_within(tuning.heartbeats(PATIENCE - 1));
+    let timeouts = node.peers.timeouts();
+    let reports = node.reports_within(timeouts.lease() - timeouts.ticks(1));
     let peers = reports.iter().map(|(_, age, report)| {
         let silence = Duration::from_millis(report.silence_ms).saturating_add(*age);
         (report.ballot == node.log.ballot()).then_some(silence)
     });
-    policy::expects_election(tuning.heartbeats(1), node.config.majority(), node.silence(), peers)
-}
-
-/// Asks the best follower to take over. Returns whether there was one.
-pub async fn hand_over(node: &Node, raft: &Raft) -> bool {
-    let synced = synced_by_followers(node, raft);
-    let followers = node.reports().into_iter();
-    let followers = followers.filter_map(|(id, report)| Some((id, report, *synced.get(&id)?)));
-    let Some(successor) = policy::successor(followers) else { return false };
-    raft.trigger().transfer_leader(successor).await.is_ok()
-}
-
-/// Those that have synced all that is committed, and so could take over at once.
-fn level_followers(node: &Node, raft: &Raft) -> Vec<(ReplicaId, Report)> {
-    let committed = raft.metrics().borrow_watched().cluster_committed.next_index();
-    let synced = synced_by_followers(node, raft);
-    let is_level = |id| synced.get(&id).is_some_and(|next| *next >= committed);
-    node.reports().into_iter().filter(|(id, _)| is_level(*id)).collect()
+    policy::expects_election(timeouts.ticks(1), node.config.majority(), node.silence(), peers)
 }
 
 /// The next index that each follower needs. Empty unless we lead.
@@ -209,8 +296,12 @@ async fn trim(node: &Node, raft: &Raft) {
 pub async fn bow_out<O>(node: &Node, lanes: &Lanes<O>) {
     const LOOK_EVERY: Duration = Duration::from_millis(5);
     let Some(raft) = node.raft.get() else { return };
-    let (me, patience) = (Some(node.config.id), node.config.tuning.patience());
-    if node.log.leader() == me && hand_over(node, raft).await {
+    let me = Some(node.config.id);
+    let patience = node.peers.timeouts().link();
+    if node.log.leader() == me
+        && let Some(successor) = succession::best(&node.reports())
+    {
+        let _ = raft.trigger().transfer_leader(successor).await;
         let succeeded = async {
             while node.log.leader().is_none() || node.log.leader() == me {
                 sleep(LOOK_EVERY).await;

@@ -29,6 +29,7 @@ use crate::{
         CommandCheck, Lanes, forward,
         merge::{self, Inlet},
     },
+    leadership::{duty::OwnerReports, election, health::Health},
     log::{DiskThreads, Log},
     monitor,
     net::{Peers, Report, server},
@@ -36,16 +37,8 @@ use crate::{
     reads::{self, Barrier},
     recover::{Recovered, recover},
     rejoin,
-    starving::Starving,
     threads::Threads,
 };
-
-/// What the replica's owner has said about leading.
-#[derive(Default)]
-pub struct Wishes {
-    pub steps_aside: AtomicBool,
-    pub volunteers: AtomicBool,
-}
 
 /// What the tasks of the raft thread share.
 pub struct Node {
@@ -67,8 +60,10 @@ pub struct Node {
     /// When we last heard from a leader or, as one, from a majority.
     pub contact: Mutex<Option<Instant>>,
     pub is_stranded: AtomicBool,
-    pub starving: Mutex<Starving>,
-    pub wishes: Arc<Wishes>,
+    pub health: Mutex<Health>,
+    pub owner_reports: Arc<Mutex<OwnerReports>>,
+    /// When each peer last answered a probe.
+    pub probed: Mutex<BTreeMap<ReplicaId, Instant>>,
     is_stopping: AtomicBool,
     status: watch::Sender<Status>,
     /// Each peer's last answer to a poll, and when it was asked.
@@ -77,6 +72,8 @@ pub struct Node {
 
 impl Node {
     pub fn report(&self) -> Report {
+        let is_voter = self.barrier.lock().is_open();
+        let health = self.health.lock();
         Report {
             boot: self.boot,
             ballot: self.log.ballot(),
@@ -87,11 +84,18 @@ impl Node {
             stranded: self.is_stranded.load(Ordering::Relaxed),
             silence_ms: self.silence().as_millis().try_into().unwrap_or(u64::MAX),
             serving: self.status.borrow().serving,
-            disk_is_prompt: self.log.slow_for().is_zero(),
             checkpointing: self.checkpoints.is_building.load(Ordering::Relaxed),
-            stolen_percent: self.starving.lock().stolen_percent,
-            volunteers: self.wishes.volunteers.load(Ordering::Relaxed),
+            is_voter,
+            able: health.able(),
+            reaches: self.config.others().filter(|id| self.reaches(*id)).map(|id| 1 << id.0).sum(),
+            cpu_steal_percent: health.cpu_steal_percent,
         }
+    }
+
+    /// Whether large messages have lately got to this peer and back, on a link that we dialled.
+    pub fn reaches(&self, peer: ReplicaId) -> bool {
+        let freshness = self.peers.timeouts().freshness();
+        self.probed.lock().get(&peer).is_some_and(|at| at.elapsed() < freshness)
     }
 
     pub fn silence(&self) -> Duration {
@@ -107,7 +111,7 @@ impl Node {
 
     /// From the peers that are answering.
     pub fn reports(&self) -> Vec<(ReplicaId, Report)> {
-        let fresh = self.reports_within(self.config.tuning.heartbeats(10));
+        let fresh = self.reports_within(self.peers.timeouts().freshness());
         fresh.into_iter().map(|(peer, _, report)| (peer, report)).collect()
     }
 
@@ -142,7 +146,7 @@ pub struct Parts<M: Machine> {
     pub peeks: mpsc::Receiver<Peek<M>>,
     pub barriers: mpsc::Receiver<Barrier>,
     pub status: watch::Sender<Status>,
-    pub wishes: Arc<Wishes>,
+    pub owner_reports: Arc<Mutex<OwnerReports>>,
     pub alarm: Alarm,
 }
 
@@ -210,8 +214,14 @@ async fn assemble<M: Machine>(
 
     let (applier, mut jobs) = Applier::new(checkpoints.clone());
     let mut worker = Worker::new(machine, log.clone(), lanes.clone(), progress.clone(), peeks);
+    let liveness = watch::Sender::new(());
+    let watchdog = monitor::watchdog(config.clone(), liveness.subscribe(), status.clone());
     threads.spawn("machine", Priority::Foreground, async move {
-        let _ = alarm.check(worker.run(&mut jobs).await);
+        tokio::select! {
+            biased;
+            ended = worker.run(&mut jobs) => drop(alarm.check(ended)),
+            never = watchdog => match never {},
+        }
     });
     let node = Arc::new(Node {
         boot: lanes.origin.boot,
@@ -223,8 +233,9 @@ async fn assemble<M: Machine>(
         inlet: Inlet::closed(),
         contact: Mutex::default(),
         is_stranded: false.into(),
-        starving: Mutex::default(),
-        wishes: parts.wishes,
+        health: Mutex::default(),
+        owner_reports: parts.owner_reports,
+        probed: Mutex::default(),
         is_stopping: false.into(),
         reports: Mutex::default(),
         host,
@@ -235,7 +246,7 @@ async fn assemble<M: Machine>(
         progress,
         status,
     });
-    start_tasks(tasks, &node, listener, lanes, applier, barriers);
+    start_tasks(tasks, &node, listener, lanes, applier, barriers, liveness);
     Ok(node)
 }
 
@@ -278,13 +289,15 @@ fn start_tasks<O: Send + 'static>(
     lanes: Arc<Lanes<O>>,
     applier: Applier,
     barriers: mpsc::Receiver<Barrier>,
+    liveness: watch::Sender<()>,
 ) {
     tasks.spawn(server::run(node.clone(), listener));
-    tasks.spawn(monitor::run(node.clone(), lanes.clone()));
+    tasks.spawn(monitor::run(node.clone(), lanes.clone(), liveness));
     tasks.spawn(forward::run(node.clone(), lanes));
     tasks.spawn(audit::run(node.clone()));
     for peer in node.config.others() {
         tasks.spawn(monitor::follow_peer(node.clone(), peer));
+        tasks.spawn(monitor::probe_peer(node.clone(), peer));
     }
     let (node, seed) = (node.clone(), node.host.system.random());
     tasks.spawn(Runtime::scope(seed, async move {
@@ -303,6 +316,7 @@ async fn take_part(
     let raft = rejoin::start_raft(node, applier).await?;
     let raft = node.raft.get_or_init(|| raft);
     let mut tasks = JoinSet::new();
+    tasks.spawn(election::run(node.clone(), raft.clone()));
     tasks.spawn(merge::run(node.clone(), raft.clone()));
     tasks.spawn(reads::run(node.clone(), raft.clone(), barriers));
     rejoin::catch_up(node, raft).await?;

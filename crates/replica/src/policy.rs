@@ -1,14 +1,11 @@
-//! When to serve, whom to hand over to, when to checkpoint and how much log to keep. Pure; the
+//! When to serve, when to checkpoint and how much log to keep. Pure; the
 //! `monitor` acts on it.
 
 use std::{collections::VecDeque, time::Duration};
 
 use tokio::time::Instant;
 
-use crate::{Config, ReplicaId, log::Index, net::Report};
-
-/// A disk is slow after this much time in slow syncs: more than one hiccup.
-pub const SLOW_DISK: Duration = Duration::from_millis(350);
+use crate::{Config, Duty, ReplicaId, log::Index, net::Report};
 
 /// Tells whether the machine has fallen behind what is committed.
 #[derive(Default)]
@@ -63,27 +60,20 @@ pub fn stragglers(config: &Config, reports: &[(ReplicaId, Report)]) -> Vec<Repli
 /// If a majority has lost the leader together, an election is at hand and there is nowhere better
 /// to go. `peers` are those just heard from: each one's own silence, unless it has voted since.
 pub fn expects_election(
-    heartbeat: Duration,
+    tick: Duration,
     majority: usize,
     silence: Duration,
     peers: impl Iterator<Item = Option<Duration>>,
 ) -> bool {
-    let still_hears_it = |theirs: Duration| theirs.saturating_add(3 * heartbeat) < silence;
+    let still_hears_it = |theirs: Duration| theirs.saturating_add(3 * tick) < silence;
     let bereft = peers.filter(|theirs| !theirs.is_some_and(still_hears_it)).count();
-    silence < 30 * heartbeat && 1 + bereft >= majority
+    silence < 30 * tick && 1 + bereft >= majority
 }
 
 /// Whether a peer could do our job better than a slow disk lets us. If all disks are slow, nobody
 /// can, and sending clients elsewhere would only add an outage.
 pub fn is_fit(report: &Report) -> bool {
-    report.serving && report.disk_is_prompt
-}
-
-/// The best of the followers to hand over to, given how much of the log each has synced.
-pub fn successor(followers: impl Iterator<Item = (ReplicaId, Report, u64)>) -> Option<ReplicaId> {
-    let serving = followers.filter(|(_, report, _)| report.serving);
-    let best = serving.max_by_key(|(_, it, synced)| (it.disk_is_prompt, it.volunteers, *synced));
-    best.map(|(id, ..)| id)
+    report.serving && report.able.contains(Duty::SYNC)
 }
 
 /// `interval` is the larger of the floor and the last checkpoint, so checkpoints at most double
@@ -148,8 +138,10 @@ mod tests {
 
     #[test]
     fn a_follower_is_held_back_only_while_the_others_can_commit() {
-        let report =
-            |serving, disk_is_prompt| Report { serving, disk_is_prompt, ..Report::default() };
+        let report = |serving, disk_is_prompt: bool| {
+            let able = disk_is_prompt.then_some(Duty::SYNC).into_iter().collect();
+            Report { serving, able, ..Report::default() }
+        };
         let (fit, slow, behind) = (report(true, true), report(true, false), report(false, true));
         let cases: [(u8, &[Report], &[u8]); 6] = [
             (3, &[fit, fit], &[]),
@@ -182,26 +174,6 @@ mod tests {
         for (case, majority, silence, peers, keeps) in cases {
             let peers = peers.iter().map(|theirs: &Option<u64>| theirs.map(ms));
             assert_eq!(expects_election(ms(50), majority, ms(silence), peers), keeps, "{case}");
-        }
-    }
-
-    #[test]
-    fn the_successor_serves_has_a_prompt_disk_volunteers_and_has_the_longest_log_in_that_order() {
-        let cases: [(&[_], _); 7] = [
-            (&[(true, true, true, 5), (true, true, true, 6)], Some(1)),
-            (&[(true, true, false, 5), (true, true, false, 6)], Some(1)),
-            (&[(true, true, true, 5), (true, true, false, 6)], Some(0)),
-            (&[(true, true, true, 5), (true, false, true, 6)], Some(0)),
-            (&[(true, true, false, 5), (true, false, true, 6)], Some(0)),
-            (&[(true, false, false, 5), (false, true, true, 6)], Some(0)),
-            (&[(false, true, true, 5)], None),
-        ];
-        for (followers, expected) in cases {
-            let follower = |(id, &(serving, disk_is_prompt, volunteers, synced))| {
-                let report = Report { serving, disk_is_prompt, volunteers, ..Report::default() };
-                (ReplicaId(id), report, synced)
-            };
-            assert_eq!(successor((0..).zip(followers).map(follower)), expected.map(ReplicaId));
         }
     }
 

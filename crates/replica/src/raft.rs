@@ -9,7 +9,12 @@ use openraft::{
 };
 use openraft_rt::deterministic_rng::DeterministicRng;
 
-use crate::{ReplicaId, Tuning, apply::Applier, error::invalid};
+use crate::{
+    ReplicaId, Tuning,
+    apply::Applier,
+    error::invalid,
+    timeouts::{LEASE_TICKS, LONGEST_TICK},
+};
 
 openraft::declare_raft_types!(
     pub Types: D = Batch, R = (), NodeId = ReplicaId, Node = EmptyNode, AsyncRuntime = Runtime,
@@ -24,20 +29,15 @@ pub type LogId = alias::LogIdOf<Types>;
 pub type Entry = alias::EntryOf<Types>;
 pub type Membership = openraft::Membership<ReplicaId, EmptyNode>;
 
-/// A follower ignores candidates for this many heartbeats after hearing from its leader.
-const LEASE: u64 = 7;
-/// It then waits at least this many, and at most another lease, before it stands itself.
-const ELECTION: u64 = 4;
-
 pub fn settings(tuning: &Tuning) -> openraft::Config {
     let heartbeat = tuning.heartbeat_ms;
+    let longest_tick = heartbeat * u64::from(LONGEST_TICK);
     openraft::Config {
         heartbeat_interval: heartbeat,
-        election_timeout_min: ELECTION * heartbeat,
-        election_timeout_max: LEASE * heartbeat,
+        // These are upper bounds. `leadership::election` acts earlier, by the measured round trip.
+        election_timeout_min: u64::from(LEASE_TICKS - 1) * longest_tick,
+        election_timeout_max: u64::from(LEASE_TICKS) * longest_tick,
         enable_pre_vote: Some(true),
-        // A leader that hears no majority falls silent, so that those who still hear it move on.
-        quorum_loss_probe_interval: Some(2 * LEASE * heartbeat),
         backoff: Some(format!("10ms 20ms ...{}ms", 20 + 4 * heartbeat)),
         // A busy machine must not hold up heartbeats. What queues is ranges of the log.
         enable_unbounded_state_machine_buffer: Some(true),

@@ -1,21 +1,23 @@
 //! The handle through which a node uses its replica.
 
-use std::{
-    sync::{Arc, atomic::Ordering::Relaxed},
-    time::Duration,
-};
+use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use meterline_host::{Host, Priority};
 use meterline_protocol::SecretKey;
-use tokio::sync::{mpsc, oneshot, watch};
+use parking_lot::Mutex;
+use tokio::{
+    sync::{mpsc, oneshot, watch},
+    time::Instant,
+};
 
 use crate::{
-    Config, Error, Lane, Machine, ReplicaId, Unknown,
+    Config, Duty, Error, Lane, Machine, ReplicaId, Unknown,
     apply::{Peek, Progress},
     error::Alarm,
     lanes::{Lanes, Origin},
-    node::{self, Parts, Wishes},
+    leadership::duty::OwnerReports,
+    node::{self, Parts},
     reads::{self, Barrier},
 };
 
@@ -25,13 +27,15 @@ pub struct Status {
     /// The leader, if one has been heard from lately.
     pub leader: Option<ReplicaId>,
     pub leading: bool,
-    /// Past the restart barrier, not lagging, and in touch with a leader or with a majority that is
+    /// Past the restart barrier, making progress, and in touch with a leader or with a majority that is
     /// about to elect one. Otherwise clients are better off elsewhere, though lanes still work.
     pub serving: bool,
     /// Those whose silence keeps this replica behind the restart barrier.
     pub waiting_for: Vec<ReplicaId>,
     /// The index of the last log entry applied here.
     pub applied: u64,
+    /// The names of the leader's duties that this replica is failing at, whether it leads or not.
+    pub failing: Vec<&'static str>,
 }
 
 /// Cheap to clone, and usable from any thread's runtime. Dropping the last one stops the replica
@@ -46,7 +50,7 @@ struct Inner<M: Machine> {
     barriers: mpsc::Sender<Barrier>,
     status: watch::Sender<Status>,
     alarm: Alarm,
-    wishes: Arc<Wishes>,
+    owner_reports: Arc<Mutex<OwnerReports>>,
     stop: watch::Sender<()>,
 }
 
@@ -80,11 +84,11 @@ impl<M: Machine> Replica<M> {
             barriers,
             status: watch::Sender::default(),
             alarm: Alarm::default(),
-            wishes: Arc::default(),
+            owner_reports: Arc::default(),
             stop: watch::Sender::default(),
         };
         let parts = Parts {
-            wishes: inner.wishes.clone(),
+            owner_reports: inner.owner_reports.clone(),
             host: host.clone(),
             config: Arc::new(config),
             key,
@@ -144,17 +148,12 @@ impl<M: Machine> Replica<M> {
         self.0.status.subscribe()
     }
 
-    /// If this replica leads, it asks the next member that serves to take over. Members take their
-    /// turns in a ring, so one that can do the job is reached, however many cannot.
-    pub fn step_aside(&self) {
-        self.0.wishes.steps_aside.store(true, Relaxed);
-    }
-
-    /// Says whether this node could do all of a leader's work. None volunteers until it says so.
-    /// A starved leader hands over to no other, and one that stops or has a slow disk prefers such.
-    /// Elections take no notice.
-    pub fn volunteer(&self, could_lead: bool) {
-        self.0.wishes.volunteers.store(could_lead, Relaxed);
+    /// Says whether this replica could do `duty` now, whether it leads or not. A leader hands over
+    /// once a follower has been able at a duty, and it has not, for that duty's grace period.
+    ///
+    /// Call this at least once in every grace period. An older report counts as `false`.
+    pub fn report(&self, duty: Duty, is_able: bool) {
+        self.0.owner_reports.lock().record(Instant::now(), duty, is_able);
     }
 
     /// Hands over leadership, lets commands in flight finish, and waits for every thread to end.

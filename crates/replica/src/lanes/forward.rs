@@ -71,7 +71,7 @@ async fn stalled<O>(node: &Node, lanes: &Lanes<O>) {
     const LOOKS: u32 = 4;
     let (mut before, mut unchanged) = (None, 0);
     while unchanged < LOOKS {
-        sleep(node.config.tuning.patience() / LOOKS).await;
+        sleep(node.peers.timeouts().link() / LOOKS).await;
         let now = lanes.progress();
         unchanged = if now.is_some() && now == before { unchanged + 1 } else { 0 };
         before = now;

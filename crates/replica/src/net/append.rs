@@ -80,7 +80,7 @@ impl Pipeline {
         let write = async { self.write(requests, &mut writer, window).await.map_err(Err) };
         let read = async {
             while unanswered.recv().await.is_some() {
-                let frame = within(self.peers.config.tuning.patience(), reader.receive()).await;
+                let frame = within(self.peers.timeouts().link(), reader.receive()).await;
                 let (appended, _): (Appended, _) = frame.map_err(Err)?;
                 let synced = AppendResult::from(appended).map_err(|refusal| Ok(Err(refusal)))?;
                 answers.send(Ok(Ok(synced))).await.map_err(|_| Err(stopping()))?;
@@ -108,6 +108,7 @@ impl Pipeline {
                 tokio::task::yield_now().await;
                 request = requests.next().now_or_never().flatten().unwrap_or(request);
             }
+            self.peers.check_not_silent()?;
             let has_entries = !request.entries.is_empty();
             // Raft would put off purging for as long as a slow follower keeps up a trickle.
             if has_entries && request.prev_log_id.next_index() < self.log.wanted_from() {
@@ -121,7 +122,7 @@ impl Pipeline {
                 writer.send(&frame, &batches).await?;
                 self.peers.rest(self.peer, batches.iter().map(|batch| batch.len()).sum()).await;
             } else {
-                within(self.peers.config.tuning.patience(), writer.send(&frame, &[])).await?;
+                within(self.peers.timeouts().link(), writer.send(&frame, &[])).await?;
             }
         }
         Ok(())

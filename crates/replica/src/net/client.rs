@@ -55,6 +55,7 @@ pub struct Client {
 
 impl Client {
     async fn call(&self, call: Call) -> Rpc<Reply> {
+        self.network.peers.check_not_silent().map_err(unreachable)?;
         self.network.peers.call(self.peer, &call).await.map_err(unreachable)
     }
 
@@ -80,7 +81,9 @@ fn unreachable(error: io::Error) -> RPCError<Types> {
 }
 
 fn gated() -> RPCError<Types> {
-    unreachable(io::Error::other("the peer is behind its restart barrier"))
+    unreachable(io::Error::other(
+        "the peer is behind its restart barrier, or follows another leader",
+    ))
 }
 
 impl NetStreamAppend<Types> for Client {

@@ -12,6 +12,7 @@ use crate::{
     ReplicaId,
     error::invalid,
     lanes::{CommandCheck, check_batch},
+    leadership::duty::DutySet,
     raft::{self, Ballot, Head, Kind, Position, Types, Vote, next_index},
 };
 
@@ -27,7 +28,7 @@ pub struct Hello {
 }
 
 impl Hello {
-    pub const VERSION: u8 = 8;
+    pub const VERSION: u8 = 9;
     pub const BYTES: usize = 12;
 }
 
@@ -45,8 +46,10 @@ pub enum Purpose {
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub enum Call {
-    /// The only call that a replica answers before it has a floor (R7).
+    /// A replica answers only this call and the next before it has a floor (R7).
     Poll,
+    /// Tests that large messages get through. Both it and its reply are padded.
+    Probe,
     Heartbeat(Append),
     PreVote(Candidacy),
     Vote(Candidacy),
@@ -66,11 +69,20 @@ pub enum Call {
     },
 }
 
+impl Call {
+    /// The bytes that follow this call and its reply. A probe's fill more than one packet, even on a
+    /// network with jumbo frames, so that it finds a path that drops only full packets.
+    pub fn padding(&self) -> Bytes {
+        Bytes::from_static(if matches!(self, Self::Probe) { &[0; 10_000] } else { &[] })
+    }
+}
+
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub enum Reply {
     /// Behind the restart barrier, not the leader, or the like.
     Unable,
     Report(Report),
+    Probed,
     Appended(Appended),
     Voted {
         vote: WireVote,
@@ -99,12 +111,15 @@ pub struct Report {
     /// How long it has been without a leader or, as one, without a majority.
     pub silence_ms: u64,
     pub serving: bool,
-    pub disk_is_prompt: bool,
     pub checkpointing: bool,
+    /// It is past its restart barrier.
+    pub is_voter: bool,
+    /// The duties of a leader that it could take over. Empty if it could not be elected.
+    pub able: DutySet,
+    /// The peers that have answered its probes lately, as one bit for each id.
+    pub reaches: u8,
     /// How much of its cores' time a virtual machine's host has lately kept from it, if known.
-    pub stolen_percent: Option<u8>,
-    /// Its node says that it could do all of a leader's work.
-    pub volunteers: bool,
+    pub cpu_steal_percent: Option<u8>,
 }
 
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
@@ -124,10 +139,10 @@ impl From<WireVote> for Vote {
 
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
 pub struct Candidacy {
-    ballot: Ballot,
+    pub ballot: Ballot,
     pub last: Option<Position>,
     /// The leader that asked the candidate to take over.
-    sponsor: Option<Ballot>,
+    pub sponsor: Option<Ballot>,
 }
 
 impl From<VoteRequest<Types>> for Candidacy {

@@ -1,20 +1,26 @@
 //! Links between replicas. Each end proves that it holds a member's key.
 //!
 //! Whoever dials a link also watches it: if an answer does not come in time the link is dropped,
-//! and the next use dials afresh. So a frozen peer or a black hole costs only time.
+//! and the next use dials afresh. So a frozen peer or a black hole costs only time. A link is
+//! made of whichever streams open, so it also works while some paths are dead (see `dial`).
 
 mod append;
 mod client;
+mod dial;
 mod link;
 pub mod message;
 pub mod server;
 mod throttle;
 mod transfer;
 
-use std::{collections::BTreeMap, io, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeMap,
+    io,
+    sync::{Arc, Weak},
+    time::Duration,
+};
 
-use futures_util::future::try_join_all;
-use meterline_host::{Host, Net, System};
+use meterline_host::{Host, Net, Stream, System};
 use meterline_protocol::SecretKey;
 use parking_lot::Mutex;
 use tokio::{
@@ -28,10 +34,16 @@ pub use self::{
     message::{Call, Purpose, Reply, Report},
 };
 use self::{message::Hello, throttle::Throttle};
-use crate::{Config, ReplicaId, error::invalid};
+use crate::{
+    Config, ReplicaId,
+    error::invalid,
+    timeouts::{RoundTrip, Timeouts},
+};
 
 /// Idle links kept for calls to one peer. Each carries one call at a time.
-const IDLE_LINKS: usize = 4;
+const IDLE_LINKS: usize = 6;
+/// One for TCP, and one for TLS 1.3.
+const HANDSHAKE_ROUND_TRIPS: u32 = 2;
 
 /// The way out to the other members.
 pub struct Peers {
@@ -43,6 +55,9 @@ pub struct Peers {
     /// The last index of the latest checkpoint sent to each. It needs the log from there on.
     checkpoints_sent: Mutex<BTreeMap<ReplicaId, u64>>,
     pub throttle: Mutex<Throttle>,
+    round_trips: Mutex<BTreeMap<ReplicaId, RoundTrip>>,
+    /// Raft sends nothing while this is alive.
+    silence: Mutex<Weak<()>>,
 }
 
 impl Peers {
@@ -55,45 +70,98 @@ impl Peers {
             config,
             key,
             idle: Mutex::default(),
+            round_trips: Mutex::default(),
+            silence: Mutex::default(),
             checkpoints_sent: Mutex::default(),
         }
     }
 
-    pub async fn dial(&self, peer: ReplicaId, purpose: Purpose) -> io::Result<Link> {
-        let member = self.config.member(peer).ok_or_else(|| invalid("no such member"))?;
-        let streams = if purpose == Purpose::Calls { 1 } else { self.config.tuning.streams };
-        let link = self.system.random();
-        let open = async |stream| {
-            let hello = Hello { version: Hello::VERSION, purpose, link, stream, streams };
-            let mut stream = self.net.dial(&member.address, member.key, Some(&self.key)).await?;
-            stream.write_all(&borsh::to_vec(&hello)?).await?;
-            stream.flush().await.map(|()| stream)
-        };
-        let opened = try_join_all((0..streams).map(open));
-        within(self.config.tuning.patience(), opened).await.map(Link::new)
+    pub fn timeouts(&self) -> Timeouts {
+        let farthest = self.round_trips.lock().values().filter_map(RoundTrip::estimate).max();
+        Timeouts::new(&self.config.tuning, farthest.unwrap_or_default())
     }
 
+    /// How long an exchange of so many round trips may take before a second attempt joins it.
+    fn hedge_delay(&self, peer: ReplicaId, round_trips: u32) -> Duration {
+        let round_trip = self.round_trips.lock().get(&peer).and_then(RoundTrip::estimate);
+        self.config.tuning.heartbeats(1) + round_trip.unwrap_or_default() * round_trips
+    }
+
+    /// Keeps Raft from sending anything until the result is dropped.
+    pub fn silence(&self) -> Arc<()> {
+        let mut silence = self.silence.lock();
+        let guard = silence.upgrade().unwrap_or_default();
+        *silence = Arc::downgrade(&guard);
+        guard
+    }
+
+    fn check_not_silent(&self) -> io::Result<()> {
+        if self.silence.lock().strong_count() > 0 {
+            return Err(io::Error::other("this replica is silent, so that another can be elected"));
+        }
+        Ok(())
+    }
+
+    /// Opens a link for bulk data, of as many streams as will open.
+    pub async fn dial(&self, peer: ReplicaId, purpose: Purpose) -> io::Result<Link> {
+        let wanted = usize::from(self.config.tuning.streams);
+        let delay = self.hedge_delay(peer, HANDSHAKE_ROUND_TRIPS);
+        let opened = async {
+            let streams = dial::up_to(wanted, delay, || self.connect(peer)).await?;
+            self.greet(streams, purpose).await
+        };
+        within(self.timeouts().link(), opened).await
+    }
+
+    async fn connect(&self, peer: ReplicaId) -> io::Result<Stream> {
+        let member = self.config.member(peer).ok_or_else(|| invalid("no such member"))?;
+        let began = Instant::now();
+        let stream = self.net.dial(&member.address, member.key, Some(&self.key)).await?;
+        // Without a first estimate, the first call to a distant peer would never end in time.
+        let mut round_trips = self.round_trips.lock();
+        let round_trip = round_trips.entry(peer).or_default();
+        if round_trip.estimate().is_none() {
+            round_trip.record(began.elapsed() / HANDSHAKE_ROUND_TRIPS);
+        }
+        Ok(stream)
+    }
+
+    /// Tells the peer that these streams form one link.
+    async fn greet(&self, mut streams: Vec<Stream>, purpose: Purpose) -> io::Result<Link> {
+        let link = self.system.random();
+        let count = streams.len() as u8;
+        for (index, stream) in (0..).zip(&mut streams) {
+            let hello =
+                Hello { version: Hello::VERSION, purpose, link, stream: index, streams: count };
+            stream.write_all(&borsh::to_vec(&hello)?).await?;
+            stream.flush().await?;
+        }
+        Ok(Link::new(streams))
+    }
+
+    /// Every call is safe to repeat, so one whose reply is late is also sent on another link.
     pub async fn call(&self, peer: ReplicaId, call: &Call) -> io::Result<Reply> {
-        let attempt = async {
+        let attempt = || async {
             let idle = self.idle.lock().entry(peer).or_default().pop();
-            // The peer may have restarted since the link was last used. Every call can be repeated.
+            // The peer may have restarted since the link was last used.
             if let Some(link) = idle
                 && let Ok(reply) = self.call_on(link, peer, call).await
             {
                 return Ok(reply);
             }
-            self.call_on(self.dial(peer, Purpose::Calls).await?, peer, call).await
+            let link = self.greet(vec![self.connect(peer).await?], Purpose::Calls).await?;
+            self.call_on(link, peer, call).await
         };
-        let result = within(self.config.tuning.patience(), attempt).await;
-        if result.is_err() {
-            self.idle.lock().remove(&peer);
-        }
-        result
+        within(self.timeouts().link(), dial::first_of(self.hedge_delay(peer, 1), attempt)).await
     }
 
     async fn call_on(&self, mut link: Link, peer: ReplicaId, call: &Call) -> io::Result<Reply> {
-        link.writer.send(call, &[]).await?;
+        let began = Instant::now();
+        link.writer.send(call, &[call.padding()]).await?;
         let (reply, _) = link.reader.receive().await?;
+        if matches!(call, Call::Poll) {
+            self.round_trips.lock().entry(peer).or_default().record(began.elapsed());
+        }
         let mut idle = self.idle.lock();
         let links = idle.entry(peer).or_default();
         if links.len() < IDLE_LINKS {

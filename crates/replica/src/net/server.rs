@@ -23,9 +23,11 @@ use crate::{
     config::MAX_STREAMS,
     error::invalid,
     lanes::{Item, Origin, merge},
+    leadership::election,
     node::Node,
     raft::{Batch, Raft, Runtime},
     reads,
+    timeouts::LONGEST_TICK,
 };
 
 const HANDSHAKES: usize = 256;
@@ -95,7 +97,8 @@ async fn greet(
     incoming: Box<dyn Incoming>,
 ) -> io::Result<(ReplicaId, Hello, Stream)> {
     let config = &node.config;
-    within(config.tuning.patience(), async {
+    // A peer that has never been measured may be far away.
+    within(config.tuning.patience() * LONGEST_TICK, async {
         let (mut stream, key) = incoming.secure().await?;
         let peer = config.others().find(|id| config.member(*id).map(|member| member.key) == key);
         let peer = peer.ok_or(io::ErrorKind::PermissionDenied)?;
@@ -129,16 +132,24 @@ async fn serve(node: Arc<Node>, peer: ReplicaId, purpose: Purpose, link: Link) {
 
 async fn answer_calls(node: &Node, peer: ReplicaId, mut link: Link) -> io::Result<()> {
     loop {
-        let reply = match (link.reader.receive().await?.0, node.raft.get()) {
+        let (call, _): (Call, _) = link.reader.receive().await?;
+        let padding = call.padding();
+        let reply = match (call, node.raft.get()) {
             (Call::Poll, _) => Some(Reply::Report(node.report())),
+            (Call::Probe, _) => Some(Reply::Probed),
             (call, Some(raft)) => answer(node, raft, peer, call).await,
             (_, None) => None,
         };
-        link.writer.send(&reply.unwrap_or(Reply::Unable), &[]).await?;
+        link.writer.send(&reply.unwrap_or(Reply::Unable), &[padding]).await?;
     }
 }
 
 async fn answer(node: &Node, raft: &Raft, peer: ReplicaId, call: Call) -> Option<Reply> {
+    if let Call::PreVote(candidacy) | Call::Vote(candidacy) = &call
+        && !election::admits(node, raft, candidacy).await
+    {
+        return None;
+    }
     let may_vote_for = |last| node.barrier.lock().may_vote_for(last);
     Some(match call {
         Call::Heartbeat(append) => {
@@ -163,6 +174,8 @@ async fn answer(node: &Node, raft: &Raft, peer: ReplicaId, call: Call) -> Option
         }
         Call::ReadIndex => Reply::ReadIndex(reads::index_as_leader(raft).await?),
         Call::Digest { index } => Reply::Digest(node.progress.digest_at(index)?),
-        Call::Poll | Call::PreVote(_) | Call::Vote(_) | Call::Transfer { .. } => return None,
+        Call::Poll | Call::Probe | Call::PreVote(_) | Call::Vote(_) | Call::Transfer { .. } => {
+            return None;
+        }
     })
 }

@@ -89,9 +89,6 @@ async fn a_leader_with_a_slow_disk_hands_over_and_stops_serving() {
 async fn a_starved_leader_hands_over_to_one_that_is_not_and_goes_on_serving() {
     let (group, leader, writer) = busy_group(3).await;
     let fed = (leader + 2) % 3;
-    for id in group.all() {
-        group.replica(id).volunteer(true);
-    }
     for id in group.all().filter(|id| *id != fed) {
         group.nodes[id].faults.starved.store(true, Relaxed);
     }

@@ -1,0 +1,236 @@
+//! The rule by which a leader hands over (see the parent module). This module does no I/O.
+//!
+//! Comparing duties in order of importance puts all replicas in one order. So while their
+//! conditions stay the same the lead only moves up that order, and cannot go round in a circle.
+
+use std::{cmp::Reverse, collections::BTreeMap, time::Duration};
+
+use tokio::time::Instant;
+
+use super::{cpu_steal, duty::Duty, health::Health};
+use crate::{ReplicaId, net::Report, timeouts::Timeouts};
+
+/// The grace period of the built-in duties, which have already waited before they count as failing.
+/// It is long enough for a fresh report, so trouble that hits all replicas at once is seen as such.
+const GRACE_TICKS: u32 = 4;
+/// Both replicas' steal times must have been measured in their present roles.
+const CPU_GRACE: Duration = cpu_steal::WINDOW.saturating_mul(2);
+/// Steal time can follow the lead from machine to machine. So that grace period doubles each time
+/// that this replica hands over for it, up to this many times.
+const CPU_GRACE_DOUBLINGS: u32 = 6;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Handover {
+    pub successor: ReplicaId,
+    pub duty: Duty,
+}
+
+#[derive(Default)]
+pub struct Succession {
+    /// Since when each follower has been better than this leader at a duty, without a break.
+    better_since: BTreeMap<(Duty, ReplicaId), Instant>,
+    cpu_handovers: u32,
+}
+
+impl Succession {
+    /// Says whether to hand over now. A replica that does not lead passes no followers.
+    pub fn look(
+        &mut self,
+        now: Instant,
+        timeouts: Timeouts,
+        leader: &Health,
+        followers: &[(ReplicaId, Report)],
+    ) -> Option<Handover> {
+        let before = std::mem::take(&mut self.better_since);
+        let mut handover = None;
+        for duty in leader.failing().chain([Duty::CPU]) {
+            let mut is_due = false;
+            let mut candidates = Vec::new();
+            for (id, report) in followers.iter().filter(|(_, it)| is_better(duty, leader, it)) {
+                let since = before.get(&(duty, *id)).copied().unwrap_or(now);
+                self.better_since.insert((duty, *id), since);
+                if is_no_worse_above(duty, leader, report) {
+                    is_due |= now - since >= self.grace(duty, timeouts);
+                    candidates.push((*id, *report));
+                }
+            }
+            if is_due && handover.is_none() {
+                handover = best(&candidates).map(|successor| Handover { successor, duty });
+            }
+        }
+
+        let handover = handover?;
+        self.better_since.clear();
+        if handover.duty == Duty::CPU {
+            self.cpu_handovers = CPU_GRACE_DOUBLINGS.min(self.cpu_handovers + 1);
+        }
+        Some(handover)
+    }
+
+    fn grace(&self, duty: Duty, timeouts: Timeouts) -> Duration {
+        if duty == Duty::CPU {
+            return CPU_GRACE * (1 << self.cpu_handovers);
+        }
+        duty.grace.max(timeouts.ticks(GRACE_TICKS))
+    }
+}
+
+/// The electable follower that is able at the most important duties.
+pub fn best(followers: &[(ReplicaId, Report)]) -> Option<ReplicaId> {
+    let electable = followers.iter().filter(|(_, report)| !report.able.is_empty());
+    let merit = |report: &Report| {
+        let steal = report.cpu_steal_percent.unwrap_or(u8::MAX);
+        (report.able, report.serving, Reverse(steal), report.last)
+    };
+    electable.max_by_key(|(_, report)| merit(report)).map(|(id, _)| *id)
+}
+
+/// Steal time has no level that is bad by itself, so it alone is compared as a number.
+fn is_better(duty: Duty, leader: &Health, follower: &Report) -> bool {
+    if duty != Duty::CPU {
+        return follower.able.contains(duty);
+    }
+    match (leader.cpu_steal_percent, follower.cpu_steal_percent) {
+        (Some(ours), Some(theirs)) => cpu_steal::is_much_worse(ours, theirs),
+        _ => false,
+    }
+}
+
+/// Whether the follower could do all that the leader does and that matters more than `duty`.
+fn is_no_worse_above(duty: Duty, leader: &Health, follower: &Report) -> bool {
+    let mut above = leader.conditions.iter().map(|(other, _)| *other).filter(|other| *other < duty);
+    above.all(|other| leader.is_failing(other) || follower.able.contains(other))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Tuning, leadership::duty::Condition};
+
+    const LEDGER: Duty = Duty::new(0, "ledger", Duration::from_secs(8));
+    const SEAL: Duty = Duty::new(1, "seal", Duration::from_secs(10));
+    const ALL: [Duty; 6] = [Duty::CONNECT, Duty::APPLY, Duty::COMMIT, LEDGER, SEAL, Duty::SYNC];
+
+    /// A replica that fails at these duties, is able at the rest, and loses this share of its CPU.
+    fn replica(failing: &[Duty], steal: u8) -> Health {
+        let condition = |duty| (duty, Condition::able_if(!failing.contains(&duty)));
+        let conditions = ALL.map(condition).into();
+        Health { conditions, is_electable: true, cpu_steal_percent: Some(steal) }
+    }
+
+    fn failing(duties: &[Duty]) -> Health {
+        replica(duties, 0)
+    }
+
+    /// Runs the rule for 100 s on a group whose health at each millisecond is given. Replica 0 leads
+    /// at first. Returns when each handover came, in ms, and to whom.
+    fn handovers(group: impl Fn(u64) -> Vec<Health>) -> Vec<(u64, u8)> {
+        let timeouts = Timeouts::new(&Tuning::default(), Duration::ZERO);
+        let start = Instant::now();
+        let mut rules = [(); 3].map(|()| Succession::default());
+        let mut leader = 0;
+        let mut handovers = Vec::new();
+        for ms in (0..100_000).step_by(50) {
+            let group = group(ms);
+            let report = |it: &Health| Report {
+                able: it.able(),
+                cpu_steal_percent: it.cpu_steal_percent,
+                ..Report::default()
+            };
+            let reports = (0..).map(ReplicaId).zip(group.iter().map(report));
+            let followers = Vec::from_iter(reports.filter(|(id, _)| usize::from(id.0) != leader));
+            let now = start + Duration::from_millis(ms);
+            if let Some(handover) = rules[leader].look(now, timeouts, &group[leader], &followers) {
+                leader = usize::from(handover.successor.0);
+                handovers.push((ms, handover.successor.0));
+            }
+        }
+        handovers
+    }
+
+    #[test]
+    fn the_lead_moves_only_to_a_replica_that_does_better_and_then_stays() {
+        let (connect, commit, sync) = (Duty::CONNECT, Duty::COMMIT, Duty::SYNC);
+        let cases: [(_, [&[Duty]; 3], &[_]); 12] = [
+            ("all is well", [&[], &[], &[]], &[]),
+            ("the leader is deaf", [&[connect], &[], &[sync]], &[(200, 1)]),
+            ("its disk is slow", [&[sync], &[sync], &[]], &[(200, 2)]),
+            ("all disks are slow", [&[sync], &[sync], &[sync]], &[]),
+            ("the hub is overloaded", [&[Duty::APPLY]; 3], &[]),
+            ("the ledger is down", [&[LEDGER]; 3], &[]),
+            ("only the leader lacks it", [&[LEDGER], &[], &[LEDGER]], &[(8000, 1)]),
+            ("its sealer hangs", [&[SEAL], &[SEAL], &[]], &[(10_000, 2)]),
+            ("each lacks another thing", [&[SEAL], &[LEDGER], &[LEDGER]], &[]),
+            ("receipts before roots", [&[commit], &[LEDGER], &[LEDGER, sync]], &[(200, 1)]),
+            ("roots before speed", [&[sync], &[LEDGER], &[SEAL]], &[]),
+            ("and the other way round", [&[LEDGER], &[sync], &[SEAL]], &[(8000, 1)]),
+        ];
+        for (case, group, expected) in cases {
+            assert_eq!(handovers(|_| group.map(failing).into()), expected, "{case}");
+        }
+    }
+
+    #[test]
+    fn a_follower_must_be_better_for_the_whole_grace_period() {
+        // The ledger returns after 50 s, and the leader is the last to notice.
+        let back_at = |back_ms, ms| failing(if ms < back_ms { &[LEDGER] } else { &[] });
+        let outage = |ms| vec![back_at(57_000, ms), back_at(50_000, ms), back_at(51_000, ms)];
+        assert_eq!(handovers(outage), []);
+
+        // The followers take turns at being ahead, for less than the grace period each.
+        let overload = |ms: u64| {
+            let behind_if = |turn| failing(if ms / 150 % 2 == turn { &[Duty::APPLY] } else { &[] });
+            vec![failing(&[Duty::APPLY]), behind_if(0), behind_if(1)]
+        };
+        assert_eq!(handovers(overload), []);
+    }
+
+    #[test]
+    fn a_followers_hiccup_at_another_duty_does_not_restart_the_grace_period() {
+        let hiccups = |ms: u64| failing(if ms % 1000 < 100 { &[Duty::APPLY] } else { &[] });
+        assert_eq!(handovers(|ms| vec![failing(&[LEDGER]), hiccups(ms)]), [(8100, 1)]);
+    }
+
+    #[test]
+    fn a_leader_that_loses_cpu_time_hands_over_to_a_follower_that_does_not() {
+        let well = |steal| replica(&[], steal);
+        let restarting = Health { is_electable: false, ..well(0) };
+        let unmeasured = Health { cpu_steal_percent: None, ..well(0) };
+        let cases: [(_, _, &[_]); 9] = [
+            ("little is stolen", vec![well(10), well(0), well(0)], &[]),
+            ("all lose time", vec![well(40), well(15), well(20)], &[]),
+            ("the better one cannot lead", vec![well(30), restarting, well(20)], &[]),
+            ("it could not settle", vec![well(30), replica(&[LEDGER], 0), well(20)], &[]),
+            ("it has only just started", vec![well(30), unmeasured, well(20)], &[]),
+            ("the next will do", vec![well(30), replica(&[LEDGER], 0), well(5)], &[(10_000, 2)]),
+            ("it is alone", vec![well(30)], &[]),
+            ("only it loses time", vec![well(30), well(5), well(1)], &[(10_000, 2)]),
+            ("just enough", vec![well(11), well(0)], &[(10_000, 1)]),
+        ];
+        for (case, group, expected) in cases {
+            assert_eq!(handovers(|_| group.clone()), expected, "{case}");
+        }
+        let was_short = |ms| vec![well(if ms < 10_000 { 30 } else { 0 }), well(0)];
+        assert_eq!(handovers(was_short), []);
+    }
+
+    #[test]
+    fn steal_time_that_follows_the_lead_moves_it_less_and_less_often() {
+        let timeouts = Timeouts::new(&Tuning::default(), Duration::ZERO);
+        let start = Instant::now();
+        let able = replica(&[], 0).able();
+        let follower = Report { able, cpu_steal_percent: Some(0), ..Report::default() };
+        let mut rule = Succession::default();
+        let mut seconds = Vec::new();
+        for second in 0..200 {
+            // For a while another replica leads, and that time does not count.
+            let leads = !(80..100).contains(&second);
+            let followers = Vec::from_iter(leads.then_some((ReplicaId(1), follower)));
+            let now = start + Duration::from_secs(second);
+            if rule.look(now, timeouts, &replica(&[], 30), &followers).is_some() {
+                seconds.push(second);
+            }
+        }
+        assert_eq!(seconds, [10, 31, 72, 180]);
+    }
+}

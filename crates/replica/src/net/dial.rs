@@ -1,0 +1,111 @@
+//! Opens connections to a peer when some of the paths to it lose everything.
+//!
+//! A network with several paths picks one for each connection, by a hash of its ports. So a
+//! connection that is silent says little about the next one. Both functions here use **hedged
+//! requests**: an attempt that is late stays in flight, and another one joins it.
+
+use std::{io, time::Duration};
+
+use futures_util::{StreamExt, stream::FuturesUnordered};
+use tokio::time::{Instant, sleep_until};
+
+/// With half of all connections dead, one hedged request in 256 finds none that works.
+const MOST_ATTEMPTS: usize = 8;
+/// A link gets this many rounds of attempts to find all its streams. Then it takes those it has.
+const ROUNDS: usize = 3;
+
+/// Returns the outcome of whichever attempt ends first. A new one starts after every `delay`.
+pub async fn first_of<F: Future>(delay: Duration, attempt: impl Fn() -> F) -> F::Output {
+    let mut attempts = FuturesUnordered::new();
+    loop {
+        attempts.push(attempt());
+        let hedge_at = Instant::now() + delay;
+        tokio::select! {
+            biased;
+            Some(outcome) = attempts.next() => return outcome,
+            () = sleep_until(hedge_at), if attempts.len() < MOST_ATTEMPTS => {}
+        }
+    }
+}
+
+/// Opens up to `wanted` streams, and at least one. After every `delay` it tries again for those that
+/// are missing. A refusal fails the whole link, since it comes from the peer and not from a path.
+pub async fn up_to<S, F: Future<Output = io::Result<S>>>(
+    wanted: usize,
+    delay: Duration,
+    open: impl Fn() -> F,
+) -> io::Result<Vec<S>> {
+    let mut streams = Vec::new();
+    let mut opening = FuturesUnordered::new();
+    for round in 1.. {
+        if round <= ROUNDS {
+            opening.extend((streams.len()..wanted).map(|_| open()));
+        }
+        let round_end = Instant::now() + delay;
+        while streams.len() < wanted {
+            tokio::select! {
+                biased;
+                Some(opened) = opening.next() => streams.push(opened?),
+                () = sleep_until(round_end) => break,
+            }
+        }
+        if streams.len() == wanted || (round >= ROUNDS && !streams.is_empty()) {
+            break;
+        }
+    }
+    Ok(streams)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::{cell::Cell, future::pending};
+
+    use tokio::time::{sleep, timeout};
+
+    use super::*;
+
+    const DELAY: Duration = Duration::from_millis(50);
+
+    /// Attempt `n` takes `paths[n]` ms. One that is not listed, or is listed as 0, never ends.
+    async fn connect(paths: &[u64], attempt: usize) -> io::Result<usize> {
+        match paths.get(attempt) {
+            None | Some(0) => pending().await,
+            Some(ms) => sleep(Duration::from_millis(*ms)).await,
+        }
+        Ok(attempt)
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_call_takes_the_first_attempt_that_works() {
+        let cases: [(_, &[_], _); 4] = [
+            ("no trouble", &[1, 1], Some((0, 1))),
+            ("two dead paths", &[0, 0, 1], Some((2, 101))),
+            ("a slow peer", &[120, 120, 120], Some((0, 120))),
+            ("attempts are bounded", &[0, 0, 0, 0, 0, 0, 0, 0, 1], None),
+        ];
+        for (case, paths, expected) in cases {
+            let start = Instant::now();
+            let made = Cell::new(0);
+            let call = first_of(DELAY, || connect(paths, made.replace(made.get() + 1)));
+            let outcome = timeout(DELAY * 20, call).await.ok().map(Result::unwrap);
+            assert_eq!(outcome.map(|it| (it, start.elapsed().as_millis())), expected, "{case}");
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_link_takes_the_streams_that_open() {
+        let cases: [(_, &[_], &[_], _); 4] = [
+            ("no trouble", &[1, 2, 3], &[0, 1, 2], 3),
+            ("the dead are replaced", &[1, 0, 0, 1, 0, 1], &[0, 3, 5], 101),
+            ("one is enough", &[0, 1], &[1], 150),
+            ("a slow peer", &[220], &[0], 250),
+        ];
+        for (case, paths, expected, took_ms) in cases {
+            let start = Instant::now();
+            let made = Cell::new(0);
+            let link = up_to(3, DELAY, || connect(paths, made.replace(made.get() + 1))).await;
+            assert_eq!(link.unwrap(), expected, "{case}");
+            assert_eq!(start.elapsed().as_millis(), took_ms, "{case}");
+        }
+    }
+}
