@@ -74,8 +74,6 @@ pub async fn run_with(
     let admitted_listener = host.net.listen(&config.admitted_listen, &identity.key).await?;
     let replica =
         Replica::start(host.clone(), config.replica, identity.replica_key, machine).await?;
-    // Its leader needs nothing from outside.
-    replica.volunteer(true);
     tracing::info!(%ledger, listen = config.listen, "the ledger replica has started");
 
     let node = |audience, threads| {
