@@ -114,3 +114,16 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: "More than a block's worth of {{ $labels.class }} transactions has waited for ten minutes."
+
+      - alert: ValidatorUnhealthy
+        expr: meterline_validator_healthy == 0
+        for: 5m
+        labels: { severity: page }
+        annotations:
+          summary: "Validator {{ $labels.instance }} counts as a fault. Its /readyz says why. Do not wipe another meanwhile."
+
+      - alert: ValidatorRefusedRoot
+        expr: increase(meterline_validator_false_roots_total[10m]) > 0
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.instance }} refused a root of hub {{ $labels.hub }}. The hub is damaged or restored, or its hot key is stolen."

@@ -12,6 +12,7 @@ mod node;
 mod page;
 mod pulse;
 mod survey;
+mod validator;
 
 pub use metrics::{Sheet, Vitals};
 pub use node::expose;

@@ -4,7 +4,6 @@
 //! `docs/protocol.md` is the specification; this crate knows no socket, disk or clock.
 
 mod amount;
-pub mod archive;
 mod certificate;
 pub mod feed;
 pub mod hub;
@@ -21,7 +20,7 @@ pub use amount::Amount;
 pub use certificate::{Attestation, Certificate};
 pub use ids::{AccountId, AccountIndex, AttemptId, Epoch, Height, HubId, LedgerId, ProviderId};
 pub use keys::{Domain, PublicKey, SecretKey, Signature};
-pub use meterline_sumtree::{Hash, Node, Opening, PAGE, Proof};
+pub use meterline_sumtree::{Hash, Node, Proof};
 pub use receipt::{BadReceipt, Group, GroupProof, MAX_GROUP, Receipt, Statement};
 pub use refusal::Refusal;
 pub use root::{AccountLeaf, PairLeaf, PairProof, ProviderLeaf, Root};

@@ -11,16 +11,12 @@
 //! leaf  = SHA-256(Leaf::TAG, key, borsh(leaf), sum)        integers are little-endian
 //! ```
 
-mod crown;
 mod hash;
 mod node;
-mod opening;
 mod proof;
 mod tree;
 
-pub use crown::{BRANCH, Branch, Crown, Trunk};
 pub use hash::Hash;
 pub use node::{Leaf, Node};
-pub use opening::{Opening, PAGE};
 pub use proof::{BadProof, Proof};
 pub use tree::Tree;

@@ -6,7 +6,6 @@
 
 use std::{iter, mem, sync::Arc};
 
-use crate::crown::{BRANCH, Crown};
 use crate::node::{Leaf, Node, crit_bit, side, split};
 use crate::proof::{Proof, Step};
 
@@ -136,21 +135,6 @@ impl<L: Leaf> Tree<L> {
         }
         Proof { steps, end: keys.first().copied().zip(leaves.first().cloned()) }
     }
-
-    /// Takes time for each branch, and not for each leaf.
-    pub fn crown(&self) -> Crown {
-        let (mut crown, mut ahead) = (Crown::default(), Vec::new());
-        ahead.extend((self.len() > BRANCH).then_some(&self.top));
-        while let Some(subtree) = ahead.pop() {
-            match &subtree.shape {
-                Shape::Fork { len, children, .. } if *len > BRANCH => {
-                    ahead.extend(children.iter().rev());
-                }
-                _ => crown.branches.push((subtree.first_key(), subtree.node)),
-            }
-        }
-        crown
-    }
 }
 
 impl<L: Leaf> Default for Tree<L> {
@@ -200,14 +184,6 @@ impl<L: Leaf> Subtree<L> {
             }
             Shape::Fork { bit: ours, children, .. } if *ours == bit => children.each_ref(),
             _ => [self, self],
-        }
-    }
-
-    /// Of a subtree that is not empty.
-    fn first_key(&self) -> u32 {
-        match &self.shape {
-            Shape::Bucket { keys, .. } => keys[0],
-            Shape::Fork { children, .. } => children[0].first_key(),
         }
     }
 

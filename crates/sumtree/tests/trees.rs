@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use meterline_sumtree::{BRANCH, BadProof, Hash, Leaf, Node, Proof, Tree};
+use meterline_sumtree::{BadProof, Hash, Leaf, Node, Proof, Tree};
 use proptest::prelude::*;
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
@@ -226,35 +226,6 @@ fn untrusted_leaves_may_have_no_root() {
     }
 }
 
-#[test]
-fn a_crown_and_one_branch_prove_and_open_as_the_whole_tree_does() {
-    let comb = (11..32).map(|bit| 1 << bit);
-    let scattered = (0..3000_u32).map(|n| n.wrapping_mul(0x9e37_79b9) >> (n % 20));
-    let shapes =
-        [vec![], Vec::from_iter(0..1024), (0..1025).chain(comb).collect(), scattered.collect()];
-    for keys in shapes {
-        // It grows in steps, in which forks must keep count of their leaves.
-        let mut tree = Tree::<Total>::new();
-        for keys in keys.chunks(700) {
-            tree.update(&Vec::from_iter(BTreeMap::from_iter(
-                keys.iter().map(|&key| (key, Total(1))),
-            )));
-        }
-        assert_eq!(tree.len(), tree.iter().count());
-        for key in [0, 511, 1024, 1500, 1 << 19, 3 << 29, u32::MAX] {
-            let trunk = tree.crown().trunk(key).unwrap();
-            let inside = tree.iter().filter(|(key, _)| trunk.keys().contains(key));
-            let leaves = Vec::from_iter(inside.map(|(key, leaf)| (key, leaf.clone())));
-            assert!(leaves.len() <= BRANCH);
-            if let [_, fewer @ ..] = &leaves[..] {
-                assert!(trunk.clone().bear(fewer, tree.root()).is_none());
-            }
-            let branch = trunk.bear(&leaves, tree.root()).unwrap();
-            assert_eq!((branch.prove(), branch.open()), (tree.prove(key), tree.open(key)));
-        }
-    }
-}
-
 proptest! {
     #[test]
     fn a_clone_keeps_its_leaves_and_changes_since_finds_exactly_what_differs(
@@ -272,6 +243,7 @@ proptest! {
         let kept: Vec<_> = old.iter().map(|(key, leaf)| (key, leaf.0)).collect();
         prop_assert_eq!(&kept, &spread(&before));
         prop_assert_eq!(old.root(), reference(&kept, 0));
+        prop_assert_eq!(new.len(), new.iter().count());
         for (from, to) in [(&old, &new), (&new, &old)] {
             let differing = to.iter().filter(|(key, leaf)| from.get(*key) != Some(leaf));
             prop_assert!(to.changes_since(from).eq(differing));
