@@ -109,7 +109,8 @@ fn assert_refused(name: &str, forge: impl Fn(&mut Books), expected: impl Into<Re
     assert_eq!(certify(&mut scene.validator, &honest.offer()), Ok(()), "after {name}");
 }
 
-type Case<E> = (&'static str, fn(&mut Books), E);
+/// A name, a change to what is offered, and the refusal that it must get.
+type Case<E, T = Books> = (&'static str, fn(&mut T), E);
 
 #[test]
 fn a_root_must_continue_the_ledgers_newest() {
@@ -243,7 +244,7 @@ fn an_account_must_agree_with_the_ledger_and_its_pairs() {
 #[test]
 fn the_offered_leaves_must_be_the_roots() {
     let third = AccountIndex(2);
-    let cases: [(&str, fn(&mut Offer), FalseRoot); 5] = [
+    let cases: [Case<FalseRoot, Offer>; 5] = [
         ("other accounts", |it| it.root.accounts.hash = Hash::default(), WrongTrees),
         ("other providers", |it| it.root.providers.hash = Hash::default(), WrongTrees),
         ("an account twice", |it| it.accounts.push(it.accounts[2]), Malformed),
