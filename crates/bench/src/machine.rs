@@ -69,7 +69,7 @@ impl Cores {
         let pinning = match rest.len() {
             0 => format!("{each} cores a replica; none left for the generator alone"),
             left => format!(
-                "{each} cores a replica; {left} for the generator, and any other threads on the replicas'; the ledger and claimants on any"
+                "{each} cores a replica; {left} for the generator, and any other threads on the replicas'; the ledger, validators and claimants on any"
             ),
         };
         Self {
@@ -150,9 +150,18 @@ pub struct Usage {
     pub cpu_s: f64,
     /// The peak of the whole run.
     pub rss_gib: f64,
-    /// Its process, and that one's CPU time, when last looked at.
+    /// What it wrote to its disk in the measured time.
+    pub written_bytes: u64,
     #[serde(skip)]
-    last: (u32, f64),
+    last: Counters,
+}
+
+/// One process's counters, as they were when last looked at.
+#[derive(Clone, Copy, Debug, Default, BorshSerialize, BorshDeserialize)]
+struct Counters {
+    pid: u32,
+    cpu_s: f64,
+    written_bytes: u64,
 }
 
 /// By the node's name. A process that is killed takes with it what it used since the last look.
@@ -181,10 +190,14 @@ impl Meter {
     fn look(&mut self, name: String, pid: u32, counts: bool) {
         let Some((cpu_s, rss_gib)) = cpu_s(pid).zip(peak_gib(pid)) else { return };
         let usage = self.0.entry(name).or_default();
+        let now = Counters { pid, cpu_s, written_bytes: written_bytes(pid).unwrap_or(0) };
+        let before = if usage.last.pid == pid { usage.last } else { Counters::default() };
         if counts {
-            usage.cpu_s += cpu_s - if usage.last.0 == pid { usage.last.1 } else { 0.0 };
+            usage.cpu_s += now.cpu_s - before.cpu_s;
+            usage.written_bytes += now.written_bytes.saturating_sub(before.written_bytes);
         }
-        (usage.last, usage.rss_gib) = ((pid, cpu_s), rss_gib.max(usage.rss_gib));
+        usage.last = now;
+        usage.rss_gib = rss_gib.max(usage.rss_gib);
     }
 }
 
@@ -218,6 +231,10 @@ fn cpu_s(pid: u32) -> Option<f64> {
     let times = stat.rsplit_once(") ")?.1.split(' ').skip(11).take(2);
     let ticks: Option<u64> = times.map(|ticks| ticks.parse::<u64>().ok()).sum();
     Some(ticks? as f64 / rustix::param::clock_ticks_per_second() as f64)
+}
+
+fn written_bytes(pid: u32) -> Option<u64> {
+    proc_value(&format!("/proc/{pid}/io"), "write_bytes")?.parse().ok()
 }
 
 fn peak_gib(pid: u32) -> Option<f64> {

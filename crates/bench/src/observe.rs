@@ -31,7 +31,7 @@ impl Observer {
     pub async fn until(&mut self, mut wanted: impl FnMut(&Status) -> bool) -> Status {
         loop {
             match self.0.ask(Query::Status, PATIENCE).await {
-                Ok(Finding::Status(status)) if wanted(&status) => return status,
+                Ok(Finding::Status(status)) if wanted(&status) => return *status,
                 _ => tokio::time::sleep(POLL).await,
             }
         }

@@ -4,7 +4,7 @@
 //! take theirs from a pool. They are valid, and cost a verifier what any other would, but two
 //! that share a nonce **give the key away**. That is why none of this is in the client library.
 
-use curve25519_dalek::{EdwardsPoint, Scalar};
+use curve25519_dalek::{EdwardsPoint, Scalar, constants::EIGHT_TORSION};
 use meterline_protocol::{AccountId, Amount, LedgerId, ProviderId, PublicKey, Signature, Voucher};
 use rayon::prelude::*;
 use sha2::{Digest, Sha512};
@@ -41,7 +41,15 @@ pub struct Signer {
 impl Signer {
     pub fn new(seed: Seed, ledger: LedgerId) -> Self {
         let nonces = (0..1 << NONCE_BITS).into_par_iter();
-        Self { ledger, nonces: nonces.map(|n| Secret::new(seed.bytes("nonce", &[n]))).collect() }
+        let mut nonces: Vec<_> = nonces.map(|n| Secret::new(seed.bytes("nonce", &[n]))).collect();
+        // About one signature in a thousand is valid only by ZIP-215, because its R has a torsion
+        // component. Hubs, validators and the ledger must all accept those (R6).
+        let odd = nonces[1..].as_chunks_mut().0.iter_mut().zip(EIGHT_TORSION);
+        for ([mixed, small_order], torsion) in odd {
+            mixed.point = (EdwardsPoint::mul_base(&mixed.scalar) + torsion).compress().0;
+            *small_order = Secret { scalar: Scalar::ZERO, point: torsion.compress().0 };
+        }
+        Self { ledger, nonces }
     }
 
     /// The same arguments give the same bytes, so a replay need not be stored.

@@ -19,7 +19,7 @@ use crate::{
     check::{self, Findings, Promise},
     load::Harvest,
     machine::{self, Meter},
-    report::{self, Evidence, Machine, Report, Struck},
+    report::{self, Evidence, Machine, Report, Shape, Struck},
     time::{Clock, Micros, SECOND, micros},
 };
 
@@ -63,6 +63,7 @@ pub fn merge(setting: &Setting, parts: &[PathBuf], faults: Option<&Path>) -> Res
         seals: settlement.seals,
         blocks: &settlement.blocks,
         faults,
+        shape: Shape { validators: setting.plan.validators.len() },
         meter,
         machine: Machine { verifier: settlement.verifier, ..machine },
     });

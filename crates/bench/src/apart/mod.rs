@@ -33,7 +33,7 @@ pub enum Part {
     LayOut {
         #[command(flatten)]
         script: Script,
-        /// Like ledger-2 or hub0-1. May be repeated
+        /// Like ledger-2, validator-3 or hub0-1. May be repeated
         #[arg(long, required = true)]
         node: Vec<NodeId>,
         /// Where their folders go

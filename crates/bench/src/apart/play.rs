@@ -51,9 +51,16 @@ impl Stage {
         display.stage("planning the traffic");
         let World { setting, keys, payers, founding } = World::new(setting)?;
         let (network, news) = (founding.network, watch::Sender::new(News::new(&setting.workload)));
-        let route = |(hub, GenesisHub { key, addresses, .. })| {
+        let route = |(hub, GenesisHub { admission, .. })| {
             let net = Arc::new(Tls::default());
-            Route::new(net, Arc::new(Os), network.ledger, HubId(hub), key, addresses)
+            Route::new(
+                net,
+                Arc::new(Os),
+                network.ledger,
+                HubId(hub),
+                admission.key,
+                admission.addresses,
+            )
         };
         let window = setting.plan.hub_tuning.get("tuning").and_then(|it| it.get("window"));
         let scene = Arc::new(Scene {

@@ -51,6 +51,7 @@ impl<'a> Injector<'a> {
     pub async fn prepare(fleet: &'a Fleet, faults: &[Fault], seed: u64) -> Result<Self> {
         let groups = |fault: Fault| match fault.hub {
             Scope::Ledger => vec![(fault, Group::Ledger)],
+            Scope::Validators => vec![(fault, Group::Validators)],
             Scope::Hub(hub) => vec![(fault, Group::Hub(HubId(hub)))],
             Scope::AllHubs => hubs(fleet).map(|hub| (fault, Group::Hub(hub))).collect(),
         };
@@ -93,7 +94,7 @@ impl<'a> Injector<'a> {
         victims.iter().try_for_each(|victim| victim.release(action))?;
         try_join_all(victims.iter().map(|victim| victim.confirm())).await?;
         let hubs =
-            hubs(self.fleet).filter(|&hub| [Group::Ledger, Group::Hub(hub)].contains(&group));
+            hubs(self.fleet).filter(|&hub| !matches!(group, Group::Hub(struck) if struck != hub));
         let nodes = victims.iter().map(|victim| victim.node.id.to_string()).collect();
         Ok(Span { action, hubs: hubs.collect(), nodes, began, ended })
     }
@@ -101,6 +102,13 @@ impl<'a> Injector<'a> {
     async fn choose(&self, group: Group, target: Target) -> Result<Vec<&Victim<'a>>> {
         let mut members: Vec<_> =
             self.victims.iter().filter(|it| it.node.id.group == group).collect();
+        if group == Group::Validators && target != Target::All {
+            // A quorum is two thirds, so a third may fail with no loss of service.
+            let count = if target == Target::Minority { members.len() / 3 } else { 1 };
+            members.shuffle(&mut *self.random.lock());
+            members.sort_by_key(|member| member.is_held());
+            return Ok(members[..count].to_vec());
+        }
         let ranks = match target {
             Target::All => return Ok(members),
             Target::Leader => 0..1,

@@ -21,6 +21,8 @@ pub enum Scope {
     Hub(u16),
     AllHubs,
     Ledger,
+    /// They have no leader. A follower is any one, and a minority is all but a quorum.
+    Validators,
 }
 
 impl TryFrom<toml::Value> for Scope {
@@ -32,7 +34,10 @@ impl TryFrom<toml::Value> for Scope {
             (Some(index), _) => Ok(Self::Hub(index)),
             (_, Some("all")) => Ok(Self::AllHubs),
             (_, Some("ledger")) => Ok(Self::Ledger),
-            _ => Err(format!(r#"{value} names no hub: write an index, "all" or "ledger""#)),
+            (_, Some("validators")) => Ok(Self::Validators),
+            _ => Err(format!(
+                r#"{value} names no hub: write an index, "all", "ledger" or "validators""#
+            )),
         }
     }
 }
@@ -89,7 +94,7 @@ impl Fault {
     /// Says why this fault cannot happen in a run of this shape, if it cannot.
     pub fn check(&self, hubs: u16, replicas: u8, duration_s: f64) -> Result<(), String> {
         let Self { at_s, for_s, hub, target, action } = *self;
-        let alone = replicas == 1 && hub != Scope::Ledger;
+        let alone = replicas == 1 && matches!(hub, Scope::Hub(_) | Scope::AllHubs);
         let wrong = if !(0.0..=duration_s).contains(&at_s) {
             format!("at_s must be from 0 to duration_s, which is {duration_s}")
         } else if !(0.0..=86_400.0).contains(&for_s) {
@@ -98,6 +103,8 @@ impl Fault {
             format!("hub must be below {hubs}, the number of hubs")
         } else if hub == Scope::Ledger && action == Action::CutLedger {
             r#"the ledger cannot be cut off from itself: use "isolate" or "cut-clients""#.into()
+        } else if hub == Scope::Validators && target == Target::Leader {
+            r#"validators have no leader: use "follower", "minority" or "all""#.into()
         } else if alone && matches!(target, Target::Follower | Target::Minority) {
             "a hub of one replica has no follower and no minority: raise replicas".into()
         } else {
@@ -117,6 +124,8 @@ mod tests {
             ("1.5", "1", "leader", "power-loss", None),
             ("0", r#""all""#, "all", "cut-ledger", None),
             ("9", r#""ledger""#, "minority", "wipe", None),
+            ("9", r#""validators""#, "follower", "rewind", None),
+            ("9", r#""validators""#, "leader", "kill", Some("have no leader")),
             ("11", "0", "leader", "kill", Some("at_s must be")),
             ("nan", "0", "leader", "kill", Some("at_s must be")),
             ("1", "2", "leader", "kill", Some("hub must be below 2")),

@@ -49,12 +49,22 @@ struct State {
 impl<'a> Victim<'a> {
     pub fn new(fleet: &Fleet, node: &'a Node) -> Result<Self> {
         let config: toml::Table = fs::read_to_string(&node.config)?.parse()?;
-        let replica: meterline_replica::Config = config["replica"].clone().try_into()?;
+        let mut peers = Vec::new();
+        let mut clients = "listen";
+        if let Some(replica) = config.get("replica") {
+            let replica: meterline_replica::Config = replica.clone().try_into()?;
+            peers.extend(replica.members.into_iter().map(|member| member.address));
+        } else {
+            // A validator's peers are the hubs and the other validators, and its clients ask for proofs.
+            peers.extend(fleet.layout().validators.iter().map(|it| it.address.clone()));
+            clients = "proofs_listen";
+        }
+        let ledger = config.get("network").map(|network| network["addresses"].clone().try_into());
         Ok(Self {
             node,
-            peers: replica.members.into_iter().map(|member| member.address).collect(),
-            clients: config["listen"].clone().try_into()?,
-            ledger: fleet.network().addresses.clone(),
+            peers,
+            clients: config[clients].clone().try_into()?,
+            ledger: ledger.transpose()?.unwrap_or_default(),
             state: Mutex::default(),
             disk: tokio::sync::Mutex::default(),
         })

@@ -33,6 +33,8 @@ pub struct Payer {
     /// The sum of the highest totals that it will sign.
     pub needs: Amount,
     pub deposit: Amount,
+    /// How many providers it will pay.
+    pub pairs: u32,
     /// Zero if it does not top up.
     pub top_up: Amount,
     pub withdraws_at: Option<Micros>,
@@ -117,23 +119,24 @@ fn resident_pairs(workload: &Workload) -> Vec<u32> {
 
 /// Runs the traffic dry, to learn what each payer will try to spend.
 fn payers(workload: &Workload, seed: Seed, hub: HubId, lines: &[Line]) -> Vec<Payer> {
-    let sums: Vec<[AtomicU64; 2]> = (0..workload.payers()).map(|_| Default::default()).collect();
+    let sums: Vec<[AtomicU64; 3]> = (0..workload.payers()).map(|_| Default::default()).collect();
     lines.par_iter().flat_map(|line| &line.sources).for_each(|source| {
         let mut spent = vec![0; source.pairs.len()];
         for arrival in source.traffic.clone().filter(|arrival| arrival.kind == Kind::Good) {
             spent[arrival.pair as usize] += arrival.amount.0;
         }
         for (pair, spent) in source.pairs.iter().zip(spent) {
-            let [resident, running] = &sums[pair.account.0 as usize];
+            let [resident, running, pairs] = &sums[pair.account.0 as usize];
             resident.fetch_add(pair.signed.0, Relaxed);
             running.fetch_add(spent, Relaxed);
+            pairs.fetch_add(1, Relaxed);
         }
     });
     let mut draws = seed.draws("withdrawals", &[hub.0.into()]);
     let streams = workload.streams.iter().enumerate();
     let streams = streams.flat_map(|stream| (0..stream.1.payers).map(move |_| stream));
-    let payer = |((index, stream), sums): ((_, &Stream), [AtomicU64; 2])| {
-        let [resident, running] = sums.map(AtomicU64::into_inner);
+    let payer = |((index, stream), sums): ((_, &Stream), [AtomicU64; 3])| {
+        let [resident, running, pairs] = sums.map(AtomicU64::into_inner);
         let funded = stream.funded.map_or(running, |share| (running as f64 * share) as u64);
         let needs = Amount(resident + running);
         // The ledger opens no empty account.
@@ -141,7 +144,7 @@ fn payers(workload: &Workload, seed: Seed, hub: HubId, lines: &[Line]) -> Vec<Pa
         let top_up = stream.top_up_s.map_or(Amount::ZERO, |_| needs.saturating_sub(deposit));
         let withdraws = draws.random_bool(stream.withdraw);
         let withdraws_at = withdraws.then(|| draws.random_range(workload.measured()));
-        Payer { stream: index, needs, deposit, top_up, withdraws_at }
+        Payer { stream: index, needs, deposit, pairs: pairs as u32, top_up, withdraws_at }
     };
     streams.zip(sums).map(payer).collect()
 }

@@ -38,6 +38,7 @@ pub struct Evidence<'a> {
     /// `None` if the run was not settled.
     pub final_claims: Option<Duration>,
     pub faults: Vec<Struck>,
+    pub shape: Shape,
     pub meter: Meter,
     pub machine: Machine,
 }
@@ -86,6 +87,7 @@ pub struct Report {
     pub paid: Amount,
     pub reconnections: u64,
     pub slow_downs: u64,
+    pub shape: Shape,
     pub machine: Machine,
     pub processes: BTreeMap<String, Usage>,
     /// On separate machines: each hub's own figures, and what each part of the run was on.
@@ -100,6 +102,12 @@ pub struct Report {
     pub seals: Vec<SealReport>,
     pub blocks: Vec<BlockReport>,
     pub seconds: Vec<SecondReport>,
+}
+
+/// What really ran.
+#[derive(Clone, Copy, Serialize)]
+pub struct Shape {
+    pub validators: usize,
 }
 
 #[derive(Serialize)]
@@ -243,6 +251,7 @@ impl Report {
             paid: findings.paid,
             reconnections: harvest.reconnections,
             slow_downs: harvest.slow_downs,
+            shape: evidence.shape,
             machine: Machine { generator_late_ms: Some(tally.lateness.percentiles(0)), ..machine },
             processes: meter.0,
             hubs: Vec::new(),

@@ -9,7 +9,7 @@ use super::{Report, Try};
 use crate::tally::Percentiles;
 
 /// More processes than this are left to the JSON.
-const MAX_PROCESSES: usize = 12;
+const MAX_PROCESSES: usize = 16;
 
 /// A figure that may be missing, and the word for that.
 struct Figure(Option<f64>, &'static str);
@@ -133,6 +133,15 @@ impl Report {
         )?;
         let (cpu, rss) = (known(self.cpu_us_per_receipt), known(self.rss_gib_max));
         writeln!(f, "cpu_us_per_receipt {cpu}  rss_gib_max {rss}")?;
+        let validators = self.processes.iter().filter(|(name, _)| name.starts_with("validator"));
+        if let Some((name, used)) = validators.max_by(|a, b| a.1.cpu_s.total_cmp(&b.1.cpu_s)) {
+            let written_mb = used.written_bytes as f64 / 1e6;
+            writeln!(
+                f,
+                "busiest validator {name}: cpu_s {:.1}  rss_gib {:.2}  written_mb {written_mb:.1}",
+                used.cpu_s, used.rss_gib
+            )?;
+        }
         let violations: u64 = self.violations.iter().map(|violation| violation.count).sum();
         writeln!(f, "receipted {}  paid {}  violations {violations}", self.receipted, self.paid)?;
         if self.search.last().is_some_and(|last| !last.held) {

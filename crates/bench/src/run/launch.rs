@@ -3,47 +3,63 @@
 use std::{path::Path, sync::Arc};
 
 use anyhow::Result;
-use meterline_cluster::{Fleet, Group, Launch, NodeId, Plan};
+use meterline_cluster::{Fleet, Group, Launch, Plan};
 use meterline_protocol::{
     AccountId, AccountIndex, Amount, HubId,
-    ledger::{GenesisAccount, Terms},
+    ledger::{GenesisAccount, GenesisProvider, Terms},
 };
 use rayon::prelude::*;
 
 use crate::{faults, keys::Keys, machine::Cores, plan::Payer, workload::Workload};
 
-/// `payers` are by hub.
+/// What a provider's key, and the key of an owner who will send a transaction, get for fees.
+pub const FEE_MONEY: Amount = Amount(100_000_000);
+
+/// `payers` are by hub. Each account's allowance is exactly the pairs that its payer will use.
 pub fn populate(mut plan: Plan, workload: &Workload, keys: &Keys, payers: &[Arc<[Payer]>]) -> Plan {
-    plan.terms = Terms::local();
     plan.epoch_ms = (workload.epoch_s * 1e3).round() as u64;
     // A hub must not run out of lease, or look dead, merely because its epochs are long.
-    let (terms, times) = (&mut plan.terms, (workload.epoch_s / 120.0).ceil() as u32);
-    terms.lease_s *= times;
-    terms.silence *= times;
-    terms.presentation *= times;
-    plan.providers = keys.providers.iter().map(|key| key.public()).collect();
+    let times = (workload.epoch_s / 600.0).ceil() as u32;
+    plan.terms = Terms::default();
+    plan.terms.lease_s *= times;
+    plan.terms.silence *= times;
+    plan.terms.presentation *= times;
+    for key in keys.providers.iter().map(|key| key.public()) {
+        plan.providers.push(GenesisProvider { key, payee: key });
+        plan.balances.push((key, FEE_MONEY));
+    }
     for ((hub, planned), payers) in (0..).map(HubId).zip(&mut plan.hubs).zip(payers) {
         let account = |(index, payer): (usize, &Payer)| {
             let account = AccountId { hub, index: AccountIndex(index as u32) };
-            let (owner, signer) = (keys.owner(account).public(), keys.signer(account).public());
-            GenesisAccount { owner, signer, deposit: payer.deposit }
+            GenesisAccount {
+                owner: keys.owner(account).public(),
+                signer: keys.signer(account).public(),
+                deposit: payer.deposit,
+                pairs: payer.pairs,
+            }
         };
         planned.accounts = payers.par_iter().enumerate().map(account).collect();
-        let spare = planned.accounts.iter().zip(payers.iter()).map(|(a, p)| (a.owner, p.top_up));
-        plan.balances.extend(spare.filter(|(_, top_up)| *top_up > Amount::ZERO));
+        let pairs = payers.iter().fold(0, |sum: u32, payer| sum.saturating_add(payer.pairs));
+        planned.max_pairs = planned.max_pairs.max(pairs);
+        for (account, payer) in planned.accounts.iter().zip(payers.iter()) {
+            if payer.top_up > Amount::ZERO || payer.withdraws_at.is_some() {
+                plan.balances.push((account.owner, payer.top_up + FEE_MONEY));
+            }
+        }
     }
     plan
 }
 
 pub async fn start(workload: &Workload, plan: Plan, cores: &Cores, folder: &Path) -> Result<Fleet> {
-    let group = |group, count| (0..count).map(move |replica| NodeId { group, replica });
-    let hubs = (0..workload.hubs).flat_map(|hub| group(Group::Hub(HubId(hub)), workload.replicas));
+    let hubs = (0..workload.hubs).map(|hub| Group::Hub(HubId(hub)));
+    let hubs = hubs.flat_map(|hub| hub.nodes(workload.replicas.into()));
     let mut launch = Launch::this_program()?;
     if faults::need_layer(&workload.faults) {
         launch.leading_args.push("faulty-node".into());
     }
     launch.cores.extend(hubs.zip(cores.replicas.iter().cloned()));
-    // It stands in for other machines, so its bursts should not take turns from the generator.
-    launch.ledger_gives_way = cores.has_leftovers();
+    // The ledger and the validators stand in for other machines, so their bursts should not take
+    // turns from the generator.
+    launch.others_give_way = cores.has_leftovers();
     Fleet::start(plan.write(folder).await?, launch).await
 }

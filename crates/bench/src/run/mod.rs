@@ -36,7 +36,7 @@ use crate::{
 pub const PATIENCE: Duration = Duration::from_secs(120);
 
 impl Workload {
-    /// How long an open epoch may take to become final.
+    /// How long an open epoch may take to reach the ledger.
     pub(crate) fn patience(&self) -> Duration {
         PATIENCE + Duration::from_secs_f64(2.0 * self.epoch_s)
     }
@@ -124,7 +124,7 @@ impl Setting<'_> {
         let keys = Keys::new(workload, *seed);
         let plan = Plan::local(workload.hubs, workload.replicas)?;
         let plan = launch::populate(plan, workload, &keys, &payers);
-        display.stage("starting the ledger and the hubs");
+        display.stage("starting the ledger, the validators and the hubs");
         let fleet = launch::start(workload, plan, cores, self.folder).await?;
         let (network, news) = (fleet.network(), watch::Sender::new(News::new(workload)));
         let scene = Arc::new(Scene {

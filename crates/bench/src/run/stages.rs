@@ -26,7 +26,7 @@ use crate::{
     load::{Harvest, Load, News, Scene},
     machine::{Meter, Stolen},
     observe::{Observer, Seals, watch_seals},
-    report::{Evidence, Machine, Report, Struck},
+    report::{Evidence, Machine, Report, Shape, Struck},
     settle::Settler,
     time::{Clock, SECOND},
 };
@@ -184,6 +184,7 @@ impl<'a> Run<'a> {
             blocks: &self.settler.followed.borrow().blocks,
             final_claims,
             faults: faults.iter().map(|span| Struck::new(span, clock)).collect(),
+            shape: Shape { validators: self.fleet.layout().validators.len() },
             meter: take(&mut self.meter.lock()),
             machine: Machine::new(cores, *threads, folder, verifier),
         })

@@ -4,18 +4,17 @@
 
 use std::{convert::Infallible, sync::Arc, time::Duration};
 
-use anyhow::{Context, Error, Result, bail};
-use futures_util::future::join_all;
-use meterline_client::{Identity, Inquirer, STRAGGLERS, Trouble, ledger::Ledger};
+use anyhow::{Error, Result};
+use futures_util::future::{join_all, try_join_all};
+use meterline_client::{Client, MAX_PROOFS, STRAGGLERS};
 use meterline_protocol::{
-    Amount, Epoch, Height, HubId, ProviderId, Root, encode,
-    hub::{Finding, Query},
-    ledger::{Action, ClaimRow, MAX_ROWS, MAX_TRANSACTION},
+    Amount, Epoch, Height, ProviderId, encode,
+    ledger::{Action, ClaimRow, HubInfo, MAX_ROWS, MAX_TRANSACTION},
 };
 use rand::RngExt;
 use tokio::{select, sync::watch, task::JoinSet, time::timeout};
 
-use super::{Followed, PATIENCE, Settler, connect};
+use super::{Followed, PATIENCE, Settler, connect, proofs};
 use crate::{
     load::Scene,
     seed::{Draws, Seed},
@@ -25,7 +24,7 @@ use crate::{
 const PROOFS_A_GROUP: usize = 400_000;
 /// How many providers fetch their proofs together.
 const PARTY: usize = 256;
-/// While faults may be under way, a hub that gives no proofs for this long is left for later.
+/// While faults may be under way, a hub whose validators give no proofs for this long is left for later.
 const IMPATIENCE: Duration = Duration::from_secs(3);
 /// More than all of a claim but its rows.
 const ENVELOPE: usize = 256;
@@ -33,12 +32,10 @@ const ENVELOPE: usize = 256;
 /// A group of providers, with connections of its own.
 pub struct Claimants {
     scene: Arc<Scene>,
-    ledger: Arc<dyn Ledger>,
+    client: Client,
     followed: watch::Receiver<Followed>,
     providers: Vec<ProviderId>,
     draws: Draws,
-    /// By hub.
-    inquirers: Vec<Inquirer>,
     /// By hub, then by provider: what it has claimed so far.
     claimed: Vec<Vec<Amount>>,
     sent: JoinSet<Result<()>>,
@@ -60,21 +57,17 @@ impl Claimants {
         let groups = (providers as usize * routes.len()).div_ceil(PROOFS_A_GROUP);
         let group = |group: usize| Self {
             scene: scene.clone(),
-            ledger: connect(scene, &settler.network),
+            client: connect(scene, &settler.network),
             followed: followed.subscribe(),
             providers: (0..providers).skip(group).step_by(groups).map(ProviderId).collect(),
             draws: seed.draws("claims", &[group as _]),
-            inquirers: routes
-                .iter()
-                .map(|to| Inquirer::new(to.clone(), Identity::ANYONE))
-                .collect(),
             claimed: vec![vec![Amount::ZERO; providers as usize]; routes.len()],
             sent: JoinSet::new(),
         };
         (0..groups).map(group).collect()
     }
 
-    /// Claims as roots become final until the run has `ended`, and then all that is left. Gives
+    /// Claims as roots land until the run has `ended`, and then all that is left. Gives
     /// a height by which all of it is paid.
     pub async fn run(mut self, mut ended: watch::Receiver<bool>) -> Result<Height> {
         select! {
@@ -82,31 +75,31 @@ impl Claimants {
             Err(error) = self.keep_claiming() => return Err(error),
         }
         self.claim_all().await?;
-        Ok(self.ledger.reach(Height(0)).await?)
+        Ok(self.client.ledger().reach(Height(0)).await?)
     }
 
-    /// The workload's share of providers claim against each root as it becomes final. Never
+    /// The workload's share of providers claim against each root as it lands. Never
     /// returns unless it fails, and is safe to cancel.
     async fn keep_claiming(&mut self) -> Result<Infallible> {
         let share = self.scene.workload.claims.unwrap_or_default().share;
-        let (mut parties, mut epochs) = (self.parties(share), vec![Epoch(0); self.inquirers.len()]);
+        let (mut parties, mut epochs) = (self.parties(share), vec![Epoch(0); self.claimed.len()]);
         loop {
             self.gather(&mut epochs).await;
             while let Some(done) = self.sent.try_join_next() {
                 done??;
             }
             for party in parties.iter_mut().filter(|party| Arc::strong_count(&party.waiting) == 1) {
-                // A hub may be out of reach during a fault, but its proofs are never wrong.
-                self.claim(party, IMPATIENCE).await?;
+                // The validators may be out of reach during a fault.
+                self.claim(party, IMPATIENCE).await;
             }
             self.followed.changed().await?;
         }
     }
 
-    /// As a watcher does: once a hub has a final root that is newer than `epochs`, waits a while
+    /// As a watcher does: once a hub has a root that is newer than `epochs`, waits a while
     /// for the others to have one.
     async fn gather(&mut self, epochs: &mut [Epoch]) {
-        let epoch = |at: &Followed, hub| at.newest_final(hub).map_or(Epoch(0), |it| it.root.epoch);
+        let epoch = |at: &Followed, hub| at.newest(hub).map_or(Epoch(0), |root| root.epoch);
         let news =
             |at: &Followed| (0..epochs.len()).filter(|&hub| epoch(at, hub) > epochs[hub]).count();
         if news(&self.followed.borrow()) > 0 {
@@ -120,7 +113,7 @@ impl Claimants {
     /// Every provider claims whatever is left, and waits until it is paid.
     async fn claim_all(&mut self) -> Result<()> {
         for mut party in self.parties(1.0) {
-            if let Some(unreached) = self.claim(&mut party, PATIENCE).await? {
+            if let Some(unreached) = self.claim(&mut party, PATIENCE).await {
                 return Err(unreached);
             }
         }
@@ -133,7 +126,7 @@ impl Claimants {
     fn parties(&mut self, share: f64) -> Vec<Party> {
         let all = self.providers.iter().copied();
         let chosen: Vec<_> = all.filter(|_| self.draws.random_bool(share)).collect();
-        let epochs = vec![Epoch(0); self.inquirers.len()];
+        let epochs = vec![Epoch(0); self.claimed.len()];
         chosen
             .chunks(PARTY)
             .map(|ids| Party {
@@ -144,24 +137,24 @@ impl Claimants {
             .collect()
     }
 
-    /// A hub that gives no proofs does not hold up the claims on the others, and is returned.
-    async fn claim(&mut self, party: &mut Party, patience: Duration) -> Result<Option<Error>> {
-        let news = self.inquirers.iter_mut().enumerate().filter_map(|(hub, inquirer)| {
-            let root = self.followed.borrow().newest_final(hub)?.root;
-            let providers = &party.providers;
-            let fetch = async move { (root, fetch(inquirer, root, providers, patience).await) };
-            (root.epoch > party.epochs[hub]).then_some(fetch)
-        });
-        let (mut claims, mut unreached) = (vec![Vec::new(); party.providers.len()], None);
-        for (Root { hub: HubId(hub), epoch, .. }, rows) in join_all(news).await {
+    /// A hub without proofs does not hold up the claims on the others. Returns why it had none.
+    async fn claim(&mut self, party: &mut Party, patience: Duration) -> Option<Error> {
+        let has_news = |hub: &&HubInfo| hub.newest_epoch() > party.epochs[usize::from(hub.id.0)];
+        let hubs = Vec::from_iter(self.followed.borrow().hubs.iter().filter(has_news).cloned());
+        let fetched = hubs.iter().map(|hub| fetch(&self.client, hub, &party.providers, patience));
+        let fetched = join_all(fetched).await;
+        let mut claims = vec![Vec::new(); party.providers.len()];
+        let mut unreached = None;
+        for (info, rows) in hubs.iter().zip(fetched) {
+            let hub = info.id.0;
             let rows = match rows {
-                Err(error) if error.is::<Trouble>() => {
+                Ok(rows) => rows,
+                Err(error) => {
                     unreached = Some(error);
                     continue;
                 }
-                rows => rows?,
             };
-            party.epochs[usize::from(hub)] = epoch;
+            party.epochs[usize::from(hub)] = info.newest_epoch();
             for ((provider, claim), (row, earned)) in
                 party.providers.iter().zip(&mut claims).zip(rows)
             {
@@ -175,12 +168,12 @@ impl Claimants {
         for (&provider, rows) in party.providers.iter().zip(claims) {
             split(rows).into_iter().for_each(|rows| self.send(party, provider, rows));
         }
-        Ok(unreached)
+        unreached
     }
 
     /// A repeat is a transaction of its own, so that the ledger cannot know it by its id.
     fn send(&mut self, party: &Party, provider: ProviderId, rows: Vec<ClaimRow>) {
-        let (scene, ledger) = (&self.scene, &self.ledger);
+        let (scene, ledger) = (&self.scene, self.client.ledger());
         let repeated = self.draws.random_bool(scene.workload.claims.unwrap_or_default().repeated);
         for action in
             std::iter::repeat_n(Action::Claim { provider, rows }, 1 + usize::from(repeated))
@@ -194,30 +187,26 @@ impl Claimants {
     }
 }
 
-/// Each provider's row for `root`, and what it proves that the provider has earned.
+/// Each provider's row for the hub's newest root, and what it proves that the provider has earned.
 async fn fetch(
-    inquirer: &mut Inquirer,
-    root: Root,
+    client: &Client,
+    hub: &HubInfo,
     providers: &[ProviderId],
     patience: Duration,
 ) -> Result<Vec<(ClaimRow, Amount)>> {
-    let Root { hub, epoch, .. } = root;
-    let query = |&provider| Query::ProviderProof { epoch, provider };
-    let findings =
-        inquirer.ask_all(&providers.iter().map(query).collect::<Vec<_>>(), patience).await;
-    let findings =
-        findings.with_context(|| format!("hub {hub} gives no proofs for epoch {epoch}"))?;
-    let row = |(provider, finding): (&ProviderId, Finding)| {
-        let Finding::ProviderProof(proof) = finding else {
-            bail!("hub {hub} gave {finding:?} for a provider's proof");
-        };
-        let leaf = proof.verify(&root.providers, provider.0);
-        let leaf =
-            leaf.with_context(|| format!("hub {hub}, epoch {epoch}, provider {provider}"))?;
-        let earned = leaf.map_or(Amount::ZERO, |leaf| leaf.earned());
-        Ok((ClaimRow { hub, epoch, proof }, earned))
-    };
-    providers.iter().zip(findings).map(row).collect()
+    let mut batches = Vec::new();
+    for batch in providers.chunks(MAX_PROOFS) {
+        batches.push(proofs(patience, || client.provider_leaves(hub, batch)));
+    }
+    let mut rows = Vec::with_capacity(providers.len());
+    for proven in try_join_all(batches).await? {
+        for found in proven.items {
+            let earned = found.leaf.map_or(Amount::ZERO, |leaf| leaf.earned());
+            let row = ClaimRow { hub: hub.id, epoch: proven.root.epoch, proof: found.proof };
+            rows.push((row, earned));
+        }
+    }
+    Ok(rows)
 }
 
 /// Cuts one provider's rows into transactions that the ledger takes.

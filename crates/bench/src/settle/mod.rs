@@ -2,23 +2,19 @@
 
 mod claims;
 
-use std::{convert::Infallible, pin::pin, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, convert::Infallible, pin::pin, sync::Arc, time::Duration};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, anyhow};
 use futures_util::{
     StreamExt, TryStreamExt,
     future::{try_join, try_join_all},
     stream,
 };
-use meterline_client::{
-    Identity, Inquirer, Network,
-    ledger::{Ledger, Remote},
-};
+use meterline_client::{Client, MAX_PROOFS, Network, Proven, ledger::Remote};
 use meterline_host::{Os, Tls};
 use meterline_protocol::{
-    AccountId, AccountIndex, Amount, Epoch, Height, HubId,
-    hub::{Finding, Query},
-    ledger::{Action, Block, HubInfo, MAX_BLOCK, PostedRoot},
+    AccountId, AccountIndex, Amount, Epoch, Height, HubId, PublicKey, Root,
+    ledger::{Action, Block, HubInfo, MAX_BLOCK},
 };
 use tokio::{
     select,
@@ -34,12 +30,12 @@ use crate::{
     load::{News, Scene},
     observe::Observer,
     plan::Payer,
-    run,
+    run::{self, launch::FEE_MONEY},
     seed::Seed,
     time::Clock,
 };
 
-/// How long a hub may fail to answer a question once all faults are over.
+/// How long a hub or its validators may fail to answer a question once all faults are over.
 const PATIENCE: Duration = Duration::from_secs(60);
 /// Enough transactions on their way to fill the next block, while this one's outcomes are read.
 const IN_FLIGHT: usize = 2 * MAX_BLOCK + MAX_BLOCK / 2;
@@ -50,30 +46,51 @@ const LOOKUPS: usize = 128;
 pub struct Followed {
     pub blocks: Vec<Block>,
     pub hubs: Vec<HubInfo>,
+    /// Every root of each hub, oldest first. The ledger itself keeps only the newest.
+    roots: Vec<Vec<Root>>,
 }
 
 impl Followed {
-    pub fn newest_final(&self, hub: usize) -> Option<PostedRoot> {
-        self.hubs.get(hub)?.newest_final
+    pub fn newest(&self, hub: usize) -> Option<Root> {
+        Some(self.hubs.get(hub)?.newest?.root)
     }
 }
 
 pub struct Settler {
     scene: Arc<Scene>,
     network: Network,
-    ledger: Arc<dyn Ledger>,
+    client: Client,
     pub followed: watch::Sender<Followed>,
 }
 
-fn connect(scene: &Scene, network: &Network) -> Arc<dyn Ledger> {
+fn connect(scene: &Scene, network: &Network) -> Client {
     let outage = Duration::from_secs_f64(scene.workload.duration_s) + run::PATIENCE;
-    Arc::new(Remote::with_patience(Arc::new(Tls::default()), Arc::new(Os), network, outage))
+    let net = Arc::new(Tls::default());
+    let ledger = Remote::with_patience(net.clone(), Arc::new(Os), network, outage);
+    Client::new(net, Arc::new(Os), Arc::new(ledger))
+}
+
+/// Repeats a query for proofs until some validator answers it, or `patience` runs out.
+async fn proofs<T, F>(patience: Duration, query: impl Fn() -> F) -> Result<Proven<T>>
+where
+    F: Future<Output = Result<Proven<T>, meterline_client::Error>>,
+{
+    let deadline = Instant::now() + patience;
+    let mut last = anyhow!("no validator gave a proof within {patience:?}");
+    while let Ok(answer) = timeout_at(deadline, query()).await {
+        match answer {
+            Ok(proven) => return Ok(proven),
+            Err(error) => last = error.into(),
+        }
+        tokio::task::yield_now().await;
+    }
+    Err(last)
 }
 
 impl Settler {
     pub fn new(scene: Arc<Scene>, network: &Network) -> Self {
-        let (ledger, network) = (connect(&scene, network), network.clone());
-        Self { scene, network, ledger, followed: watch::Sender::default() }
+        let client = connect(&scene, network);
+        Self { scene, network: network.clone(), client, followed: watch::Sender::default() }
     }
 
     /// Runs beside the load. `epochs` comes when that has ended: each hub's last with a receipt.
@@ -92,16 +109,16 @@ impl Settler {
         let mut claims = pin!(async {
             while let Some(done) = groups.join_next().await {
                 // A group has its own connection, whose replica may be a block ahead of ours.
-                self.ledger.reach(done?.context("a claim failed")?).await?;
+                self.client.ledger().reach(done?.context("a claim failed")?).await?;
             }
             Ok(Instant::now())
         });
         let last_roots = async {
             let seen = self.move_money(clock, news).await?;
             let epochs = epochs.await?;
-            display.stage("waiting for the last roots to be final");
+            display.stage("waiting for the last roots");
             let finality = timeout(self.scene.workload.patience(), self.finality(&epochs, seen));
-            finality.await.context("the last roots did not become final")?
+            finality.await.context("the last roots did not reach the ledger")?
         };
         select! {
             finality = last_roots => finality?,
@@ -118,14 +135,36 @@ impl Settler {
     pub async fn follow(&self) -> Result<Infallible> {
         loop {
             let height = Height(self.followed.borrow().blocks.len() as u64 + 1);
-            let block = self.ledger.block(height).await?;
+            let block = self.client.ledger().block(height).await?;
             let block = block.with_context(|| format!("the ledger has lost block {height}"))?;
-            let hubs = self.ledger.hubs().await?;
+            let hubs = self.client.ledger().hubs().await?;
+            let mut roots = Vec::new();
+            for hub in &hubs {
+                roots.push(self.new_roots(hub).await?);
+            }
             self.followed.send_modify(|followed| {
                 followed.blocks.push(block);
+                followed.roots.resize(hubs.len(), Vec::new());
+                for (known, new) in followed.roots.iter_mut().zip(roots) {
+                    known.extend(new);
+                }
                 followed.hubs = hubs;
             });
         }
+    }
+
+    /// The hub's roots since the last that was followed.
+    async fn new_roots(&self, hub: &HubInfo) -> Result<Vec<Root>> {
+        let known = self.followed.borrow().roots.get(usize::from(hub.id.0)).map_or(0, Vec::len);
+        let mut roots = Vec::new();
+        for epoch in (known as u32 + 1..=hub.newest_epoch().0).map(Epoch) {
+            let mut posted = hub.newest.filter(|newest| newest.root.epoch == epoch);
+            if posted.is_none() {
+                posted = self.client.ledger().root(hub.id, epoch).await?;
+            }
+            roots.push(posted.with_context(|| format!("the ledger has lost root {epoch}"))?.root);
+        }
+        Ok(roots)
     }
 
     fn payers(&self, hub: HubId) -> impl Iterator<Item = (AccountId, &Payer)> {
@@ -183,63 +222,65 @@ impl Settler {
 
     /// A transaction that fails is left for the checker to find in its block.
     async fn as_owner(&self, account: AccountId, action: Action) -> Result<Height> {
-        Ok(self.ledger.submit(&self.scene.keys.owner(account), action).await?.height)
+        Ok(self.client.ledger().submit(&self.scene.keys.owner(account), action).await?.height)
     }
 
-    /// Waits until each hub has a final root for its epoch in `epochs` that has `seen` this block.
+    /// Waits until each hub has a root for its epoch in `epochs` that has `seen` this block.
     async fn finality(&self, epochs: &[Epoch], seen: Height) -> Result<()> {
         let is_final = |followed: &Followed| {
             epochs.iter().enumerate().all(|(hub, &epoch)| {
-                followed
-                    .newest_final(hub)
-                    .is_some_and(|p| p.root.epoch >= epoch && p.root.seen >= seen)
+                followed.newest(hub).is_some_and(|root| root.epoch >= epoch && root.seen >= seen)
             })
         };
         self.followed.subscribe().wait_for(is_final).await?;
         Ok(())
     }
 
-    /// Takes out what the hubs' newest final roots have released.
+    /// Takes out what the hubs' newest roots have released.
     async fn withdraw(&self) -> Result<()> {
         try_join_all(self.hubs().map(|hub| self.withdraw_from(hub))).await.map(drop)
     }
 
     async fn withdraw_from(&self, hub: HubId) -> Result<()> {
-        let posted = self.followed.borrow().newest_final(hub.0.into());
-        let epoch = posted.context("no root is final")?.root.epoch;
+        let info = self.client.hub(hub).await?;
         let leaving = self.payers(hub).filter(|(_, payer)| payer.withdraws_at.is_some());
-        let query =
-            |(id, _): (AccountId, _)| (id, Query::AccountProof { epoch, account: id.index });
-        let (accounts, queries): (Vec<_>, Vec<_>) = leaving.map(query).unzip();
-        let route = self.scene.routes[usize::from(hub.0)].clone();
-        let proofs = Inquirer::new(route, Identity::ANYONE).ask_all(&queries, PATIENCE).await?;
-        let withdraw = |(account, finding)| async move {
-            let Finding::AccountProof(proof) = finding else {
-                anyhow::bail!("hub {hub} gave {finding:?} for an account's proof");
-            };
-            self.as_owner(account, Action::Withdraw { account, epoch, proof }).await.map(drop)
-        };
-        let withdrawals = stream::iter(accounts.into_iter().zip(proofs)).map(withdraw);
-        withdrawals.buffer_unordered(IN_FLIGHT).try_collect().await
+        let leaving = Vec::from_iter(leaving.map(|(account, _)| account.index));
+        let mut actions = Vec::new();
+        for batch in leaving.chunks(MAX_PROOFS) {
+            let proven = proofs(PATIENCE, || self.client.account_leaves(&info, batch)).await?;
+            for (&index, found) in batch.iter().zip(proven.items) {
+                let account = AccountId { hub, index };
+                let epoch = proven.root.epoch;
+                actions.push((account, Action::Withdraw { account, epoch, proof: found.proof }));
+            }
+        }
+        let sent = stream::iter(actions).map(|(account, action)| self.as_owner(account, action));
+        sent.buffer_unordered(IN_FLIGHT).map_ok(drop).try_collect().await
     }
 
     /// Everything that the checker needs from the ledger, as of now.
     async fn chain(&self) -> Result<Chain> {
-        let hubs = self.ledger.hubs().await?;
-        let tip = self.ledger.reach(Height(0)).await?.0 as usize;
+        let ledger = self.client.ledger();
+        let pools = ledger.hubs().await?.iter().map(|hub| hub.pool).collect();
+        let tip = ledger.reach(Height(0)).await?.0 as usize;
         let mut followed = self.followed.subscribe();
-        let blocks =
-            followed.wait_for(|followed| followed.blocks.len() >= tip).await?.blocks.clone();
-        let mut roots = Vec::new();
-        for hub in &hubs {
-            let epochs = (1..=hub.newest.map_or(0, |newest| newest.root.epoch.0)).map(Epoch);
-            let posted = stream::iter(epochs).map(|epoch| self.ledger.root(hub.id, epoch));
-            let posted: Vec<_> = posted.buffered(LOOKUPS).try_collect().await?;
-            roots.push(posted.into_iter().flatten().map(|posted| posted.root).collect());
+        let mut chain = {
+            let followed = followed.wait_for(|followed| followed.blocks.len() >= tip).await?;
+            let blocks = followed.blocks.clone();
+            Chain { blocks, roots: followed.roots.clone(), pools, balances: Vec::new() }
+        };
+        let fee = self.client.terms().await?.fee;
+        let mut fees = BTreeMap::<PublicKey, Amount>::new();
+        for entry in chain.blocks.iter().flat_map(|block| &block.entries) {
+            *fees.entry(entry.sender).or_default() += fee;
         }
-        let keys = stream::iter(&self.scene.keys.providers);
-        let balances = keys.map(|key| self.ledger.balance(key.public())).buffered(LOOKUPS);
-        let (pools, balances) = (hubs.iter().map(|hub| hub.pool).collect(), balances.try_collect());
-        Ok(Chain { blocks, roots, pools, balances: balances.await? })
+        let keys = Vec::from_iter(self.scene.keys.providers.iter().map(|key| key.public()));
+        let balances = stream::iter(keys.clone()).map(|key| ledger.balance(key)).buffered(LOOKUPS);
+        for (key, balance) in keys.iter().zip(balances.try_collect::<Vec<_>>().await?) {
+            let before_fees = balance + fees.get(key).copied().unwrap_or_default();
+            let gained = before_fees.checked_sub(FEE_MONEY);
+            chain.balances.push(gained.with_context(|| format!("{key} paid more than its fees"))?);
+        }
+        Ok(chain)
     }
 }

@@ -279,8 +279,6 @@ impl Checker {
                 Err((Promise::RefusalsAreJustified, "it fits into what is left"))
             }
             Refusal::OverLimit { available } => self.over_limit(pair, sent, available),
-            // The hub's caps are its operator's choice. The voucher counts as unserved.
-            Refusal::TooManyPairs if pair.total == Amount::ZERO => Ok(Verdict::Nothing),
             _ => Err((Promise::RefusalsAreJustified, "the reason is not true")),
         }
     }

@@ -19,6 +19,7 @@ const FORGED: u64 = 666;
 const BAD: Got = No(Refusal::BadSignature);
 /// It signs up to 100, and can top up to that between steps 4 and 5.
 const SHORT: Payer = Payer {
+    pairs: 1,
     stream: 0,
     needs: Amount(100),
     deposit: Amount(50),

@@ -30,7 +30,7 @@ pub struct Chain {
     pub roots: Vec<Vec<Root>>,
     /// By hub.
     pub pools: Vec<Amount>,
-    /// Of the providers' keys, which started with nothing.
+    /// What each provider's key has gained since genesis, before the fees of its transactions.
     pub balances: Vec<Amount>,
 }
 
