@@ -12,7 +12,10 @@ use anyhow::{Result, bail, ensure};
 use console::style;
 use meterline_cluster::{Fleet, Launch, Layout, Plan};
 use meterline_host::keyfile;
-use meterline_protocol::{Amount, ledger::GenesisAccount};
+use meterline_protocol::{
+    Amount,
+    ledger::{GenesisAccount, GenesisProvider},
+};
 
 use crate::{process, report::units, serve};
 
@@ -20,6 +23,7 @@ const FOLDER: &str = ".meterline";
 pub const NETWORK: &str = ".meterline/network.toml";
 const BALANCE: Amount = Amount(1_000_000_000);
 const DEPOSIT: Amount = Amount(100_000_000);
+const FEE_MONEY: Amount = Amount(100_000_000);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -81,15 +85,21 @@ async fn keep_running(args: &Args) -> Result<()> {
 }
 
 async fn lay_out(args: &Args) -> Result<Layout> {
-    let [payer, provider, spare] = [(); 3].map(|()| keyfile::generate());
+    let [payer, provider, payee, spare] = [(); 4].map(|()| keyfile::generate());
     let mut plan = Plan::local(args.hubs, args.replicas)?;
     plan.epoch_ms = args.epoch_ms;
-    plan.balances = vec![(payer.public(), BALANCE), (spare.public(), BALANCE)];
-    plan.providers = vec![provider.public()];
-    let (owner, signer) = (payer.public(), payer.public());
-    plan.hubs[0].accounts = vec![GenesisAccount { owner, signer, deposit: DEPOSIT }];
+    plan.balances =
+        vec![(payer.public(), BALANCE), (spare.public(), BALANCE), (provider.public(), FEE_MONEY)];
+    plan.providers = vec![GenesisProvider { key: provider.public(), payee: payee.public() }];
+    plan.hubs[0].accounts = vec![GenesisAccount {
+        owner: payer.public(),
+        signer: payer.public(),
+        deposit: DEPOSIT,
+        pairs: plan.terms.opening_pairs,
+    }];
     let layout = plan.write(&args.folder).await?;
-    for (name, key) in [("payer.key", payer), ("provider.key", provider), ("spare.key", spare)] {
+    let names = ["payer.key", "provider.key", "payee.key", "spare.key"];
+    for (name, key) in names.into_iter().zip([payer, provider, payee, spare]) {
         keyfile::write(&args.folder.join(name), &key)?;
     }
     Ok(layout)
@@ -99,7 +109,7 @@ fn welcome(fleet: &Fleet, folder: &Path, page: SocketAddr) -> String {
     let (program, shown) = (program(), folder.display());
     let (balance, deposit) = (units(BALANCE), units(DEPOSIT));
     let node = |node: &meterline_cluster::Node| {
-        format!("  {:<10} pid {:<8} {shown}/{}/log\n", node.id, node.pid().unwrap_or(0), node.id)
+        format!("  {:<11} pid {:<8} {shown}/{}/log\n", node.id, node.pid().unwrap_or(0), node.id)
     };
     let nodes: String = fleet.nodes().iter().map(node).collect();
     let export = if folder == Path::new(FOLDER) {
@@ -110,8 +120,10 @@ fn welcome(fleet: &Fleet, folder: &Path, page: SocketAddr) -> String {
     format!(
         "{nodes}
   {shown}/payer.key      began with {balance}, and {deposit} more in account 0/0
-  {shown}/provider.key   is provider 0
+  {shown}/provider.key   is the hot key of provider 0, with money for fees
+  {shown}/payee.key      is paid what provider 0 earns
   {shown}/spare.key      began with {balance}, and no account
+  {shown}/cold-keys/     holds the keys of the ledger's admin and the hubs' owners
 
 The status page is at http://{page}
 

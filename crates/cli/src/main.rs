@@ -19,7 +19,7 @@ use meterline_host::Host;
 use tokio::runtime::Builder;
 
 use crate::{
-    commands::{audit, exit, keys, payer, provider, statement, status, verify},
+    commands::{exit, keys, operator, payer, provider, statement, status, verify},
     process::LogFormat,
     report::Report,
 };
@@ -45,7 +45,7 @@ struct Cli {
 
 #[derive(Subcommand)]
 enum Command {
-    /// Start a ledger and two hubs, pay, kill a leader, claim, and balance the books
+    /// Start a ledger, validators and two hubs, pay, kill a leader, claim, and balance the books
     Demo {
         /// Play another story instead
         #[arg(long)]
@@ -58,7 +58,7 @@ enum Command {
     /// Play one part of a benchmark whose nodes and generators are on separate machines
     #[command(subcommand)]
     BenchPart(meterline_bench::Part),
-    /// Turn a fleet file into each node's folder, or add a hub to a running fleet
+    /// Turn a fleet file into each node's folder, or add a hub or a validator to a running fleet
     #[command(subcommand)]
     Fleet(fleet::Command),
     /// Make a key, or show one's public half
@@ -71,8 +71,14 @@ enum Command {
     Pay(Reported<payer::Pay>),
     /// As a payer: take back what is unspent
     Withdraw(Reported<payer::Withdraw>),
+    /// As a payer: raise the number of providers that an account may pay
+    BuyPairs(Reported<payer::BuyPairs>),
+    /// As a payer: move a deposit to another hub, such as the successor of one that is closed
+    Move(Reported<payer::Move>),
     /// As a provider: register a key on the ledger
     Register(Reported<provider::Register>),
+    /// As a provider: replace the hot key. --key is the payee's
+    ReplaceKey(Reported<provider::ReplaceKey>),
     /// As a provider: turn a payer's voucher into a receipt
     Accept(Reported<provider::Accept>),
     /// As a provider: claim earnings from every hub
@@ -89,20 +95,39 @@ enum Command {
     Statement(Reported<statement::Args>),
     /// Check a receipt or a proof, offline
     Verify(Reported<verify::Args>),
-    /// Check every root that hubs post, and freeze a hub that lies or falls silent
-    Audit(audit::Args),
     /// Show the ledger, the hubs and their replicas, or what one key holds
     Status(Reported<status::Args>),
     /// Serve a live status page of the ledger and the hubs
     Monitor(serve::MonitorArgs),
-    /// Found or run one replica of a hub
+    /// Run one replica of a hub, or change or retire a hub as its owner
     #[command(subcommand)]
-    Hub(node::Command),
+    Hub(HubCommand),
+    /// Run a validator, or act for it on the ledger
+    #[command(subcommand)]
+    Validator(ValidatorCommand),
     /// Found or run one replica of the ledger
     #[command(subcommand)]
     Ledger(node::Command),
     #[command(subcommand, hide = true)]
     FaultyNode(node::Faulty),
+}
+
+#[derive(Subcommand)]
+enum HubCommand {
+    #[command(flatten)]
+    Node(node::Command),
+    #[command(flatten)]
+    Owner(operator::HubCommand),
+}
+
+#[derive(Subcommand)]
+enum ValidatorCommand {
+    #[command(flatten)]
+    Node(node::Validator),
+    /// Put the validator's addresses on the ledger, or change them
+    Register(Reported<operator::RegisterValidator>),
+    /// Sign a hub owner's proposal to replace a validator. This needs no network
+    Approve(Reported<operator::Approve>),
 }
 
 /// A command whose result can be printed for a person or for a program.
@@ -125,8 +150,13 @@ fn main() -> ExitCode {
     meterline_host::abort_on_panic();
     let cli = Cli::parse();
     let serves_http = matches!(cli.command, Command::Gate(_) | Command::Facilitator(_));
-    let is_node =
-        matches!(cli.command, Command::Hub(_) | Command::Ledger(_) | Command::FaultyNode(_));
+    let is_node = matches!(
+        cli.command,
+        Command::Hub(HubCommand::Node(_))
+            | Command::Validator(ValidatorCommand::Node(_))
+            | Command::Ledger(_)
+            | Command::FaultyNode(_)
+    );
     process::prepare(serves_http || is_node, cli.log);
     memory::keep_warm();
     let builder = if serves_http { Builder::new_multi_thread } else { Builder::new_current_thread };
@@ -158,6 +188,9 @@ async fn run(Cli { network, command, .. }: Cli) -> Result<ExitCode> {
         Command::Deposit(it) => it.run(async |args| args.run(&network.client()?).await).await,
         Command::Pay(it) => it.run(async |args| args.run(&network.client()?).await).await,
         Command::Withdraw(it) => it.run(async |args| args.run(&network.client()?).await).await,
+        Command::BuyPairs(it) => it.run(async |args| args.run(&network.client()?).await).await,
+        Command::Move(it) => it.run(async |args| args.run(&network.client()?).await).await,
+        Command::ReplaceKey(it) => it.run(async |args| args.run(&network.client()?).await).await,
         Command::Register(it) => it.run(async |args| args.run(&network.client()?).await).await,
         Command::Accept(it) => it.run(async |args| args.run(&network.client()?).await).await,
         Command::Claim(it) => it.run(async |args| args.run(&network.client()?).await).await,
@@ -167,12 +200,32 @@ async fn run(Cli { network, command, .. }: Cli) -> Result<ExitCode> {
         Command::Exit(it) => it.run(async |args| args.run(&network.client()?).await).await,
         Command::Statement(it) => it.run(async |args| args.run(&network.client()?).await).await,
         Command::Verify(it) => it.run(async |args| args.run()).await,
-        Command::Audit(args) => args.run(&network.client()?).await.map(done),
         Command::Status(it) => it.run(async |args| args.run(&network.read()?).await).await,
         Command::Monitor(args) => args.run(network.read()?).await.map(done),
-        Command::Hub(command) => command.hub(Host::os).await.map(done),
+        Command::Hub(HubCommand::Node(command)) => command.hub(Host::os).await.map(done),
+        Command::Hub(HubCommand::Owner(command)) => run_as_owner(command, network).await,
+        Command::Validator(ValidatorCommand::Node(command)) => {
+            command.run(Host::os).await.map(done)
+        }
+        Command::Validator(ValidatorCommand::Register(it)) => {
+            it.run(async |args| args.run(&network.client()?).await).await
+        }
+        Command::Validator(ValidatorCommand::Approve(it)) => it.run(async |args| args.run()).await,
         Command::Ledger(command) => command.ledger(Host::os).await.map(done),
         Command::FaultyNode(node) => node.run().await.map(done),
+    }
+}
+
+async fn run_as_owner(command: operator::HubCommand, network: &Whereabouts) -> Result<ExitCode> {
+    use operator::HubCommand::*;
+    match command {
+        SetAddresses(it) => it.run(async |args| args.run(&network.client()?).await).await,
+        ProposeReplacement(it) => it.run(async |args| args.run(&network.client()?).await).await,
+        ReplaceValidator(it) => it.run(async |args| args.run(&network.client()?).await).await,
+        Close(it) => it.run(async |args| args.run(&network.client()?).await).await,
+        Drain(it) => it.run(async |args| args.drain(&network.client()?).await).await,
+        Freeze(it) => it.run(async |args| args.freeze(&network.client()?).await).await,
+        WindUp(it) => it.run(async |args| args.wind_up(&network.client()?).await).await,
     }
 }
 

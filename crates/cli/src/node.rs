@@ -1,4 +1,4 @@
-//! One replica of a hub or of the ledger, from its TOML file.
+//! One validator, or one replica of a hub or of the ledger, from its TOML file.
 
 use std::{
     env, fs, io,
@@ -40,13 +40,29 @@ pub enum Command {
     },
 }
 
-/// A replica under the benchmark's fault layer.
+#[derive(Subcommand)]
+pub enum Validator {
+    /// Run the validator. On an empty store it fetches every hub's leaves by itself
+    Run {
+        /// The validator's configuration. Paths in it are relative to it
+        file: PathBuf,
+        /// Exit at once when standard input closes, so as not to outlive the parent
+        #[arg(long)]
+        tethered: bool,
+        #[command(flatten)]
+        http: serve::Exposure,
+    },
+}
+
+/// A node under the benchmark's fault layer.
 #[derive(Subcommand)]
 pub enum Faulty {
     #[command(subcommand)]
     Hub(Command),
     #[command(subcommand)]
     Ledger(Command),
+    #[command(subcommand)]
+    Validator(Validator),
     /// Take out of a killed replica's data folder all that it had not synced
     LosePower { folder: PathBuf },
 }
@@ -56,6 +72,7 @@ impl Faulty {
         match self {
             Self::Hub(command) => command.hub(meterline_bench::faulty_host).await,
             Self::Ledger(command) => command.ledger(meterline_bench::faulty_host).await,
+            Self::Validator(command) => command.run(meterline_bench::faulty_host).await,
             Self::LosePower { folder } => Ok(meterline_bench::lose_unsynced(&folder)?),
         }
     }
@@ -89,18 +106,32 @@ impl Command {
         }
     }
 
-    /// Reads the configuration, and moves to its folder.
     fn enter<C: DeserializeOwned>(&self) -> Result<C> {
         let (Self::Found { file } | Self::Run { file, .. }) = self;
-        if let Self::Run { tethered: true, .. } = self {
-            process::tether();
-        }
-        let shown = file.display();
-        let text = fs::read_to_string(file).with_context(|| format!("cannot read {shown}"))?;
-        let config = toml::from_str(&text).with_context(|| format!("correct {shown}"))?;
-        if let Some(folder) = std::path::absolute(file)?.parent() {
-            env::set_current_dir(folder)?;
-        }
-        Ok(config)
+        enter(file, matches!(self, Self::Run { tethered: true, .. }))
     }
+}
+
+impl Validator {
+    pub async fn run(self, open: Open) -> Result<()> {
+        let Self::Run { file, tethered, http } = self;
+        let config: meterline_validator::Config = enter(&file, tethered)?;
+        let probe = http.open().await?;
+        let host = open(&config.folder)?;
+        Ok(meterline_validator::run(host, config, probe, process::interrupted()?).await?)
+    }
+}
+
+/// Reads a node's configuration, and moves to the folder that holds it.
+fn enter<C: DeserializeOwned>(file: &Path, tethered: bool) -> Result<C> {
+    if tethered {
+        process::tether();
+    }
+    let shown = file.display();
+    let text = fs::read_to_string(file).with_context(|| format!("cannot read {shown}"))?;
+    let config = toml::from_str(&text).with_context(|| format!("correct {shown}"))?;
+    if let Some(folder) = std::path::absolute(file)?.parent() {
+        env::set_current_dir(folder)?;
+    }
+    Ok(config)
 }

@@ -18,7 +18,7 @@ impl Keeper {
     /// As [`meterline_client::Provider::exit`], with the receipts in our file.
     pub async fn exit(&self, hub: HubId) -> Result<Exit, Error> {
         let freeze = self.provider.freeze(hub).await?;
-        Ok(self.provider.exit(hub, &self.evidence(hub, &freeze).await?).await?)
+        Ok(self.provider.exit(hub, &self.evidence(hub, &freeze).await?, &[]).await?)
     }
 
     /// Checks overlap, or a hub could stall on one root until it was too late to dispute the next.
@@ -76,14 +76,9 @@ impl Keeper {
         if kept.is_empty() {
             return Ok(());
         }
-        let posted = self.client().ledger().root(hub, epoch).await?;
-        let root = posted.ok_or(ledger::Error::Nonsense)?.root;
-        if self.provider.is_exactly_in(&root, &kept).await == Ok(true) {
-            return Ok(());
-        }
         drop(turn);
         let receipts = Vec::from_iter(kept.into_iter().map(|(_, receipt)| receipt));
-        Ok(self.provider.check(&root, &receipts).await?)
+        Ok(self.provider.check(&self.client().hub(hub).await?, &receipts).await?)
     }
 
     /// Freezes a silent hub if we have receipts that are in no final root. Once it is frozen, for
@@ -105,12 +100,11 @@ impl Keeper {
                 }
                 let freeze = self.provider.freeze(hub).await?;
                 if now >= freeze.closes {
-                    self.provider.compensate(hub).await?;
                     done = true;
                 // Another process may still add receipts to the file.
                 } else if presented != Some(exposed) {
                     let kept = self.evidence(hub, &freeze).await?;
-                    let paid = self.provider.present(hub, &freeze, &kept).await?;
+                    let paid = self.provider.present(hub, &freeze, &kept, &[]).await?;
                     tracing::warn!(%hub, %paid, "the hub is frozen, as {}: presented", freeze.cause);
                     presented = Some(exposed);
                 }

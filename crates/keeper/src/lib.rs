@@ -62,7 +62,7 @@ impl Default for Policy {
             threshold: Amount(100_000_000),
             age: Duration::from_secs(3600),
             // What the least bond would cover, if we were the only ones shorted.
-            cap: meterline_protocol::ledger::Terms::default().bond,
+            cap: Amount(1_000_000_000),
             sync: true,
         }
     }

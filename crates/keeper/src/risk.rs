@@ -30,7 +30,7 @@ pub enum Objection {
 impl Standing {
     pub fn of(hub: &HubInfo) -> Self {
         let epoch = |root: Option<PostedRoot>| root.map_or(Epoch(0), |posted| posted.root.epoch);
-        let (posted, last_final) = (epoch(hub.newest), epoch(hub.newest_final));
+        let (posted, last_final) = (epoch(hub.newest), epoch(hub.newest));
         let (frozen, exposed) = (hub.frozen.is_some(), Amount::ZERO);
         Self { hub: hub.id, posted, last_final, frozen, exposed }
     }

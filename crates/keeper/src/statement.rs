@@ -4,7 +4,7 @@
 //! now is `None`, and the line says why.
 
 use futures_util::future::try_join_all;
-use meterline_client::{Client, Identity, Payer};
+use meterline_client::{Client, Payer};
 use meterline_protocol::{
     AccountLeaf, Amount, Epoch, HubId, SecretKey,
     ledger::{AccountInfo, HubInfo, PostedRoot},
@@ -55,11 +55,11 @@ impl Keeper {
 
     async fn line(&self, info: &HubInfo, claimed: Amount) -> Result<Earned, Error> {
         let earned = async |posted: Option<PostedRoot>| {
-            let Some(posted) = posted else { return Ok(Amount::ZERO) };
-            let (leaf, _) = self.provider.leaf(&posted.root).await?;
+            let Some(_) = posted else { return Ok(Amount::ZERO) };
+            let leaf = self.provider.leaf(info).await?.1.leaf;
             Ok::<_, meterline_client::Error>(leaf.map_or(Amount::ZERO, |leaf| leaf.earned()))
         };
-        let (sealed, last_final) = tokio::join!(earned(newest(info)), earned(info.newest_final));
+        let (sealed, last_final) = tokio::join!(earned(newest(info)), earned(info.newest));
         let kept = self.store.highest(info.id, Epoch(u32::MAX)).await?;
         let sum_by = |epoch: Epoch| {
             let by_then = kept.iter().filter(|(_, receipt)| receipt.statement.epoch <= epoch);
@@ -78,7 +78,7 @@ impl Keeper {
         let (receipted, sealed) = (sum_by(Epoch(u32::MAX)), sealed.ok());
         let claimable = last_final.ok().map(|earned| earned.saturating_sub(claimed));
         let recovered = self.client().ledger().recovered(info.id, self.provider.id()).await?;
-        let paid = claimed + recovered.paid + recovered.compensated;
+        let paid = claimed + recovered;
         Ok(Earned { hub: info.id, receipted, sealed, claimable, paid, trouble })
     }
 }
@@ -90,11 +90,9 @@ pub async fn of_payer(
 ) -> Result<Spent, meterline_client::Error> {
     let info = client.hub(account.id.hub).await?;
     let leaf = async |posted: Option<PostedRoot>| {
-        let Some(posted) = posted else { return Ok(AccountLeaf::default()) };
-        Ok(client
-            .account_leaf(&posted.root, account.id.index, &Identity::ANYONE)
-            .await?
-            .0
+        let Some(_) = posted else { return Ok(AccountLeaf::default()) };
+        Ok(client.account_leaves(&info, &[account.id.index]).await?.items[0]
+            .leaf
             .unwrap_or_default())
     };
     let live = info.frozen.is_none();
@@ -104,7 +102,7 @@ pub async fn of_payer(
         }
         Payer::attach(client, signer, account.id).await?.balance().await.map(|it| Some(it.spent))
     };
-    let (now, sealed, last_final) = tokio::join!(now, leaf(newest(&info)), leaf(info.newest_final));
+    let (now, sealed, last_final) = tokio::join!(now, leaf(newest(&info)), leaf(info.newest));
     let trouble = now.as_ref().err().or(sealed.as_ref().err()).or(last_final.as_ref().err());
     let released = last_final.as_ref().ok().filter(|_| live).map(|leaf| leaf.released);
     Ok(Spent {
@@ -118,7 +116,6 @@ pub async fn of_payer(
     })
 }
 
-/// A freeze makes pending roots void.
 fn newest(hub: &HubInfo) -> Option<PostedRoot> {
-    if hub.frozen.is_some() { hub.newest_final } else { hub.newest }
+    hub.newest
 }

@@ -86,10 +86,10 @@ impl Keeper {
     }
 
     async fn note_final(&self, info: &HubInfo, earned: &Earned) -> Result<(), Error> {
-        let Some(root) = info.newest_final.map(|posted| posted.root) else { return Ok(()) };
+        let Some(root) = info.newest.map(|posted| posted.root) else { return Ok(()) };
         if earned.lock().get(&root.hub).is_none_or(|(epoch, _)| *epoch < root.epoch) {
             self.store.with(move |db| tables::prune(db, root.hub, root.epoch)).await?;
-            let (leaf, _) = self.provider.leaf(&root).await?;
+            let leaf = self.provider.leaf(info).await?.1.leaf;
             let amount = leaf.map_or(Amount::ZERO, |leaf| leaf.earned());
             earned.lock().insert(root.hub, (root.epoch, amount));
         }
@@ -99,7 +99,7 @@ impl Keeper {
     async fn keep_claiming(&self, mut news: News, earned: &Earned) -> Result<Infallible, Error> {
         loop {
             news.changed().await.expect("the sender outlives us");
-            let sealed = news.borrow().iter().filter(|hub| hub.newest_final.is_some()).count();
+            let sealed = news.borrow().iter().filter(|hub| hub.newest.is_some()).count();
             outlast("claim", self.claim_if_due(earned, sealed).await).await?;
         }
     }

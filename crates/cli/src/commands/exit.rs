@@ -3,10 +3,10 @@
 use anyhow::{Context, Result, ensure};
 use meterline_client::{Client, Exit};
 use meterline_keeper::Policy;
-use meterline_protocol::{AccountId, Amount, HubId};
+use meterline_protocol::{AccountId, Amount, HubId, ledger::AccountInfo};
 use serde_json::json;
 
-use super::ProviderFiles;
+use super::{ProviderFiles, payer::newest_account};
 use crate::report::{Report, units};
 
 #[derive(clap::Args)]
@@ -24,16 +24,17 @@ pub struct Args {
 impl Args {
     pub async fn run(self, client: &Client) -> Result<Report> {
         let (key, ledger) = (self.files.key.read()?, client.ledger());
-        let account = self.account.or(ledger.account_of(key.public()).await?.map(|it| it.id));
+        let is_there = |it: &AccountInfo| self.hub.is_none_or(|hub| hub == it.id.hub);
+        let newest = newest_account(client, key.public(), is_there).await?;
+        let account = self.account.or(newest.map(|it| it.id));
         let hub = self.hub.or(account.map(|it| it.hub)).context("name the hub with --hub")?;
-        let account = account.filter(|account| account.hub == hub);
         let is_provider = ledger.provider_of(key.public()).await?.is_some();
         ensure!(
             is_provider || account.is_some(),
-            "this key is no provider, and its account is not at hub {hub}: name one with --account"
+            "this key is no provider, and owns no account at hub {hub}: name one with --account"
         );
         if client.hub(hub).await?.frozen.is_none() {
-            let blocks = ledger.status().await?.terms.silence;
+            let blocks = client.terms().await?.silence;
             eprintln!(
                 "Waiting until hub {hub} has been silent for {blocks} blocks, to freeze it..."
             );
@@ -41,19 +42,17 @@ impl Args {
         let freeze = client.freeze(&key, hub).await?;
         let mut text = format!("Hub {hub} is frozen, as {}.\n", freeze.cause);
         let (mut json, mut whole) = (json!({ "hub": hub, "freeze": freeze }), true);
-        eprintln!("Receipts count up to block {}. Refunds and the bond come after.", freeze.closes);
+        eprintln!("Receipts count up to block {}. Refunds come after.", freeze.closes);
         if is_provider {
             let keeper = self.files.open(client, Policy::default()).await?;
-            let Exit { claimed, presented, compensated, unpaid } = keeper.exit(hub).await?;
-            json["provider"] = json!({
-                "claimed": claimed, "presented": presented, "compensated": compensated, "unpaid": unpaid,
-            });
+            let Exit { claimed, presented, unpaid } = keeper.exit(hub).await?;
+            json["provider"] =
+                json!({ "claimed": claimed, "presented": presented, "unpaid": unpaid });
             whole = unpaid == Amount::ZERO;
-            let [claimed, presented, compensated, unpaid] =
-                [claimed, presented, compensated, unpaid].map(units);
+            let [claimed, presented, unpaid] = [claimed, presented, unpaid].map(units);
             text += &format!(
-                "It has paid {claimed} for claims, {presented} for newer receipts and \
-                 {compensated} from its bond. Of the kept receipts, {unpaid} is unpaid.\n"
+                "It has paid {claimed} for claims, and {presented} for newer receipts. Of the kept \
+                 receipts, {unpaid} is unpaid.\n"
             );
         }
         if let Some(account) = account {

@@ -1,8 +1,8 @@
 //! The commands that act as a client, each a thin layer over `meterline_client`.
 
-pub mod audit;
 pub mod exit;
 pub mod keys;
+pub mod operator;
 pub mod payer;
 pub mod provider;
 pub mod statement;

@@ -2,14 +2,17 @@
 
 use std::path::PathBuf;
 
-use anyhow::{Result, bail, ensure};
-use meterline_client::{Client, Keys, Payer};
+use anyhow::{Context, Result, bail, ensure};
+use meterline_client::{Client, Error, Keys, Moved, Payer};
 use meterline_host::keyfile;
-use meterline_protocol::{AccountId, Amount, HubId, ProviderId};
+use meterline_protocol::{
+    AccountId, Amount, HubId, ProviderId, PublicKey, SecretKey,
+    ledger::{AccountInfo, Action},
+};
 use serde_json::json;
 
 use super::{KeyFile, positive, report_outcome};
-use crate::report::{Report, units};
+use crate::report::{Report, grouped, units};
 
 #[derive(clap::Args)]
 struct KeyFiles {
@@ -28,12 +31,45 @@ impl KeyFiles {
     }
 }
 
+/// An owner's key, and which of its accounts is meant.
+#[derive(clap::Args)]
+struct OwnedAccount {
+    /// The account, such as 0/17 [default: the key's newest]
+    #[arg(long)]
+    account: Option<AccountId>,
+    #[command(flatten)]
+    owner: KeyFile,
+}
+
+impl OwnedAccount {
+    async fn find(&self, client: &Client) -> Result<(SecretKey, AccountId)> {
+        let owner = self.owner.read()?;
+        if let Some(account) = self.account {
+            return Ok((owner, account));
+        }
+        let newest = newest_account(client, owner.public(), |_| true).await?;
+        let account = newest.ok_or(Error::NoAccount(owner.public()))?.id;
+        Ok((owner, account))
+    }
+}
+
+/// The most recently opened of the accounts that `owner` owns and that are `wanted`.
+pub async fn newest_account(
+    client: &Client,
+    owner: PublicKey,
+    wanted: impl Fn(&AccountInfo) -> bool,
+) -> Result<Option<AccountInfo>> {
+    let owned = client.ledger().accounts_of(owner).await?;
+    Ok(owned.into_iter().filter(wanted).max_by_key(|account| (account.opened, account.id)))
+}
+
+/// It tops up the key's newest account that fits --hub and --signer, or opens one if none does.
 #[derive(clap::Args)]
 pub struct Deposit {
     /// How much of the key's balance to lock
     #[arg(value_parser = positive)]
     amount: Amount,
-    /// The hub to open the account at, if the key has none, or one at a frozen hub [default: 0]
+    /// The account's hub [default: that of the key's newest account, or 0]
     #[arg(long)]
     hub: Option<HubId>,
     #[command(flatten)]
@@ -43,39 +79,60 @@ pub struct Deposit {
 impl Deposit {
     pub async fn run(self, client: &Client) -> Result<Report> {
         let keys = self.keys.read()?;
-        let mut hub = client.ledger().account_of(keys.owner.public()).await?.map(|it| it.id.hub);
-        if let Some(old) = hub
-            && client.ledger().freeze(old).await?.is_some()
-        {
-            let moves = self.hub.is_some_and(|wanted| wanted != old);
-            ensure!(
-                moves,
-                "this key's account is at hub {old}, which is frozen: name another --hub"
-            );
-            hub = None;
-        }
-        let payer = match hub {
-            None => Payer::open(client, keys, self.hub.unwrap_or_default(), self.amount).await?,
-            Some(hub) => {
-                let fits = self.hub.is_none_or(|wanted| wanted == hub);
-                ensure!(
-                    fits,
-                    "this key's account is at hub {hub}: leave out --hub, or use another key"
-                );
-                // A signer that is named must be the account's, lest its owner think it was replaced.
-                let payer = match self.keys.signer {
-                    Some(_) => Payer::resume(client, keys).await?,
-                    None => Payer::manage(client, keys.owner).await?,
-                };
+        let owner = keys.owner.public();
+        let newest = newest_account(client, owner, |_| true).await?;
+        let hub = self.hub.or(newest.map(|account| account.id.hub)).unwrap_or_default();
+        ensure!(
+            client.hub(hub).await?.frozen.is_none(),
+            "hub {hub} is frozen: name another --hub, and get the old deposit back with `exit`"
+        );
+        let named_signer = self.keys.signer.as_ref().map(|_| keys.signer.public());
+        let fits = |account: &AccountInfo| {
+            account.id.hub == hub && named_signer.is_none_or(|signer| signer == account.signer)
+        };
+        let (payer, verb) = match newest_account(client, owner, fits).await? {
+            None => (Payer::open(client, keys, hub, self.amount).await?, "new account"),
+            Some(account) => {
+                let payer = Payer::manage(client, keys.owner, account.id).await?;
                 payer.deposit(self.amount).await?;
-                payer
+                (payer, "account")
             }
         };
-        let (account, leaf) = (payer.account(), payer.balance().await?);
-        let (amount, available) = (units(self.amount), units(leaf.available()));
+        let account = payer.account();
+        let leaf = payer.balance().await?;
         Ok(Report::new(
-            format!("Deposited {amount} in account {account}, which can now spend {available}."),
+            format!(
+                "Deposited {} in {verb} {account}, which can now spend {}.",
+                units(self.amount),
+                units(leaf.available())
+            ),
             json!({ "account": account, "deposited": leaf.deposited, "available": leaf.available() }),
+        ))
+    }
+}
+
+#[derive(clap::Args)]
+pub struct BuyPairs {
+    /// How many more providers the account may pay
+    #[arg(value_parser = clap::value_parser!(u32).range(1..))]
+    pairs: u32,
+    #[command(flatten)]
+    account: OwnedAccount,
+}
+
+impl BuyPairs {
+    pub async fn run(self, client: &Client) -> Result<Report> {
+        let (owner, account) = self.account.find(client).await?;
+        client.ledger().execute(&owner, Action::BuyPairs { account, pairs: self.pairs }).await?;
+        let price = client.terms().await?.price_of_pairs(self.pairs);
+        let allowance = client.account(account).await?.pairs;
+        Ok(Report::new(
+            format!(
+                "That cost {}. Account {account} may now have {} pairs.",
+                units(price),
+                grouped(allowance.into())
+            ),
+            json!({ "account": account, "price": price, "allowance": allowance }),
         ))
     }
 }
@@ -122,24 +179,25 @@ pub struct Withdraw {
     #[arg(long, conflicts_with = "amount")]
     collect: bool,
     #[command(flatten)]
-    owner: KeyFile,
+    account: OwnedAccount,
 }
 
 impl Withdraw {
     pub async fn run(self, client: &Client) -> Result<Report> {
-        let payer = Payer::manage(client, self.owner.read()?).await?;
+        let (owner, account) = self.account.find(client).await?;
+        let payer = Payer::manage(client, owner, account).await?;
         let paid = if self.collect {
             payer.collect().await?
         } else {
-            eprintln!("Waiting for a root that releases it to become final...");
+            eprintln!("Waiting for a root that releases it...");
             tokio::select! {
                 paid = payer.withdraw(self.amount.unwrap_or(Amount::MAX)) => paid?,
-                why = client.outage(payer.account().hub) => {
+                why = client.outage(account.hub) => {
                     bail!("{why}\nIf the hub comes back, finish with `withdraw --collect`")
                 }
             }
         };
-        let (account, available) = (payer.account(), payer.balance().await?.available());
+        let available = payer.balance().await?.available();
         Ok(Report::new(
             format!(
                 "Withdrew {}. Account {account} can still spend {}.",
@@ -147,6 +205,39 @@ impl Withdraw {
                 units(available)
             ),
             json!({ "account": account, "paid": paid, "available": available }),
+        ))
+    }
+}
+
+#[derive(clap::Args)]
+pub struct Move {
+    /// The hub to move to [default: the successor that the old hub's owner has named]
+    #[arg(long, value_name = "HUB")]
+    to: Option<HubId>,
+    #[command(flatten)]
+    account: OwnedAccount,
+}
+
+impl Move {
+    pub async fn run(self, client: &Client) -> Result<Report> {
+        let (owner, old) = self.account.find(client).await?;
+        let hub = client.hub(old.hub).await?;
+        let to = self.to.or(hub.closed.and_then(|closed| closed.successor));
+        let to =
+            to.with_context(|| format!("hub {} has no successor: name one with --to", hub.id))?;
+        match client.ledger().freeze(hub.id).await? {
+            Some(freeze) => eprintln!("Waiting for the refund, after block {}...", freeze.closes),
+            None => eprintln!("Waiting for a root of hub {} that releases the deposit...", hub.id),
+        }
+        let Moved { recovered, account, deposited } = client.move_account(&owner, old, to).await?;
+        Ok(Report::new(
+            format!(
+                "Took {} out of account {old}, and deposited {} in account {account}. It has the \
+                 same signer, so give your agents the new account's id.",
+                units(recovered),
+                units(deposited)
+            ),
+            json!({ "from": old, "recovered": recovered, "account": account, "deposited": deposited }),
         ))
     }
 }

@@ -1,12 +1,15 @@
 //! What a provider does.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, path::PathBuf, time::Duration};
 
 use anyhow::Result;
 use futures_util::future::join_all;
-use meterline_client::{Client, Earnings, Error, Inclusion, Provider};
+use meterline_client::{Client, Earnings, Error, Inclusion, Provider, keyfile};
 use meterline_keeper::Policy;
-use meterline_protocol::{AccountId, Amount, AttemptId, HubId, Submission, Voucher};
+use meterline_protocol::{
+    AccountId, Amount, AttemptId, Attestation, HubId, ProviderId, PublicKey, Submission, Voucher,
+    ledger::{Action, provider_key_message},
+};
 use serde_json::json;
 
 use super::{KeyFile, ProviderFiles, positive, report_outcome};
@@ -17,16 +20,54 @@ use crate::{
 
 #[derive(clap::Args)]
 pub struct Register {
+    /// The cold key that earnings are paid to, and that can replace the hot one [default: the hot
+    /// key, whose thief would then get all future earnings]
+    #[arg(long, value_name = "PUBLIC_KEY")]
+    payee: Option<PublicKey>,
     #[command(flatten)]
     key: KeyFile,
 }
 
 impl Register {
     pub async fn run(self, client: &Client) -> Result<Report> {
-        let provider = Provider::register(client, self.key.read()?).await?.id();
+        let key = self.key.read()?;
+        let registered = client.ledger().provider_of(key.public()).await?.map(|it| it.payee);
+        let payee = self.payee.or(registered).unwrap_or(key.public());
+        let is_hot = payee == key.public();
+        let provider = Provider::register(client, key, payee).await?.id();
+        let paid_to = if is_hot { "this hot key".into() } else { payee.to_string() };
         Ok(Report::new(
-            format!("This key is provider {provider}."),
-            json!({ "provider": provider }),
+            format!("This key is provider {provider}. Its earnings go to {paid_to}."),
+            json!({ "provider": provider, "payee": payee }),
+        ))
+    }
+}
+
+#[derive(clap::Args)]
+pub struct ReplaceKey {
+    /// The provider's number
+    #[arg(long)]
+    provider: ProviderId,
+    /// The file of the new hot key
+    #[arg(long, value_name = "FILE")]
+    new_key: PathBuf,
+    #[command(flatten)]
+    payee: KeyFile,
+}
+
+impl ReplaceKey {
+    pub async fn run(self, client: &Client) -> Result<Report> {
+        let provider = self.provider;
+        let consent = provider_key_message(client.ledger().id(), provider);
+        let new_key = Attestation::sign(&keyfile::read(&self.new_key)?, &consent);
+        let action = Action::ReplaceProviderKey { provider, new_key };
+        client.ledger().execute(&self.payee.read()?, action).await?;
+        Ok(Report::new(
+            format!(
+                "The hot key of provider {provider} is now {}. Give it money for fees.",
+                new_key.key
+            ),
+            json!({ "provider": provider, "key": new_key.key }),
         ))
     }
 }
@@ -65,7 +106,7 @@ impl Accept {
 
 #[derive(clap::Args)]
 pub struct Claim {
-    /// First wait until all that is receipted by now is in a final root
+    /// First wait until all that is receipted by now is in a root on the ledger
     #[arg(long)]
     wait: bool,
     /// Keep running: check every root against the kept receipts, and claim when enough is due
@@ -108,7 +149,7 @@ impl Claim {
         }
         if claim.rows.is_empty() && !self.wait {
             lines.push(
-                "A receipt can be claimed once its root is final; --wait waits for that.".into(),
+                "A receipt can be claimed once it is in a root; --wait waits for that.".into(),
             );
         }
         let json = json!({ "paid": claim.paid, "rows": rows, "missed": missed });
@@ -129,9 +170,9 @@ impl Claim {
     }
 }
 
-/// Waits until all that is receipted by now is final. Returns the hubs at which it will not be.
+/// Waits until all that is receipted by now is in a root. Returns the hubs at which it will not be.
 async fn await_roots(client: &Client) -> Result<Vec<(HubId, Error)>> {
-    eprintln!("Waiting for every hub's next root to become final...");
+    eprintln!("Waiting for every hub's next root...");
     let wait = async |hub| {
         tokio::select! {
             settled = client.settled(hub) => settled.err().map(|error| (hub, error)),

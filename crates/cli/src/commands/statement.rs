@@ -48,7 +48,7 @@ impl Args {
     async fn lines(&self, client: &Client) -> Result<Vec<Line>> {
         let (key, mut lines) = (self.files.key.read()?, Vec::new());
         let provider = client.ledger().provider_of(key.public()).await?;
-        let account = client.ledger().account_of(key.public()).await?;
+        let account = super::payer::newest_account(client, key.public(), |_| true).await?;
         let known = provider.is_some() || account.is_some();
         ensure!(known, "this key is no provider and owns no account: register, or deposit");
         if provider.is_some() {

@@ -13,7 +13,7 @@ use meterline_host::{Tls, keyfile};
 use meterline_protocol::{
     Amount,
     hub::{Finding, Party, Query},
-    ledger::PostedRoot,
+    ledger::HubInfo,
 };
 use serde::Serialize;
 use serde_json::{Value, json};
@@ -45,29 +45,40 @@ async fn of_key(client: &Client, file: &Path) -> Result<Report> {
     let public = key.public();
     let balance = ledger.balance(public).await?;
     let mut text = format!("key       {public}\nbalance   {}\n", units(balance));
-    let mut json =
-        json!({ "public": public, "balance": balance, "account": null, "provider": null });
-    if let Some(info) = ledger.account_of(public).await? {
-        let (id, deposited, withdrawn) = (info.id, units(info.deposited), units(info.withdrawn));
-        text += &format!("account   {id}: deposited {deposited}, withdrawn {withdrawn}");
-        json["account"] = json!(info);
-        let identity = Identity::new(Party::Payer(id.index), key);
+    let mut json = json!({ "public": public, "balance": balance, "account": null, "accounts": [], "provider": null });
+    let mut accounts = ledger.accounts_of(public).await?;
+    accounts.sort_by_key(|account| (account.opened, account.id));
+    let mut shown = Vec::new();
+    for info in accounts {
+        let id = info.id;
+        text += &format!(
+            "account   {id}: deposited {}, withdrawn {}, {} pairs allowed",
+            units(info.deposited),
+            units(info.withdrawn),
+            grouped(info.pairs.into())
+        );
+        let mut account = json!(info);
+        let identity = Identity::new(Party::Payer(id.index), key.clone());
         let mut hub = Inquirer::new(client.route(id.hub).await?, identity);
         if let Ok(Finding::Balance(leaf)) =
             hub.ask(Query::Balance { account: id.index }, ANSWER).await
         {
             text +=
                 &format!(", spent {}, available {}\n", units(leaf.spent), units(leaf.available()));
-            json["account"]["spent"] = json!(leaf.spent);
-            json["account"]["available"] = json!(leaf.available());
+            account["spent"] = json!(leaf.spent);
+            account["available"] = json!(leaf.available());
         } else {
             text += "; its hub did not say what is spent\n";
         }
+        shown.push(account);
     }
+    json["account"] = json!(shown.last());
+    json["accounts"] = json!(shown);
     if let Some(info) = ledger.provider_of(public).await? {
         let claimed: Amount = info.paid.iter().map(|&(_, paid)| paid).sum();
-        text += &format!("provider  {}: claimed {}\n", info.id, units(claimed));
-        json["provider"] = json!({ "id": info.id, "claimed": claimed });
+        text +=
+            &format!("provider  {}: claimed {}, paid to {}\n", info.id, units(claimed), info.payee);
+        json["provider"] = json!({ "id": info.id, "payee": info.payee, "claimed": claimed });
     }
     Ok(Report::new(text, json))
 }
@@ -98,18 +109,21 @@ async fn of_network(client: &Client, network: &Network) -> Result<Report> {
     }
     let mut hubs = Vec::new();
     for hub in if serving { client.ledger().hubs().await? } else { Vec::new() } {
-        let epoch = |root: Option<PostedRoot>| root.map_or(0, |posted| posted.root.epoch.0);
         text += &format!(
-            "hub {}{}: {} accounts, pool {}, epoch {} posted, epoch {} final\n",
+            "hub {}{}: {} accounts, pool {}, epoch {} posted, {} for fees\n",
             hub.id,
-            if hub.frozen.is_some() { " (frozen)" } else { "" },
+            stage(&hub),
             grouped(hub.accounts.into()),
             units(hub.pool),
-            epoch(hub.newest),
-            epoch(hub.newest_final),
+            hub.newest_epoch(),
+            units(client.ledger().balance(hub.key).await?),
         );
         let mut json = json!(hub);
         json["replicas"] = hub_replicas(&mut text, &client.route_to(&hub)).await.into();
+        // Validators forget a frozen hub once its pool is empty.
+        if hub.frozen.is_none() || hub.pool > Amount::ZERO {
+            json["validator_status"] = validators(&mut text, client, &hub).await.into();
+        }
         hubs.push(json);
     }
     let json = json!({ "ledger": { "id": network.ledger, "replicas": replicas }, "hubs": hubs });
@@ -117,10 +131,43 @@ async fn of_network(client: &Client, network: &Network) -> Result<Report> {
     Ok(if serving { report } else { report.failed() })
 }
 
+fn stage(hub: &HubInfo) -> String {
+    match (hub.frozen, hub.closed.map(|closed| closed.successor)) {
+        (Some(_), _) => " (frozen)".into(),
+        (None, Some(Some(successor))) => format!(" (closed: move to hub {successor})"),
+        (None, Some(None)) => " (closed)".into(),
+        (None, None) => String::new(),
+    }
+}
+
+/// One row for each of the hub's validators, and for one that is about to replace another.
+async fn validators(text: &mut String, client: &Client, hub: &HubInfo) -> Vec<Value> {
+    let incoming = hub.pending_replacement.as_ref().map(|pending| &pending.new);
+    let validators = Vec::from_iter(hub.validators.iter().chain(incoming));
+    let ask = async |validator| {
+        let answer = timeout(ANSWER, client.validator_status(validator, hub.id)).await;
+        answer.unwrap_or_else(|_| Err("it does not answer".into()))
+    };
+    let answers = join_all(validators.iter().copied().map(ask)).await;
+    let mut rows = Vec::new();
+    for (validator, answer) in validators.into_iter().zip(answers) {
+        let role = if Some(validator) == incoming { "incoming" } else { "validator" };
+        rows.push(row(text, &validator.proof_address, answer, |it| {
+            let refilling = if it.held < it.newest { ", refilling" } else { "" };
+            let faulty = if it.faulty { ", faulty until the next root" } else { "" };
+            format!("{role:<9} {:.8}… holds epoch {}{refilling}{faulty}", validator.key, it.held)
+        }));
+    }
+    rows
+}
+
 async fn hub_replicas(text: &mut String, route: &Route) -> Vec<Value> {
     let answers = join_all((0..route.addresses().len()).map(|at| route.status(at, ANSWER))).await;
     let rows = route.addresses().zip(answers).map(|(address, answer)| {
-        row(text, address, answer, |it| {
+        row(text, &address, answer, |it| {
+            if let Some(foreign_root) = it.foreign_root.filter(|_| !it.frozen) {
+                return format!("stopped   {foreign_root}");
+            }
             let role = role(it.replica, it.leader, it.serving, &it.waiting_for);
             let (receipts, pairs) = (grouped(it.receipts), grouped(it.pairs));
             format!("{role:<9} epoch {}, {receipts} receipts, {pairs} pairs", it.epoch)

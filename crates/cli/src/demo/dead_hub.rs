@@ -10,13 +10,14 @@ use meterline_cluster::{Fleet, Group, Launch, Plan};
 use meterline_host::keyfile;
 use meterline_keeper::{Keeper, Policy};
 use meterline_protocol::{
-    Amount, Height, HubId, Refusal, SecretKey, Voucher,
+    Amount, Height, HubId, Refusal, Voucher,
     ledger::{Freeze, Terms},
 };
 use tokio::{time::sleep, try_join};
 
 use super::{
-    Actor, FUNDS, PAIRS, PRICE, books,
+    Actor, PAIRS, PRICE,
+    books::{self, Keys},
     story::{Story, blow, seen},
 };
 use crate::report::{grouped, units};
@@ -39,10 +40,9 @@ pub async fn play(folder: &Path) -> Result<()> {
     let mut story = Story::default();
     println!("{} A hub dies for good, and nobody loses a unit.", style("Meterline.").bold());
 
-    story.chapter("Start", "The ledger's windows are cut from an hour to about 20 s.");
-    let keys = [(); 2].map(|()| keyfile::generate());
+    story.chapter("Start", "The ledger's windows are cut from days to about 20 s.");
     let mut plan = Plan::local(1, 3)?;
-    plan.balances = keys.iter().map(|key| (key.public(), FUNDS)).collect();
+    let keys = Keys::fund(&mut plan);
     plan.epoch_ms = 10_000;
     plan.terms = Terms { lease_s: 20, silence: 10, backlog: 2, presentation: 12, ..plan.terms };
     let fleet = Fleet::start(plan.write(folder).await?, Launch::this_program()?).await?;
@@ -53,20 +53,21 @@ pub async fn play(folder: &Path) -> Result<()> {
         error = cast.sellers[0].acts.watch() => return Err(error.into()),
     }
 
-    story
-        .chapter("Reconcile", "Each balance as the receipts predict it, and as the ledger has it.");
+    story.chapter("Reconcile", "Each balance as receipts and fees predict it, and on the ledger.");
     books::reconcile(&cast.client, &cast.agents, &cast.sellers, &cast.served).await
 }
 
 impl Cast {
-    async fn gather(client: &Client, [alice, bob]: [SecretKey; 2], folder: &Path) -> Result<Self> {
-        let agent = async |name, key: SecretKey| {
+    async fn gather(client: &Client, keys: Keys, folder: &Path) -> Result<Self> {
+        let agent = async |name, index: usize| {
+            let key = keys.agents[index].clone();
             let acts = Payer::open(client, key.clone(), HUB, DEPOSIT).await?;
             anyhow::Ok(Actor { name, key, acts })
         };
-        let seller = async |name: &'static str| {
-            let key = keyfile::generate();
-            let provider = Provider::register(client, key.clone()).await?;
+        let seller = async |name: &'static str, index: usize| {
+            let key = keys.sellers[index].clone();
+            let payee = keyfile::generate().public();
+            let provider = Provider::register(client, key.clone(), payee).await?;
             let provider = provider.with_patience(Duration::from_secs(2));
             let policy = Policy { threshold: Amount(1), ..Policy::default() };
             anyhow::Ok(Actor {
@@ -76,10 +77,10 @@ impl Cast {
             })
         };
         let (alice, bob, search, tokens) = try_join!(
-            agent("Alice", alice),
-            agent("Bob", bob),
-            seller("Search"),
-            seller("Tokens")
+            agent("Alice", 0),
+            agent("Bob", 1),
+            seller("Search", 0),
+            seller("Tokens", 1)
         )?;
         seen(format!("Alice and Bob each deposit {} at a hub of three replicas", units(DEPOSIT)));
         seen("Search and Tokens keep their receipts; only Search runs the watcher");
@@ -96,7 +97,7 @@ impl Cast {
         story.chapter("Freeze", "After 10 blocks of silence anyone may, and the watcher does.");
         let freeze = self.await_freeze(topped_up).await?;
 
-        story.chapter("Present", "Proofs come from the archive. No hub is running.");
+        story.chapter("Present", "Proofs come from the validators. No hub is running.");
         self.recover().await?;
 
         story.chapter("The hub comes back", "Its operator has found the disks after all.");
@@ -179,7 +180,7 @@ impl Cast {
                 break freeze;
             }
         };
-        let root = freeze.root.context("the hub had no final root")?;
+        let root = freeze.root.context("the hub had no root")?;
         let unsealed = (self.earned(0) + self.earned(1)).saturating_sub(Amount(root.providers.sum));
         ensure!(root.seen < topped_up && unsealed > DEPOSIT, "the hub sealed before it was killed");
         seen(format!(
@@ -198,10 +199,11 @@ impl Cast {
         let exit = tokens.acts.exit(HUB).await?;
         let (claimed, presented) = (units(exit.claimed), units(exit.presented));
         seen(format!("Tokens exits: {claimed} by a claim, and {presented} for newer receipts"));
-        while ledger.balance(search.key.public()).await? < self.earned(0) {
+        let payee = search.acts.provider().info().await?.payee;
+        while ledger.balance(payee).await? < self.earned(0) {
             sleep(Duration::from_millis(200)).await;
         }
-        let presented = ledger.recovered(HUB, search.acts.provider().id()).await?.paid;
+        let presented = ledger.recovered(HUB, search.acts.provider().id()).await?;
         let (claimed, presented) = (units(self.earned(0) - presented), units(presented));
         seen(format!("Search's watcher has claimed {claimed}, and been paid {presented} more"));
         Ok(())

@@ -1,139 +1,177 @@
-//! `meterline demo --scenario lying-hub`: a short root is caught before it is final, and the
-//! provider is paid all the same. The ledger is real, and the hub is [`Liar`].
+//! `meterline demo --scenario lying-hub`: a thief with a hub's hot key gets nothing.
+//!
+//! The ledger and the validators are real. The hub's replicas are never started, and a [`Thief`]
+//! acts in their place.
 
-use std::path::Path;
+use std::{path::Path, sync::Arc};
 
 use anyhow::{Context, Result, bail, ensure};
 use console::style;
-use meterline_client::{Auditor, Client, Error, Provider};
-use meterline_cluster::{Fleet, Launch, Plan};
-use meterline_host::keyfile;
-use meterline_liar::Liar;
+use meterline_client::{Client, Error, Provider};
+use meterline_cluster::{Fleet, Group, Launch, NodeId, Plan};
+use meterline_host::{Tls, keyfile};
+use meterline_liar::Thief;
 use meterline_protocol::{
-    AccountId, Amount, ProviderId, Receipt, Root, SecretKey, Voucher,
-    ledger::{Action, Effect, Terms},
+    AccountId, Amount, HubId, ProviderId, Receipt, SecretKey, Voucher,
+    ledger::{Action, Effect, GenesisProvider, Terms},
 };
 use tokio::try_join;
 
-use super::story::{Story, blow, seen};
+use super::{
+    FUNDS,
+    books::{self, Row},
+    story::{Story, blow, seen},
+};
 use crate::report::units;
 
+const HUB: HubId = HubId(0);
 const DEPOSIT: Amount = Amount(1_000_000);
 /// What Alice has paid Search in all, by the first root and by the second.
 const TOTALS: [Amount; 2] = [Amount(100_000), Amount(250_000)];
-const SKIMMED: Amount = Amount(90_000);
 const SEARCH: ProviderId = ProviderId(0);
 const FRIEND: ProviderId = ProviderId(1);
 
 struct Cast {
     client: Client,
-    liar: Liar,
+    thief: Thief,
     account: AccountId,
     alice: SecretKey,
-    search: SecretKey,
+    search: Provider,
     /// Search's newest receipt, with its voucher.
     kept: Vec<(Voucher, Receipt)>,
 }
 
 pub async fn play(folder: &Path) -> Result<()> {
     let mut story = Story::default();
-    println!("{} A hub that lies is frozen, and its victim is paid.", style("Meterline.").bold());
+    println!("{} A hub's key is stolen, and nobody loses a unit.", style("Meterline.").bold());
 
-    story.chapter(
-        "Start",
-        "A real ledger, with windows of seconds. The hub is a stand-in that can lie.",
-    );
-    let [mallory, alice, search, friend] = [(); 4].map(|()| keyfile::generate());
-    let mut plan = Plan::local(0, 1)?;
-    plan.terms = Terms { finality: 4, lease_s: 6, backlog: 1, presentation: 8, ..plan.terms };
-    let bond = plan.terms.bond;
-    plan.balances = vec![(mallory.public(), bond), (alice.public(), DEPOSIT)];
-    plan.providers = vec![search.public(), friend.public()];
-    let fleet = Fleet::start(plan.write(folder).await?, Launch::this_program()?).await?;
-    let (client, liar) =
-        (fleet.client(), Liar::register(fleet.client(), mallory.clone(), bond).await?);
-    seen(format!("Mallory registers a hub, with a bond of {}", units(bond)));
-    let open = Action::OpenAccount { hub: liar.id, signer: alice.public(), deposit: DEPOSIT };
-    let Effect::AccountOpened { account, .. } = client.ledger().execute(&alice, open).await? else {
-        bail!("the ledger opened no account");
-    };
-    seen(format!("Alice deposits {} there", units(DEPOSIT)));
-    let mut cast = Cast { client: client.clone(), liar, account, alice, search, kept: Vec::new() };
+    story.chapter("Start", "A real ledger and four real validators, with windows of seconds.");
+    let [alice, search, friend] = [(); 3].map(|()| keyfile::generate());
+    let mut plan = Plan::local(1, 1)?;
+    plan.terms = Terms { lease_s: 6, backlog: 1, presentation: 8, ..plan.terms };
+    plan.balances = [&alice, &search, &friend].map(|key| (key.public(), FUNDS)).into();
+    let provider = |key: &SecretKey| GenesisProvider { key: key.public(), payee: key.public() };
+    plan.providers = vec![provider(&search), provider(&friend)];
+    let mut layout = plan.write(folder).await?;
+    let replica = NodeId { group: Group::Hub(HUB), replica: 0 };
+    let hot_key = keyfile::read(&layout.folder_of(replica).join("hub.key"))?;
+    layout.nodes.retain(|node| *node != replica);
+    let fleet = Fleet::start(layout, Launch::this_program()?).await?;
+    let mut cast = Cast::gather(fleet.client(), hot_key, &alice, &search).await?;
 
-    story.chapter("An honest root", "A provider holds each root against its receipts.");
+    story.chapter("An honest root", "The validators check all of a root before they sign it.");
     cast.pay(TOTALS[0]).await?;
-    let root = cast.liar.post().await?;
-    cast.check(&root).await?;
-    client.finality(root.hub, root.epoch).await?;
-    seen(format!("root {} holds Search's receipt, and becomes final", root.epoch));
+    let root = cast.thief.post().await?;
+    cast.check().await?;
+    seen(format!("root {} is certified, and holds Search's receipt", root.epoch));
 
-    story.chapter("A short root", "It adds up, so the ledger takes it. But it is not final yet.");
+    story.chapter("A false root", "Every total that rises needs its payer's voucher.");
+    cast.steal().await?;
+
+    story.chapter("A short root", "Validators do not see receipts, so this one is certified.");
+    let honest = cast.thief.books.clone();
     cast.pay(TOTALS[1]).await?;
-    cast.liar.books.set(account.index, SEARCH, TOTALS[1] - SKIMMED);
-    cast.liar.books.set(account.index, FRIEND, SKIMMED);
-    let root = cast.liar.post().await?;
-    blow(format!("root {} gives {} of that to Mallory's friend", root.epoch, units(SKIMMED)));
+    cast.thief.books = honest;
+    let root = cast.thief.post().await?;
+    blow(format!("root {} leaves that receipt out", root.epoch));
 
-    story.chapter("Challenge", "The hub's own receipt, beside its own root, proves the lie.");
-    cast.challenge(&root).await?;
+    story.chapter("The fraud proof", "The hub's own receipt, beside its own root, proves the lie.");
+    cast.prove_fraud().await?;
 
     story.chapter("Wind up", "Providers are paid from their receipts, and payers take the rest.");
     cast.wind_up().await?;
 
-    story
-        .chapter("Reconcile", "Each balance as the receipts predict it, and as the ledger has it.");
-    for (name, key, due) in [
-        ("Search", &cast.search, TOTALS[1]),
-        ("Alice", &cast.alice, DEPOSIT - TOTALS[1]),
-        ("the friend", &friend, Amount::ZERO),
-        ("Mallory", &mallory, Amount::ZERO),
-    ] {
-        let held = client.ledger().balance(key.public()).await?;
-        ensure!(held == due, "{name} holds {held}, and should hold {due}");
-        seen(format!("{name:<10}{:>9}", units(held)));
-    }
-    println!("\n{}", style("The books balance to the unit, and the bond is lost.").green().bold());
+    story.chapter("Reconcile", "Each balance as receipts and fees predict it, and on the ledger.");
+    let row = |name, key: &SecretKey, spent, earned| Row {
+        name,
+        key: key.public(),
+        payee: None,
+        before: FUNDS,
+        spent,
+        earned,
+    };
+    let rows = [
+        row("Alice", &alice, TOTALS[1], Amount::ZERO),
+        row("Search", &search, Amount::ZERO, TOTALS[1]),
+        row("the friend", &friend, Amount::ZERO, Amount::ZERO),
+    ];
+    books::show(fleet.client(), &rows).await?;
     fleet.crashed()
 }
 
 impl Cast {
+    async fn gather(
+        client: &Client,
+        hot_key: SecretKey,
+        alice: &SecretKey,
+        search: &SecretKey,
+    ) -> Result<Self> {
+        let open = Action::OpenAccount { hub: HUB, signer: alice.public(), deposit: DEPOSIT };
+        let Effect::AccountOpened { account, .. } = client.ledger().execute(alice, open).await?
+        else {
+            bail!("the ledger opened no account");
+        };
+        seen(format!("Alice deposits {} at a hub whose hot key Mallory holds", units(DEPOSIT)));
+        Ok(Self {
+            client: client.clone(),
+            thief: Thief::new(client.ledger().clone(), Arc::new(Tls::default()), HUB, hot_key),
+            account,
+            alice: alice.clone(),
+            search: Provider::new(client, SEARCH, search.clone()),
+            kept: Vec::new(),
+        })
+    }
+
     async fn pay(&mut self, total: Amount) -> Result<()> {
-        self.liar.catch_up().await?;
+        self.thief.catch_up().await?;
         let ledger = self.client.ledger().id();
         let voucher = Voucher::sign(&self.alice, ledger, self.account, SEARCH, total);
-        let receipt = self.liar.receipt(voucher);
-        receipt.verify(&self.client.hub(self.liar.id).await?.key)?;
+        let receipt = self.thief.receipt(voucher);
+        receipt.verify(&self.client.hub(HUB).await?.key)?;
         self.kept = vec![(voucher, receipt)];
         seen(format!("Alice has paid Search {} in all, and the hub signs for it", units(total)));
         Ok(())
     }
 
-    async fn check(&self, root: &Root) -> Result<(), Error> {
-        let receipts = Vec::from_iter(self.kept.iter().map(|(_, receipt)| receipt.clone()));
-        let auditor = Auditor::new(&self.client, self.search.clone(), root.hub);
-        auditor.check_receipts(root, SEARCH, &receipts).await
+    async fn steal(&mut self) -> Result<()> {
+        self.thief.catch_up().await?;
+        let honest = self.thief.books.clone();
+        self.thief.books.set(self.account.index, FRIEND, DEPOSIT - TOTALS[0]);
+        blow("Mallory offers a root that gives the rest of Alice's deposit to a friend");
+        let root = self.thief.root();
+        let answers = self.thief.offer_to_all(root).await?;
+        ensure!(answers.iter().all(Result::is_err), "a validator signed a false root");
+        let refusal =
+            answers.into_iter().find_map(Result::err).context("there are no validators")?;
+        seen(format!("all four refuse: {}", style(format!("“{refusal}”")).yellow()));
+        let Err(refusal) = self.thief.post_with(root, Vec::new()).await else {
+            bail!("the ledger took a root that no validator signed");
+        };
+        seen(format!("so does the ledger: {}", style(format!("“{refusal}”")).yellow()));
+        self.thief.books = honest;
+        Ok(())
     }
 
-    async fn challenge(&self, root: &Root) -> Result<()> {
-        let checked = self.check(root).await;
-        ensure!(checked == Err(Error::Frozen(root.hub)), "the lie went unpunished: {checked:?}");
-        let ledger = self.client.ledger();
-        let freeze = ledger.freeze(root.hub).await?.context("the hub is not frozen")?;
-        let posted = ledger.root(root.hub, root.epoch).await?.context("the root is gone")?;
-        ensure!(posted.finalized.is_none(), "the lie became final");
+    async fn check(&self) -> Result<(), Error> {
+        let receipts = Vec::from_iter(self.kept.iter().map(|(_, receipt)| receipt.clone()));
+        self.search.check(&self.client.hub(HUB).await?, &receipts).await
+    }
+
+    async fn prove_fraud(&self) -> Result<()> {
+        let checked = self.check().await;
+        ensure!(checked == Err(Error::Frozen(HUB)), "the fraud was not proven: {checked:?}");
+        let freeze = self.client.ledger().freeze(HUB).await?.context("the hub is not frozen")?;
         seen(format!(
-            "the root was in block {}, and block {} freezes the hub: {}",
-            posted.posted, freeze.height, freeze.cause
+            "Search sends it, and block {} freezes the hub: {}",
+            freeze.height, freeze.cause
         ));
-        seen(format!("root {} will never be final", root.epoch));
         Ok(())
     }
 
     async fn wind_up(&self) -> Result<()> {
-        let search = Provider::new(&self.client, SEARCH, self.search.clone());
         let exit = async {
-            let exit = search.exit(self.liar.id, &self.kept).await?;
-            seen(format!("Search claims {} under the last final root", units(exit.claimed)));
+            let exit = self.search.exit(HUB, &self.kept, &[]).await?;
+            seen(format!("Search claims {} under the frozen root", units(exit.claimed)));
             seen(format!("and presents its newer receipt for {} more", units(exit.presented)));
             Ok(())
         };

@@ -3,6 +3,7 @@
 mod books;
 mod dead_hub;
 mod lying_hub;
+mod retire;
 mod story;
 
 use std::{cell::Cell, path::Path, time::Duration};
@@ -19,7 +20,10 @@ use tokio::{
     try_join,
 };
 
-use self::story::{Story, blow, seen};
+use self::{
+    books::Keys,
+    story::{Story, blow, seen},
+};
 use crate::{
     process,
     report::{grouped, units},
@@ -41,7 +45,6 @@ struct Actor<T> {
 
 struct Cast {
     client: Client,
-    /// Each has its account at the hub of the same number.
     agents: [Actor<Payer>; 2],
     sellers: [Actor<Provider>; 2],
     /// The highest receipted total, by agent and seller.
@@ -52,8 +55,10 @@ struct Cast {
 pub enum Scenario {
     /// Every replica of a hub is destroyed under load, and everyone is still paid exactly
     DeadHub,
-    /// A short root is caught before it is final, and the provider is still paid
+    /// A thief with a hub's hot key tries false roots, and gets nothing
     LyingHub,
+    /// A new hub is admitted, payers move to it, and the old hub's pool is paid out
+    Retire,
 }
 
 pub async fn run(scenario: Option<Scenario>) -> Result<()> {
@@ -63,6 +68,7 @@ pub async fn run(scenario: Option<Scenario>) -> Result<()> {
         match scenario {
             None => play(folder.path()).await,
             Some(Scenario::LyingHub) => lying_hub::play(folder.path()).await,
+            Some(Scenario::Retire) => retire::play(folder.path()).await,
             Some(Scenario::DeadHub) => dead_hub::play(folder.path()).await,
         }
     };
@@ -89,17 +95,16 @@ async fn play(folder: &Path) -> Result<()> {
         "Start",
         "Every replica is a process with its own sockets and its own synced log.",
     );
-    let keys = [(); 2].map(|()| keyfile::generate());
     let mut plan = Plan::local(2, 3)?;
-    plan.balances = keys.iter().map(|key| (key.public(), FUNDS)).collect();
+    let keys = Keys::fund(&mut plan);
     let fleet = Fleet::start(plan.write(folder).await?, Launch::this_program()?).await?;
-    seen("a ledger and two hubs, of three replicas each, are serving");
+    seen("a ledger and two hubs, of three replicas each, and four validators are serving");
 
     story.chapter(
         "Deposit",
         "The ledger makes a block every 2 s: too slow to pay on, fine to lock money on.",
     );
-    let cast = Cast::gather(fleet.client(), keys).await?;
+    let cast = Cast::gather(fleet.client(), keys, [HubId(0), HubId(1)]).await?;
 
     story.chapter(
         "Pay",
@@ -113,7 +118,7 @@ async fn play(folder: &Path) -> Result<()> {
     story.chapter("Kill a leader while paying", "A fault may cost time, but never a right answer.");
     cast.survive(&fleet).await?;
 
-    story.chapter("Seal", "Each epoch, a hub posts one Merkle-sum root of all its totals.");
+    story.chapter("Seal", "Each epoch a hub posts one Merkle-sum root, which validators certify.");
     cast.prove().await?;
 
     story.chapter("Claim", "One transaction for each provider covers every payer at every hub.");
@@ -125,33 +130,35 @@ async fn play(folder: &Path) -> Result<()> {
     );
     cast.withdraw().await?;
 
-    story
-        .chapter("Reconcile", "Each balance as the receipts predict it, and as the ledger has it.");
+    story.chapter("Reconcile", "Each balance as receipts and fees predict it, and on the ledger.");
     fleet.crashed()?;
     books::reconcile(&cast.client, &cast.agents, &cast.sellers, &cast.receipted).await
 }
 
 impl Cast {
-    async fn gather(client: &Client, [alice, bob]: [SecretKey; 2]) -> Result<Self> {
-        let agent = async |name, key: SecretKey, hub: u16| {
-            let deposit = DEPOSITS[usize::from(hub)];
-            let acts = Payer::open(client, key.clone(), HubId(hub), deposit).await?;
+    async fn gather(client: &Client, keys: Keys, hubs: [HubId; 2]) -> Result<Self> {
+        let agent = async |name, index: usize| {
+            let key = keys.agents[index].clone();
+            let acts = Payer::open(client, key.clone(), hubs[index], DEPOSITS[index]).await?;
             anyhow::Ok(Actor { name, key, acts })
         };
-        let seller = async |name, key: SecretKey| {
-            anyhow::Ok(Actor { name, acts: Provider::register(client, key.clone()).await?, key })
+        let seller = async |name, index: usize| {
+            let key = keys.sellers[index].clone();
+            let acts =
+                Provider::register(client, key.clone(), keyfile::generate().public()).await?;
+            anyhow::Ok(Actor { name, key, acts })
         };
         let (alice, bob, search, tokens) = try_join!(
-            agent("Alice", alice, 0),
-            agent("Bob", bob, 1),
-            seller("Search", keyfile::generate()),
-            seller("Tokens", keyfile::generate()),
+            agent("Alice", 0),
+            agent("Bob", 1),
+            seller("Search", 0),
+            seller("Tokens", 1)
         )?;
         for agent in [&alice, &bob] {
             let (left, hub) = (units(agent.acts.left()), agent.acts.account().hub);
             seen(format!("{} deposits {left} of {} units at hub {hub}", agent.name, units(FUNDS)));
         }
-        seen("Search and Tokens register as providers");
+        seen("Search and Tokens register as providers, each with a cold key for its earnings");
         let (agents, sellers) = ([alice, bob], [search, tokens]);
         Ok(Self { client: client.clone(), agents, sellers, receipted: Default::default() })
     }
@@ -255,7 +262,7 @@ impl Cast {
             let (id, earned) = (root.id().to_string(), units(Amount(root.providers.sum)));
             let (hub, epoch) = (root.hub, root.epoch);
             seen(format!(
-                "hub {hub}, epoch {epoch}: root {id:.12}… is final, and shows {earned} earned"
+                "hub {hub}, epoch {epoch}: root {id:.12}… is on the ledger, and shows {earned} earned"
             ));
         }
         let prove = async |(agent, seller): (usize, usize)| {

@@ -69,7 +69,7 @@ impl Till {
     ) -> Result<Self> {
         let about = || format!("folder {}", folder.display());
         let _lock = lock(folder).with_context(about)?;
-        let provider = Provider::register(&client, key.clone()).await?.with_patience(PATIENCE);
+        let provider = Provider::resume(&client, key.clone()).await?.with_patience(PATIENCE);
         // Credit is owed by one provider on one ledger, and means nothing to another.
         let own = folder.join(format!("{}-{}", client.ledger().id(), provider.id()));
         let book = Book::open(&own.join("credit")).with_context(about)?;

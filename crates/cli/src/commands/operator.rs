@@ -1,0 +1,249 @@
+//! What the owner of a hub and the operator of a validator do on the ledger (S1, S6).
+
+use anyhow::{Context, Result, bail};
+use clap::Subcommand;
+use meterline_client::{Client, WoundUp};
+use meterline_protocol::{
+    Attestation, Height, HubId, LedgerId, PublicKey,
+    ledger::{Action, Effect, Replacement},
+};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use serde_json::json;
+
+use super::KeyFile;
+use crate::{
+    Reported,
+    report::{Report, units},
+};
+
+#[derive(Subcommand)]
+pub enum HubCommand {
+    /// As its owner: change where the hub's replicas accept clients
+    SetAddresses(Reported<SetAddresses>),
+    /// As its owner: print a proposal to replace a validator, for a quorum of them to approve
+    ProposeReplacement(Reported<Propose>),
+    /// As its owner: announce the replacement of a validator, with the validators' approvals
+    ReplaceValidator(Reported<Replace>),
+    /// Retire, step 1. As its owner: close the hub to new accounts and deposits
+    Close(Reported<Close>),
+    /// Retire, step 2. Stop a closed hub's intake for good, and wait for its last root
+    Drain(Reported<Target>),
+    /// Retire, step 3. Freeze the hub for good: at once as its owner, or as anyone once it is silent
+    Freeze(Reported<Target>),
+    /// Retire, step 4. Once the window has closed, send every claim and refund that is still due
+    WindUp(Reported<Target>),
+}
+
+/// A hub, and the key that acts on it.
+#[derive(clap::Args)]
+pub struct Target {
+    /// The hub's id
+    #[arg(long)]
+    hub: HubId,
+    #[command(flatten)]
+    key: KeyFile,
+}
+
+impl Target {
+    async fn execute(&self, client: &Client, action: Action) -> Result<Effect> {
+        Ok(client.ledger().execute(&self.key.read()?, action).await?)
+    }
+
+    pub async fn drain(self, client: &Client) -> Result<Report> {
+        let hub = self.hub;
+        eprintln!("Waiting until every receipt of hub {hub} is in a root on the ledger...");
+        client.drain(&self.key.read()?, hub).await?;
+        let epoch = client.hub(hub).await?.newest_epoch();
+        Ok(Report::new(
+            format!("Hub {hub} takes no more vouchers, and root {epoch} holds all its receipts."),
+            json!({ "hub": hub, "epoch": epoch }),
+        ))
+    }
+
+    pub async fn freeze(self, client: &Client) -> Result<Report> {
+        let hub = self.hub;
+        if client.hub(hub).await?.frozen.is_none() {
+            self.execute(client, Action::Freeze { hub }).await?;
+        }
+        let freeze = client.ledger().freeze(hub).await?.context("the hub is not frozen")?;
+        Ok(Report::new(
+            format!(
+                "Hub {hub} is frozen, as {}. Receipts may be presented up to block {}, and refunds \
+                 follow. Stop its replicas, and keep its validators running until its pool is empty.",
+                freeze.cause, freeze.closes
+            ),
+            json!({ "hub": hub, "freeze": freeze }),
+        ))
+    }
+
+    pub async fn wind_up(self, client: &Client) -> Result<Report> {
+        let hub = self.hub;
+        if let Some(freeze) = client.ledger().freeze(hub).await? {
+            eprintln!("Refunds begin after block {}...", freeze.closes);
+        }
+        let WoundUp { claimed, refunded } = client.wind_up(&self.key.read()?, hub).await?;
+        let pool = client.hub(hub).await?.pool;
+        Ok(Report::new(
+            format!(
+                "Paid {} to providers and {} to payers. The pool of hub {hub} now holds {}.",
+                units(claimed),
+                units(refunded),
+                units(pool)
+            ),
+            json!({ "hub": hub, "claimed": claimed, "refunded": refunded, "pool": pool }),
+        ))
+    }
+}
+
+#[derive(clap::Args)]
+pub struct SetAddresses {
+    /// Each replica's address for clients, as host:port
+    #[arg(required = true, value_name = "ADDRESS")]
+    addresses: Vec<String>,
+    #[command(flatten)]
+    target: Target,
+}
+
+impl SetAddresses {
+    pub async fn run(self, client: &Client) -> Result<Report> {
+        let Self { addresses, target } = self;
+        let hub = target.hub;
+        let action = Action::SetHubAddresses { hub, addresses: addresses.clone() };
+        target.execute(client, action).await?;
+        let text = format!("Hub {hub} is now at {}.", addresses.join(", "));
+        Ok(Report::new(text, json!({ "hub": hub, "addresses": addresses })))
+    }
+}
+
+#[derive(clap::Args)]
+pub struct Close {
+    /// The hub that its payers should move to
+    #[arg(long, value_name = "HUB")]
+    successor: Option<HubId>,
+    #[command(flatten)]
+    target: Target,
+}
+
+impl Close {
+    pub async fn run(self, client: &Client) -> Result<Report> {
+        let Self { successor, target } = self;
+        let hub = target.hub;
+        target.execute(client, Action::CloseHub { hub, successor }).await?;
+        Ok(Report::new(
+            format!(
+                "Hub {hub} takes no new accounts or deposits. Give its payers time to run \
+                 `meterline move`, and then drain it."
+            ),
+            json!({ "hub": hub, "successor": successor }),
+        ))
+    }
+}
+
+/// All that a validator needs in order to approve a replacement without a network.
+#[derive(Clone, Serialize, Deserialize)]
+struct Proposal {
+    ledger: LedgerId,
+    replacement: Replacement,
+}
+
+#[derive(clap::Args)]
+pub struct Propose {
+    /// The hub's id
+    #[arg(long)]
+    hub: HubId,
+    /// The key of the validator that is to leave
+    #[arg(long, value_name = "PUBLIC_KEY")]
+    old: PublicKey,
+    /// The key of the validator that is to join. It must have registered its addresses
+    #[arg(long, value_name = "PUBLIC_KEY")]
+    new: PublicKey,
+}
+
+impl Propose {
+    pub async fn run(self, client: &Client) -> Result<Report> {
+        let Self { hub, old, new } = self;
+        let earlier = client.hub(hub).await?.replacements;
+        let now = client.ledger().reach(Height(0)).await?;
+        // The operators get as long to approve as the payers will get to object.
+        let expires = Height(now.0 + u64::from(client.terms().await?.silence));
+        let replacement = Replacement { hub, old, new, earlier, expires };
+        let proposal = json!(Proposal { ledger: client.ledger().id(), replacement });
+        Ok(Report::new(proposal.to_string(), proposal))
+    }
+}
+
+#[derive(clap::Args)]
+pub struct Approve {
+    /// As `hub propose-replacement` prints it
+    #[arg(value_parser = from_json::<Proposal>)]
+    proposal: Proposal,
+    #[command(flatten)]
+    key: KeyFile,
+}
+
+impl Approve {
+    pub fn run(self) -> Result<Report> {
+        let Proposal { ledger, replacement } = self.proposal;
+        let Replacement { hub, old, new, .. } = replacement;
+        let approval = json!(Attestation::sign(&self.key.read()?, &replacement.message(ledger)));
+        eprintln!("This approves replacing {old} by {new}, at hub {hub} of ledger {ledger}.");
+        Ok(Report::new(approval.to_string(), approval))
+    }
+}
+
+#[derive(clap::Args)]
+pub struct Replace {
+    /// As `hub propose-replacement` prints it
+    #[arg(value_parser = from_json::<Proposal>)]
+    proposal: Proposal,
+    /// From a quorum of the hub's validators, each as `validator approve` prints it
+    #[arg(required = true, value_name = "APPROVAL", value_parser = from_json::<Attestation>)]
+    approvals: Vec<Attestation>,
+    #[command(flatten)]
+    key: KeyFile,
+}
+
+impl Replace {
+    pub async fn run(self, client: &Client) -> Result<Report> {
+        let replacement = self.proposal.replacement;
+        let action = Action::ReplaceValidator { replacement, validators: self.approvals };
+        let effect = client.ledger().execute(&self.key.read()?, action).await?;
+        let Effect::ReplacementAnnounced { hub, due } = effect else {
+            bail!("the ledger announced no replacement");
+        };
+        Ok(Report::new(
+            format!(
+                "The replacement at hub {hub} takes effect with a root from block {due} on. Run the \
+                 new validator now, and the old one until `meterline status` no longer lists it."
+            ),
+            json!({ "hub": hub, "due": due }),
+        ))
+    }
+}
+
+#[derive(clap::Args)]
+pub struct RegisterValidator {
+    /// Where it accepts hubs and other validators, as host:port
+    #[arg(long, value_name = "ADDRESS")]
+    hubs: String,
+    /// Where it serves proofs to the public, as host:port
+    #[arg(long, value_name = "ADDRESS")]
+    proofs: String,
+    #[command(flatten)]
+    key: KeyFile,
+}
+
+impl RegisterValidator {
+    pub async fn run(self, client: &Client) -> Result<Report> {
+        let key = self.key.read()?;
+        let action = Action::RegisterValidator { address: self.hubs, proof_address: self.proofs };
+        client.ledger().execute(&key, action).await?;
+        let info = client.ledger().validator(key.public()).await?;
+        Ok(Report::new(format!("Validator {} is registered.", key.public()), json!(info)))
+    }
+}
+
+fn from_json<T: DeserializeOwned>(text: &str) -> Result<T, String> {
+    serde_json::from_str(text)
+        .map_err(|error| format!("give the JSON as it was printed, in single quotes ({error})"))
+}
