@@ -55,6 +55,13 @@ impl Thief {
         Self { hub, books: Books::default(), ledger, net, key, cursor: Cursor::default(), newest }
     }
 
+    /// Takes over a hub that has posted roots. `books` are the leaves of its newest, `root`.
+    pub fn resume(&mut self, root: &Root, books: Books) {
+        self.books = books;
+        self.cursor = Cursor { height: Height(root.seen.0 + 1), offset: 0 };
+        self.newest = (root.epoch, root.id());
+    }
+
     /// Enters the deposits, withdrawal requests and roots of every block so far.
     pub async fn catch_up(&mut self) -> Result<(), Error> {
         let newest = self.ledger.reach(Height(0)).await?;

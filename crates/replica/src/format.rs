@@ -12,7 +12,7 @@ use crate::Error;
 const PREFIX: &str = "format-";
 /// Raise it, and the version in `Hello`, when a test that pins bytes has to change, or when an old
 /// log would replay to another state.
-const NAME: &str = "format-6";
+const NAME: &str = "format-7";
 
 pub fn check(names: &[String]) -> Result<(), Error> {
     let other = names.iter().find(|name| name.starts_with(PREFIX) && *name != NAME);
@@ -75,7 +75,7 @@ mod tests {
         }
         assert_eq!(
             (NAME, &*Hash::of(&[&bytes]).to_string()),
-            ("format-6", "acd97b30c23b3785dfa52d0a2bd24d473f1b5a21dd7235e5b3ff810e02705cf5")
+            ("format-7", "acd97b30c23b3785dfa52d0a2bd24d473f1b5a21dd7235e5b3ff810e02705cf5")
         );
     }
 }

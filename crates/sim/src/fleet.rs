@@ -10,6 +10,7 @@ use tokio::sync::oneshot;
 use crate::{
     dice::Dice,
     scenario::{Group, Scenario},
+    validators::BitFlips,
     world::{Exit, Image, MachineId, Millis, World},
 };
 
@@ -150,7 +151,7 @@ impl Seat {
         group: Group,
         shutdown: impl Future<Output = ()>,
     ) -> anyhow::Result<()> {
-        let Self { host, listen, config: replica, key } = self;
+        let Self { mut host, listen, config: replica, key } = self;
         // Keys and genesis are handed over as values, so no path is ever opened.
         let (folder, key_file, replica_key_file) = Default::default();
         let Group::Hub(hub) = group else {
@@ -177,6 +178,9 @@ impl Seat {
             )
             .await?);
         };
+        if scenario.validator_script.flips_bits == Some(replica.id.0.into()) {
+            host.net = Arc::new(BitFlips(host.net));
+        }
         let mut config = meterline_hub::Config {
             hub,
             folder,

@@ -55,12 +55,21 @@ fn a_hub_stays_up_through_faults_and_its_death_costs_nobody_a_unit() {
 
 #[test]
 fn one_faulty_validator_is_not_felt_and_two_delay_only_roots() {
-    run("validators", "40", &format!("{VALIDATOR_HARMS} ValidatorCutFromOneReplica Replaced"));
+    run(
+        "validators",
+        "40",
+        &format!("{VALIDATOR_HARMS} ValidatorCutFromOneReplica HubBitFlips Replaced"),
+    );
 }
 
 #[test]
 fn a_retired_hub_pays_every_receipt_from_its_last_root() {
     run("retire", "24", "DrainRefused Retired Drained Moved Claimed Refunded");
+}
+
+#[test]
+fn a_thief_gets_no_false_root_signed_and_is_frozen_by_what_it_leaves_out() {
+    run("theft", "24", "FalseRootRefused ThiefPosted FrozenByFraud Presented");
 }
 
 #[test]

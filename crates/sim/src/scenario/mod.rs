@@ -33,6 +33,8 @@ pub enum Story {
     Retire,
     /// After its faults, all of one hub's replicas are restored from an old backup.
     Restore,
+    /// A hub dies as in `dead-hub`, and a thief with its hot key tries what it can.
+    Theft,
     /// One hub stays up through faults, and then dies for good.
     DeadHub,
     /// Replicas forget what they helped to commit, again and again. It tests the restart barrier.

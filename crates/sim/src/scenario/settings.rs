@@ -28,6 +28,8 @@ pub struct Settings {
     pub calm_at: Millis,
     /// When the hub dies for good, if it does.
     pub dies_at: Option<Millis>,
+    /// Whether a thief takes over the dead hub.
+    pub is_robbed: bool,
     /// When the hub is restored from a backup, if it is.
     pub restored_at: Option<Millis>,
     /// When its owner closes the hub, if it does.
@@ -47,6 +49,7 @@ impl Settings {
             Story::Validators => usual.with_only_validators_failing(dice),
             Story::Retire => usual.with_a_retirement(dice),
             Story::Restore => usual.with_a_restore(dice),
+            Story::Theft => Self { is_robbed: true, ..usual.with_a_death(dice) },
             Story::DeadHub => usual.with_a_death(dice),
             Story::Amnesia => usual.with_amnesia(dice),
         }
@@ -75,6 +78,7 @@ impl Settings {
             retry_horizon: dice.pick(&[2, 40, ENDLESS_HORIZON, ENDLESS_HORIZON]),
             calm_at: dice.roll(15_000..=if gentle { 60_000 } else { 40_000 }),
             dies_at: None,
+            is_robbed: false,
             restored_at: None,
             closes_at: None,
             only_validators_fail: false,

@@ -1,5 +1,6 @@
 //! The real validators, each on a machine under a supervisor, and the faults that they are dealt.
 
+mod bit_flips;
 mod script;
 
 use std::{collections::BTreeMap, sync::Arc};
@@ -8,8 +9,8 @@ use meterline_host::Host;
 use meterline_liar::validator::Lie;
 use meterline_protocol::{SecretKey, ledger::ValidatorInfo};
 
-pub use self::script::Script;
 use self::script::{Fault, Harm};
+pub use self::{bit_flips::BitFlips, script::Script};
 use crate::{
     dice::Dice,
     fleet::{Fleet, RESTART_AFTER},
@@ -60,6 +61,7 @@ impl Validators {
             world.machine(machine).drive.trouble(|disk| disk.sync_ms = scenario.settings.sync_ms);
             nodes.push(Node { machine, restart_at: 0, is_lying: false, backup: Image::default() });
         }
+        let flips = scenario.validator_script.flips_bits.map(|_| ("HubBitFlips".into(), 1));
         Self {
             cut_replica: dice.index(scenario.settings.hub_replicas),
             coming: scenario.validator_script.faults.clone(),
@@ -67,7 +69,7 @@ impl Validators {
             dice,
             nodes,
             active: Vec::new(),
-            dealt: BTreeMap::new(),
+            dealt: flips.into_iter().collect(),
         }
     }
 

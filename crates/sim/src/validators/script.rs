@@ -52,6 +52,8 @@ pub struct Script {
     pub outages: Vec<(Millis, Millis)>,
     /// The validator that the owner of hub 0 replaces with the spare, if any.
     pub replaced: Option<usize>,
+    /// The replica of each hub whose signatures are damaged, if any.
+    pub flips_bits: Option<usize>,
 }
 
 impl Script {
@@ -68,13 +70,16 @@ impl Script {
                 let cut =
                     |validator| Fault { from: 0, until: NEVER, validator, harm: CutFromOneReplica };
                 script.faults.extend((0..COUNT).map(cut));
+            } else if dice.chance(0.5) {
+                script.flips_bits = Some(dice.index(settings.hub_replicas));
             }
         } else if !settings.gentle {
             // Only a hub that runs can make up for several lost stores (S2).
             let may_lose = settings.dies_at.is_none() && settings.restored_at.is_none();
             script.add_chaos(may_lose, settings.calm_at, dice);
         }
-        if let Some(dies_at) = settings.dies_at.filter(|_| dice.chance(0.5)) {
+        if let Some(dies_at) = settings.dies_at.filter(|_| !settings.is_robbed && dice.chance(0.5))
+        {
             script.wipe_in_turn(dies_at + 6000, dice);
         }
         script

@@ -22,6 +22,10 @@ const STOPS_WITHIN: Millis = 10_000;
 impl Story {
     /// A stranger calls the hub dead in nearly every block. That must fail until it is.
     pub(super) async fn outlive(&self, mut dice: Dice) -> Result<()> {
+        let is_robbed = self.market.scenario.settings.is_robbed;
+        if is_robbed {
+            self.rob(dice.fork()).await?;
+        }
         let freeze = loop {
             sleep(Duration::from_millis(dice.roll(0..=1000))).await;
             let stranger = &self.market.scenario.stranger;
@@ -31,7 +35,7 @@ impl Story {
             }
         };
         ensure!(self.now() > self.ends_at, "wrong freeze: the hub was up, and {freeze:?}");
-        ensure!(freeze.cause == Cause::Silence, "wrong freeze: {freeze:?}");
+        ensure!(freeze.cause == Cause::Silence || is_robbed, "wrong freeze: {freeze:?}");
         self.leave(&freeze).await
     }
 
@@ -64,7 +68,7 @@ impl Story {
     async fn leave(&self, freeze: &Freeze) -> Result<()> {
         let client = &self.market.client;
         self.tally(format!("FrozenBy{:?}", freeze.cause));
-        let leaves = self.frozen_leaves(freeze).await?;
+        let leaves = self.leaves_of(freeze.root).await?;
         let kept = self.kept.borrow().clone();
         let exit = async |provider: &Provider| {
             let ours = kept.iter().filter(|(pair, _)| pair.1 == provider.id());

@@ -1,4 +1,4 @@
-//! The stories in which a hub ends: it dies, it is restored from a backup, or it is retired.
+//! The stories in which a hub ends: it dies, is robbed, is restored from a backup, or is retired.
 //!
 //! Customers pay, top up and withdraw until the end. The hub is then frozen, and everyone leaves
 //! with proofs from the validators alone. Each must then hold its due, to the unit (R12, S6).
@@ -6,6 +6,7 @@
 mod death;
 mod reconcile;
 mod retirement;
+mod theft;
 
 use std::{cell::RefCell, collections::BTreeMap, sync::Arc, time::Duration};
 
@@ -154,7 +155,10 @@ impl Story {
     async fn bank(&self, keys: &Payer, account: AccountId, mut dice: Dice) -> Result<()> {
         loop {
             sleep(Duration::from_millis(dice.roll(0..=8000))).await;
-            if self.market.client.ledger().freeze(HUB).await?.is_some() {
+            // A thief can release money that was receipted but not rooted, and S5 allows that harm.
+            // So nobody withdraws from a thief, and the books still balance to the unit.
+            let is_robbed = self.market.scenario.settings.is_robbed && self.now() >= self.ends_at;
+            if is_robbed || self.market.client.ledger().freeze(HUB).await?.is_some() {
                 return Ok(());
             }
             let amount = Amount(dice.roll(1..=1000));

@@ -3,18 +3,18 @@
 use std::collections::BTreeMap;
 
 use anyhow::{Context, ensure};
-use meterline_protocol::{Amount, ledger::Freeze};
+use meterline_protocol::{Amount, Root};
 
 use super::{HUB, Result, SUCCESSOR, Story};
 use crate::{check::fees, load::closing::read_blocks, record::Pair, scenario::PURSE};
 
 impl Story {
-    /// Every pair's total in the frozen root. Validators forget a hub whose pool is empty, so this
-    /// is read before the exits.
-    pub(super) async fn frozen_leaves(&self, freeze: &Freeze) -> Result<BTreeMap<Pair, Amount>> {
+    /// Every pair's total in the hub's last root. Validators forget a hub whose pool is empty, so
+    /// this is read before the exits.
+    pub(super) async fn leaves_of(&self, last: Option<Root>) -> Result<BTreeMap<Pair, Amount>> {
         let client = &self.market.client;
         let mut leaves = BTreeMap::new();
-        if freeze.root.is_none() {
+        if last.is_none() {
             return Ok(leaves);
         }
         let hub = client.hub(HUB).await?;
@@ -24,11 +24,7 @@ impl Story {
             let key = self.market.provider_key(provider);
             let proven =
                 client.pair_leaves(&hub, provider, key, &indexes).await.context("no exit")?;
-            ensure!(
-                Some(proven.root) == freeze.root,
-                "wrong root: {:?} is not frozen",
-                proven.root
-            );
+            ensure!(Some(proven.root) == last, "wrong root: {:?} is not the last", proven.root);
             let totals = accounts.iter().zip(proven.items);
             leaves.extend(totals.map(|(account, pair)| ((*account, provider), pair.total)));
         }

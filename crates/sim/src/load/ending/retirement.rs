@@ -41,7 +41,7 @@ impl Story {
             let freeze = self.freeze_as_owner().await?;
             self.tally("Drained");
             self.sleep_until(scenario.settings.calm_at).await;
-            let leaves = self.frozen_leaves(&freeze).await?;
+            let leaves = self.leaves_of(freeze.root).await?;
             market.client.wind_up(&scenario.stranger, HUB).await.context("no exit")?;
             Ok(leaves)
         };
