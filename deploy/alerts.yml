@@ -53,7 +53,9 @@ groups:
           summary: "{{ $labels.group }}'s root has waited {{ $value | humanizeDuration }} for a block. Look at its validators, its fee balance and the ledger."
 
       - alert: HubValidatorNotReady
-        expr: max by (group, validator) (meterline_hub_validator_state) < 3
+        expr: |
+          min by (group, validator) (meterline_hub_validator_state) < 3
+            unless on (group) max by (group) (meterline_hub_frozen) == 1
         for: 5m
         labels: { severity: ticket }
         annotations:

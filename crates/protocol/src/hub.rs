@@ -248,7 +248,7 @@ pub struct ValidatorStatus {
     pub state: ValidatorState,
     /// The newest epoch whose leaves the validator said that it holds.
     pub holds: Epoch,
-    /// Why it is unreachable or refusing. It is empty otherwise.
+    /// What went wrong in the latest exchange, if anything.
     pub problem: String,
 }
 
@@ -259,7 +259,7 @@ pub struct ValidatorStatus {
 pub enum ValidatorState {
     #[default]
     Unreachable,
-    /// It lacks the leaves of the ledger's newest root, so it cannot sign the next.
+    /// It lacks the leaves of the ledger's newest root, or is taking long over an offer or a refill.
     Behind,
     /// It refused the hub's root, or answered with a signature that the ledger would not accept.
     Refusing,

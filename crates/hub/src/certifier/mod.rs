@@ -38,6 +38,9 @@ const POLL_INTERVAL: Duration = Duration::from_secs(4);
 /// The backoff after an offer that failed. It doubles up to [`POLL_INTERVAL`].
 const FIRST_BACKOFF: Duration = Duration::from_millis(250);
 
+/// A validator is reported as behind once an exchange with it has lasted this long.
+const SLOW: Duration = Duration::from_secs(10);
+
 /// What this replica last learned about each validator, for its status and metrics.
 #[derive(Default)]
 pub struct ValidatorStates(Mutex<BTreeMap<PublicKey, ValidatorStatus>>);
@@ -169,15 +172,14 @@ impl<'a> Certifier<'a> {
             biased;
             offered = offer::offer(self.hub, self.validator, root, changes, self.timeouts) => offered,
             () = is_pointless => return,
+            never = self.note_if_slow() => match never {},
         };
         match offered {
             Ok(attestation) => {
                 self.is_refusing = false;
                 self.note(ValidatorState::Ready, None, String::new());
-                if self.hub.propose(Command::Certified { root, attestation }).await.is_err() {
-                    sleep(FIRST_BACKOFF).await;
-                }
-                // The state may drop a signature, as it does a replaced validator's.
+                // If the signature does not reach the state, the validator is asked for it again.
+                let _ = self.hub.propose(Command::Certified { root, attestation }).await;
                 self.next_offer = Instant::now() + FIRST_BACKOFF;
             }
             Err(error) => self.back_off(&error),
@@ -203,7 +205,12 @@ impl<'a> Certifier<'a> {
     async fn poll(&mut self) {
         let began = Instant::now();
         let may_refill = began >= self.next_refill;
-        match refill::poll(self.hub, self.validator, may_refill).await {
+        let polled = tokio::select! {
+            biased;
+            polled = refill::poll(self.hub, self.validator, may_refill) => polled,
+            never = self.note_if_slow() => match never {},
+        };
+        match polled {
             Ok(status) if status.held < status.newest => {
                 self.note(ValidatorState::Behind, Some(status.held), String::new());
             }
@@ -223,6 +230,14 @@ impl<'a> Certifier<'a> {
             self.next_refill = now + (now - began);
         }
         self.next_poll = now + POLL_INTERVAL;
+    }
+
+    /// Runs beside an exchange. A validator may send heartbeats for ever, and the exchange must go
+    /// on, since checking a large root takes minutes. But the operator should see who is awaited.
+    async fn note_if_slow(&self) -> Infallible {
+        sleep(SLOW).await;
+        self.note(ValidatorState::Behind, None, format!("it has been busy for over {SLOW:?}"));
+        std::future::pending().await
     }
 
     fn note(&self, state: ValidatorState, holds: Option<Epoch>, problem: String) {
