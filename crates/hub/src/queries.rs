@@ -45,19 +45,22 @@ fn has_stopped(hub: &Hub) -> bool {
     head.foreign_root.is_some() && !head.frozen
 }
 
-/// The state machine decides whether the hub is closed, since this replica's copy may lag.
+/// A proposal can outlive its query, and draining cannot be undone. So a query that arrives while
+/// the hub is open proposes nothing, or it could stop intake the moment that the hub is closed.
 async fn drain(hub: &Hub) -> Result<Finding, Denied> {
-    if hub.view.head.borrow().last_intake_epoch.is_none() {
-        hub.propose(Command::Drain).await.map_err(|_| Denied::Again)?;
-    }
-    let status = status(hub);
-    match status.retirement {
+    let head = hub.view.head.borrow().clone();
+    match head.retirement() {
         Retirement::Drained => {}
-        _ if status.frozen => return Err(Denied::Frozen),
-        Retirement::Open => return Err(Denied::NotClosed),
-        Retirement::Closed | Retirement::Draining => {}
+        _ if head.frozen => return Err(Denied::Frozen),
+        Retirement::Open => {
+            // This replica's copy may lag, so only a read can tell that the hub is still open.
+            let is_open = hub.replica.read(|machine| machine.escrow.head().closed.is_none()).await;
+            return Err(if is_open == Ok(true) { Denied::NotClosed } else { Denied::Again });
+        }
+        Retirement::Closed => hub.propose(Command::Drain).await.map_err(|_| Denied::Again)?,
+        Retirement::Draining => {}
     }
-    Ok(Finding::Status(Box::new(status)))
+    Ok(Finding::Status(Box::new(status(hub))))
 }
 
 async fn pair(hub: &Hub, account: AccountIndex, provider: ProviderId) -> Result<Finding, Denied> {

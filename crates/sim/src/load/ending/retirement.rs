@@ -67,8 +67,10 @@ impl Story {
             let identity = Identity::new(Party::Operator, key.clone());
             let mut inquirer = Inquirer::new(self.market.routes[&HUB].clone(), identity);
             let answer = inquirer.ask(Query::Drain, PATIENCE).await;
-            ensure!(answer.is_err(), "wrong drain: {} got {answer:?}", key.public());
-            if answer == Err(expected) {
+            let is_settled = matches!(answer, Ok(_) | Err(Trouble::Denied(Denied::NotClosed)));
+            let is_expected = answer == Err(expected);
+            ensure!(is_expected || !is_settled, "wrong drain: {} got {answer:?}", key.public());
+            if is_expected {
                 self.tally("DrainRefused");
             }
         }
