@@ -5,7 +5,8 @@ import { Wallet } from "meterline";
 import { ANY_LEDGER, ClientScheme } from "meterline/x402";
 
 const wallet = Wallet.fromKeyFile(".meterline/payer.key", { account: "0/0", budget: 10_000 });
-const paying = wrapFetchWithPayment(fetch, new x402Client().register(ANY_LEDGER, new ClientScheme(wallet)));
+const scheme = new ClientScheme(wallet);
+const paying = wrapFetchWithPayment(scheme.fetch(), new x402Client().register(ANY_LEDGER, scheme));
 
 const provider = process.env.PROVIDER ?? "http://127.0.0.1:8402";
 for (const response of await Promise.all([..."abcde"].map((q) => paying(`${provider}/search?q=${q}`)))) {

@@ -3,19 +3,22 @@
 import asyncio
 import os
 
+import httpx
 from x402 import x402Client
-from x402.http.clients import x402HttpxClient
+from x402.http.clients import x402_httpx_transport
 
 from meterline import Wallet
 from meterline.x402 import ANY_LEDGER, ClientScheme
 
 wallet = Wallet.from_key_file(".meterline/payer.key", account="0/0", budget=10_000)
-x402 = x402Client().register(ANY_LEDGER, ClientScheme(wallet))
+scheme = ClientScheme(wallet)
+transport = x402_httpx_transport(x402Client().register(ANY_LEDGER, scheme), scheme.transport())
+provider = os.getenv("PROVIDER", "http://127.0.0.1:8402")
 
 
 async def main():
     # A provider may wait 25 s for a hub's failover, and httpx would give up after 5.
-    async with x402HttpxClient(x402, base_url=os.getenv("PROVIDER", "http://127.0.0.1:8402"), timeout=60) as http:
+    async with httpx.AsyncClient(transport=transport, base_url=provider, timeout=60) as http:
         for response in await asyncio.gather(*(http.get("/search", params={"q": q}) for q in "abcde")):
             print(response.status_code, response.text.strip())
     print(f"Spent at most {wallet.spent} of {wallet.budget}.")

@@ -1,22 +1,68 @@
-"""Events and prices. What needs a server is in tests/interop."""
+"""Events, quotes and prices. What needs a server is in tests/interop."""
+
+import json
+from pathlib import Path
+from types import SimpleNamespace
 
 import pytest
 
-from meterline import Signer, Wallet
-from meterline.messages import Terms
-from meterline.meter import Meter, Need
-from meterline.x402 import ServerScheme
+from meterline import PaymentError, Signer, Wallet
+from meterline.messages import Need
+from meterline.pricing import quote
+from meterline.stream import StreamReader
+from meterline.x402 import ClientScheme, ServerScheme
 
-TOKEN = 'data: {"choices":[{"delta":{"content":"é"}}]}\r\n\r\n'.encode()
-NEED = b'event: payment-need-voucher\ndata: {"url":"/pay","amount":"9"}\n\n'
+QUOTES = json.loads((Path(__file__).parents[3] / "crates/gate/tests/quotes.json").read_text())
+NEED = b': meterline {"need":{"url":"/.meterline/a/pay","amount":"9"}}\n\n'
+BILL = b': meterline {"bill":{"charged":"7"}}\n\n'
 
 
-def test_events_are_the_same_wherever_a_stream_is_cut():
-    stream = TOKEN + NEED + b": comment\n\n" + b"data: [DONE]"
+def read(*chunks):
+    """The caller's bytes, the needs and the bills in a stream."""
+    bills = []
+    reader = StreamReader(SimpleNamespace(check_bill=bills.append, declined=None))
+    events = [event for chunk in chunks for event in reader.feed(chunk)]
+    reader.finish()
+    needs = [event for event in events if isinstance(event, Need)]
+    return b"".join(event for event in events if event not in needs), needs, bills
+
+
+@pytest.mark.parametrize("line_end", [b"\n", b"\r", b"\r\n"])
+def test_events_are_the_same_wherever_a_stream_is_cut(line_end):
+    # Its text looks like the end of a stream, and is not.
+    token = 'data: {"delta":"é [DONE]","metadata":{"type":"error"}}'.encode() + 2 * line_end
+    last = b"data: [DONE]" + 2 * line_end
+    stream = token + NEED + b": comment\n\n" + BILL + last
     for cut in range(len(stream)):
-        meter = Meter(Wallet(Signer(bytes(32), "0/0"), budget=0), "", Terms("", 7, 100, 100, {}))
-        events = [*meter.feed(stream[:cut]), *meter.feed(stream[cut:]), meter.rest()]
-        assert events == [TOKEN, Need("/pay", 9), b": comment\n\n", b"data: [DONE]"]
+        output, needs, bills = read(stream[:cut], stream[cut:])
+        # The stream's very last LF is not waited for, if it comes apart from its CR.
+        assert output.rstrip() == (token + b": comment\n\n" + last).rstrip()
+        assert (needs, bills) == ([Need("/.meterline/a/pay", 9)], [{"charged": "7"}])
+
+
+def test_a_stream_that_stops_anywhere_before_its_end_fails():
+    stream = b"data: {}\n\n" + BILL + b"data: [DONE]\n\n"
+    for cut in range(len(stream)):
+        with pytest.raises(PaymentError, match="stream_broken"):
+            read(stream[:cut])
+
+
+@pytest.mark.parametrize("url", ["@evil.example/", ".evil.example/.meterline/", "//evil.example/", "/admin"])
+def test_a_need_cannot_lead_elsewhere(url):
+    with pytest.raises(PaymentError, match="bad_response"):
+        read(NEED.replace(b"/.meterline/a/pay", url.encode()))
+
+
+@pytest.mark.parametrize("case", QUOTES, ids=lambda case: case["name"])
+def test_a_quote_matches_the_gateways(case):
+    ours = quote(case["prices"], case["body"].encode())
+    bounds = {"inputBound": ours.input_bound, "outputBound": ours.output_bound}
+    assert {"first": str(ours.first), "most": str(ours.most), **bounds} == case["call"]
+
+
+def test_a_scheme_without_its_transport_says_that_the_binding_is_missing():
+    with pytest.raises(PaymentError, match="meterline_no_binding"):
+        ClientScheme(Wallet(Signer(bytes(32), "0/0"), budget=1)).create_payment_payload(None)
 
 
 @pytest.mark.parametrize(

@@ -1,6 +1,7 @@
 """The test vectors of the protocol, and the wallet's rules."""
 
 import json
+from collections import defaultdict
 from pathlib import Path
 
 import pytest
@@ -27,22 +28,27 @@ def test_a_voucher_matches_the_vectors():
 
 @pytest.mark.parametrize("case", CASES, ids=lambda case: case.splitlines()[0][2:])
 def test_rules(case):
-    _, (_, budget, per_provider), *lines = (line.split() for line in case.splitlines())
-    wallet, steps = Wallet(SIGNER, budget=int(budget), per_provider=int(per_provider)), {}
-    for words in lines:
+    steps = defaultdict(list)
+    for words in map(str.split, case.splitlines()[1:]):
         options = dict(word.split("=") for word in words if "=" in word)
         match words:
+            case ["wallet", budget, per_provider, *_]:
+                per_call = int(options["per_call"]) if "per_call" in options else None
+                origins = options["origins"].split(",") if "origins" in options else None
+                limits = {"budget": int(budget), "per_provider": int(per_provider), "per_call": per_call}
+                wallet = Wallet(SIGNER, origins=origins, **limits)
             case ["spent", amount]:
                 assert wallet.spent == int(amount)
             case ["sign", name, price, *_, expected]:
-                terms = Terms(f"meterline:{LEDGER.hex()}", int(options.get("provider", 7)), int(price), None, {})
+                terms = Terms(f"meterline:{LEDGER.hex()}", int(options.get("provider", 7)), int(price), {})
                 try:
-                    step = steps[name] = wallet.sign(terms, options.get("origin", ""), int(options.get("amount", 0)))
+                    step = wallet.sign(terms, options.get("origin", ""), int(options.get("amount", 0)), steps[name])
+                    steps[name].append(step)
                     assert f"{step.start}..{step.voucher.total}" == expected
                 except PaymentError as error:
                     assert error.code == expected
             case [name, answer, *_]:
-                wallet.close(steps[name], None if answer == "lost" else settlement(answer, options))
+                wallet.close(steps[name][-1], None if answer == "lost" else settlement(answer, options))
 
 
 def settlement(answer, extra):
@@ -55,7 +61,7 @@ def settlement(answer, extra):
 def test_a_wallet_for_one_ledger_signs_for_no_other():
     wallet = Wallet(SIGNER, budget=10, network="meterline:0000000000000000")
     with pytest.raises(PaymentError, match="unsupported_terms"):
-        wallet.sign(Terms(f"meterline:{LEDGER.hex()}", 7, 1, None, {}), "")
+        wallet.sign(Terms(f"meterline:{LEDGER.hex()}", 7, 1, {}), "")
 
 
 @pytest.mark.parametrize(
@@ -72,3 +78,19 @@ def test_a_bad_key_file_or_account_is_explained(tmp_path, digits, mode, account,
     (tmp_path / "key").chmod(mode)
     with pytest.raises((OSError, ValueError), match=complaint):
         Wallet.from_key_file(tmp_path / "key", account=account, budget=1)
+
+
+@pytest.mark.parametrize(
+    "options, complaint",
+    [
+        ({"per_call": 0.5}, "per_call must be a whole number"),
+        ({"origins": "https://api.example"}, "origins must be a list"),
+        ({"origins": ["api.example"]}, "origins must be a list"),
+        ({"origins": ["https://api.example/v1"]}, "origins must be a list"),
+        ({"origins": ["https://*.example"]}, "origins must be a list"),
+        ({"perCall": 5}, "no option 'perCall'"),
+    ],
+)
+def test_a_limit_that_would_not_hold_is_refused(options, complaint):
+    with pytest.raises((TypeError, ValueError), match=complaint):
+        Wallet(SIGNER, budget=1, **options)

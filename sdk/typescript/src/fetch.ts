@@ -1,123 +1,176 @@
-// A `fetch`, for the official `openai` client or any paid API, that pays as it goes.
+// A `fetch` that pays as it goes, for the official `openai` and `anthropic` clients or any API that takes Meterline.
 //
-// A payment that cannot be made becomes a 402, or a stream's last event, with an error in OpenAI's
-// shape. Clients report those clearly, where they would take an exception for a network error, and retry.
+// A call that cannot be paid becomes a 402 with an error in OpenAI's shape. Clients report that clearly, whereas they
+// would take an exception for a network error, and retry. A stream that ends early gives an error event and then fails
+// its next read, because some clients ignore the one and some the other.
 
 import { setTimeout as sleep } from "node:timers/promises";
 
-import { PaymentError, type Terms } from "./messages.js";
-import { Meter, type Need } from "./meter.js";
-import { Purchase } from "./purchase.js";
+import { Call, namesTerms, type Payer, type Reply, type Send } from "./call.js";
+import { type Need, PaymentError } from "./messages.js";
+import { OfferCache } from "./offers.js";
+import { errorEvent, StreamReader } from "./stream.js";
 import type { Wallet } from "./wallet.js";
 
-type Fetch = typeof fetch;
+export type Fetch = typeof fetch;
 
-const MAX_ROUTES = 1024;
+/** The most that is read of a 402's body, which holds the price table. */
+const MAX_OFFER_BYTES = 4 << 20;
 /** A server may wait 25 s for a hub's failover. */
 const PAYMENT_TIMEOUT_MS = 30_000;
 
-/** For `new OpenAI({ fetch })`. It pays from `wallet` for what `inner` fetches. */
+/** For `new OpenAI({ fetch })` or `new Anthropic({ fetch })`. It pays from `wallet` for what `inner` fetches. */
 export function payingFetch(wallet: Wallet, inner: Fetch = fetch): Fetch {
-  // The terms of recently paid routes, which save their next calls the 402.
-  const routes = new Map<string, Terms>();
+  const offers = new OfferCache();
+  return (input, init) => payFor(input, init, { wallet, offers, inner });
+}
 
-  return async (input, init) => {
-    const request = new Request(input, init);
-    const { origin, pathname } = new URL(request.url);
-    const route = `${request.method} ${origin}${pathname}`;
-    const body = request.body && (await request.arrayBuffer());
-    const { method, headers, redirect } = request;
-    // A Request's own signal follows the caller's only for as long as something holds the Request.
-    const signal = init?.signal ?? (input instanceof Request ? input.signal : undefined);
-    const purchase = new Purchase(wallet, origin, routes.get(route));
+export async function payFor(
+  input: Parameters<Fetch>[0],
+  init: RequestInit | undefined,
+  payer: Payer & { inner: Fetch },
+): Promise<Response> {
+  const request = new Request(input, init);
+  const url = new URL(request.url);
+  const body = request.body && new Uint8Array(await request.arrayBuffer());
+  const { method, headers, redirect } = request;
+  // A Request's own signal follows the caller's only for as long as something holds the Request.
+  const signal = init?.signal ?? (input instanceof Request ? input.signal : undefined);
+  const options = { ...init, method, headers, body, signal, redirect };
+
+  const call = new Call(payer, method, url, body ?? new Uint8Array());
+  const sender = new Sender(payer.inner, url, () => options);
+  try {
+    await call.start(sender.exchange);
+  } catch (error) {
+    await sender.discard();
+    if (!(error instanceof PaymentError)) throw error;
+    return Response.json(error, { status: 402 });
+  }
+  if (!call.isMeteredStream) return sender.response!;
+
+  // A payment does not take the caller's signal. Cut off, it would leave a gap for the pair's other calls to wait at.
+  const payments = new Sender(payer.inner, url, () => ({ ...init, signal: AbortSignal.timeout(PAYMENT_TIMEOUT_MS) }));
+  return meteredResponse(sender.response!, call, payments, signal);
+}
+
+/** Makes a call's requests one after another, and keeps the last response. */
+class Sender {
+  response?: Response;
+
+  constructor(
+    private readonly inner: Fetch,
+    private readonly url: URL,
+    private readonly options: () => RequestInit,
+  ) {}
+
+  readonly exchange = async (send: Send): Promise<Reply> => {
+    await this.discard();
+    const options = this.#optionsFor(send);
+    if (send.backoffMs) await sleep(send.backoffMs, undefined, { signal: options.signal ?? undefined });
     try {
-      const response = await buy(inner, purchase, request.url, { ...init, method, headers, body, signal, redirect });
-      const { terms } = purchase;
-      routes.delete(route);
-      if (terms) routes.set(route, terms);
-      if (routes.size > MAX_ROUTES) routes.delete(routes.keys().next().value!);
-      const streams = response.headers.get("content-type")?.startsWith("text/event-stream");
-      return terms?.tokensPerUnit && streams ? metered(inner, new Meter(wallet, origin, terms), response) : response;
+      const response = await this.inner.call(
+        undefined,
+        send.path ? this.url.origin + send.path : this.url.href,
+        options,
+      );
+      const { status, headers } = response;
+      this.response = response;
+      if (!namesTerms(response)) return { status, headers };
+      // The payment would go to the site that redirected us, and not to the one that asks for it.
+      if (response.redirected) {
+        throw new PaymentError("redirected", `the call was redirected to ${response.url}, which asks for payment`);
+      }
+      return { status, headers, body: await readOffer(response) };
     } catch (error) {
-      if (!(error instanceof PaymentError)) throw error;
-      routes.delete(route);
-      return Response.json(error, { status: 402 });
-    } finally {
-      purchase.close();
+      return { status: 0, headers: new Headers(), error };
     }
   };
+
+  async discard(): Promise<void> {
+    await this.response?.body?.cancel().catch(() => {});
+    this.response = undefined;
+  }
+
+  #optionsFor({ method, payment }: Send): RequestInit {
+    const options = method ? { ...this.options(), method, headers: undefined, body: undefined } : this.options();
+    const headers = new Headers(options.headers);
+    if (!payment) return { ...options, headers };
+    headers.set("payment-signature", payment);
+    // The binding names this origin, so a redirect could only hand the voucher to a stranger.
+    return { ...options, headers, redirect: "manual" };
+  }
 }
 
-async function buy(inner: Fetch, purchase: Purchase, url: string, init: RequestInit): Promise<Response> {
-  for (;;) {
-    const [headers, payment] = [new Headers(init.headers), purchase.header()];
-    if (payment) headers.set("PAYMENT-SIGNATURE", payment);
-    // Whoever holds a payment can spend it, so it must not be redirected to a stranger.
-    const response = await inner(url, { ...init, headers, redirect: payment ? "manual" : init.redirect });
-    let pauseMs;
+async function readOffer(response: Response): Promise<string> {
+  const chunks = [];
+  let length = 0;
+  for await (const chunk of response.body ?? []) {
+    chunks.push(chunk);
+    length += chunk.length;
+    if (length > MAX_OFFER_BYTES) break;
+  }
+  return Buffer.concat(chunks).toString();
+}
+
+/** The model's stream without the gateway's notes. It pays on the side, so that reading goes on meanwhile. */
+function meteredResponse(response: Response, call: Call, payments: Sender, signal?: AbortSignal): Response {
+  const source = (response.body ?? new Blob([]).stream()).getReader();
+  const reader = new StreamReader(call);
+  let payment: Promise<void> | undefined;
+
+  async function pay(need: Need): Promise<void> {
+    // The call remembers a failure, and the reader reports it after the output that was paid for.
+    await call.topUp(payments.exchange, need).catch(() => {});
+    await payments.discard();
+  }
+
+  async function* events(): AsyncGenerator<string> {
+    const decoder = new TextDecoder();
+    for (;;) {
+      let chunk;
+      try {
+        chunk = await source.read();
+      } catch (error) {
+        if (signal?.aborted) throw error;
+        return reader.finish(`${error}`);
+      }
+      if (chunk.done) return reader.finish();
+      for (const event of reader.feed(decoder.decode(chunk.value, { stream: true }))) {
+        if (typeof event === "string") {
+          yield event;
+          continue;
+        }
+        // One payment at a time, so that a provider cannot fill our memory with needs.
+        await payment;
+        payment = pay(event);
+      }
+    }
+  }
+
+  async function close(): Promise<void> {
+    await source.cancel().catch(() => {});
+    await payment;
+  }
+
+  async function* eventsOrError(): AsyncGenerator<string> {
     try {
-      pauseMs = purchase.hear(response);
+      yield* events();
     } catch (error) {
-      await response.body?.cancel();
+      await close();
+      if (error instanceof PaymentError) yield errorEvent(error);
       throw error;
     }
-    if (pauseMs === undefined) return response;
-    await response.body?.cancel();
-    if (pauseMs) await sleep(pauseMs, undefined, { signal: init.signal ?? undefined });
+    await close();
   }
-}
 
-/** Pays on the side, so that reading goes on meanwhile. */
-function metered(inner: Fetch, meter: Meter, response: Response): Response {
-  let paying: Promise<unknown> = Promise.resolve();
-  const events = new TransformStream<string, string>({
-    transform(chunk, reader) {
-      for (const event of meter.feed(chunk)) {
-        if (typeof event === "string") reader.enqueue(event);
-        else paying = paying.then(() => meet(inner, meter, event));
-      }
-    },
-    async flush(reader) {
-      reader.enqueue(meter.rest);
-      await paying;
-    },
-  });
-  const body = response.body?.pipeThrough(new TextDecoderStream()).pipeThrough(events);
-  return new Response(body?.pipeThrough(new TextEncoderStream()), response);
-}
-
-async function meet(inner: Fetch, meter: Meter, need: Need): Promise<void> {
-  try {
-    await pay(inner, meter.purchase(need), need);
-  } catch (error) {
-    meter.failure = error instanceof PaymentError ? error : unreachable(error);
-    // If this is lost too, the gate ends the stream when its patience runs out.
-    await inner(need.url, about("DELETE")).catch(() => {});
+  const output = eventsOrError();
+  const encoder = new TextEncoder();
+  async function pull(controller: ReadableStreamDefaultController<Uint8Array>): Promise<void> {
+    const next = await output.next();
+    if (next.done) controller.close();
+    else controller.enqueue(encoder.encode(next.value));
   }
-}
-
-async function pay(inner: Fetch, purchase: Purchase, need: Need): Promise<void> {
-  try {
-    for (;;) {
-      try {
-        const response = await buy(inner, purchase, need.url, about("POST"));
-        await response.body?.cancel();
-        if (purchase.terms) return;
-        throw new PaymentError("bad_stream", `a payment got status ${response.status}, and no settlement`);
-      } catch (error) {
-        if (error instanceof PaymentError) throw error;
-        await sleep(purchase.again(unreachable(error)));
-      }
-    }
-  } finally {
-    purchase.close();
-  }
-}
-
-function about(method: string): RequestInit {
-  return { method, signal: AbortSignal.timeout(PAYMENT_TIMEOUT_MS) };
-}
-
-function unreachable(error: unknown): PaymentError {
-  return new PaymentError("unreachable", `a payment could not be delivered: ${error}`);
+  // A stream that fails drops whatever it has queued. With no queue, the error event is read before the failure.
+  return new Response(new ReadableStream({ pull, cancel: close }, { highWaterMark: 0 }), response);
 }

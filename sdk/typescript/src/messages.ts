@@ -7,7 +7,7 @@ export const DECIMALS = 6;
 export type Json = Record<string, unknown>;
 
 /** Refusals that a newly signed voucher can cure. */
-export const SIGN_AGAIN = ["replay", "superseded", "underpaid", "early", "short"].map((name) => `meterline_${name}`);
+export const SIGN_AGAIN = ["replay", "superseded", "underpaid", "early"].map((name) => `meterline_${name}`);
 /** Answers that decided nothing. */
 export const SEND_AGAIN = ["settlement_pending", "meterline_busy"];
 
@@ -34,8 +34,6 @@ export interface Terms {
   readonly ledger: Uint8Array;
   readonly provider: number;
   readonly price: bigint;
-  /** Set if the price is of this many tokens of a stream, rather than of a request. */
-  readonly tokensPerUnit?: bigint;
   /** The requirements as they came, which a payment must repeat. */
   readonly accepted: Json;
 }
@@ -46,8 +44,29 @@ export function parseTerms(offer: Json): Terms | undefined {
   if (offer.scheme !== SCHEME || offer.asset !== ASSET || !/^meterline:[0-9a-f]{16}$/.test(network)) return;
   if (provider === undefined || provider >= 2n ** 32n || !price) return;
   const ledger = Buffer.from(network.slice(-16), "hex");
-  const tokensPerUnit = whole(fields(offer.extra).tokensPerUnit) || undefined;
-  return { network, ledger, provider: Number(provider), price, tokensPerUnit, accepted: offer };
+  return { network, ledger, provider: Number(provider), price, accepted: offer };
+}
+
+/** Whether this is a model's route. Its `price` is then the most that one particular call could cost. */
+export function billsByUsage(terms: Terms): boolean {
+  return "pricesId" in fields(terms.accepted.extra);
+}
+
+export function withPrice(terms: Terms, price: bigint): Terms {
+  return { ...terms, price, accepted: { ...terms.accepted, amount: `${price}` } };
+}
+
+/** The gateway's request for more money during a call, to be paid or declined at `path`. */
+export interface Need {
+  readonly path: string;
+  readonly amount: bigint;
+}
+
+export function parseNeed(body: Json): Need {
+  const path = instancePath(body.url);
+  const amount = whole(body.amount);
+  if (path && amount) return { path, amount };
+  throw new PaymentError("bad_response", "the provider asks for more money, without a valid path and amount");
 }
 
 /** The answer to a payment. */
@@ -59,6 +78,13 @@ export interface Settlement {
   readonly total?: bigint;
   /** What is said to be the pair's newest voucher. */
   readonly newest?: { total: bigint; signature: string };
+  /** The hub's receipt, in hex. */
+  readonly receipt?: string;
+  /** After `meterline_short`, the request's path at the instance that now holds the step as credit. */
+  readonly again?: string;
+  /** What must still be paid before the gateway hands over the answer. */
+  readonly due?: Json;
+  readonly bill?: Json;
 }
 
 export function parseSettlement(body: Json): Settlement | undefined {
@@ -66,13 +92,23 @@ export function parseSettlement(body: Json): Settlement | undefined {
   const extra = fields(body.extra);
   const voucher = fields(extra.voucher);
   const total = whole(voucher.total);
-  const [code, message] = [text(body.errorReason) || "meterline_refused", text(body.errorMessage) || "no reason given"];
+  const code = text(body.errorReason) || "meterline_refused";
+  const message = text(body.errorMessage) || "no reason given";
   return {
     error: body.success ? undefined : new PaymentError(code, message),
     credit: whole(extra.credit),
     total: whole(extra.total),
     newest: total ? { total, signature: text(voucher.signature) } : undefined,
+    receipt: text(extra.receipt) || undefined,
+    again: instancePath(extra.again),
+    due: extra.due ? fields(extra.due) : undefined,
+    bill: extra.bill ? fields(extra.bill) : undefined,
   };
+}
+
+/** A path that names one instance of a gateway. Appended to an origin, it cannot lead to another. */
+function instancePath(value: unknown): string | undefined {
+  return /^\/\.meterline\/[!-~]*$/.test(text(value)) ? text(value) : undefined;
 }
 
 /** A u64, from its decimal digits. */
@@ -86,8 +122,15 @@ export function text(value: unknown): string {
 }
 
 export function fields(value: unknown): Json {
-  return typeof value === "object" && value !== null ? (value as Json) : {};
+  return isObject(value) ? value : {};
 }
+
+export function isObject(value: unknown): value is Json {
+  return typeof value === "object" && value !== null && !Array.isArray(value);
+}
+
+export const max = (a: bigint, b: bigint) => (a > b ? a : b);
+export const min = (a: bigint, b: bigint) => (a < b ? a : b);
 
 export function items(value: unknown): Json[] {
   return Array.isArray(value) ? value.map(fields) : [];

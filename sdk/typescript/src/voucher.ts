@@ -1,10 +1,12 @@
-// Vouchers, and the key that signs them. The bytes are specified in docs/protocol.md.
+// Vouchers and bindings, and the key that signs them. docs/protocol.md and docs/x402.md specify the bytes.
 
-import { createPrivateKey, type KeyObject, sign, verify } from "node:crypto";
+import { createPrivateKey, createPublicKey, type KeyObject, sign, verify } from "node:crypto";
 import { readFileSync, statSync } from "node:fs";
 
 /** What precedes an Ed25519 seed in PKCS #8, which is how Node takes one. */
 const PKCS8_PREFIX = Buffer.from("302e020100300506032b657004220420", "hex");
+const VOUCHER_TAG = Buffer.from("\x04MLv1");
+const BINDING_TAG = Buffer.from("\x04MLo1");
 
 /** A signed statement of all that `account` has ever paid `provider`. */
 export interface Voucher {
@@ -14,12 +16,20 @@ export interface Voucher {
   readonly signature: string;
 }
 
+/** A signed statement that a voucher is meant for `origin`, so that no other site can use it. */
+export interface Binding {
+  readonly origin: string;
+  readonly key: string;
+  readonly signature: string;
+}
+
 /** An account, such as "0/17", and the key that signs its vouchers. */
 export class Signer {
   readonly account: string;
   readonly #hub: number;
   readonly #index: number;
   readonly #key: KeyObject;
+  readonly #publicKey: string;
 
   constructor(seed: Uint8Array, account: string) {
     const match = /^(\d{1,5})\/(\d{1,10})$/.exec(account);
@@ -30,6 +40,7 @@ export class Signer {
     if (seed.length !== 32) throw new RangeError("a key's seed is 32 bytes long");
     this.account = account;
     this.#key = createPrivateKey({ key: Buffer.concat([PKCS8_PREFIX, seed]), format: "der", type: "pkcs8" });
+    this.#publicKey = createPublicKey(this.#key).export({ format: "der", type: "spki" }).subarray(-32).toString("hex");
   }
 
   /** Reads a key that `meterline keys new` wrote. */
@@ -44,21 +55,27 @@ export class Signer {
 
   /** Signs outside any budget. An agent should leave this to a `Wallet`. */
   sign(ledger: Uint8Array, provider: number, total: bigint): Voucher {
-    const signature = sign(null, this.#message(ledger, provider, total), this.#key).toString("hex");
+    const signature = sign(null, this.#message(VOUCHER_TAG, ledger, provider, total), this.#key).toString("hex");
     return { account: this.account, provider, total, signature };
+  }
+
+  /** Binds the voucher for this total to `origin`. */
+  bind(ledger: Uint8Array, provider: number, total: bigint, origin: string): Binding {
+    const message = Buffer.concat([this.#message(BINDING_TAG, ledger, provider, total), Buffer.from(origin)]);
+    return { origin, key: this.#publicKey, signature: sign(null, message, this.#key).toString("hex") };
   }
 
   /** Whether this is our own signature on that total. */
   signed(ledger: Uint8Array, provider: number, total: bigint, signature: string): boolean {
-    return verify(null, this.#message(ledger, provider, total), this.#key, Buffer.from(signature, "hex"));
+    return verify(null, this.#message(VOUCHER_TAG, ledger, provider, total), this.#key, Buffer.from(signature, "hex"));
   }
 
-  #message(ledger: Uint8Array, provider: number, total: bigint): Buffer {
+  #message(tag: Buffer, ledger: Uint8Array, provider: number, total: bigint): Buffer {
     const numbers = Buffer.alloc(18);
     numbers.writeUInt16LE(this.#hub, 0);
     numbers.writeUInt32LE(this.#index, 2);
     numbers.writeUInt32LE(provider, 6);
     numbers.writeBigUInt64LE(total, 10);
-    return Buffer.concat([Buffer.from("\x04MLv1"), ledger, numbers]);
+    return Buffer.concat([tag, ledger, numbers]);
   }
 }

@@ -1,42 +1,65 @@
-// An agent's totals and budgets: which total to sign next, and whether it may.
+// An agent's totals and limits: which total to sign next, and whether it may.
 // This is "Choosing the next total" in docs/x402.md. It does no I/O, and keeps nothing on disk.
 
-import { type Json, PaymentError, type Settlement, type Terms } from "./messages.js";
-import { Signer, type Voucher } from "./voucher.js";
+import { type Json, max, min, PaymentError, type Settlement, type Terms } from "./messages.js";
+import { type Binding, Signer, type Voucher } from "./voucher.js";
 
-/** An unanswered step is forgotten after this long. The stock x402 clients never report a network error. */
-const FORGET_AFTER_MS = 60_000;
+/** 1.00 of the currency. */
+const DEFAULT_CEILING = 1_000_000n;
 
-/** Amounts are in millionths. */
+/** One voucher, as the wallet's callbacks see it. */
+export interface Payment {
+  /** The URL of the call that it is for. */
+  readonly url: string;
+  readonly provider: number;
+  readonly amount: bigint;
+  /** "proposed" for `approve`. For `onPayment`: "paid", "refused", or "unknown" if no answer said which. */
+  readonly status: "proposed" | "paid" | "refused" | "unknown";
+  /** The provider's `errorReason`, if it gave one. */
+  readonly reason?: string;
+  /** The hub's receipt in hex, as the provider passed it on. The wallet does not verify it. */
+  readonly receipt?: string;
+}
+
+/** Amounts are in millionths of the currency. */
 export interface WalletOptions {
   /** The most that the wallet will sign away in all. */
   budget: bigint | number;
   /** The most that it will sign away to any one provider. */
   perProvider?: bigint | number;
+  /** The most that it will sign away for any one call. The default is 1,000,000. */
+  perCall?: bigint | number;
+  /** Such as ["https://api.example.com"]. With this, it pays at no other origin. */
+  origins?: Iterable<string>;
   /** Such as "meterline:6c65646765723031". With this, it signs for no other ledger. */
   network?: string;
+  /** Asked before each voucher is signed. Credit may make the voucher smaller than the amount that was approved. */
+  approve?: (payment: Payment) => boolean | Promise<boolean>;
+  /** Told of each voucher, once its outcome is known or the wallet has given up on it. */
+  onPayment?: (payment: Payment) => unknown;
 }
 
-/** A voucher, on its way to the server at `origin`, that raises its pair's total from `start`. */
+/** A voucher, on its way to the server at `origin`, that raises its pair's total from `start` by `amount`. */
 export interface Step {
   readonly terms: Terms;
   readonly origin: string;
   readonly voucher: Voucher;
+  readonly binding: Binding;
   readonly start: bigint;
+  readonly amount: bigint;
   /** How much of the price it leaves to that server's credit. */
   readonly credit: bigint;
   /** What we took the pair's total to be, when we signed. */
   readonly believed: bigint;
-  readonly signedAt: number;
 }
 
-export function payloadOf({ voucher, start }: Step): Json {
+export function payloadOf({ voucher, amount, binding }: Step): Json {
   const { account, provider, total, signature } = voucher;
-  return { voucher: { account, provider: `${provider}`, total: `${total}`, signature }, step: `${total - start}` };
+  return { voucher: { account, provider: `${provider}`, total: `${total}`, signature }, step: `${amount}`, binding };
 }
 
-const max = (a: bigint, b: bigint) => (a > b ? a : b);
-const min = (a: bigint, b: bigint) => (a < b ? a : b);
+type Range = readonly [start: bigint, end: bigint];
+
 const pairKey = (terms: Terms) => `${terms.network}:${terms.provider}`;
 
 class Pair {
@@ -48,6 +71,8 @@ class Pair {
   spent = 0n;
   /** Until the first word of where the pair stands. */
   fresh = true;
+  /** Steps up to this total were guesses below an earlier run's total, and so cannot be spent. */
+  voidUpTo = 0n;
   /** Unanswered, in the order signed. */
   open: Step[] = [];
   /** What each server last said that it owes us. */
@@ -69,7 +94,10 @@ class Pair {
   adopt(total: bigint): void {
     // An earlier run had signed past all that this one has, so ours cost nothing. This is granted
     // once only, or a provider could renew two agents' budgets with each other's vouchers.
-    if (this.fresh && total > this.highest) this.spent = 0n;
+    if (this.fresh && total > this.highest) {
+      this.spent = 0n;
+      this.voidUpTo = this.highest;
+    }
     this.fresh = false;
     this.settled = max(this.settled, total);
     this.highest = max(this.highest, total);
@@ -84,27 +112,37 @@ class Pair {
   }
 }
 
-/** Signs an account's payments within a budget. Share one among all of an agent's calls. */
+/** Signs an account's payments within its owner's limits. Share one among all of an agent's calls. */
 export class Wallet {
   budget: bigint;
   perProvider: bigint;
+  perCall: bigint;
+  readonly origins?: ReadonlySet<string>;
   readonly network?: string;
+  readonly approve: WalletOptions["approve"];
+  readonly onPayment: WalletOptions["onPayment"];
   readonly #signer: Signer;
   readonly #pairs = new Map<string, Pair>();
+  /** The origins that have sent a false bill, and what was wrong with it. */
+  readonly #blocked = new Map<string, string>();
   #spent = 0n;
 
-  constructor(signer: Signer, { budget, perProvider = budget, network }: WalletOptions) {
-    if (![budget, perProvider].every((limit) => /^\d+$/.test(String(limit)))) {
-      throw new RangeError("a budget is a whole number of millionths, 0 or more");
-    }
-    this.budget = BigInt(budget);
-    this.perProvider = BigInt(perProvider);
+  constructor(signer: Signer, options: WalletOptions) {
+    const { budget, perProvider, perCall, origins, network, approve, onPayment, ...others } = options;
+    const [unknown] = Object.keys(others);
+    if (unknown) throw new TypeError(`a wallet has no option "${unknown}"`);
+    this.budget = limit("budget", budget);
+    this.perProvider = limit("perProvider", perProvider ?? budget);
+    this.perCall = limit("perCall", perCall ?? DEFAULT_CEILING);
+    this.origins = origins == null ? undefined : new Set(Array.from(origins, canonicalOrigin));
     this.network = network;
+    this.approve = approve;
+    this.onPayment = onPayment;
     this.#signer = signer;
   }
 
-  static fromKeyFile(path: string, options: WalletOptions & { account: string }): Wallet {
-    return new Wallet(Signer.fromFile(path, options.account), options);
+  static fromKeyFile(path: string, { account, ...options }: WalletOptions & { account: string }): Wallet {
+    return new Wallet(Signer.fromFile(path, account), options);
   }
 
   /** The most that this wallet can have cost so far. A refused voucher counts: it stays spendable. */
@@ -116,20 +154,42 @@ export class Wallet {
     return (this.network ?? terms.network) === terms.network;
   }
 
-  /** Signs for the price less our credit at `origin`, or for exactly `amount`. Call `close` afterwards. */
-  sign(terms: Terms, origin: string, amount?: bigint): Step {
+  /** Throws if the wallet will not pay at this origin. */
+  checkOrigin(origin: string): void {
+    if (this.origins && !this.origins.has(origin)) {
+      throw new PaymentError("origin_not_allowed", `${origin} asks for payment, and is not in the wallet's origins`);
+    }
+    const fault = this.#blocked.get(origin);
+    if (fault) {
+      throw new PaymentError("false_bill", `the wallet no longer pays ${origin}, which sent a false bill: ${fault}`);
+    }
+  }
+
+  /** Stops paying an origin that sent a false bill, for as long as this wallet lasts. */
+  block(origin: string, fault: string): void {
+    if (!this.#blocked.has(origin)) this.#blocked.set(origin, fault);
+  }
+
+  /**
+   * Signs for the price less our credit at `origin`, or for exactly `amount`. Call `close` afterwards.
+   *
+   * `earlier` is all that was signed for the same call, which counts towards the ceiling.
+   */
+  sign(terms: Terms, origin: string, amount?: bigint, earlier: readonly Step[] = []): Step {
     if (!this.canPay(terms)) {
       throw new PaymentError("unsupported_terms", `the provider is on ${terms.network}, not ${this.network}`);
     }
-    const [pair, signedAt] = [this.#pairs.get(pairKey(terms)) ?? new Pair(), performance.now()];
-    pair.open = pair.open.filter((step) => signedAt - step.signedAt < FORGET_AFTER_MS);
+    this.checkOrigin(origin);
+    const pair = this.#pairs.get(pairKey(terms)) ?? new Pair();
     const credit = amount ? 0n : min(pair.spareCredit(origin), terms.price - 1n);
     const start = pair.nextStart();
     const total = start + (amount ?? terms.price - credit);
     const rise = max(0n, total - pair.highest);
     this.#checkBudgets(terms, pair, rise);
+    this.#checkCeiling(terms, [start, total], earlier);
     const voucher = this.#signer.sign(terms.ledger, terms.provider, total);
-    const step = { terms, origin, voucher, start, credit, believed: pair.settled, signedAt };
+    const binding = this.#signer.bind(terms.ledger, terms.provider, total, origin);
+    const step = { terms, origin, voucher, binding, start, amount: total - start, credit, believed: pair.settled };
     pair.open.push(step);
     pair.highest += rise;
     pair.spent += rise;
@@ -145,7 +205,7 @@ export class Wallet {
     pair.open = pair.open.filter((other) => other !== step);
   }
 
-  /** Takes in the bill at the end of a stream. */
+  /** Takes in the credit that a bill states. */
   noteCredit(terms: Terms, origin: string, credit: bigint): void {
     this.#pairs.get(pairKey(terms))!.credit.set(origin, credit);
   }
@@ -159,7 +219,7 @@ export class Wallet {
       this.#spent += pair.spent;
     }
     if (error?.code === "meterline_early" && pair.open.includes(step)) pair.giveUpOnGap(step, total);
-    // Having counted on credit wrongly, pay the whole price next, which cannot be short.
+    // After a short payment the credit is about to be used, by the call that is sent again.
     if (credit !== undefined) pair.credit.set(step.origin, error?.code === "meterline_short" ? 0n : credit);
   }
 
@@ -177,4 +237,47 @@ export class Wallet {
       throw new PaymentError("unsupported_terms", "the price would take the pair's total past 64 bits");
     }
   }
+
+  /**
+   * Adds up the ranges of totals that the call has signed for, counting an overlap once.
+   *
+   * Refused vouchers count, because a provider can keep a voucher that it says it refused.
+   */
+  #checkCeiling(terms: Terms, range: Range, earlier: readonly Step[]): void {
+    const ranges = new Map([[pairKey(terms), [range]]]);
+    for (const step of earlier) {
+      const key = pairKey(step.terms);
+      if (step.voucher.total <= this.#pairs.get(key)!.voidUpTo) continue;
+      if (!ranges.has(key)) ranges.set(key, []);
+      ranges.get(key)!.push([step.start, step.voucher.total]);
+    }
+    const signed = [...ranges.values()].reduce((sum, ofPair) => sum + lengthOfUnion(ofPair), 0n);
+    if (signed > this.perCall) {
+      const message = `this call would take ${signed} in all, and the wallet's ceiling on one call is ${this.perCall}`;
+      throw new PaymentError("over_ceiling", message);
+    }
+  }
+}
+
+function lengthOfUnion(ranges: Range[]): bigint {
+  let length = 0n;
+  let reached = 0n;
+  for (const [start, end] of ranges.toSorted(([a], [b]) => Number(a - b))) {
+    length += max(0n, end - max(start, reached));
+    reached = max(reached, end);
+  }
+  return length;
+}
+
+function limit(name: string, value: bigint | number): bigint {
+  if (/^\d+$/.test(String(value))) return BigInt(value);
+  throw new RangeError(`${name} must be a whole number of millionths, 0 or more, not ${value}`);
+}
+
+/** Writes an origin as a binding does: in lower case, with no default port and no trailing slash. */
+function canonicalOrigin(origin: string): string {
+  const url = URL.canParse(origin) ? new URL(origin) : undefined;
+  if (url && /^https?:$/.test(url.protocol) && url.href === `${url.origin}/` && !origin.includes("*"))
+    return url.origin;
+  throw new RangeError(`origins must be a list like ["https://api.example.com"], but it has "${origin}"`);
 }

@@ -4,38 +4,48 @@ import type {
   AssetAmount,
   PaymentRequirements,
   Price,
-  SchemeClientHooks,
   SchemeNetworkClient,
   SchemeNetworkServer,
   SupportedKind,
 } from "@x402/core/types";
 
-import {
-  ASSET,
-  DECIMALS,
-  fields,
-  parseSettlement,
-  parseTerms,
-  PaymentError,
-  SCHEME,
-  SEND_AGAIN,
-  SIGN_AGAIN,
-} from "./messages.js";
-import { payloadOf, type Step, type Wallet } from "./wallet.js";
+import { type Fetch, payFor } from "./fetch.js";
+import { ASSET, DECIMALS, decodeHeader, fields, parseTerms, PaymentError, SCHEME } from "./messages.js";
+import { OfferCache } from "./offers.js";
+import type { Wallet } from "./wallet.js";
 
 /** Register a plug-in under this, for it to serve any Meterline ledger. */
 export const ANY_LEDGER = "meterline:*";
 
-/** `new x402Client().register(ANY_LEDGER, new ClientScheme(wallet))` */
+/**
+ * Lets the official x402 client pay from a wallet. It must be both registered and put beneath the client:
+ *
+ *     const scheme = new ClientScheme(wallet);
+ *     const paying = wrapFetchWithPayment(scheme.fetch(), new x402Client().register(ANY_LEDGER, scheme));
+ *
+ * The client chooses the terms and applies its own spend controls. The voucher is signed in the `fetch`, because only
+ * there is it known which origin will receive it. A plug-in sees just what the site wrote.
+ */
 export class ClientScheme implements SchemeNetworkClient {
   readonly scheme = SCHEME;
   readonly #wallet: Wallet;
-  /** Credit is kept by server, and only the hook before a payment is told which one this is. */
-  readonly #origins = new WeakMap<PaymentRequirements, string>();
-  readonly #steps = new WeakMap<object, Step>();
+  #hasFetch = false;
 
   constructor(wallet: Wallet) {
     this.#wallet = wallet;
+  }
+
+  /** A `fetch` that pays for a request in which the client has accepted Meterline's terms. Any other passes unchanged. */
+  fetch(inner: Fetch = fetch): Fetch {
+    const offers = new OfferCache();
+    this.#hasFetch = true;
+    return (input, init) => {
+      const headers = new Headers(init?.headers ?? (input instanceof Request ? input.headers : undefined));
+      const approved = parseTerms(fields(decodeHeader(headers.get("payment-signature")).accepted));
+      if (!approved) return inner(input, init);
+      headers.delete("payment-signature");
+      return payFor(input, { ...init, headers }, { wallet: this.#wallet, inner, offers, approved });
+    };
   }
 
   /** Without this, the client's spend controls refuse an asset that they do not know. */
@@ -43,30 +53,17 @@ export class ClientScheme implements SchemeNetworkClient {
     return asset === ASSET ? { asset, decimals: DECIMALS, symbol: ASSET } : undefined;
   }
 
+  /** An empty payload, for the `fetch` to fill in. */
   async createPaymentPayload(x402Version: number, requirements: PaymentRequirements) {
-    const terms = parseTerms(requirements);
-    if (!terms) throw new PaymentError("unsupported_terms", "the provider's requirements are malformed");
-    if (terms.tokensPerUnit) {
-      throw new PaymentError("unsupported_terms", "this route is paid as it streams: use meterline's payingFetch");
+    if (!this.#hasFetch) {
+      const message = "a payment must be bound to its origin: put this scheme's fetch() beneath the x402 client";
+      throw new PaymentError("meterline_no_binding", message);
     }
-    const step = this.#wallet.sign(terms, this.#origins.get(requirements) ?? "");
-    const payload = payloadOf(step);
-    this.#steps.set(payload, step);
-    return { x402Version, payload };
+    if (!parseTerms(requirements)) {
+      throw new PaymentError("unsupported_terms", "the provider's requirements are malformed");
+    }
+    return { x402Version, payload: {} };
   }
-
-  readonly schemeHooks: SchemeClientHooks = {
-    onBeforePaymentCreation: async ({ paymentRequired: { resource }, selectedRequirements }) => {
-      if (URL.canParse(resource?.url)) this.#origins.set(selectedRequirements, new URL(resource.url).origin);
-    },
-    onPaymentResponse: async ({ paymentPayload, settleResponse }) => {
-      const [step, settlement] = [this.#steps.get(paymentPayload.payload), parseSettlement(fields(settleResponse))];
-      if (!step) return;
-      this.#wallet.close(step, settlement);
-      // A step that is closed unpaid is signed again to the same bytes, so that serves for both kinds.
-      if ([...SIGN_AGAIN, ...SEND_AGAIN].includes(settlement?.error?.code ?? "")) return { recovered: true };
-    },
-  };
 }
 
 /**

@@ -1,22 +1,66 @@
-// Events and prices. What needs a server is in tests/interop.
+// Events, quotes and prices. What needs a server is in tests/interop.
 
 import assert from "node:assert/strict";
+import { readFileSync } from "node:fs";
 import { test } from "node:test";
 
 import { Signer, Wallet } from "../src/index.js";
-import { Meter } from "../src/meter.js";
-import { ServerScheme } from "../src/x402.js";
+import type { Json } from "../src/messages.js";
+import { quote } from "../src/pricing.js";
+import { StreamReader } from "../src/stream.js";
+import { ClientScheme, ServerScheme } from "../src/x402.js";
+
+const QUOTES = JSON.parse(readFileSync(new URL("../../../../crates/gate/tests/quotes.json", import.meta.url), "utf8"));
+const NEED = ': meterline {"need":{"url":"/.meterline/a/pay","amount":"9"}}\n\n';
+const BILL = ': meterline {"bill":{"charged":"7"}}\n\n';
+
+/** The caller's text, the needs and the bills in a stream. */
+function read(...chunks: string[]) {
+  const bills: Json[] = [];
+  const reader = new StreamReader({ checkBill: (bill) => void bills.push(bill) });
+  const events = chunks.flatMap((chunk) => [...reader.feed(chunk)]);
+  reader.finish();
+  const output = events.filter((event) => typeof event === "string").join("");
+  return { output, needs: events.filter((event) => typeof event !== "string"), bills };
+}
 
 test("events are the same wherever a stream is cut", () => {
-  const token = 'data: {"choices":[{"delta":{"content":"é"}}]}\r\n\r\n';
-  const stream = `${token}event: payment-need-voucher\ndata: {"url":"/pay","amount":"9"}\n\n: comment\n\ndata: [DONE]`;
-  const wallet = new Wallet(new Signer(Buffer.alloc(32), "0/0"), { budget: 0 });
-  const terms = { network: "", ledger: Buffer.alloc(8), provider: 7, price: 100n, accepted: {} };
-  for (let cut = 0; cut < stream.length; cut++) {
-    const meter = new Meter(wallet, "http://gate", terms);
-    const events = [...meter.feed(stream.slice(0, cut)), ...meter.feed(stream.slice(cut)), meter.rest];
-    assert.deepEqual(events, [token, { url: "http://gate/pay", amount: 9n }, ": comment\n\n", "data: [DONE]"]);
+  for (const end of ["\n\n", "\r\r", "\r\n\r\n"]) {
+    // Its text looks like the end of a stream, and is not.
+    const token = `data: {"delta":"é [DONE]","metadata":{"type":"error"}}${end}`;
+    const stream = `${token}${NEED}: comment\n\n${BILL}data: [DONE]${end}`;
+    for (let cut = 0; cut < stream.length; cut++) {
+      const { output, needs, bills } = read(stream.slice(0, cut), stream.slice(cut));
+      // The stream's very last LF is not waited for, if it comes apart from its CR.
+      assert.equal(output.trimEnd(), `${token}: comment\n\ndata: [DONE]`);
+      assert.deepEqual(needs, [{ path: "/.meterline/a/pay", amount: 9n }]);
+      assert.deepEqual(bills, [{ charged: "7" }]);
+    }
   }
+});
+
+test("a stream that stops anywhere before its end fails", () => {
+  const stream = `data: {}\n\n${BILL}data: [DONE]\n\n`;
+  for (let cut = 0; cut < stream.length; cut++) assert.throws(() => read(stream.slice(0, cut)), /stream_broken/);
+});
+
+test("a need cannot lead elsewhere", () => {
+  for (const url of ["@evil.example/", ".evil.example/.meterline/", "//evil.example/", "/admin"]) {
+    assert.throws(() => read(NEED.replace("/.meterline/a/pay", url)), /bad_response/);
+  }
+});
+
+test("a quote matches the gateway's", () => {
+  for (const { name, prices, body, call } of QUOTES) {
+    const { first, most, inputBound, outputBound } = quote(prices, Buffer.from(body))!;
+    const bounds = { inputBound: Number(inputBound), outputBound: Number(outputBound) };
+    assert.deepEqual({ first: `${first}`, most: `${most}`, ...bounds }, call, name);
+  }
+});
+
+test("a scheme without its fetch says that the binding is missing", async () => {
+  const scheme = new ClientScheme(new Wallet(new Signer(Buffer.alloc(32), "0/0"), { budget: 1 }));
+  await assert.rejects(scheme.createPaymentPayload(2, {} as never), /meterline_no_binding/);
 });
 
 test("a price is in millionths", async () => {

@@ -32,29 +32,45 @@ test("a voucher matches the vectors", () => {
 for (const rules of read("sdk/wallet-cases.txt").trim().split("\n\n").slice(1)) {
   const [title, limits, ...lines] = rules.split("\n");
   test(title!.slice(2), () => {
-    const [, budget, perProvider] = limits!.split(" ");
-    const wallet = new Wallet(signer, { budget: Number(budget), perProvider: Number(perProvider) });
-    const steps = new Map<string, Step>();
+    const [, budget, perProvider, ...more] = limits!.split(" ");
+    const { per_call, origins } = optionsIn(more);
+    const wallet = new Wallet(signer, {
+      budget: Number(budget),
+      perProvider: Number(perProvider),
+      perCall: per_call && Number(per_call),
+      origins: origins?.split(","),
+    });
+    const steps = new Map<string, Step[]>();
     for (const words of lines.map((line) => line.split(" "))) {
       const [first = "", second = "", price = ""] = words;
-      const options = Object.fromEntries(words.map((word) => word.split("=")).filter((pair) => pair.length === 2));
+      const options = optionsIn(words);
       if (first === "spent") {
         assert.equal(wallet.spent, BigInt(second));
       } else if (first === "sign") {
         try {
           const amount = options.amount && BigInt(options.amount);
-          const step = wallet.sign(terms(Number(options.provider ?? 7), BigInt(price)), options.origin ?? "", amount);
-          steps.set(second, step);
+          const earlier = steps.get(second) ?? [];
+          const step = wallet.sign(
+            terms(Number(options.provider ?? 7), BigInt(price)),
+            options.origin ?? "",
+            amount,
+            earlier,
+          );
+          steps.set(second, [...earlier, step]);
           assert.equal(`${step.start}..${step.voucher.total}`, words.at(-1));
         } catch (error) {
           if (!(error instanceof PaymentError)) throw error;
           assert.equal(error.code, words.at(-1));
         }
       } else {
-        wallet.close(steps.get(first)!, second === "lost" ? undefined : settlement(second, options));
+        wallet.close(steps.get(first)!.at(-1)!, second === "lost" ? undefined : settlement(second, options));
       }
     }
   });
+}
+
+function optionsIn(words: string[]) {
+  return Object.fromEntries(words.map((word) => word.split("=")).filter((pair) => pair.length === 2));
 }
 
 function settlement(answer: string, extra: Json) {
@@ -82,5 +98,18 @@ test("a bad key file or account is explained", (context) => {
     writeFileSync(path, digits);
     chmodSync(path, mode);
     assert.throws(() => Wallet.fromKeyFile(path, { account, budget: 1 }), complaint);
+  }
+});
+
+test("a limit that would not hold is refused", () => {
+  for (const [options, complaint] of [
+    [{ perCall: 0.5 }, /perCall must be a whole number/],
+    [{ origins: "https://api.example" }, /origins must be a list/],
+    [{ origins: ["api.example"] }, /origins must be a list/],
+    [{ origins: ["https://api.example/v1"] }, /origins must be a list/],
+    [{ origins: ["https://*.example"] }, /origins must be a list/],
+    [{ per_call: 5 }, /no option "per_call"/],
+  ] as const) {
+    assert.throws(() => new Wallet(signer, { budget: 1, ...options }), complaint);
   }
 });

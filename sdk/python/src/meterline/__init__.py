@@ -6,11 +6,12 @@ The plug-ins for the official x402 packages are in `meterline.x402`.
 from .messages import PaymentError
 from .transport import AsyncPayingTransport, PayingTransport, async_paying_client, paying_client
 from .voucher import Signer, Voucher
-from .wallet import Wallet
+from .wallet import Payment, Wallet
 
 __all__ = [
     "AsyncPayingTransport",
     "PayingTransport",
+    "Payment",
     "PaymentError",
     "Signer",
     "Voucher",

@@ -3,7 +3,7 @@
 import base64
 import json
 import re
-from dataclasses import dataclass
+from dataclasses import dataclass, field, replace
 from typing import Any, Self
 
 SCHEME = "batch-settlement"
@@ -13,7 +13,7 @@ DECIMALS = 6
 Json = dict[str, Any]
 
 #: Refusals that a newly signed voucher can cure.
-SIGN_AGAIN = {f"meterline_{name}" for name in ("replay", "superseded", "underpaid", "early", "short")}
+SIGN_AGAIN = {f"meterline_{name}" for name in ("replay", "superseded", "underpaid", "early")}
 #: Answers that decided nothing.
 SEND_AGAIN = {"settlement_pending", "meterline_busy"}
 
@@ -41,14 +41,20 @@ class Terms:
     network: str
     provider: int
     price: int
-    #: Set if the price is of this many tokens of a stream, rather than of a request.
-    tokens_per_unit: int | None
     #: The requirements as they came, which a payment must repeat.
     accepted: Json
 
     @property
     def ledger(self) -> bytes:
         return bytes.fromhex(self.network.removeprefix("meterline:"))
+
+    @property
+    def bills_by_usage(self) -> bool:
+        """Whether this is a model's route. Its `price` is then the most that one particular call could cost."""
+        return "pricesId" in fields(self.accepted.get("extra"))
+
+    def with_price(self, price: int) -> Self:
+        return replace(self, price=price, accepted={**self.accepted, "amount": str(price)})
 
     @classmethod
     def parse(cls, offer: Json) -> Self | None:
@@ -59,7 +65,23 @@ class Terms:
             return None
         if provider is None or provider >= 2**32 or not price:
             return None
-        return cls(network, provider, price, whole(fields(offer.get("extra")).get("tokensPerUnit")) or None, offer)
+        return cls(network, provider, price, offer)
+
+
+@dataclass(frozen=True)
+class Need:
+    """The gateway's request for more money during a call, to be paid or declined at `path`."""
+
+    path: str
+    amount: int
+
+    @classmethod
+    def parse(cls, body: Json) -> Self:
+        path = instance_path(body.get("url"))
+        amount = whole(body.get("amount"))
+        if not path or not amount:
+            raise PaymentError("bad_response", "the provider asks for more money, without a valid path and amount")
+        return cls(path, amount)
 
 
 @dataclass(frozen=True)
@@ -73,6 +95,14 @@ class Settlement:
     total: int | None = None
     #: The total and signature of what is said to be the pair's newest voucher.
     newest: tuple[int, str] | None = None
+    #: The hub's receipt, in hex.
+    receipt: str | None = None
+    #: After `meterline_short`, the request's path at the instance that now holds the step as credit.
+    again: str | None = None
+    #: What must still be paid before the gateway hands over the answer. It is empty if nothing is due.
+    due: Json = field(default_factory=dict)
+    #: Empty if there is no bill.
+    bill: Json = field(default_factory=dict)
 
     @classmethod
     def parse(cls, body: Json) -> Self | None:
@@ -81,19 +111,38 @@ class Settlement:
         extra = fields(body.get("extra"))
         voucher = fields(extra.get("voucher"))
         total = whole(voucher.get("total"))
-        code, message = body.get("errorReason") or "meterline_refused", body.get("errorMessage") or "no reason given"
+        code = text(body.get("errorReason")) or "meterline_refused"
+        message = text(body.get("errorMessage")) or "no reason given"
         return cls(
-            None if body["success"] else PaymentError(str(code), str(message)),
-            whole(extra.get("credit")),
-            whole(extra.get("total")),
-            (total, str(voucher.get("signature"))) if total else None,
+            error=None if body["success"] else PaymentError(code, message),
+            credit=whole(extra.get("credit")),
+            total=whole(extra.get("total")),
+            newest=(total, text(voucher.get("signature"))) if total else None,
+            receipt=text(extra.get("receipt")) or None,
+            again=instance_path(extra.get("again")),
+            due=fields(extra.get("due")),
+            bill=fields(extra.get("bill")),
         )
+
+
+def approved_terms(payment_header: str | None) -> Terms | None:
+    """The terms that a stock x402 client has accepted in its PAYMENT-SIGNATURE, if they are Meterline's."""
+    return Terms.parse(fields(decode_header(payment_header).get("accepted")))
+
+
+def instance_path(value: object) -> str | None:
+    """A path that names one instance of a gateway. Appended to an origin, it cannot lead to another."""
+    return text(value) if re.fullmatch(r"/\.meterline/[!-~]*", text(value)) else None
 
 
 def whole(value: object) -> int | None:
     """A u64, from its decimal digits."""
     digits = str(value)
     return int(digits) if re.fullmatch("[0-9]{1,20}", digits) and int(digits) < 2**64 else None
+
+
+def text(value: object) -> str:
+    return value if isinstance(value, str) else ""
 
 
 def fields(value: object) -> Json:
@@ -104,9 +153,9 @@ def items(value: object) -> list[Json]:
     return [fields(item) for item in value] if isinstance(value, list) else []
 
 
-def parse_json(text: bytes) -> Json:
+def parse_json(encoded: bytes) -> Json:
     try:
-        return fields(json.loads(text))
+        return fields(json.loads(encoded))
     except (ValueError, RecursionError):
         return {}
 

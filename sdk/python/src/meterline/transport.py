@@ -1,247 +1,295 @@
-"""Transports for httpx2, and so for the official `openai` client, that pay as they go.
+"""Transports for httpx2 that pay as they go. The official `openai` and `anthropic` clients are built on httpx2.
 
-A payment that cannot be made becomes a 402, or a stream's last event, with an error in OpenAI's
-shape. Clients report those clearly, where they would take an exception for a network error, and retry.
+A call that cannot be paid becomes a 402 with an error in OpenAI's shape. Clients report that clearly, whereas they
+would take an exception for a network error, and retry. A stream that ends early gives an error event and then fails
+its next read, because some clients ignore the one and some the other.
 """
 
 import asyncio
-import threading
 import time
 from collections.abc import AsyncIterator, Iterator
-from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
+from concurrent.futures import Future, ThreadPoolExecutor
+from contextlib import closing, suppress
+from typing import Any, ClassVar
 
 import httpx2
 
-from .messages import PaymentError, Terms
-from .meter import Meter, Need
-from .purchase import Purchase
+from .call import Call, Flow, Reply, Send
+from .messages import Need, PaymentError, Terms
+from .offers import OfferCache
+from .stream import StreamReader, error_event
 from .wallet import Wallet
 
 #: A server may wait 25 s for a hub's failover, and a model far longer for its first token.
 TIMEOUT = httpx2.Timeout(600, connect=5)
 #: Were the pool full of streams, the payments that they wait for could not be sent.
 LIMITS = httpx2.Limits(max_connections=None, max_keepalive_connections=100)
-MAX_ROUTES = 1024
+#: The most that is read of a 402's body, which holds the price table.
+MAX_OFFER_BYTES = 4 << 20
 _PAYMENT_TIMEOUT = httpx2.Timeout(30, connect=5)
 
 
 def paying_client(wallet: Wallet) -> httpx2.Client:
-    """For `OpenAI(http_client=...)`, or for any paid API."""
+    """For `OpenAI(http_client=...)` or `Anthropic(http_client=...)`, or for any API that takes Meterline."""
     return httpx2.Client(transport=PayingTransport(wallet), timeout=TIMEOUT)
 
 
 def async_paying_client(wallet: Wallet) -> httpx2.AsyncClient:
-    """For `AsyncOpenAI(http_client=...)`, or for any paid API. It needs asyncio."""
+    """The same for `AsyncOpenAI` and `AsyncAnthropic`. It needs asyncio."""
     return httpx2.AsyncClient(transport=AsyncPayingTransport(wallet), timeout=TIMEOUT)
 
 
-class PayingTransport(httpx2.BaseTransport):
+class _Transport:
+    """What the blocking and the asyncio transport share."""
+
+    #: The package whose requests this takes. The official x402 client uses httpx, which has the same interface.
+    httpx: ClassVar[Any] = httpx2
+
+    def __init__(self, wallet: Wallet, offers: OfferCache | None = None) -> None:
+        self._wallet = wallet
+        self._offers = offers or OfferCache()
+
+    def _begin(self, request: httpx2.Request, approved: Terms | None) -> Call:
+        route = (request.method, _origin(request), request.url.path)
+        return Call(self._wallet, self._offers, route, str(request.url), request.content, approved)
+
+    def _build(self, request: httpx2.Request, send: Send) -> Any:
+        url = _origin(request) + send.path if send.path else request.url
+        if send.method:
+            built = self.httpx.Request(send.method, url, extensions={"timeout": _PAYMENT_TIMEOUT.as_dict()})
+        else:
+            same = {"headers": request.headers, "stream": request.stream, "extensions": request.extensions}
+            built = self.httpx.Request(request.method, url, **same)
+        # The payment goes on a copy, so a client that follows a redirect cannot carry it elsewhere.
+        if send.payment:
+            built.headers["payment-signature"] = send.payment
+        return built
+
+    def _refusal(self, error: PaymentError) -> Any:
+        return self.httpx.Response(402, json=error.to_json())
+
+    def _with_body(self, response: httpx2.Response, body: object) -> Any:
+        stale = ("content-encoding", "content-length")
+        headers = [(name, value) for name, value in response.headers.multi_items() if name not in stale]
+        return self.httpx.Response(response.status_code, headers=headers, stream=body, extensions=response.extensions)
+
+
+class PayingTransport(_Transport, httpx2.BaseTransport):
     """Pays from `wallet` for what `inner` fetches."""
 
-    def __init__(self, wallet: Wallet, inner: httpx2.BaseTransport | None = None) -> None:
-        self._routes = _Routes(wallet)
+    def __init__(
+        self, wallet: Wallet, inner: httpx2.BaseTransport | None = None, offers: OfferCache | None = None
+    ) -> None:
+        super().__init__(wallet, offers)
         self._inner = inner or httpx2.HTTPTransport(limits=LIMITS)
 
     def handle_request(self, request: httpx2.Request) -> httpx2.Response:
+        return self.pay_for(request)
+
+    def pay_for(self, request: httpx2.Request, approved: Terms | None = None) -> httpx2.Response:
         request.read()
+        call = self._begin(request, approved)
         try:
-            with self._routes.begin(request) as purchase:
-                response = _buy(self._inner, purchase, request)
+            response = self.run(call.start(), request)
         except PaymentError as error:
-            self._routes.remember(request, None)
-            return httpx2.Response(402, json=error.to_json())
-        self._routes.remember(request, purchase.terms)
-        meter = _meter(purchase, response)
-        return _with_body(response, _Stream(self._inner, meter, response)) if meter else response
+            response = self._refusal(error)
+        if call.is_metered_stream:
+            response = self._with_body(response, _Stream(self, call, request, response))
+        return response
+
+    def run(self, flow: Flow[Any], request: httpx2.Request) -> httpx2.Response:
+        """Makes the requests that a flow asks for, and returns the last response."""
+        with closing(flow):
+            send = next(flow)
+            while True:
+                if send.backoff_s:
+                    time.sleep(send.backoff_s)
+                response, reply = self._exchange(self._build(request, send))
+                try:
+                    send = flow.send(reply)
+                except StopIteration:
+                    return response
+                except BaseException:
+                    response.close()
+                    raise
+                response.close()
+
+    def _exchange(self, request: httpx2.Request) -> tuple[httpx2.Response, Reply]:
+        try:
+            response = self._inner.handle_request(request)
+            reply = Reply(response.status_code, response.headers)
+            if not reply.names_terms:
+                return response, reply
+            body = bytearray()
+            for chunk in response.iter_bytes():
+                body += chunk
+                if len(body) > MAX_OFFER_BYTES:
+                    break
+            return response, Reply(reply.status, reply.headers, bytes(body))
+        except httpx2.TransportError as error:
+            return httpx2.Response(502), Reply(error=error)
 
     def close(self) -> None:
         self._inner.close()
 
 
 class _Stream(httpx2.SyncByteStream):
-    """Pays on a thread of its own, so that reading goes on meanwhile."""
+    """A model's stream. It pays on another thread, so that reading goes on meanwhile."""
 
-    def __init__(self, inner: httpx2.BaseTransport, meter: Meter, response: httpx2.Response) -> None:
-        self._inner, self._meter, self._response = inner, meter, response
+    def __init__(
+        self, transport: PayingTransport, call: Call, request: httpx2.Request, response: httpx2.Response
+    ) -> None:
+        self._transport = transport
+        self._call = call
+        self._request = request
+        self._response = response
+        self._reader = StreamReader(call)
         self._payer = ThreadPoolExecutor(1, "meterline")
+        self._payment: Future[None] | None = None
 
     def __iter__(self) -> Iterator[bytes]:
-        for chunk in self._response.iter_bytes():
-            for event in self._meter.feed(chunk):
-                if isinstance(event, Need):
-                    self._payer.submit(self._meet, event)
-                else:
-                    yield event
-        yield self._meter.rest()
+        try:
+            yield from self._events()
+        except PaymentError as error:
+            self.close()
+            yield error_event(error)
+            raise httpx2.ReadError(str(error)) from error
+
+    def _events(self) -> Iterator[bytes]:
+        try:
+            for chunk in self._response.iter_bytes():
+                for event in self._reader.feed(chunk):
+                    if not isinstance(event, Need):
+                        yield event
+                        continue
+                    # One payment at a time, so that a provider cannot fill our memory with needs.
+                    if self._payment:
+                        self._payment.result()
+                    self._payment = self._payer.submit(self._pay, event)
+        except httpx2.RequestError as error:
+            self._reader.finish(repr(error))
+        self._reader.finish()
+
+    def _pay(self, need: Need) -> None:
+        # The call remembers a failure, and the reader reports it after the output that was paid for.
+        with suppress(PaymentError, httpx2.RequestError):
+            self._transport.run(self._call.top_up(need), self._request).read()
 
     def close(self) -> None:
         self._response.close()
-        # A payment cut off half way would leave a gap, for the pair's other calls to wait at.
-        self._payer.shutdown(cancel_futures=True)
-
-    def _meet(self, need: Need) -> None:
-        try:
-            with self._meter.purchase(need) as purchase:
-                while True:
-                    try:
-                        response = _buy(self._inner, purchase, _about(self._meter, need, "POST"))
-                        response.read()
-                        return _check_taken(purchase, response)
-                    except httpx2.TransportError as error:
-                        time.sleep(purchase.again(_unreachable(error)))
-        except PaymentError as error:
-            self._meter.failure = error
-        with suppress(httpx2.TransportError):
-            self._inner.handle_request(_about(self._meter, need, "DELETE")).close()
+        # This waits for a payment under way. Cut off, it would leave a gap for the pair's other calls to wait at.
+        self._payer.shutdown()
 
 
-def _buy(inner: httpx2.BaseTransport, purchase: Purchase, request: httpx2.Request) -> httpx2.Response:
-    while True:
-        response = inner.handle_request(_with_headers(request, purchase.headers()))
-        try:
-            pause_s = purchase.hear(response.status_code, response.headers)
-        except PaymentError:
-            response.close()
-            raise
-        if pause_s is None:
-            return response
-        response.close()
-        time.sleep(pause_s)
-
-
-class AsyncPayingTransport(httpx2.AsyncBaseTransport):
+class AsyncPayingTransport(_Transport, httpx2.AsyncBaseTransport):
     """Pays from `wallet` for what `inner` fetches."""
 
     def __init__(self, wallet: Wallet, inner: httpx2.AsyncBaseTransport | None = None) -> None:
-        self._routes = _Routes(wallet)
+        super().__init__(wallet)
         self._inner = inner or httpx2.AsyncHTTPTransport(limits=LIMITS)
 
     async def handle_async_request(self, request: httpx2.Request) -> httpx2.Response:
+        return await self.pay_for(request)
+
+    async def pay_for(self, request: httpx2.Request, approved: Terms | None = None) -> httpx2.Response:
         await request.aread()
+        call = self._begin(request, approved)
         try:
-            with self._routes.begin(request) as purchase:
-                response = await _buy_async(self._inner, purchase, request)
+            response = await self.run(call.start(), request)
         except PaymentError as error:
-            self._routes.remember(request, None)
-            return httpx2.Response(402, json=error.to_json())
-        self._routes.remember(request, purchase.terms)
-        meter = _meter(purchase, response)
-        return _with_body(response, _AsyncStream(self._inner, meter, response)) if meter else response
+            response = self._refusal(error)
+        if call.is_metered_stream:
+            response = self._with_body(response, self._stream(call, request, response))
+        return response
+
+    async def run(self, flow: Flow[Any], request: httpx2.Request) -> httpx2.Response:
+        """Makes the requests that a flow asks for, and returns the last response."""
+        with closing(flow):
+            send = next(flow)
+            while True:
+                if send.backoff_s:
+                    await asyncio.sleep(send.backoff_s)
+                response, reply = await self._exchange(self._build(request, send))
+                try:
+                    send = flow.send(reply)
+                except StopIteration:
+                    return response
+                except BaseException:
+                    await response.aclose()
+                    raise
+                await response.aclose()
+
+    async def _exchange(self, request: httpx2.Request) -> tuple[httpx2.Response, Reply]:
+        try:
+            response = await self._inner.handle_async_request(request)
+            reply = Reply(response.status_code, response.headers)
+            if not reply.names_terms:
+                return response, reply
+            body = bytearray()
+            async for chunk in response.aiter_bytes():
+                body += chunk
+                if len(body) > MAX_OFFER_BYTES:
+                    break
+            return response, Reply(reply.status, reply.headers, bytes(body))
+        except self.httpx.TransportError as error:
+            return httpx2.Response(502), Reply(error=error)
+
+    def _stream(self, call: Call, request: httpx2.Request, response: httpx2.Response) -> object:
+        return AsyncStream(self, call, request, response)
 
     async def aclose(self) -> None:
         await self._inner.aclose()
 
 
-class _AsyncStream(httpx2.AsyncByteStream):
-    """Pays in a task of its own, so that reading goes on meanwhile."""
+class AsyncStream(httpx2.AsyncByteStream):
+    """A model's stream. It pays in another task, so that reading goes on meanwhile."""
 
-    def __init__(self, inner: httpx2.AsyncBaseTransport, meter: Meter, response: httpx2.Response) -> None:
-        self._inner, self._meter, self._response = inner, meter, response
-        self._payments: set[asyncio.Task[None]] = set()
+    def __init__(
+        self, transport: AsyncPayingTransport, call: Call, request: httpx2.Request, response: httpx2.Response
+    ) -> None:
+        self._transport = transport
+        self._call = call
+        self._request = request
+        self._response = response
+        self._reader = StreamReader(call)
+        self._payment: asyncio.Task[None] | None = None
 
     async def __aiter__(self) -> AsyncIterator[bytes]:
-        async for chunk in self._response.aiter_bytes():
-            for event in self._meter.feed(chunk):
-                if isinstance(event, Need):
-                    payment = asyncio.create_task(self._meet(event))
-                    self._payments.add(payment)
-                    payment.add_done_callback(self._payments.discard)
-                else:
-                    yield event
-        yield self._meter.rest()
+        try:
+            async for event in self._events():
+                yield event
+        except PaymentError as error:
+            await self.aclose()
+            yield error_event(error)
+            raise self._transport.httpx.ReadError(str(error)) from error
+
+    async def _events(self) -> AsyncIterator[bytes]:
+        try:
+            async for chunk in self._response.aiter_bytes():
+                for event in self._reader.feed(chunk):
+                    if not isinstance(event, Need):
+                        yield event
+                        continue
+                    await self._finish_payment()
+                    self._payment = asyncio.create_task(self._pay(event))
+        except self._transport.httpx.RequestError as error:
+            self._reader.finish(repr(error))
+        self._reader.finish()
+
+    async def _pay(self, need: Need) -> None:
+        # The call remembers a failure, and the reader reports it after the output that was paid for.
+        with suppress(PaymentError, self._transport.httpx.RequestError):
+            response = await self._transport.run(self._call.top_up(need), self._request)
+            await response.aread()
+
+    async def _finish_payment(self) -> None:
+        if self._payment:
+            await asyncio.shield(self._payment)
 
     async def aclose(self) -> None:
         await self._response.aclose()
-        if self._payments:
-            await asyncio.wait(self._payments)
-
-    async def _meet(self, need: Need) -> None:
-        try:
-            with self._meter.purchase(need) as purchase:
-                while True:
-                    try:
-                        response = await _buy_async(self._inner, purchase, _about(self._meter, need, "POST"))
-                        await response.aread()
-                        return _check_taken(purchase, response)
-                    except httpx2.TransportError as error:
-                        await asyncio.sleep(purchase.again(_unreachable(error)))
-        except PaymentError as error:
-            self._meter.failure = error
-        with suppress(httpx2.TransportError):
-            response = await self._inner.handle_async_request(_about(self._meter, need, "DELETE"))
-            await response.aclose()
-
-
-async def _buy_async(inner: httpx2.AsyncBaseTransport, purchase: Purchase, request: httpx2.Request) -> httpx2.Response:
-    while True:
-        response = await inner.handle_async_request(_with_headers(request, purchase.headers()))
-        try:
-            pause_s = purchase.hear(response.status_code, response.headers)
-        except PaymentError:
-            await response.aclose()
-            raise
-        if pause_s is None:
-            return response
-        await response.aclose()
-        await asyncio.sleep(pause_s)
-
-
-class _Routes:
-    """The terms of recently paid routes, which save their next calls the 402."""
-
-    def __init__(self, wallet: Wallet) -> None:
-        self._wallet = wallet
-        self._terms: dict[tuple[str, str, str], Terms] = {}
-        self._lock = threading.Lock()
-
-    def begin(self, request: httpx2.Request) -> Purchase:
-        return Purchase(self._wallet, _origin(request), self._terms.get(_route(request)))
-
-    def remember(self, request: httpx2.Request, terms: Terms | None) -> None:
-        with self._lock:
-            self._terms.pop(_route(request), None)
-            if terms:
-                self._terms[_route(request)] = terms
-            if len(self._terms) > MAX_ROUTES:
-                del self._terms[next(iter(self._terms))]
+        await self._finish_payment()
 
 
 def _origin(request: httpx2.Request) -> str:
     return f"{request.url.scheme}://{request.url.netloc.decode()}"
-
-
-def _route(request: httpx2.Request) -> tuple[str, str, str]:
-    return request.method, _origin(request), request.url.path
-
-
-def _with_headers(request: httpx2.Request, payment: dict[str, str]) -> httpx2.Request:
-    headers = request.headers.copy()
-    headers.update(payment)
-    return httpx2.Request(
-        request.method, request.url, headers=headers, stream=request.stream, extensions=request.extensions
-    )
-
-
-def _meter(purchase: Purchase, response: httpx2.Response) -> Meter | None:
-    terms, streams = purchase.terms, response.headers.get("content-type", "").startswith("text/event-stream")
-    return Meter(purchase.wallet, purchase.origin, terms) if terms and terms.tokens_per_unit and streams else None
-
-
-def _with_body(response: httpx2.Response, body: httpx2.SyncByteStream | httpx2.AsyncByteStream) -> httpx2.Response:
-    stale = ("content-encoding", "content-length")
-    headers = [(name, value) for name, value in response.headers.multi_items() if name not in stale]
-    return httpx2.Response(response.status_code, headers=headers, stream=body, extensions=response.extensions)
-
-
-def _about(meter: Meter, need: Need, method: str) -> httpx2.Request:
-    return httpx2.Request(method, meter.origin + need.path, extensions={"timeout": _PAYMENT_TIMEOUT.as_dict()})
-
-
-def _check_taken(purchase: Purchase, response: httpx2.Response) -> None:
-    if not purchase.terms:
-        raise PaymentError("bad_stream", f"a payment got status {response.status_code}, and no settlement")
-
-
-def _unreachable(error: httpx2.TransportError) -> PaymentError:
-    return PaymentError("unreachable", f"a payment could not be delivered: {error!r}")

@@ -1,4 +1,4 @@
-"""Vouchers, and the key that signs them. The bytes are specified in docs/protocol.md."""
+"""Vouchers and bindings, and the key that signs them. docs/protocol.md and docs/x402.md specify the bytes."""
 
 import os
 import re
@@ -9,6 +9,9 @@ from typing import Self
 
 from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+
+_VOUCHER_TAG = b"\x04MLv1"
+_BINDING_TAG = b"\x04MLo1"
 
 
 @dataclass(frozen=True)
@@ -34,6 +37,7 @@ class Signer:
         self.account = account
         self._account_bytes = struct.pack("<HI", int(match[1]), int(match[2]))
         self._key = Ed25519PrivateKey.from_private_bytes(seed)
+        self._public_key = self._key.public_key()
 
     @classmethod
     def from_file(cls, path: str | os.PathLike[str], account: str) -> Self:
@@ -47,16 +51,21 @@ class Signer:
 
     def sign(self, ledger: bytes, provider: int, total: int) -> Voucher:
         """Signs outside any budget. An agent should leave this to a `Wallet`."""
-        signature = self._key.sign(self._message(ledger, provider, total))
+        signature = self._key.sign(_VOUCHER_TAG + self._fields(ledger, provider, total))
         return Voucher(self.account, provider, total, signature.hex())
+
+    def bind(self, ledger: bytes, provider: int, total: int, origin: str) -> dict[str, str]:
+        """Signs that the voucher for this total is meant for `origin`, so that no other site can use it."""
+        signature = self._key.sign(_BINDING_TAG + self._fields(ledger, provider, total) + origin.encode())
+        return {"origin": origin, "key": self._public_key.public_bytes_raw().hex(), "signature": signature.hex()}
 
     def signed(self, ledger: bytes, provider: int, total: int, signature: str) -> bool:
         """Whether this is our own signature on that total."""
         try:
-            self._key.public_key().verify(bytes.fromhex(signature), self._message(ledger, provider, total))
+            self._public_key.verify(bytes.fromhex(signature), _VOUCHER_TAG + self._fields(ledger, provider, total))
         except (InvalidSignature, ValueError):
             return False
         return True
 
-    def _message(self, ledger: bytes, provider: int, total: int) -> bytes:
-        return b"\x04MLv1" + ledger + self._account_bytes + struct.pack("<IQ", provider, total)
+    def _fields(self, ledger: bytes, provider: int, total: int) -> bytes:
+        return ledger + self._account_bytes + struct.pack("<IQ", provider, total)

@@ -1,19 +1,56 @@
-"""An agent's totals and budgets: which total to sign next, and whether it may.
+"""An agent's totals and limits: which total to sign next, and whether it may.
 
 This is "Choosing the next total" in docs/x402.md. It does no I/O, and keeps nothing on disk.
 """
 
 import os
 import threading
-import time
+from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
-from typing import Self
+from typing import NotRequired, Self, TypedDict, Unpack
+from urllib.parse import urlsplit
 
 from .messages import Json, PaymentError, Settlement, Terms
 from .voucher import Signer, Voucher
 
-#: An unanswered step is forgotten after this long. The stock x402 clients never report a network error.
-FORGET_AFTER_S = 60
+#: 1.00 of the currency.
+DEFAULT_CEILING = 1_000_000
+_DEFAULT_PORTS = {"http": 80, "https": 443}
+
+
+@dataclass(frozen=True)
+class Payment:
+    """One voucher, as the wallet's callbacks see it."""
+
+    #: The URL of the call that it is for.
+    url: str
+    provider: int
+    amount: int
+    #: "proposed" for `approve`. For `on_payment`: "paid", "refused", or "unknown" if no answer said which.
+    status: str
+    #: The provider's `errorReason`, if it gave one.
+    reason: str | None = None
+    #: The hub's receipt in hex, as the provider passed it on. The wallet does not verify it.
+    receipt: str | None = None
+
+
+class WalletOptions(TypedDict):
+    """Amounts are in millionths of the currency."""
+
+    #: The most that the wallet will sign away in all.
+    budget: int
+    #: The most that it will sign away to any one provider.
+    per_provider: NotRequired[int | None]
+    #: The most that it will sign away for any one call. The default is 1,000,000.
+    per_call: NotRequired[int | None]
+    #: Such as ["https://api.example.com"]. With this, it pays at no other origin.
+    origins: NotRequired[Iterable[str] | None]
+    #: Such as "meterline:6c65646765723031". With this, it signs for no other ledger.
+    network: NotRequired[str | None]
+    #: Asked before each voucher is signed. Credit may make the voucher smaller than the amount that was approved.
+    approve: NotRequired[Callable[[Payment], bool] | None]
+    #: Told of each voucher, once its outcome is known or the wallet has given up on it.
+    on_payment: NotRequired[Callable[[Payment], object] | None]
 
 
 @dataclass(frozen=True, eq=False)
@@ -23,15 +60,19 @@ class Step:
     terms: Terms
     origin: str
     voucher: Voucher
+    binding: dict[str, str]
     start: int
     #: How much of the price it leaves to that server's credit.
     credit: int
     #: What we took the pair's total to be, when we signed.
     believed: int
-    signed_at: float
+
+    @property
+    def amount(self) -> int:
+        return self.voucher.total - self.start
 
     def payload(self) -> Json:
-        return {"voucher": self.voucher.to_json(), "step": str(self.voucher.total - self.start)}
+        return {"voucher": self.voucher.to_json(), "step": str(self.amount), "binding": self.binding}
 
 
 @dataclass
@@ -44,6 +85,8 @@ class _Pair:
     spent: int = 0
     #: Until the first word of where the pair stands.
     fresh: bool = True
+    #: Steps up to this total were guesses below an earlier run's total, and so cannot be spent.
+    void_up_to: int = 0
     #: Unanswered, in the order signed.
     open: list[Step] = field(default_factory=list)
     #: What each server last said that it owes us.
@@ -66,6 +109,7 @@ class _Pair:
         # once only, or a provider could renew two agents' budgets with each other's vouchers.
         if self.fresh and total > self.highest:
             self.spent = 0
+            self.void_up_to = self.highest
         self.fresh = False
         self.settled = max(self.settled, total)
         self.highest = max(self.highest, total)
@@ -80,37 +124,29 @@ class _Pair:
 
 
 class Wallet:
-    """Signs an account's payments within a budget. Share one among all of an agent's threads and tasks.
+    """Signs an account's payments within its owner's limits. Share one among all of an agent's threads and tasks."""
 
-    `budget` is the most that it will sign away in all, and `per_provider` the most to any one
-    provider, both in millionths. With `network`, such as "meterline:6c65646765723031", it signs for
-    no other ledger.
-    """
-
-    def __init__(
-        self, signer: Signer, *, budget: int, per_provider: int | None = None, network: str | None = None
-    ) -> None:
-        self.budget = budget
-        self.per_provider = budget if per_provider is None else per_provider
-        if not all(isinstance(limit, int) and limit >= 0 for limit in (self.budget, self.per_provider)):
-            raise ValueError("a budget is a whole number of millionths, 0 or more")
-        self.network = network
+    def __init__(self, signer: Signer, **options: Unpack[WalletOptions]) -> None:
+        if unknown := options.keys() - WalletOptions.__annotations__.keys():
+            raise TypeError(f"a wallet has no option {min(unknown)!r}")
+        self.budget = _limit("budget", options.get("budget"))
+        self.per_provider = _limit("per_provider", options.get("per_provider"), default=self.budget)
+        self.per_call = _limit("per_call", options.get("per_call"), default=DEFAULT_CEILING)
+        origins = options.get("origins")
+        self.origins = None if origins is None else frozenset(map(_canonical_origin, origins))
+        self.network = options.get("network")
+        self.approve = options.get("approve")
+        self.on_payment = options.get("on_payment")
         self._signer = signer
         self._pairs: dict[tuple[str, int], _Pair] = {}
+        #: The origins that have sent a false bill, and what was wrong with it.
+        self._blocked: dict[str, str] = {}
         self._spent = 0
         self._lock = threading.Lock()
 
     @classmethod
-    def from_key_file(
-        cls,
-        path: str | os.PathLike[str],
-        *,
-        account: str,
-        budget: int,
-        per_provider: int | None = None,
-        network: str | None = None,
-    ) -> Self:
-        return cls(Signer.from_file(path, account), budget=budget, per_provider=per_provider, network=network)
+    def from_key_file(cls, path: str | os.PathLike[str], *, account: str, **options: Unpack[WalletOptions]) -> Self:
+        return cls(Signer.from_file(path, account), **options)
 
     @property
     def spent(self) -> int:
@@ -120,20 +156,36 @@ class Wallet:
     def can_pay(self, terms: Terms) -> bool:
         return self.network in (None, terms.network)
 
-    def sign(self, terms: Terms, origin: str, amount: int | None = None) -> Step:
-        """Signs for the price less our credit at `origin`, or for exactly `amount`. Call `close` afterwards."""
+    def check_origin(self, origin: str) -> None:
+        """Raises if the wallet will not pay at this origin."""
+        if self.origins is not None and origin not in self.origins:
+            raise PaymentError("origin_not_allowed", f"{origin} asks for payment, and is not in the wallet's origins")
+        if fault := self._blocked.get(origin):
+            raise PaymentError("false_bill", f"the wallet no longer pays {origin}, which sent a false bill: {fault}")
+
+    def block(self, origin: str, fault: str) -> None:
+        """Stops paying an origin that sent a false bill, for as long as this wallet lasts."""
+        self._blocked.setdefault(origin, fault)
+
+    def sign(self, terms: Terms, origin: str, amount: int | None = None, earlier: Iterable[Step] = ()) -> Step:
+        """Signs for the price less our credit at `origin`, or for exactly `amount`. Call `close` afterwards.
+
+        `earlier` is all that was signed for the same call, which counts towards the ceiling.
+        """
         if not self.can_pay(terms):
             raise PaymentError("unsupported_terms", f"the provider is on {terms.network}, not {self.network}")
+        self.check_origin(origin)
         with self._lock:
-            pair, now = self._pairs.get((terms.network, terms.provider), _Pair()), time.monotonic()
-            pair.open = [step for step in pair.open if now - step.signed_at < FORGET_AFTER_S]
+            pair = self._pairs.get((terms.network, terms.provider), _Pair())
             credit = 0 if amount else min(pair.spare_credit(origin), terms.price - 1)
             start = pair.next_start()
             total = start + (amount or terms.price - credit)
             rise = max(0, total - pair.highest)
             self._check_budgets(terms, pair, rise)
+            self._check_ceiling(terms, start, total, earlier)
             voucher = self._signer.sign(terms.ledger, terms.provider, total)
-            pair.open.append(Step(terms, origin, voucher, start, credit, pair.settled, now))
+            binding = self._signer.bind(terms.ledger, terms.provider, total, origin)
+            pair.open.append(Step(terms, origin, voucher, binding, start, credit, pair.settled))
             pair.highest += rise
             pair.spent += rise
             self._spent += rise
@@ -150,7 +202,7 @@ class Wallet:
                 pair.open.remove(step)
 
     def note_credit(self, terms: Terms, origin: str, credit: int) -> None:
-        """Takes in the bill at the end of a stream."""
+        """Takes in the credit that a bill states."""
         with self._lock:
             self._pairs[terms.network, terms.provider].credit[origin] = credit
 
@@ -165,7 +217,7 @@ class Wallet:
         if code == "meterline_early" and step in pair.open:
             pair.give_up_on_gap(step, settlement.total)
         if settlement.credit is not None:
-            # Having counted on credit wrongly, pay the whole price next, which cannot be short.
+            # After a short payment the credit is about to be used, by the call that is sent again.
             pair.credit[step.origin] = 0 if code == "meterline_short" else settlement.credit
 
     def _check_budgets(self, terms: Terms, pair: _Pair, rise: int) -> None:
@@ -178,3 +230,43 @@ class Wallet:
                 raise PaymentError("budget_spent", message)
         if pair.highest + rise >= 2**64:
             raise PaymentError("unsupported_terms", "the price would take the pair's total past 64 bits")
+
+    def _check_ceiling(self, terms: Terms, start: int, total: int, earlier: Iterable[Step]) -> None:
+        """Adds up the ranges of totals that the call has signed for, counting an overlap once.
+
+        Refused vouchers count, because a provider can keep a voucher that it says it refused.
+        """
+        ranges = {(terms.network, terms.provider): [(start, total)]}
+        for step in earlier:
+            key = (step.terms.network, step.terms.provider)
+            if step.voucher.total > self._pairs[key].void_up_to:
+                ranges.setdefault(key, []).append((step.start, step.voucher.total))
+        signed = sum(map(_length_of_union, ranges.values()))
+        if signed > self.per_call:
+            message = f"this call would take {signed} in all, and the wallet's ceiling on one call is {self.per_call}"
+            raise PaymentError("over_ceiling", message)
+
+
+def _length_of_union(ranges: list[tuple[int, int]]) -> int:
+    length = 0
+    reached = 0
+    for start, end in sorted(ranges):
+        length += max(0, end - max(start, reached))
+        reached = max(reached, end)
+    return length
+
+
+def _limit(name: str, value: int | None, default: int | None = None) -> int:
+    limit = default if value is None else value
+    if type(limit) is not int or limit < 0:
+        raise ValueError(f"{name} must be a whole number of millionths, 0 or more, not {limit!r}")
+    return limit
+
+
+def _canonical_origin(origin: str) -> str:
+    """Writes an origin as a binding does: in lower case, with no default port and no trailing slash."""
+    url = urlsplit(origin.lower())
+    is_bare = url.path in ("", "/") and not (url.query or url.fragment or url.username or "*" in url.netloc)
+    if url.scheme not in _DEFAULT_PORTS or not url.hostname or not is_bare:
+        raise ValueError(f'origins must be a list like ["https://api.example.com"], but it has {origin!r}')
+    return f"{url.scheme}://{url.netloc.removesuffix(f':{_DEFAULT_PORTS[url.scheme]}')}"

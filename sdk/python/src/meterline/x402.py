@@ -2,69 +2,67 @@
 
 import re
 from collections.abc import Mapping
-from contextvars import ContextVar
 from decimal import Decimal
-from urllib.parse import urlsplit
+from typing import TYPE_CHECKING
 
 from x402.interfaces import PaymentFlowConfig
 from x402.schemas import AssetAmount, Network, PaymentRequirements, Price, SupportedKind
-from x402.schemas.hooks import PaymentCreationContext, PaymentResponseContext, RecoveredResponseResult
 
-from .messages import ASSET, DECIMALS, SCHEME, SEND_AGAIN, SIGN_AGAIN, Json, PaymentError, Settlement, Terms, fields
-from .wallet import Step, Wallet
+from .messages import ASSET, DECIMALS, SCHEME, Json, PaymentError, Terms, fields
+from .wallet import Wallet
+
+if TYPE_CHECKING:
+    import httpx
+    import requests
+    from x402 import x402ClientSync
 
 #: Register a plug-in under this, for it to serve any Meterline ledger.
 ANY_LEDGER = "meterline:*"
 
-# Credit is kept by server, and only the hook before a payment is told which one this is.
-_origin = ContextVar("meterline_origin", default="")
-
 
 class ClientScheme:
-    """`x402Client().register(ANY_LEDGER, ClientScheme(wallet))`, or the same with `x402ClientSync`."""
+    """Lets the official x402 client pay from a wallet. It must be both registered and put beneath the client:
+
+        scheme = ClientScheme(wallet)
+        transport = x402_httpx_transport(x402Client().register(ANY_LEDGER, scheme), scheme.transport())
+
+    The client chooses the terms and applies its own spend controls. The voucher is signed in the transport,
+    because only there is it known which origin will receive it. A plug-in sees just what the site wrote.
+    """
 
     scheme = SCHEME
 
     def __init__(self, wallet: Wallet) -> None:
-        self.scheme_hooks = self
         self._wallet = wallet
+        self._has_transport = False
+
+    def transport(self, inner: "httpx.AsyncBaseTransport | None" = None) -> "httpx.AsyncBaseTransport":
+        """A transport for `httpx` that signs and binds the payments which the client has chosen to make."""
+        # These imports are late, because a program need not have both httpx and requests installed.
+        from .x402_httpx import SigningTransport
+
+        self._has_transport = True
+        return SigningTransport(self._wallet, inner)
+
+    def adapter(self, client: "x402ClientSync") -> "requests.adapters.HTTPAdapter":
+        """The same for `requests`. Mount it on a session in place of `x402_http_adapter(client)`."""
+        from .x402_requests import PayingAdapter
+
+        self._has_transport = True
+        return PayingAdapter(client, self._wallet)
 
     def find_default_asset(self, asset: str, network: Network) -> Json | None:
         """Without this, the client's spend controls refuse an asset that they do not know."""
         return {"asset": ASSET, "decimals": DECIMALS, "symbol": ASSET} if asset == ASSET else None
 
-    def on_before_payment_creation(self, context: PaymentCreationContext) -> None:
-        url = urlsplit(getattr(getattr(context.payment_required, "resource", None), "url", ""))
-        _origin.set(f"{url.scheme}://{url.netloc}")
-
     def create_payment_payload(self, requirements: PaymentRequirements) -> Json:
-        terms = Terms.parse(requirements.model_dump(by_alias=True))
-        if not terms:
+        """An empty payload, for the transport to fill in."""
+        if not self._has_transport:
+            message = "a payment must be bound to its origin: put this scheme's transport() beneath the x402 client"
+            raise PaymentError("meterline_no_binding", message)
+        if not Terms.parse(requirements.model_dump(by_alias=True)):
             raise PaymentError("unsupported_terms", "the provider's requirements are malformed")
-        if terms.tokens_per_unit:
-            raise PaymentError("unsupported_terms", "this route is paid as it streams: use meterline.paying_client")
-        step = self._wallet.sign(terms, _origin.get())
-        payload = step.payload()
-        payload["voucher"] = _Carrier(payload["voucher"], step)
-        return payload
-
-    def on_payment_response(self, context: PaymentResponseContext) -> RecoveredResponseResult | None:
-        voucher, answer = context.payment_payload.payload.get("voucher"), context.settle_response
-        if not isinstance(voucher, _Carrier):
-            return None
-        settlement = Settlement.parse(answer.model_dump(by_alias=True)) if answer else None
-        self._wallet.close(voucher.step, settlement)
-        # A step that is closed unpaid is signed again to the same bytes, so that serves for both kinds.
-        curable = settlement and settlement.error and settlement.error.code in SIGN_AGAIN | SEND_AGAIN
-        return RecoveredResponseResult() if curable else None
-
-
-class _Carrier(dict[str, str]):
-    """A voucher's JSON, which brings its step back to us with the answer."""
-
-    def __init__(self, voucher: Mapping[str, str], step: Step) -> None:
-        super().__init__(voucher)
-        self.step = step
+        return {}
 
 
 class ServerScheme:

@@ -1,0 +1,296 @@
+"""One call to a paid route: its first payment, any later ones, their retries, and the check of its bill.
+
+This is the agent's side of docs/x402.md. It does no I/O, so that the blocking and the asyncio transport can share
+it. Each flow is a generator that yields a `Send` for every HTTP request, and is resumed with the `Reply`.
+"""
+
+import logging
+from collections.abc import Generator, Mapping
+from dataclasses import dataclass, field, replace
+from typing import TypeVar
+
+from .messages import (
+    SEND_AGAIN,
+    SIGN_AGAIN,
+    Json,
+    Need,
+    PaymentError,
+    Settlement,
+    Terms,
+    decode_header,
+    encode_header,
+    fields,
+    items,
+    parse_json,
+    whole,
+)
+from .offers import Offer, OfferCache, Route
+from .pricing import Quote, quote
+from .wallet import Payment, Step, Wallet
+
+#: The tries for one payment. A dishonest provider could take each voucher and ask for another.
+MAX_TRIES = 5
+#: How often a request is sent again because a load balancer gave it to the wrong instance. That costs nothing.
+MAX_MISROUTES = 32
+#: The backoff before a voucher is sent again grows by this much with each try.
+BACKOFF_S = 0.25
+
+
+@dataclass(frozen=True)
+class Send:
+    """A request for the transport to make. By default it is the caller's own."""
+
+    #: Another path and query on the same origin.
+    path: str | None = None
+    #: If this is set, the request has this method, and neither the caller's headers nor its body.
+    method: str | None = None
+    #: The value of PAYMENT-SIGNATURE.
+    payment: str | None = None
+    backoff_s: float = 0
+
+
+@dataclass(frozen=True)
+class Reply:
+    status: int = 0
+    headers: Mapping[str, str] = field(default_factory=dict)
+    #: The transport reads the body only if `names_terms`.
+    body: bytes = b""
+    #: The network error that came in place of a response.
+    error: Exception | None = None
+
+    @property
+    def names_terms(self) -> bool:
+        return self.status == 402 and "payment-required" in self.headers
+
+
+Result = TypeVar("Result")
+Flow = Generator[Send, Reply, Result]
+
+
+class Call:
+    """`approved` is the terms that a stock x402 client chose. The call then pays those at once, and no others."""
+
+    def __init__(
+        self, wallet: Wallet, offers: OfferCache, route: Route, url: str, body: bytes, approved: Terms | None = None
+    ) -> None:
+        self.origin = route[1]
+        #: Whether the response is a model's event stream, which has notes from the gateway and ends with the bill.
+        self.is_metered_stream = False
+        #: Why the wallet stopped paying. A stream reports it in place of the gateway's bare `payment_declined`.
+        self.declined: PaymentError | None = None
+        self._wallet = wallet
+        self._offers = offers
+        self._route = route
+        self._url = url
+        self._body = body
+        self._approved = approved
+        #: What the call starts with. It is None until the route has named a price for this request.
+        self._terms: Terms | None = None
+        self._quote: Quote | None = None
+        self._signed: list[Step] = []
+        #: The sum of the steps that the provider has accepted for this call.
+        self._paid = 0
+
+    def start(self) -> Flow[None]:
+        """Makes the caller's request, and pays for it. The last response is the caller's."""
+        if self._approved and not self._approved.bills_by_usage:
+            self._adopt(Offer(self._approved, {}))
+        elif offer := self._offers.get(self._route):
+            self._adopt(offer)
+        try:
+            reply, settlement = yield from self._pay_first()
+        except PaymentError:
+            self._offers.forget(self._route)
+            raise
+        if not settlement:
+            # The route is free, or the request was refused before its payment was looked at.
+            self._offers.forget(self._route)
+            return
+
+        if reply.status == 402 and settlement.due:
+            reply, settlement = yield from self.top_up(Need.parse(settlement.due))
+        is_event_stream = reply.headers.get("content-type", "").startswith("text/event-stream")
+        if self._quote and is_event_stream and not settlement.bill:
+            self.is_metered_stream = True
+        elif settlement.bill or (self._quote and reply.status < 400):
+            self.check_bill(settlement.bill)
+
+    def top_up(self, need: Need) -> Flow[tuple[Reply, Settlement]]:
+        """Pays what the gateway asks for during the call. If that fails it tells the gateway, and raises."""
+        assert self._terms
+        most = self._quote.most if self._quote else self._terms.price
+        try:
+            if self.declined:
+                raise self.declined
+            if self._paid + need.amount > most:
+                message = f"the provider asks {need.amount} more after {self._paid}, for a call worth {most} at most"
+                raise PaymentError("overcharged", message)
+            reply, settlement = yield from self._pay(Send(need.path, "POST"), need.amount)
+            if not settlement:
+                raise PaymentError("bad_response", f"a payment got status {reply.status}, and no settlement")
+            if settlement.error:
+                raise settlement.error
+        except PaymentError as error:
+            self.declined = error
+            # If this is lost too, the gateway ends the call at its timeout.
+            yield from _deliver(Send(need.path, "DELETE"))
+            raise
+        return reply, settlement
+
+    def check_bill(self, bill: Json) -> None:
+        """Raises if the bill is false, and then the wallet pays this origin no more."""
+        assert self._terms
+        if self._quote:
+            fault = self._quote.fault_in(bill)
+        elif (whole(bill.get("charged")) or 0) > self._terms.price:
+            fault = f"it charges {bill['charged']} for a request that costs {self._terms.price} at most"
+        else:
+            fault = None
+        if fault:
+            self._wallet.block(self.origin, fault)
+            raise PaymentError("false_bill", f"{self.origin} sent a false bill: {fault}")
+        self._wallet.note_credit(self._terms, self.origin, whole(bill.get("credit")) or 0)
+
+    def _pay_first(self) -> Flow[tuple[Reply, Settlement | None]]:
+        """Sends the request until it is accepted. The settlement is None if no payment was taken."""
+        if not self._terms:
+            reply = yield Send()
+            if reply.error:
+                raise reply.error
+            if not reply.names_terms:
+                return reply, None
+            self._read_offer(reply)
+
+        reply, settlement = yield from self._pay(Send())
+        # The terms that we remembered are out of date. A stock middleware says so with no settlement.
+        if reply.names_terms and (not settlement or _code(settlement) == "invalid_payment_requirements"):
+            self._read_offer(reply)
+            reply, settlement = yield from self._pay(Send())
+
+        # The instance had less credit than we counted on. The step is now credit there, so we go back to that one.
+        if settlement and _code(settlement) == "meterline_short" and self._signed[-1].credit > 0:
+            whole_price = self._signed[-1].terms.price
+            reply, settlement = yield from self._pay(Send(settlement.again), whole_price)
+
+        if settlement and settlement.error:
+            raise settlement.error
+        if reply.names_terms:
+            raise PaymentError("invalid_payment_requirements", "the provider refuses the terms that it offered")
+        return reply, settlement
+
+    def _read_offer(self, reply: Reply) -> None:
+        accepts = items(decode_header(reply.headers.get("payment-required")).get("accepts"))
+        terms = next((it for it in map(Terms.parse, accepts) if it and self._wallet.can_pay(it)), None)
+        if not terms:
+            raise PaymentError("unsupported_terms", f"the provider does not take {self._wallet.network or 'Meterline'}")
+        offer = Offer(terms, fields(parse_json(reply.body).get("prices")) if terms.bills_by_usage else {})
+        self._adopt(offer)
+        if not self._terms:
+            fault = "differ from those that were approved" if self._approved else "give no price for this request"
+            raise PaymentError("unsupported_terms", f"the provider's terms {fault}")
+        self._offers.put(self._route, offer)
+
+    def _adopt(self, offer: Offer) -> None:
+        """Works out what this request starts with. It leaves `_terms` as None if the offer does not apply."""
+        terms: Terms | None = offer.terms
+        self._quote = quote(offer.prices, self._body) if offer.terms.bills_by_usage else None
+        if self._quote:
+            terms = offer.terms.with_price(self._quote.most if self._approved else self._quote.first)
+        elif offer.terms.bills_by_usage:
+            terms = None
+        if terms and self._approved and not _is_within(terms, self._approved):
+            terms = None
+        self._terms = terms
+
+    def _pay(self, send: Send, amount: int | None = None) -> Flow[tuple[Reply, Settlement | None]]:
+        """Makes one payment: of `amount`, or else of the price less our credit.
+
+        A voucher whose outcome is unknown is sent again. One whose total was wrong is replaced.
+        """
+        step: Step | None = None
+        backoff_s = 0.0
+        try:
+            for tries in range(1, MAX_TRIES + 1):
+                step = step or self._sign(amount)
+                payment = {"x402Version": 2, "accepted": step.terms.accepted, "payload": step.payload()}
+                reply = yield from _deliver(replace(send, payment=encode_header(payment), backoff_s=backoff_s))
+                # The caller decides whether its own request is safe to repeat.
+                if reply.error and not send.method:
+                    raise reply.error
+                settlement = _settlement_of(reply)
+                if _code(settlement) in SEND_AGAIN or reply.error:
+                    backoff_s = BACKOFF_S * tries
+                    continue
+                answered, step = step, None
+                self._close(answered, settlement, was_resent=backoff_s > 0)
+                backoff_s = 0
+                if _code(settlement) not in SIGN_AGAIN:
+                    break
+            return reply, settlement
+        finally:
+            if step:
+                self._close(step, None)
+
+    def _sign(self, amount: int | None) -> Step:
+        assert self._terms
+        self._wallet.check_origin(self.origin)
+        proposal = Payment(self._url, self._terms.provider, amount or self._terms.price, "proposed")
+        try:
+            is_approved = not self._wallet.approve or self._wallet.approve(proposal) is True
+        except Exception as error:
+            raise PaymentError("not_approved", f"the wallet's approve callback failed: {error!r}") from error
+        if not is_approved:
+            raise PaymentError("not_approved", f"a payment of {proposal.amount} to {self.origin} was not approved")
+        step = self._wallet.sign(self._terms, self.origin, amount, self._signed)
+        self._signed.append(step)
+        return step
+
+    def _close(self, step: Step, settlement: Settlement | None, was_resent: bool = False) -> None:
+        self._wallet.close(step, settlement)
+        if settlement and not settlement.error:
+            self._paid += step.amount
+        if not self._wallet.on_payment:
+            return
+        status = _status(settlement, was_resent)
+        receipt = settlement.receipt if settlement and status == "paid" else None
+        payment = Payment(self._url, step.terms.provider, step.amount, status, _code(settlement), receipt)
+        try:
+            self._wallet.on_payment(payment)
+        except Exception:
+            # The money has moved, so the caller must still get what it paid for.
+            logging.getLogger("meterline").exception("the wallet's on_payment callback failed")
+
+
+def _deliver(send: Send) -> Flow[Reply]:
+    """Repeats a request for one instance until it gets there, in case the load balancer only takes turns."""
+    reply = yield send
+    for _ in range(MAX_MISROUTES):
+        if not (send.path and reply.status == 421):
+            break
+        reply = yield replace(send, backoff_s=0)
+    return reply
+
+
+def _settlement_of(reply: Reply) -> Settlement | None:
+    if reply.error:
+        return Settlement(PaymentError("unreachable", f"a payment could not be delivered: {reply.error!r}"))
+    return Settlement.parse(decode_header(reply.headers.get("payment-response")))
+
+
+def _code(settlement: Settlement | None) -> str | None:
+    return settlement.error.code if settlement and settlement.error else None
+
+
+def _status(settlement: Settlement | None, was_resent: bool) -> str:
+    if not settlement:
+        return "unknown"
+    if _code(settlement) in (None, "meterline_short"):
+        return "paid"
+    # An earlier copy of the voucher may have been accepted, and its answer lost.
+    if was_resent and _code(settlement) in ("meterline_replay", "meterline_superseded"):
+        return "unknown"
+    return "refused"
+
+
+def _is_within(terms: Terms, approved: Terms) -> bool:
+    return (terms.network, terms.provider) == (approved.network, approved.provider) and terms.price <= approved.price

@@ -1,0 +1,41 @@
+"""The transport that goes beneath the official x402 client. `ClientScheme.transport` makes one."""
+
+from typing import Any, ClassVar, cast
+
+import httpx
+
+from .call import Call
+from .messages import approved_terms
+from .transport import LIMITS, AsyncPayingTransport, AsyncStream
+from .wallet import Wallet
+
+
+class SigningTransport(httpx.AsyncBaseTransport):
+    """Pays for a request in which the client has accepted Meterline's terms. Any other passes unchanged."""
+
+    def __init__(self, wallet: Wallet, inner: httpx.AsyncBaseTransport | None) -> None:
+        if inner is None:
+            inner = httpx.AsyncHTTPTransport(limits=httpx.Limits(**vars(LIMITS)))
+        self._inner = inner
+        self._paying = _PayingTransport(wallet, cast(Any, inner))
+
+    async def handle_async_request(self, request: Any) -> Any:
+        approved = approved_terms(request.headers.get("payment-signature"))
+        if not approved:
+            return await self._inner.handle_async_request(request)
+        del request.headers["payment-signature"]
+        return await self._paying.pay_for(request, approved)
+
+    async def aclose(self) -> None:
+        await self._inner.aclose()
+
+
+class _PayingTransport(AsyncPayingTransport):
+    httpx: ClassVar[Any] = httpx
+
+    def _stream(self, call: Call, request: Any, response: Any) -> object:
+        return _Stream(self, call, request, response)
+
+
+class _Stream(AsyncStream, httpx.AsyncByteStream):
+    """httpx takes only a stream of its own class."""

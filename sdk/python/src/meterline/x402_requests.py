@@ -1,0 +1,90 @@
+"""The official x402 client's adapter for `requests`, with a wallet beneath it. `ClientScheme.adapter` makes one.
+
+The wallet's transport speaks httpx2, so a paid request and its response are converted on each side of it.
+"""
+
+from collections.abc import Callable, Iterator
+from functools import partial
+from typing import Any
+
+import httpx2
+import requests
+import urllib3
+from requests.adapters import HTTPAdapter
+from x402.http.clients.requests import x402HTTPAdapter
+
+from .messages import approved_terms
+from .offers import OfferCache
+from .transport import PayingTransport
+from .wallet import Wallet
+
+
+class _SigningAdapter(HTTPAdapter):
+    """Pays for a request in which the client has accepted Meterline's terms. Any other passes unchanged."""
+
+    wallet: Wallet
+    offers: OfferCache
+
+    def send(self, request: Any, **options: Any) -> requests.Response:  # type: ignore[override]
+        approved = approved_terms(request.headers.get("payment-signature"))
+        if not approved:
+            return super().send(request, **options)
+        del request.headers["payment-signature"]
+        network = _Network(partial(super().send, **options))
+        converted = httpx2.Request(request.method, request.url, headers=dict(request.headers), content=request.body)
+        paid = PayingTransport(self.wallet, network, self.offers).pay_for(converted, approved)
+        raw = urllib3.HTTPResponse(headers=dict(paid.headers), status=paid.status_code)
+        response = self.build_response(request, raw)
+        response.raw = _Raw(paid)
+        return response
+
+
+class PayingAdapter(x402HTTPAdapter, _SigningAdapter):
+    """The official adapter sends through its base class, which this order of inheritance makes ours."""
+
+    def __init__(self, client: Any, wallet: Wallet) -> None:
+        super().__init__(client)
+        self.wallet = wallet
+        self.offers = OfferCache()
+
+
+class _Network(httpx2.BaseTransport):
+    """Sends through `requests`, so that the caller's timeout, proxies and TLS settings apply."""
+
+    def __init__(self, send: Callable[[requests.PreparedRequest], requests.Response]) -> None:
+        self._send = send
+
+    def handle_request(self, request: httpx2.Request) -> httpx2.Response:
+        converted = requests.Request(request.method, str(request.url), dict(request.headers), data=request.read())
+        response = self._send(converted.prepare())
+        return httpx2.Response(response.status_code, headers=dict(response.headers), stream=_Body(response))
+
+
+class _Body(httpx2.SyncByteStream):
+    def __init__(self, response: requests.Response) -> None:
+        self._response = response
+
+    def __iter__(self) -> Iterator[bytes]:
+        try:
+            yield from self._response.raw.stream(decode_content=False)
+        except urllib3.exceptions.HTTPError as error:
+            raise httpx2.ReadError(str(error)) from error
+
+    def close(self) -> None:
+        self._response.close()
+
+
+class _Raw:
+    """The part of urllib3's response through which `requests` reads a body."""
+
+    def __init__(self, response: httpx2.Response) -> None:
+        self._response = response
+
+    def stream(self, *_: object, **__: object) -> Iterator[bytes]:
+        try:
+            yield from self._response.iter_bytes()
+        except httpx2.RequestError as error:
+            raise requests.ConnectionError(str(error)) from error
+
+    def close(self) -> None:
+        self._response.close()

@@ -1,0 +1,319 @@
+// One call to a paid route: its first payment, any later ones, their retries, and the check of its bill.
+//
+// This is the agent's side of docs/x402.md. It decides what to send, and fetch.ts does the I/O.
+
+import {
+  billsByUsage,
+  decodeHeader,
+  encodeHeader,
+  fields,
+  items,
+  type Json,
+  type Need,
+  parseJson,
+  parseNeed,
+  parseSettlement,
+  parseTerms,
+  PaymentError,
+  SEND_AGAIN,
+  type Settlement,
+  SIGN_AGAIN,
+  type Terms,
+  whole,
+  withPrice,
+} from "./messages.js";
+import type { Offer, OfferCache } from "./offers.js";
+import { faultInBill, quote, type Quote } from "./pricing.js";
+import { payloadOf, type Payment, type Step, type Wallet } from "./wallet.js";
+
+/** The tries for one payment. A dishonest provider could take each voucher and ask for another. */
+const MAX_TRIES = 5;
+/** How often a request is sent again because a load balancer gave it to the wrong instance. That costs nothing. */
+const MAX_MISROUTES = 32;
+/** The backoff before a voucher is sent again grows by this much with each try. */
+const BACKOFF_MS = 250;
+
+/** A request to make. By default it is the caller's own. */
+export interface Send {
+  /** Another path and query on the same origin. */
+  readonly path?: string;
+  /** If this is set, the request has this method, and neither the caller's headers nor its body. */
+  readonly method?: string;
+  /** The value of PAYMENT-SIGNATURE. */
+  readonly payment?: string;
+  readonly backoffMs?: number;
+}
+
+export interface Reply {
+  readonly status: number;
+  readonly headers: Headers;
+  /** The body, which is read only if the reply `namesTerms`. */
+  readonly body?: string;
+  /** The network error that came in place of a response. */
+  readonly error?: unknown;
+}
+
+export type Exchange = (send: Send) => Promise<Reply>;
+
+export function namesTerms({ status, headers }: Pick<Reply, "status" | "headers">): boolean {
+  return status === 402 && headers.has("payment-required");
+}
+
+/** A reply, and its settlement if a payment was looked at. */
+interface Outcome {
+  readonly reply: Reply;
+  readonly settlement?: Settlement;
+}
+
+export interface Payer {
+  readonly wallet: Wallet;
+  readonly offers: OfferCache;
+  /** The terms that a stock x402 client chose. The call then pays those at once, and no others. */
+  readonly approved?: Terms;
+}
+
+export class Call {
+  /** Whether the response is a model's event stream, which has notes from the gateway and ends with the bill. */
+  isMeteredStream = false;
+  /** Why the wallet stopped paying. A stream reports it in place of the gateway's bare `payment_declined`. */
+  declined?: PaymentError;
+  readonly #wallet: Wallet;
+  readonly #offers: OfferCache;
+  readonly #approved?: Terms;
+  readonly #url: URL;
+  readonly #route: string;
+  readonly #body: Uint8Array;
+  /** What the call starts with. It is undefined until the route has named a price for this request. */
+  #terms?: Terms;
+  #quote?: Quote;
+  readonly #signed: Step[] = [];
+  /** The sum of the steps that the provider has accepted for this call. */
+  #paid = 0n;
+
+  constructor({ wallet, offers, approved }: Payer, method: string, url: URL, body: Uint8Array) {
+    this.#wallet = wallet;
+    this.#offers = offers;
+    this.#approved = approved;
+    this.#url = url;
+    this.#route = `${method} ${url.origin}${url.pathname}`;
+    this.#body = body;
+  }
+
+  /** Makes the caller's request, and pays for it. The last response is the caller's. */
+  async start(exchange: Exchange): Promise<void> {
+    const hasFixedPrice = this.#approved && !billsByUsage(this.#approved);
+    const offer = hasFixedPrice ? { terms: this.#approved, prices: {} } : this.#offers.get(this.#route);
+    if (offer) this.#adopt(offer);
+    let outcome;
+    try {
+      outcome = await this.#payFirst(exchange);
+    } catch (error) {
+      if (error instanceof PaymentError) this.#offers.forget(this.#route);
+      throw error;
+    }
+    // The route is free, or the request was refused before its payment was looked at.
+    if (!outcome.settlement) return this.#offers.forget(this.#route);
+
+    if (outcome.reply.status === 402 && outcome.settlement.due) {
+      outcome = await this.topUp(exchange, parseNeed(outcome.settlement.due));
+    }
+    const bill = outcome.settlement?.bill;
+    const isEventStream = outcome.reply.headers.get("content-type")?.startsWith("text/event-stream");
+    if (this.#quote && isEventStream && !bill) {
+      this.isMeteredStream = true;
+    } else if (bill || (this.#quote && outcome.reply.status < 400)) {
+      this.checkBill(bill ?? {});
+    }
+  }
+
+  /** Pays what the gateway asks for during the call. If that fails it tells the gateway, and throws. */
+  async topUp(exchange: Exchange, { path, amount }: Need): Promise<Outcome> {
+    const most = this.#quote?.most ?? this.#terms!.price;
+    try {
+      if (this.declined) throw this.declined;
+      if (this.#paid + amount > most) {
+        const message = `the provider asks ${amount} more after ${this.#paid}, for a call worth ${most} at most`;
+        throw new PaymentError("overcharged", message);
+      }
+      const { reply, settlement } = await this.#pay(exchange, { path, method: "POST" }, amount);
+      if (!settlement)
+        throw new PaymentError("bad_response", `a payment got status ${reply.status}, and no settlement`);
+      if (settlement.error) throw settlement.error;
+      return { reply, settlement };
+    } catch (error) {
+      if (!(error instanceof PaymentError)) throw error;
+      this.declined = error;
+      // If this is lost too, the gateway ends the call at its timeout.
+      await deliver(exchange, { path, method: "DELETE" });
+      throw error;
+    }
+  }
+
+  /** Throws if the bill is false, and then the wallet pays this origin no more. */
+  checkBill(bill: Json): void {
+    const { origin } = this.#url;
+    const terms = this.#terms!;
+    let fault;
+    if (this.#quote) {
+      fault = faultInBill(this.#quote, bill);
+    } else if ((whole(bill.charged) ?? 0n) > terms.price) {
+      fault = `it charges ${bill.charged} for a request that costs ${terms.price} at most`;
+    }
+    if (fault) {
+      this.#wallet.block(origin, fault);
+      throw new PaymentError("false_bill", `${origin} sent a false bill: ${fault}`);
+    }
+    this.#wallet.noteCredit(terms, origin, whole(bill.credit) ?? 0n);
+  }
+
+  /** Sends the request until it is accepted. There is no settlement if no payment was taken. */
+  async #payFirst(exchange: Exchange): Promise<Outcome> {
+    if (!this.#terms) {
+      const reply = await exchange({});
+      if (reply.error) throw reply.error;
+      if (!namesTerms(reply)) return { reply };
+      this.#readOffer(reply);
+    }
+
+    let { reply, settlement } = await this.#pay(exchange, {});
+    // The terms that we remembered are out of date. A stock middleware says so with no settlement.
+    if (namesTerms(reply) && (!settlement || codeOf(settlement) === "invalid_payment_requirements")) {
+      this.#readOffer(reply);
+      ({ reply, settlement } = await this.#pay(exchange, {}));
+    }
+
+    // The instance had less credit than we counted on. The step is now credit there, so we go back to that one.
+    const last = this.#signed.at(-1)!;
+    if (codeOf(settlement) === "meterline_short" && last.credit > 0n) {
+      ({ reply, settlement } = await this.#pay(exchange, { path: settlement?.again }, last.terms.price));
+    }
+
+    if (settlement?.error) throw settlement.error;
+    if (namesTerms(reply)) {
+      throw new PaymentError("invalid_payment_requirements", "the provider refuses the terms that it offered");
+    }
+    return { reply, settlement };
+  }
+
+  #readOffer(reply: Reply): void {
+    const accepts = items(decodeHeader(reply.headers.get("payment-required")).accepts);
+    const terms = accepts.map(parseTerms).find((terms) => terms && this.#wallet.canPay(terms));
+    if (!terms) {
+      throw new PaymentError("unsupported_terms", `the provider does not take ${this.#wallet.network ?? "Meterline"}`);
+    }
+    const offer = { terms, prices: billsByUsage(terms) ? fields(parseJson(reply.body ?? "").prices) : {} };
+    this.#adopt(offer);
+    if (!this.#terms) {
+      const fault = this.#approved ? "differ from those that were approved" : "give no price for this request";
+      throw new PaymentError("unsupported_terms", `the provider's terms ${fault}`);
+    }
+    this.#offers.put(this.#route, offer);
+  }
+
+  /** Works out what this request starts with. It leaves `#terms` undefined if the offer does not apply. */
+  #adopt(offer: Offer): void {
+    let terms: Terms | undefined = offer.terms;
+    this.#quote = billsByUsage(offer.terms) ? quote(offer.prices, this.#body) : undefined;
+    if (this.#quote) {
+      terms = withPrice(offer.terms, this.#approved ? this.#quote.most : this.#quote.first);
+    } else if (billsByUsage(offer.terms)) {
+      terms = undefined;
+    }
+    if (terms && this.#approved && !isWithin(terms, this.#approved)) terms = undefined;
+    this.#terms = terms;
+  }
+
+  /**
+   * Makes one payment: of `amount`, or else of the price less our credit.
+   *
+   * A voucher whose outcome is unknown is sent again. One whose total was wrong is replaced.
+   */
+  async #pay(exchange: Exchange, send: Send, amount?: bigint): Promise<Outcome> {
+    let step: Step | undefined;
+    let backoffMs = 0;
+    try {
+      for (let tries = 1; ; tries++) {
+        step ??= await this.#sign(amount);
+        const payment = encodeHeader({ x402Version: 2, accepted: step.terms.accepted, payload: payloadOf(step) });
+        const reply = await deliver(exchange, { ...send, payment, backoffMs });
+        // The caller decides whether its own request is safe to repeat.
+        if (reply.error && !send.method) throw reply.error;
+        const settlement = settlementOf(reply);
+        const isUndecided = SEND_AGAIN.includes(codeOf(settlement) ?? "") || Boolean(reply.error);
+        if (!isUndecided) {
+          this.#close(step, settlement, backoffMs > 0);
+          step = undefined;
+        }
+        const isCurable = isUndecided || SIGN_AGAIN.includes(codeOf(settlement) ?? "");
+        if (!isCurable || tries === MAX_TRIES) return { reply, settlement };
+        backoffMs = isUndecided ? BACKOFF_MS * tries : 0;
+      }
+    } finally {
+      if (step) this.#close(step);
+    }
+  }
+
+  async #sign(amount?: bigint): Promise<Step> {
+    const { origin, href: url } = this.#url;
+    const terms = this.#terms!;
+    this.#wallet.checkOrigin(origin);
+    const proposal: Payment = { url, provider: terms.provider, amount: amount ?? terms.price, status: "proposed" };
+    let isApproved;
+    try {
+      isApproved = !this.#wallet.approve || (await this.#wallet.approve(proposal)) === true;
+    } catch (error) {
+      throw new PaymentError("not_approved", `the wallet's approve callback failed: ${error}`);
+    }
+    if (!isApproved) {
+      throw new PaymentError("not_approved", `a payment of ${proposal.amount} to ${origin} was not approved`);
+    }
+    const step = this.#wallet.sign(terms, origin, amount, this.#signed);
+    this.#signed.push(step);
+    return step;
+  }
+
+  #close(step: Step, settlement?: Settlement, wasResent = false): void {
+    this.#wallet.close(step, settlement);
+    if (settlement && !settlement.error) this.#paid += step.amount;
+    const { onPayment } = this.#wallet;
+    if (!onPayment) return;
+    const status = statusOf(settlement, wasResent);
+    const receipt = status === "paid" ? settlement?.receipt : undefined;
+    const { provider } = step.terms;
+    const payment = { url: this.#url.href, provider, amount: step.amount, status, reason: codeOf(settlement), receipt };
+    // The money has moved, so the caller must still get what it paid for, whatever the callback does.
+    const report = async () => onPayment(payment);
+    report().catch((error) => console.error("meterline: the wallet's onPayment callback failed:", error));
+  }
+}
+
+/** Repeats a request for one instance until it gets there, in case the load balancer only takes turns. */
+async function deliver(exchange: Exchange, send: Send): Promise<Reply> {
+  let reply = await exchange(send);
+  for (let misroutes = 0; send.path && reply.status === 421 && misroutes < MAX_MISROUTES; misroutes++) {
+    reply = await exchange({ ...send, backoffMs: 0 });
+  }
+  return reply;
+}
+
+function settlementOf({ error, headers }: Reply): Settlement | undefined {
+  if (error) return { error: new PaymentError("unreachable", `a payment could not be delivered: ${error}`) };
+  return parseSettlement(decodeHeader(headers.get("payment-response")));
+}
+
+function codeOf(settlement?: Settlement): string | undefined {
+  return settlement?.error?.code;
+}
+
+function statusOf(settlement: Settlement | undefined, wasResent: boolean): Payment["status"] {
+  const code = codeOf(settlement);
+  if (!settlement) return "unknown";
+  if (code === undefined || code === "meterline_short") return "paid";
+  // An earlier copy of the voucher may have been accepted, and its answer lost.
+  if (wasResent && (code === "meterline_replay" || code === "meterline_superseded")) return "unknown";
+  return "refused";
+}
+
+function isWithin(terms: Terms, approved: Terms): boolean {
+  return terms.network === approved.network && terms.provider === approved.provider && terms.price <= approved.price;
+}
