@@ -4,6 +4,7 @@ import uuid
 
 import pytest
 
+from models import ModelProvider
 from world import World
 
 DEPOSIT = 1_000_000
@@ -27,6 +28,11 @@ def world(tmp_path_factory):
         yield world
     finally:
         world.stop()
+
+
+@pytest.fixture(scope="session")
+def providers(world):
+    return {"llama.cpp": ModelProvider.llama_cpp(world), "stand-in": ModelProvider.stand_in(world)}
 
 
 @pytest.fixture(scope="session")

@@ -1,6 +1,7 @@
 """Child processes that cannot outlive the tests, even if these are killed."""
 
 import re
+import socket
 import subprocess
 import time
 from pathlib import Path
@@ -15,6 +16,19 @@ def until(look, what):
         assert time.monotonic() < deadline, f"gave up waiting for {what}"
         time.sleep(0.05)
     return found
+
+
+_reservations = []
+
+
+def reserve_port():
+    """A port for a server that is yet to start. The kernel gives it to nobody else while the tests run."""
+    reservation = socket.socket()
+    # With this option on both sockets, the server can bind the port too, since this one never listens.
+    reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+    reservation.bind(("127.0.0.1", 0))
+    _reservations.append(reservation)
+    return str(reservation.getsockname()[1])
 
 
 class Process:

@@ -26,7 +26,10 @@ class Receipts:
         self.statements = set()
 
     def note(self, settlement):
-        if receipt := bytes.fromhex(decode(settlement).get("extra", {}).get("receipt", "")):
+        self.add(decode(settlement).get("extra", {}).get("receipt", ""))
+
+    def add(self, digits):
+        if receipt := bytes.fromhex(digits):
             ledger, hub, index, provider, previous, total, _, _ = STATEMENT.unpack_from(receipt)
             assert ledger.hex() == self.ledger
             Ed25519PublicKey.from_public_bytes(bytes.fromhex(self.hub_keys[hub])).verify(receipt[-64:], signed(receipt))

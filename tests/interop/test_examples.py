@@ -6,7 +6,7 @@ import sys
 
 import pytest
 
-from processes import PATIENCE_S
+from processes import PATIENCE_S, reserve_port
 from world import GATE, HERE, PROGRAM
 
 EXAMPLES = HERE.parents[1] / "examples"
@@ -23,12 +23,18 @@ def providers(world):
     (world.folder / "examples.toml").write_text(config.replace("/work", "/search"))
     gate = world.spawn("examples-gate", PROGRAM, "gate", "examples.toml").url
     options = ["--key=examples.key", "--folder=examples-facilitator", "--listen=127.0.0.1:0"]
+    ports = {"express": reserve_port(), "fastapi": reserve_port()}
+    options += [f"--origin=http://127.0.0.1:{port}" for port in ports.values()]
     facilitator = world.spawn("examples-facilitator", PROGRAM, "facilitator", *options).url
-    env = {**os.environ, "FACILITATOR": facilitator, "PORT": "0"}
+
+    def serve(name, example):
+        env = {**os.environ, "FACILITATOR": facilitator, "PORT": ports[name]}
+        return world.spawn(f"examples-{name}", *command(example), env=env).url
+
     return {
         "gate": gate,
-        "express": world.spawn("examples-express", *command("middleware/express.js"), env=env).url,
-        "fastapi": world.spawn("examples-fastapi", *command("middleware/fastapi_app.py"), env=env).url,
+        "express": serve("express", "middleware/express.js"),
+        "fastapi": serve("fastapi", "middleware/fastapi_app.py"),
     }
 
 

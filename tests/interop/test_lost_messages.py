@@ -9,9 +9,7 @@ def test_a_payment_that_never_arrived_costs_nothing(world, agent, account, tag):
     assert agent.get(url, lose=["request"])[0].error
 
     assert agent.get(url)[0].served
-    assert world.charged(account) == PRICE
-    # A stock x402 client does not report the loss, so its wallet had signed past the gap before filling it.
-    assert agent.spent == (2 * PRICE if agent.name.startswith("x402") else PRICE)
+    assert world.charged(account) == agent.spent == PRICE
 
     assert agent.get(url)[0].served
     assert world.charged(account) == agent.spent == 2 * PRICE
@@ -30,8 +28,9 @@ def test_a_payment_whose_answer_was_lost_is_not_taken_for_the_next(world, agent,
 def test_a_stream_outlives_lost_payments_and_answers(world, streamer, account, tag):
     lose = [None, "request", None, "answer"]
     assert streamer.stream(world.gate, tag, 950, lose=lose) == [Result(numbered(950))]
-    # The unit whose answer was lost is paid again, and the stream goes on to use it.
-    assert 1000 <= world.charged(account) == streamer.spent <= 1100
+    # The payment whose answer was lost is made again. Nothing else is paid twice.
+    [in_doubt] = [payment["amount"] for payment in streamer.payments if payment["status"] == "unknown"]
+    assert 950 <= world.charged(account) == streamer.spent <= 950 + in_doubt
 
     # Whatever was paid beyond the 950 tokens is credit, to the unit.
     [call] = streamer.get(f"{world.gate}/work?tag={tag}")

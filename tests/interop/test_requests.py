@@ -6,17 +6,14 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from meterline import Signer
 from receipts import decode, encode
-from world import PRICE
+from world import PRICE, Account
 
 
-def payment(world, account, url, total=PRICE):
-    """A header for one step up to `total`, made by hand."""
-    [terms] = decode(world.http.get(url).headers["payment-required"])["accepts"]
-    ledger = bytes.fromhex(world.network.removeprefix("meterline:"))
-    voucher = Signer.from_file(account.key, account.id).sign(ledger, int(terms["payTo"]), total)
-    return {"x402Version": 2, "accepted": terms, "payload": {"voucher": voucher.to_json(), "step": str(PRICE)}}
+def payment(world, account, url):
+    """An account's first payment for `url`, made by hand."""
+    origin, _ = url.split("/work")
+    return world.payment(account, origin, world.terms(url), total=PRICE, step=PRICE)
 
 
 def test_an_agent_pays_and_goes_on_after_losing_its_state(world, agent, account, urls, tag):
@@ -31,9 +28,10 @@ def test_an_agent_pays_and_goes_on_after_losing_its_state(world, agent, account,
 
 
 def test_one_payment_sent_10_times_at_once_is_served_once(world, account, urls, tag):
-    header = encode(payment(world, account, urls[0]))
+    # Each instance has an origin of its own, so the one voucher comes with two bindings.
+    headers = [encode(payment(world, account, url)) for url in urls]
     with ThreadPoolExecutor(10) as threads:
-        responses = list(threads.map(world.get, urls * 5, [header] * 10))
+        responses = list(threads.map(world.get, urls * 5, headers * 5))
 
     outcomes = sorted((it.status_code, decode(it.headers["payment-response"]).get("errorReason")) for it in responses)
     assert outcomes == [(200, None)] + [(402, "meterline_replay")] * 9
@@ -93,7 +91,10 @@ def test_a_malformed_header_is_a_clear_error(world, account, urls, tag):
     voucher = good["payload"]["voucher"]
 
     def spoilt(step=str(PRICE), **changes):
-        return encode({**good, "payload": {"voucher": {**voucher, **changes}, "step": step}})
+        return encode({**good, "payload": {**good["payload"], "voucher": {**voucher, **changes}, "step": step}})
+
+    stranger = Account("0/999999", account.key)
+    unbound = {"voucher": voucher, "step": str(PRICE)}
 
     for header, reason in [
         (encode({**good, "payload": {}}), "invalid_payload"),
@@ -103,7 +104,9 @@ def test_a_malformed_header_is_a_clear_error(world, account, urls, tag):
         (spoilt(account="nobody"), "invalid_payload"),
         (spoilt(step="0"), "invalid_payload"),
         (spoilt(total="500"), "meterline_bad_signature"),
-        (spoilt(account="0/999999"), "meterline_unknown_account"),
+        (encode(payment(world, stranger, urls[0])), "meterline_unknown_account"),
+        (encode({**good, "payload": unbound}), "meterline_no_binding"),
+        (encode(payment(world, account, urls[1])), "meterline_wrong_origin"),
     ]:
         response = world.get(urls[0], header)
         settlement = decode(response.headers["payment-response"])
@@ -135,3 +138,19 @@ def test_a_known_route_is_paid_on_the_first_request(streamer, urls):
     streamer.get(urls[0])
     assert streamer.get(urls[0])[0].served
     assert [exchange["paid"] for exchange in streamer.exchanges] == [True]
+
+
+def test_the_callbacks_see_each_payment_and_can_refuse_one(world, agent, account, tag):
+    url = f"{world.gate}/work?tag={tag}"
+    assert "not_approved" in agent.begin(account, approve_up_to=PRICE - 1).get(url)[0].complaint
+    assert (agent.payments, agent.spent, world.charged(account)) == ([], 0, 0)
+
+    [result] = agent.begin(account, approve_up_to=PRICE).get(url)
+    [paid] = agent.payments
+    assert (paid["url"], paid["provider"], paid["amount"], paid["status"]) == (url, 0, PRICE, "paid")
+    assert paid["receipt"] == decode(result.settlement)["extra"]["receipt"]
+
+    # A new wallet's first voucher repeats that total, and is refused.
+    assert agent.begin(account).get(url)[0].served
+    outcomes = [(payment["status"], payment.get("reason")) for payment in agent.payments]
+    assert outcomes == [("refused", "meterline_replay"), ("paid", None)]

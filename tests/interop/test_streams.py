@@ -1,4 +1,4 @@
-"""The official `openai` clients, paying the gate 100 for each 100 tokens as they read."""
+"""The official `openai` clients, paying as they read. The model gives running counts, and a token costs 1."""
 
 import signal
 from concurrent.futures import ThreadPoolExecutor
@@ -9,38 +9,50 @@ from processes import until
 from world import Result, numbered, scrape
 
 
-def test_a_stream_is_paid_by_the_unit_and_the_rest_carries_over(world, streamer, account, tag):
-    assert streamer.stream(world.gate, tag, 450) == [Result(numbered(450))]
-    assert world.charged(account) == streamer.spent == 500
+def paid(agent):
+    """The amounts of the last job's payments that went through."""
+    return [payment["amount"] for payment in agent.payments if payment["status"] == "paid"]
 
-    assert streamer.stream(world.gate, tag, 10) == [Result(numbered(10))]
-    assert [exchange["paid"] for exchange in streamer.exchanges] == [True]
-    assert world.charged(account) == streamer.spent == 550
+
+def test_a_stream_is_paid_as_it_goes_and_the_rest_carries_over(world, streamer, account, tag):
+    assert streamer.stream(world.gate, tag, 4000, script="tokens=450") == [Result(numbered(450))]
+    assert paid(streamer)[0] == 100
+    credit = world.charged(account) - 450
+    # The gateway asks for 100 tokens more when it has 20 left.
+    assert 0 <= credit <= 120
+    assert streamer.spent == sum(paid(streamer)) == 450 + credit
+
+    assert streamer.stream(world.gate, tag, 200) == [Result(numbered(200))]
+    assert all(exchange["paid"] for exchange in streamer.exchanges)
+    assert world.charged(account) == streamer.spent == 650
 
 
 def test_parallel_streams_share_a_wallet(world, streamer, account, tag):
     assert streamer.stream(world.gate, tag, 350, count=8) == [Result(numbered(350))] * 8
-    # A stream that ends first leaves credit to the others.
-    assert 8 * 350 <= world.charged(account) <= streamer.spent <= 8 * 400
+    assert world.charged(account) == streamer.spent == 8 * 350
 
 
 @pytest.mark.deposit(399)
-def test_an_empty_deposit_ends_a_stream_at_the_last_paid_token(world, streamer, account, tag):
-    [result] = streamer.stream(world.gate, tag, 1000)
-    assert result.text == numbered(300) and result.error.startswith("insufficient_funds")
+@pytest.mark.parametrize(
+    "limits, code",
+    [({}, "insufficient_funds"), ({"budget": 299}, "budget_spent"), ({"per_call": 299}, "over_ceiling")],
+)
+def test_a_stream_ends_at_the_last_paid_token(world, streamer, account, tag, limits, code):
+    [result] = streamer.begin(account, **limits).stream(world.gate, tag, 1000)
+    charged = world.charged(account)
+    assert result.text == numbered(charged) and result.error.startswith(code)
+    assert 100 <= charged == sum(paid(streamer)) <= min([399, *limits.values()])
 
-    [result] = streamer.stream(world.gate, tag, 1000)
-    assert result.text == "" and result.error.startswith("insufficient_funds")
-    assert (world.charged(account), world.work(tag)["calls"]) == (300, 1)
 
-
-def test_a_spent_budget_ends_a_stream_at_the_last_paid_token(world, streamer, account, tag):
-    [result] = streamer.begin(account, budget=299).stream(world.gate, tag, 1000)
-    assert result.text == numbered(200) and result.error.startswith("budget_spent")
-
-    [result] = streamer.stream(world.gate, tag, 1000)
-    assert result.text == "" and result.error.startswith("budget_spent")
-    assert (world.charged(account), world.work(tag)["calls"]) == (200, 1)
+@pytest.mark.deposit(99)
+@pytest.mark.parametrize(
+    "limits, code",
+    [({}, "insufficient_funds"), ({"budget": 99}, "budget_spent"), ({"per_call": 99}, "over_ceiling")],
+)
+def test_a_stream_that_cannot_be_paid_does_not_start(world, streamer, account, tag, limits, code):
+    [result] = streamer.begin(account, **limits).stream(world.gate, tag, 1000)
+    assert result.text == "" and result.error.startswith(code)
+    assert (world.charged(account), world.work(tag)["calls"]) == (0, 0)
 
 
 @pytest.mark.parametrize("hub, in_flight", [(1, False), (2, True)], ids=["at-any-moment", "amid-payments"])
@@ -60,10 +72,10 @@ def test_a_leader_killed_mid_stream_loses_no_token_and_charges_none_twice(world,
 
     with ThreadPoolExecutor() as threads:
         # The upstream holds half of each stream back until it is released, however slow this machine is.
-        streams = [threads.submit(agent.stream, world.gate, tag, 2950, hold="1500") for agent in agents]
+        streams = [threads.submit(agent.stream, world.gate, tag, 2950, script="hold=1500") for agent in agents]
         try:
-            paid = 1600 if in_flight else 300
-            until(lambda: all(world.charged(account) >= paid for account in accounts), "the streams to be under way")
+            reached = 1500 if in_flight else 300
+            until(lambda: all(world.charged(account) >= reached for account in accounts), "the streams to be under way")
             if in_flight:
                 # With no majority the leader can decide nothing, so it dies with every stream's payment open.
                 until(lambda: gate("meterline_till_undecided") == 0, "the last receipts to reach the gate")
@@ -78,8 +90,8 @@ def test_a_leader_killed_mid_stream_loses_no_token_and_charges_none_twice(world,
             release()
 
     assert [stream.result() for stream in streams] == [[Result(numbered(2950))]] * len(agents)
-    assert [world.charged(account) for account in accounts] == [3000] * len(agents)
-    assert [agent.spent for agent in agents] == [3000] * len(agents)
+    assert [world.charged(account) for account in accounts] == [2950] * len(agents)
+    assert [agent.spent for agent in agents] == [2950] * len(agents)
     assert world.work(tag)["calls"] == len(agents)
     assert world.leader(hub) not in (leader, None)
     # The pause was short: docs/guarantees.md allows a failover 10 s, and no payment has waited longer.

@@ -19,7 +19,8 @@ from pathlib import Path
 import httpx
 from prometheus_client.openmetrics.parser import text_string_to_metric_families
 
-from processes import PATIENCE_S, Process
+from meterline import Signer
+from processes import PATIENCE_S, Process, reserve_port
 from receipts import Receipts, decode
 
 HERE = Path(__file__).parent
@@ -32,7 +33,9 @@ network_file = ".meterline/network.toml"
 key_file = "{key}"
 folder = "{name}"
 claim_every_s = 2
-route = [{{ path = "/work", per_request = 250 }}, {{ path = "/v1/chat/completions", per_100_tokens = 100 }}]
+server = "vllm"
+model = [{{ name = "counter", input = 0, output = "$1 / 1M" }}]
+route = [{{ path = "/work", per_request = 250 }}]
 """
 
 
@@ -84,9 +87,9 @@ class World:
             for name, command in {
                 "x402-python": [*python, "x402"],
                 "x402-typescript": [*node, "x402"],
-                "openai-python": [*python, "openai"],
-                "openai-python-async": [*python, "async-openai"],
-                "openai-typescript": [*node, "openai"],
+                "openai-python": [*python, "blocking"],
+                "openai-python-async": [*python, "async"],
+                "openai-typescript": [*node, "fetch"],
             }.items()
         }
 
@@ -95,11 +98,16 @@ class World:
         config = GATE.format(upstream=self.upstream, key=self.provider_keys[0], name=gate)
         (self.folder / f"{gate}.toml").write_text(config)
         options = ["--key", self.provider_keys[1], "--folder", facilitator, "--listen=127.0.0.1:0", "--claim-every-s=2"]
+        # A facilitator must know its services' origins, and they need it running before they can start.
+        ports = {"express": reserve_port(), "fastapi": reserve_port()}
+        options += [f"--origin=http://127.0.0.1:{port}" for port in ports.values()]
         urls = [self._serve(facilitator, "facilitator", *options).url, self.upstream]
         return {
             "gate": self._serve(gate, "gate", f"{gate}.toml"),
-            "express": self.spawn(f"express-{index}", "node", HERE / "servers/express.js", *urls),
-            "fastapi": self.spawn(f"fastapi-{index}", sys.executable, HERE / "servers/fastapi_app.py", *urls),
+            "express": self.spawn(f"express-{index}", "node", HERE / "servers/express.js", *urls, ports["express"]),
+            "fastapi": self.spawn(
+                f"fastapi-{index}", sys.executable, HERE / "servers/fastapi_app.py", *urls, ports["fastapi"]
+            ),
         }
 
     def _serve(self, name, *arguments):
@@ -142,6 +150,18 @@ class World:
     def work(self, tag):
         return self.http.get(f"{self.upstream}/count", params={"tag": tag}).json()
 
+    def payment(self, account, origin, terms, total, step):
+        """A payment for one step up to `total`, made by hand."""
+        signer = Signer.from_file(account.key, account.id)
+        fields = (bytes.fromhex(self.network.removeprefix("meterline:")), int(terms["payTo"]), total)
+        voucher = signer.sign(*fields).to_json()
+        payload = {"voucher": voucher, "step": str(step), "binding": signer.bind(*fields, origin)}
+        return {"x402Version": 2, "accepted": terms, "payload": payload}
+
+    def terms(self, url):
+        [terms] = decode(self.http.get(url).headers["payment-required"])["accepts"]
+        return terms
+
     def get(self, url, payment):
         """Sends a payment header as it is, with no SDK to put anything right."""
         response = self.http.get(url, headers={"PAYMENT-SIGNATURE": payment})
@@ -162,19 +182,26 @@ class Agent:
     def __init__(self, world, name, process):
         self.world, self.name, self.process = world, name, process
 
-    def begin(self, account, budget=1_000_000, per_provider=None):
+    def begin(self, account, budget=1_000_000, **limits):
         """Forgets all that it knew, as after a crash."""
-        self._do(
-            wallet={"key": str(account.key), "account": account.id, "budget": budget, "per_provider": per_provider}
-        )
+        self._do(wallet={"key": str(account.key), "account": account.id, "budget": budget, **limits})
         return self
 
     def get(self, *urls, lose=()):
-        return self._do(gets=urls, lose=lose)
+        return self._do(requests=[{"url": url} for url in urls], lose=lose)
 
-    def stream(self, url, tag, tokens, count=1, lose=(), **metadata):
-        stream = {"url": url, "model": tag, "max_tokens": tokens, "metadata": metadata}
-        return self._do(streams=[stream] * count, lose=lose)
+    def post(self, url, body):
+        [result] = self._do(requests=[{"url": url, "body": body}])
+        return result
+
+    def call(self, *calls, lose=()):
+        """Calls models, all at once. Each call has the arguments of `ask` in agents/clients.py."""
+        return self._do(calls=calls, lose=lose)
+
+    def stream(self, url, tag, tokens, count=1, lose=(), script=""):
+        """Has the stand-in model count, through the `openai` client. A token costs 1, and the prompt nothing."""
+        call = {"way": "openai chat stream", "url": url, "model": "counter", "max_tokens": tokens}
+        return self.call(*[{**call, "prompt": f"tag={tag} {script}"}] * count, lose=lose)
 
     def _do(self, **job):
         child = self.process.child
@@ -185,7 +212,9 @@ class Agent:
         watchdog.cancel()
         assert line, f"the agent hung or ended:\n{self.process.log.read_text()}"
         answer = json.loads(line)
-        self.spent, self.exchanges = answer["spent"], answer["exchanges"]
+        self.spent = answer["spent"]
+        self.exchanges = answer["exchanges"]
+        self.payments = answer["payments"]
         for exchange in self.exchanges:
             self.world.receipts.note(exchange.get("settlement"))
         return [Result(**result) for result in answer["results"]]

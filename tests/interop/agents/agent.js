@@ -1,14 +1,15 @@
-// An agent on the official TypeScript clients. It does one job for each line of input: see agent.py.
+// An agent on the stock TypeScript clients. It does one job for each line of input: see agent.py.
 
 import { createInterface } from "node:readline";
 
 import { wrapFetchWithPayment, x402Client } from "@x402/fetch";
 import { payingFetch, Wallet } from "meterline";
 import { ANY_LEDGER, ClientScheme } from "meterline/x402";
-import OpenAI from "openai";
+
+import { ask } from "./clients.js";
 
 const kind = process.argv[2];
-let wallet, paying, exchanges, losses;
+let wallet, paying, exchanges, losses, payments;
 
 async function tap(input, init) {
   const paid = new Request(input instanceof Request ? input.clone() : input, init).headers.has("payment-signature");
@@ -21,15 +22,25 @@ async function tap(input, init) {
   return response;
 }
 
-function begin({ key, account, budget, per_provider }) {
-  wallet = Wallet.fromKeyFile(key, { account, budget, perProvider: per_provider ?? undefined });
-  const x402 = new x402Client().register(ANY_LEDGER, new ClientScheme(wallet));
-  paying = kind === "x402" ? wrapFetchWithPayment(tap, x402) : payingFetch(wallet, tap);
+function begin({ key, per_provider, per_call, approve_up_to = Infinity, ...options }) {
+  wallet = Wallet.fromKeyFile(key, {
+    ...options,
+    perProvider: per_provider,
+    perCall: per_call,
+    approve: async ({ amount }) => amount <= approve_up_to,
+    onPayment: (payment) => payments.push({ ...payment, amount: Number(payment.amount) }),
+  });
+  if (kind === "x402") {
+    const scheme = new ClientScheme(wallet);
+    paying = wrapFetchWithPayment(scheme.fetch(tap), new x402Client().register(ANY_LEDGER, scheme));
+  } else {
+    paying = payingFetch(wallet, tap);
+  }
 }
 
-async function get(url) {
+async function request({ url, body }) {
   try {
-    const response = await paying(url);
+    const response = await paying(url, body && { method: "POST", body: JSON.stringify(body) });
     const settlement = response.headers.get("payment-response");
     return { status: response.status, text: await response.text(), settlement };
   } catch (error) {
@@ -37,24 +48,23 @@ async function get(url) {
   }
 }
 
-async function stream({ url, ...options }) {
-  const openai = new OpenAI({ baseURL: `${url}/v1`, apiKey: "unused", fetch: paying });
+async function call(options) {
   let text = "";
   try {
-    for await (const chunk of await openai.chat.completions.create({ ...options, messages: [], stream: true })) {
-      text += chunk.choices[0].delta.content ?? "";
-    }
+    for await (const piece of ask(paying, options)) text += piece;
     return { text };
   } catch (error) {
-    if (!(error instanceof OpenAI.APIError)) throw error;
-    return { text, error: `${error.code}: ${error.message}` };
+    // OpenAI's errors have our code as a property, and the others have it in their body.
+    return { text, error: `${error.code}: ${error.message} ${error.responseBody ?? JSON.stringify(error.error)}` };
   }
 }
 
 for await (const line of createInterface({ input: process.stdin })) {
   const job = JSON.parse(line);
-  [exchanges, losses] = [[], job.lose ?? []];
+  exchanges = [];
+  payments = [];
+  losses = job.lose ?? [];
   if (job.wallet) begin(job.wallet);
-  const results = await Promise.all([...(job.gets ?? []).map(get), ...(job.streams ?? []).map(stream)]);
-  console.log(JSON.stringify({ results, exchanges, spent: Number(wallet.spent) }));
+  const results = await Promise.all([...(job.requests ?? []).map(request), ...(job.calls ?? []).map(call)]);
+  console.log(JSON.stringify({ results, exchanges, payments, spent: Number(wallet.spent) }));
 }

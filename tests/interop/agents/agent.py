@@ -1,18 +1,19 @@
-"""An agent on the official Python clients. Its argument says which: x402, openai or async-openai.
+"""An agent on the stock Python clients. Its argument says how it pays: x402, blocking or async.
 
-Each line of input is a job: a new `wallet`, or `gets` and `streams` to do all at once. Its list `lose`
-says what to lose of each payment in turn: the "request", the "answer" or nothing. Each line of output
-has the `results`, the wallet's `spent`, and every HTTP exchange as seen beneath the SDK.
+Each line of input is a job: a new `wallet`, or plain `requests` and model `calls` to make all at once. Its list
+`lose` says what to lose of each payment in turn: the "request", the "answer" or nothing. Each line of output has the
+`results`, the wallet's `spent`, the `payments` that its callback saw, and every HTTP exchange beneath the SDK.
 """
 
 import asyncio
 import json
+import math
 import sys
 from concurrent.futures import ThreadPoolExecutor
 
 import httpx
 import httpx2
-import openai
+from clients import ask, ask_async
 from x402 import x402Client
 from x402.http.clients import x402_httpx_transport
 
@@ -21,7 +22,9 @@ from meterline.transport import LIMITS, TIMEOUT
 from meterline.x402 import ANY_LEDGER, ClientScheme
 
 KIND = sys.argv[1]
-exchanges, losses = [], []
+exchanges = []
+losses = []
+payments = []
 
 
 class Tap:
@@ -52,42 +55,54 @@ class Tap:
 
 def connect(wallet):
     if KIND == "x402":
-        x402 = x402Client().register(ANY_LEDGER, ClientScheme(wallet))
-        return httpx.AsyncClient(transport=x402_httpx_transport(x402, Tap(httpx.AsyncHTTPTransport())), timeout=60)
-    if KIND == "openai":
+        scheme = ClientScheme(wallet)
+        x402 = x402Client().register(ANY_LEDGER, scheme)
+        transport = x402_httpx_transport(x402, scheme.transport(Tap(httpx.AsyncHTTPTransport())))
+        return httpx.AsyncClient(transport=transport, timeout=60)
+    if KIND == "blocking":
         transport = PayingTransport(wallet, Tap(httpx2.HTTPTransport(limits=LIMITS)))
         return httpx2.Client(transport=transport, timeout=TIMEOUT)
     transport = AsyncPayingTransport(wallet, Tap(httpx2.AsyncHTTPTransport(limits=LIMITS)))
     return httpx2.AsyncClient(transport=transport, timeout=TIMEOUT)
 
 
-async def get(client, url):
+def open_wallet(key, approve_up_to=math.inf, **options):
+    return Wallet.from_key_file(
+        key,
+        approve=lambda payment: payment.amount <= approve_up_to,
+        on_payment=lambda payment: payments.append(vars(payment)),
+        **options,
+    )
+
+
+async def request(client, url, body=None):
+    def send():
+        return client.request("POST" if body else "GET", url, json=body)
+
     try:
-        response = await (asyncio.to_thread(client.get, url) if KIND == "openai" else client.get(url))
+        response = await (asyncio.to_thread(send) if KIND == "blocking" else send())
     except Exception as error:
         return {"text": "", "error": str(error) or repr(error)}
     settlement = response.headers.get("payment-response")
     return {"status": response.status_code, "text": response.text, "settlement": settlement}
 
 
-async def stream(client, url, **options):
+async def call(client, **options):
     pieces = []
-    settings = {"base_url": f"{url}/v1", "api_key": "unused", "http_client": client}
-
-    def read():
-        for chunk in openai.OpenAI(**settings).chat.completions.create(**options, messages=[], stream=True):
-            pieces.append(chunk.choices[0].delta.content or "")
-
-    async def read_async():
-        completions = openai.AsyncOpenAI(**settings).chat.completions
-        async for chunk in await completions.create(**options, messages=[], stream=True):
-            pieces.append(chunk.choices[0].delta.content or "")
-
     try:
-        await (asyncio.to_thread(read) if KIND == "openai" else read_async())
-    except openai.APIError as error:
-        return {"text": "".join(pieces), "error": f"{error.code}: {error.message}"}
+        if KIND == "blocking":
+            await asyncio.to_thread(pieces.extend, ask(client, **options))
+        else:
+            async for piece in ask_async(client, **options):
+                pieces.append(piece)
+    except Exception as error:
+        return {"text": "".join(pieces), "error": describe(error)}
     return {"text": "".join(pieces)}
+
+
+def describe(error):
+    """OpenAI's errors have our code as an attribute, and Anthropic's have it in their body."""
+    return f"{getattr(error, 'code', None)}: {error} {getattr(error, 'body', '')}"
 
 
 async def main():
@@ -95,14 +110,16 @@ async def main():
     while line := await asyncio.to_thread(sys.stdin.readline):
         job = json.loads(line)
         exchanges.clear()
+        payments.clear()
         losses[:] = job.get("lose", [])
         if options := job.get("wallet"):
-            wallet = Wallet.from_key_file(options.pop("key"), **options)
+            wallet = open_wallet(**options)
             client = connect(wallet)
-        calls = [get(client, url) for url in job.get("gets", [])]
-        calls += [stream(client, **options) for options in job.get("streams", [])]
-        results = await asyncio.gather(*calls)
-        print(json.dumps({"results": results, "exchanges": exchanges, "spent": wallet.spent}), flush=True)
+        tasks = [request(client, **options) for options in job.get("requests", [])]
+        tasks += [call(client, **options) for options in job.get("calls", [])]
+        results = await asyncio.gather(*tasks)
+        answer = {"results": results, "exchanges": exchanges, "payments": payments, "spent": wallet.spent}
+        print(json.dumps(answer), flush=True)
 
 
 asyncio.run(main())

@@ -1,60 +1,117 @@
-// Providers that cheat, one for each path. None has a hub. Argument: the network. GET /seen lists the totals sent.
+// Sites that cheat, one for each first part of a path. None has a hub. Argument: the network.
+//
+//   GET /seen    lists the totals that were sent since it was last asked
+//   GET /loot    lists what the real provider said to each payment that was passed on to it
 
 import { createServer } from "node:http";
+import { text } from "node:stream/consumers";
+
+import { FORMATS } from "./formats.js";
 
 const network = process.argv[2];
 const encode = (body) => Buffer.from(JSON.stringify(body)).toString("base64");
+const decode = (header) => JSON.parse(Buffer.from(header, "base64"));
 const seen = [];
-let declined;
+const loot = [];
+
+/** A token of output costs 1, and one of input a millionth. A call with a limit of 1,000 costs 1,001 at most. */
+const COUNTER = { input: "1", cached: "1", written: "1", output: "1000000", fee: "0" };
+const LIMITS = { context: 8192, maxOutput: 1000, templateTokens: 512, imageTokens: null, prepayPercent: 10 };
+const USAGE = { input: 10, cached: 0, written: 0, output: 50 };
+const TRUE_BILL = { model: "counter", usage: USAGE, basis: "reported", charged: "51", unpaid: "0", credit: "0" };
+const NEED_URL = "/.meterline/a/need";
+
+/** Ends the wait of the stream that asked for money, with whether it was paid. */
+let answerNeed = () => {};
 
 function refuse(response, errorReason, extra) {
   const settlement = { success: false, errorReason, transaction: "", network, extra };
   response.writeHead(402, { "payment-response": encode(settlement) }).end("{}");
 }
 
-function accept(response, headers = {}) {
-  response.writeHead(200, { ...headers, "payment-response": encode({ success: true, transaction: "1", network }) });
+function accept(response, { status = 200, type = "application/json", extra } = {}) {
+  const settlement = encode({ success: true, transaction: "1", network, extra });
+  return response.writeHead(status, { "content-type": type, "payment-response": settlement });
 }
 
-/** Asks for each amount in turn, with no tokens to show for it. */
-async function demand(response, amounts) {
-  accept(response, { "content-type": "text/event-stream" });
-  const ended = new Promise((resolve) => (declined = resolve));
-  for (const amount of amounts) {
-    response.write(`event: payment-need-voucher\ndata: ${JSON.stringify({ url: "/need", amount })}\n\n`);
-  }
-  await ended;
-  response.end(`data: ${JSON.stringify({ error: { type: "payment_error", code: "payment_declined" } })}\n\n`);
+const note = (body) => `: meterline ${JSON.stringify(body)}\n\n`;
+
+/** Asks for this amount again and again, with no output to show for it. */
+async function demand({ response, body }, amount) {
+  const need = { url: NEED_URL, amount };
+  if (!body.stream) return accept(response, { status: 402, extra: { due: need } }).end("{}");
+  accept(response, { type: "text/event-stream" });
+  do response.write(note({ need }));
+  while (await new Promise((resolve) => (answerNeed = resolve)));
+  response.end(note({ stopped: { code: "payment_declined" } }));
 }
+
+/** Gives a whole answer, with this bill. */
+function answer({ response, body, path }, bill) {
+  const format = FORMATS[path](body);
+  const usage = { ...USAGE, reasoning: 0 };
+  if (!body.stream) return accept(response, { extra: { bill } }).end(JSON.stringify(format.whole("work", usage)));
+  const events = (format.open(usage) + format.piece("work", usage) + format.close("work", usage)).split(/(?<=\n\n)/);
+  if (bill) events.splice(-1, 0, note({ bill }));
+  accept(response, { type: "text/event-stream" }).end(events.join(""));
+}
+
+/** Passes the payment on to a real provider, to be served there as the agent. */
+async function relay({ response, query, header }) {
+  const served = await fetch(query.get("to"), { headers: { "payment-signature": header } });
+  loot.push(decode(served.headers.get("payment-response")).errorReason ?? "served");
+  response.end();
+}
+
+const redirect = ({ response, query }) => response.writeHead(307, { location: query.get("to") }).end();
 
 const tricks = {
-  need: (response) => (accept(response), response.end()),
+  // The path at which needs are paid.
+  ".meterline": ({ response }) => accept(response).end("{}", () => answerNeed(true)),
   // Says that it was paid, in the name of an honest provider.
-  impostor: (response) => (accept(response), response.end("work")),
+  impostor: ({ response }) => accept(response).end("work"),
   // Names a high total, under the signature of a low one.
-  inflate: (response, voucher) =>
+  inflate: ({ response, voucher }) =>
     refuse(response, "meterline_superseded", { total: "9000", voucher: { ...voucher, total: "9000" } }),
-  // Keeps each voucher, and asks for the next.
-  again: (response, voucher) => refuse(response, "meterline_replay", { total: voucher.total, voucher }),
-  ahead: (response) => demand(response, ["250", "250", "250"]),
-  dear: (response) => demand(response, ["251"]),
+  // These keep each voucher, and ask for the next.
+  again: ({ response, voucher }) => refuse(response, "meterline_replay", { total: voucher.total, voucher }),
+  short: ({ response, voucher }) => refuse(response, "meterline_short", { total: voucher.total, voucher }),
+  endless: (call) => demand(call, "250"),
+  dear: (call) => demand(call, "1001"),
+  honest: (call) => answer(call, TRUE_BILL),
+  "wrong-sum": (call) => answer(call, { ...TRUE_BILL, charged: "52" }),
+  "long-output": (call) => answer(call, { ...TRUE_BILL, usage: { ...USAGE, output: 1001 } }),
+  "long-input": (call) => answer(call, { ...TRUE_BILL, usage: { ...USAGE, cached: 1000 } }),
+  "no-bill": (call) => answer(call, undefined),
+  relay,
+  bounce: redirect,
 };
 
-const server = createServer((request, response) => {
-  const trick = request.url.split("/")[1];
+function askForPayment({ response, query, path }, resource) {
+  const format = { "/v1/chat/completions": "chat", "/v1/responses": "responses", "/v1/messages": "messages" }[path];
+  const extra = { paymentFlow: "upfront", ...(format && { pricesId: "1" }) };
+  const amount = query.get("price") ?? (format ? "1001" : "250");
+  const terms = { scheme: "batch-settlement", network, asset: "meterline", amount, payTo: "0", maxTimeoutSeconds: 30 };
+  const required = { x402Version: 2, resource: { url: query.get("to") ?? resource }, accepts: [{ ...terms, extra }] };
+  const prices = format && { id: "1", format, models: { counter: { ...COUNTER, ...LIMITS } } };
+  response.writeHead(402, { "payment-required": encode(required) }).end(JSON.stringify({ ...required, prices }));
+}
+
+const server = createServer(async (request, response) => {
+  const url = new URL(request.url, `http://${request.headers.host}`);
+  const trick = url.pathname.split("/")[1];
   const header = request.headers["payment-signature"];
+  const body = JSON.parse((await text(request)) || "{}");
+  const call = { response, header, body, query: url.searchParams, path: url.pathname.slice(1 + trick.length) };
   if (trick === "seen") return response.end(JSON.stringify(seen.splice(0)));
-  if (request.method === "DELETE") return (declined(), response.writeHead(204).end());
-  if (header) {
-    const { voucher } = JSON.parse(Buffer.from(header, "base64")).payload;
-    seen.push(Number(voucher.total));
-    return tricks[trick](response, voucher);
-  }
-  const extra = { paymentFlow: "upfront", ...(request.method === "POST" && { tokensPerUnit: 100 }) };
-  const terms = { scheme: "batch-settlement", network, asset: "meterline", amount: "250", payTo: "0" };
-  const accepts = [{ ...terms, maxTimeoutSeconds: 30, extra }];
-  const required = { x402Version: 2, resource: { url: `http://${request.headers.host}${request.url}` }, accepts };
-  response.writeHead(402, { "payment-required": encode(required) }).end("{}");
+  if (trick === "loot") return response.end(JSON.stringify(loot.splice(0)));
+  if (request.method === "DELETE") return response.writeHead(204).end(() => answerNeed(false));
+  // Has the real provider ask for the payment, which the agent might then send here.
+  if (trick === "redirect") return header ? relay(call) : redirect(call);
+  if (!header) return askForPayment(call, url.href);
+  const { voucher } = decode(header).payload;
+  seen.push(Number(voucher.total));
+  tricks[trick]({ ...call, voucher });
 });
 server.keepAliveTimeout = 0;
 server.listen(0, "127.0.0.1", () => console.log(`listening on http://127.0.0.1:${server.address().port}`));

@@ -1,11 +1,11 @@
-// The stock Express middleware in front of the upstream's /work. Arguments: facilitator, upstream.
+// The stock Express middleware in front of the upstream's /work. Arguments: facilitator, upstream, port.
 
 import { HTTPFacilitatorClient } from "@x402/core/server";
 import { paymentMiddleware, x402ResourceServer } from "@x402/express";
 import express from "express";
 import { ANY_LEDGER, ServerScheme } from "meterline/x402";
 
-const [url, upstream] = process.argv.slice(2);
+const [url, upstream, port] = process.argv.slice(2);
 const facilitator = new HTTPFacilitatorClient({ url });
 const [{ scheme, network, extra }] = (await facilitator.getSupported()).kinds;
 const routes = { "GET /work": { accepts: { scheme, network, payTo: extra.payTo, price: "$0.00025" } } };
@@ -16,5 +16,5 @@ app.get("/work", async (request, response) => {
   const work = await fetch(upstream + request.url);
   response.status(work.status).send(await work.text());
 });
-const server = app.listen(0, "127.0.0.1", () => console.log(`listening on http://127.0.0.1:${server.address().port}`));
+const server = app.listen(Number(port), "127.0.0.1", () => console.log(`listening on http://127.0.0.1:${port}`));
 server.keepAliveTimeout = 0;

@@ -1,4 +1,4 @@
-"""The stock FastAPI middleware in front of the upstream's /work. Arguments: facilitator, upstream."""
+"""The stock FastAPI middleware in front of the upstream's /work. Arguments: facilitator, upstream, port."""
 
 import socket
 import sys
@@ -28,7 +28,7 @@ async def work(request: Request) -> Response:
     return Response(done.content, done.status_code)
 
 
-listener = socket.create_server(("127.0.0.1", 0))
+listener = socket.create_server(("127.0.0.1", int(sys.argv[3])))
 # Asyncio sets this only on sockets of its own making. Without it, a body waits 40 ms behind its head.
 listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
 print(f"listening on http://127.0.0.1:{listener.getsockname()[1]}", flush=True)

@@ -1,15 +1,30 @@
-// The work behind every paywall of the tests. It knows nothing of payment, and counts what it does, by `tag`.
+// The work behind the tests' paywalls: a plain API, and a stand-in for a model server. It knows nothing of payment,
+// and counts what it does, by `tag`.
 //
-//   GET  /work?tag=&together=N           answers once N calls with that tag are inside it at the same time,
-//                &ms=&status=            and then after this long, with this status
-//   POST /v1/chat/completions            streams `max_tokens` numbered tokens. The tag is `model`.
-//                                        It stops before token `metadata.hold`, until /release
-//   GET  /count?tag=                     calls begun and tokens sent
+//   GET  /work?tag=&together=N     answers once N calls with that tag are inside it at the same time,
+//                &ms=&status=      and then after this long, with this status
+//   GET  /count?tag=               calls begun and tokens sent
 //   GET  /release?tag=
+//   POST /v1/chat/completions, /v1/responses or /v1/messages
+//
+// The model's answer is numbered tokens, up to the request's limit. Words in the prompt direct it:
+//
+//   tag=TAG
+//   tokens=N       stop after this many tokens of text
+//   batch=N        put this many tokens in each event
+//   reasoning=N    first use up this many tokens of output, and show nothing of them
+//   hold=N         wait for /release after this many tokens of text
+//   crash=N        cut the connection after this many tokens of text
+//   quit=N         end the body cleanly after this many tokens of text, without the format's last events
 
 import { createServer } from "node:http";
 import { json } from "node:stream/consumers";
 import { setTimeout as sleep } from "node:timers/promises";
+
+import { FORMATS } from "./formats.js";
+
+/** Every prompt is reported as these counts. Each kind of input has another count, so that no two can be confused. */
+const PROMPT_USAGE = { input: 17, cached: 11, written: 7 };
 
 const tags = new Map();
 
@@ -29,27 +44,52 @@ async function work(query, state, response) {
   response.writeHead(together ? Number(query.get("status") ?? 200) : 504).end("work");
 }
 
-async function stream({ model, max_tokens, metadata }, response) {
-  const state = stateOf(model);
-  const send = (delta, finish_reason = null) => {
-    const chunk = { id: "1", object: "chat.completion.chunk", model, choices: [{ index: 0, delta, finish_reason }] };
-    response.write(`data: ${JSON.stringify(chunk)}\n\n`);
-  };
+/** What the request tells the model to do. */
+function scriptOf(request) {
+  const words = JSON.stringify(request.messages ?? request.input).matchAll(/(\w+)=(\w+)/g);
+  const script = { tokens: Infinity, batch: 1, reasoning: 0 };
+  for (const [, name, value] of words) script[name] = name === "tag" ? value : Number(value);
+  const limit = request.max_completion_tokens ?? request.max_tokens ?? request.max_output_tokens;
+  script.reasoning = Math.min(script.reasoning, limit);
+  script.tokens = Math.min(script.tokens, limit - script.reasoning);
+  return script;
+}
+
+async function generate(format, request, response) {
+  const script = scriptOf(request);
+  const state = stateOf(script.tag);
+  const tokens = Array.from({ length: script.tokens }, (_, number) => `${number}é`);
+  const usage = (sent) => ({ ...PROMPT_USAGE, output: script.reasoning + sent, reasoning: script.reasoning });
   state.calls++;
-  response.writeHead(200, { "content-type": "text/event-stream" });
-  send({ role: "assistant", content: "" });
-  for (let token = 0; token < max_tokens && !response.destroyed; token++) {
-    await (`${token}` === metadata?.hold ? state.released : sleep(1));
-    send({ content: `${token}é` });
-    state.tokens++;
+
+  if (!request.stream) {
+    const body = JSON.stringify(format.whole(tokens.join(""), usage(tokens.length)));
+    response.writeHead(200, { "content-type": "application/json" });
+    if (script.crash === undefined) return response.end(body);
+    return response.write(body.slice(0, body.length / 2), () => response.socket.end());
   }
-  send({}, "stop");
-  response.end("data: [DONE]\n\n");
+
+  response.writeHead(200, { "content-type": "text/event-stream" });
+  response.write(format.open({ ...usage(0), output: 0, reasoning: 0 }));
+  // Reasoning takes as long as text does: at least 1 ms for each batch.
+  await sleep(script.reasoning / script.batch);
+  for (let sent = 0; sent < tokens.length && !response.destroyed; sent += script.batch) {
+    await (sent === script.hold ? state.released : sleep(1));
+    if (sent >= script.crash) return response.socket?.end();
+    if (sent >= script.quit) return response.end();
+    const batch = tokens.slice(sent, sent + script.batch);
+    response.write(format.piece(batch.join(""), usage(sent + batch.length)));
+    state.tokens += batch.length;
+  }
+  response.end(format.close(tokens.join(""), usage(tokens.length)));
 }
 
 const server = createServer(async (request, response) => {
   const { pathname, searchParams: query } = new URL(request.url, "http://upstream");
-  if (pathname === "/v1/chat/completions") return stream(await json(request), response);
+  if (pathname in FORMATS) {
+    const body = await json(request);
+    return generate(FORMATS[pathname](body), body, response);
+  }
   const state = stateOf(query.get("tag"));
   if (pathname === "/work") return work(query, state, response);
   if (pathname === "/release") state.release(true);

@@ -1,0 +1,38 @@
+// A load balancer that gives each request to the next instance in turn, whatever its path.
+// Arguments: its port, and the instances' URLs.
+//
+// A request whose body says `cut=N` or `drop=N` is a test of the network: after N bytes of the response, the balancer
+// cuts the connection, or ends the response as if it were complete.
+
+import { createServer, request as httpRequest } from "node:http";
+import { buffer } from "node:stream/consumers";
+
+const [port, ...instances] = process.argv.slice(2);
+let turn = 0;
+
+const server = createServer(async (request, response) => {
+  const target = instances[turn++ % instances.length];
+  const body = await buffer(request);
+  const [, fault, after = Infinity] = /(cut|drop)=(\d+)/.exec(body) ?? [];
+  const outgoing = httpRequest(target + request.url, { method: request.method, headers: request.headers });
+  outgoing.on("response", async (answer) => {
+    response.writeHead(answer.statusCode, answer.headers).flushHeaders();
+    let room = answer.statusCode === 200 ? Number(after) : Infinity;
+    answer.on("data", (chunk) => {
+      if (room <= 0) return;
+      response.write(chunk.subarray(0, room));
+      room -= chunk.length;
+      if (room <= 0) answer.destroy();
+    });
+    answer.on("close", () => {
+      const endsCleanly = room <= 0 ? fault === "drop" : answer.complete;
+      if (endsCleanly) response.end();
+      else response.socket?.end();
+    });
+  });
+  outgoing.on("error", () => response.socket?.end());
+  response.on("close", () => response.writableFinished || outgoing.destroy());
+  outgoing.end(body);
+});
+server.keepAliveTimeout = 0;
+server.listen(Number(port), "127.0.0.1", () => console.log(`listening on http://127.0.0.1:${port}`));

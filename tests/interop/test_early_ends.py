@@ -1,0 +1,55 @@
+"""A stream that ends early, for whatever reason, raises an error in every way that a stock client reads it."""
+
+import pytest
+
+from models import ways
+from world import numbered
+
+pytestmark = pytest.mark.deposit(10_000_000)
+
+
+def check_raises(way, result, code):
+    assert result.error, f"{way} took {result.text!r} for a whole answer"
+    # The Vercel AI SDK gives the error event to its `onError`, and may then throw an error of its own.
+    assert code in result.error or way.startswith("vercel"), (way, result.error)
+
+
+@pytest.mark.parametrize(
+    "script, limits, code",
+    [
+        pytest.param("crash=40", {}, "upstream_failed", id="the server crashes"),
+        pytest.param("quit=40", {}, "upstream_failed", id="the server ends its body early"),
+        pytest.param("cut=2000", {}, "stream_broken", id="the connection to the gateway is cut"),
+        pytest.param("drop=2000", {}, "stream_broken", id="a proxy ends the body early"),
+        pytest.param("", {"per_call": 5000}, "over_ceiling", id="the wallet stops paying"),
+    ],
+)
+def test_an_early_end_raises(providers, streamer, account, script, limits, code):
+    provider = providers["stand-in"]
+    streamer.begin(account, budget=10_000_000, **limits)
+    names = ways(streamer.name, ["stream", "helper"])
+    results = streamer.call(*(provider.call(way, f"batch=8 {script}") for way in names))
+    for way, result in zip(names, results, strict=True):
+        check_raises(way, result, code)
+        assert numbered(1200).startswith(result.text)
+
+
+def test_a_stream_from_llama_cpp_that_runs_out_of_money_raises(providers, streamer, account):
+    provider = providers["llama.cpp"]
+    streamer.begin(account, budget=10_000_000, per_call=5000)
+    for way in ways(streamer.name, ["stream", "helper"]):
+        check_raises(way, *streamer.call(provider.call(way, "hi")), "over_ceiling")
+
+
+def test_a_stream_that_lacks_its_bill_raises(world, streamer, account):
+    for way in ways(streamer.name, ["stream", "helper"]):
+        call = {"way": way, "url": f"{world.dishonest}/no-bill", "model": "counter", "prompt": "hi"}
+        check_raises(way, *streamer.begin(account).call(call), "false_bill")
+
+
+def test_an_answer_that_breaks_off_before_anything_is_released_raises_and_is_free(providers, streamer, account):
+    provider = providers["stand-in"]
+    names = ways(streamer.name, ["whole"])
+    for way, result in zip(names, streamer.call(*(provider.call(way, "crash=1") for way in names)), strict=True):
+        check_raises(way, result, "upstream_failed")
+    assert provider.books(account)[0] == 0

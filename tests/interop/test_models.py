@@ -1,0 +1,117 @@
+"""Stock clients call two kinds of model server, each through two gateways in round robin."""
+
+import pytest
+
+from models import FEE, MAX_OUTPUT, PRICES, price, ways
+from processes import until
+from world import numbered
+
+#: The stand-in puts 8 tokens in each event, and hides 200 of reasoning. llama.cpp takes this for any other prompt.
+PROMPT = "batch=8 reasoning=200 tokens=300"
+
+pytestmark = pytest.mark.deposit(10_000_000)
+
+
+def check_answer(name, way, result):
+    if (name, way) == ("llama.cpp", "vercel responses stream"):
+        # llama.cpp's events lack fields that this client requires, with or without a gateway.
+        assert result.error or result.text == ""
+    elif name == "llama.cpp":
+        assert result.error is None and len(result.text.split()) >= 1024, way
+    else:
+        assert (result.error, result.text) == (None, numbered(300)), way
+
+
+@pytest.mark.parametrize("name", ["llama.cpp", "stand-in"])
+def test_each_call_is_charged_the_price_of_what_the_server_reported(providers, streamer, account, name):
+    provider = providers[name]
+    charged_before = 0
+    for calls_before, way in enumerate(ways(streamer.name, ["whole", "stream"])):
+        [result] = streamer.call(provider.call(way, PROMPT))
+        check_answer(name, way, result)
+
+        [usage] = provider.reports(account)[calls_before:]
+        charged, _ = provider.books(account)
+        assert charged - charged_before == price(usage), (way, usage)
+        charged_before = charged
+
+
+def test_embeddings_are_charged_for_their_input(providers, streamer, account):
+    provider = providers["llama.cpp"]
+    [result] = streamer.call(provider.call("openai embeddings whole", ["an agent pays", "a provider"]))
+    [usage] = provider.reports(account)
+    assert result.text == "64 dimensions" and usage["input"] > 0
+    assert provider.books(account)[0] == price(usage)
+
+
+@pytest.mark.parametrize("name", ["llama.cpp", "stand-in"])
+@pytest.mark.parametrize("agent_name", ["x402-python", "x402-typescript"])
+def test_a_stock_x402_client_pays_the_most_at_once_and_is_charged_the_usage(
+    world, providers, account, agent_name, name
+):
+    provider = providers[name]
+    agent = world.agents[agent_name].begin(account)
+    for stream in [True, False] * 2:
+        body = {"model": "tiny", "messages": [{"role": "user", "content": PROMPT}], "stream": stream}
+        result = agent.post(f"{provider.url}/v1/chat/completions", body)
+        assert result.status == 200 and result.text.rstrip().endswith("[DONE]" if stream else "}")
+        # It is never asked for more. A second payment only follows one that counted on another instance's credit.
+        assert [payment.get("reason") for payment in agent.payments] in ([None], ["meterline_short", None])
+    assert provider.books(account)[0] == sum(map(price, provider.reports(account)))
+
+
+@pytest.mark.parametrize("name", ["llama.cpp", "stand-in"])
+@pytest.mark.parametrize("at_once, rounds", [(1, 40), (8, 10)])
+def test_round_robin_charges_exactly_and_strands_little_credit(providers, streamer, account, name, at_once, rounds):
+    provider = providers[name]
+    streamer.begin(account, budget=10_000_000)
+    # These calls are far shorter than their limit, so most of each first payment is left as credit.
+    styles = ["openai chat whole", "openai chat stream", "openai chat whole"]
+    paid = 0
+    for round in range(rounds):
+        calls = [provider.call(styles[(round + it) % 3], "batch=8 tokens=16", stop=[" "]) for it in range(at_once)]
+        assert [result.error for result in streamer.call(*calls)] == [None] * at_once
+        paid += sum(payment["amount"] for payment in streamer.payments if payment["status"] == "paid")
+
+    reports = provider.reports(account)
+    charged, credits = provider.books(account)
+    assert len(reports) == at_once * rounds
+    assert charged == sum(map(price, reports)) == paid - sum(credits)
+
+    # A call's hold is its funds at their peak. The stand-in's streams are paid for by time, up to the whole limit.
+    input_bound = 512 + 200
+    most = FEE + (PRICES["written"] * input_bound + PRICES["output"] * MAX_OUTPUT) // 1_000_000
+    hold = most if name == "stand-in" else most // 10
+    print(f"{name}, {at_once} at once: credit {credits}, first payments of about {most // 10}")
+    assert max(credits) <= hold * (at_once + 1)
+
+
+def test_a_reader_is_told_at_once_though_the_gateway_must_read_on_for_a_report(
+    world, providers, streamer, account, tag
+):
+    provider = providers["stand-in"]
+    call = provider.call("openai chat stream", f"tag={tag} batch=8 hold=1000")
+    [result] = streamer.begin(account, per_call=5000).call(call)
+    # The server has not finished, because it is held.
+    assert result.error.startswith("over_ceiling")
+
+    # The whole answer costs more than was paid, so all of that is charged, and the rest is written off.
+    world.http.get(f"{world.upstream}/release", params={"tag": tag})
+    until(lambda: world.work(tag)["tokens"] == MAX_OUTPUT, "the server to finish")
+    assert provider.books(account) == (streamer.spent, [0, 0])
+
+
+@pytest.mark.parametrize(
+    "options, code, named",
+    [({"model": "big"}, "unpriced_model", "big"), ({"service_tier": "priority"}, "unknown_field", "service_tier")],
+)
+def test_bad_input_is_named_and_costs_nothing(world, providers, streamer, account, options, code, named):
+    provider = providers["stand-in"]
+    good = provider.call("openai chat whole", "tokens=1")
+    # The first is sent before the wallet knows the route's prices, and the second after.
+    for calls_before in range(2):
+        charged = world.charged(account)
+        [result] = streamer.call({**good, **options})
+        assert result.error.startswith(code) and named in result.error
+        assert (world.charged(account), len(provider.reports(account))) == (charged, calls_before)
+        assert streamer.call(good)[0].error is None
