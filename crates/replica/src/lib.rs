@@ -32,6 +32,8 @@ mod fuzz;
 mod lanes;
 mod leadership;
 mod log;
+#[cfg(test)]
+mod model;
 mod monitor;
 mod net;
 mod node;

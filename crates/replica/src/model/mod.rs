@@ -1,0 +1,262 @@
+//! An exhaustive check of the restart barrier (R7) with the Stateright model checker.
+//!
+//! The barrier and the witness are the real code. Raft, the disks and the network around them are
+//! abstract. A run begins with a leader and one committed entry, and the checker then tries every
+//! order of elections, writes, restarts and polls within a [`Scope`].
+
+mod raft;
+mod restart;
+mod state;
+mod tests;
+
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+use meterline_protocol::PublicKey;
+use stateright::{Model, Property};
+
+use self::state::{Budget, Disk, History, Log, Rejoining, Replica, Role, State, TERMS, Term};
+use crate::{
+    Config, Member, ReplicaId,
+    barrier::{DiskState, RestartBarrier, Step},
+    log::witness::{LogEnd, Witness},
+};
+
+const NO_ENTRY_IS_LOST: &str = "no committed entry is overwritten";
+const ONE_LEADER_PER_TERM: &str = "no term is won twice";
+
+/// The bounds of one check.
+#[derive(Clone, Copy, Debug)]
+struct Scope {
+    replicas: u8,
+    /// Terms beyond the first leader's.
+    elections: u8,
+    budget: Budget,
+    faults: &'static [Fault],
+    /// Whether other steps may come between the answers to a replica's polls.
+    interleaves_polls: bool,
+}
+
+/// Why a replica restarts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Fault {
+    Kill,
+    /// Unsynced entries and the witness's record are lost.
+    PowerLoss,
+    /// The disk is empty, and the replica knows it. The record stays.
+    Wipe,
+    /// The disk is an old copy, and looks sound. The record stays.
+    Rewind,
+}
+
+/// A mistake in the use of the barrier. The checker must find each, or it proves little.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Bug {
+    /// A majority of lost disks is ignored if some peer says that it leads.
+    TrustsDeposedLeader,
+    VotesBelowFloor,
+    VoteNotStored,
+    /// Any record in memory counts as proof, whether or not the disk matches it.
+    TrustsAnyRecord,
+    /// All peers but one are taken for all peers.
+    MissesOnePeer,
+    PollsOnce,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Action {
+    Stand { id: usize, term: Term },
+    Vote { voter: usize, candidate: usize },
+    Win { id: usize },
+    Write { leader: usize },
+    Replicate { leader: usize, to: usize, len: u8 },
+    BackUp { id: usize },
+    Restart { id: usize, fault: Fault },
+    Polled { id: usize, step: Step },
+    BeginPolling { id: usize },
+    AnswerPoll { peer: usize },
+    AdoptLeadersFloor { id: usize },
+}
+
+/// What happened in some run. It shows that the model is not safe merely because it is stuck.
+#[derive(Default)]
+struct Seen {
+    barrier_skipped: AtomicBool,
+    disk_repaired: AtomicBool,
+    floor_from_leader: AtomicBool,
+}
+
+struct Group {
+    scope: Scope,
+    bug: Option<Bug>,
+    config: Config,
+    open_barrier: RestartBarrier,
+    seen: Seen,
+}
+
+impl Group {
+    fn new(scope: Scope, bug: Option<Bug>) -> Self {
+        let member = |id| Member { address: String::new(), key: PublicKey([id; 32]) };
+        let members = (0..scope.replicas).map(member).collect();
+        let config = Config::new(ReplicaId(0), String::new(), members);
+        let open_barrier = RestartBarrier::new(&config, DiskState::Current);
+        Self { scope, bug, config, open_barrier, seen: Seen::default() }
+    }
+
+    fn size(&self) -> usize {
+        self.config.members.len()
+    }
+
+    fn majority(&self) -> usize {
+        self.config.majority()
+    }
+
+    fn has(&self, bug: Bug) -> bool {
+        self.bug == Some(bug)
+    }
+
+    /// Resets what no later step can read, so that states which differ only there become one.
+    fn drop_what_cannot_matter(&self, state: &mut State) {
+        if state.poller().is_none() {
+            for replica in &mut state.replicas {
+                replica.boot = 0;
+                replica.answered = None;
+            }
+        }
+        if state.budget.restarts > 0 {
+            return;
+        }
+        state.budget.backups = 0;
+        for replica in &mut state.replicas {
+            replica.backup = Disk::default();
+            replica.disk.end = Some(FIRST_END);
+            replica.witness = first_witness();
+            replica.has_forgotten = false;
+        }
+    }
+
+    fn raft_actions(&self, state: &State, id: usize, actions: &mut Vec<Action>) {
+        let replica = &state.replicas[id];
+        let terms = replica.term() + 1..=1 + self.scope.elections;
+        actions.extend(terms.map(|term| Action::Stand { id, term }));
+        let running = (0..self.size()).filter(|peer| state.replicas[*peer].role != Role::Waiting);
+        match replica.role {
+            Role::Candidate => {
+                let voters = running.filter(|voter| *voter != id);
+                actions.extend(voters.map(|voter| Action::Vote { voter, candidate: id }));
+                actions.push(Action::Win { id });
+            }
+            Role::Leader => {
+                actions.push(Action::Write { leader: id });
+                for to in running {
+                    // A leader's own sync covers its whole log.
+                    let shortest = if to == id { replica.log.len() } else { 1 };
+                    let lens = shortest..=replica.log.len();
+                    actions.extend(lens.map(|len| Action::Replicate { leader: id, to, len }));
+                }
+            }
+            Role::Waiting | Role::Follower => {}
+        }
+    }
+
+    fn restart_actions(&self, state: &State, id: usize, actions: &mut Vec<Action>) {
+        let replica = &state.replicas[id];
+        if state.budget.restarts > 0 {
+            actions.extend(self.scope.faults.iter().map(|&fault| Action::Restart { id, fault }));
+            actions.push(Action::BackUp { id });
+        }
+        if state.poller().is_some_and(|poller| poller != id) && replica.answered.is_none() {
+            actions.push(Action::AnswerPoll { peer: id });
+        }
+        if replica.barrier.is_open() || replica.rejoining.is_polling {
+            return;
+        }
+        let outcomes = self.outcomes_of_polling(state, id).into_iter();
+        actions.extend(outcomes.map(|step| Action::Polled { id, step }));
+        actions.push(Action::AdoptLeadersFloor { id });
+        if self.scope.interleaves_polls && state.poller().is_none() {
+            actions.push(Action::BeginPolling { id });
+        }
+    }
+}
+
+const FIRST_END: LogEnd = LogEnd { segment: 0, bytes: 0 };
+
+fn first_witness() -> Witness {
+    let mut witness = Witness::at_start(None, None, false, FIRST_END.segment);
+    witness.synced(FIRST_END, None);
+    witness.barrier_passed();
+    witness
+}
+
+impl Model for Group {
+    type State = State;
+    type Action = Action;
+
+    fn init_states(&self) -> Vec<State> {
+        let mut log = Log::default();
+        log.push(1);
+        let disk = Disk { term: 1, log, lost_data: false, end: Some(FIRST_END) };
+        let follower = Replica {
+            disk,
+            backup: disk,
+            log,
+            role: Role::Follower,
+            boot: 0,
+            answered: None,
+            barrier: self.open_barrier.clone(),
+            witness: first_witness(),
+            rejoining: Rejoining::default(),
+            has_forgotten: false,
+            stood_in: [false; TERMS],
+            granted: [false; TERMS],
+            acknowledged: [0; TERMS],
+        };
+        let mut replicas = vec![follower; self.size()];
+        replicas[0].role = Role::Leader;
+        replicas[0].stood_in[1] = true;
+        let mut history = History { committed: log, ..History::default() };
+        history.was_won[1] = true;
+        vec![State { replicas, budget: self.scope.budget, history }]
+    }
+
+    fn actions(&self, state: &State, actions: &mut Vec<Action>) {
+        for id in 0..self.size() {
+            self.raft_actions(state, id, actions);
+            self.restart_actions(state, id, actions);
+        }
+    }
+
+    fn next_state(&self, before: &State, action: Action) -> Option<State> {
+        let mut next = before.clone();
+        let state = &mut next;
+        match action {
+            Action::Stand { id, term } => self.stand(state, id, term),
+            Action::Vote { voter, candidate } => self.vote(state, voter, candidate),
+            Action::Win { id } => self.win(state, id),
+            Action::Write { leader } => self.write(state, leader),
+            Action::Replicate { leader, to, len } => self.replicate(state, leader, to, len),
+            Action::BackUp { id } => self.back_up(state, id),
+            Action::Restart { id, fault } => self.restart(state, id, fault),
+            Action::Polled { id, step } => self.take_step(state, id, step),
+            Action::BeginPolling { id } => self.begin_polling(state, id),
+            Action::AnswerPoll { peer } => self.answer_poll(state, peer),
+            Action::AdoptLeadersFloor { id } => {
+                let floor = before.replicas[id].committed_floor()?;
+                self.seen.floor_from_leader.store(true, Relaxed);
+                self.adopt(state, id, floor)
+            }
+        }?;
+        self.open_barriers(state);
+        self.drop_what_cannot_matter(state);
+        (next != *before).then_some(next)
+    }
+
+    fn properties(&self) -> Vec<Property<Self>> {
+        vec![
+            Property::always(NO_ENTRY_IS_LOST, |_, state: &State| !state.history.lost_an_entry),
+            Property::always(ONE_LEADER_PER_TERM, |_, state: &State| {
+                !state.history.won_a_term_twice
+            }),
+        ]
+    }
+}

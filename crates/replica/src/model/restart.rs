@@ -1,0 +1,175 @@
+//! Restarts, and the way through the restart barrier. These steps do what `node` and `rejoin` do,
+//! and every decision in them is made by the real [`RestartBarrier`] and [`Witness`].
+
+use std::sync::atomic::Ordering::Relaxed;
+
+use super::{
+    Bug, Fault, Group,
+    raft::{follow, step_down},
+    state::{Answer, Disk, Rejoining, Role, State, Term},
+};
+use crate::{
+    ReplicaId,
+    barrier::{DiskState, Floor, RestartBarrier, Step},
+    log::witness::{LogEnd, Witness},
+    net::Report,
+};
+
+type Round = Vec<(ReplicaId, Option<Report>)>;
+
+impl Group {
+    pub(super) fn back_up(&self, state: &mut State, id: usize) -> Option<()> {
+        let replica = &mut state.replicas[id];
+        if state.budget.restarts == 0 || replica.backup == replica.disk {
+            return None;
+        }
+        state.budget.backups = state.budget.backups.checked_sub(1)?;
+        replica.backup = replica.disk;
+        Some(())
+    }
+
+    pub(super) fn restart(&self, state: &mut State, id: usize, fault: Fault) -> Option<()> {
+        state.budget.restarts = state.budget.restarts.checked_sub(1)?;
+        step_down(state, id);
+        let replica = &mut state.replicas[id];
+        let mut record = replica.witness.record();
+        match fault {
+            Fault::Kill => replica.disk.log = replica.log,
+            Fault::PowerLoss => record = None,
+            Fault::Wipe => replica.disk = Disk { lost_data: true, ..Disk::default() },
+            Fault::Rewind => replica.disk = replica.backup,
+        }
+        replica.has_forgotten |= matches!(fault, Fault::Wipe | Fault::Rewind);
+
+        replica.boot += 1;
+        // A real salt is unique. Here it need only differ from the one in the backup.
+        let end = LogEnd { segment: replica.backup.end?.segment + 1, bytes: 0 };
+        let lost_data = replica.disk.lost_data;
+        replica.witness = Witness::at_start(record, replica.disk.end, lost_data, end.segment);
+        let is_current =
+            replica.witness.disk_is_current() || self.has(Bug::TrustsAnyRecord) && record.is_some();
+        replica.barrier = RestartBarrier::new(&self.config, DiskState::new(is_current, lost_data));
+        replica.disk.end = Some(end);
+        replica.witness.synced(end, None);
+        replica.log = replica.disk.log;
+        replica.rejoining = Rejoining::default();
+        replica.role = if replica.barrier.is_open() { Role::Follower } else { Role::Waiting };
+        if replica.barrier.is_open() {
+            self.seen.barrier_skipped.store(true, Relaxed);
+        }
+        self.is_assumed(state).then_some(())
+    }
+
+    /// R7 promises safety if a minority has forgotten something, or if all who have know it.
+    fn is_assumed(&self, state: &State) -> bool {
+        let forgetful = || state.replicas.iter().filter(|replica| replica.has_forgotten);
+        forgetful().count() < self.majority() || forgetful().all(|it| it.disk.lost_data)
+    }
+
+    /// Each thing that the barrier can say after two rounds of polls with no step in between, for
+    /// every choice of peers that stay silent.
+    pub(super) fn outcomes_of_polling(&self, state: &State, id: usize) -> Vec<Step> {
+        let mut outcomes = Vec::new();
+        for silent in (0..1 << self.size()).filter(|silent| silent & 1 << id == 0) {
+            let answer = |peer: usize| {
+                let answer = (silent & 1 << peer == 0).then(|| state.replicas[peer].answer());
+                (ReplicaId(peer as u8), answer)
+            };
+            let round = self.round((0..self.size()).filter(|peer| *peer != id).map(answer));
+            let mut barrier = state.replicas[id].barrier.clone();
+            let mut step = barrier.polled(&round);
+            if step == Step::Confirm {
+                step = barrier.polled(&round);
+            }
+            if !outcomes.contains(&step) {
+                outcomes.push(step);
+            }
+        }
+        outcomes
+    }
+
+    /// Takes a first round of polls, and begins a second whose answers come one step at a time.
+    ///
+    /// The barrier keeps only the boots of a first round. If those turn out to match, each peer ran
+    /// the same boot from its first answer to its second, so we may take that round in one step.
+    pub(super) fn begin_polling(&self, state: &mut State, id: usize) -> Option<()> {
+        state.replicas[id].rejoining.is_polling = true;
+        Some(())
+    }
+
+    pub(super) fn answer_poll(&self, state: &mut State, peer: usize) -> Option<()> {
+        let id = state.poller()?;
+        state.replicas[peer].answered = Some(state.replicas[peer].answer());
+        let peers = (0..self.size()).filter(|peer| *peer != id);
+        let second = peers.map(|peer| (ReplicaId(peer as u8), state.replicas[peer].answered));
+        if second.clone().any(|(_, answer)| answer.is_none()) {
+            return Some(());
+        }
+        let first = second.clone().map(|(peer, _)| (peer, Some(Answer::default())));
+        let second = self.round(second);
+        let first = if self.has(Bug::PollsOnce) { second.clone() } else { self.round(first) };
+        let mut barrier = state.replicas[id].barrier.clone();
+        barrier.polled(&first);
+        state.replicas[id].rejoining.is_polling = false;
+        self.take_step(state, id, barrier.polled(&second))
+    }
+
+    /// The round that the barrier is given. Two of the bugs work by giving it a false one.
+    fn round(&self, answers: impl Iterator<Item = (ReplicaId, Option<Answer>)>) -> Round {
+        let mut round: Round = answers.map(|(id, answer)| (id, answer.map(Report::from))).collect();
+        let reports = || round.iter().filter_map(|(_, report)| *report);
+        let highest = reports().map(|report| report.ballot).max();
+        let has_leader = reports().any(|report| report.leading && Some(report.ballot) == highest);
+        if self.has(Bug::MissesOnePeer) && reports().count() + 1 == round.len() {
+            round.retain(|(_, report)| report.is_some());
+        }
+        if self.has(Bug::TrustsDeposedLeader) && has_leader {
+            let reports = round.iter_mut().filter_map(|(_, report)| report.as_mut());
+            reports.for_each(|report| report.lost_data = false);
+        }
+        round
+    }
+
+    pub(super) fn take_step(&self, state: &mut State, id: usize, step: Step) -> Option<()> {
+        match step {
+            Step::Found(floor) => self.adopt(state, id, floor),
+            Step::AskLeader(leader) if state.replicas[id].rejoining.floor_entry.is_none() => {
+                state.budget.floor_entries = state.budget.floor_entries.checked_sub(1)?;
+                let leader = &mut state.replicas[usize::from(leader.0)];
+                leader.log.push(leader.term());
+                let entry = leader.log.last()?;
+                state.replicas[id].rejoining.floor_entry = Some((entry, false));
+                Some(())
+            }
+            // The next round starts afresh, as from the state before this one.
+            Step::AskLeader(_) | Step::Confirm | Step::Wait | Step::MajorityLost => None,
+        }
+    }
+
+    pub(super) fn adopt(&self, state: &mut State, id: usize, floor: Floor) -> Option<()> {
+        let mut term = state.replicas[id].term();
+        if !self.has(Bug::VoteNotStored) {
+            term = term.max(floor.ballot.term as Term);
+        }
+        follow(state, id, term);
+        state.replicas[id].barrier.adopt(floor);
+        Some(())
+    }
+
+    /// Lets through every replica whose synced log has reached its floor.
+    pub(super) fn open_barriers(&self, state: &mut State) {
+        for replica in &mut state.replicas {
+            if replica.barrier.synced(replica.disk.log.last()) {
+                if replica.disk.lost_data {
+                    self.seen.disk_repaired.store(true, Relaxed);
+                }
+                replica.disk.lost_data = false;
+                replica.has_forgotten = false;
+                replica.witness.barrier_passed();
+                // All open barriers behave alike, so we keep one value for them.
+                replica.barrier = self.open_barrier.clone();
+                replica.rejoining = Rejoining::default();
+            }
+        }
+    }
+}
