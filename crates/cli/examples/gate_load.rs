@@ -16,12 +16,14 @@ use std::{fs, time::Duration};
 use clap::Parser;
 use hdrhistogram::Histogram;
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
-use serde_json::json;
 use tokio::{
     runtime::Builder,
     time::{Instant, sleep_until},
 };
-use world::{Shop, UNIT_PRICE, api::Prompt};
+use world::{
+    Server, Shop,
+    api::{CHAT, Prompt},
+};
 
 #[derive(Clone, Copy, Parser)]
 struct Options {
@@ -43,6 +45,9 @@ struct Options {
     cores: usize,
     #[arg(long, default_value_t = 0)]
     first_core: usize,
+    /// Send no running counts, as OpenAI does, so that streams are covered by time
+    #[arg(long)]
+    no_running_counts: bool,
     /// Leave out the run without the gate
     #[arg(long)]
     only_gate: bool,
@@ -71,11 +76,18 @@ async fn measure(options: Options, ours: CpuSet, its: CpuSet) {
 
     // The gate inherits this thread's cores, and starts a worker for each.
     sched_setaffinity(None, &its).unwrap();
-    let gate = shop.gate("gate", &format!("ask_ahead_tokens = {}", options.ask_ahead_tokens));
+    let server = if options.no_running_counts { "openai" } else { "vllm" };
+    let speed = format!("tokens_per_s = {}", options.tokens_per_s);
+    let gate = shop.gate_for(
+        server,
+        &speed,
+        "gate",
+        &format!("ask_ahead_tokens = {}", options.ask_ahead_tokens),
+    );
     sched_setaffinity(None, &ours).unwrap();
     let pid = gate.process.id().to_string();
     let before = cpu(&pid);
-    run(&shop, Some(&gate.url), options).await;
+    run(&shop, Some(&gate), options).await;
 
     let tokens = u64::from(options.streams * options.answers) * options.tokens;
     let after = cpu(&pid);
@@ -87,15 +99,19 @@ async fn measure(options: Options, ours: CpuSet, its: CpuSet) {
 }
 
 /// Answers start on a fixed schedule, and a wait counts from the planned start.
-async fn run(shop: &Shop, gate: Option<&str>, options: Options) {
+async fn run(shop: &Shop, gate: Option<&Server>, options: Options) {
     let Options { streams, tokens, answers, .. } = options;
     let gap_us = 1_000_000 / options.tokens_per_s;
-    let prompt = Prompt { stream: true, tokens, gap_us, breaks: false };
+    let prompt = Prompt { stream: true, tokens, gap_us, ..Prompt::default() };
+    let terms = match gate {
+        Some(gate) => shop.model_terms(gate).await,
+        None => shop.terms(0),
+    };
     let (began, length) = (Instant::now(), Duration::from_micros(gap_us * tokens));
-    let (origin, paying) = (gate.unwrap_or(&shop.api.url), gate.is_some());
+    let (origin, paying) = (gate.map_or(&shop.api.url, |gate| &gate.url), gate.is_some());
     let mut tasks = Vec::new();
     for payer in 0..streams {
-        let (agent, terms) = (shop.agent(payer as usize), shop.terms(UNIT_PRICE, Some(100)));
+        let agent = shop.agent(payer as usize);
         for answer in 0..answers {
             let (agent, terms, origin) = (agent.clone(), terms.clone(), origin.to_string());
             let planned = began + length * answer + length * payer / streams;
@@ -104,8 +120,8 @@ async fn run(shop: &Shop, gate: Option<&str>, options: Options) {
                 let mut reader = if paying {
                     agent.chat(&origin, &terms, prompt).await
                 } else {
-                    let line = format!("POST {origin}/chat");
-                    agent.reader(&origin, &terms, agent.call(&line, None, &json!(prompt)).await)
+                    let line = format!("POST {origin}{CHAT}");
+                    agent.reader(&origin, &terms, agent.call(&line, None, &prompt.body()).await)
                 };
                 reader.read_to(1).await;
                 let first = planned.elapsed();

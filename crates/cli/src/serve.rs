@@ -1,6 +1,10 @@
 //! The commands that serve HTTP: a provider's two ways to charge, and the status page.
 
-use std::{path::PathBuf, time::Duration};
+use std::{
+    io::{self, Write},
+    path::PathBuf,
+    time::Duration,
+};
 
 use anyhow::{Context, Result};
 use meterline_client::{Client, Network};
@@ -53,6 +57,8 @@ impl GateArgs {
         let vitals = gate.vitals();
         probe.attach(move || vitals.clone());
         let shutdown = ready(&listener)?;
+        // Whoever started the gateway may have read the first line and closed the pipe.
+        let _ = writeln!(io::stdout(), "\n{}", gate.price_table());
         gate.serve(listener, shutdown).await
     }
 }

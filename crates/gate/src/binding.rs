@@ -55,6 +55,10 @@ impl Origin {
         }
         hosts.iter().filter_map(|host| format!("http://{host}").parse().ok()).collect()
     }
+
+    pub(crate) fn contains(&self, url: &Uri) -> bool {
+        url.to_string().strip_prefix(&self.0).is_some_and(|rest| rest.starts_with('/'))
+    }
 }
 
 impl FromStr for Origin {

@@ -9,8 +9,10 @@
 //! ```
 //!
 //! The till turns a payment into funds, exactly once. The [`Gate`] spends them as it releases
-//! work, and whatever it does not spend is the payer's credit.
+//! work, and whatever it does not spend is the payer's credit. The `billing` module works out what
+//! a call to a model costs.
 
+mod billing;
 mod binding;
 mod facilitator;
 mod failure;
@@ -20,6 +22,7 @@ mod till;
 mod vitals;
 pub mod x402;
 
+pub use billing::{Basis, Outcome, Quote, Usage};
 pub use binding::{Binding, Origin};
 pub use facilitator::Facilitator;
 pub use gate::{Config, Gate};

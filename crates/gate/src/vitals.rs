@@ -10,6 +10,7 @@ use std::{
 
 use meterline_keeper::Keeper;
 use meterline_monitor::Sheet;
+use meterline_protocol::Amount;
 use prometheus_client::metrics::{
     counter::Counter,
     family::Family,
@@ -17,7 +18,7 @@ use prometheus_client::metrics::{
     histogram::Histogram,
 };
 
-use crate::till::Book;
+use crate::{Basis, Outcome, till::Book};
 
 /// In seconds. The last ones are for failovers.
 const WAITS: [f64; 13] = [0.001, 0.002, 0.005, 0.01, 0.02, 0.05, 0.1, 0.2, 0.5, 1., 3., 10., 25.];
@@ -37,7 +38,9 @@ pub(crate) struct Figures {
 pub(crate) struct GateFigures {
     pub streams: Gauge,
     pub ends: Tally,
+    pub calls: Tally,
     pub tokens: Counter,
+    pub unpaid: Counter,
     pub pauses: Counter,
     pub silences: Counter,
 }
@@ -49,6 +52,18 @@ pub struct Vitals {
     pub(crate) book: Book,
     pub(crate) till: Arc<Figures>,
     pub(crate) gate: Option<Arc<GateFigures>>,
+}
+
+impl GateFigures {
+    pub fn count_call(&self, outcome: &Outcome, unpaid: Amount) {
+        self.calls.count(match outcome.basis {
+            Basis::Reported => "reported",
+            Basis::Estimated => "estimated",
+            Basis::None => "none",
+        });
+        self.tokens.inc_by(outcome.usage.output);
+        self.unpaid.inc_by(unpaid.0);
+    }
 }
 
 impl Tally {
@@ -88,7 +103,13 @@ impl meterline_monitor::Vitals for Vitals {
         let Some(gate) = &self.gate else { return Ok(()) };
         sheet.one("gate_streams", "Streams under way", &gate.streams)?;
         sheet.one("gate_stream_ends", "Streams that have ended, by how", &gate.ends.0)?;
-        sheet.one("gate_tokens", "Tokens that were charged for", &gate.tokens)?;
+        sheet.one("gate_calls", "Model calls, by the basis of their bill", &gate.calls.0)?;
+        sheet.one("gate_tokens", "Tokens of output on all bills", &gate.tokens)?;
+        sheet.one(
+            "gate_unpaid",
+            "The cost of work that was done and not paid for",
+            &gate.unpaid,
+        )?;
         sheet.one("gate_pauses", "Times that a stream ran out of money", &gate.pauses)?;
         sheet.one("gate_upstream_failures", "Requests that the API did not answer", &gate.silences)
     }

@@ -5,7 +5,7 @@ use hyper::header::{HeaderName, HeaderValue};
 use meterline_protocol::{AccountId, Amount, LedgerId, ProviderId, PublicKey, Signature, Voucher};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
-use crate::{Binding, failure::Failure};
+use crate::{Binding, Outcome, failure::Failure};
 
 pub const VERSION: u64 = 2;
 pub const SCHEME: &str = "batch-settlement";
@@ -16,6 +16,9 @@ const MAX_TIMEOUT_SECONDS: u64 = 30;
 pub const REQUIRED: HeaderName = HeaderName::from_static("payment-required");
 pub const SIGNATURE: HeaderName = HeaderName::from_static("payment-signature");
 pub const RESPONSE: HeaderName = HeaderName::from_static("payment-response");
+
+/// How each of the gateway's notes in a stream begins. To other clients a note is a comment.
+pub const NOTE_PREFIX: &str = ": meterline ";
 
 pub fn network(ledger: LedgerId) -> String {
     format!("meterline:{ledger}")
@@ -69,12 +72,18 @@ pub struct Requirements {
 #[serde(rename_all = "camelCase")]
 pub struct Terms {
     pub payment_flow: Option<String>,
+    /// Names the price table of a model's route.
     #[serde(skip_serializing_if = "Option::is_none")]
-    pub tokens_per_unit: Option<u64>,
+    pub prices_id: Option<String>,
 }
 
 impl Requirements {
-    pub fn new(ledger: LedgerId, to: ProviderId, amount: Amount, tokens: Option<u64>) -> Self {
+    pub fn new(
+        ledger: LedgerId,
+        to: ProviderId,
+        amount: Amount,
+        prices_id: Option<String>,
+    ) -> Self {
         Self {
             scheme: SCHEME.into(),
             network: network(ledger),
@@ -82,7 +91,7 @@ impl Requirements {
             amount: Text(amount),
             pay_to: to.to_string(),
             max_timeout_seconds: MAX_TIMEOUT_SECONDS,
-            extra: Terms { payment_flow: Some(FLOW.into()), tokens_per_unit: tokens },
+            extra: Terms { payment_flow: Some(FLOW.into()), prices_id },
         }
     }
 
@@ -210,22 +219,79 @@ pub struct Standing {
     /// Borsh, in hex.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub receipt: Option<String>,
+    /// Where to send the request again after `meterline_short`, so that it reaches this instance.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub again: Option<String>,
+    /// What must still be paid for an answer that is ready.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub due: Option<Need>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub bill: Option<Bill>,
 }
 
-/// The data of a `payment-need-voucher` event.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-#[serde(rename_all = "camelCase")]
+/// A request for a payment during a call.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Need {
     pub url: String,
     pub amount: Text<Amount>,
-    pub tokens: u64,
-    pub paid_tokens: u64,
 }
 
-/// The data of a `payment-receipt` event.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// What a request was charged, where that is not simply its price.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Bill {
-    pub tokens: u64,
+    #[serde(flatten)]
+    pub call: Option<CallBill>,
     pub charged: Text<Amount>,
+    /// All that this instance now owes the payer.
     pub credit: Text<Amount>,
+}
+
+/// The part of a bill that only a call to a model has.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CallBill {
+    pub model: String,
+    #[serde(flatten)]
+    pub outcome: Outcome,
+    /// The part of the cost that the payer's money did not reach. It is written off.
+    pub unpaid: Text<Amount>,
+}
+
+/// What the gateway tells a wallet between the events of a stream.
+#[derive(Serialize)]
+#[serde(rename_all = "lowercase")]
+pub(crate) enum Note {
+    Need(Need),
+    /// Nothing more will be released, and the bill must wait for the end of the server's answer.
+    Stopped(StreamError),
+    Bill(Bill),
+}
+
+impl Note {
+    pub fn write(&self, out: &mut Vec<u8>) {
+        let json = serde_json::to_string(self).expect("keys are strings");
+        out.extend_from_slice(format!("{NOTE_PREFIX}{json}\n\n").as_bytes());
+    }
+}
+
+/// Why a stream ends early.
+#[derive(Clone, Serialize)]
+pub(crate) struct StreamError {
+    pub code: &'static str,
+    pub message: String,
+}
+
+impl StreamError {
+    /// Writes one event that is an error in the chat, Responses and Messages formats at once.
+    pub fn write(&self, out: &mut Vec<u8>) {
+        let Self { code, message } = self;
+        let data = serde_json::json!({
+            "type": "error",
+            "sequence_number": 0,
+            "code": code,
+            "message": message,
+            "param": null,
+            "error": {"type": "payment_error", "code": code, "message": message, "param": null},
+        });
+        out.extend_from_slice(format!("event: error\ndata: {data}\n\n").as_bytes());
+    }
 }

@@ -22,7 +22,9 @@ use tokio::{
     time::{sleep, timeout},
 };
 
-pub type Body = UnsyncBoxBody<Bytes, hyper::Error>;
+/// A body that gives an error has its connection cut, so the peer cannot take it for complete.
+pub type Body = UnsyncBoxBody<Bytes, BodyError>;
+pub type BodyError = Box<dyn std::error::Error + Send + Sync>;
 pub type Request = hyper::Request<Incoming>;
 pub type Response = hyper::Response<Body>;
 
@@ -82,12 +84,21 @@ fn tune(stream: TcpStream) -> std::io::Result<TcpStream> {
     Ok(stream)
 }
 
-pub async fn read(body: Incoming, most: usize) -> Result<Bytes, String> {
+pub async fn read(
+    body: impl hyper::body::Body<Error = hyper::Error>,
+    most: usize,
+) -> Result<Bytes, String> {
     match timeout(SLOWEST, Limited::new(body, most).collect()).await {
         Ok(Ok(body)) => Ok(body.to_bytes()),
         Ok(Err(error)) => Err(format!("cannot read the body, of at most {most} bytes: {error}")),
         Err(_) => Err(format!("the body did not arrive within {SLOWEST:?}")),
     }
+}
+
+pub fn boxed(
+    body: impl hyper::body::Body<Data = Bytes, Error = hyper::Error> + Send + 'static,
+) -> Body {
+    body.map_err(Into::into).boxed_unsync()
 }
 
 pub fn full(bytes: impl Into<Bytes>) -> Body {

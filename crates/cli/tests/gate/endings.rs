@@ -20,7 +20,7 @@ use crate::{
 #[tokio::test]
 async fn a_copy_that_lands_after_its_payment_was_refused_is_work_or_credit() {
     let (shop, relay) = Shop::relayed(PROGRAM.into()).await;
-    let (gate, other, terms) = (shop.gate("a", ""), shop.gate("b", ""), shop.terms(PRICE, None));
+    let (gate, other, terms) = (shop.gate("a", ""), shop.gate("b", ""), shop.terms(PRICE));
     let (work, elsewhere) = (format!("{}/work", gate.url), format!("{}/work", other.url));
     let agents = [0, 1].map(|payer| shop.agent(payer));
     let pay = async |url: &str, payer: usize, steps: u64| {
@@ -57,7 +57,7 @@ async fn a_copy_that_lands_after_its_payment_was_refused_is_work_or_credit() {
 #[tokio::test]
 async fn a_payer_cannot_get_its_money_back_by_breaking_its_own_request() {
     let shop = shop(1).await;
-    let (gate, agent, terms) = (shop.gate("a", ""), shop.agent(0), shop.terms(PRICE, None));
+    let (gate, agent, terms) = (shop.gate("a", ""), shop.agent(0), shop.terms(PRICE));
     let payment = agent.payment(&terms, PRICE, PRICE);
     let mut stream = begin(&gate, "/work/endless", &payment, &chunked("1\r\nx\r\n")).await;
     let mut answer = Vec::new();
@@ -87,7 +87,7 @@ async fn an_answer_that_the_api_breaks_off_is_credit_unless_the_payer_is_to_blam
         ("sends all at once, a bad row last", whole("w!"), "", ["part and credit", "part"]),
     ];
     let shop = shop(1).await;
-    let (gate, agent, terms) = (shop.gate("a", ""), shop.agent(0), shop.terms(PRICE, None));
+    let (gate, agent, terms) = (shop.gate("a", ""), shop.agent(0), shop.terms(PRICE));
     let (mut total, mut credit) = (0, 0);
     for (name, first, then, due) in cases {
         for (path, due) in ["/work/rows", "/firm/rows"].into_iter().zip(due) {
@@ -133,7 +133,7 @@ async fn begin(gate: &Server, path: &str, payment: &Payment, rest: &str) -> TcpS
 #[tokio::test]
 async fn an_answer_that_a_stopping_gate_cuts_short_is_credit() {
     let shop = shop(1).await;
-    let (mut gate, agent, terms) = (shop.gate("a", ""), shop.agent(0), shop.terms(PRICE, None));
+    let (mut gate, agent, terms) = (shop.gate("a", ""), shop.agent(0), shop.terms(PRICE));
     let answer = agent.buy(&format!("{}/work/endless", gate.url), &terms, PRICE, &Null).await;
     assert_eq!(answer.status(), 200);
     kill_process(Pid::from_child(&gate.process), Signal::TERM).unwrap();

@@ -28,7 +28,7 @@ async fn post(shop: &Shop, url: &str, payment: &Payment, terms: &Requirements) -
 #[tokio::test]
 async fn a_payment_succeeds_once() {
     let shop = shop(1).await;
-    let (server, agent, terms) = (start(&shop), shop.agent(0), shop.terms(PRICE, None));
+    let (server, agent, terms) = (start(&shop), shop.agent(0), shop.terms(PRICE));
     let [supported, verify, settle] =
         ["supported", "verify", "settle"].map(|call| format!("{}/{call}", server.url));
     let kinds = agent.call(&format!("GET {supported}"), None, &Value::Null).await.json().await;
@@ -38,7 +38,7 @@ async fn a_payment_succeeds_once() {
     let payment = agent.payment(&terms, PRICE, PRICE);
     let mut work_first = terms.clone();
     work_first.extra.payment_flow = Some("authorization".into());
-    for wrong in [work_first, shop.terms(PRICE + 1, None)] {
+    for wrong in [work_first, shop.terms(PRICE + 1)] {
         let answer = post(&shop, &settle, &payment, &wrong).await;
         assert_eq!(answer["errorReason"], "invalid_payment_requirements");
     }
@@ -69,7 +69,7 @@ async fn a_payment_succeeds_once() {
 #[tokio::test]
 async fn the_retry_of_an_unknown_outcome_succeeds_once() {
     let shop = shop(1).await;
-    let (server, agent, terms) = (start(&shop), shop.agent(0), shop.terms(PRICE, None));
+    let (server, agent, terms) = (start(&shop), shop.agent(0), shop.terms(PRICE));
     let settle = format!("{}/settle", server.url);
     let [first, second] = [1, 2].map(|n| agent.payment(&terms, n * PRICE, PRICE));
     assert_eq!(post(&shop, &settle, &first, &terms).await["success"], true);

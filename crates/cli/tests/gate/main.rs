@@ -1,5 +1,6 @@
 //! The gate and the facilitator as processes, between real agents, a real API and a real cluster.
 
+mod answers;
 mod endings;
 mod facilitator;
 mod requests;

@@ -17,7 +17,7 @@ use crate::{
 #[tokio::test]
 async fn a_request_is_served_after_its_receipt_and_bad_ones_cause_no_work() {
     let shop = shop(1).await;
-    let (gate, agent, terms) = (shop.gate("a", ""), shop.agent(0), shop.terms(PRICE, None));
+    let (gate, agent, terms) = (shop.gate("a", ""), shop.agent(0), shop.terms(PRICE));
     let work = format!("{}/work/1?q=2", gate.url);
     let offer = agent.call(&format!("GET {work}"), None, &Null).await;
     let required: serde_json::Value =
@@ -67,7 +67,7 @@ async fn a_request_is_served_after_its_receipt_and_bad_ones_cause_no_work() {
         assert_eq!(answer.json().await["error"]["code"], reason);
     }
     for (path, status) in
-        [("/other", 404), ("/free/../work", 400), ("/.meterline/b/streams/1", 421)]
+        [("/other", 404), ("/free/../work", 400), ("/.meterline/b/.streams/1", 421)]
     {
         assert_eq!(
             agent.call(&format!("GET {}{path}", gate.url), None, &Null).await.status(),
@@ -91,9 +91,43 @@ async fn a_request_is_served_after_its_receipt_and_bad_ones_cause_no_work() {
 }
 
 #[tokio::test]
+async fn the_api_can_name_a_lower_cost_and_a_redirect_to_a_priced_route_is_free() {
+    let shop = shop(1).await;
+    let (gate, agent, terms) = (shop.gate("a", ""), shop.agent(0), shop.terms(PRICE));
+    let own_url = format!("/work/moved?location={}/work/1", shop.api.url);
+    // The query becomes the headers of the API's answer.
+    let cases = [
+        ("/metered?x-cost=3", 3),
+        ("/metered?x-cost=$0.000004", 4),
+        ("/metered?x-cost=0", 0),
+        ("/metered?x-cost=9999", PRICE),
+        ("/metered?x-cost=-1", PRICE),
+        ("/metered", PRICE),
+        ("/work/1?x-cost=3", PRICE),
+        ("/work/moved?location=/work/1", 0),
+        (&own_url, 0),
+        ("/work/moved?location=/free", PRICE),
+        ("/work/moved?location=//cdn.example/work/1", PRICE),
+        ("/work/moved?location=https://cdn.example/work/1", PRICE),
+    ];
+    let mut credit = 0;
+    for (target, cost) in cases {
+        let answer = agent.buy(&format!("{}{target}", gate.url), &terms, PRICE, &Null).await;
+        credit += PRICE - cost;
+        assert_eq!(answer.credit(), credit, "{target}");
+        if target.starts_with("/metered") {
+            assert_eq!(answer.settlement().extra.bill.unwrap().charged.0.0, cost);
+            assert!(!answer.0.headers().contains_key("x-cost"));
+        }
+        answer.text().await;
+    }
+    shop.await_metric(&gate, "till_owed", credit).await;
+}
+
+#[tokio::test]
 async fn large_bodies_pass_both_ways_and_only_a_sound_connection_is_used_again() {
     let shop = shop(1).await;
-    let (gate, agent, terms) = (shop.gate("a", ""), shop.agent(0), shop.terms(PRICE, None));
+    let (gate, agent, terms) = (shop.gate("a", ""), shop.agent(0), shop.terms(PRICE));
     let large = json!("x".repeat(1 << 20));
     let echo = large.to_string();
     for path in ["1", "2", "last", "3", "cut", "4", "5", "6"] {
@@ -111,7 +145,7 @@ async fn large_bodies_pass_both_ways_and_only_a_sound_connection_is_used_again()
 #[tokio::test]
 async fn two_gates_that_share_nothing_serve_each_payment_once() {
     let shop = shop(3).await;
-    let (gates, terms) = (["a", "b"].map(|name| shop.gate(name, "")), shop.terms(PRICE, None));
+    let (gates, terms) = (["a", "b"].map(|name| shop.gate(name, "")), shop.terms(PRICE));
     let urls = gates.each_ref().map(|gate| format!("{}/work", gate.url));
     let (agent, url) = (shop.agent(0), |call: usize| &urls[call % 2]);
 
@@ -146,7 +180,7 @@ async fn two_gates_that_share_nothing_serve_each_payment_once() {
 #[tokio::test]
 async fn a_failed_request_is_credit_that_survives_a_crash_and_only_its_payer_can_spend() {
     let shop = shop(1).await;
-    let (gate, agent, terms) = (shop.gate("a", ""), shop.agent(0), shop.terms(PRICE, None));
+    let (gate, agent, terms) = (shop.gate("a", ""), shop.agent(0), shop.terms(PRICE));
     let mut used = Vec::new();
     for (n, path, status) in [(1, "fail", 500), (2, "cut", 502)] {
         used.push(agent.payment(&terms, n * PRICE, PRICE));
@@ -182,7 +216,7 @@ async fn a_failed_request_is_credit_that_survives_a_crash_and_only_its_payer_can
 #[tokio::test]
 async fn a_payment_whose_gate_died_before_the_hub_answered_becomes_credit() {
     let shop = shop(1).await;
-    let (gate, agent, terms) = (shop.gate("a", ""), shop.agent(0), shop.terms(PRICE, None));
+    let (gate, agent, terms) = (shop.gate("a", ""), shop.agent(0), shop.terms(PRICE));
     let work = format!("{}/work", gate.url);
     let first = agent.payment(&terms, PRICE, PRICE);
     assert_eq!(agent.send(&work, &first, &Null).await.status(), 200);
@@ -212,7 +246,7 @@ async fn a_payment_whose_gate_died_before_the_hub_answered_becomes_credit() {
 async fn a_payment_that_is_over_the_cap_is_not_taken() {
     let shop = shop(1).await;
     let (gate, agent) = (shop.gate("a", &format!("cap = {PRICE}")), shop.agent(0));
-    let (work, terms) = (format!("POST {}/work/1", gate.url), shop.terms(PRICE, None));
+    let (work, terms) = (format!("POST {}/work/1", gate.url), shop.terms(PRICE));
     let pay = |step| Some(x402::to_header(&agent.payment(&terms, step, step)));
     let over = agent.call(&work, pay(PRICE + 1), &Null).await;
     assert_eq!((over.status(), over.reason()), (402, "meterline_refused".into()));

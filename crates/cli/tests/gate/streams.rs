@@ -1,13 +1,17 @@
-//! Routes that are priced by the token.
+//! Model calls that stream.
 
 use std::time::Duration;
 
 use futures_util::future::{join_all, select_all};
 use meterline_cluster::Group;
-use meterline_gate::x402::{Bill, Need};
+use meterline_gate::{
+    Basis,
+    x402::{Bill, Need},
+};
+use meterline_host::{Os, System};
 use meterline_protocol::HubId;
 use rustix::process::{Pid, Signal, kill_process};
-use serde_json::{Value::Null, json};
+use serde_json::Value::Null;
 use tokio::time::{sleep, timeout};
 
 use crate::{
@@ -23,67 +27,76 @@ use crate::{
 const FAILOVER: Duration = Duration::from_secs(10);
 
 fn prompt(tokens: u64) -> Prompt {
-    Prompt { stream: true, tokens, ..Prompt::default() }
+    Prompt { stream: true, tokens, lockstep: Some(Os.random()), ..Prompt::default() }
 }
 
+/// A bill's output tokens, charge and credit, and how the stream ended.
 fn figures((bill, end): (Bill, String)) -> (u64, u64, u64, String) {
-    (bill.tokens, bill.charged.0.0, bill.credit.0.0, end)
+    (bill.call.unwrap().outcome.usage.output, bill.charged.0.0, bill.credit.0.0, end)
 }
 
-/// Reads all that is paid for, and returns the request for more.
-async fn run_dry(reader: &mut Reader) -> Need {
+/// Reads the `paid` tokens that the funds cover, and returns the request for more.
+async fn run_dry(reader: &mut Reader, paid: usize) -> Need {
     let need = loop {
         if let Event::Need(need) = reader.next().await {
             break need;
         }
     };
-    assert_eq!((need.tokens, need.tokens + 20), (reader.delays.len() as u64, need.paid_tokens));
-    reader.read_to(need.paid_tokens as usize).await;
+    assert_eq!(reader.delays.len() + 20, paid, "it asks 20 tokens ahead");
+    reader.read_to(paid).await;
     need
+}
+
+/// Lets a stream in lockstep make more tokens, although its reader has not had the last.
+fn let_server_run(reader: &Reader, tokens: usize) {
+    reader.permits.as_ref().unwrap().add_permits(tokens);
 }
 
 #[tokio::test]
 async fn each_unit_waits_for_its_receipt_and_the_rest_carries_over() {
     let shop = shop(1).await;
     let (gate, agent) = (shop.gate("a", ""), shop.agent(0));
-    let terms = shop.terms(UNIT_PRICE, Some(100));
+    let terms = shop.model_terms(&gate).await;
 
     let mut reader = agent.chat(&gate.url, &terms, prompt(151)).await;
-    let need = run_dry(&mut reader).await;
-    assert_eq!((need.paid_tokens, need.amount.0.0), (100, UNIT_PRICE));
+    let need = run_dry(&mut reader, 100).await;
+    assert_eq!(need.amount.0.0, 2 + UNIT_PRICE, "what is missing, and 100 tokens");
     let url = format!("{}{}", gate.url, need.url);
     let replayed = agent.send(&url, &agent.payment(&terms, UNIT_PRICE, UNIT_PRICE), &Null).await;
     assert_eq!(replayed.reason(), "meterline_replay");
-    let stranger = shop.agent(1).buy(&url, &terms, UNIT_PRICE, &Null).await;
-    assert_eq!(stranger.credit(), UNIT_PRICE, "it keeps its money, and the stream gets none");
-    assert!(timeout(Duration::from_secs(1), reader.next()).await.is_err());
+    assert_eq!(shop.agent(1).buy(&url, &terms, UNIT_PRICE, &Null).await.status(), 200);
+    assert!(timeout(Duration::from_secs(1), reader.next()).await.is_err(), "a stranger cannot pay");
     reader.pay(need);
     reader.read_to(151).await;
-    assert_eq!(figures(reader.end().await), (151, 227, 73, "[DONE]".into()));
+    assert_eq!(figures(reader.end().await), (151, 227, 75, "[DONE]".into()));
+    assert_eq!(
+        shop.metric(&gate, "till_owed").await,
+        (75 + UNIT_PRICE) as f64,
+        "and keeps its money"
+    );
 
-    // An endless answer, so nothing can be buffering it.
+    // An endless answer. The credit buys 50 tokens before the stream asks for more.
     let mut reader = agent.chat(&gate.url, &terms, prompt(u64::MAX)).await;
-    let need = run_dry(&mut reader).await;
-    assert_eq!((need.paid_tokens, need.amount.0.0), (148, UNIT_PRICE), "credit goes first");
+    let need = run_dry(&mut reader, 150).await;
     let declined = agent.call(&format!("DELETE {}{}", gate.url, need.url), None, &Null).await;
     assert_eq!(declined.status(), 204);
-    assert_eq!(figures(reader.end().await), (148, 222, 1, "payment_declined".into()));
+    let_server_run(&reader, 1_000_000);
+    let (bill, end) = reader.end().await;
+    let call = bill.call.unwrap();
+    assert_eq!((bill.charged.0.0, bill.credit.0.0, &*end), (225, 0, "payment_declined"));
+    assert_eq!(225 + call.unpaid.0.0, (call.outcome.usage.output * UNIT_PRICE).div_ceil(100));
+    assert!(call.outcome.usage.output < 100_000, "the server was stopped");
 
     let late = agent.buy(&format!("{}{}", gate.url, need.url), &terms, 5, &Null).await;
-    assert_eq!((late.status(), late.credit()), (200, 6));
-    shop.assert_earned(227 + 222 + 6 + UNIT_PRICE).await;
+    assert_eq!((late.status(), late.credit()), (200, 5));
+    shop.assert_earned(227 + 225 + 5 + UNIT_PRICE).await;
 }
 
 #[tokio::test]
-async fn however_a_stream_ends_only_released_tokens_are_charged() {
+async fn however_a_stream_ends_it_is_charged_its_last_report_as_far_as_its_funds_reach() {
     let shop = shop(1).await;
     let gate = shop.gate("a", "payment_timeout_s = 1");
-    let (terms, chat) = (shop.terms(UNIT_PRICE, Some(100)), format!("{}/chat", gate.url));
-
-    let whole = json!(Prompt { stream: false, ..prompt(1000) });
-    let answer = shop.agent(0).buy(&chat, &terms, UNIT_PRICE, &whole).await;
-    assert_eq!((answer.status(), answer.credit(), shop.api.calls()), (400, UNIT_PRICE, 0));
-    assert_eq!(answer.json().await["error"]["code"], "stream_required");
+    let terms = shop.model_terms(&gate).await;
 
     let breaking = Prompt { breaks: true, ..prompt(10) };
     let mut reader = shop.agent(1).chat(&gate.url, &terms, breaking).await;
@@ -91,23 +104,18 @@ async fn however_a_stream_ends_only_released_tokens_are_charged() {
     assert_eq!(figures(reader.end().await), (10, 15, 135, "upstream_failed".into()));
 
     let mut reader = shop.agent(2).chat(&gate.url, &terms, prompt(1000)).await;
-    run_dry(&mut reader).await;
-    assert_eq!(figures(reader.end().await), (100, 150, 0, "payment_timeout".into()));
+    run_dry(&mut reader, 100).await;
+    assert_eq!(figures(reader.end().await), (101, 150, 0, "payment_timeout".into()));
 
-    let (agent, slow) = (shop.agent(3), Prompt { gap_us: 3_600_000_000, ..prompt(2) });
-    agent.chat(&gate.url, &terms, slow).await.read_to(1).await;
-    let used = agent.payment(&terms, UNIT_PRICE, UNIT_PRICE);
-    let hung_up = async {
-        while agent.send(&chat, &used, &Null).await.credit() != UNIT_PRICE - 2 {
-            sleep(Duration::from_millis(50)).await;
-        }
-    };
-    timeout(EVER, hung_up).await.unwrap();
+    let slow = Prompt { gap_us: 3_600_000_000, ..prompt(2) };
+    shop.agent(3).chat(&gate.url, &terms, slow).await.read_to(1).await;
+    shop.await_metric(&gate, r#"gate_calls_total{outcome="reported"}"#, 3).await;
     for (series, value) in [
-        ("till_received_total", 4 * UNIT_PRICE),
-        ("till_owed", UNIT_PRICE + 135 + UNIT_PRICE - 2),
-        (r#"till_payments_total{outcome="paid"}"#, 4),
-        ("gate_tokens_total", 10 + 100 + 1),
+        ("till_received_total", 3 * UNIT_PRICE),
+        ("till_owed", 135 + UNIT_PRICE - 2),
+        (r#"till_payments_total{outcome="paid"}"#, 3),
+        ("gate_tokens_total", 10 + 101 + 1),
+        ("gate_unpaid_total", 2),
         ("gate_pauses_total", 1),
         ("gate_streams", 0),
         (r#"gate_stream_ends_total{outcome="upstream_failed"}"#, 1),
@@ -116,7 +124,75 @@ async fn however_a_stream_ends_only_released_tokens_are_charged() {
     ] {
         assert_eq!(shop.metric(&gate, series).await, value as f64, "{series}");
     }
-    shop.assert_earned(4 * UNIT_PRICE).await;
+    shop.assert_earned(3 * UNIT_PRICE).await;
+}
+
+#[tokio::test]
+async fn a_stream_without_running_counts_is_covered_ahead_and_charged_its_report() {
+    let shop = shop(1).await;
+    let gate = shop.gate_for("openai", "", "a", "");
+    let terms = shop.model_terms(&gate).await;
+    let most = 100_000 * UNIT_PRICE / 100;
+
+    // With no `tokens_per_s`, the whole limit is due before the first word.
+    let mut reader = shop.agent(0).chat(&gate.url, &terms, prompt(10)).await;
+    let Event::Need(need) = reader.next().await else { panic!("a token came first") };
+    assert_eq!(need.amount.0.0, most - UNIT_PRICE);
+    reader.pay(need);
+    reader.read_to(10).await;
+    assert_eq!(figures(reader.end().await), (10, 15, most - 15, "[DONE]".into()));
+
+    // A payer that declines is told so at once, and billed when the server has reported.
+    let agent = shop.agent(1);
+    let mut reader = agent.chat(&gate.url, &terms, prompt(40)).await;
+    let Event::Need(need) = reader.next().await else { panic!("a token came first") };
+    agent.call(&format!("DELETE {}{}", gate.url, need.url), None, &Null).await;
+    assert!(matches!(reader.next().await, Event::Stopped(_)));
+    let_server_run(&reader, 40);
+    assert_eq!(figures(reader.end().await), (40, 60, 90, "payment_declined".into()));
+
+    // A stock x402 client pays the most at once, and is not asked again.
+    let mut stock_terms = terms.clone();
+    stock_terms.amount.0.0 = most;
+    let mut reader =
+        shop.agent(2).chat(&gate.url, &stock_terms, Prompt { breaks: true, ..prompt(300) }).await;
+    while reader.delays.len() < 300 {
+        assert!(matches!(reader.next().await, Event::Token));
+    }
+    let (bill, end) = reader.end().await;
+    assert_eq!((bill.call.unwrap().outcome.basis, &*end), (Basis::Estimated, "upstream_failed"));
+    assert_eq!(bill.charged.0.0 + bill.credit.0.0, most);
+    shop.assert_earned(2 * most + UNIT_PRICE).await;
+}
+
+#[tokio::test]
+async fn a_gate_that_crashes_mid_stream_keeps_the_price_of_what_it_released() {
+    let shop = shop(1).await;
+    let (gate, agent) = (shop.gate("a", ""), shop.agent(0));
+    let mut terms = shop.model_terms(&gate).await;
+    terms.amount.0.0 = 1000;
+    let mut reader = agent.chat(&gate.url, &terms, prompt(1000)).await;
+    reader.read_to(199).await;
+    reader.permits = None;
+    reader.read_to(200).await;
+    // A checkpoint is taken only when the cost has risen by 100 tokens.
+    let checkpointed = async {
+        while shop.metric(&gate, "till_owed").await >= (700 + UNIT_PRICE) as f64 {
+            sleep(Duration::from_millis(10)).await;
+        }
+    };
+    timeout(EVER, checkpointed).await.unwrap();
+    // A request that fails is answered only when all credit is on disk.
+    let failed = shop
+        .agent(1)
+        .buy(&format!("{}/work/fail", gate.url), &shop.terms(PRICE), PRICE, &Null)
+        .await;
+    assert_eq!(failed.status(), 500);
+    drop(gate);
+    let gate = shop.gate("a", "");
+    let credit =
+        agent.buy(&format!("{}/work", gate.url), &shop.terms(PRICE), PRICE, &Null).await.credit();
+    assert!((700..700 + UNIT_PRICE).contains(&credit), "{credit}");
 }
 
 #[tokio::test]
@@ -124,9 +200,9 @@ async fn leaders_killed_mid_stream_lose_no_token_and_charge_none_twice() {
     const TOKENS: u64 = 2000;
     let shop = shop(3).await;
     let (gates, hub) = (["a", "b"].map(|name| shop.gate(name, "")), Group::Hub(HubId(0)));
-    let (terms, agents) = (shop.terms(UNIT_PRICE, Some(100)), [0, 1].map(|it| shop.agent(it)));
-    let paced = Prompt { gap_us: 500, ..prompt(TOKENS) };
-    let open = |n: usize| agents[n % 2].chat(&gates[n / 2 % 2].url, &terms, paced);
+    let (terms, agents) = (shop.model_terms(&gates[0]).await, [0, 1].map(|it| shop.agent(it)));
+    let paced = || Prompt { gap_us: 500, ..prompt(TOKENS) };
+    let open = |n: usize| agents[n % 2].chat(&gates[n / 2 % 2].url, &terms, paced());
     let mut readers = join_all((0..12).map(open)).await;
 
     for round in 0..3 {
@@ -151,11 +227,11 @@ async fn payments_that_a_dying_leader_could_not_decide_are_each_taken_once() {
     const TOKENS: u64 = 300;
     let shop = shop(3).await;
     let (gates, hub) = (["a", "b"].map(|name| shop.gate(name, "")), Group::Hub(HubId(0)));
-    let (terms, agents) = (shop.terms(UNIT_PRICE, Some(100)), [0, 1].map(|it| shop.agent(it)));
+    let (terms, agents) = (shop.model_terms(&gates[0]).await, [0, 1].map(|it| shop.agent(it)));
     // One stream of each agent at each gate, so that none has another's credit to draw on.
     let open = |n: usize| agents[n % 2].chat(&gates[n / 2].url, &terms, prompt(TOKENS));
     let mut readers = join_all((0..4).map(open)).await;
-    let needs = join_all(readers.iter_mut().map(run_dry)).await;
+    let needs = join_all(readers.iter_mut().map(|reader| run_dry(reader, 100))).await;
 
     let leader = shop.fleet.leader(hub).await.unwrap();
     let followers = || shop.fleet.members(hub).filter(|node| node.id != leader.id);
@@ -189,12 +265,13 @@ async fn finish_and_account(
         reader.read_to(tokens as usize).await;
         let (bill, end) = reader.end().await;
         assert_eq!((bill.charged.0.0, &*end), (cost, "[DONE]"));
+        assert_eq!(bill.call.unwrap().outcome.usage.output, tokens);
         assert!(reader.slowest < FAILOVER, "a payment took {:?}", reader.slowest);
     };
     timeout(EVER, join_all(readers.into_iter().map(finish))).await.unwrap();
 
     // All that an agent paid is tokens that it got, or credit that it still has.
-    let terms = shop.terms(PRICE, None);
+    let terms = shop.terms(PRICE);
     for agent in agents {
         let mut credit = 0;
         for gate in gates {
@@ -213,7 +290,7 @@ async fn a_gate_that_is_told_to_stop_is_unready_at_once_and_ends_its_streams_fir
     let [ready, alive] = ["readyz", "healthz"].map(|path| format!("{}/{path}", gate.http));
     assert_eq!(status(ready.clone()).await, 200);
     let slow = Prompt { gap_us: 100_000, ..prompt(50) };
-    let mut reader = agent.chat(&gate.url, &shop.terms(UNIT_PRICE, Some(100)), slow).await;
+    let mut reader = agent.chat(&gate.url, &shop.model_terms(&gate).await, slow).await;
 
     kill_process(Pid::from_child(&gate.process), Signal::TERM).unwrap();
     while status(ready.clone()).await != 503 {

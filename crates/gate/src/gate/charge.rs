@@ -1,7 +1,8 @@
-//! The price of one request, and who bears it if the API breaks its answer off.
+//! Sells one request at a fixed price, or at the cost that the API names in a header.
 //!
-//! The payer has it as credit, unless we saw it do what can cause such a break: then it could read
-//! nearly all, and pay nothing. A whole request that makes the API fail looks just like a crash.
+//! If the API breaks its answer off, the payer gets the price as credit, unless it did something
+//! that can cause such a break. Otherwise it could read nearly all of an answer and pay nothing. A
+//! whole request that makes the API fail looks just like a crash.
 
 use std::{
     pin::Pin,
@@ -14,21 +15,35 @@ use std::{
 };
 
 use bytes::Bytes;
-use http_body_util::BodyExt;
-use hyper::body::{Body as _, Frame, Incoming, SizeHint};
+use hyper::{
+    HeaderMap, Method, StatusCode, Uri,
+    body::{Body as _, Frame, Incoming, SizeHint},
+    header::{self, HeaderName},
+};
 use meterline_protocol::Amount;
 use tokio::time::Instant;
 
-use super::{Gate, lines::Answer};
-use crate::{http::Body, till::Funds};
+use super::{
+    Gate, Served, detached,
+    lines::Answer,
+    offer::Offer,
+    routes::{Price, RequestPrice},
+};
+use crate::{
+    billing::Money,
+    http::{self, Body, Request, Response},
+    till::{Funds, Item},
+    x402::{Bill, Text},
+};
 
 /// A payer that leaves an answer unread for this long may be why the API gave up. The waits are
 /// added up, since many short ones here can be one long one to the API.
 const UNREAD: Duration = Duration::from_millis(100);
 
 /// It is spent when dropped, unless it was waived or we stop. Hanging up does not undo the work.
-pub struct Charge {
+struct Charge {
     funds: Funds,
+    item: Item,
     gate: Arc<Gate>,
     /// No later break makes it credit, once the answer's body has begun.
     is_firm: bool,
@@ -49,30 +64,125 @@ struct Charged {
     broken: Option<hyper::Error>,
 }
 
-impl Charge {
-    pub fn new(funds: Funds, gate: Arc<Gate>, is_firm: bool) -> Self {
-        Self { funds, gate, is_firm, is_uploaded: Arc::default() }
+impl Gate {
+    /// `path` is the route's pattern, under which the sale is recorded.
+    pub(super) async fn sell_request(
+        self: &Arc<Self>,
+        request: Request,
+        path: &str,
+        price: &RequestPrice,
+    ) -> Response {
+        let (head, body) = request.into_parts();
+        let (funds, sale) = match self.take_first_payment(&head, &Offer::Fixed(price.amount)).await
+        {
+            Ok(paid) => paid,
+            Err(refusal) => return refusal,
+        };
+        let charge = Charge {
+            funds,
+            item: Item::new(path, None),
+            gate: self.clone(),
+            is_firm: price.earned_at_first_byte,
+            is_uploaded: Arc::default(),
+        };
+        let forward = charge.forward(Request::from_parts(head, body), price.cost_header.clone());
+        // A payer that hangs up pays the true cost, so the API's answer is awaited without the payer.
+        let slot = price
+            .cost_header
+            .as_ref()
+            .and_then(|_| self.call_slots.clone().try_acquire_owned().ok());
+        let served = match slot {
+            Some(slot) => {
+                detached(async move {
+                    let _slot = slot;
+                    forward.await
+                })
+                .await
+            }
+            None => forward.await,
+        };
+        self.with_settlement(served, &sale)
     }
 
-    pub fn waive(&mut self) {
+    /// Whether an answer only sends the payer to another priced route here, as FastAPI does for a
+    /// trailing slash. A redirect to anywhere else, such as a signed download, may be the work itself.
+    fn redirects_to_priced_route(&self, status: StatusCode, headers: &HeaderMap) -> bool {
+        if !matches!(status.as_u16(), 301 | 307 | 308) {
+            return false;
+        }
+        let location = headers.get(header::LOCATION);
+        let Some(url) = location.and_then(|it| Uri::try_from(it.as_bytes()).ok()) else {
+            return false;
+        };
+        let is_ours = self.config.origins.iter().any(|origin| origin.contains(&url));
+        let Some(path) = (if is_ours { Some(url.path()) } else { self.upstream.own_path(&url) })
+        else {
+            return false;
+        };
+        let routes = [Method::GET, Method::POST]
+            .map(|method| self.routes.find(&method, path).ok().flatten());
+        let is_free = routes.iter().flatten().any(|route| matches!(route.price, Price::Free));
+        routes.iter().any(Option::is_some) && !is_free
+    }
+}
+
+impl Charge {
+    /// Passes the request on, with both bodies streamed, and settles what it costs.
+    async fn forward(mut self, request: Request, cost_header: Option<HeaderName>) -> Served {
+        let gate = self.gate.clone();
+        let payer = self.funds.account();
+        let most = self.funds.amount();
+        let request = request.map(|body| self.upload(body));
+        let mut answer = gate.upstream.call(request, Some(payer)).await;
+        let cost = match &mut answer {
+            Ok(answer) => {
+                let named = cost_header.as_ref().and_then(|name| answer.headers_mut().remove(name));
+                let named = named.and_then(|value| value.to_str().ok()?.parse().ok());
+                let did_no_work = answer.status().as_u16() >= 400
+                    || gate.redirects_to_priced_route(answer.status(), answer.headers());
+                match named {
+                    Some(Money(cost)) => cost.min(most),
+                    None if did_no_work => Amount::ZERO,
+                    None => most,
+                }
+            }
+            Err(_) => Amount::ZERO,
+        };
+        self.funds.trim(cost);
+        let credit = Text(gate.till.credit(payer));
+        let bill = cost_header.map(|_| Bill { call: None, charged: Text(cost), credit });
+        if cost < most {
+            gate.till.saved().await;
+        }
+        let response = answer.map_or_else(Into::into, |answer| answer.map(|body| self.body(body)));
+        Served { response, bill, due: None }
+    }
+
+    fn waive(&mut self) {
         self.funds.trim(Amount::ZERO);
     }
 
-    pub fn upload(&self, body: Incoming) -> Body {
+    fn upload(&self, body: Incoming) -> Body {
         self.is_uploaded.store(body.is_end_stream(), Relaxed);
-        Upload(body, self.is_uploaded.clone()).boxed_unsync()
+        http::boxed(Upload(body, self.is_uploaded.clone()))
     }
 
-    pub fn body(self, answer: Answer) -> Body {
-        let (has_begun, handed, unread, broken) = Default::default();
-        Charged { answer, charge: self, has_begun, handed, unread, broken }.boxed_unsync()
+    fn body(self, answer: Answer) -> Body {
+        http::boxed(Charged {
+            answer,
+            charge: self,
+            has_begun: false,
+            handed: None,
+            unread: Duration::ZERO,
+            broken: None,
+        })
     }
 }
 
 impl Drop for Charge {
     fn drop(&mut self) {
-        if !self.gate.till.is_closed() {
-            self.funds.spend(self.funds.amount());
+        if !self.gate.till.is_closed() && self.funds.amount() > Amount::ZERO {
+            self.funds.charge(self.funds.amount(), &self.item);
         }
     }
 }

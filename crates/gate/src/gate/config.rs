@@ -1,10 +1,11 @@
-//! The gate's TOML file.
+//! The gateway's TOML file.
 
 use std::{
     collections::BTreeMap,
     fs,
     num::{NonZeroU32, NonZeroUsize},
     path::{Path, PathBuf},
+    time::Duration,
 };
 
 use anyhow::{Context, Result, ensure};
@@ -12,8 +13,11 @@ use meterline_keeper::Policy;
 use meterline_protocol::Amount;
 use serde::Deserialize;
 
-use super::{meter::UNIT, routes::Route};
-use crate::Origin;
+use super::routes::{RouteConfig, Routes};
+use crate::{
+    Origin,
+    billing::{Model, STEP_TOKENS, Server, dollars},
+};
 
 /// `docs/providers.md` describes each field.
 #[derive(Deserialize)]
@@ -29,8 +33,11 @@ pub struct Config {
     pub network_file: PathBuf,
     pub key_file: PathBuf,
     pub folder: PathBuf,
-    #[serde(rename = "route")]
-    pub(super) routes: Vec<Route>,
+    server: Option<Server>,
+    #[serde(default, rename = "model")]
+    models: Vec<Model>,
+    #[serde(default, rename = "route")]
+    routes: Vec<RouteConfig>,
     /// This instance's name in the address to which a stream's payments go. Random by default.
     pub instance: Option<String>,
     #[serde(default = "seconds::<60>")]
@@ -78,14 +85,108 @@ impl Config {
 
     fn parse(text: &str) -> Result<Self> {
         let config: Self = toml::from_str(text)?;
-        ensure!(config.ask_ahead_tokens < UNIT, "`ask_ahead_tokens` must be below {UNIT}");
+        ensure!(
+            config.ask_ahead_tokens < STEP_TOKENS,
+            "`ask_ahead_tokens` must be below {STEP_TOKENS}"
+        );
         let plain = |name: &str| name.bytes().all(|it| it.is_ascii_alphanumeric() || it == b'-');
         ensure!(
             config.instance.as_deref().is_none_or(|name| !name.is_empty() && plain(name)),
             "`instance` must be letters, digits and hyphens"
         );
+        ensure!(
+            !config.models.is_empty() || !config.routes.is_empty(),
+            "nothing is on sale: add a `[[model]]` or a `[[route]]`"
+        );
+        ensure!(
+            config.server.is_some() != config.models.is_empty(),
+            "`[[model]]` and `server` go together: name the kind of server, such as \"vllm\" or \"generic\""
+        );
+        for (index, model) in config.models.iter().enumerate() {
+            let checked = config.check_model(model, &config.models[..index]);
+            checked.with_context(|| format!("the model `{}`", model.name))?;
+        }
+        config.routes()?;
         Ok(config)
     }
+
+    fn check_model(&self, model: &Model, earlier: &[Model]) -> Result<()> {
+        let server = self.server.expect("a configuration with models has a server");
+        ensure!(earlier.iter().all(|other| other.name != model.name), "it is listed twice");
+        ensure!(model.prepay_percent <= 100, "`prepay_percent` must be at most 100");
+        ensure!(
+            model.max_n.get() == 1 || server.reports_every_choice(),
+            "`max_n` must be 1, since this server reports the tokens of only one of several answers"
+        );
+        let has_same_prices =
+            |other: &Model| other.rates() == model.rates() && other.fee == model.fee;
+        ensure!(
+            server.obeys_model_field() || earlier.iter().all(has_same_prices),
+            "this server ignores a request's `model`, so payers would name the cheapest: run a \
+             gateway for each price"
+        );
+        Ok(())
+    }
+
+    pub(super) fn routes(&self) -> Result<Routes> {
+        Routes::new(&self.routes, self.server, &self.models)
+    }
+
+    pub(super) fn payment_timeout(&self) -> Duration {
+        Duration::from_secs(self.payment_timeout_s.get().into())
+    }
+
+    /// The routes in the order in which they are tried, and then the models.
+    pub(super) fn price_table(&self, routes: &Routes) -> String {
+        let mut rows = vec![["Route", "Price"].map(String::from)];
+        rows.extend(routes.0.iter().map(|route| [route.to_string(), route.price.to_string()]));
+        let mut table = columns(&rows);
+        if self.models.is_empty() {
+            return table;
+        }
+        let headings = [
+            "Model",
+            "Input / 1M",
+            "Cached / 1M",
+            "Written / 1M",
+            "Output / 1M",
+            "Fee",
+            "Max output",
+        ];
+        let mut rows = vec![headings.map(String::from)];
+        for model in &self.models {
+            let [input, cached, written, mut output] = model.rates().map(dollars);
+            let mut max_output = model.max_output.to_string();
+            if !model.generates_text() {
+                output = "-".into();
+                max_output = "embeddings only".into();
+            }
+            rows.push([
+                model.name.clone(),
+                input,
+                cached,
+                written,
+                output,
+                dollars(model.fee.0.0),
+                max_output,
+            ]);
+        }
+        table.push('\n');
+        table + &columns(&rows)
+    }
+}
+
+/// Writes rows with their columns aligned.
+fn columns<const N: usize>(rows: &[[String; N]]) -> String {
+    let width = |column: usize| rows.iter().map(|row| row[column].len()).max().unwrap_or(0);
+    let mut text = String::new();
+    for row in rows {
+        let cells =
+            row.iter().enumerate().map(|(column, cell)| format!("{cell:0$}", width(column)));
+        text += cells.collect::<Vec<_>>().join("  ").trim_end();
+        text.push('\n');
+    }
+    text
 }
 
 #[cfg(test)]
@@ -95,21 +196,42 @@ mod tests {
     #[test]
     fn a_wrong_file_is_told_what_to_change() {
         let head = "listen='a'\nupstream='b'\nnetwork_file='c'\nkey_file='d'\nfolder='e'\n";
-        let cases = [
-            ("", "missing field `route`"),
-            ("route=[{path='/a'}]", "either `per_request` or `per_100_tokens`"),
-            ("route=[{path='/a',per_request=1,per_100_tokens=1}]", "either `per_request` or"),
-            ("route=[{path='/a',per_100_tokens=0}]", "`per_request = 0`"),
+        let model = |server: &str, rest: &str| {
+            format!("server='{server}'\nmodel=[{{name='m',input=1{rest}}}]")
+        };
+        let models = [
+            (model("vlm", ""), "`llama.cpp`"),
+            (model("vllm", ",output='$2'"), "$0.60 / 1M"),
+            (model("vllm", ",prepay_percent=101"), "at most 100"),
+            (model("vllm", "},{name='m',input=1"), "twice"),
+            (model("llama.cpp", ",max_n=4"), "only one of several answers"),
+            (model("llama.cpp", "},{name='big',input=9"), "ignores a request's `model`"),
+            (
+                model("vllm", "") + "\nroute=[{path='/chat',format='chat'}]",
+                "no model has an `output`",
+            ),
+        ];
+        let others = [
+            ("", "nothing is on sale"),
+            ("model=[{name='m',input=1}]", "name the kind of server"),
+            ("route=[{path='/a'}]", "needs one of `per_request`"),
+            ("route=[{path='/a',per_request=1,format='chat'}]", "only one of"),
+            ("route=[{path='/a',per_request=0.001}]", "whole number of millionths"),
+            ("route=[{path='/a',most=5}]", "`most` and `cost_header`"),
+            ("route=[{path='/a',most=0,cost_header='c'}]", "`per_request = 0`"),
             ("route=[{path='a',per_request=1}]", "must start with `/`"),
-            ("route=[{path='/a/*/b',per_request=1}]", "only at its end"),
+            ("origins=['example.com']", "not an origin"),
             ("route=[{path='/a',price=1}]", "unknown field `price`"),
             ("route=[{path='/a',method='G T',per_request=1}]", "not an HTTP method"),
             ("route=[]\nask_ahead_tokens=100", "below 100"),
             ("route=[]\ninstance='a/b'", "letters, digits"),
             ("route=[]\nclaim_every_s=0", "nonzero"),
         ];
-        for (rest, advice) in cases {
-            let error = Config::parse(&format!("{head}{rest}")).err().expect(rest).to_string();
+        for (rest, advice) in
+            others.map(|(rest, advice)| (rest.to_string(), advice)).into_iter().chain(models)
+        {
+            let error =
+                format!("{:#}", Config::parse(&format!("{head}{rest}")).err().expect(&rest));
             assert!(error.contains(advice), "{rest}: {error}");
         }
     }

@@ -1,35 +1,38 @@
-//! The reverse proxy: a receipt first, and then the work.
+//! The gateway: a reverse proxy that releases work only after its receipt.
 
+mod call_funds;
+mod calls;
 mod charge;
 mod config;
-mod events;
 mod lines;
-mod meter;
+mod memory;
+mod model_call;
+mod offer;
 mod routes;
-mod streams;
+mod stream;
 mod turns;
 mod upstream;
 
 use std::{net::SocketAddr, sync::Arc, time::Duration};
 
 use anyhow::{Result, ensure};
-use http_body_util::BodyExt;
 use hyper::{
-    Method, StatusCode,
+    Method, StatusCode, Uri,
     header::{self, HeaderValue},
+    http::request::Parts,
 };
 use meterline_client::{Client, Network, keyfile};
-use meterline_protocol::Amount;
-use serde::Deserialize;
-use serde_json::json;
-use tokio::net::TcpListener;
+use tokio::{
+    net::TcpListener,
+    sync::{Semaphore, oneshot},
+};
 
 pub use self::config::Config;
 use self::{
-    charge::Charge,
-    meter::{Meter, UNIT},
-    routes::Price,
-    streams::{Streams, Word},
+    calls::{Calls, Message},
+    memory::MemoryBudget,
+    offer::Offer,
+    routes::{Price, Routes},
     turns::Turns,
     upstream::Upstream,
 };
@@ -37,21 +40,45 @@ use crate::{
     Origin, Till, Vitals, binding,
     failure::Failure,
     http::{self, Request, Response},
-    till::Funds,
+    till::{Funds, Sale},
     vitals::GateFigures,
-    x402::{self, Payload, Payment, Requirements},
+    x402::{self, Bill, Need, Payload, Payment},
 };
+
+/// The memory for large requests that are not paid for yet, and the same again for such answers.
+const UNPAID_BYTES: usize = 256 << 20;
+/// How many large requests are parsed at once. Parsed JSON can take 16 times its size.
+const PARSERS: usize = 2;
 
 pub struct Gate {
     config: Config,
+    routes: Routes,
     till: Till,
     upstream: Upstream,
-    streams: Streams,
+    calls: Calls,
+    call_slots: Arc<Semaphore>,
+    parser_slots: Arc<Semaphore>,
+    unpaid_requests: MemoryBudget,
+    unpaid_answers: MemoryBudget,
     turns: Turns,
     figures: Arc<GateFigures>,
 }
 
+/// The response to a payment that was taken, and what its settlement should say of the money.
+struct Served {
+    response: Response,
+    bill: Option<Bill>,
+    due: Option<Need>,
+}
+
+impl From<Response> for Served {
+    fn from(response: Response) -> Self {
+        Self { response, bill: None, due: None }
+    }
+}
+
 impl Gate {
+    /// `address` is where the gateway listens.
     pub async fn open(mut config: Config, address: SocketAddr) -> Result<Self> {
         if config.origins.is_empty() {
             config.origins = Origin::of_listener(address);
@@ -60,18 +87,40 @@ impl Gate {
             !config.origins.is_empty(),
             "set `origins` to where agents reach this gateway, such as [\"https://api.example.com\"]"
         );
+        let routes = config.routes()?;
         let figures = Arc::<GateFigures>::default();
         let upstream = Upstream::new(&config, figures.silences.clone())?;
-        let streams = Streams::new(config.instance.as_deref());
         let key = keyfile::read(&config.key_file)?;
         let client = Client::connect(&Network::read(&config.network_file)?);
         let claim_every = Duration::from_secs(config.claim_every_s.get().into());
         let till = Till::open(client, key, &config.folder, claim_every, config.cap).await?;
-        Ok(Self { config, till, upstream, streams, turns: Turns::start(), figures })
+        Ok(Self {
+            routes,
+            till,
+            upstream,
+            calls: Calls::new(config.instance.as_deref()),
+            call_slots: Arc::new(Semaphore::new(config.max_connections.get())),
+            parser_slots: Arc::new(Semaphore::new(PARSERS)),
+            unpaid_requests: MemoryBudget::new(UNPAID_BYTES.max(config.max_prompt_bytes.get())),
+            unpaid_answers: MemoryBudget::new(UNPAID_BYTES),
+            turns: Turns::start(),
+            figures,
+            config,
+        })
     }
 
     pub fn vitals(&self) -> Vitals {
         Vitals { gate: Some(self.figures.clone()), ..self.till.vitals() }
+    }
+
+    /// What is on sale and at which origins, for the provider to read at the start.
+    pub fn price_table(&self) -> String {
+        let origins: Vec<String> = self.config.origins.iter().map(Origin::to_string).collect();
+        format!(
+            "{}\nPayments must be sent to {}.",
+            self.config.price_table(&self.routes),
+            origins.join(" or ")
+        )
     }
 
     pub async fn serve(self, on: TcpListener, shutdown: impl Future<Output = ()>) -> Result<()> {
@@ -81,131 +130,72 @@ impl Gate {
         till.serve(on, config.max_connections.get(), answer, shutdown).await
     }
 
-    async fn answer(self: Arc<Self>, request: Request) -> Response {
-        let (method, path) = (request.method(), request.uri().path());
-        if path.starts_with(streams::PREFIX) {
-            return self.hear(&request).await;
-        }
-        match routes::price(&self.config.routes, method, path) {
-            Ok(Some(Price::Free)) => {
-                let response = self.upstream.call(request.map(BodyExt::boxed_unsync), None).await;
-                response.map_or_else(Into::into, |response| response.map(BodyExt::boxed_unsync))
+    async fn answer(self: Arc<Self>, mut request: Request) -> Response {
+        if request.uri().path().starts_with(calls::PREFIX) {
+            let Some(target) = self.calls.local_part(target(request.uri())) else {
+                let message = "this is another instance: route by the path's second part";
+                return http::error(StatusCode::MISDIRECTED_REQUEST, "wrong_instance", message);
+            };
+            if target.starts_with(calls::STREAMS) || target.starts_with(calls::ANSWERS) {
+                let wants_answer = target.starts_with(calls::ANSWERS);
+                return self.pay_during_call(&request, wants_answer).await;
             }
-            Ok(Some(
-                kind @ (Price::PerRequest(it) | Price::AtFirstByte(it) | Price::PerUnit(it)),
-            )) => self.sell(request, it, kind).await,
+            // The request is being sent again, to the instance that holds its payer's credit.
+            *request.uri_mut() = target.parse().expect("the end of a valid target is valid");
+        }
+        let method = request.method();
+        let path = request.uri().path();
+        let route = match self.routes.find(method, path) {
+            Ok(Some(route)) => route,
             Ok(None) => {
                 let message = format!("{method} {path} is not on offer here");
-                http::error(StatusCode::NOT_FOUND, "no_route", &message)
+                return http::error(StatusCode::NOT_FOUND, "no_route", &message);
             }
-            Err(why) => http::error(StatusCode::BAD_REQUEST, "ambiguous_path", why),
+            Err(why) => return http::error(StatusCode::BAD_REQUEST, "ambiguous_path", why),
+        };
+        match &route.price {
+            Price::Free => match self.upstream.call(request.map(http::boxed), None).await {
+                Ok(response) => response.map(http::boxed),
+                Err(silence) => silence.into(),
+            },
+            Price::PerRequest(price) => self.sell_request(request, &route.path, price).await,
+            Price::PerToken(endpoint) => self.sell_call(request, &route.path, endpoint).await,
         }
     }
 
-    async fn sell(self: Arc<Self>, request: Request, price: Amount, kind: Price) -> Response {
-        let unit = matches!(kind, Price::PerUnit(_)).then_some(UNIT);
-        let terms = Requirements::new(self.till.ledger(), self.till.provider(), price, unit);
-        let Some(header) = request.headers().get(x402::SIGNATURE) else {
-            let per = unit.map_or("request".into(), |tokens| format!("{tokens} tokens"));
-            let why =
-                format!("this route costs {price} per {per}: send a PAYMENT-SIGNATURE header");
-            let offer = offer(&request, &terms, &why);
-            let mut response = http::json(StatusCode::PAYMENT_REQUIRED, &offer);
-            response.headers_mut().insert(x402::REQUIRED, x402::to_header(&offer));
-            return response;
+    /// Takes the payment that comes with a request. The error is the response to give instead.
+    async fn take_first_payment(
+        &self,
+        head: &Parts,
+        offer: &Offer<'_>,
+    ) -> Result<(Funds, Sale), Response> {
+        let Some(header) = head.headers.get(x402::SIGNATURE) else {
+            return Err(offer.payment_required(&self.till, head));
         };
-        let payment = match Payment::from_header(header) {
-            Ok(payment) => payment,
-            Err(failure) => return self.refuse(&failure, None),
-        };
-        let payload = match self.verify(&payment) {
-            Ok(payload) => payload,
-            Err(failure) => return self.refuse(&failure, None),
-        };
-        let buy = async {
-            terms.check(&payment.accepted)?;
-            self.till.buy(payload, price).await
-        };
-        let (funds, sale) = match buy.await {
-            Ok(bought) => bought,
-            Err(failure) => {
-                let mut response = self.refuse(&failure, Some(payload));
-                if response.status() == StatusCode::PAYMENT_REQUIRED {
-                    let offer = offer(&request, &terms, failure.code());
-                    response.headers_mut().insert(x402::REQUIRED, x402::to_header(&offer));
-                }
-                return response;
+        let refuse = |failure: Failure, payload| {
+            let mut settlement = self.till.refusal(&failure, payload);
+            if let Failure::Short(..) = failure {
+                settlement.extra.again = Some(format!("{}{}", self.calls.home, target(&head.uri)));
             }
+            let mut response = match failure.status() {
+                StatusCode::PAYMENT_REQUIRED => offer.payment_refused(&self.till, head, &failure),
+                status => http::error(status, failure.code(), &failure.to_string()),
+            };
+            response.headers_mut().insert(x402::RESPONSE, x402::to_header(&settlement));
+            response
         };
-        let mut response = match unit {
-            Some(_) => self.stream(request, funds).await,
-            None => self.forward(request, funds, matches!(kind, Price::AtFirstByte(_))).await,
-        };
-        if response.status().as_u16() >= 400 {
-            self.till.saved().await;
-        }
-        let headers = response.headers_mut();
-        headers.insert(x402::RESPONSE, x402::to_header(&self.till.settlement(&sale)));
-        // A shared cache in front of us would give the answer away.
-        headers.append(header::CACHE_CONTROL, HeaderValue::from_static("private"));
-        response
+        let payment = Payment::from_header(header).map_err(|failure| refuse(failure, None))?;
+        let payload = self.verify(&payment).map_err(|failure| refuse(failure, None))?;
+        let bought =
+            async { self.till.buy(payload, offer.check(&self.till, &payment.accepted)?).await };
+        bought.await.map_err(|failure| refuse(failure, Some(payload)))
     }
 
-    /// One request, with both bodies passed on as they come.
-    async fn forward(self: &Arc<Self>, request: Request, funds: Funds, is_firm: bool) -> Response {
-        let (payer, mut charge) = (funds.account(), Charge::new(funds, self.clone(), is_firm));
-        let request = request.map(|body| charge.upload(body));
-        let response = self.upstream.call(request, Some(payer)).await;
-        if !response.as_ref().is_ok_and(|response| response.status().as_u16() < 400) {
-            charge.waive();
-        }
-        response.map_or_else(Into::into, |response| response.map(|answer| charge.body(answer)))
-    }
-
-    /// A request whose answer is paid for by the token. `funds` are the price of one unit.
-    async fn stream(self: &Arc<Self>, request: Request, funds: Funds) -> Response {
-        #[derive(Deserialize)]
-        struct Prompt {
-            stream: bool,
-        }
-        let (mut head, body) = request.into_parts();
-        let body = match http::read(body, self.config.max_prompt_bytes.get()).await {
-            Ok(body) => body,
-            Err(why) => return http::error(StatusCode::PAYLOAD_TOO_LARGE, "bad_body", &why),
-        };
-        if !serde_json::from_slice(&body).is_ok_and(|Prompt { stream }| stream) {
-            let message = "this route is priced by the token: send JSON with \"stream\": true";
-            return http::error(StatusCode::BAD_REQUEST, "stream_required", message);
-        }
-        head.headers.insert(header::ACCEPT_ENCODING, HeaderValue::from_static("identity"));
-        let request = hyper::Request::from_parts(head, http::full(body));
-        let (mut head, body) = match self.upstream.call(request, Some(funds.account())).await {
-            Ok(response) if response.status().is_success() => response.into_parts(),
-            Ok(response) => return response.map(BodyExt::boxed_unsync),
-            Err(silence) => return silence.into(),
-        };
-        let text = |name| head.headers.get(name).and_then(|value| value.to_str().ok());
-        if !text(header::CONTENT_TYPE).is_some_and(|kind| kind.starts_with("text/event-stream"))
-            || text(header::CONTENT_ENCODING).is_some_and(|encoding| encoding != "identity")
-        {
-            let message = "the API sent no plain event stream; the payment is now credit";
-            return http::error(StatusCode::BAD_GATEWAY, "upstream_failed", message);
-        }
-        head.headers.remove(header::CONTENT_LENGTH);
-        // An nginx in front of us would hold back our requests for money.
-        head.headers.insert("x-accel-buffering", HeaderValue::from_static("no"));
-        Response::from_parts(head, Meter::body(self.clone(), body, funds.amount(), funds))
-    }
-
-    /// An agent's answer to a stream that asked for money.
-    async fn hear(&self, request: &Request) -> Response {
+    /// Handles a payer's reply to a call that asked for money.
+    async fn pay_during_call(&self, request: &Request, wants_answer: bool) -> Response {
         let url = request.uri().path();
-        if !self.streams.is_ours(url) {
-            let message = "another instance has this stream: route by the path's second part";
-            return http::error(StatusCode::MISDIRECTED_REQUEST, "wrong_instance", message);
-        }
         if request.method() == Method::DELETE {
-            self.streams.tell(url, Word::Declined);
+            self.calls.send(url, Message::Declined);
             let mut response = Response::default();
             *response.status_mut() = StatusCode::NO_CONTENT;
             return response;
@@ -216,20 +206,37 @@ impl Gate {
             Ok(payload) => payload,
             Err(failure) => return self.refuse(&failure, None),
         };
-        match self.till.take(payload).await {
-            Ok((funds, sale)) => {
-                self.streams.tell(url, Word::Paid(funds));
-                let settlement = self.till.settlement(&sale);
-                let mut response = http::json(StatusCode::OK, &settlement);
-                response.headers_mut().insert(x402::RESPONSE, x402::to_header(&settlement));
-                response
-            }
-            Err(failure) => self.refuse(&failure, Some(payload)),
-        }
+        let (funds, sale) = match self.till.take(payload).await {
+            Ok(taken) => taken,
+            Err(failure) => return self.refuse(&failure, Some(payload)),
+        };
+        let (reply, served) = oneshot::channel();
+        self.calls.send(url, Message::Paid(funds, reply));
+        let served = if wants_answer {
+            let message = "the answer is no longer kept; this payment is now credit";
+            served
+                .await
+                .unwrap_or_else(|_| http::error(StatusCode::GONE, "answer_expired", message).into())
+        } else {
+            http::json(StatusCode::OK, &self.till.settlement(&sale)).into()
+        };
+        self.with_settlement(served, &sale)
     }
 
     fn verify(&self, payment: &Payment) -> Result<Payload, Failure> {
         binding::verify(&payment.payload, self.till.ledger(), &self.config.origins)
+    }
+
+    fn with_settlement(&self, served: Served, sale: &Sale) -> Response {
+        let Served { mut response, bill, due } = served;
+        let mut settlement = self.till.settlement(sale);
+        settlement.extra.bill = bill;
+        settlement.extra.due = due;
+        let headers = response.headers_mut();
+        headers.insert(x402::RESPONSE, x402::to_header(&settlement));
+        // A shared cache in front of the gateway would give the answer away.
+        headers.append(header::CACHE_CONTROL, HeaderValue::from_static("private"));
+        response
     }
 
     fn refuse(&self, failure: &Failure, payload: Option<Payload>) -> Response {
@@ -240,15 +247,16 @@ impl Gate {
     }
 }
 
-/// x402's `PaymentRequired`.
-fn offer(request: &Request, terms: &Requirements, error: &str) -> serde_json::Value {
-    let text = |name| request.headers().get(name).and_then(|value| value.to_str().ok());
-    let (scheme, host) = (text("x-forwarded-proto"), text("host"));
-    let (scheme, host) = (scheme.unwrap_or("http"), host.unwrap_or("localhost"));
-    json!({
-        "x402Version": x402::VERSION,
-        "error": error,
-        "resource": {"url": format!("{scheme}://{host}{}", request.uri().path())},
-        "accepts": [terms],
-    })
+/// Runs paid work in a task of its own, so that it reaches its bill even if the payer hangs up.
+async fn detached(work: impl Future<Output = Served> + Send + 'static) -> Served {
+    match tokio::spawn(work).await {
+        Ok(served) => served,
+        // Only the end of the process cancels a task.
+        Err(_) => std::future::pending().await,
+    }
+}
+
+/// A request's path and query.
+fn target(uri: &Uri) -> &str {
+    uri.path_and_query().map_or("/", |target| target.as_str())
 }

@@ -1,77 +1,225 @@
-//! Which price a request has.
+//! Finds the price of a request, and refuses routes that would give work away.
 //!
-//! Upstreams take many spellings of a path for the same. If we took one of them for another path,
-//! a free route could lead to priced work. So we ignore what they commonly ignore, and refuse
-//! what they disagree on.
+//! APIs accept many spellings of one path. If the gateway took one of them for another path, a free
+//! route could lead to priced work. So it ignores what APIs commonly ignore, and refuses what they
+//! disagree on.
 
-use hyper::Method;
+use std::{fmt, sync::Arc};
+
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use hyper::{Method, Uri, header::HeaderName};
 use meterline_protocol::Amount;
 use percent_encoding::percent_decode_str;
 use serde::Deserialize;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Price {
-    Free,
-    PerRequest(Amount),
-    /// By the request, and earned even if the API then breaks its answer off.
-    AtFirstByte(Amount),
-    PerUnit(Amount),
-}
+use crate::billing::{Endpoint, Format, Model, Money, Server, dollars};
 
-#[derive(Clone, Debug, Deserialize)]
-#[serde(try_from = "Written")]
-pub struct Route {
-    method: Option<Method>,
-    segments: Vec<Vec<u8>>,
-    /// Whether it also covers every path below.
-    open: bool,
-    price: Price,
-}
-
+/// One `[[route]]` of the gateway's configuration.
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
-struct Written {
+pub struct RouteConfig {
     method: Option<String>,
     path: String,
-    per_request: Option<Amount>,
-    per_100_tokens: Option<Amount>,
+    per_request: Option<Money>,
+    most: Option<Money>,
+    cost_header: Option<String>,
+    format: Option<Format>,
     #[serde(default)]
     earned_at_first_byte: bool,
 }
 
-impl TryFrom<Written> for Route {
-    type Error = &'static str;
+pub enum Price {
+    Free,
+    PerRequest(RequestPrice),
+    PerToken(Arc<Endpoint>),
+}
 
-    fn try_from(route: Written) -> Result<Self, Self::Error> {
-        let price = match (route.per_request, route.per_100_tokens) {
-            (Some(Amount::ZERO), None) => Price::Free,
-            (Some(price), None) if route.earned_at_first_byte => Price::AtFirstByte(price),
-            (Some(price), None) => Price::PerRequest(price),
-            (None, Some(Amount::ZERO)) => return Err("for a free route write `per_request = 0`"),
-            (None, Some(price)) => Price::PerUnit(price),
-            _ => return Err("a route needs either `per_request` or `per_100_tokens`"),
-        };
-        let open = route.path.ends_with("/*");
-        let path = &route.path[..route.path.len() - usize::from(open)];
-        if path.contains('*') {
-            return Err("a path may have `/*` only at its end");
+pub struct RequestPrice {
+    /// What is paid first. It is also the charge, unless the API names a lower one.
+    pub amount: Amount,
+    pub cost_header: Option<HeaderName>,
+    /// Whether the price is earned even if the API breaks its answer off.
+    pub earned_at_first_byte: bool,
+}
+
+pub struct Route {
+    /// `None` matches any method.
+    method: Option<Method>,
+    /// The pattern as it was configured.
+    pub path: String,
+    segments: Vec<Vec<u8>>,
+    /// Whether the route also covers every path below it.
+    is_wildcard: bool,
+    pub price: Price,
+}
+
+/// The first route that matches a request decides its price.
+pub struct Routes(pub Vec<Route>);
+
+impl Routes {
+    /// Puts the models' routes first, then the configured ones, and the free list of models last.
+    pub fn new(
+        configured: &[RouteConfig],
+        server: Option<Server>,
+        models: &[Model],
+    ) -> Result<Self> {
+        let mut routes = Vec::new();
+        for &format in server.map_or(&[][..], Server::formats) {
+            let endpoint = Endpoint::new(server.expect("it has formats"), format, models);
+            if !endpoint.is_empty() {
+                routes.push(Route::new(
+                    Some(Method::POST),
+                    format.path(),
+                    Price::PerToken(endpoint.into()),
+                )?);
+            }
         }
-        let method = route.method.map(|method| method.to_uppercase().parse()).transpose();
-        let method = method.map_err(|_| "`method` is not an HTTP method")?;
-        Ok(Self { method, segments: segments(path)?, open, price })
+        for config in configured {
+            let route = config.route(server, models);
+            routes.push(route.with_context(|| format!("the route `{}`", config.path))?);
+        }
+        for (index, route) in routes.iter().enumerate() {
+            if let Some(earlier) = routes[..index].iter().find(|earlier| earlier.shadows(route)) {
+                bail!(
+                    "the route `{earlier}` matches requests that `{route}` should price: the first \
+                     match decides, so put the narrower route first, or remove one"
+                );
+            }
+            if let Some(model_route) = routes.iter().find(|other| route.exposes(other)) {
+                bail!(
+                    "the free route `{route}` would give the models away: servers have other paths \
+                     that do the work of `{model_route}`, so list each free path by itself"
+                );
+            }
+        }
+        if server.is_some() {
+            routes.push(Route::new(Some(Method::GET), "/v1/models", Price::Free)?);
+        }
+        Ok(Self(routes))
+    }
+
+    pub fn find(&self, method: &Method, path: &str) -> Result<Option<&Route>, &'static str> {
+        let segments = segments(path)?;
+        Ok(self
+            .0
+            .iter()
+            .find(|route| route.matches_method(method) && route.matches_path(&segments)))
     }
 }
 
-/// The price of the first route that fits, if any does.
-pub fn price(routes: &[Route], method: &Method, path: &str) -> Result<Option<Price>, &'static str> {
-    let segments = segments(path)?;
-    let fits = |route: &&Route| {
-        let covers = |ours| ours == method || (ours == Method::GET && method == Method::HEAD);
-        route.method.as_ref().is_none_or(covers)
-            && segments.starts_with(&route.segments)
-            && (route.open || segments.len() == route.segments.len())
-    };
-    Ok(routes.iter().find(fits).map(|route| route.price))
+impl RouteConfig {
+    fn route(&self, server: Option<Server>, models: &[Model]) -> Result<Route> {
+        let method = self.method.as_ref().map(|method| method.to_uppercase().parse());
+        let mut method = method.transpose().context("`method` is not an HTTP method")?;
+        ensure!(
+            self.most.is_some() == self.cost_header.is_some(),
+            "`most` and `cost_header` go together"
+        );
+        let cost_header = self.cost_header.as_ref().map(|name| name.parse());
+        let cost_header =
+            cost_header.transpose().context("`cost_header` is not a header's name")?;
+        let price = match (self.per_request, self.most, self.format) {
+            (Some(Money(Amount::ZERO)), None, None) => Price::Free,
+            (None, Some(Money(Amount::ZERO)), None) => {
+                bail!("for a free route write `per_request = 0`")
+            }
+            (Some(Money(amount)), None, None) | (None, Some(Money(amount)), None) => {
+                let earned_at_first_byte = self.earned_at_first_byte;
+                Price::PerRequest(RequestPrice { amount, cost_header, earned_at_first_byte })
+            }
+            (None, None, Some(format)) => {
+                let server =
+                    server.context("a route with a `format` needs `server` and a `[[model]]`")?;
+                let endpoint = Endpoint::new(server, format, models);
+                ensure!(!endpoint.is_empty(), "no model has an `output` price");
+                ensure!(!self.path.ends_with('*'), "a route with a `format` needs an exact path");
+                ensure!(
+                    method.is_none_or(|method| method == Method::POST),
+                    "models are called with POST"
+                );
+                ensure!(
+                    !self.earned_at_first_byte,
+                    "set `earned_at_first_byte` on the model instead"
+                );
+                method = Some(Method::POST);
+                Price::PerToken(endpoint.into())
+            }
+            (None, None, None) => bail!("it needs one of `per_request`, `most` and `format`"),
+            _ => bail!("it may have only one of `per_request`, `most` and `format`"),
+        };
+        Route::new(method, &self.path, price)
+    }
+}
+
+impl Route {
+    fn new(method: Option<Method>, pattern: &str, price: Price) -> Result<Self> {
+        let is_wildcard = pattern.ends_with("/*");
+        let path = &pattern[..pattern.len() - usize::from(is_wildcard)];
+        let segments = segments(path).map_err(|why| anyhow!(why))?;
+        // Taken literally, such a pattern would match nothing, and its requests would fall to a later route.
+        let is_pattern = path.contains(['*', '{', '}', '<', '>', '[', ']', '(', ')', '?', '#'])
+            || path.contains("/:");
+        ensure!(!is_pattern, "the only pattern that a path may have is `/*` at its end");
+        ensure!(path.parse::<Uri>().is_ok(), "the path has a character that must be escaped");
+        Ok(Self { method, path: pattern.into(), segments, is_wildcard, price })
+    }
+
+    fn matches_method(&self, method: &Method) -> bool {
+        self.method
+            .as_ref()
+            .is_none_or(|ours| ours == method || (ours == Method::GET && method == Method::HEAD))
+    }
+
+    fn matches_path(&self, segments: &[Vec<u8>]) -> bool {
+        segments.starts_with(&self.segments)
+            && (self.is_wildcard || segments.len() == self.segments.len())
+    }
+
+    /// Whether this route, by coming first, takes requests that `later` was written for. An
+    /// exception is fine: a route for a narrower path, for one method of the same path, or for
+    /// CORS preflights.
+    fn shadows(&self, later: &Self) -> bool {
+        if !self.matches_path(&later.segments) || (later.is_wildcard && !self.is_wildcard) {
+            return false;
+        }
+        let is_same_path = self.segments == later.segments && self.is_wildcard == later.is_wildcard;
+        match (&self.method, &later.method) {
+            (_, Some(method)) => self.matches_method(method),
+            (Some(method), None) => !is_same_path && method != Method::OPTIONS,
+            (None, None) => true,
+        }
+    }
+
+    /// Whether this is a free wildcard around a model's route. It would cover paths such as
+    /// `/v1/completions`, which generate text, and `/slots`, which show other people's.
+    fn exposes(&self, other: &Self) -> bool {
+        matches!((&self.price, &other.price), (Price::Free, Price::PerToken(_)))
+            && self.is_wildcard
+            && self.method != Some(Method::OPTIONS)
+            && self.matches_path(&other.segments)
+    }
+}
+
+impl fmt::Display for Route {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match &self.method {
+            Some(method) => write!(f, "{method} {}", self.path),
+            None => f.write_str(&self.path),
+        }
+    }
+}
+
+impl fmt::Display for Price {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Free => f.write_str("free"),
+            Self::PerToken(_) => f.write_str("by model, below"),
+            Self::PerRequest(RequestPrice { amount, cost_header: Some(header), .. }) => {
+                write!(f, "what `{header}` says, up to {}", dollars(amount.0))
+            }
+            Self::PerRequest(price) => write!(f, "{} a request", dollars(price.amount.0)),
+        }
+    }
 }
 
 fn segments(path: &str) -> Result<Vec<Vec<u8>>, &'static str> {
@@ -91,23 +239,32 @@ fn segments(path: &str) -> Result<Vec<Vec<u8>>, &'static str> {
 mod tests {
     use super::*;
 
+    /// Each route is a method or `ANY`, a path, and its price by the request.
+    fn routes(lines: &[&str], server: Option<Server>) -> Result<Routes> {
+        let config = |line: &&str| {
+            let [method, path, price] = line.split(' ').collect::<Vec<_>>()[..] else {
+                panic!("{line}")
+            };
+            let method = if method == "ANY" { String::new() } else { format!("method='{method}'") };
+            toml::from_str(&format!("{method}\npath='{path}'\nper_request={price}")).unwrap()
+        };
+        let model = toml::from_str("name='m'\ninput=1\noutput=1").unwrap();
+        Routes::new(&lines.iter().map(config).collect::<Vec<_>>(), server, &[model])
+    }
+
     #[test]
     fn no_spelling_of_a_priced_path_is_free() {
-        let routes = [
-            "path='/v1/chat'\nper_100_tokens=7",
-            "method='get'\npath='/rows/*'\nper_request=3",
-            "method='GET'\npath='/*'\nper_request=0",
-        ];
-        let routes: Vec<Route> = routes.iter().map(|it| toml::from_str(it).unwrap()).collect();
-        let (chat, rows) = (Some(Price::PerUnit(Amount(7))), Some(Price::PerRequest(Amount(3))));
+        let routes = routes(&["ANY /v1/chat 7", "get /rows/* 3", "GET /* 0"], None).unwrap();
+        let chat = Some("/v1/chat");
+        let rows = Some("/rows/*");
         let cases = [
             ("POST /v1/chat", Ok(chat)),
             ("GET /V1/Chat/", Ok(chat)),
             ("GET /v1/%63hat", Ok(chat)),
             ("GET /rows", Ok(rows)),
             ("HEAD /rows/1/2", Ok(rows)),
-            ("GET /rowset", Ok(Some(Price::Free))),
-            ("GET /", Ok(Some(Price::Free))),
+            ("GET /rowset", Ok(Some("/*"))),
+            ("GET /", Ok(Some("/*"))),
             ("POST /rows/1", Ok(None)),
             ("POST /v1/chat/more", Ok(None)),
             ("GET /x/../v1/chat", Err(())),
@@ -121,8 +278,43 @@ mod tests {
         ];
         for (request, expected) in cases {
             let (method, path) = request.split_once(' ').unwrap();
-            let found = price(&routes, &method.parse().unwrap(), path);
-            assert_eq!(found.map_err(drop), expected, "{request}");
+            let found = routes.find(&method.parse().unwrap(), path).map_err(drop);
+            assert_eq!(found.map(|route| route.map(|it| &*it.path)), expected, "{request}");
+        }
+    }
+
+    #[test]
+    fn routes_that_would_give_work_away_are_refused() {
+        let shadowed = Some("should price");
+        let pattern = Some("the only pattern");
+        let exposed = Some("give the models away");
+        let vllm = Some(Server::Vllm);
+        let cases: [(&[&str], _, _); 16] = [
+            (&["ANY /* 0", "ANY /search 5"], None, shadowed),
+            (&["GET /* 0", "ANY /search 5"], None, shadowed),
+            (&["ANY /rows/* 1", "POST /rows/all/* 5"], None, shadowed),
+            (&["ANY /Search/ 1", "ANY /search 5"], None, shadowed),
+            (&["ANY /search 5", "ANY /* 0"], None, None),
+            (&["GET /* 0", "POST /search 5"], None, None),
+            (&["GET /search 0", "ANY /search 5"], None, None),
+            (&["OPTIONS /* 0", "ANY /rows 0", "ANY /rows/* 5"], None, None),
+            (&["ANY /v1/models/{id} 5"], None, pattern),
+            (&["ANY /users/:id 5"], None, pattern),
+            (&["ANY /users/*/posts 5"], None, pattern),
+            (&["ANY /search?q=a 5"], None, pattern),
+            (&["ANY /* 0"], vllm, exposed),
+            (&["GET /v1/* 0"], vllm, exposed),
+            (&["POST /v1/messages 5"], vllm, shadowed),
+            (&["GET /health 0", "GET /v1/models/* 0", "OPTIONS /* 0"], vllm, None),
+        ];
+        for (lines, server, advice) in cases {
+            let error = routes(lines, server).err().map(|error| format!("{error:#}"));
+            match (error, advice) {
+                (Some(error), Some(advice)) => {
+                    assert!(error.contains(advice), "{lines:?}: {error}")
+                }
+                (error, advice) => assert_eq!(error.as_deref(), advice, "{lines:?}"),
+            }
         }
     }
 }

@@ -77,12 +77,18 @@ impl Upstream {
         })
     }
 
+    /// The path at the gateway of a URL that the API gave out, if that URL is one of the API's own.
+    pub fn own_path<'a>(&self, url: &'a Uri) -> Option<&'a str> {
+        let is_own = url.authority().is_none_or(|host| self.headers[header::HOST] == host.as_str());
+        url.path().strip_prefix(&self.base).filter(|_| is_own)
+    }
+
     pub async fn call(
         &self,
         mut request: hyper::Request<Body>,
         payer: Option<AccountId>,
     ) -> Result<hyper::Response<Answer>, Silence> {
-        let target = request.uri().path_and_query().map_or("/", |target| target.as_str());
+        let target = super::target(request.uri());
         let uri = format!("{}{target}", self.base).parse();
         *request.uri_mut() = uri.map_err(|_| Silence(StatusCode::URI_TOO_LONG))?;
         *request.version_mut() = Version::HTTP_11;
@@ -110,7 +116,12 @@ impl Upstream {
 
 impl From<Silence> for Response {
     fn from(Silence(status): Silence) -> Self {
-        http::error(status, "upstream_failed", "the API did not answer; any payment is now credit")
+        let code = if status == StatusCode::GATEWAY_TIMEOUT {
+            "upstream_timeout"
+        } else {
+            "upstream_failed"
+        };
+        http::error(status, code, "the API did not answer; any payment is now credit")
     }
 }
 

@@ -57,6 +57,7 @@ pub enum Change {
     Decided { attempt: Key, paid: Amount },
     Spent { account: AccountId, amount: Amount },
     Doubted { attempt: Key, number: u64 },
+    Refunded { account: AccountId, amount: Amount },
 }
 
 impl State for Pages {
@@ -74,6 +75,9 @@ impl State for Pages {
             }
             Change::Spent { account, amount } => {
                 adjust(&mut self.owed, account, |owed| owed - amount);
+            }
+            Change::Refunded { account, amount } => {
+                adjust(&mut self.owed, account, |owed| owed + amount);
             }
             Change::Doubted { attempt, number } => {
                 self.doubts.insert(attempt, number);
@@ -229,6 +233,15 @@ impl Drop for Attempt {
     }
 }
 
+/// What was sold. This book does not record it.
+pub struct Item;
+
+impl Item {
+    pub fn new(_route: &str, _model: Option<&str>) -> Self {
+        Self
+    }
+}
+
 /// A payer's money, set aside for one request. What is left when it is dropped is credit.
 pub struct Funds {
     book: Book,
@@ -254,9 +267,23 @@ impl Funds {
     }
 
     pub fn absorb(&mut self, mut other: Self) {
-        assert_eq!(self.account, other.account, "funds stay with their payer");
-        self.amount += std::mem::take(&mut other.amount);
+        if self.account == other.account {
+            self.amount += std::mem::take(&mut other.amount);
+        }
     }
+
+    pub fn charge(&mut self, amount: Amount, _: &Item) {
+        self.spend(amount);
+    }
+
+    pub fn refund(&mut self, amount: Amount, _: &Item) {
+        self.amount += amount;
+        let mut pages = self.book.log.lock();
+        pages.record(Change::Refunded { account: self.account, amount });
+        adjust(&mut pages.unsaved().held, self.account, |held| held + amount);
+    }
+
+    pub fn write_off(&mut self, _: Amount, _: &Item) {}
 
     pub fn spend(&mut self, amount: Amount) {
         if amount > Amount::ZERO {

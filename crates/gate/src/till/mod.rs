@@ -26,7 +26,7 @@ use meterline_protocol::{
 };
 use tokio::{net::TcpListener, time::Instant};
 
-pub(crate) use self::book::{Book, Funds};
+pub(crate) use self::book::{Book, Funds, Item};
 use self::{book::Attempt, lookup::Lookup};
 use crate::{
     Vitals,

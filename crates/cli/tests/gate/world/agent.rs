@@ -15,12 +15,13 @@ use meterline_gate::{
 };
 use meterline_protocol::{AccountId, Amount, LedgerId, ProviderId, SecretKey, Voucher};
 use parking_lot::Mutex;
-use serde_json::{Value, json};
-use tokio::{task::JoinHandle, time::Instant};
+use serde::Deserialize;
+use serde_json::Value;
+use tokio::{sync::Semaphore, task::JoinHandle, time::Instant};
 
 use super::{
     ORIGIN,
-    api::{DAWN, Prompt},
+    api::{CHAT, DAWN, Prompt},
 };
 
 #[derive(Clone)]
@@ -121,17 +122,24 @@ impl Agent {
 
     /// Opens a stream, paying in full.
     pub async fn chat(&self, origin: &str, terms: &Requirements, prompt: Prompt) -> Reader {
-        let url = format!("{origin}/chat");
-        let answer = self.buy(&url, terms, terms.amount.0.0, &json!(prompt)).await;
-        self.reader(origin, terms, answer)
+        let url = format!("{origin}{CHAT}");
+        let answer = self.buy(&url, terms, terms.amount.0.0, &prompt.body()).await;
+        Reader { permits: prompt.permits(), ..self.reader(origin, terms, answer) }
     }
 
     pub fn reader(&self, origin: &str, terms: &Requirements, answer: Answer) -> Reader {
         assert_eq!(answer.status(), 200, "{}", answer.reason());
-        let (agent, origin, terms) = (self.clone(), origin.into(), terms.clone());
-        let (body, text) = (answer.0.into_body(), String::new());
-        let (delays, slowest, paying) = Default::default();
-        Reader { agent, origin, terms, body, text, delays, slowest, paying }
+        Reader {
+            agent: self.clone(),
+            origin: origin.into(),
+            terms: terms.clone(),
+            body: answer.0.into_body(),
+            text: String::new(),
+            permits: None,
+            delays: Vec::new(),
+            slowest: Duration::ZERO,
+            paying: Vec::new(),
+        }
     }
 }
 
@@ -168,6 +176,8 @@ pub struct Reader {
     terms: Requirements,
     body: Incoming,
     text: String,
+    /// Lets the API make its next token, if the stream is in lockstep.
+    pub permits: Option<Arc<Semaphore>>,
     /// For each token so far, how long after it was made it was read.
     pub delays: Vec<Duration>,
     /// The longest that one of its payments took, once it has ended.
@@ -175,10 +185,12 @@ pub struct Reader {
     paying: Vec<JoinHandle<Duration>>,
 }
 
-#[derive(Debug)]
+#[derive(Debug, Deserialize)]
+#[serde(rename_all = "lowercase")]
 pub enum Event {
     Token,
     Need(Need),
+    Stopped(serde::de::IgnoredAny),
     Bill(Bill),
     /// `[DONE]`, or an error's code.
     End(String),
@@ -191,17 +203,20 @@ impl Reader {
             self.text.push_str(str::from_utf8(&data).unwrap());
         }
         let event: String = self.text.drain(..self.text.find("\n\n").unwrap() + 2).collect();
-        let (name, data) = event.trim().split_once("data: ").unwrap();
-        match (name.trim(), data.split(['<', '>']).nth(1)) {
-            ("event: payment-need-voucher", _) => Event::Need(serde_json::from_str(data).unwrap()),
-            ("event: payment-receipt", _) => Event::Bill(serde_json::from_str(data).unwrap()),
-            (_, Some(token)) => {
+        if let Some(note) = event.strip_prefix(x402::NOTE_PREFIX) {
+            return serde_json::from_str(note).unwrap();
+        }
+        let (_, data) = event.trim().split_once("data: ").unwrap();
+        match data.split(['<', '>']).nth(1) {
+            Some(token) => {
+                assert!(!data.contains("usage"), "running counts are the gateway's alone");
+                self.permits.iter().for_each(|permits| permits.add_permits(1));
                 let (number, made) = token.split_once(' ').unwrap();
                 assert_eq!(number.parse(), Ok(self.delays.len()));
                 self.delays.push(DAWN.elapsed() - Duration::from_micros(made.parse().unwrap()));
                 Event::Token
             }
-            _ => {
+            None => {
                 let error = serde_json::from_str::<Value>(data).unwrap_or_default();
                 Event::End(error["error"]["code"].as_str().unwrap_or(data).into())
             }
@@ -233,10 +248,17 @@ impl Reader {
 
     /// Reads the end, which must come next, and waits for the payments under way.
     pub async fn end(&mut self) -> (Bill, String) {
-        let ending = (self.next().await, self.next().await);
+        let mut first = self.next().await;
+        while let Event::Need(need) = first {
+            self.pay(need);
+            first = self.next().await;
+        }
+        let ending = (first, self.next().await);
         let (Event::Bill(bill), Event::End(end)) = ending else { panic!("{ending:?}") };
-        assert!(self.body.frame().await.is_none());
-        assert_eq!(bill.tokens, self.delays.len() as u64);
+        match self.body.frame().await {
+            None => assert_eq!(end, "[DONE]", "a stream that ends early must be cut"),
+            Some(rest) => assert!(rest.is_err() && end != "[DONE]", "{end}"),
+        }
         for paying in self.paying.drain(..) {
             self.slowest = self.slowest.max(paying.await.unwrap());
         }

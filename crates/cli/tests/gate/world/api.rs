@@ -1,6 +1,7 @@
 //! A provider's API, which knows nothing of payment.
 
 use std::{
+    collections::BTreeMap,
     io,
     sync::{
         Arc, LazyLock,
@@ -19,24 +20,46 @@ use hyper::{
     service::service_fn,
 };
 use hyper_util::rt::TokioIo;
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 use tokio::{
     net::TcpSocket,
-    sync::{Notify, mpsc},
+    sync::{Notify, Semaphore, mpsc},
     time::{Instant, sleep, sleep_until, timeout},
 };
+
+pub const CHAT: &str = "/v1/chat/completions";
 
 /// Tokens are stamped with the microseconds since this.
 pub static DAWN: LazyLock<Instant> = LazyLock::new(Instant::now);
 
+/// For each stream in lockstep, how many more tokens the API may make.
+static LOCKSTEP: Mutex<BTreeMap<u64, Arc<Semaphore>>> = Mutex::new(BTreeMap::new());
+
+/// A chat request. The API answers it as vLLM would, and reports one token of input.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub struct Prompt {
     pub stream: bool,
     pub tokens: u64,
     pub gap_us: u64,
-    /// Whether the connection is cut where `[DONE]` should come.
+    /// Whether the connection is cut where the usage and `[DONE]` should come.
     pub breaks: bool,
+    /// If set, a token is made only when the reader has had the one before. The gateway reads ahead
+    /// of the money, so without this a fast stream is paid for in a few payments of any size.
+    pub lockstep: Option<u64>,
+}
+
+impl Prompt {
+    pub fn body(&self) -> serde_json::Value {
+        json!({"model": "counter", "stream": self.stream, "metadata": self})
+    }
+
+    /// The permits that the API takes, one for each token.
+    pub fn permits(&self) -> Option<Arc<Semaphore>> {
+        let first_token = || Arc::new(Semaphore::new(1));
+        Some(LOCKSTEP.lock().entry(self.lockstep?).or_insert_with(first_token).clone())
+    }
 }
 
 pub struct Api {
@@ -83,7 +106,7 @@ impl Api {
 
 type Body = UnsyncBoxBody<Bytes, io::Error>;
 
-/// `/chat` and any `/rows` stream. Anything else echoes the request, unless its path says to fail or never to end.
+/// Chats and any `/rows` stream. Anything else echoes the request, unless its path says to fail or never to end.
 async fn answer(request: Request<Incoming>, gave_up: Arc<Notify>) -> io::Result<Response<Body>> {
     let (head, body) = request.into_parts();
     if head.uri.path().ends_with("/rows") {
@@ -103,11 +126,9 @@ async fn answer(request: Request<Incoming>, gave_up: Arc<Notify>) -> io::Result<
     }
     let body = body.collect().await.map_err(io::Error::other)?.to_bytes();
     let (status, kind) = match head.uri.path() {
-        "/chat" => {
-            let response = Response::builder().header("content-type", "text/event-stream");
-            return Ok(response.body(chat(serde_json::from_slice(&body)?)).unwrap());
-        }
+        CHAT => return Ok(chat(&serde_json::from_slice(&body)?).await),
         "/work/cut" => return Err(io::Error::other("no answer")),
+        "/work/moved" => (307, "application/json"),
         "/work/fail" => (500, "application/json"),
         _ => (200, "application/json"),
     };
@@ -123,6 +144,10 @@ async fn answer(request: Request<Incoming>, gave_up: Arc<Notify>) -> io::Result<
     let body = Full::from(echo.to_string()).map_err(|never| match never {}).boxed_unsync();
     let then = if head.uri.path() == "/work/last" { "close" } else { "keep-alive" };
     let response = Response::builder().status(status).header("connection", then);
+    // The query names the headers that a test wants in the answer.
+    let wanted =
+        head.uri.query().unwrap_or_default().split('&').filter_map(|pair| pair.split_once('='));
+    let response = wanted.fold(response, |response, (name, value)| response.header(name, value));
     Ok(response.header("content-type", kind).body(body).unwrap())
 }
 
@@ -153,25 +178,52 @@ async fn break_off<T>() -> io::Result<T> {
     Err(io::Error::other("broken"))
 }
 
+async fn chat(request: &serde_json::Value) -> Response<Body> {
+    let mut prompt: Prompt = serde_json::from_value(request["metadata"].clone()).unwrap();
+    prompt.tokens = prompt.tokens.min(request["max_tokens"].as_u64().unwrap_or(u64::MAX));
+    if prompt.stream {
+        let has_counts = request["stream_options"]["continuous_usage_stats"] == true;
+        let response = Response::builder().header("content-type", "text/event-stream");
+        return response.body(chat_events(prompt, has_counts)).unwrap();
+    }
+    if let Some(permits) = prompt.permits() {
+        permits.acquire_many(2).await.unwrap().forget();
+    }
+    let answer = format!("{{\"choices\":[{{\"text\":\"the answer\"}}]{}}}", usage(prompt.tokens));
+    let body = Full::from(answer).map_err(|never| match never {}).boxed_unsync();
+    Response::builder().status(if prompt.breaks { 500 } else { 200 }).body(body).unwrap()
+}
+
+fn usage(tokens: u64) -> String {
+    format!(
+        ",\"usage\":{{\"prompt_tokens\":1,\"total_tokens\":{},\"completion_tokens\":{tokens}}}",
+        tokens + 1
+    )
+}
+
 /// Each token is its number and the time at which it was made.
-fn chat(prompt: Prompt) -> Body {
+fn chat_events(prompt: Prompt, has_counts: bool) -> Body {
     let began = Instant::now();
-    let token = move |number| async move {
+    let token = move |number: u64| async move {
+        if let Some(permits) = prompt.permits() {
+            permits.acquire().await.unwrap().forget();
+        }
         if number * prompt.gap_us > 0 {
             sleep_until(began + Duration::from_micros(number * prompt.gap_us)).await;
         }
         let made = DAWN.elapsed().as_micros();
+        let count = if has_counts { usage(number + 1) } else { String::new() };
         Ok(format!(
             "data: {{\"id\":\"chatcmpl-1\",\"object\":\"chat.completion.chunk\",\"created\":1,\
              \"model\":\"counter\",\"choices\":[{{\"index\":0,\"finish_reason\":null,\
-             \"delta\":{{\"content\":\"<{number} {made}>\"}}}}]}}\n\n"
+             \"delta\":{{\"content\":\"<{number} {made}>\"}}}}]{count}}}\n\n"
         ))
     };
     let end = async move {
         if prompt.breaks {
             return break_off().await;
         }
-        Ok("data: [DONE]\n\n".to_string())
+        Ok(format!("data: {{\"choices\":[]{}}}\n\ndata: [DONE]\n\n", usage(prompt.tokens)))
     };
     let events = stream::iter(0..prompt.tokens).then(token).chain(stream::once(end));
     StreamBody::new(events.map(|event| event.map(|it| Frame::data(it.into())))).boxed_unsync()

@@ -23,14 +23,19 @@ use serde_json::Value::Null;
 use tempfile::TempDir;
 use tokio::time::{sleep, timeout};
 
-use self::{agent::Agent, api::Api, relay::Relay};
+use self::{
+    agent::Agent,
+    api::{Api, CHAT, Prompt},
+    relay::Relay,
+};
 
 /// Every server claims this origin, as the instances behind one load balancer do.
 pub const ORIGIN: &str = "https://shop.example";
 pub const DEPOSIT: u64 = 1_000_000;
 /// Of anything below `/work`.
 pub const PRICE: u64 = 10;
-/// Of 100 tokens from `/chat`. Not a round price for one token, so that rounding is tested.
+/// Of 100 tokens of output, and so a call's first payment. One token has no round price, so that
+/// rounding is tested.
 pub const UNIT_PRICE: u64 = 150;
 /// Only a hang takes this long.
 pub const EVER: Duration = Duration::from_secs(120);
@@ -88,6 +93,17 @@ impl Shop {
 
     /// A gate of the same name carries on in the same folder.
     pub fn gate(&self, name: &str, settings: &str) -> Server {
+        self.gate_for("vllm", "", name, settings)
+    }
+
+    /// A gate in front of this kind of `server`, whose one model has `model_settings` too.
+    pub fn gate_for(
+        &self,
+        server: &str,
+        model_settings: &str,
+        name: &str,
+        settings: &str,
+    ) -> Server {
         let file = format!(
             "listen = '127.0.0.1:0'
             origins = ['{ORIGIN}']
@@ -99,11 +115,19 @@ impl Shop {
             claim_every_s = 1
             {settings}
             route = [
-                {{ path = '/chat', per_100_tokens = {UNIT_PRICE} }},
+                {{ path = '/metered', most = {PRICE}, cost_header = 'x-cost' }},
                 {{ path = '/firm/rows', per_request = {PRICE}, earned_at_first_byte = true }},
                 {{ path = '/work/*', per_request = {PRICE} }},
                 {{ path = '/free', per_request = 0 }},
-            ]",
+            ]
+            server = '{server}'
+            [[model]]
+            name = 'counter'
+            input = 0
+            output = '$1.50 / 1M'
+            max_output = 100_000
+            prepay_percent = 0
+            {model_settings}",
             self.api.url
         );
         fs::write(self.folder.path().join("gate.toml"), file).unwrap();
@@ -148,8 +172,17 @@ impl Shop {
         Agent::new(self.fleet.network().ledger, account, self.payers[index].clone())
     }
 
-    pub fn terms(&self, amount: u64, tokens: Option<u64>) -> Requirements {
-        Requirements::new(self.fleet.network().ledger, ProviderId(0), Amount(amount), tokens)
+    pub fn terms(&self, amount: u64) -> Requirements {
+        Requirements::new(self.fleet.network().ledger, ProviderId(0), Amount(amount), None)
+    }
+
+    /// The terms of the model, as a wallet accepts them: with the first payment as their amount.
+    pub async fn model_terms(&self, gate: &Server) -> Requirements {
+        let line = format!("POST {}{CHAT}", gate.url);
+        let offer = self.agent(0).call(&line, None, &Prompt::default().body()).await.json().await;
+        let mut terms: Requirements = serde_json::from_value(offer["accepts"][0].clone()).unwrap();
+        terms.amount.0 = Amount(UNIT_PRICE);
+        terms
     }
 
     /// The hub has receipted exactly `amount`, and the servers claim it with no help.

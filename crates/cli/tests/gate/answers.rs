@@ -1,0 +1,160 @@
+//! Model calls that do not stream.
+
+use std::time::Duration;
+
+use meterline_gate::{
+    Basis,
+    x402::{self, Bill},
+};
+use meterline_host::{Os, System};
+use serde_json::{Value::Null, json};
+use tokio::time::{sleep, timeout};
+
+use crate::{
+    shop,
+    world::{
+        EVER, UNIT_PRICE,
+        agent::Answer,
+        api::{CHAT, Prompt},
+    },
+};
+
+fn prompt(tokens: u64) -> Prompt {
+    Prompt { tokens, ..Prompt::default() }
+}
+
+/// The status, and the bill's basis, charge and credit.
+fn figures(answer: &Answer) -> (u16, Basis, u64, u64) {
+    let Bill { call, charged, credit } = answer.settlement().extra.bill.unwrap();
+    (answer.status(), call.unwrap().outcome.basis, charged.0.0, credit.0.0)
+}
+
+#[tokio::test]
+async fn bad_input_is_refused_by_name_and_costs_nothing() {
+    let shop = shop(1).await;
+    let (gate, agent) = (shop.gate("a", "max_prompt_bytes = 200_000"), shop.agent(0));
+    let terms = shop.model_terms(&gate).await;
+    let chat = format!("{}{CHAT}", gate.url);
+    let payment = agent.payment(&terms, UNIT_PRICE, UNIT_PRICE);
+    let large = "a".repeat(100_000);
+    let cases = [
+        (json!({"model": "cheap"}), 400, "unpriced_model", "cheap"),
+        (
+            json!({"model": "counter", "stream_interval": 4000}),
+            400,
+            "unknown_field",
+            "stream_interval",
+        ),
+        (json!({"model": "counter", "n_predict": large}), 400, "unknown_field", "n_predict"),
+        (
+            json!({"model": "counter", "tools": [{"type": "web_search"}]}),
+            400,
+            "unpriced_tool",
+            "web_search",
+        ),
+        (json!([]), 400, "invalid_request", "JSON object"),
+        (json!({"model": "counter", "user": large, "stop": large}), 413, "bad_body", "200000"),
+    ];
+    for (body, status, code, named) in cases {
+        let answer = agent.send(&chat, &payment, &body).await;
+        assert_eq!(answer.status(), status, "{code}");
+        let error = &answer.json().await["error"];
+        assert_eq!(error["code"], code);
+        assert!(error["message"].as_str().unwrap().contains(named), "{error}");
+    }
+
+    let mut stale = payment.clone();
+    stale.accepted.extra.prices_id = Some("old".into());
+    let mut too_little = payment.clone();
+    too_little.accepted.amount.0.0 -= 1;
+    for wrong in [stale, too_little] {
+        let answer = agent.send(&chat, &wrong, &prompt(1).body()).await;
+        assert_eq!(answer.reason(), "invalid_payment_requirements");
+        assert!(answer.0.headers().contains_key(x402::REQUIRED));
+        let body = answer.json().await;
+        assert_eq!(body["prices"]["id"], json!(terms.extra.prices_id));
+        assert_eq!(body["call"]["first"], UNIT_PRICE.to_string());
+    }
+    assert_eq!(shop.api.calls(), 0);
+    // None of them spent the voucher.
+    assert_eq!(agent.send(&chat, &payment, &prompt(1).body()).await.status(), 200);
+    shop.assert_earned(UNIT_PRICE).await;
+}
+
+#[tokio::test]
+async fn an_answer_is_released_only_when_its_reported_cost_is_paid() {
+    let shop = shop(1).await;
+    let (gate, agent) = (shop.gate("a", ""), shop.agent(0));
+    let terms = shop.model_terms(&gate).await;
+    let chat = format!("{}{CHAT}", gate.url);
+    let ask = async |prompt: Prompt| agent.buy(&chat, &terms, UNIT_PRICE, &prompt.body()).await;
+
+    assert_eq!(figures(&ask(prompt(11)).await), (200, Basis::Reported, 17, 133));
+    let failed = ask(Prompt { breaks: true, ..prompt(1000) }).await;
+    assert_eq!(figures(&failed), (500, Basis::None, 0, 283));
+    assert!(!failed.text().await.contains("the answer"), "an error must not carry the work");
+
+    let held = ask(prompt(1000)).await;
+    let due = held.settlement().extra.due.unwrap();
+    assert_eq!((held.status(), due.amount.0.0), (402, 1500 - 283 - UNIT_PRICE));
+    assert!(!held.text().await.contains("choices"));
+    let url = format!("{}{}", gate.url, due.url);
+    let stranger = shop.agent(1).buy(&url, &terms, 2000, &Null).await;
+    assert_eq!((stranger.status(), stranger.credit()), (402, 2000));
+    let too_little = agent.buy(&url, &terms, due.amount.0.0 - 1, &Null).await;
+    assert_eq!(too_little.settlement().extra.due.unwrap().amount.0.0, 1);
+    let paid = agent.buy(&url, &terms, 1, &Null).await;
+    assert_eq!(figures(&paid), (200, Basis::Reported, 1500, 0));
+    assert!(paid.text().await.contains("the answer"));
+
+    let again = agent.buy(&url, &terms, 7, &Null).await;
+    assert_eq!((again.status(), again.credit()), (410, 7));
+    shop.assert_earned(17 + 1500 + 7 + 2000).await;
+}
+
+#[tokio::test]
+async fn a_payer_that_walks_away_is_charged_the_report_as_far_as_its_money_reaches() {
+    let shop = shop(1).await;
+    let gate = shop.gate("a", "payment_timeout_s = 1");
+    let terms = shop.model_terms(&gate).await;
+    let chat = format!("{}{CHAT}", gate.url);
+
+    let held = shop.agent(0).buy(&chat, &terms, UNIT_PRICE, &prompt(1000).body()).await;
+    assert_eq!(held.status(), 402);
+    shop.await_metric(&gate, "gate_unpaid_total", 1500 - UNIT_PRICE).await;
+    shop.await_metric(&gate, "till_owed", 0).await;
+
+    // This one hangs up while the server works.
+    let slow = Prompt { lockstep: Some(Os.random()), ..prompt(20) };
+    let agent = shop.agent(1);
+    let body = slow.body();
+    let has_begun = async {
+        while shop.api.calls() < 2 {
+            sleep(Duration::from_millis(10)).await;
+        }
+    };
+    tokio::select! {
+        _ = agent.buy(&chat, &terms, UNIT_PRICE, &body) => panic!("the server has not answered"),
+        begun = timeout(EVER, has_begun) => begun.unwrap(),
+    }
+    sleep(Duration::from_millis(200)).await;
+    slow.permits().unwrap().add_permits(1);
+    shop.await_metric(&gate, "till_owed", UNIT_PRICE - 30).await;
+}
+
+#[tokio::test]
+async fn a_payment_that_comes_up_short_is_sent_again_to_the_instance_that_has_its_credit() {
+    let shop = shop(1).await;
+    let [a, b] = ["a", "b"].map(|name| shop.gate(name, &format!("instance = '{name}'")));
+    let (agent, terms) = (shop.agent(0), shop.model_terms(&a).await);
+    let body = prompt(100).body();
+
+    let short = agent.buy(&format!("{}{CHAT}?x=1", a.url), &terms, 1, &body).await;
+    assert_eq!(short.reason(), "meterline_short");
+    let again = short.settlement().extra.again.unwrap();
+    assert_eq!(again, format!("/.meterline/a{CHAT}?x=1"));
+    let payment = agent.sign(&terms, UNIT_PRICE);
+    assert_eq!(agent.send(&format!("{}{again}", b.url), &payment, &body).await.status(), 421);
+    let served = agent.send(&format!("{}{again}", a.url), &payment, &body).await;
+    assert_eq!(figures(&served), (200, Basis::Reported, UNIT_PRICE, 1));
+}

@@ -1,0 +1,371 @@
+//! Holds a stream's events back until the call's funds cover them.
+//!
+//! Each event gets a *cover*: the most that the call can have cost when the event was made.
+//!
+//! - With running counts, it is the price of the count. An event with no count waits for the next one.
+//! - Without them, it is the bound on input plus what the server can write in the time so far. Time
+//!   is the one measure that a payer cannot shrink.
+//! - A report lowers the cover of all events before it to the true price.
+//!
+//! Every time in this module is the time since the call began.
+
+use std::{collections::VecDeque, time::Duration};
+
+use bytes::{Buf, Bytes, BytesMut};
+use meterline_protocol::Amount;
+
+use super::{
+    BYTES_PER_TOKEN, Basis, Call, Format, Outcome, Usage,
+    events::{self, Splitter},
+    quote::percent,
+    report::{Counts, Event, EventKind, member_span},
+    server::RunningCounts,
+};
+use crate::x402::NOTE_PREFIX;
+
+/// If this many events in a row lack the running count that was asked for, the server is taken to
+/// have none, and the stream is covered by time instead.
+const MAX_EVENTS_WITHOUT_COUNT: usize = 64;
+
+/// How the server's stream ended.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum End {
+    /// With its usage, and with this last event, which the reader gets after the bill.
+    Done(Bytes),
+    Failed(&'static str),
+}
+
+pub struct Meter {
+    call: Call,
+    splitter: Splitter,
+    /// The events that are not released yet, oldest first, and their bytes end to end.
+    held: VecDeque<Held>,
+    held_bytes: BytesMut,
+    /// How many of the newest held events wait for a running count.
+    awaiting_count: usize,
+    is_counted: bool,
+    counts: Counts,
+    /// The input, if `message_start` gave its true count.
+    known_input: Option<Usage>,
+    report: Option<Report>,
+    received_text: u64,
+    /// The last event that was released.
+    released: Held,
+    /// Whether the payer stopped paying or hung up. No event is held after that.
+    is_abandoned: bool,
+    end: Option<End>,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Held {
+    length: usize,
+    cover: Amount,
+    arrived: Duration,
+    /// The bytes of text in the stream, up to and including this event.
+    text: u64,
+}
+
+#[derive(Clone, Copy)]
+struct Report {
+    usage: Usage,
+    arrived: Duration,
+    /// The bytes of text that the report accounts for.
+    text: u64,
+}
+
+impl Meter {
+    pub fn new(call: Call) -> Self {
+        Self {
+            is_counted: call.running_counts.is_some(),
+            call,
+            splitter: Splitter::default(),
+            held: VecDeque::new(),
+            held_bytes: BytesMut::new(),
+            awaiting_count: 0,
+            counts: Counts::default(),
+            known_input: None,
+            report: None,
+            received_text: 0,
+            released: Held::default(),
+            is_abandoned: false,
+            end: None,
+        }
+    }
+
+    /// Takes in bytes of the server's stream.
+    pub fn receive(&mut self, bytes: &[u8], now: Duration) {
+        if self.splitter.push(bytes).is_err() {
+            return self.fail("it sent an event of more than 4 MiB");
+        }
+        while self.end.is_none()
+            && let Some(event) = self.splitter.next()
+        {
+            self.receive_event(event, now);
+        }
+    }
+
+    /// Notes that the server ended its response in good order.
+    pub fn receive_end(&mut self, now: Duration) {
+        self.splitter.end();
+        self.receive(&[], now);
+        self.fail("its stream lacks its last event");
+    }
+
+    /// Ends the stream, unless it has ended. Events that no count will now cover are dropped.
+    pub fn fail(&mut self, why: &'static str) {
+        self.end.get_or_insert(End::Failed(why));
+        self.held.truncate(self.held.len() - self.awaiting_count);
+        self.awaiting_count = 0;
+    }
+
+    /// Notes that nothing more will be released. The meter still reads the server's reports.
+    pub fn abandon(&mut self) {
+        self.is_abandoned = true;
+        self.held.clear();
+        self.held_bytes.clear();
+        self.awaiting_count = 0;
+    }
+
+    /// Appends to `out` the events that `funds` cover.
+    pub fn release(&mut self, funds: Amount, out: &mut Vec<u8>) {
+        let mut length = 0;
+        while let Some(&event) = self.next_covered().filter(|event| event.cover <= funds) {
+            self.held.pop_front();
+            self.released = event;
+            length += event.length;
+        }
+        out.extend_from_slice(&self.held_bytes[..length]);
+        self.held_bytes.advance(length);
+    }
+
+    /// The funds that would release every event whose cover is known.
+    pub fn cover(&self) -> Amount {
+        let with_cover = self.held.iter().take(self.held.len() - self.awaiting_count);
+        with_cover.map(|event| event.cover).max().unwrap_or_default()
+    }
+
+    /// When the oldest event arrived that waits for money.
+    pub fn waiting_since(&self) -> Option<Duration> {
+        self.next_covered().map(|event| event.arrived)
+    }
+
+    pub fn held_bytes(&self) -> usize {
+        self.held_bytes.len()
+    }
+
+    pub fn has_running_counts(&self) -> bool {
+        self.is_counted
+    }
+
+    pub fn has_released_text(&self) -> bool {
+        self.released.text > 0
+    }
+
+    /// Whether the server wrote faster than the model's `tokens_per_s`, on which the covers relied.
+    pub fn beat_speed(&self) -> bool {
+        let is_faster =
+            |report: Report| report.usage.output > self.worst_usage(report.arrived).output;
+        !self.is_counted && self.report.is_some_and(is_faster)
+    }
+
+    pub fn end(&self) -> Option<&End> {
+        self.end.as_ref()
+    }
+
+    /// Handles a server with running counts that has sent none for a long time.
+    ///
+    /// Such a call prepays only for its input, since the server can be stopped at any event. But a
+    /// payer can ask for tokens that make no events. So after half of `timeout` the call owes what a
+    /// call without running counts prepays, and an abandoned call ends after all of it.
+    pub fn check_silence(&mut self, now: Duration, timeout: Duration) {
+        let since = self.report.map_or(Duration::ZERO, |report| report.arrived);
+        if !self.is_counted || self.end.is_some() || now < since + timeout / 2 {
+            return;
+        }
+        if !self.is_abandoned && self.next_covered().is_none() {
+            let cover = percent(self.call.quote.most.0, self.call.model.prepay_percent);
+            let arrived = since.max(now - timeout / 2);
+            self.held.push_front(Held { length: 0, cover, arrived, text: self.released.text });
+        } else if self.is_abandoned && now >= since + timeout {
+            self.fail("it was stopped before its next report");
+        }
+    }
+
+    /// What the call is charged for if it ends now.
+    pub fn outcome(&self) -> Outcome {
+        let reported_text = self.report.map_or(0, |report| report.text);
+        let unreported_text = self.released.text.saturating_sub(reported_text);
+        // A payer that has a prompt read and then has the server stopped must not get that for free.
+        let was_stopped = self.is_counted && self.is_abandoned;
+        match self.report {
+            Some(report) if unreported_text == 0 => Outcome::reported(report.usage),
+            None if unreported_text == 0 && !was_stopped => Outcome::default(),
+            _ => Outcome { basis: Basis::Estimated, usage: self.estimate(unreported_text) },
+        }
+    }
+
+    /// What the released events are worth, which is what a crash of the gateway should charge.
+    pub fn released_cost(&self) -> Amount {
+        self.outcome().cost(&self.call.model).min(self.released.cover)
+    }
+
+    fn estimate(&self, unreported_text: u64) -> Usage {
+        if self.call.model.earned_at_first_byte && unreported_text > 0 {
+            return self.worst_usage(self.released.arrived);
+        }
+        let Call { body_bytes, quote, .. } = self.call;
+        let input = (body_bytes / BYTES_PER_TOKEN).min(quote.input_bound);
+        let known = self.report.map(|report| report.usage).or(self.known_input);
+        let usage = known.unwrap_or(Usage { input, ..Usage::default() });
+        let output = usage.output.saturating_add(unreported_text / BYTES_PER_TOKEN);
+        Usage { output: output.min(quote.output_bound), ..usage }
+    }
+
+    /// The dearest usage that the call can have at `now`, going by time alone.
+    fn worst_usage(&self, now: Duration) -> Usage {
+        let Call { model, quote, answers, .. } = &self.call;
+        let output = model.tokens_per_s.map_or(u64::MAX, |speed| {
+            let each = (u128::from(speed.get()) * now.as_micros()).div_ceil(1_000_000);
+            u64::try_from(each).unwrap_or(u64::MAX).saturating_mul(*answers)
+        });
+        let output = output.min(quote.output_bound);
+        let Some(known) = self.known_input else {
+            return model.dearest_usage(quote.input_bound, output);
+        };
+        let mut usage = model.dearest_usage(known.input.saturating_add(known.written), output);
+        usage.cached = usage.cached.saturating_add(known.cached);
+        usage
+    }
+
+    fn next_covered(&self) -> Option<&Held> {
+        self.held.front().filter(|_| self.held.len() > self.awaiting_count)
+    }
+
+    fn receive_event(&mut self, bytes: BytesMut, now: Duration) {
+        let data = events::data(&bytes);
+        if data.is_empty() {
+            // A keep-alive is free. Only the gateway may write notes.
+            if !bytes.starts_with(NOTE_PREFIX.as_bytes()) && self.held.is_empty() {
+                self.hold(&[&bytes], Some(self.released.cover), self.released.arrived);
+            }
+            return;
+        }
+        if *data == *b"[DONE]" {
+            return self.finish(bytes.freeze());
+        }
+        let Some(event) = Event::parse(&data) else {
+            // What cannot be read may well be output, so it is not free.
+            self.received_text += data.len() as u64;
+            return self.hold(&[&bytes], self.cover_by_time(now), now);
+        };
+        let text = event.text_bytes();
+        self.received_text += text;
+        let cover = match self.read_report(&event, now) {
+            Some(price) if self.is_counted || text == 0 => {
+                self.cover_held_events(price);
+                Some(price)
+            }
+            Some(price) => self.cover_by_time(now).max(Some(price)),
+            None => self.cover_by_time(now),
+        };
+        match event.kind() {
+            EventKind::Error => self.fail("it sent an error"),
+            EventKind::Last => self.finish(bytes.freeze()),
+            EventKind::OnlyUsage if !self.call.wants_usage => self.hold(&[], cover, now),
+            _ => self.hold_without_counts(&bytes, &data, &event, cover, now),
+        }
+        if self.is_counted && self.is_abandoned && cover.is_some() {
+            self.fail("it was stopped");
+        }
+    }
+
+    /// Notes the counts in an event. Returns the price so far, if they make a full report.
+    fn read_report(&mut self, event: &Event, now: Duration) -> Option<Amount> {
+        let Call { format, running_counts, .. } = self.call;
+        let counts = match event.usage_counts(format) {
+            Some(counts) => counts,
+            None if running_counts == Some(RunningCounts::Timings) => event.timings_counts()?,
+            None => return None,
+        };
+        self.counts.update(counts);
+        let usage = self.counts.usage(format)?;
+        if event.kind() == EventKind::Start {
+            if self.call.counts_input_at_start && usage.all_input() > 0 {
+                self.known_input = Some(Usage { output: 0, ..usage });
+            }
+            return None;
+        }
+        // Some servers put zeros into every event, and those account for no text.
+        if usage == Usage::default() {
+            return None;
+        }
+        self.report = Some(Report { usage, arrived: now, text: self.received_text });
+        Some(self.call.model.price(usage))
+    }
+
+    /// The cover of an event with no count. It is `None` if the event must wait for the next count.
+    fn cover_by_time(&self, now: Duration) -> Option<Amount> {
+        (!self.is_counted).then(|| self.call.model.price(self.worst_usage(now)))
+    }
+
+    /// Notes that no event so far can have cost more than `price`.
+    fn cover_held_events(&mut self, price: Amount) {
+        // A running count lowers no cover unless it falls, so this is rarely a long loop.
+        for event in self.held.iter_mut().rev().take_while(|event| event.cover > price) {
+            event.cover = price;
+        }
+        self.awaiting_count = 0;
+    }
+
+    /// Holds a chat event without the counts that only the gateway asked for. LangChain would add
+    /// running counts up.
+    fn hold_without_counts(
+        &mut self,
+        bytes: &[u8],
+        data: &[u8],
+        event: &Event,
+        cover: Option<Amount>,
+        now: Duration,
+    ) {
+        let Call { format, running_counts, wants_usage, .. } = self.call;
+        let is_running = running_counts == Some(RunningCounts::ContinuousUsage);
+        let keeps_usage = event.kind() == EventKind::OnlyUsage || (wants_usage && !is_running);
+        let usage = event.usage.filter(|_| format == Format::Chat && !keeps_usage);
+        let timings = event.timings.filter(|_| running_counts == Some(RunningCounts::Timings));
+        let Some(member) = usage.or(timings) else { return self.hold(&[bytes], cover, now) };
+        let span = member_span(data, member);
+        self.hold(&[b"data: ", &data[..span.start], &data[span.end..], b"\n\n"], cover, now);
+    }
+
+    fn hold(&mut self, parts: &[&[u8]], cover: Option<Amount>, now: Duration) {
+        if self.is_abandoned {
+            return;
+        }
+        parts.iter().for_each(|part| self.held_bytes.extend_from_slice(part));
+        self.held.push_back(Held {
+            length: parts.iter().map(|part| part.len()).sum(),
+            cover: cover.unwrap_or(Amount::MAX),
+            arrived: now,
+            text: self.received_text,
+        });
+        self.awaiting_count += usize::from(cover.is_none());
+        if self.awaiting_count >= MAX_EVENTS_WITHOUT_COUNT {
+            self.is_counted = false;
+            self.cover_held_events(self.call.model.price(self.worst_usage(now)));
+        }
+    }
+
+    /// Ends the stream at its last event, which may repeat the whole answer and so is paid for too.
+    fn finish(&mut self, last: Bytes) {
+        let Some(report) = self.report.filter(|report| report.text == self.received_text) else {
+            return self.fail("it did not report its usage");
+        };
+        let price = self.call.model.price(report.usage);
+        self.cover_held_events(price);
+        self.hold(&[], Some(price), report.arrived);
+        self.end = Some(End::Done(last));
+    }
+}
+
+#[cfg(test)]
+mod tests;

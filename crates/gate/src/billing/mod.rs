@@ -1,0 +1,51 @@
+//! Billing of model calls by the usage that the model server reports. Nothing here does I/O or
+//! reads a clock. `docs/x402.md` specifies the parts that wallets share.
+//!
+//! Payments cannot be taken back, so reserving a call's worst case would strand money as credit.
+//! Counting the text does not work either, because a payer can ask for tokens that print nothing.
+//! So the server may work a little ahead of the money, but output is released only when the call's
+//! funds reach its *cover*: the most that the call can have cost so far.
+//!
+//! 1. An [`Endpoint`] checks a request against its [`Model`]s and makes a [`Call`].
+//! 2. The call's [`Quote`] bounds its cost, and gives its first payment.
+//! 3. A [`Meter`] holds a stream's events back until they are covered.
+//! 4. The server's last report gives the [`Outcome`], which is what the call is charged for.
+
+mod events;
+mod json;
+mod meter;
+mod model;
+mod money;
+mod quote;
+mod report;
+mod request;
+mod server;
+
+pub use self::{
+    meter::{End, Meter},
+    model::{Model, Usage},
+    money::{Money, dollars},
+    quote::Quote,
+    report::{Basis, Outcome, usage_of_answer},
+    request::{BadRequest, Call, Endpoint},
+    server::{Format, Server},
+};
+
+/// How many tokens of output a stream pays for at a time.
+pub const STEP_TOKENS: u64 = 100;
+/// The usual number of bytes in a token. It is used only for estimates, never for bounds.
+const BYTES_PER_TOKEN: u64 = 4;
+
+#[cfg(test)]
+mod fixtures {
+    use super::*;
+
+    /// A token costs 2 units as input, 1 from the cache, 3 written to it, and 10 as output.
+    const MODEL: &str = "name='tiny'\ninput=2000000\ncached=1000000\nwritten=3000000\n\
+                         output=10000000\ncontext=8192\nmax_output=1000\n";
+
+    pub fn endpoint(server: Server, format: Format, settings: &str) -> Endpoint {
+        let model = toml::from_str(&format!("{MODEL}{settings}")).unwrap();
+        Endpoint::new(server, format, &[model])
+    }
+}

@@ -1,0 +1,129 @@
+//! Prices as providers write them: `"$0.60"`, `"$0.60 / 1M"`, or a whole number of units.
+
+use std::str::FromStr;
+
+use meterline_protocol::Amount;
+use serde::{Deserialize, Deserializer, de::Error};
+
+const UNITS_PER_DOLLAR: u64 = 1_000_000;
+const DECIMALS: usize = 6;
+
+/// An amount that is written as `"$0.00025"` or as `250`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Money(pub Amount);
+
+/// The price of a million tokens, written as `"$0.60 / 1M"` or as `600000`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Rate(pub u64);
+
+impl FromStr for Money {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        let units = match text.trim().strip_prefix('$') {
+            Some(dollars) => parse_dollars(dollars),
+            None => parse_digits(text.trim()),
+        };
+        let advice =
+            "write \"$0.00025\", with at most six decimals, or a whole number of millionths";
+        units.map(|it| Self(Amount(it))).ok_or_else(|| format!("`{text}` is not a price: {advice}"))
+    }
+}
+
+impl FromStr for Rate {
+    type Err = String;
+
+    /// A price in dollars must say that it is for a million tokens, so that nobody takes it for the
+    /// price of a thousand.
+    fn from_str(text: &str) -> Result<Self, String> {
+        let units = match text.split_once('/') {
+            Some((price, per)) if per.trim() == "1M" => price.parse().ok().map(|Money(it)| it.0),
+            Some(_) => None,
+            None => parse_digits(text),
+        };
+        let advice = "write \"$0.60 / 1M\", or a whole number of millionths for a million tokens";
+        units.map(Self).ok_or_else(|| format!("`{text}` is not a price for tokens: {advice}"))
+    }
+}
+
+fn parse_digits(text: &str) -> Option<u64> {
+    if !text.bytes().all(|byte| byte.is_ascii_digit()) {
+        return None;
+    }
+    text.parse().ok()
+}
+
+fn parse_dollars(text: &str) -> Option<u64> {
+    let (whole, fraction) = text.split_once('.').unwrap_or((text, ""));
+    if fraction.len() > DECIMALS {
+        return None;
+    }
+    let fraction = parse_digits(&format!("{fraction:0<DECIMALS$}"))?;
+    parse_digits(whole)?.checked_mul(UNITS_PER_DOLLAR)?.checked_add(fraction)
+}
+
+/// Formats an amount of units exactly, with at least two decimals.
+pub fn dollars(units: u64) -> String {
+    let fraction = format!("{:0DECIMALS$}", units % UNITS_PER_DOLLAR);
+    format!("${}.{:0<2}", units / UNITS_PER_DOLLAR, fraction.trim_end_matches('0'))
+}
+
+/// Reads numbers as text too, so that a fraction or a negative number gets the same advice.
+fn deserialize<'de, D: Deserializer<'de>, T: FromStr<Err = String>>(
+    from: D,
+) -> Result<T, D::Error> {
+    let text = match toml::Value::deserialize(from)? {
+        toml::Value::String(text) => text,
+        other => other.to_string(),
+    };
+    text.parse().map_err(D::Error::custom)
+}
+
+impl<'de> Deserialize<'de> for Money {
+    fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
+        deserialize(from)
+    }
+}
+
+impl<'de> Deserialize<'de> for Rate {
+    fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
+        deserialize(from)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn prices_are_read_exactly_or_not_at_all() {
+        // The text, as an amount, and as a price for tokens.
+        let cases = [
+            ("250", Some(250), Some(250)),
+            ("$0.00025", Some(250), None),
+            ("$3", Some(3_000_000), None),
+            ("$0.60 / 1M", None, Some(600_000)),
+            ("$15/1M", None, Some(15_000_000)),
+            ("$0.60 / 1K", None, None),
+            ("$0.0000001", None, None),
+            ("0.001", None, None),
+            ("$-1", None, None),
+            ("$+1", None, None),
+            ("$", None, None),
+            ("$18446744073710", None, None),
+        ];
+        for (text, amount, rate) in cases {
+            assert_eq!(text.parse().ok().map(|Money(it)| it.0), amount, "{text}");
+            assert_eq!(text.parse().ok().map(|Rate(it)| it), rate, "{text}");
+        }
+    }
+
+    #[test]
+    fn amounts_are_shown_without_rounding() {
+        for (units, text) in
+            [(0, "$0.00"), (1, "$0.000001"), (600_000, "$0.60"), (15_250_000, "$15.25")]
+        {
+            assert_eq!(dollars(units), text);
+        }
+    }
+}

@@ -1,0 +1,401 @@
+//! Checks a model request against an allow-list, and writes it anew for the server.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use serde_json::{
+    Map, Value, json,
+    value::{RawValue, to_raw_value},
+};
+use sha2::{Digest, Sha256};
+
+use super::{
+    Format, Model, Quote, Server,
+    json::Unambiguous,
+    quote::{self, Extent, Prepay},
+    server::RunningCounts,
+};
+
+/// The headers that always pass to the model server. Others are dropped, unless the model allows them.
+const PLAIN_HEADERS: [&str; 5] =
+    ["user-agent", "anthropic-version", "x-request-id", "traceparent", "tracestate"];
+/// The `anthropic-beta` features that change no price. Stock clients turn some of them on by default.
+const FREE_BETAS: [&str; 5] = [
+    "fine-grained-tool-streaming-",
+    "structured-outputs-",
+    "interleaved-thinking-",
+    "prompt-caching-",
+    "token-efficient-tools-",
+];
+/// Fields that work only if the server stores its responses.
+const STORAGE_FIELDS: [&str; 2] = ["previous_response_id", "conversation"];
+
+/// Why a request is refused before its payment is looked at. The payer's text is cut to 64 characters.
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+pub enum BadRequest {
+    #[error("the model `{0:.64}` has no price here: choose from {1}")]
+    UnpricedModel(String, String),
+    #[error("the field `{0:.64}` is not accepted here, since it could change what the call costs")]
+    UnknownField(String),
+    #[error(
+        "a tool of type {0:.64} has no price here: only tools that you run yourself are accepted"
+    )]
+    UnpricedTool(String),
+    #[error("the header `anthropic-beta: {0:.64}` has no price here")]
+    UnpricedHeader(String),
+    #[error("{0}")]
+    Invalid(String),
+}
+
+impl BadRequest {
+    pub fn code(&self) -> &'static str {
+        match self {
+            Self::UnpricedModel(..) => "unpriced_model",
+            Self::UnknownField(_) => "unknown_field",
+            Self::UnpricedTool(_) => "unpriced_tool",
+            Self::UnpricedHeader(_) => "unpriced_header",
+            Self::Invalid(_) => "invalid_request",
+        }
+    }
+}
+
+/// The models that one route sells, in one format.
+#[derive(Debug)]
+pub struct Endpoint {
+    server: Server,
+    pub format: Format,
+    models: BTreeMap<String, Arc<Model>>,
+    /// Whether the server stores responses. A stream gives out its id first, and a later call could
+    /// then use the whole answer as its context. So such a stream pays its most at the start.
+    stores_responses: bool,
+    table: Value,
+}
+
+/// A request that was accepted, and everything that billing needs to know of it.
+#[derive(Clone, Debug)]
+pub struct Call {
+    pub model: Arc<Model>,
+    pub format: Format,
+    pub quote: Quote,
+    pub streams: bool,
+    pub(super) body_bytes: u64,
+    /// How many answers were asked for.
+    pub(super) answers: u64,
+    pub(super) running_counts: Option<RunningCounts>,
+    pub(super) counts_input_at_start: bool,
+    /// Whether the client itself asked for the event that reports a chat stream's usage.
+    pub(super) wants_usage: bool,
+}
+
+/// A request's fields as they were written. Keeping their text keeps the order of nested keys,
+/// which a model's output follows, and numbers of any precision.
+type RawFields<'a> = BTreeMap<String, &'a RawValue>;
+
+impl Endpoint {
+    pub fn new(server: Server, format: Format, models: &[Model]) -> Self {
+        let on_sale =
+            models.iter().filter(|it| format == Format::Embeddings || it.generates_text());
+        let models: BTreeMap<_, _> =
+            on_sale.map(|it| (it.name.clone(), Arc::new(it.clone()))).collect();
+        let needs_storage = |model: &Arc<Model>| STORAGE_FIELDS.iter().any(|it| model.allows(it));
+        let stores_responses = format == Format::Responses && models.values().any(needs_storage);
+        let rows: Map<_, _> =
+            models.iter().map(|(name, it)| (name.clone(), it.table_row())).collect();
+        let mut table = json!({
+            "format": format,
+            "runningCounts": server.running_counts(format).is_some(),
+            "streamsPayMost": stores_responses,
+            "models": rows,
+        });
+        // The id is a digest, so that instances with the same prices agree on it.
+        table["id"] = hex::encode(&Sha256::digest(table.to_string())[..8]).into();
+        Self { server, format, models, stores_responses, table }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.models.is_empty()
+    }
+
+    /// The price table that a 402 gives to wallets.
+    pub fn table(&self) -> &Value {
+        &self.table
+    }
+
+    pub fn prices_id(&self) -> &str {
+        self.table["id"].as_str().expect("the table was given an id")
+    }
+
+    /// Checks a request's body. Returns the call, and the body to send to the server.
+    pub fn check(&self, body: &[u8]) -> Result<(Call, Vec<u8>), BadRequest> {
+        let (raw, fields) = parse(body)?;
+        let model = self.model_of(&fields)?;
+        if let Some(name) = fields.keys().find(|it| !self.format.knows(it) && !model.allows(it)) {
+            return Err(BadRequest::UnknownField(name.clone()));
+        }
+        check_tools(fields.get("tools"))?;
+
+        let streams = match fields.get("stream") {
+            None => false,
+            Some(Value::Bool(streams)) => *streams,
+            Some(_) => return Err(BadRequest::Invalid("`stream` must be true or false".into())),
+        };
+        let answers = positive_number(&fields, "n")?.unwrap_or(1);
+        if answers > model.max_n.get() {
+            return Err(BadRequest::Invalid(format!("`n` may be at most {}", model.max_n)));
+        }
+        let mut limit = if self.format == Format::Embeddings { 0 } else { model.max_output.get() };
+        for name in self.format.limit_fields() {
+            limit = limit.min(positive_number(&fields, name)?.unwrap_or(limit));
+        }
+
+        // Servers keep a running count for each answer apart, so only a single answer can use it.
+        let running_counts =
+            self.server.running_counts(self.format).filter(|_| streams && answers == 1);
+        let prepay = if streams && self.stores_responses {
+            Prepay::Everything
+        } else if running_counts.is_some() {
+            Prepay::Input
+        } else {
+            Prepay::WholeCall
+        };
+        let body_bytes = body.len() as u64;
+        let input_bound = quote::input_bound(&model, self.format, &fields, body_bytes);
+        let call = Call {
+            quote: Quote::new(&model, &Extent { body_bytes, input_bound, limit, answers }, prepay),
+            model,
+            format: self.format,
+            streams,
+            body_bytes,
+            answers,
+            running_counts,
+            counts_input_at_start: self.server.counts_input_at_start(),
+            wants_usage: fields.get("stream_options").is_some_and(|it| it["include_usage"] == true),
+        };
+        let body = self.rewrite(raw, &call, limit);
+        Ok((call, body))
+    }
+
+    fn model_of(&self, fields: &Map<String, Value>) -> Result<Arc<Model>, BadRequest> {
+        let Some(Value::String(name)) = fields.get("model") else {
+            return Err(BadRequest::Invalid("`model` must name a model".into()));
+        };
+        self.models.get(name).cloned().ok_or_else(|| {
+            let names: Vec<&str> = self.models.keys().map(String::as_str).collect();
+            BadRequest::UnpricedModel(name.clone(), names.join(", "))
+        })
+    }
+
+    /// Writes the body with each field once and with one limit, and asks the server for its usage.
+    fn rewrite(&self, mut raw: RawFields, call: &Call, limit: u64) -> Vec<u8> {
+        for name in self.format.limit_fields().iter().chain(&["stream_options"]) {
+            raw.remove(*name);
+        }
+        let mut ours = Vec::new();
+        ours.extend(self.server.limit_field(self.format).map(|name| (name, json!(limit))));
+        if self.format == Format::Responses && !self.stores_responses {
+            ours.push(("store", json!(false)));
+        }
+        if self.format == Format::Chat && call.streams {
+            let mut options = json!({"include_usage": true});
+            match call.running_counts {
+                Some(RunningCounts::ContinuousUsage) => {
+                    options["continuous_usage_stats"] = true.into()
+                }
+                Some(RunningCounts::Timings) => ours.push(("timings_per_token", json!(true))),
+                None => {}
+            }
+            ours.push(("stream_options", options));
+        }
+        let as_text = |(name, value)| (name, to_raw_value(&value).expect("it is JSON already"));
+        let ours: Vec<(&str, Box<RawValue>)> = ours.into_iter().map(as_text).collect();
+        let mut all: BTreeMap<&str, &RawValue> =
+            raw.iter().map(|(name, it)| (&**name, *it)).collect();
+        all.extend(ours.iter().map(|(name, value)| (*name, &**value)));
+        serde_json::to_vec(&all).expect("keys are strings")
+    }
+}
+
+impl Call {
+    /// Whether one of the client's headers goes on to the server. `name` is in lower case.
+    pub fn forwards_header(&self, name: &str, value: &[u8]) -> Result<bool, BadRequest> {
+        let is_allowed = self.model.allow_headers.iter().any(|it| it.eq_ignore_ascii_case(name));
+        if is_allowed || name != "anthropic-beta" {
+            return Ok(is_allowed || PLAIN_HEADERS.contains(&name));
+        }
+        // Dropping a feature in silence would change the answer, so one with no price is refused.
+        for feature in String::from_utf8_lossy(value).split(',').map(str::trim) {
+            if !feature.is_empty() && !FREE_BETAS.iter().any(|free| feature.starts_with(free)) {
+                return Err(BadRequest::UnpricedHeader(feature.into()));
+            }
+        }
+        Ok(true)
+    }
+}
+
+/// Reads a body's fields both as text and as values. A field that is `null` counts as absent.
+fn parse(body: &[u8]) -> Result<(RawFields<'_>, Map<String, Value>), BadRequest> {
+    let mut raw: RawFields = serde_json::from_slice(body).map_err(|error| {
+        BadRequest::Invalid(format!("the body must be a JSON object: {:.200}", error.to_string()))
+    })?;
+    raw.retain(|_, value| value.get() != "null");
+    let mut fields = Map::new();
+    for (name, value) in &raw {
+        let Unambiguous(value) = serde_json::from_str(value.get())
+            .map_err(|error| BadRequest::Invalid(format!("`{name:.64}` is not valid: {error}")))?;
+        fields.insert(name.clone(), value);
+    }
+    Ok((raw, fields))
+}
+
+fn positive_number(fields: &Map<String, Value>, name: &str) -> Result<Option<u64>, BadRequest> {
+    match fields.get(name).map(Value::as_u64) {
+        None => Ok(None),
+        Some(Some(number @ 1..)) => Ok(Some(number)),
+        Some(_) => Err(BadRequest::Invalid(format!("`{name}` must be a whole number above 0"))),
+    }
+}
+
+/// Refuses tools that the server runs, such as web search. They add input and fees during the call.
+fn check_tools(tools: Option<&Value>) -> Result<(), BadRequest> {
+    let Some(tools) = tools else { return Ok(()) };
+    let invalid = || BadRequest::Invalid("`tools` must be a list of objects".into());
+    for tool in tools.as_array().ok_or_else(invalid)? {
+        match tool.as_object().ok_or_else(invalid)?.get("type") {
+            None | Some(Value::Null) => {}
+            Some(kind) if kind == "function" || kind == "custom" => {}
+            Some(kind) => return Err(BadRequest::UnpricedTool(kind.to_string())),
+        }
+    }
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::billing::fixtures::endpoint;
+
+    #[test]
+    fn whatever_could_change_the_cost_is_refused_by_name() {
+        // What the request has besides its model, the error's code, and what its message names.
+        let cases = [
+            (r#""model":"cheap""#, "unpriced_model", "`cheap`"),
+            (r#""model":null"#, "invalid_request", "`model`"),
+            (r#""Model":"big""#, "unknown_field", "`Model`"),
+            (r#""n_predict":-1"#, "unknown_field", "`n_predict`"),
+            (r#""n_pr\u0065dict":-1"#, "unknown_field", "`n_predict`"),
+            (r#""stream_interval":4000"#, "unknown_field", "`stream_interval`"),
+            (r#""service_tier":"priority""#, "unknown_field", "`service_tier`"),
+            (r#""tools":[{"type":"web_search"}]"#, "unpriced_tool", "web_search"),
+            (
+                r#""tools":[{"type":"mcp","type":"function"}]"#,
+                "invalid_request",
+                "`type` appears twice",
+            ),
+            (r#""tools":{"type":"web_search"}"#, "invalid_request", "`tools`"),
+            (r#""n":4"#, "invalid_request", "`n`"),
+            (r#""stream":1"#, "invalid_request", "`stream`"),
+            (r#""max_tokens":-1"#, "invalid_request", "`max_tokens`"),
+            (r#""max_completion_tokens":"9""#, "invalid_request", "`max_completion_tokens`"),
+            ("", "invalid_request", "JSON object"),
+        ];
+        let endpoint = endpoint(Server::Vllm, Format::Chat, "");
+        for (rest, code, named) in cases {
+            let error =
+                endpoint.check(format!(r#"{{"model":"tiny",{rest}}}"#).as_bytes()).unwrap_err();
+            assert_eq!(error.code(), code, "{rest}");
+            assert!(error.to_string().contains(named), "{rest}: {error}");
+        }
+    }
+
+    #[test]
+    fn the_server_gets_one_limit_and_is_asked_for_usage() {
+        use {Format::*, Server::*};
+        let usage = r#""stream":true,"stream_options":{"include_usage":true}"#;
+        let running = r#""stream":true,"stream_options":{"include_usage":true,"continuous_usage_stats":true}"#;
+        let no_usage = r#""stream":true,"stream_options":{"include_usage":false}"#;
+        let stored = "allow_fields=['previous_response_id']";
+        // The server, the format, the model's settings, what the client sends, and what the server gets.
+        let cases = [
+            (Generic, Chat, "", r#""seed":null"#, r#""max_tokens":1000"#.to_string()),
+            (Ollama, Chat, "", r#""max_completion_tokens":5000"#, r#""max_tokens":1000"#.into()),
+            (
+                OpenAi,
+                Chat,
+                "",
+                r#""max_tokens":20,"max_completion_tokens":500"#,
+                r#""max_completion_tokens":20"#.into(),
+            ),
+            (Tgi, Chat, "", r#""max_tokens":500,"max_tokens":20"#, r#""max_tokens":20"#.into()),
+            (Generic, Chat, "", no_usage, format!(r#""max_tokens":1000,{usage}"#)),
+            (Sglang, Chat, "", no_usage, format!(r#""max_tokens":1000,{running}"#)),
+            (
+                Vllm,
+                Chat,
+                "max_n=2",
+                r#""n":2,"stream":true"#,
+                format!(r#""max_tokens":1000,"n":2,{usage}"#),
+            ),
+            (
+                LlamaCpp,
+                Chat,
+                "",
+                no_usage,
+                format!(r#""max_tokens":1000,{usage},"timings_per_token":true"#),
+            ),
+            (
+                Vllm,
+                Responses,
+                "",
+                r#""store":true"#,
+                r#""max_output_tokens":1000,"store":false"#.into(),
+            ),
+            (
+                Vllm,
+                Responses,
+                stored,
+                r#""store":true"#,
+                r#""max_output_tokens":1000,"store":true"#.into(),
+            ),
+            (Anthropic, Messages, "", r#""max_tokens":128000"#, r#""max_tokens":1000"#.into()),
+            (OpenAi, Embeddings, "", r#""input":"a""#, r#""input":"a""#.into()),
+        ];
+        let with_model = |rest: &str| format!(r#"{{"model":"tiny",{rest}}}"#);
+        for (server, format, settings, sent, expected) in cases {
+            let (_, body) =
+                endpoint(server, format, settings).check(with_model(sent).as_bytes()).unwrap();
+            let expected: Value = serde_json::from_str(&with_model(&expected)).unwrap();
+            let Unambiguous(body) = serde_json::from_slice(&body).unwrap();
+            assert_eq!(body, expected, "{server:?}: {sent}");
+        }
+    }
+
+    #[test]
+    fn a_schema_keeps_the_order_of_its_keys() {
+        let schema = r#"{"reasoning":1,"answer":123456789012345678901234567890}"#;
+        let body = format!(r#"{{"model":"tiny","response_format":{schema}}}"#);
+        let (_, body) = endpoint(Server::Vllm, Format::Chat, "").check(body.as_bytes()).unwrap();
+        assert!(String::from_utf8(body).unwrap().contains(schema));
+    }
+
+    #[test]
+    fn only_known_headers_reach_the_server() {
+        let unpriced = Err(BadRequest::UnpricedHeader("context-1m-2025-08-07".into()));
+        let cases = [
+            ("", "anthropic-version", "2023-06-01", Ok(true)),
+            ("", "authorization", "Bearer theirs", Ok(false)),
+            ("", "openai-beta", "anything", Ok(false)),
+            ("", "anthropic-beta", "structured-outputs-2025-11-13", Ok(true)),
+            ("", "anthropic-beta", "prompt-caching-2024-07-31, context-1m-2025-08-07", unpriced),
+            (
+                "allow_headers=['Anthropic-Beta']",
+                "anthropic-beta",
+                "context-1m-2025-08-07",
+                Ok(true),
+            ),
+        ];
+        for (settings, name, value, expected) in cases {
+            let endpoint = endpoint(Server::Anthropic, Format::Messages, settings);
+            let (call, _) = endpoint.check(br#"{"model":"tiny"}"#).unwrap();
+            assert_eq!(call.forwards_header(name, value.as_bytes()), expected, "{name}: {value}");
+        }
+    }
+}

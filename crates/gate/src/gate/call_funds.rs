@@ -1,0 +1,103 @@
+//! The money of one model call, from its first payment to its bill.
+
+use std::sync::Arc;
+
+use meterline_protocol::Amount;
+use tokio::sync::OwnedSemaphorePermit;
+
+use super::Gate;
+use crate::{
+    billing::{Call, Outcome},
+    till::{Funds, Item},
+    x402::{Bill, CallBill, Text},
+};
+
+/// If this is dropped without a bill, what was not charged at a checkpoint is credit.
+pub struct CallFunds {
+    pub gate: Arc<Gate>,
+    pub call: Call,
+    funds: Funds,
+    item: Item,
+    /// What checkpoints have charged so far. It is no longer part of `funds`.
+    charged: Amount,
+    /// A call can outlive its connection, so the limit on connections does not bound calls.
+    _slot: OwnedSemaphorePermit,
+}
+
+impl CallFunds {
+    pub fn new(
+        gate: Arc<Gate>,
+        call: Call,
+        funds: Funds,
+        item: Item,
+        slot: OwnedSemaphorePermit,
+    ) -> Self {
+        Self { gate, call, funds, item, charged: Amount::ZERO, _slot: slot }
+    }
+
+    /// All that the call has been given.
+    pub fn total(&self) -> Amount {
+        self.charged + self.funds.amount()
+    }
+
+    /// Draws on the payer's credit until the total is `target`. Returns what is still missing.
+    pub fn draw(&mut self, target: Amount) -> Amount {
+        if self.total() < target {
+            self.funds.fill(target - self.charged);
+        }
+        target.saturating_sub(self.total())
+    }
+
+    /// Adds a payment. One by another signer stays that signer's credit.
+    pub fn add(&mut self, payment: Funds) {
+        self.funds.absorb(payment);
+    }
+
+    /// Charges for what was released so far, so that a crash of the gateway does not give it away.
+    /// It does nothing for a rise below `least_rise`, since each charge is a write to the store.
+    pub fn checkpoint(&mut self, cost: Amount, least_rise: Amount) {
+        let rise = cost.min(self.total()).saturating_sub(self.charged);
+        if rise > Amount::ZERO && rise >= least_rise {
+            self.funds.charge(rise, &self.item);
+            self.charged += rise;
+        }
+    }
+
+    /// Charges the outcome, as far as the funds and the payer's credit reach. A shortfall is written
+    /// off: a debt would not stop a cheat, who can open another account, and could lock an honest
+    /// payer out. The rest of the funds is credit, and is on disk when the bill is returned.
+    pub fn close(mut self, outcome: Outcome) -> impl Future<Output = Bill> + Send {
+        let cost = outcome.cost(&self.call.model);
+        let unpaid = self.draw(cost);
+        let charged = cost - unpaid;
+        if charged >= self.charged {
+            self.funds.charge(charged - self.charged, &self.item);
+        } else {
+            self.funds.refund(self.charged - charged, &self.item);
+        }
+        if unpaid > Amount::ZERO {
+            self.funds.write_off(unpaid, &self.item);
+        }
+        let Self { gate, call, funds, .. } = self;
+        gate.figures.count_call(&outcome, unpaid);
+        if outcome.usage.all_input() > call.quote.input_bound {
+            tracing::warn!(
+                model = call.model.name,
+                tokens = outcome.usage.all_input(),
+                bound = call.quote.input_bound,
+                "a prompt had more tokens than its bound: raise `template_tokens`, `image_tokens` or `context`"
+            );
+        }
+        let account = funds.account();
+        drop(funds);
+        let bill = Bill {
+            call: Some(CallBill { model: call.model.name.clone(), outcome, unpaid: Text(unpaid) }),
+            charged: Text(charged),
+            credit: Text(gate.till.credit(account)),
+        };
+        async move {
+            gate.till.saved().await;
+            bill
+        }
+    }
+}

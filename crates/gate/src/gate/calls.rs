@@ -1,0 +1,72 @@
+//! Routes a payment, which arrives in a request of its own, to the call that asked for it.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use meterline_host::{Os, System};
+use parking_lot::Mutex;
+use tokio::sync::{mpsc, oneshot};
+
+use super::Served;
+use crate::till::Funds;
+
+/// Paths below this are the gateway's own. The next segment names an instance.
+pub const PREFIX: &str = "/.meterline/";
+/// What follows the instance in the URL of a stream, and in that of an answer that waits for money.
+pub const STREAMS: &str = "/.streams/";
+pub const ANSWERS: &str = "/.answers/";
+/// A call asks for one payment at a time. A payment that does not fit in its queue becomes credit.
+const QUEUE: usize = 4;
+
+/// What a payer does about a request for money.
+pub enum Message {
+    /// A held answer sends the response for this payment through the channel.
+    Paid(Funds, oneshot::Sender<Served>),
+    Declined,
+}
+
+type OpenCalls = Arc<Mutex<BTreeMap<String, mpsc::Sender<Message>>>>;
+
+pub struct Calls {
+    /// `/.meterline/<instance>`.
+    pub home: String,
+    open: OpenCalls,
+}
+
+/// A call's URL and the messages sent to it. The URL stops working when this is dropped.
+pub struct Inbox {
+    pub url: String,
+    pub messages: mpsc::Receiver<Message>,
+    open: OpenCalls,
+}
+
+impl Calls {
+    pub fn new(instance: Option<&str>) -> Self {
+        let instance = instance.map_or_else(|| format!("{:08x}", Os.random() as u32), Into::into);
+        Self { home: format!("{PREFIX}{instance}"), open: OpenCalls::default() }
+    }
+
+    /// Opens a URL below `kind`. It cannot be guessed, so only the call's payer can decline there.
+    pub fn open(&self, kind: &str) -> Inbox {
+        let url = format!("{}{kind}{:016x}{:016x}", self.home, Os.random(), Os.random());
+        let (sender, messages) = mpsc::channel(QUEUE);
+        self.open.lock().insert(url.clone(), sender);
+        Inbox { url, messages, open: self.open.clone() }
+    }
+
+    /// The rest of a path below [`PREFIX`], if it names this instance.
+    pub fn local_part<'a>(&self, path: &'a str) -> Option<&'a str> {
+        path.strip_prefix(&self.home).filter(|rest| rest.starts_with('/'))
+    }
+
+    /// Funds that reach no call are dropped, and so become credit.
+    pub fn send(&self, url: &str, message: Message) {
+        let Some(call) = self.open.lock().get(url).cloned() else { return };
+        let _ = call.try_send(message);
+    }
+}
+
+impl Drop for Inbox {
+    fn drop(&mut self) {
+        self.open.lock().remove(&self.url);
+    }
+}

@@ -1,0 +1,271 @@
+//! Sells one call to a model: checks it, takes its first payment, and runs it.
+
+use std::{sync::Arc, time::Duration};
+
+use bytes::{Bytes, BytesMut};
+use http_body_util::BodyExt;
+use hyper::{
+    HeaderMap, Method, StatusCode,
+    body::Incoming,
+    header::{self, HeaderValue},
+    http::{request, response},
+};
+use meterline_protocol::{AccountId, Amount};
+use tokio::time::{Instant, sleep, timeout};
+
+use super::{
+    Gate, Served,
+    call_funds::CallFunds,
+    calls::{ANSWERS, Inbox, Message},
+    detached,
+    lines::Answer,
+    memory::{Reservation, SMALL_BODY},
+    offer::Offer,
+    stream,
+};
+use crate::{
+    billing::{BadRequest, Call, Endpoint, Outcome, usage_of_answer},
+    http::{self, Request, Response},
+    till::{Item, Sale},
+    x402::{Need, Text},
+};
+
+/// The largest answer that is not streamed. A full batch of embeddings takes about half of it.
+const MAX_ANSWER_BYTES: usize = 64 << 20;
+
+/// A call whose first payment has its receipt.
+struct Admitted {
+    funds: CallFunds,
+    sale: Sale,
+    payer: AccountId,
+    /// The request for the model server.
+    request: hyper::Request<http::Body>,
+}
+
+impl Gate {
+    /// `path` is the route's own spelling, which is what the model server gets.
+    pub(super) async fn sell_call(
+        self: &Arc<Self>,
+        request: Request,
+        path: &str,
+        endpoint: &Arc<Endpoint>,
+    ) -> Response {
+        let memory = self.unpaid_requests.reserve();
+        let admitted = tokio::select! {
+            admitted = self.admit(request, path, endpoint, &memory) => admitted,
+            () = memory.evicted() => Err(busy("too many large requests are arriving")),
+        };
+        drop(memory);
+        let Admitted { funds, sale, payer, request } = match admitted {
+            Ok(admitted) => admitted,
+            Err(refusal) => return refusal,
+        };
+        let served = detached(run(funds, request, payer)).await;
+        self.with_settlement(served, &sale)
+    }
+
+    async fn admit(
+        self: &Arc<Self>,
+        request: Request,
+        path: &str,
+        endpoint: &Arc<Endpoint>,
+        memory: &Reservation,
+    ) -> Result<Admitted, Response> {
+        let (head, body) = request.into_parts();
+        let body = self.read_prompt(body, memory).await?;
+        let (call, body) = self.check_prompt(endpoint, body).await?;
+        let mut request = hyper::Request::new(http::full(body));
+        *request.method_mut() = Method::POST;
+        *request.uri_mut() = path.parse().expect("a route's path was checked at the start");
+        *request.headers_mut() = headers_for_server(&head, &call)?;
+
+        let slot = self.call_slots.clone().try_acquire_owned();
+        let slot = slot.map_err(|_| busy("too many calls are under way"))?;
+        let (funds, sale) =
+            self.take_first_payment(&head, &Offer::Call(endpoint, call.quote)).await?;
+        let payer = funds.account();
+        let item = Item::new(path, Some(&call.model.name));
+        Ok(Admitted {
+            funds: CallFunds::new(self.clone(), call, funds, item, slot),
+            sale,
+            payer,
+            request,
+        })
+    }
+
+    async fn read_prompt(&self, body: Incoming, memory: &Reservation) -> Result<Bytes, Response> {
+        let mut size = 0;
+        let body = body.map_frame(|frame| {
+            size += frame.data_ref().map_or(0, Bytes::len);
+            memory.resize(size);
+            frame
+        });
+        let body = http::read(body, self.config.max_prompt_bytes.get()).await;
+        body.map_err(|why| http::error(StatusCode::PAYLOAD_TOO_LARGE, "bad_body", &why))
+    }
+
+    /// Parsing megabytes would stall the streams on this thread, so large bodies go to another.
+    async fn check_prompt(
+        &self,
+        endpoint: &Arc<Endpoint>,
+        body: Bytes,
+    ) -> Result<(Call, Vec<u8>), Response> {
+        if body.len() <= SMALL_BODY {
+            return Ok(endpoint.check(&body)?);
+        }
+        let parser = self.parser_slots.clone().acquire_owned().await;
+        let endpoint = endpoint.clone();
+        let checked = tokio::task::spawn_blocking(move || {
+            let _parser = parser;
+            endpoint.check(&body)
+        });
+        Ok(checked.await.map_err(|_| busy("the gateway is stopping"))??)
+    }
+}
+
+impl From<BadRequest> for Response {
+    fn from(error: BadRequest) -> Self {
+        http::error(StatusCode::BAD_REQUEST, error.code(), &error.to_string())
+    }
+}
+
+fn busy(why: &str) -> Response {
+    http::error(StatusCode::SERVICE_UNAVAILABLE, "gateway_busy", &format!("{why}: try again"))
+}
+
+fn headers_for_server(head: &request::Parts, call: &Call) -> Result<HeaderMap, BadRequest> {
+    let mut headers = HeaderMap::new();
+    for (name, value) in &head.headers {
+        if call.forwards_header(name.as_str(), value.as_bytes())? {
+            headers.append(name, value.clone());
+        }
+    }
+    headers.insert(header::CONTENT_TYPE, HeaderValue::from_static("application/json"));
+    headers.insert(header::ACCEPT_ENCODING, HeaderValue::from_static("identity"));
+    Ok(headers)
+}
+
+/// Sends a call to the model server, and makes the payer's response from its answer.
+async fn run(funds: CallFunds, request: hyper::Request<http::Body>, payer: AccountId) -> Served {
+    let gate = funds.gate.clone();
+    let began = Instant::now();
+    let (mut head, body) = match gate.upstream.call(request, Some(payer)).await {
+        Ok(answer) => answer.into_parts(),
+        Err(silence) => return give_for_free(funds, silence.into()).await,
+    };
+    head.headers.remove(header::CONTENT_LENGTH);
+    if head.status.is_success() && funds.call.streams {
+        if !is_plain_event_stream(&head.headers) {
+            return fail(funds, StatusCode::BAD_GATEWAY, "it sent no plain event stream").await;
+        }
+        // An nginx in front of the gateway would otherwise hold back its requests for money.
+        head.headers.insert("x-accel-buffering", HeaderValue::from_static("no"));
+        return Response::from_parts(head, stream::start(funds, body, began)).into();
+    }
+    let Some(body) = read_answer(body, gate.upstream.patience).await else {
+        return fail(funds, StatusCode::BAD_GATEWAY, "its answer broke off, or was too long").await;
+    };
+    if head.status.is_client_error() {
+        return give_for_free(funds, Response::from_parts(head, http::full(body))).await;
+    }
+    if !head.status.is_success() {
+        // The body stays here. llama.cpp quotes the model's output when it cannot parse it.
+        let text = String::from_utf8_lossy(&body[..body.len().min(200)]);
+        tracing::warn!(status = %head.status, %text, "the model server failed");
+        let status =
+            if head.status.is_server_error() { head.status } else { StatusCode::BAD_GATEWAY };
+        return fail(funds, status, &format!("it answered with {}", head.status)).await;
+    }
+    let Some(usage) = usage_of_answer(funds.call.format, &body) else {
+        return fail(funds, StatusCode::BAD_GATEWAY, "it did not report its usage").await;
+    };
+    let mut answer = HeldAnswer { funds, head, body, outcome: Outcome::reported(usage) };
+    let missing = answer.draw();
+    if missing == Amount::ZERO {
+        return answer.release().await;
+    }
+    let inbox = gate.calls.open(ANSWERS);
+    let due = payment_due(&inbox, missing);
+    tokio::spawn(answer.wait_for_payment(inbox));
+    due
+}
+
+fn is_plain_event_stream(headers: &HeaderMap) -> bool {
+    let text = |name| headers.get(name).and_then(|value| value.to_str().ok());
+    text(header::CONTENT_TYPE).is_some_and(|kind| kind.starts_with("text/event-stream"))
+        && text(header::CONTENT_ENCODING).is_none_or(|encoding| encoding == "identity")
+}
+
+async fn read_answer(mut body: Answer, silence_timeout: Duration) -> Option<Bytes> {
+    let mut answer = BytesMut::new();
+    while let Some(frame) = timeout(silence_timeout, body.frame()).await.ok()? {
+        answer.extend_from_slice(&frame.ok()?.into_data().unwrap_or_default());
+        if answer.len() > MAX_ANSWER_BYTES {
+            return None;
+        }
+    }
+    Some(answer.freeze())
+}
+
+async fn fail(funds: CallFunds, status: StatusCode, why: &str) -> Served {
+    let message = format!("the model server failed: {why}; the payment is now credit");
+    give_for_free(funds, http::error(status, "upstream_failed", &message)).await
+}
+
+async fn give_for_free(funds: CallFunds, response: Response) -> Served {
+    Served { response, bill: Some(funds.close(Outcome::default()).await), due: None }
+}
+
+fn payment_due(inbox: &Inbox, amount: Amount) -> Served {
+    let message =
+        format!("the answer is ready, and costs {amount} more: pay that at {}", inbox.url);
+    Served {
+        response: http::error(StatusCode::PAYMENT_REQUIRED, "payment_due", &message),
+        bill: None,
+        due: Some(Need { url: inbox.url.clone(), amount: Text(amount) }),
+    }
+}
+
+/// A whole answer, which is released only when the call's funds reach its reported cost.
+struct HeldAnswer {
+    funds: CallFunds,
+    head: response::Parts,
+    body: Bytes,
+    outcome: Outcome,
+}
+
+impl HeldAnswer {
+    /// Draws on the payer's credit, and returns what is still missing.
+    fn draw(&mut self) -> Amount {
+        self.funds.draw(self.outcome.cost(&self.funds.call.model))
+    }
+
+    async fn release(self) -> Served {
+        let bill = self.funds.close(self.outcome).await;
+        let response = Response::from_parts(self.head, http::full(self.body));
+        Served { response, bill: Some(bill), due: None }
+    }
+
+    /// If the payment does not come, the answer is dropped and the call is charged its funds.
+    async fn wait_for_payment(mut self, mut inbox: Inbox) {
+        let memory = self.funds.gate.unpaid_answers.reserve();
+        memory.resize(self.body.len());
+        let mut expired = std::pin::pin!(sleep(self.funds.gate.config.payment_timeout()));
+        loop {
+            let message = tokio::select! {
+                message = inbox.messages.recv() => message,
+                () = &mut expired => None,
+                () = memory.evicted() => None,
+            };
+            let Some(Message::Paid(payment, reply)) = message else { break };
+            self.funds.add(payment);
+            let missing = self.draw();
+            if missing == Amount::ZERO {
+                let _ = reply.send(self.release().await);
+                return;
+            }
+            let _ = reply.send(payment_due(&inbox, missing));
+        }
+        self.funds.close(self.outcome).await;
+    }
+}
