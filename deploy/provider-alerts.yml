@@ -7,7 +7,7 @@ groups:
         for: 1m
         labels: { severity: page }
         annotations:
-          summary: "{{ $labels.instance }} does not answer. It must be running to dispute a root or present receipts."
+          summary: "{{ $labels.instance }} does not answer. It must be running to present receipts."
 
       - alert: PaymentsUndecided
         expr: |
@@ -18,6 +18,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} cannot reach a hub, or is at its cap there. Those payers get 503."
 
+      - alert: HubBlocked
+        expr: meterline_till_blocked == 1
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.instance }} can take no payment through hub {{ $labels.hub }}: it is down, frozen or at its cap."
+
       - alert: PaymentsSlow
         expr: histogram_quantile(0.99, sum by (instance, le) (rate(meterline_till_wait_seconds_bucket[5m]))) > 0.2
         for: 10m
@@ -26,7 +33,7 @@ groups:
           summary: "Payments at {{ $labels.instance }} take {{ $value | humanizeDuration }} at p99, so streams pause."
 
       - alert: NearTheCap
-        expr: meterline_till_exposed / on (instance) group_left meterline_till_cap > 0.8
+        expr: meterline_till_exposed / meterline_till_cap > 0.8
         for: 1m
         labels: { severity: ticket }
         annotations:

@@ -10,7 +10,7 @@ use anyhow::{Context, Result};
 use meterline_client::{Client, Network};
 use meterline_gate::{Config, Facilitator, Gate, Origin, Till};
 use meterline_host::Probe;
-use meterline_keeper::Policy;
+use meterline_keeper::Sharing;
 use meterline_monitor::Vitals;
 use meterline_protocol::Amount;
 use tokio::net::{TcpListener, TcpSocket, lookup_host};
@@ -80,9 +80,16 @@ pub struct FacilitatorArgs {
     /// How often to claim earnings
     #[arg(long, default_value_t = 60, value_parser = clap::value_parser!(u32).range(1..))]
     claim_every_s: u32,
-    /// The most to have receipted at one hub and not yet in a final root
-    #[arg(long, default_value_t = Policy::default().cap)]
-    cap: Amount,
+    /// The most to have taken at one hub beyond what its newest root pays [default: ten minutes'
+    /// takings there, and at least 1000000000]
+    #[arg(long)]
+    cap: Option<Amount>,
+    /// Hold the count of exposure for all instances, and listen for them at this address
+    #[arg(long, value_name = "ADDRESS")]
+    count_listen: Option<String>,
+    /// Share the count of the instance that listens at this address. Its cap applies
+    #[arg(long, value_name = "ADDRESS")]
+    count_address: Option<String>,
     #[command(flatten)]
     http: Exposure,
 }
@@ -91,8 +98,11 @@ impl FacilitatorArgs {
     pub async fn run(self, client: Client) -> Result<()> {
         let (listener, probe) = (listen(&self.listen).await?, self.http.open().await?);
         let claim_every = Duration::from_secs(self.claim_every_s.into());
-        let till =
-            Till::open(client, self.key.read()?, &self.folder, claim_every, self.cap).await?;
+        let sharing = Sharing::from_settings(self.count_listen, self.count_address).context(
+            "give --count-listen to one instance, and only --count-address to the others",
+        )?;
+        let key = self.key.read()?;
+        let till = Till::open(client, key, &self.folder, claim_every, self.cap, &sharing).await?;
         let vitals = till.vitals();
         probe.attach(move || vitals.clone());
         let shutdown = ready(&listener)?;

@@ -6,9 +6,18 @@ use meterline_protocol::{
     Amount, HubId, ProviderId, Receipt, Refusal, Statement, Submission, Voucher,
 };
 use parking_lot::Mutex;
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::{Client, Error, Identity, PATIENCE, Trouble, lobby::Answer, way::Way};
+
+/// The longest between two looks at a link that has no connection.
+const MAX_CONNECT_BACKOFF: Duration = Duration::from_millis(20);
+
+#[derive(Default)]
+pub(crate) struct LinkState {
+    pub is_connected: bool,
+    pub has_failed: bool,
+}
 
 #[must_use = "serve only if it is `Paid`"]
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -91,6 +100,29 @@ impl Courier {
 
     pub fn has_strayed(&self, hub: HubId, since: Instant) -> bool {
         self.ways.lock().get(&hub).is_some_and(|way| way.has_strayed(since))
+    }
+
+    pub async fn connect(&self, hub: HubId) -> Result<(), Error> {
+        let deadline = Instant::now() + self.patience;
+        let way = self.way(hub).await?;
+        let mut backoff = Duration::from_millis(1);
+        while let Err(trouble) = way.connection() {
+            if Instant::now() >= deadline {
+                return Err(Error::Hub { hub, trouble });
+            }
+            sleep(backoff).await;
+            backoff = (backoff * 2).min(MAX_CONNECT_BACKOFF);
+        }
+        Ok(())
+    }
+
+    /// Whether the link to `hub` has a connection, and whether it has failed since its last answer.
+    pub fn link_state(&self, hub: HubId) -> LinkState {
+        let way = self.ways.lock().get(&hub).cloned();
+        way.map_or(LinkState::default(), |way| LinkState {
+            is_connected: way.connection().is_ok(),
+            has_failed: way.trouble().is_some(),
+        })
     }
 
     async fn decide(&self, submission: Submission) -> Result<Answer, Error> {

@@ -62,6 +62,11 @@ impl Way {
         self.link.trouble()
     }
 
+    /// The replica that the link is connected to, or why there is none.
+    pub fn connection(&self) -> Result<usize, Trouble> {
+        self.link.connection()
+    }
+
     pub fn has_strayed(&self, since: Instant) -> bool {
         *self.shared.strayed.lock() >= Some(since)
     }

@@ -13,6 +13,7 @@ use crate::{
     Origin, Till, binding,
     failure::Failure,
     http::{self, Request, Response},
+    till::Item,
     x402::{self, Payload, Payment, Requirements, Settlement},
 };
 
@@ -21,6 +22,8 @@ const MOST_CONNECTIONS: usize = 4096;
 /// Settles for the one provider whose till it has.
 pub struct Facilitator {
     till: Till,
+    /// What its sales are recorded as. The middleware does not say which route was bought.
+    item: Item,
     /// Where agents reach the provider's service.
     origins: Vec<Origin>,
 }
@@ -34,7 +37,7 @@ struct Call {
 
 impl Facilitator {
     pub fn new(till: Till, origins: Vec<Origin>) -> Self {
-        Self { till, origins }
+        Self { till, item: Item::new("facilitator", None), origins }
     }
 
     pub async fn serve(self, on: TcpListener, shutdown: impl Future<Output = ()>) -> Result<()> {
@@ -93,8 +96,10 @@ impl Facilitator {
         };
         match self.till.buy(payload, price).await {
             Ok((mut funds, sale)) => {
-                funds.spend(price);
+                funds.charge(price, &self.item);
                 drop(funds);
+                // The work follows our answer, so a crash must not give its price back.
+                self.till.written().await;
                 self.till.settlement(&sale)
             }
             Err(failure) => self.till.refusal(&failure, Some(payload)),
@@ -103,8 +108,8 @@ impl Facilitator {
 
     async fn verify(&self, order: Result<(Payload, Amount), Failure>) -> serde_json::Value {
         let verify = async {
-            let voucher = order?.0.voucher;
-            self.till.inspect(voucher.into()).await.map(|()| voucher.account)
+            let (payload, _) = order?;
+            self.till.inspect(&payload).await.map(|()| payload.voucher.account)
         };
         match verify.await {
             Ok(payer) => json!({"isValid": true, "payer": payer}),

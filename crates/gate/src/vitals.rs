@@ -6,9 +6,10 @@ use std::{
         Arc,
         atomic::{AtomicBool, Ordering::Relaxed},
     },
+    time::Duration,
 };
 
-use meterline_keeper::Keeper;
+use meterline_keeper::Exposure;
 use meterline_monitor::Sheet;
 use meterline_protocol::Amount;
 use prometheus_client::metrics::{
@@ -18,7 +19,12 @@ use prometheus_client::metrics::{
     histogram::Histogram,
 };
 
-use crate::{Basis, Outcome, till::Book};
+use crate::{Basis, Outcome, till::Decider};
+
+/// A sync that has taken this long means that the disk has stalled.
+const STALLED_SYNC: Duration = Duration::from_secs(5);
+/// A hub counts as being at its cap when less than one part in this many is left.
+const CAP_PARTS: u64 = 100;
 
 /// In seconds. The last ones are for failovers.
 const WAITS: [f64; 13] = [0.001, 0.002, 0.005, 0.01, 0.02, 0.05, 0.1, 0.2, 0.5, 1., 3., 10., 25.];
@@ -48,9 +54,7 @@ pub(crate) struct GateFigures {
 /// A view of a running gate or facilitator, for [`meterline_monitor::expose`].
 #[derive(Clone)]
 pub struct Vitals {
-    pub(crate) keeper: Keeper,
-    pub(crate) book: Book,
-    pub(crate) till: Arc<Figures>,
+    pub(crate) till: Arc<Decider>,
     pub(crate) gate: Option<Arc<GateFigures>>,
 }
 
@@ -79,27 +83,65 @@ impl Default for Figures {
     }
 }
 
+impl Vitals {
+    /// Why no payment through this hub can be taken just now, if none can.
+    fn obstacle(&self, exposure: &Exposure) -> Option<&'static str> {
+        let Decider { keeper, book, .. } = &*self.till;
+        if exposure.is_frozen {
+            Some("is frozen")
+        } else if exposure.room.0 <= exposure.cap.0 / CAP_PARTS {
+            Some("has no room under the cap")
+        } else if keeper.provider().is_unreachable(exposure.hub) {
+            Some("cannot be reached")
+        } else if book.is_full(exposure.hub) {
+            Some("has too many undecided payments")
+        } else {
+            None
+        }
+    }
+}
+
 impl meterline_monitor::Vitals for Vitals {
-    /// A hub that is away is away for every instance, and the other hubs' payers can still pay.
+    /// An instance is ready while the payers of at least one hub can pay it.
     fn hindrance(&self) -> Option<String> {
-        self.till.stopping.load(Relaxed).then(|| "is stopping".into())
+        let Decider { keeper, figures, .. } = &*self.till;
+        if figures.stopping.load(Relaxed) {
+            return Some("is stopping".into());
+        }
+        if keeper.store().sync_delay() > STALLED_SYNC {
+            return Some("is waiting for its disk".into());
+        }
+        let mut reasons = Vec::new();
+        for exposure in keeper.exposure() {
+            reasons.push(format!("hub {} {}", exposure.hub, self.obstacle(&exposure)?));
+        }
+        if reasons.is_empty() {
+            return None;
+        }
+        reasons.extend(keeper.sharing_trouble());
+        Some(format!("can take no payment: {}", reasons.join("; ")))
     }
 
     fn measure(&self, sheet: &mut Sheet) -> fmt::Result {
-        let Figures { payments, waits, received, .. } = &*self.till;
+        let Figures { payments, waits, received, .. } = &*self.till.figures;
         sheet.one("till_payments", "Payments, by `paid` or their error's code", &payments.0)?;
         sheet.one("till_wait_seconds", "From a payment's arrival to its outcome", waits)?;
         sheet.one("till_received", "The steps of all receipted payments", received)?;
-        let (owed, attempts, doubts) = self.book.totals();
+        let totals = self.till.book.totals();
         sheet.gauges(&[
-            ("till_owed", "Receipted, and not yet worked for", owed.0 as f64),
-            ("till_undecided", "Payments whose outcome is not known yet", attempts as f64),
-            ("till_doubts", "Refused payments of which a copy may yet land", doubts as f64),
-            ("till_cap", "The most that it risks at one hub", self.keeper.policy().cap.0 as f64),
+            ("till_owed", "Receipted, and not yet worked for", totals.owed.0 as f64),
+            ("till_undecided", "Payments whose outcome is not known yet", totals.undecided as f64),
+            ("till_doubts", "Refused payments of which a copy may yet land", totals.doubts as f64),
         ])?;
-        let exposure = self.keeper.exposure().into_iter();
-        let exposure = exposure.map(|(hub, sum)| (hub.to_string(), ConstGauge::new(sum.0 as f64)));
-        sheet.family("till_exposed", "Receipted, and in no final root", "hub", exposure)?;
+        let hubs = self.till.keeper.exposure();
+        let by_hub = |value: &dyn Fn(&Exposure) -> Amount| {
+            let gauge = |it: &Exposure| (it.hub.to_string(), ConstGauge::new(value(it).0 as f64));
+            Vec::from_iter(hubs.iter().map(gauge))
+        };
+        let is_blocked = by_hub(&|it| Amount(self.obstacle(it).is_some().into()));
+        sheet.family("till_exposed", "Taken, and in no root", "hub", by_hub(&|it| it.amount))?;
+        sheet.family("till_cap", "The most that may be exposed", "hub", by_hub(&|it| it.cap))?;
+        sheet.family("till_blocked", "1 if no payment can be taken", "hub", is_blocked)?;
         let Some(gate) = &self.gate else { return Ok(()) };
         sheet.one("gate_streams", "Streams under way", &gate.streams)?;
         sheet.one("gate_stream_ends", "Streams that have ended, by how", &gate.ends.0)?;

@@ -1,140 +1,133 @@
-//! What the watcher does about one hub that may lie or die: check, freeze, present.
+//! What the watcher does about one hub that may cheat or die: it sends the fraud proof, freezes a
+//! silent hub, and presents receipts after a freeze.
 
-use std::{collections::BTreeSet, convert::Infallible};
+use std::{collections::BTreeMap, sync::Arc};
 
-use futures_util::{StreamExt, stream::FuturesUnordered};
-use meterline_client::{Error as Trouble, Exit, ledger};
-use meterline_protocol::{Amount, Epoch, Height, HubId, Receipt, Voucher, ledger::Freeze};
-use tokio::sync::Mutex;
+use meterline_client::{Error as ClientError, Exit};
+use meterline_protocol::{Amount, Epoch, Height, HubId, Root, ledger::Terms};
+use parking_lot::Mutex;
+use tokio::sync::OnceCell;
 
 use crate::{
     Error, Keeper,
-    risk::Standing,
-    store::tables,
-    watch::{News, outlast},
+    exposure::{Checked, RootCheck, sum},
+    hubs::{Hub, Hubs},
+    standing::Standing,
+    store::HubView,
 };
 
 impl Keeper {
-    /// As [`meterline_client::Provider::exit`], with the receipts in our file.
+    /// As [`meterline_client::Provider::exit`], with the receipts in the store.
     pub async fn exit(&self, hub: HubId) -> Result<Exit, Error> {
-        let freeze = self.provider.freeze(hub).await?;
-        Ok(self.provider.exit(hub, &self.evidence(hub, &freeze).await?).await?)
+        self.provider().freeze(hub).await?;
+        let exit = self.provider().exit(hub, &self.store().receipts(hub).await?).await?;
+        let taken = self.store().takings().await?.get(&hub).map_or(Amount::ZERO, |it| it.total);
+        let paid = sum([exit.claimed, exit.presented, exit.compensated]);
+        Ok(Exit { unpaid: exit.unpaid.max(taken.saturating_sub(paid)), ..exit })
     }
+}
 
-    /// Checks overlap, or a hub could stall on one root until it was too late to dispute the next.
-    pub(crate) async fn check_roots(
-        &self,
-        hub: HubId,
-        mut news: News,
-    ) -> Result<Infallible, Error> {
-        let mut next = self.store.with(move |db| tables::checked(db, hub)).await?.next();
-        let (turn, mut open) = (Mutex::new(()), BTreeSet::new());
-        let mut checks = FuturesUnordered::new();
-        news.mark_changed();
-        loop {
-            tokio::select! {
-                _ = news.changed() => {
-                    let now = Standing::of(&news.borrow()[usize::from(hub.0)]);
-                    next = next.max(now.last_final);
-                    while next <= now.posted && !now.frozen {
-                        checks.push(self.insist(hub, next, &turn));
-                        open.insert(next);
-                        next = next.next();
-                    }
-                }
-                Some(done) = checks.next() => {
-                    open.remove(&done?);
-                    let all_up_to = Epoch(open.first().unwrap_or(&next).0 - 1);
-                    self.store.with(move |db| tables::note_checked(db, hub, all_up_to)).await?;
-                }
-            }
+pub struct Guard {
+    hubs: Arc<Hubs>,
+    terms: OnceCell<Terms>,
+    /// The takings at each frozen hub when we last presented. Another process may add receipts.
+    presented: Mutex<BTreeMap<HubId, Amount>>,
+    /// The newest root of each hub whose pairs we have compared with our receipts.
+    compared: Mutex<BTreeMap<HubId, Epoch>>,
+}
+
+impl Guard {
+    pub fn new(hubs: Arc<Hubs>) -> Self {
+        Self {
+            hubs,
+            terms: OnceCell::new(),
+            presented: Mutex::default(),
+            compared: Mutex::default(),
         }
     }
 
-    /// Tries until the root is checked, or it no longer matters. Returns its epoch.
-    async fn insist(&self, hub: HubId, epoch: Epoch, turn: &Mutex<()>) -> Result<Epoch, Error> {
-        loop {
-            match self.check(hub, epoch, turn).await {
-                Ok(()) | Err(Error::Client(Trouble::Frozen(_))) => return Ok(epoch),
-                Err(Error::Client(Trouble::Ledger(ledger::Error::Failed(why)))) => {
-                    tracing::error!(%hub, %epoch, "a root is unchecked: the archive lacks it, and {why}");
-                    return Ok(epoch);
-                }
-                failed => outlast("check a root", failed).await?,
-            }
-            let now = self.standing(hub).await?;
-            if now.frozen || now.last_final > epoch {
-                return Ok(epoch);
-            }
-        }
+    pub fn has_work(standing: &Standing) -> bool {
+        let is_frozen = standing.info.frozen.is_some();
+        standing.is_counted && !standing.is_retired && (is_frozen || standing.takings.is_open())
     }
 
-    async fn check(&self, hub: HubId, epoch: Epoch, turn: &Mutex<()>) -> Result<(), Error> {
-        // After a restart there may be dozens, and each holds every pair in memory.
-        let turn = turn.lock().await;
-        let kept = self.store.highest(hub, epoch).await?;
-        if kept.is_empty() {
+    pub async fn look_after(&self, hub: &Hub) -> Result<(), Error> {
+        let standing = hub.standing.lock().clone();
+        let ledger = self.hubs.provider.client().ledger();
+        let now = ledger.reach(Height(0)).await?;
+        if standing.info.frozen.is_some() {
+            return self.recover(hub, &standing, now).await;
+        }
+        if let Some(posted) = standing.info.newest {
+            let is_suspect = matches!(standing.allowance.root, RootCheck::Suspect(_));
+            let is_final = posted.finalized.is_some();
+            if is_suspect || !is_final && self.is_short(&posted.root, &standing).await? {
+                self.compare(&posted.root, is_final).await?;
+            }
+        }
+        let terms = self.terms.get_or_try_init(async || ledger.status().await.map(|it| it.terms));
+        let silence = u64::from(terms.await?.silence);
+        let seen = standing.info.newest.map_or(0, |newest| newest.root.seen.0);
+        let exposure = standing.exposure();
+        let has_later_receipts = standing.takings.total > standing.takings.due(standing.rooted());
+        if (exposure > Amount::ZERO || has_later_receipts) && now.0 >= seen + silence {
+            tracing::warn!(hub = %hub.id, %exposure, "the hub is silent: freezing it");
+            self.hubs.provider.freeze(hub.id).await?;
+        }
+        Ok(())
+    }
+
+    /// Whether a root that is not final yet pays less than this store took up to its epoch.
+    async fn is_short(&self, root: &Root, standing: &Standing) -> Result<bool, Error> {
+        let (leaf, _) = self.hubs.provider.leaf(root).await?;
+        Ok(leaf.map_or(Amount::ZERO, |leaf| leaf.earned()) < standing.takings.due(root.epoch))
+    }
+
+    /// Compares each open receipt with its pair's leaf. One that is short freezes the hub.
+    async fn compare(&self, root: &Root, is_final: bool) -> Result<(), Error> {
+        let Root { hub, epoch, .. } = *root;
+        if self.compared.lock().get(&hub) >= Some(&epoch) && !is_final {
             return Ok(());
         }
-        let posted = self.client().ledger().root(hub, epoch).await?;
-        let root = posted.ok_or(ledger::Error::Nonsense)?.root;
-        if self.provider.is_exactly_in(&root, &kept).await == Ok(true) {
+        let store = &self.hubs.store;
+        let view = store.update_hub(hub, |view| view.clone()).await?;
+        let check = Checked { epoch, log_end: view.log_end, due: view.takings.due(epoch) };
+        if check.due <= view.takings.checked {
             return Ok(());
         }
-        drop(turn);
-        let receipts = Vec::from_iter(kept.into_iter().map(|(_, receipt)| receipt));
-        Ok(self.provider.check(&root, &receipts).await?)
-    }
-
-    /// Freezes a silent hub if we have receipts that are in no final root. Once it is frozen, for
-    /// whatever cause, gets them paid.
-    pub(crate) async fn recover(&self, hub: HubId, mut news: News) -> Result<Infallible, Error> {
-        let (mut presented, mut done) = (None, false);
-        while !done {
-            let info = news.borrow_and_update()[usize::from(hub.0)].clone();
-            let step = async {
-                let (ledger, exposed) = (self.client().ledger(), self.standing(hub).await?.exposed);
-                let now = ledger.reach(Height(0)).await?;
-                if info.frozen.is_none() {
-                    let seen = info.newest.map_or(0, |newest| newest.root.seen.0);
-                    if exposed > Amount::ZERO && now.0 >= seen + self.silence().await? {
-                        tracing::warn!(%hub, %exposed, "the hub is silent: freezing it");
-                        self.provider.freeze(hub).await?;
-                    }
-                    return Ok(());
-                }
-                let freeze = self.provider.freeze(hub).await?;
-                if now >= freeze.closes {
-                    self.provider.compensate(hub).await?;
-                    done = true;
-                // Another process may still add receipts to the file.
-                } else if presented != Some(exposed) {
-                    let kept = self.evidence(hub, &freeze).await?;
-                    let paid = self.provider.present(hub, &freeze, &kept).await?;
-                    tracing::warn!(%hub, %paid, "the hub is frozen, as {}: presented", freeze.cause);
-                    presented = Some(exposed);
-                }
-                Ok(())
-            };
-            outlast("get out of a hub", step.await).await?;
-            news.changed().await.expect("the sender outlives us");
+        let receipts = Vec::from_iter(store.receipts(hub).await?.into_iter().map(|it| it.1));
+        match self.hubs.provider.check(root, &receipts).await {
+            Err(ClientError::Frozen(_)) => return Ok(()),
+            checked => checked?,
         }
-        std::future::pending().await
+        self.compared.lock().insert(hub, epoch);
+        if is_final {
+            let note = move |view: &mut HubView| view.record.note_checked(&mut view.takings, check);
+            store.update_hub(hub, note).await?;
+        }
+        Ok(())
     }
 
-    async fn silence(&self) -> Result<u64, Error> {
-        let status = async || self.client().ledger().status().await.map(|it| it.terms.silence);
-        Ok(u64::from(*self.silence.get_or_try_init(status).await?))
-    }
-
-    /// Each pair's highest receipt, and the one that the frozen root should hold.
-    async fn evidence(
-        &self,
-        hub: HubId,
-        freeze: &Freeze,
-    ) -> Result<Vec<(Voucher, Receipt)>, Error> {
-        let mut kept = self.store.highest(hub, Epoch(u32::MAX)).await?;
-        kept.extend(self.store.highest(hub, freeze.root.map_or(Epoch(0), |it| it.epoch)).await?);
-        Ok(kept)
+    /// Presents the open receipts while the window lasts. Once the hub has paid all that it ever
+    /// will, it is retired, and is never looked at again.
+    async fn recover(&self, hub: &Hub, standing: &Standing, now: Height) -> Result<(), Error> {
+        let Hubs { provider, store, .. } = &*self.hubs;
+        let freeze = provider.freeze(hub.id).await?;
+        if now < freeze.closes {
+            if self.presented.lock().get(&hub.id) != Some(&standing.takings.total) {
+                let paid =
+                    provider.present(hub.id, &freeze, &store.receipts(hub.id).await?).await?;
+                tracing::warn!(hub = %hub.id, %paid, "the hub is frozen, as {}: presented", freeze.cause);
+                self.presented.lock().insert(hub.id, standing.takings.total);
+            }
+            return Ok(());
+        }
+        provider.compensate(hub.id).await?;
+        if let Some((_, error)) = provider.claim_from(&[hub.id]).await?.missed.pop() {
+            return Err(error.into());
+        }
+        store.update_hub(hub.id, |view| view.retire()).await?;
+        hub.standing.lock().is_retired = true;
+        Ok(())
     }
 }

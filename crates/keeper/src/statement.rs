@@ -6,17 +6,17 @@
 use futures_util::future::try_join_all;
 use meterline_client::{Client, Identity, Payer};
 use meterline_protocol::{
-    AccountLeaf, Amount, Epoch, HubId, SecretKey,
+    AccountLeaf, Amount, HubId, SecretKey,
     ledger::{AccountInfo, HubInfo, PostedRoot},
 };
 
-use crate::{Error, Keeper};
+use crate::{Error, Keeper, exposure::Takings};
 
 /// A provider's standing at one hub.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Earned {
     pub hub: HubId,
-    /// The sum of each pair's highest receipt in our file. Others may have taken more for us.
+    /// All that this store has taken on the hub's receipts. Other instances may have taken more.
     pub receipted: Amount,
     /// Earned, by the newest root.
     pub sealed: Option<Amount>,
@@ -47,25 +47,28 @@ impl Keeper {
     /// A line for each hub.
     pub async fn statement(&self) -> Result<Vec<Earned>, Error> {
         let ledger = self.client().ledger();
-        let us = ledger.provider(self.provider.id()).await?;
+        let us = ledger.provider(self.provider().id()).await?;
         let paid = |hub| us.as_ref().map_or(Amount::ZERO, |us| us.paid_by(hub));
         let hubs = ledger.hubs().await?;
-        try_join_all(hubs.iter().map(|hub| self.line(hub, paid(hub.id)))).await
+        let mut takings = self.store().takings().await?;
+        let line = |hub: &HubInfo| (hub.clone(), takings.remove(&hub.id).unwrap_or_default());
+        let hubs = Vec::from_iter(hubs.iter().map(line));
+        try_join_all(hubs.iter().map(|(hub, takings)| self.line(hub, paid(hub.id), takings))).await
     }
 
-    async fn line(&self, info: &HubInfo, claimed: Amount) -> Result<Earned, Error> {
+    async fn line(
+        &self,
+        info: &HubInfo,
+        claimed: Amount,
+        takings: &Takings,
+    ) -> Result<Earned, Error> {
         let earned = async |posted: Option<PostedRoot>| {
             let Some(posted) = posted else { return Ok(Amount::ZERO) };
-            let (leaf, _) = self.provider.leaf(&posted.root).await?;
+            let (leaf, _) = self.provider().leaf(&posted.root).await?;
             Ok::<_, meterline_client::Error>(leaf.map_or(Amount::ZERO, |leaf| leaf.earned()))
         };
         let (sealed, last_final) = tokio::join!(earned(newest(info)), earned(info.newest_final));
-        let kept = self.store.highest(info.id, Epoch(u32::MAX)).await?;
-        let sum_by = |epoch: Epoch| {
-            let by_then = kept.iter().filter(|(_, receipt)| receipt.statement.epoch <= epoch);
-            Amount(by_then.fold(0, |sum, (voucher, _)| voucher.total.0.saturating_add(sum)))
-        };
-        let owed = newest(info).map_or(Amount::ZERO, |posted| sum_by(posted.root.epoch));
+        let owed = newest(info).map_or(Amount::ZERO, |posted| takings.due(posted.root.epoch));
         let trouble = match (&sealed, &last_final) {
             (Err(error), _) | (_, Err(error)) => Some(error.to_string()),
             (Ok(sealed), _) if *sealed < owed && info.frozen.is_none() => Some(format!(
@@ -75,9 +78,9 @@ impl Keeper {
             )),
             _ => None,
         };
-        let (receipted, sealed) = (sum_by(Epoch(u32::MAX)), sealed.ok());
+        let (receipted, sealed) = (takings.total, sealed.ok());
         let claimable = last_final.ok().map(|earned| earned.saturating_sub(claimed));
-        let recovered = self.client().ledger().recovered(info.id, self.provider.id()).await?;
+        let recovered = self.client().ledger().recovered(info.id, self.provider().id()).await?;
         let paid = claimed + recovered.paid + recovered.compensated;
         Ok(Earned { hub: info.id, receipted, sealed, claimable, paid, trouble })
     }

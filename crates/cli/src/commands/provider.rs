@@ -44,9 +44,10 @@ pub struct Accept {
     /// Repeat the attempt whose outcome was unknown
     #[arg(long)]
     attempt: Option<AttemptId>,
-    /// The most to have receipted at one hub and not yet in a final root
-    #[arg(long, value_parser = positive, default_value_t = Policy::default().cap)]
-    cap: Amount,
+    /// The most to have taken at one hub beyond what its newest root pays [default: ten minutes'
+    /// takings there, and at least 1000000000]
+    #[arg(long, value_parser = positive)]
+    cap: Option<Amount>,
     #[command(flatten)]
     files: ProviderFiles,
 }

@@ -101,7 +101,7 @@ async fn no_more_than_the_cap_is_served_between_final_roots() {
     let (rig, folder) =
         (Rig::start_with(plan, Launch::new(PROGRAM)).await, tempfile::tempdir().unwrap());
     let (file, payer) = (folder.path().join("kept"), rig.payer(0).await);
-    let policy = Policy { cap: Amount(55), ..Policy::default() };
+    let policy = Policy { cap: Some(Amount(55)), ..Policy::default() };
     let keeper = Keeper::open(rig.provider(0), &file, policy).unwrap();
     let buy = async |keeper: &Keeper| {
         let voucher = payer.pay(keeper.provider().id(), PRICE).await.unwrap();
@@ -127,7 +127,7 @@ async fn no_more_than_the_cap_is_served_between_final_roots() {
 #[tokio::test]
 async fn a_final_root_makes_room_under_the_cap() {
     let (rig, folder) = (Rig::start(1).await, tempfile::tempdir().unwrap());
-    let policy = Policy { cap: PRICE, threshold: Amount(1), ..Policy::default() };
+    let policy = Policy { cap: Some(PRICE), threshold: Amount(1), ..Policy::default() };
     // As if in another process: the keeper that serves is told nothing by the one that watches.
     let keeper = Keeper::open(rig.provider(0), &folder.path().join("kept"), policy).unwrap();
     let watcher = Keeper::open(rig.provider(0), &folder.path().join("kept"), policy).unwrap();

@@ -96,6 +96,24 @@ impl Provider {
         self.courier.submit(submission).await
     }
 
+    /// Waits until there is a connection to `hub`. A caller that records its attempts can do this
+    /// first, and then has nothing to record while the hub is down.
+    pub async fn connect(&self, hub: HubId) -> Result<(), Error> {
+        self.courier.connect(hub).await
+    }
+
+    /// Whether there is a connection to `hub`, and nothing has failed since its last answer.
+    pub fn is_answering(&self, hub: HubId) -> bool {
+        let link = self.courier.link_state(hub);
+        link.is_connected && !link.has_failed
+    }
+
+    /// Whether we have tried to connect to `hub`, and have no connection.
+    pub fn is_unreachable(&self, hub: HubId) -> bool {
+        let link = self.courier.link_state(hub);
+        link.has_failed && !link.is_connected
+    }
+
     /// Whether a copy of something submitted `since` then may still be on its way to `hub`, by a
     /// connection that was given up. If so, a refusal that is not [final](Reason::is_final) may
     /// yet turn into a payment. Submit it again once the pair's total has reached it, to find out.

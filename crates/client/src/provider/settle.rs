@@ -1,7 +1,7 @@
 //! Turning receipts into money, and proving that a root holds them.
 
 use borsh::BorshSerialize;
-use futures_util::future::join_all;
+use futures_util::future::{join_all, try_join_all};
 use meterline_protocol::{
     AccountId, Amount, Epoch, HubId, PairProof, ProviderLeaf, Root, encode,
     hub::{Finding, Query},
@@ -48,10 +48,18 @@ impl Provider {
     /// Claims all that final roots show as earned and unpaid, from every hub, in one transaction
     /// if it fits. Claiming twice pays once.
     pub async fn claim(&self) -> Result<Claim, Error> {
+        self.claim_at(self.client.ledger().hubs().await?).await
+    }
+
+    /// As [`Self::claim`], from these hubs only.
+    pub async fn claim_from(&self, hubs: &[HubId]) -> Result<Claim, Error> {
+        self.claim_at(try_join_all(hubs.iter().map(|&hub| self.client.hub(hub))).await?).await
+    }
+
+    async fn claim_at(&self, hubs: Vec<HubInfo>) -> Result<Claim, Error> {
         let ledger = self.client.ledger();
         let info =
             ledger.provider(self.id).await?.ok_or(Error::NotRegistered(self.key.public()))?;
-        let hubs = ledger.hubs().await?;
         let (mut claim, mut rows) = (Claim::default(), Vec::new());
         for (hub, proven) in hubs.iter().zip(join_all(hubs.iter().map(|hub| self.row(hub))).await) {
             match proven {

@@ -88,12 +88,12 @@ impl CallFunds {
                 "a prompt had more tokens than its bound: raise `template_tokens`, `image_tokens` or `context`"
             );
         }
-        let account = funds.account();
+        let signer = funds.signer();
         drop(funds);
         let bill = Bill {
             call: Some(CallBill { model: call.model.name.clone(), outcome, unpaid: Text(unpaid) }),
             charged: Text(charged),
-            credit: Text(gate.till.credit(account)),
+            credit: Text(gate.till.credit(signer)),
         };
         async move {
             gate.till.saved().await;

@@ -149,7 +149,7 @@ impl Charge {
             Err(_) => Amount::ZERO,
         };
         self.funds.trim(cost);
-        let credit = Text(gate.till.credit(payer));
+        let credit = Text(gate.till.credit(self.funds.signer()));
         let bill = cost_header.map(|_| Bill { call: None, charged: Text(cost), credit });
         if cost < most {
             gate.till.saved().await;

@@ -9,7 +9,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use meterline_keeper::Policy;
+use meterline_keeper::Sharing;
 use meterline_protocol::Amount;
 use serde::Deserialize;
 
@@ -42,8 +42,11 @@ pub struct Config {
     pub instance: Option<String>,
     #[serde(default = "seconds::<60>")]
     pub claim_every_s: NonZeroU32,
-    #[serde(default = "cap")]
-    pub cap: Amount,
+    pub cap: Option<Amount>,
+    /// Where this instance listens for the others, if it holds their shared count of exposure.
+    pub count_listen: Option<String>,
+    /// The `count_listen` of the instance that holds the count, if another one does.
+    pub count_address: Option<String>,
     #[serde(default = "seconds::<60>")]
     pub payment_timeout_s: NonZeroU32,
     #[serde(default = "seconds::<300>")]
@@ -64,15 +67,16 @@ fn size<const N: usize>() -> NonZeroUsize {
     const { NonZeroUsize::new(N).unwrap() }
 }
 
-fn cap() -> Amount {
-    Policy::default().cap
-}
-
 fn ask_ahead_tokens() -> u64 {
     20
 }
 
 impl Config {
+    pub(super) fn sharing(&self) -> Result<Sharing> {
+        Sharing::from_settings(self.count_listen.clone(), self.count_address.clone())
+            .context("set `count_listen` on one instance, and only `count_address` on the others")
+    }
+
     /// Reads the file, and makes its paths relative to its folder.
     pub fn read(path: &Path) -> Result<Self> {
         let read = || Self::parse(&fs::read_to_string(path)?);

@@ -93,7 +93,9 @@ impl Gate {
         let key = keyfile::read(&config.key_file)?;
         let client = Client::connect(&Network::read(&config.network_file)?);
         let claim_every = Duration::from_secs(config.claim_every_s.get().into());
-        let till = Till::open(client, key, &config.folder, claim_every, config.cap).await?;
+        let sharing = config.sharing()?;
+        let till =
+            Till::open(client, key, &config.folder, claim_every, config.cap, &sharing).await?;
         Ok(Self {
             routes,
             till,

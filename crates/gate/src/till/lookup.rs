@@ -13,7 +13,6 @@ use tokio::{
     time::timeout,
 };
 
-const MOST_SIGNERS: usize = 1 << 18;
 const MOST_QUESTIONS: usize = 1024;
 const LEDGER_PATIENCE: Duration = Duration::from_secs(1);
 const HUB_PATIENCE: Duration = Duration::from_secs(4);
@@ -23,36 +22,21 @@ type Question = (Query, oneshot::Sender<Finding>);
 pub struct Lookup {
     client: Client,
     identity: Identity,
-    /// A signer never changes, so this is never stale.
-    signers: Mutex<BTreeMap<AccountId, PublicKey>>,
     hubs: Mutex<BTreeMap<HubId, mpsc::Sender<Question>>>,
 }
 
 impl Lookup {
     pub fn new(client: Client, identity: Identity) -> Self {
-        Self { client, identity, signers: Mutex::default(), hubs: Mutex::default() }
+        Self { client, identity, hubs: Mutex::default() }
     }
 
-    /// Stops forgeries here, since the hub would hold them against us. Says whether it could
-    /// tell: payments must go on while the ledger is away, and the hub checks every one anyway.
-    pub async fn screen(&self, voucher: &Voucher) -> Result<bool, Refusal> {
-        let (ledger, account) = (self.client.ledger(), voucher.account);
-        let known = self.signers.lock().get(&account).copied();
-        let signer = match known {
-            Some(signer) => signer,
-            None => {
-                let Ok(Ok(info)) = timeout(LEDGER_PATIENCE, ledger.account(account)).await else {
-                    return Ok(false);
-                };
-                let signer = info.ok_or(Refusal::UnknownAccount)?.signer;
-                let mut signers = self.signers.lock();
-                if signers.len() >= MOST_SIGNERS {
-                    signers.clear();
-                }
-                *signers.entry(account).or_insert(signer)
-            }
-        };
-        voucher.is_signed_by(&signer, ledger.id()).then_some(true).ok_or(Refusal::BadSignature)
+    /// The account's signer, or `None` if the ledger did not answer in time.
+    pub async fn signer(&self, account: AccountId) -> Result<Option<PublicKey>, Refusal> {
+        match timeout(LEDGER_PATIENCE, self.client.ledger().account(account)).await {
+            Ok(Ok(Some(info))) => Ok(Some(info.signer)),
+            Ok(Ok(None)) => Err(Refusal::UnknownAccount),
+            Ok(Err(_)) | Err(_) => Ok(None),
+        }
     }
 
     /// The pair's newest voucher, if it has one. The outer `None` means that the hub did not say.

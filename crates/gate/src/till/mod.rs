@@ -1,7 +1,9 @@
 //! Turns a payment into funds exactly once, or into a refusal that says how to carry on.
 
 mod book;
-mod log;
+mod bounds;
+mod decider;
+mod funds;
 mod lookup;
 
 use std::{
@@ -15,39 +17,37 @@ use std::{
     time::Duration,
 };
 
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Context, Result};
 use futures_util::{StreamExt, stream::FuturesUnordered};
-use meterline_client::{Client, Identity, Outcome, Provider, Reason};
+use meterline_client::{Client, Identity, Provider, Reason};
 use meterline_host::{Os, System};
-use meterline_keeper::{Keeper, Policy};
+pub(crate) use meterline_keeper::sales::Item;
+use meterline_keeper::{Keeper, Policy, Sharing};
 use meterline_protocol::{
-    AccountId, Amount, LedgerId, ProviderId, Receipt, Refusal, SecretKey, Submission, Voucher,
+    Amount, LedgerId, ProviderId, PublicKey, Receipt, Refusal, SecretKey, Submission, Voucher,
     encode, hub::Party,
 };
 use tokio::{net::TcpListener, time::Instant};
 
-pub(crate) use self::book::{Book, Funds, Item};
 use self::{book::Attempt, lookup::Lookup};
+pub(crate) use self::{book::Book, decider::Decider, funds::Funds};
 use crate::{
     Vitals,
     failure::Failure,
     http::{self, Request, Response},
-    vitals::Figures,
     x402::{self, Payload, Settlement, Standing, Text},
 };
 
-/// Outlasts a failover, and ends before the 30 s after which x402's Python middleware gives up.
-const PATIENCE: Duration = Duration::from_secs(25);
+/// How long a hub is waited for. It outlasts a failover.
+const HUB_TIMEOUT: Duration = Duration::from_secs(25);
 /// How long an attempt of unknown outcome is kept for a retry, before we find out alone.
 const GRACE: Duration = Duration::from_secs(5);
 
 /// One provider's means of taking payments, and the folder in which it keeps its books.
 pub struct Till {
     client: Client,
-    keeper: Keeper,
-    book: Book,
+    decider: Arc<Decider>,
     lookup: Lookup,
-    figures: Arc<Figures>,
     closed: AtomicBool,
     _lock: File,
 }
@@ -65,21 +65,29 @@ impl Till {
         key: SecretKey,
         folder: &Path,
         claim_every: Duration,
-        cap: Amount,
+        cap: Option<Amount>,
+        sharing: &Sharing,
     ) -> Result<Self> {
         let about = || format!("folder {}", folder.display());
         let _lock = lock(folder).with_context(about)?;
-        let provider = Provider::register(&client, key.clone()).await?.with_patience(PATIENCE);
+        let provider = Provider::register(&client, key.clone()).await?.with_patience(HUB_TIMEOUT);
         // Credit is owed by one provider on one ledger, and means nothing to another.
         let own = folder.join(format!("{}-{}", client.ledger().id(), provider.id()));
-        let book = Book::open(&own.join("credit")).with_context(about)?;
+        fs::create_dir_all(&own).with_context(about)?;
+        File::open(folder).and_then(|folder| folder.sync_all()).with_context(about)?;
         // A sync would add to every first token, and a receipt is also on the hub's disks.
         let policy = Policy { threshold: Amount::MAX, age: claim_every, cap, sync: false };
-        let keeper = Keeper::open(provider.clone(), &own.join("provider.receipts"), policy)?;
-        let lookup =
-            Lookup::new(client.clone(), Identity::new(Party::Provider(provider.id()), key));
-        let (figures, closed) = Default::default();
-        Ok(Self { client, keeper, book, lookup, figures, closed, _lock })
+        let identity = Identity::new(Party::Provider(provider.id()), key.clone());
+        let file = own.join("provider.receipts");
+        let keeper = Keeper::open_shared(provider, &file, policy, sharing, &key).await?;
+        let book = Book::open(keeper.store().clone()).await?;
+        Ok(Self {
+            lookup: Lookup::new(client.clone(), identity),
+            client,
+            decider: Decider::new(keeper, book).into(),
+            closed: AtomicBool::new(false),
+            _lock,
+        })
     }
 
     pub fn ledger(&self) -> LedgerId {
@@ -87,12 +95,11 @@ impl Till {
     }
 
     pub fn provider(&self) -> ProviderId {
-        self.keeper.provider().id()
+        self.decider.keeper.provider().id()
     }
 
     pub fn vitals(&self) -> Vitals {
-        let (keeper, book) = (self.keeper.clone(), self.book.clone());
-        Vitals { keeper, book, till: self.figures.clone(), gate: None }
+        Vitals { till: self.decider.clone(), gate: None }
     }
 
     /// As [`http::serve`], with the till's chores beside it. Fails if the disk does.
@@ -105,22 +112,24 @@ impl Till {
     ) -> Result<()> {
         let mut serving = pin!(http::serve(on, most, answer, async {
             shutdown.await;
-            self.figures.stopping.store(true, Relaxed);
+            self.decider.figures.stopping.store(true, Relaxed);
         }));
-        let book = &self.book.log;
+        let keeper = &self.decider.keeper;
         let ended = tokio::select! {
             unfinished = &mut serving => Ok(unfinished),
             () = self.keep_adopting() => unreachable!("it never ends"),
-            why = self.keeper.watch() => Err(why.to_string()),
-            why = book.failed() => Err(why),
+            error = keeper.watch() => Err(error),
         };
         self.closed.store(true, Relaxed);
-        let saved = async {
+        let stopped = async {
             ended?.shutdown().await;
-            book.synced().await
+            keeper.store().synced().await
         };
-        let saved = saved.await;
-        saved.map_err(|why| anyhow!("cannot write to the folder, so no payment is safe: {why}"))
+        stopped.await.context("the store has failed, so no payment is safe")?;
+        if let Err(error) = keeper.leave().await {
+            tracing::warn!(%error, "our unused allowances stay reserved until we are back");
+        }
+        Ok(())
     }
 
     /// Whether it is we who are cutting off the requests under way.
@@ -130,15 +139,16 @@ impl Till {
 
     /// Takes a payment. The funds are its step.
     pub(crate) async fn take(&self, payload: Payload) -> Result<(Funds, Sale), Failure> {
-        let (voucher, began) = (payload.voucher.into(), Instant::now());
-        self.screen(&voucher).await?;
+        let began = Instant::now();
+        let voucher = payload.voucher.into();
+        self.screen(&payload).await?;
         let fresh =
             Submission { voucher, attempt: Os.random().into(), price: Some(payload.step.0) };
-        let decided = self.decide(self.book.attempt(fresh).ok_or(Failure::Busy)?).await;
-        self.figures.waits.observe(began.elapsed().as_secs_f64());
+        let decided = self.decider.pay(fresh, payload.signer).await;
+        self.decider.figures.waits.observe(began.elapsed().as_secs_f64());
         match decided? {
             Ok((funds, receipt)) => Ok((funds, Sale { payload, receipt })),
-            Err(reason) => Err(self.correct(voucher, reason).await),
+            Err(reason) => Err(self.correct(&payload, reason).await),
         }
     }
 
@@ -163,32 +173,42 @@ impl Till {
     }
 
     /// Whether a voucher is genuine and not spent yet. Takes nothing.
-    pub(crate) async fn inspect(&self, voucher: Voucher) -> Result<(), Failure> {
-        if !self.screen(&voucher).await? {
+    pub(crate) async fn inspect(&self, payload: &Payload) -> Result<(), Failure> {
+        let voucher = Voucher::from(payload.voucher);
+        if !self.screen(payload).await? {
             return Err(Failure::Busy);
         }
         match self.lookup.newest(voucher.account, voucher.provider).await.ok_or(Failure::Busy)? {
             Some(Voucher { total, .. }) if total >= voucher.total => {
-                Err(self.correct(voucher, Reason::Hub(Refusal::Superseded { total })).await)
+                Err(self.correct(payload, Reason::Hub(Refusal::Superseded { total })).await)
             }
             _ => Ok(()),
         }
     }
 
-    pub(crate) fn credit(&self, account: AccountId) -> Amount {
-        self.book.credit(account)
+    /// What a signer has paid through any of its accounts, and no call has spent or is holding.
+    pub(crate) fn credit(&self, signer: PublicKey) -> Amount {
+        self.decider.book.credit(signer)
+    }
+
+    /// Waits until all charges so far would survive the end of the process.
+    pub(crate) async fn written(&self) {
+        if self.decider.keeper.store().written().await.is_err() {
+            // The server is stopping, and must promise nothing meanwhile.
+            std::future::pending().await
+        }
     }
 
     /// Waits until all credit so far would survive a cut in power.
     pub(crate) async fn saved(&self) {
-        if self.book.log.synced().await.is_err() {
+        if self.decider.keeper.store().synced().await.is_err() {
             // The server is stopping, and must promise nothing meanwhile.
             std::future::pending().await
         }
     }
 
     pub(crate) fn settlement(&self, Sale { payload, receipt }: &Sale) -> Settlement {
-        let Payload { voucher, step, .. } = *payload;
+        let Payload { voucher, step, signer, .. } = *payload;
         Settlement {
             success: true,
             transaction: voucher.id(),
@@ -197,7 +217,7 @@ impl Till {
             amount: Some(step),
             extra: Standing {
                 total: Some(voucher.total),
-                credit: Some(Text(self.credit(voucher.account))),
+                credit: Some(Text(self.credit(signer))),
                 receipt: Some(hex::encode(encode(receipt))),
                 ..Standing::default()
             },
@@ -208,51 +228,34 @@ impl Till {
     /// What to tell the payer of a failure. It is counted here.
     pub(crate) fn refusal(&self, failure: &Failure, payload: Option<Payload>) -> Settlement {
         tracing::debug!(%failure, "a payment bought nothing");
-        self.figures.payments.count(failure.code());
+        self.decider.figures.payments.count(failure.code());
         failure.settlement(self.ledger(), payload)
     }
 
-    async fn screen(&self, voucher: &Voucher) -> Result<bool, Failure> {
-        if voucher.provider != self.provider() {
+    /// Checks that the key which signed the voucher is its account's, because the hub would hold a
+    /// forgery against us. Returns whether it could tell: payments must go on while the ledger is
+    /// away, and the hub checks every one anyway.
+    async fn screen(&self, payload: &Payload) -> Result<bool, Failure> {
+        let Voucher { account, provider, .. } = payload.voucher.into();
+        if provider != self.provider() {
             let reason = Reason::NotOurs { ours: self.provider() };
             return Err(Failure::Refused(reason.into(), Box::default()));
         }
-        Ok(self.lookup.screen(voucher).await?)
-    }
-
-    async fn decide(&self, attempt: Attempt) -> Result<Result<(Funds, Receipt), Reason>, Failure> {
-        let Ok(outcome) = self.keeper.submit(attempt.submission).await else {
-            // The watcher is about to stop the server, and the attempt is in the book.
-            return std::future::pending().await;
+        let signer = match self.decider.book.signer(account) {
+            Some(signer) => Some(signer),
+            None => self.lookup.signer(account).await?,
         };
-        match outcome {
-            Outcome::Paid(receipt) => {
-                let funds = attempt.paid(receipt.statement.total - receipt.statement.previous);
-                self.figures.received.inc_by(funds.amount().0);
-                self.figures.payments.count("paid");
-                Ok(Ok((funds, receipt)))
-            }
-            Outcome::Refused(reason) => {
-                if !reason.is_final() && self.may_have_strayed(&attempt) {
-                    attempt.doubted();
-                } else {
-                    attempt.refused();
-                }
-                Ok(Err(reason))
-            }
-            Outcome::Unknown { why, .. } => Err(Failure::Pending(why.into())),
+        match signer {
+            Some(signer) if signer != payload.signer => Err(Refusal::BadSignature.into()),
+            known => Ok(known.is_some()),
         }
-    }
-
-    fn may_have_strayed(&self, attempt: &Attempt) -> bool {
-        let hub = attempt.submission.voucher.account.hub;
-        attempt.begun.is_none_or(|begun| self.keeper.provider().has_strayed(hub, begun))
     }
 
     /// Adds to a refusal what the agent needs in order to sign a voucher that fits. The hub gives
     /// these reasons only for a genuine voucher, so a stranger learns nothing.
-    async fn correct(&self, voucher: Voucher, reason: Reason) -> Failure {
+    async fn correct(&self, payload: &Payload, reason: Reason) -> Failure {
         use Refusal::{Early, OverLimit, Superseded, Underpaid};
+        let voucher = Voucher::from(payload.voucher);
         let mut standing = Standing::default();
         let pair = match reason {
             Reason::Replay(ref receipt) => {
@@ -271,7 +274,7 @@ impl Till {
         };
         if let Some((total, newest)) = pair {
             (standing.total, standing.voucher) = (Some(Text(total)), newest.map(Into::into));
-            standing.credit = Some(Text(self.credit(voucher.account)));
+            standing.credit = Some(Text(self.credit(payload.signer)));
         }
         Failure::Refused(reason.into(), standing.into())
     }
@@ -282,7 +285,7 @@ impl Till {
         loop {
             tokio::select! {
                 _ = ticks.tick() => {
-                    open.extend(self.book.adopt(GRACE).into_iter().map(|it| self.look_into(it)));
+                    open.extend(self.decider.book.adopt(GRACE).into_iter().map(|it| self.look_into(it)));
                 }
                 Some(()) = open.next() => {}
             }
@@ -291,14 +294,14 @@ impl Till {
 
     /// A doubt's payer was told no, so it is submitted again only once that can take nothing.
     async fn look_into(&self, attempt: Attempt) {
-        let Voucher { account, provider, total, .. } = attempt.submission.voucher;
+        let Voucher { account, provider, total, .. } = attempt.submission().voucher;
         if attempt.is_doubt() {
             let newest = self.lookup.newest(account, provider).await.flatten();
             if newest.is_none_or(|newest| newest.total < total) {
                 return;
             }
         }
-        let _ = self.decide(attempt).await;
+        let _ = self.decider.decide(attempt).await;
     }
 }
 

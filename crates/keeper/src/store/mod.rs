@@ -1,136 +1,398 @@
-//! The file of receipts: SQLite, so that several processes can share it.
+//! A provider's one durable store: receipts, exposure, credit, open attempts and sales.
 //!
-//! One thread writes receipts, all that are waiting in one commit. Chores have a connection of
-//! their own, so reading a million pairs holds up no payment.
+//! It is a log with snapshots inside an SQLite file, which processes on one machine may share.
+//!
+//! ```text
+//! payments --> queue --> writer --> log ---.--> compaction --> snapshot, and past days' sales
+//!                          |               '--> readers: a gateway's start, a statement, an exit
+//!                          '--> syncer --> the high-water mark
+//! ```
+//!
+//! A payment updates no index, because a row for each payer would cost a page for each payment.
+//! Nothing is read on a payment's path either: the gateway holds credit in memory, and receipts
+//! are needed only if a hub dies or cheats. A receipt is dropped once a root is known to hold it.
 
-pub mod tables;
+mod batch;
+mod compact;
+mod db;
+mod mark;
+mod run;
+mod state;
+mod writer;
 
 use std::{
-    fmt::Display,
-    fs,
+    collections::{BTreeMap, btree_map::Entry},
+    fs::{File, TryLockError},
+    ops::RangeBounds,
     os::unix::fs::OpenOptionsExt,
     path::{Path, PathBuf},
-    sync::{Arc, OnceLock},
-    time::Duration,
+    sync::{Arc, mpsc},
+    thread,
+    time::{Duration, Instant},
 };
 
-use meterline_protocol::{Amount, Epoch, HubId, LedgerId, ProviderId, Receipt, Voucher};
-use parking_lot::Mutex;
-use rusqlite::{Connection, TransactionBehavior::Immediate};
-use tokio::sync::{mpsc, oneshot};
+use meterline_host::{Os, System};
+use meterline_protocol::{HubId, LedgerId, ProviderId, Receipt, Voucher};
+use parking_lot::{Condvar, Mutex};
+use rusqlite::{Connection, config::DbConfig};
+use tokio::sync::{oneshot, watch};
 
-use crate::Error;
+pub use self::{
+    batch::{Attempt, Change},
+    state::Accounts,
+    writer::{Deposit, Purpose, Verdict},
+};
+use self::{
+    db::{DueSince, Fault, Head, Owner, Singleton, Table},
+    mark::Mark,
+    writer::{Queue, Waiter},
+};
+use crate::{
+    Error,
+    exposure::{HubRecord, Takings},
+    sales::{Day, Sales},
+};
 
-/// The most receipts that wait, and so the most in one commit.
-const BATCH: usize = 4096;
-/// How long another process may hold the file.
-const BUSY: Duration = Duration::from_secs(60);
-
-struct Keep {
-    pair: (Voucher, Receipt),
-    last_final: Epoch,
-    done: oneshot::Sender<Result<Amount, String>>,
-}
-
+/// A handle on the store. Clones share everything.
 #[derive(Clone)]
 pub struct Store {
+    shared: Arc<Shared>,
+    /// Whether [`Self::deposit`] waits for the disk.
+    syncs_receipts: bool,
+    _closer: Arc<Closer>,
+}
+
+struct Shared {
     file: PathBuf,
-    writer: mpsc::Sender<Keep>,
-    chores: Arc<Mutex<Connection>>,
-    /// Why a receipt was not saved.
-    broken: Arc<OnceLock<Error>>,
+    owner: Owner,
+    writer: Mutex<Connection>,
+    queue: Mutex<Queue>,
+    queue_changed: Condvar,
+    syncing_since: Mutex<Option<Instant>>,
+    /// The first error. Nothing is written after it.
+    failure: watch::Sender<Option<Error>>,
+}
+
+/// Ends the threads when the last handle is dropped. They first finish what is queued.
+struct Closer(Arc<Shared>);
+
+/// What the store holds about one hub, as of one commit.
+#[derive(Clone)]
+pub(crate) struct HubView {
+    pub takings: Takings,
+    pub record: HubRecord,
+    pub log_end: u64,
+}
+
+impl HubView {
+    /// Drops all that is known of a hub that has paid everything, except for our takings there.
+    pub fn retire(&mut self) {
+        let total = self.takings.total;
+        self.takings = Takings { total, checked: total, ..Takings::default() };
+        self.record = HubRecord::default();
+        self.record.is_retired = true;
+    }
 }
 
 impl Store {
-    pub fn open(file: &Path, owner: (LedgerId, ProviderId), sync: bool) -> Result<Self, Error> {
-        let open = || -> Result<Self, Box<dyn std::error::Error>> {
-            // Made here to be private. Closing a file that is in use would drop SQLite's locks.
-            if !file.exists() {
-                fs::File::options().create(true).append(true).mode(0o600).open(file)?;
-            }
-            let (mut db, chores) = (connect(file, sync)?, connect(file, false)?);
-            let us = format!("provider {} of ledger {}", owner.1, owner.0);
-            let transaction = db.transaction_with_behavior(Immediate)?;
-            let theirs = tables::create(&transaction, &us)?;
-            transaction.commit()?;
-            if theirs != us {
-                return Err(format!("it belongs to {theirs}, not {us}: use another file").into());
-            }
-            let (writer, queue) = mpsc::channel(BATCH);
-            std::thread::Builder::new().name("receipts".into()).spawn(|| write(db, queue))?;
-            Ok(Self {
-                file: file.into(),
-                writer,
-                chores: Arc::new(chores.into()),
-                broken: Arc::default(),
-            })
-        };
-        open().map_err(|why| Error::Store { file: file.into(), why: why.to_string() })
+    /// Opens the file, or creates it. It checks every record, and refuses a damaged file.
+    pub fn open(
+        file: &Path,
+        ledger: LedgerId,
+        provider: ProviderId,
+        syncs_receipts: bool,
+    ) -> Result<Self, Error> {
+        let owner = Owner { ledger, provider, instance: Os.random() };
+        Self::start(file, owner, syncs_receipts).map_err(|fault| explain(file, fault))
     }
 
-    /// Returns once the receipt is saved, with its hub's exposure after it.
-    pub async fn keep(
+    fn start(file: &Path, owner: Owner, syncs_receipts: bool) -> db::Result<Self> {
+        let (db, owner) = open_checked(file, owner)?;
+        // SQLite takes no locks on this file, so our own handle on it cannot release any.
+        let wal = File::open(mark::companion(file, "-wal"))?;
+        let mark = Mark::open(file)?;
+        File::open(std::path::absolute(file)?.with_file_name(""))?.sync_all()?;
+        let shared = Arc::new(Shared {
+            file: file.into(),
+            owner,
+            writer: db.into(),
+            queue: Mutex::default(),
+            queue_changed: Condvar::new(),
+            syncing_since: Mutex::default(),
+            failure: watch::Sender::new(None),
+        });
+        let closer = Arc::new(Closer(shared.clone()));
+        let (to_syncer, commits) = mpsc::channel();
+        shared.spawn("store-write", move |shared| writer::write(shared, &to_syncer))?;
+        shared.spawn("store-sync", move |shared| writer::sync(shared, &wal, &mark, &commits))?;
+        Ok(Self { shared, syncs_receipts, _closer: closer })
+    }
+
+    /// Queues a change for the next commit. Changes are committed in the order of these calls.
+    pub fn append(&self, change: Change) {
+        let mut queue = self.shared.queue.lock();
+        if !queue.is_closed {
+            queue.batch.push(change);
+            queue.has_changes = true;
+            self.shared.queue_changed.notify_one();
+        }
+    }
+
+    /// Saves a receipt, and takes its step if that fits under its limit.
+    pub async fn deposit(&self, deposit: Deposit) -> Result<Verdict, Error> {
+        self.wait(Some(deposit), self.syncs_receipts).await
+    }
+
+    /// Waits until all changes so far would survive the end of the process.
+    pub async fn written(&self) -> Result<(), Error> {
+        self.wait(None, false).await.map(drop)
+    }
+
+    /// Waits until all changes so far would survive a power cut.
+    pub async fn synced(&self) -> Result<(), Error> {
+        self.wait(None, true).await.map(drop)
+    }
+
+    /// Resolves if the store fails. Nothing is saved after that.
+    pub async fn failed(&self) -> Error {
+        let mut failure = self.shared.failure.subscribe();
+        let failure = failure.wait_for(Option::is_some).await.expect("we hold the sender");
+        failure.clone().expect("it was waited for")
+    }
+
+    /// How long the sync that is under way has taken so far.
+    pub fn sync_delay(&self) -> Duration {
+        self.shared.syncing_since.lock().map_or(Duration::ZERO, |since| since.elapsed())
+    }
+
+    /// Reads the credit and the open attempts.
+    pub async fn accounts(&self) -> Result<Accounts, Error> {
+        self.read(|db| Ok(state::load(db, |_| false)?.state.accounts)).await
+    }
+
+    /// Reads the sales of the given days. Days with no business are left out.
+    pub async fn sales(
         &self,
-        voucher: Voucher,
-        receipt: Receipt,
-        last_final: Epoch,
-    ) -> Result<Amount, Error> {
-        let (done, saved) = oneshot::channel();
-        let _ = self.writer.send(Keep { pair: (voucher, receipt), last_final, done }).await;
-        let saved = saved.await.expect("the writer outlives us");
-        saved.map_err(|why| self.broken.get_or_init(|| self.failed(why)).clone())
+        days: impl RangeBounds<Day> + Send + 'static,
+    ) -> Result<BTreeMap<Day, Sales>, Error> {
+        self.read(move |db| {
+            let loaded = state::load(db, |_| false)?;
+            let mut sales = loaded.state.days;
+            sales.retain(|day, _| days.contains(day));
+            for (day, segments) in loaded.manifest.days {
+                if days.contains(&day) {
+                    sales.entry(day).or_default().merge(state::read_segments(db, segments)?);
+                }
+            }
+            Ok(sales)
+        })
+        .await
     }
 
-    pub async fn exposed(&self, hub: HubId, last_final: Epoch) -> Result<Amount, Error> {
-        self.with(move |db| tables::exposed(db, hub, last_final)).await
+    /// Reads the receipts of `hub` that no root is known to hold: each pair's highest of each epoch.
+    pub async fn receipts(&self, hub: HubId) -> Result<Vec<(Voucher, Receipt)>, Error> {
+        self.read(move |db| {
+            let receipts = state::load(db, |other| other == hub)?.state.receipts;
+            Ok(receipts.into_values().map(|kept| (kept.voucher, kept.receipt)).collect())
+        })
+        .await
     }
 
-    pub async fn highest(&self, hub: HubId, by: Epoch) -> Result<Vec<(Voucher, Receipt)>, Error> {
-        self.with(move |db| tables::highest(db, hub, by)).await
+    /// Compacts the log if it has grown long, unless a reader or another process is in the way.
+    pub async fn compact_if_due(&self) -> Result<(), Error> {
+        self.blocking(|shared| {
+            if !compact::is_due(&shared.writer.lock())? {
+                return Ok(());
+            }
+            let mark = Mark::open(&shared.file)?;
+            match mark.file.try_lock() {
+                Ok(()) => compact::run(&db::connect(&shared.file)?, &shared.writer, Day::today()),
+                Err(TryLockError::WouldBlock) => Ok(()),
+                Err(TryLockError::Error(error)) => Err(error.into()),
+            }
+        })
+        .await
     }
 
-    /// Makes all that was written safe from a cut in power. Fails if a receipt was not written.
-    pub async fn sync(&self) -> Result<(), Error> {
-        self.broken.get().cloned().map_or(Ok(()), Err)?;
-        self.with(|db| db.query_one("PRAGMA wal_checkpoint(PASSIVE)", [], |_| Ok(()))).await
+    pub(crate) fn instance(&self) -> u64 {
+        self.shared.owner.instance
     }
 
-    pub async fn with<T: Send + 'static>(
+    pub(crate) async fn takings(&self) -> Result<BTreeMap<HubId, Takings>, Error> {
+        self.blocking(|shared| Ok(Head::load(&shared.writer.lock())?.takings)).await
+    }
+
+    /// Changes what the store holds about a hub, atomically. It writes only if something changed.
+    pub(crate) async fn update_hub<T: Send + 'static>(
         &self,
-        chore: impl FnOnce(&Connection) -> rusqlite::Result<T> + Send + 'static,
+        hub: HubId,
+        change: impl Fn(&mut HubView) -> T + Send + 'static,
     ) -> Result<T, Error> {
-        let db = self.chores.clone();
-        let done = tokio::task::spawn_blocking(move || chore(&db.lock())).await;
-        done.map_err(|why| self.failed(why))?.map_err(|why| self.failed(why))
+        self.blocking(move |shared| {
+            let mut db = shared.writer.lock();
+            let reading = db.transaction()?;
+            let head = Head::load(&reading)?;
+            if let Some(takings) = head.takings.get(&hub) {
+                let record: HubRecord = db::get(&reading, Table::Hubs, hub.0.into())?;
+                let mut view = HubView {
+                    takings: takings.clone(),
+                    record: record.clone(),
+                    log_end: head.log_end,
+                };
+                let value = change(&mut view);
+                if view.takings == *takings && view.record == record {
+                    return Ok(value);
+                }
+            }
+            drop(reading);
+            let (value, _) = db::commit(&mut db, |db, head| {
+                let takings = takings_of(db, head, hub)?.clone();
+                let record = db::get(db, Table::Hubs, hub.0.into())?;
+                let mut view = HubView { takings, record, log_end: head.log_end };
+                let value = change(&mut view);
+                head.takings.insert(hub, view.takings);
+                db::put(db, Table::Hubs, hub.0.into(), &view.record)?;
+                Ok(value)
+            })?;
+            Ok(value)
+        })
+        .await
     }
 
-    fn failed(&self, why: impl Display) -> Error {
-        Error::Store { file: self.file.clone(), why: why.to_string() }
+    /// Records whether earnings are waiting for a claim at `now_ms`. Returns since when they are.
+    pub(crate) async fn note_due(&self, is_due: bool, now_ms: u64) -> Result<u64, Error> {
+        self.blocking(move |shared| {
+            let db = shared.writer.lock();
+            let DueSince(before) = DueSince::load(&db)?;
+            if before.is_some() != is_due {
+                DueSince(is_due.then_some(now_ms)).save(&db)?;
+            }
+            Ok(before.unwrap_or(now_ms))
+        })
+        .await
+    }
+
+    async fn wait(&self, deposit: Option<Deposit>, wants_sync: bool) -> Result<Verdict, Error> {
+        let (reply, verdict) = oneshot::channel();
+        self.shared.enqueue(Waiter { deposit, wants_sync, reply });
+        match verdict.await {
+            Ok(verdict) => Ok(verdict),
+            Err(_) => Err(self.failed().await),
+        }
+    }
+
+    /// Runs a long read on a connection of its own, so that it delays no payment.
+    async fn read<T: Send + 'static>(
+        &self,
+        read: impl FnOnce(&Connection) -> db::Result<T> + Send + 'static,
+    ) -> Result<T, Error> {
+        self.blocking(|shared| {
+            let mark = Mark::open(&shared.file)?;
+            mark.file.lock_shared()?;
+            read(&db::connect(&shared.file)?)
+        })
+        .await
+    }
+
+    async fn blocking<T: Send + 'static>(
+        &self,
+        work: impl FnOnce(&Shared) -> db::Result<T> + Send + 'static,
+    ) -> Result<T, Error> {
+        if let Some(failure) = self.shared.failure.borrow().clone() {
+            return Err(failure);
+        }
+        let shared = self.shared.clone();
+        let task = tokio::task::spawn_blocking(move || work(&shared).map_err(|it| shared.fail(it)));
+        task.await.unwrap_or_else(|ended| Err(self.shared.fail(Fault::Other(ended.to_string()))))
     }
 }
 
-fn connect(file: &Path, sync: bool) -> rusqlite::Result<Connection> {
-    let db = Connection::open(file)?;
-    db.busy_timeout(BUSY)?;
-    db.pragma_update(None, "journal_mode", "WAL")?;
-    db.pragma_update(None, "synchronous", if sync { "FULL" } else { "NORMAL" })?;
-    Ok(db)
+impl Shared {
+    fn spawn(
+        self: &Arc<Self>,
+        name: &str,
+        work: impl FnOnce(&Arc<Self>) -> db::Result<()> + Send + 'static,
+    ) -> db::Result<()> {
+        let shared = self.clone();
+        thread::Builder::new().name(name.into()).spawn(move || {
+            if let Err(fault) = work(&shared) {
+                shared.fail(fault);
+            }
+        })?;
+        Ok(())
+    }
+
+    fn enqueue(&self, waiter: Waiter) {
+        let mut queue = self.queue.lock();
+        if !queue.is_closed {
+            queue.has_changes |= waiter.deposit.is_some();
+            queue.waiters.push(waiter);
+            self.queue_changed.notify_one();
+        }
+    }
+
+    /// Stops all writing, and leaves the files as they are.
+    fn fail(&self, fault: Fault) -> Error {
+        let error = explain(&self.file, fault);
+        self.failure.send_modify(|failure| {
+            failure.get_or_insert(error.clone());
+        });
+        *self.queue.lock() = Queue { is_closed: true, ..Queue::default() };
+        self.queue_changed.notify_one();
+        let _ = self.writer.lock().set_db_config(DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, true);
+        error
+    }
 }
 
-fn write(mut db: Connection, mut queue: mpsc::Receiver<Keep>) {
-    let mut batch = Vec::new();
-    while queue.blocking_recv_many(&mut batch, BATCH) > 0 {
-        let saved = commit(&mut db, &batch);
-        for (place, Keep { done, .. }) in batch.drain(..).enumerate() {
-            let _ = done.send(saved.as_ref().map(|all| all[place]).map_err(ToString::to_string));
+impl Drop for Closer {
+    fn drop(&mut self) {
+        self.0.queue.lock().is_closed = true;
+        self.0.queue_changed.notify_one();
+    }
+}
+
+/// Opens or creates the database, and checks it before anything is written to it.
+fn open_checked(file: &Path, new_owner: Owner) -> db::Result<(Connection, Owner)> {
+    let mark = Mark::open(file)?;
+    mark.file.lock()?;
+    let synced = mark.read()?;
+    // It is made here to be private. Closing a file that is in use would drop SQLite's locks.
+    if !file.exists() {
+        File::options().create(true).append(true).mode(0o600).open(file)?;
+    }
+    let mut db = db::connect(file)?;
+    if synced == 0 && db::is_empty(&db)? {
+        db::create(&mut db, new_owner)?;
+    }
+    let commits = if db::is_empty(&db)? { 0 } else { db::verify(&db)?.commits };
+    if commits < synced {
+        return Err(Fault::Damaged(format!("{synced} commits were synced, and it has {commits}")));
+    }
+    let owner = Owner::load(&db)?;
+    if (owner.ledger, owner.provider) != (new_owner.ledger, new_owner.provider) {
+        let Owner { ledger, provider, .. } = owner;
+        let why = format!("it belongs to provider {provider} of ledger {ledger}: use another file");
+        return Err(Fault::Other(why));
+    }
+    db.set_db_config(DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, false)?;
+    Ok((db, owner))
+}
+
+/// Returns a hub's entry in the head. A hub that is new gets its record in the same transaction.
+fn takings_of<'a>(db: &Connection, head: &'a mut Head, hub: HubId) -> db::Result<&'a mut Takings> {
+    match head.takings.entry(hub) {
+        Entry::Occupied(entry) => Ok(entry.into_mut()),
+        Entry::Vacant(entry) => {
+            db::put(db, Table::Hubs, hub.0.into(), &HubRecord::default())?;
+            Ok(entry.insert(Takings::default()))
         }
     }
 }
 
-fn commit(db: &mut Connection, batch: &[Keep]) -> rusqlite::Result<Vec<Amount>> {
-    let transaction = db.transaction_with_behavior(Immediate)?;
-    let keep = |it: &Keep| tables::keep(&transaction, &it.pair, it.last_final);
-    let exposed = batch.iter().map(keep).collect::<rusqlite::Result<_>>()?;
-    transaction.commit()?;
-    Ok(exposed)
+fn explain(file: &Path, fault: Fault) -> Error {
+    let file = file.to_owned();
+    match fault {
+        Fault::Damaged(why) => Error::Damaged { file, why },
+        Fault::Other(why) => Error::Store { file, why },
+    }
 }

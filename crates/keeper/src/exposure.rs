@@ -1,0 +1,358 @@
+//! A provider's exposure at one hub, and the cap on it (S5). This module does no I/O.
+//!
+//! Exposure is all that the provider has taken on the hub's receipts, as work or as credit, less
+//! what it has earned in a root on the ledger. Both are running totals, so a hub gains nothing by
+//! repeating or backdating a receipt, or by posting empty roots.
+//!
+//! Instances share one [`Count`] by the escrow method: the instance that holds it grants each
+//! member an allowance out of the room under the cap, and members take payments within their
+//! allowances without asking. What is granted and what is given back are running totals too, so a
+//! lost, repeated or late message does no harm.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use meterline_protocol::{Amount, Epoch};
+
+/// The default cap is never below 1,000.00.
+pub const MIN_DEFAULT_CAP: Amount = Amount(1_000_000_000);
+/// It is never above 100,000.00 either. Otherwise a hub could double it in every epoch, by really
+/// buying credit, and then take it all back.
+pub const MAX_DEFAULT_CAP: Amount = Amount(100_000_000_000);
+/// The default cap is the takings of this long a time.
+const CAP_WINDOW_MS: u64 = 10 * 60 * 1000;
+const SAMPLE_INTERVAL_MS: u64 = 10 * 1000;
+/// No store takes more than this at one hub, whatever its cap. It keeps all sums far from overflow.
+const MAX_LIMIT: Amount = Amount(1 << 55);
+
+/// What one store has taken at one hub.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Takings {
+    /// All that it has ever taken.
+    pub total: Amount,
+    /// The part of the total whose receipts have been checked against a root.
+    pub checked: Amount,
+    /// The part of the total that was taken in each epoch after that root.
+    pub by_epoch: BTreeMap<Epoch, Amount>,
+    /// Room that it may not use. For the holder of a count, that is the members' allowances. For a
+    /// member, it is what it has given back.
+    pub set_aside: Amount,
+}
+
+impl Takings {
+    /// The amount that an [`Allowance::limit`] bounds.
+    pub fn used(&self) -> Amount {
+        self.total + self.set_aside
+    }
+
+    /// Whether some receipt has not been checked against a root yet.
+    pub fn is_open(&self) -> bool {
+        self.total > self.checked
+    }
+
+    pub fn try_add(&mut self, epoch: Epoch, step: Amount, limit: Amount) -> bool {
+        let fits = step <= limit.saturating_sub(self.used());
+        if fits {
+            self.total += step;
+            *self.by_epoch.entry(epoch).or_default() += step;
+        }
+        fits
+    }
+
+    /// The part of the total that the root of `epoch` must hold.
+    pub fn due(&self, epoch: Epoch) -> Amount {
+        let later = self.by_epoch.range(epoch.next()..).map(|(_, &amount)| amount);
+        self.total.saturating_sub(sum(later))
+    }
+
+    /// What was taken in the last epoch or two. A member keeps about this much allowance in hand.
+    fn recent(&self) -> Amount {
+        sum(self.by_epoch.values().copied())
+    }
+
+    /// Gives back the part of a member's allowance that its traffic does not call for.
+    pub fn give_back_surplus(&mut self, limit: Amount) {
+        let unused = limit.saturating_sub(self.used());
+        if unused > self.recent() + self.recent() {
+            self.set_aside += unused - self.recent();
+        }
+    }
+}
+
+/// The provider's leaf in one root.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(BorshSerialize, BorshDeserialize)]
+pub struct Earnings {
+    pub epoch: Epoch,
+    pub earned: Amount,
+}
+
+/// What a store knows about one hub, besides its [`Takings`].
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct HubRecord {
+    pub count: Count,
+    /// Whether another instance holds the count. If so, `count` only remembers the earnings.
+    pub is_member: bool,
+    /// The root of this epoch holds the receipts of its epoch or earlier that the log had before
+    /// the record `checked_log_end`.
+    checked_epoch: Epoch,
+    checked_log_end: u64,
+    /// The hub is frozen and has paid all that it ever will, so it needs no more attention.
+    pub is_retired: bool,
+}
+
+impl HubRecord {
+    /// Whether a receipt must still be kept as evidence.
+    pub fn needs_receipt(&self, epoch: Epoch, log_id: u64) -> bool {
+        let is_checked = epoch <= self.checked_epoch && log_id < self.checked_log_end;
+        !is_checked && !self.is_retired
+    }
+
+    /// Notes that a root was found to hold the receipts that it should.
+    pub fn note_checked(&mut self, takings: &mut Takings, check: Checked) {
+        let is_news = check.epoch > self.checked_epoch || check.due > takings.checked;
+        if is_news && check.epoch >= self.checked_epoch && check.log_end >= self.checked_log_end {
+            self.checked_epoch = check.epoch;
+            self.checked_log_end = check.log_end;
+            takings.checked = takings.checked.max(check.due);
+            takings.by_epoch.retain(|&epoch, _| epoch > check.epoch);
+        }
+    }
+}
+
+/// The extent of one check of a store's receipts against a root.
+#[derive(Clone, Copy, Debug)]
+pub struct Checked {
+    pub epoch: Epoch,
+    /// The end of the log, and [`Takings::due`], when the check began.
+    pub log_end: u64,
+    pub due: Amount,
+}
+
+/// What the count allows one store, and what it says about the hub.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Allowance {
+    /// The store's [`Takings::used`] may rise to this.
+    pub limit: Amount,
+    /// How much more a member could be granted just now.
+    pub spare: Amount,
+    pub cap: Amount,
+    /// The exposure of all instances, as far as they have reported.
+    pub exposure: Amount,
+    pub root: RootCheck,
+}
+
+/// How a root's sum for the provider compares with what all its instances took up to that epoch.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum RootCheck {
+    /// No root has been read yet.
+    #[default]
+    Unknown,
+    /// The root pays for all of it, so those receipts are no longer needed.
+    Covers(Epoch),
+    /// It may not. The receipts must be compared with their pairs' leaves, one by one.
+    Suspect(Epoch),
+}
+
+/// The count of a provider's exposure at one hub, over this store and its members.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Count {
+    pub newest: Option<Earnings>,
+    previous: Option<Earnings>,
+    /// What the provider had earned before this count began. It is set by the first root read.
+    base: Option<Amount>,
+    /// The root that set the base, if the base had to assume that it held our receipts.
+    assumed: Option<Epoch>,
+    /// The takings of all instances over time, by our own clock, oldest first.
+    samples: VecDeque<Sample>,
+    members: BTreeMap<u64, Member>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+struct Sample {
+    unix_ms: u64,
+    taken: Amount,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+struct Member {
+    /// Its newest report.
+    takings: Takings,
+    /// The part of its total that was in a root before it joined.
+    before: Amount,
+    /// Its [`Allowance::limit`], which never falls.
+    limit: Amount,
+}
+
+/// A member's report to the holder of the count.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Report {
+    pub instance: u64,
+    pub takings: Takings,
+    /// The step of a receipt that does not fit in its allowance, or zero. A member that is about
+    /// to stop sends `None`, and is granted nothing.
+    pub need: Option<Amount>,
+}
+
+/// The answer to a [`Report`].
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Grant {
+    pub allowance: Allowance,
+    /// The most that the member has ever reported. They matter if it has lost its newest writes.
+    pub total: Amount,
+    pub set_aside: Amount,
+}
+
+impl Count {
+    pub fn note_root(&mut self, root: Earnings, own: &Takings) {
+        if self.newest.is_none_or(|newest| newest.epoch < root.epoch) {
+            self.previous = self.newest.replace(root);
+        }
+        if let (None, Some(root)) = (self.base, self.newest) {
+            let due = self.due(root.epoch, own);
+            self.base = Some(root.earned.saturating_sub(due));
+            self.assumed = (due > Amount::ZERO).then_some(root.epoch);
+        }
+    }
+
+    /// Forgets all but the earnings. The next root read starts the count afresh.
+    pub fn restart(&mut self) {
+        *self = Self { newest: self.newest, ..Self::default() };
+    }
+
+    /// Samples the takings for the default cap, and forgets the samples that no longer bear on it.
+    pub fn note_time(&mut self, unix_ms: u64, own: &Takings) {
+        if self.samples.back().is_some_and(|last| last.unix_ms > unix_ms) {
+            self.samples.clear();
+        }
+        if self.samples.back().is_none_or(|last| unix_ms - last.unix_ms >= SAMPLE_INTERVAL_MS) {
+            self.samples.push_back(Sample { unix_ms, taken: self.taken(own) });
+        }
+        if let Some((start, _)) = self.window() {
+            self.samples.retain(|sample| sample.unix_ms >= start.unix_ms);
+        }
+    }
+
+    /// The allowance of the store that holds the count. `cap` is `None` for the default.
+    pub fn allowance(&self, own: &Takings, cap: Option<Amount>) -> Allowance {
+        let cap = cap.unwrap_or_else(|| self.default_cap());
+        let limit = self.earned().min(MAX_LIMIT) + cap.min(MAX_LIMIT);
+        Allowance {
+            limit: limit.min(MAX_LIMIT),
+            spare: Amount::ZERO,
+            cap,
+            exposure: self.taken(own).saturating_sub(self.earned()),
+            root: self.check(own),
+        }
+    }
+
+    /// Takes a member's report, and grants it what it needs and what its traffic calls for.
+    /// `rooted` is the epoch of the hub's newest root.
+    pub fn grant(
+        &mut self,
+        report: &Report,
+        own: &mut Takings,
+        cap: Option<Amount>,
+        rooted: Epoch,
+    ) -> Grant {
+        let mut member = self.members.remove(&report.instance).unwrap_or_else(|| Member {
+            takings: Takings::default(),
+            before: report.takings.due(rooted),
+            limit: Amount::ZERO,
+        });
+        member.hear(&report.takings);
+        let others = sum(self.members.values().map(Member::held));
+
+        let Allowance { limit, cap: whole_cap, .. } = self.allowance(own, cap);
+        let mut spare = limit.saturating_sub(own.total + others + member.held());
+        let unused = member.limit - member.takings.used();
+        // Allowances that are merely in hand never come to more than half of the cap.
+        let fair_share = Amount(whole_cap.0 / 2 / (self.members.len() as u64 + 1));
+        let in_hand = member.takings.recent().min(fair_share);
+        let wanted = match report.need {
+            Some(need) if need <= unused + spare => in_hand + need,
+            Some(_) => in_hand,
+            None => Amount::ZERO,
+        };
+        let granted = wanted.saturating_sub(unused).min(spare);
+        member.limit += granted;
+        spare -= granted;
+        own.set_aside = others + member.held();
+
+        let Takings { total, set_aside, .. } = member.takings;
+        let limit = member.limit;
+        self.members.insert(report.instance, member);
+        Grant {
+            allowance: Allowance { limit, spare, ..self.allowance(own, cap) },
+            total,
+            set_aside,
+        }
+    }
+
+    fn taken(&self, own: &Takings) -> Amount {
+        let members = self.members.values();
+        own.total + sum(members.map(|member| member.takings.total.saturating_sub(member.before)))
+    }
+
+    fn due(&self, epoch: Epoch, own: &Takings) -> Amount {
+        let due = |member: &Member| member.takings.due(epoch).saturating_sub(member.before);
+        own.due(epoch) + sum(self.members.values().map(due))
+    }
+
+    /// What the provider has earned since the count began.
+    fn earned(&self) -> Amount {
+        match (self.newest, self.base) {
+            (Some(newest), Some(base)) => newest.earned.saturating_sub(base),
+            _ => Amount::ZERO,
+        }
+    }
+
+    fn check(&self, own: &Takings) -> RootCheck {
+        // Members report a moment late. With the root before the newest, all reports are in.
+        let root = if self.members.is_empty() { self.newest } else { self.previous };
+        let (Some(root), Some(base)) = (root, self.base) else { return RootCheck::Unknown };
+        let is_short = root.earned.saturating_sub(base) < self.due(root.epoch, own);
+        if is_short || self.assumed == Some(root.epoch) {
+            RootCheck::Suspect(root.epoch)
+        } else {
+            RootCheck::Covers(root.epoch)
+        }
+    }
+
+    /// The last ten minutes of takings that the newest root pays for. They are timed by our own
+    /// clock, because the hub chooses when its roots land and what they say of the time.
+    fn default_cap(&self) -> Amount {
+        let earned = self.window().map_or(Amount::ZERO, |(start, end)| end.taken - start.taken);
+        earned.clamp(MIN_DEFAULT_CAP, MAX_DEFAULT_CAP)
+    }
+
+    fn window(&self) -> Option<(Sample, Sample)> {
+        let earned = self.earned();
+        let end = self.samples.iter().rfind(|sample| sample.taken <= earned)?;
+        let start = self.samples.iter().find(|it| it.unix_ms + CAP_WINDOW_MS >= end.unix_ms)?;
+        Some((*start, *end))
+    }
+}
+
+impl Member {
+    fn hear(&mut self, report: &Takings) {
+        let set_aside = self.takings.set_aside.max(report.set_aside);
+        if report.total >= self.takings.total {
+            self.takings = report.clone();
+        }
+        self.takings.set_aside = set_aside;
+        self.limit = self.limit.max(self.takings.used());
+    }
+
+    /// The most that it can have taken since it joined.
+    fn held(&self) -> Amount {
+        self.limit.saturating_sub(self.takings.set_aside + self.before)
+    }
+}
+
+pub fn sum(amounts: impl IntoIterator<Item = Amount>) -> Amount {
+    Amount(amounts.into_iter().fold(0, |sum, amount| amount.0.saturating_add(sum)))
+}
+
+#[cfg(test)]
+mod tests;

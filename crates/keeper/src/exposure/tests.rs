@@ -1,0 +1,197 @@
+use rand::{RngExt, SeedableRng, rngs::StdRng};
+
+use super::*;
+
+const CAP: Option<Amount> = Some(Amount(100));
+
+fn root(epoch: u32, earned: u64) -> Earnings {
+    Earnings { epoch: Epoch(epoch), earned: Amount(earned) }
+}
+
+/// One store that holds its own count.
+#[derive(Default)]
+struct Alone {
+    count: Count,
+    own: Takings,
+}
+
+impl Alone {
+    fn read(&mut self, epoch: u32, earned: u64) -> RootCheck {
+        self.count.note_root(root(epoch, earned), &self.own);
+        self.count.allowance(&self.own, CAP).root
+    }
+
+    fn take(&mut self, epoch: u32, step: u64, cap: Option<Amount>) -> bool {
+        let limit = self.count.allowance(&self.own, cap).limit;
+        self.own.try_add(Epoch(epoch), Amount(step), limit)
+    }
+}
+
+#[test]
+fn only_earnings_on_the_ledger_make_room() {
+    let mut store = Alone::default();
+    store.read(5, 7000);
+    assert!(!store.take(6, 101, CAP), "earlier earnings are no room, and a step must fit whole");
+    assert!(store.take(6, 60, CAP) && store.take(1, 40, CAP));
+    assert!(!store.take(1, 1, CAP), "a backdated receipt counts");
+    assert_eq!(store.read(6, 7000), RootCheck::Suspect(Epoch(6)));
+    assert!(!store.take(7, 1, CAP), "an empty root renews nothing");
+    assert_eq!(store.read(7, 7099), RootCheck::Suspect(Epoch(7)));
+    assert!(store.take(9, 99, CAP) && !store.take(9, 1, CAP));
+    assert_eq!(store.read(8, 7100), RootCheck::Covers(Epoch(8)));
+    assert_eq!(store.count.allowance(&store.own, CAP).exposure, Amount(99));
+}
+
+#[test]
+fn a_count_that_starts_late_has_its_first_root_compared() {
+    let mut store = Alone::default();
+    assert!(store.take(6, 100, CAP) && !store.take(6, 1, CAP));
+    assert_eq!(store.read(6, 7100), RootCheck::Suspect(Epoch(6)));
+    assert!(store.take(7, 100, CAP) && !store.take(7, 1, CAP));
+}
+
+#[test]
+fn a_receipt_is_kept_until_a_check_that_began_after_it_arrived() {
+    let mut record = HubRecord::default();
+    let mut takings = Takings::default();
+    takings.try_add(Epoch(3), Amount(5), Amount::MAX);
+    takings.try_add(Epoch(4), Amount(1), Amount::MAX);
+    record.note_checked(&mut takings, Checked { epoch: Epoch(3), log_end: 10, due: Amount(5) });
+    let needs = [(3, 9), (3, 10), (4, 9)].map(|(epoch, id)| record.needs_receipt(Epoch(epoch), id));
+    assert_eq!(needs, [false, true, true]);
+    assert!(takings.is_open());
+}
+
+/// Offers `per_second` for half an hour, with a root every 30 s except during `outage`. Returns
+/// the last second at which a payment was refused, and the default cap at the end.
+fn steady(per_second: u64, outage: std::ops::Range<u64>) -> (Option<u64>, Amount) {
+    let mut store = Alone::default();
+    let mut epoch = 0;
+    let mut refused = None;
+    store.read(0, 0);
+    for second in 0..1800 {
+        if second % 30 == 29 && !outage.contains(&second) {
+            epoch += 1;
+            store.read(epoch, store.own.total.0);
+        }
+        store.count.note_time(second * 1000, &store.own);
+        if !store.take(epoch + 1, per_second, None) {
+            refused = Some(second);
+        }
+    }
+    assert!(store.count.samples.len() < 200);
+    (refused, store.count.allowance(&store.own, None).cap)
+}
+
+#[test]
+fn the_default_cap_is_ten_minutes_of_paid_takings_and_stops_no_steady_provider() {
+    assert_eq!(steady(1000, 0..0), (None, MIN_DEFAULT_CAP));
+    assert_eq!(steady(30_000_000, 0..0), (None, Amount(18_000_000_000)));
+    assert_eq!(steady(30_000_000, 900..1400), (None, Amount(18_000_000_000)));
+    // A large provider outgrows the least cap at a new hub, within a few roots.
+    let (refused, cap) = steady(150_000_000, 0..0);
+    assert!(refused < Some(150) && cap == Amount(90_000_000_000), "{refused:?} {cap}");
+    assert_eq!(steady(1_000_000_000, 0..0).1, MAX_DEFAULT_CAP);
+}
+
+#[test]
+fn a_gift_or_a_late_root_does_not_raise_the_default_cap() {
+    let mut store = Alone::default();
+    store.read(0, 0);
+    store.count.note_time(0, &store.own);
+    store.read(1, 50_000_000_000);
+    for hour in 1..10 {
+        assert!(store.take(2, 900_000_000, None));
+        store.count.note_time(hour * 3_600_000, &store.own);
+    }
+    assert_eq!(store.count.allowance(&store.own, None).cap, MIN_DEFAULT_CAP);
+}
+
+#[derive(Clone, Default)]
+struct Instance {
+    takings: Takings,
+    limit: Amount,
+}
+
+/// Three members and the holder take payments at random. Reports are delayed, repeated and
+/// reordered, grants are lost, and the hub pays only when it likes.
+#[test]
+fn instances_that_share_a_count_never_pass_one_cap_and_can_use_all_of_it() {
+    for seed in 0..300 {
+        let mut random = StdRng::seed_from_u64(seed);
+        let mut holder = Alone::default();
+        let mut members = vec![Instance::default(); 3];
+        let mut sent = Vec::new();
+        let mut earned = 0;
+        let mut epoch = 0;
+        holder.read(0, 0);
+        let taken = |holder: &Alone, members: &[Instance]| {
+            (holder.own.total + sum(members.iter().map(|it| it.takings.total))).0
+        };
+        for _ in 0..400 {
+            let number = random.random_range(0..3);
+            let step = random.random_range(1..30);
+            let all_taken = taken(&holder, &members);
+            let member = &mut members[number];
+            match random.random_range(0..6) {
+                0 => drop(holder.take(epoch + 1, step, CAP)),
+                1 => drop(member.takings.try_add(Epoch(epoch + 1), Amount(step), member.limit)),
+                2 => {
+                    member.takings.by_epoch.retain(|&it, _| it > Epoch(epoch));
+                    member.takings.give_back_surplus(member.limit);
+                    let takings = member.takings.clone();
+                    sent.push(Report {
+                        instance: number as u64,
+                        takings,
+                        need: Some(Amount(step)),
+                    });
+                }
+                3 | 4 if !sent.is_empty() => {
+                    let report =
+                        &sent[random.random_range(sent.len().saturating_sub(6)..sent.len())];
+                    let grant = holder.count.grant(report, &mut holder.own, CAP, Epoch(epoch));
+                    if random.random_bool(0.8) {
+                        members[report.instance as usize].limit = grant.allowance.limit;
+                    }
+                }
+                _ => {
+                    epoch += 1;
+                    earned = random.random_range(earned..=all_taken);
+                    holder.read(epoch, earned);
+                }
+            }
+            assert!(taken(&holder, &members) <= earned + 100, "seed {seed}");
+        }
+
+        for (instance, member) in (0..).zip(&mut members) {
+            for _ in 0..2 {
+                member.takings.set_aside += member.limit.saturating_sub(member.takings.used());
+                let report = Report { instance, takings: member.takings.clone(), need: None };
+                let grant = holder.count.grant(&report, &mut holder.own, CAP, Epoch(epoch));
+                member.limit = grant.allowance.limit;
+            }
+        }
+        let room = earned + 100 - taken(&holder, &members);
+        assert!(!holder.take(epoch, room + 1, CAP) && holder.take(epoch, room, CAP), "seed {seed}");
+    }
+}
+
+#[test]
+fn a_root_that_shorts_one_member_is_suspect_for_all() {
+    for (earned, expected) in
+        [(30, RootCheck::Covers(Epoch(1))), (29, RootCheck::Suspect(Epoch(1)))]
+    {
+        let mut holder = Alone::default();
+        holder.read(0, 0);
+        assert!(holder.take(1, 10, CAP));
+        let mut report =
+            Report { instance: 1, takings: Takings::default(), need: Some(Amount(50)) };
+        let limit = holder.count.grant(&report, &mut holder.own, CAP, Epoch(0)).allowance.limit;
+        assert!(report.takings.try_add(Epoch(1), Amount(20), limit));
+        assert!(report.takings.try_add(Epoch(2), Amount(30), limit));
+        holder.read(1, earned);
+        holder.read(2, 60);
+        let grant = holder.count.grant(&report, &mut holder.own, CAP, Epoch(2));
+        assert_eq!(grant.allowance.root, expected);
+    }
+}

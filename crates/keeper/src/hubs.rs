@@ -1,0 +1,350 @@
+//! Keeps each hub's [`Standing`] up to date, from the ledger, the store and a shared count.
+//!
+//! Only hubs at which we have open receipts are followed, and of each root only our own leaf is
+//! read. A payment waits for none of it, except for the first payment at a hub.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use meterline_client::Provider;
+use meterline_host::{Os, System};
+use meterline_protocol::{
+    Amount, Epoch, Height, HubId,
+    ledger::{BLOCK_INTERVAL, HubInfo},
+};
+use parking_lot::{Mutex, RwLock};
+use tokio::time::{sleep, timeout};
+
+use crate::{
+    Error,
+    exposure::{Allowance, Checked, Earnings, Grant, Report, RootCheck},
+    share::Holder,
+    standing::Standing,
+    store::{HubView, Store},
+    tasks::HubTasks,
+};
+
+/// The longest that a payment waits for our leaf, or for a lookup that it can do without.
+const PAYMENT_TIMEOUT: Duration = Duration::from_secs(1);
+/// The longest that the background waits for either.
+const LOOKUP_TIMEOUT: Duration = Duration::from_secs(20);
+
+/// Who counts the exposure.
+pub enum Role {
+    /// This store does, unless it is a member of a shared count. Then it takes no payments.
+    AsBefore,
+    /// This store does, even if it was a member.
+    Holder,
+    Member(Box<Holder>),
+}
+
+pub struct Hub {
+    pub id: HubId,
+    pub standing: Mutex<Standing>,
+    /// Recounts take turns, so that an older result never replaces a newer one.
+    counting: tokio::sync::Mutex<()>,
+    /// Payments that need a lookup take turns, so that one lookup serves many.
+    looking: tokio::sync::Mutex<()>,
+}
+
+pub struct Hubs {
+    pub provider: Provider,
+    pub store: Store,
+    pub role: Role,
+    cap: Option<Amount>,
+    known: RwLock<BTreeMap<HubId, Arc<Hub>>>,
+}
+
+impl Hubs {
+    pub fn new(provider: Provider, store: Store, role: Role, cap: Option<Amount>) -> Self {
+        Self { provider, store, role, cap, known: RwLock::default() }
+    }
+
+    pub fn all(&self) -> Vec<Arc<Hub>> {
+        self.known.read().values().cloned().collect()
+    }
+
+    /// Adds a hub that the ledger lists, or updates it.
+    pub fn learn(&self, info: HubInfo) -> Arc<Hub> {
+        let new = || {
+            Arc::new(Hub {
+                id: info.id,
+                standing: Standing::new(info.clone()).into(),
+                counting: tokio::sync::Mutex::default(),
+                looking: tokio::sync::Mutex::default(),
+            })
+        };
+        let hub = self.known.write().entry(info.id).or_insert_with(new).clone();
+        hub.standing.lock().learn(info);
+        hub
+    }
+
+    /// Returns a hub whose exposure has been counted.
+    pub async fn get(&self, id: HubId) -> Result<Arc<Hub>, Error> {
+        let known = self.known.read().get(&id).cloned();
+        let hub = match known {
+            Some(hub) => hub,
+            None => self.look_up(id).await?,
+        };
+        if !hub.standing.lock().is_counted {
+            let _turn = hub.counting.lock().await;
+            if !hub.standing.lock().is_counted {
+                // Without our leaf the count starts at a later root, so payments can go on.
+                let _ = timeout(PAYMENT_TIMEOUT, self.read_leaf(&hub)).await;
+                outlast_holder(self.recount(&hub, Amount::ZERO).await)?;
+            }
+        }
+        Ok(hub)
+    }
+
+    /// Whether the hub could have reached `epoch`. It asks the ledger before it says no.
+    pub async fn is_plausible(&self, hub: &Hub, epoch: Epoch) -> bool {
+        let is_plausible = || hub.standing.lock().is_plausible(epoch);
+        if !is_plausible() {
+            let look_again = async {
+                let _turn = hub.looking.lock().await;
+                if !is_plausible() {
+                    let _ = self.look_up(hub.id).await;
+                }
+            };
+            let _ = timeout(PAYMENT_TIMEOUT, look_again).await;
+        }
+        is_plausible()
+    }
+
+    /// Tries to make `step` fit in the allowance: a member asks the holder for more.
+    /// Returns whether it fits now.
+    pub async fn make_room(&self, hub: &Hub, step: Amount) -> Result<bool, Error> {
+        let _turn = hub.counting.lock().await;
+        let is_worth_asking = {
+            let standing = hub.standing.lock();
+            standing.unused() < step && step <= standing.room()
+        };
+        if is_worth_asking {
+            outlast_holder(self.recount(hub, step).await)?;
+        }
+        let mut standing = hub.standing.lock();
+        standing.want_news();
+        Ok(step <= standing.unused())
+    }
+
+    /// Answers a member of the count that this store holds.
+    pub async fn grant(&self, id: HubId, report: Report) -> Result<Grant, Error> {
+        let hub = self.get(id).await?;
+        let rooted = {
+            let mut standing = hub.standing.lock();
+            standing.is_wanted = true;
+            if report.need > Some(standing.room()) {
+                standing.want_news();
+            }
+            standing.rooted()
+        };
+        let cap = self.cap;
+        let grant = move |view: &mut HubView| {
+            view.record.count.grant(&report, &mut view.takings, cap, rooted)
+        };
+        let grant = self.store.update_hub(id, grant).await?;
+        self.store.synced().await?;
+        Ok(grant)
+    }
+
+    /// Gives a member's unused allowances back, so that other instances can use that room.
+    pub async fn leave(&self) -> Result<(), Error> {
+        let Role::Member(holder) = &self.role else { return Ok(()) };
+        for hub in self.all() {
+            let _turn = hub.counting.lock().await;
+            let limit = hub.standing.lock().allowance.limit;
+            let give_back = move |view: &mut HubView| {
+                view.takings.set_aside += limit.saturating_sub(view.takings.used());
+                view.takings.clone()
+            };
+            let takings = self.store.update_hub(hub.id, give_back).await?;
+            self.store.synced().await?;
+            let instance = self.store.instance();
+            holder.report(hub.id, &Report { instance, takings, need: None }).await?;
+        }
+        Ok(())
+    }
+
+    /// Refreshes the hubs that need it, twice a block, until the store fails. It runs with or
+    /// without a watcher, which may be in another process, because the cap depends on it.
+    pub async fn follow(self: Arc<Self>) -> Result<(), Error> {
+        let mut tasks = HubTasks::new("follow a hub");
+        loop {
+            let stored = self.store.takings().await?;
+            let mut due = Vec::new();
+            for hub in self.all() {
+                let standing = hub.standing.lock();
+                let has_changed = stored.get(&hub.id).is_some_and(|it| *it != standing.takings);
+                let is_waiting = standing.takings.is_open() || standing.is_behind();
+                if !standing.is_retired && (has_changed || is_waiting || standing.is_wanted) {
+                    due.push(hub.id);
+                }
+            }
+            let is_new = |id: &HubId| !self.known.read().contains_key(id);
+            due.extend(stored.iter().filter(|(id, it)| it.is_open() && is_new(id)).map(|it| *it.0));
+            for id in due {
+                let hubs = self.clone();
+                tasks.start(id, async move { hubs.refresh(id).await });
+            }
+            sleep(BLOCK_INTERVAL / 2).await;
+            tasks.collect()?;
+        }
+    }
+
+    async fn refresh(&self, id: HubId) -> Result<(), Error> {
+        let hub = self.get(id).await?;
+        if hub.standing.lock().is_retired {
+            return Ok(());
+        }
+        let news = timeout(LOOKUP_TIMEOUT, self.read_news(&hub)).await;
+        let _turn = hub.counting.lock().await;
+        self.recount(&hub, Amount::ZERO).await?;
+        news.unwrap_or(Ok(()))
+    }
+
+    async fn read_news(&self, hub: &Hub) -> Result<(), Error> {
+        let now = self.provider.client().ledger().reach(Height(0)).await?;
+        let is_due = {
+            let mut standing = hub.standing.lock();
+            standing.is_wanted = false;
+            standing.info.frozen.is_none() && now >= standing.quiet_until
+        };
+        if is_due {
+            self.look_up(hub.id).await?;
+        }
+        self.read_leaf(hub).await
+    }
+
+    pub async fn look_up(&self, id: HubId) -> Result<Arc<Hub>, Error> {
+        Ok(self.learn(self.provider.client().hub(id).await?))
+    }
+
+    /// Reads our leaf in the newest root, unless the store has it or the hub is retired.
+    async fn read_leaf(&self, hub: &Hub) -> Result<(), Error> {
+        if !hub.standing.lock().is_behind() {
+            return Ok(());
+        }
+        let stored = |view: &mut HubView| (view.record.count.newest, view.record.is_retired);
+        let (stored, is_retired) = self.store.update_hub(hub.id, stored).await?;
+        let root = {
+            let mut standing = hub.standing.lock();
+            standing.earnings = standing.earnings.max(stored);
+            if is_retired || !standing.is_behind() {
+                return Ok(());
+            }
+            standing.root()
+        };
+        let mut earnings = Earnings::default();
+        if let Some(root) = root {
+            earnings.epoch = root.epoch;
+            if root.providers.sum > 0 {
+                let (leaf, _) = self.provider.leaf(&root).await?;
+                earnings.earned = leaf.map_or(Amount::ZERO, |leaf| leaf.earned());
+            }
+        }
+        let mut standing = hub.standing.lock();
+        standing.earnings = standing.earnings.max(Some(earnings));
+        Ok(())
+    }
+
+    /// Works out the allowance anew, and lets go of the receipts that a root is found to cover.
+    /// The caller holds the hub's turn to count.
+    async fn recount(&self, hub: &Hub, need: Amount) -> Result<(), Error> {
+        let (view, allowance) = match &self.role {
+            Role::Member(holder) => self.ask_holder(hub, holder, need).await?,
+            Role::AsBefore | Role::Holder => self.count_here(hub).await?,
+        };
+        let check = match allowance.root {
+            RootCheck::Covers(epoch) => {
+                Some(Checked { epoch, log_end: view.log_end, due: view.takings.due(epoch) })
+            }
+            RootCheck::Suspect(_) | RootCheck::Unknown => None,
+        };
+        let finish = move |view: &mut HubView| {
+            if let Some(check) = check {
+                view.record.note_checked(&mut view.takings, check);
+            }
+            view.clone()
+        };
+        let view = self.store.update_hub(hub.id, finish).await?;
+
+        let mut standing = hub.standing.lock();
+        standing.earnings = standing.earnings.max(view.record.count.newest);
+        standing.allowance = allowance;
+        standing.used = view.takings.used();
+        standing.takings = view.takings;
+        standing.is_retired = view.record.is_retired;
+        standing.is_counted = true;
+        Ok(())
+    }
+
+    async fn count_here(&self, hub: &Hub) -> Result<(HubView, Allowance), Error> {
+        let earnings = hub.standing.lock().earnings;
+        let takes_over = matches!(self.role, Role::Holder);
+        let cap = self.cap;
+        let now_ms = Os.unix_ms();
+        let count = move |view: &mut HubView| {
+            let HubView { takings, record, .. } = &mut *view;
+            if record.is_member && takes_over {
+                record.is_member = false;
+                record.count.restart();
+                takings.set_aside = Amount::ZERO;
+            }
+            if let Some(earnings) = earnings {
+                record.count.note_root(earnings, takings);
+            }
+            let mut allowance = Allowance::default();
+            if !record.is_member {
+                record.count.note_time(now_ms, takings);
+                allowance = record.count.allowance(takings, cap);
+            }
+            (view.clone(), allowance)
+        };
+        self.store.update_hub(hub.id, count).await
+    }
+
+    async fn ask_holder(
+        &self,
+        hub: &Hub,
+        holder: &Holder,
+        need: Amount,
+    ) -> Result<(HubView, Allowance), Error> {
+        let Standing { earnings, allowance, .. } = *hub.standing.lock();
+        let prepare = move |view: &mut HubView| {
+            if let Some(earnings) = earnings {
+                view.record.count.note_root(earnings, &view.takings);
+            }
+            view.record.count.restart();
+            view.record.is_member = true;
+            if need == Amount::ZERO {
+                view.takings.give_back_surplus(allowance.limit);
+            }
+            view.clone()
+        };
+        let view = self.store.update_hub(hub.id, prepare).await?;
+        // The holder may grant to others what we give back, so we must never forget that we did.
+        self.store.synced().await?;
+        let takings = view.takings.clone();
+        let report = Report { instance: self.store.instance(), takings, need: Some(need) };
+        let grant = holder.report(hub.id, &report).await.inspect_err(|_| {
+            let mut standing = hub.standing.lock();
+            standing.allowance.spare = Amount::ZERO;
+            standing.is_counted = true;
+            standing.is_wanted = true;
+        })?;
+        let catch_up = move |view: &mut HubView| {
+            view.takings.total = view.takings.total.max(grant.total);
+            view.takings.set_aside = view.takings.set_aside.max(grant.set_aside);
+        };
+        self.store.update_hub(hub.id, catch_up).await?;
+        Ok((view, grant.allowance))
+    }
+}
+
+/// A member that cannot reach the holder goes on with the allowance that it has.
+fn outlast_holder(result: Result<(), Error>) -> Result<(), Error> {
+    match result {
+        Err(Error::Count { .. }) => Ok(()),
+        result => result,
+    }
+}

@@ -1,0 +1,109 @@
+//! What a keeper has in memory about one hub, and the decisions that it takes from that alone.
+
+use meterline_protocol::{Amount, Epoch, Height, Root, ledger::HubInfo};
+
+use crate::exposure::{Allowance, Earnings, Takings};
+
+/// How far a receipt's epoch may be ahead of the newest root. One epoch may be sealed and one
+/// open, and two more allow for our view of the ledger being a little old.
+const MAX_EPOCHS_AHEAD: u32 = 4;
+/// The longest that we go without looking up a hub at which we have open receipts, in blocks.
+const MAX_LOOKUP_GAP: u64 = 15;
+
+#[derive(Clone, Debug)]
+pub struct Standing {
+    /// The ledger's record of the hub, when we last looked.
+    pub info: HubInfo,
+    /// Our leaf in the newest root that we have read.
+    pub earnings: Option<Earnings>,
+    /// The allowance as of the last recount, and the store's takings at that time.
+    pub allowance: Allowance,
+    pub takings: Takings,
+    /// [`Takings::used`] as of the last payment.
+    pub used: Amount,
+    /// Whether there has been a recount since this process started.
+    pub is_counted: bool,
+    pub is_retired: bool,
+    /// The block before which no new root is expected, so a lookup would be wasted.
+    pub quiet_until: Height,
+    /// Somebody is waiting for room, so the hub should be looked up even with no open receipts.
+    pub is_wanted: bool,
+}
+
+impl Standing {
+    pub fn new(info: HubInfo) -> Self {
+        Self {
+            info,
+            earnings: None,
+            allowance: Allowance::default(),
+            takings: Takings::default(),
+            used: Amount::ZERO,
+            is_counted: false,
+            is_retired: false,
+            quiet_until: Height(0),
+            is_wanted: false,
+        }
+    }
+
+    /// Takes newer news of the hub. While we take payments steadily, its next root is expected as
+    /// long after this one as this one came after the last.
+    pub fn learn(&mut self, info: HubInfo) {
+        let progress =
+            |info: &HubInfo| (info.frozen.is_some(), info.newest.map(|it| it.root.epoch));
+        if progress(&info) < progress(&self.info) {
+            return;
+        }
+        if let (Some(old), Some(new)) = (self.info.newest, info.newest)
+            && new.root.epoch == old.root.epoch.next()
+            && self.takings.due(old.root.epoch) < self.takings.due(new.root.epoch)
+            && self.takings.due(new.root.epoch) < self.takings.total
+        {
+            let gap = (new.posted.0 - old.posted.0).min(MAX_LOOKUP_GAP);
+            self.quiet_until = Height(new.posted.0 + gap);
+        }
+        self.info = info;
+    }
+
+    /// The newest root whose earnings can be claimed.
+    pub fn root(&self) -> Option<Root> {
+        self.info.newest_final.map(|posted| posted.root)
+    }
+
+    pub fn rooted(&self) -> Epoch {
+        self.root().map_or(Epoch(0), |root| root.epoch)
+    }
+
+    /// Whether we have yet to read our leaf in the newest root.
+    pub fn is_behind(&self) -> bool {
+        self.earnings.is_none_or(|earnings| earnings.epoch < self.rooted())
+    }
+
+    /// A receipt dated far ahead could not be held against any root until then.
+    pub fn is_plausible(&self, epoch: Epoch) -> bool {
+        let posted = self.info.newest.map_or(0, |posted| posted.root.epoch.0);
+        epoch.0 <= posted.saturating_add(MAX_EPOCHS_AHEAD)
+    }
+
+    /// The part of the allowance that is not used yet.
+    pub fn unused(&self) -> Amount {
+        self.allowance.limit.saturating_sub(self.used)
+    }
+
+    /// The largest step that fits under the cap just now.
+    pub fn room(&self) -> Amount {
+        self.unused() + self.allowance.spare
+    }
+
+    pub fn exposure(&self) -> Amount {
+        self.allowance.exposure + self.used.saturating_sub(self.takings.used())
+    }
+
+    pub fn note_used(&mut self, used: Amount) {
+        self.used = self.used.max(used);
+    }
+
+    pub fn want_news(&mut self) {
+        self.is_wanted = true;
+        self.quiet_until = Height(0);
+    }
+}

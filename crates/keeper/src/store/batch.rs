@@ -1,0 +1,59 @@
+//! What one commit appends to the log.
+
+use std::collections::BTreeMap;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use meterline_protocol::{AccountId, AttemptId, PublicKey, Submission};
+
+use super::run::Run;
+use crate::sales::{Day, Item, Totals};
+
+/// A change to a gateway's accounts, other than a receipt.
+#[derive(Clone, Debug)]
+pub enum Change {
+    /// A voucher is about to be sent to its hub.
+    Attempted(Attempt),
+    /// The attempt was refused, but a copy of it may still land. `number` orders such attempts.
+    Doubted { attempt: AttemptId, number: u64 },
+    /// The attempt ended with no payment.
+    Refused(AttemptId),
+    /// The account's payments become this key's credit. It precedes the account's first credit.
+    Signer(AccountId, PublicKey),
+    /// The account's signer spent credit. A negative amount corrects an earlier, provisional sale.
+    Sold { day: Day, item: Item, account: AccountId, totals: Totals },
+}
+
+/// A submission whose outcome is not known yet. It has a price.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Attempt {
+    pub submission: Submission,
+    /// The key that signed the voucher, unless the store has the account's signer already.
+    pub signer: Option<PublicKey>,
+}
+
+/// The changes of one commit, grouped by kind. They apply in the order of the fields.
+#[derive(Debug, Default, BorshSerialize, BorshDeserialize)]
+pub struct Batch {
+    /// The day of the commit, on which its receipts count as received.
+    pub day: Day,
+    pub signers: Vec<(AccountId, PublicKey)>,
+    pub attempts: Vec<Attempt>,
+    pub doubts: Vec<(AttemptId, u64)>,
+    pub runs: Vec<Run>,
+    pub refusals: Vec<AttemptId>,
+    pub sales: BTreeMap<(Day, Item), Vec<(AccountId, Totals)>>,
+}
+
+impl Batch {
+    pub fn push(&mut self, change: Change) {
+        match change {
+            Change::Attempted(attempt) => self.attempts.push(attempt),
+            Change::Doubted { attempt, number } => self.doubts.push((attempt, number)),
+            Change::Refused(attempt) => self.refusals.push(attempt),
+            Change::Signer(account, key) => self.signers.push((account, key)),
+            Change::Sold { day, item, account, totals } => {
+                self.sales.entry((day, item)).or_default().push((account, totals));
+            }
+        }
+    }
+}

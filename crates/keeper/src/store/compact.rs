@@ -1,0 +1,80 @@
+//! Log compaction: the old snapshot and the log are replaced by a new snapshot.
+//!
+//! It works in many short transactions, so payments go on meanwhile. One of them switches the
+//! manifest. A crash before that leaves segments that the next compaction overwrites, and a crash
+//! after it leaves records that the next compaction deletes.
+
+use std::ops::Range;
+
+use borsh::BorshSerialize;
+use parking_lot::Mutex;
+use rusqlite::Connection;
+
+use super::{
+    db::{self, Head, Manifest, Result, Singleton, Table},
+    state::{self, Loaded},
+};
+use crate::sales::Day;
+
+/// The log may grow to this many times the snapshot, so snapshots add an eighth to what is written.
+const LOG_PER_SNAPSHOT: u64 = 8;
+/// A log shorter than this is not worth compacting.
+const MIN_LOG_BYTES: u64 = 4 << 20;
+/// These two keep each transaction to about a millisecond.
+const SEGMENT_BYTES: usize = 256 << 10;
+const RECORDS_PER_DELETE: u32 = 32;
+
+pub fn is_due(db: &Connection) -> Result<bool> {
+    let manifest = Manifest::load(db)?;
+    let log_bytes = Head::load(db)?.log_bytes - manifest.log_bytes;
+    Ok(log_bytes > MIN_LOG_BYTES.max(LOG_PER_SNAPSHOT * manifest.snapshot_bytes))
+}
+
+/// Compacts the log. The caller holds the mark's lock exclusively.
+pub fn run(reader: &Connection, writer: &Mutex<Connection>, today: Day) -> Result<()> {
+    let Loaded { mut state, head, mut manifest } = state::load(reader, |_| true)?;
+    let mut next_segment = manifest.snapshot.end;
+
+    // Past days are written once, so the cost of a compaction does not grow with history.
+    for (day, sales) in state.days.extract_if(..today, |_, _| true) {
+        let (segments, _) = write_segments(writer, next_segment, &sales)?;
+        next_segment = segments.end;
+        manifest.days.push((day, segments));
+    }
+    (manifest.snapshot, manifest.snapshot_bytes) = write_segments(writer, next_segment, &state)?;
+    manifest.log_start = head.log_end;
+    manifest.log_bytes = head.log_bytes;
+    db::commit(&mut writer.lock(), |db, _| {
+        db.execute("DELETE FROM retries WHERE day + 1 < ?", [today.0])?;
+        manifest.save(db)
+    })?;
+
+    delete(writer, Table::Log, 0..manifest.log_start)?;
+    let in_use = manifest.days.iter().map(|(_, segments)| segments).chain([&manifest.snapshot]);
+    let mut free_from = 0;
+    for segments in in_use {
+        delete(writer, Table::Segments, free_from..segments.start)?;
+        free_from = segments.end;
+    }
+    Ok(())
+}
+
+/// Writes `value` as consecutive segments. Returns their ids, and its size in bytes.
+fn write_segments(
+    writer: &Mutex<Connection>,
+    first: u64,
+    value: &impl BorshSerialize,
+) -> Result<(Range<u64>, u64)> {
+    let bytes = borsh::to_vec(value)?;
+    let mut ids = first..first;
+    for piece in bytes.chunks(SEGMENT_BYTES) {
+        db::put_bytes(&writer.lock(), Table::Segments, ids.end, piece.to_vec())?;
+        ids.end += 1;
+    }
+    Ok((ids, bytes.len() as u64))
+}
+
+fn delete(writer: &Mutex<Connection>, table: Table, ids: Range<u64>) -> Result<()> {
+    while db::delete(&writer.lock(), table, &ids, RECORDS_PER_DELETE)? > 0 {}
+    Ok(())
+}

@@ -1,0 +1,270 @@
+//! The SQLite file: its tables, and the checksum on every record.
+//!
+//! SQLite supplies atomic commits, crash recovery and locking between processes. It has no
+//! checksums on its pages, so every record here is a Borsh value followed by a CRC-32 that also
+//! covers its table and its id. Every record is named by another one, starting from the [`Head`]
+//! and the [`Manifest`], so a record that has vanished is noticed too.
+
+use std::{collections::BTreeMap, io, ops::Range, path::Path, time::Duration};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use meterline_protocol::{HubId, LedgerId, ProviderId};
+use rusqlite::{Connection, ErrorCode, Transaction, TransactionBehavior, config::DbConfig};
+
+use crate::{exposure::Takings, sales::Day};
+
+/// How long another process may hold SQLite's write lock before we report an error.
+const BUSY_TIMEOUT: Duration = Duration::from_secs(60);
+/// A commit writes about three pages even for one payment, so small pages suit a quiet provider.
+const PAGE_BYTES: u32 = 2048;
+/// SQLite copies its write-ahead log into the main file when the log reaches this size.
+const WAL_BYTES: u32 = 16 << 20;
+
+const SCHEMA: &str = "
+    CREATE TABLE meta (id INTEGER PRIMARY KEY, body BLOB);
+    CREATE TABLE hubs (id INTEGER PRIMARY KEY, body BLOB);
+    CREATE TABLE log (id INTEGER PRIMARY KEY, body BLOB);
+    CREATE TABLE segments (id INTEGER PRIMARY KEY, body BLOB);
+    CREATE TABLE retries (payment BLOB PRIMARY KEY, day INTEGER) WITHOUT ROWID;";
+
+#[derive(Clone, Copy, Debug)]
+pub enum Table {
+    /// The records that implement [`Singleton`].
+    Meta,
+    /// A [`crate::exposure::HubRecord`] for each hub that the head lists.
+    Hubs,
+    /// A [`super::batch::Batch`] for each commit that has not been compacted yet.
+    Log,
+    /// The pieces of the snapshot, and of the sales of past days.
+    Segments,
+}
+
+impl Table {
+    fn name(self) -> &'static str {
+        match self {
+            Self::Meta => "meta",
+            Self::Hubs => "hubs",
+            Self::Log => "log",
+            Self::Segments => "segments",
+        }
+    }
+}
+
+/// Why the file could not be read or written.
+#[derive(Debug, thiserror::Error)]
+pub enum Fault {
+    #[error("{0}")]
+    Damaged(String),
+    #[error("{0}")]
+    Other(String),
+}
+
+pub type Result<T> = std::result::Result<T, Fault>;
+
+impl From<io::Error> for Fault {
+    fn from(error: io::Error) -> Self {
+        Self::Other(error.to_string())
+    }
+}
+
+impl From<rusqlite::Error> for Fault {
+    fn from(error: rusqlite::Error) -> Self {
+        match error.sqlite_error_code() {
+            // Our statements are fixed, so a missing table or a wrong type is damage as well.
+            Some(ErrorCode::DatabaseCorrupt | ErrorCode::NotADatabase | ErrorCode::Unknown)
+            | None => Self::Damaged(error.to_string()),
+            Some(_) => Self::Other(error.to_string()),
+        }
+    }
+}
+
+/// A record of which the file has exactly one.
+pub trait Singleton: BorshSerialize + BorshDeserialize {
+    const ID: u64;
+
+    fn load(db: &Connection) -> Result<Self> {
+        get(db, Table::Meta, Self::ID)
+    }
+
+    fn save(&self, db: &Connection) -> Result<()> {
+        put(db, Table::Meta, Self::ID, self).map(drop)
+    }
+}
+
+/// Whose store this is. It never changes.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Owner {
+    pub ledger: LedgerId,
+    pub provider: ProviderId,
+    /// A random number that names this store to the instance that holds a shared count.
+    pub instance: u64,
+}
+
+impl Singleton for Owner {
+    const ID: u64 = 0;
+}
+
+/// The small record that every commit rewrites.
+#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
+pub struct Head {
+    /// How many commits the file has had.
+    pub commits: u64,
+    /// The id of the next record of the log.
+    pub log_end: u64,
+    /// All the bytes that were ever appended to the log.
+    pub log_bytes: u64,
+    pub takings: BTreeMap<HubId, Takings>,
+}
+
+impl Singleton for Head {
+    const ID: u64 = 1;
+}
+
+/// What the last compaction left.
+#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
+pub struct Manifest {
+    /// The first record of the log that the snapshot does not include.
+    pub log_start: u64,
+    /// The next compaction is due when [`Head::log_bytes`] has grown by enough since this value.
+    pub log_bytes: u64,
+    /// The segments that hold the snapshot. All later ids are free.
+    pub snapshot: Range<u64>,
+    pub snapshot_bytes: u64,
+    /// The segments that hold each past day. A day that had late sales is listed more than once.
+    pub days: Vec<(Day, Range<u64>)>,
+}
+
+impl Singleton for Manifest {
+    const ID: u64 = 2;
+}
+
+/// Since when earnings have been waiting for a claim, in milliseconds of Unix time.
+#[derive(Default, BorshSerialize, BorshDeserialize)]
+pub struct DueSince(pub Option<u64>);
+
+impl Singleton for DueSince {
+    const ID: u64 = 3;
+}
+
+/// Opens a connection that writes nothing when it closes, so a damaged file stays as it was found.
+pub fn connect(file: &Path) -> Result<Connection> {
+    let db = Connection::open(file)?;
+    db.set_db_config(DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, true)?;
+    db.busy_timeout(BUSY_TIMEOUT)?;
+    // Commits do not wait for the disk. The syncer does that on its own thread.
+    db.pragma_update(None, "synchronous", "NORMAL")?;
+    db.pragma_update(None, "wal_autocheckpoint", WAL_BYTES / PAGE_BYTES)?;
+    Ok(db)
+}
+
+pub fn is_empty(db: &Connection) -> Result<bool> {
+    Ok(db.query_one("SELECT count(*) = 0 FROM sqlite_schema", [], |row| row.get(0))?)
+}
+
+pub fn create(db: &mut Connection, owner: Owner) -> Result<()> {
+    db.pragma_update(None, "page_size", PAGE_BYTES)?;
+    db.pragma_update(None, "journal_mode", "WAL")?;
+    let transaction = begin(db)?;
+    transaction.execute_batch(SCHEMA)?;
+    owner.save(&transaction)?;
+    Head::default().save(&transaction)?;
+    Manifest::default().save(&transaction)?;
+    DueSince::default().save(&transaction)?;
+    Ok(transaction.commit()?)
+}
+
+/// Runs `change` in one transaction, and counts that as a commit in the head.
+pub fn commit<T>(
+    db: &mut Connection,
+    change: impl FnOnce(&Connection, &mut Head) -> Result<T>,
+) -> Result<(T, Head)> {
+    let transaction = begin(db)?;
+    let mut head = Head::load(&transaction)?;
+    let value = change(&transaction, &mut head)?;
+    head.commits += 1;
+    head.save(&transaction)?;
+    transaction.commit()?;
+    Ok((value, head))
+}
+
+fn begin(db: &mut Connection) -> Result<Transaction<'_>> {
+    Ok(db.transaction_with_behavior(TransactionBehavior::Immediate)?)
+}
+
+/// Checks SQLite's own structures, and that every record is present and has a good checksum.
+pub fn verify(db: &Connection) -> Result<Head> {
+    let verdict: String = db.query_one("PRAGMA quick_check(1)", [], |row| row.get(0))?;
+    if verdict != "ok" {
+        return Err(Fault::Damaged(verdict.replace('\n', " ")));
+    }
+    let head = Head::load(db)?;
+    let manifest = Manifest::load(db)?;
+    DueSince::load(db)?;
+    for hub in head.takings.keys() {
+        get_bytes(db, Table::Hubs, hub.0.into())?;
+    }
+    for id in manifest.log_start..head.log_end {
+        get_bytes(db, Table::Log, id)?;
+    }
+    let days = manifest.days.into_iter().flat_map(|(_, segments)| segments);
+    for id in manifest.snapshot.chain(days) {
+        get_bytes(db, Table::Segments, id)?;
+    }
+    Ok(head)
+}
+
+pub fn get<T: BorshDeserialize>(db: &Connection, table: Table, id: u64) -> Result<T> {
+    decode(&get_bytes(db, table, id)?)
+}
+
+/// Writes or replaces a record, and returns its size.
+pub fn put(db: &Connection, table: Table, id: u64, value: &impl BorshSerialize) -> Result<u64> {
+    put_bytes(db, table, id, borsh::to_vec(value)?)
+}
+
+pub fn get_bytes(db: &Connection, table: Table, id: u64) -> Result<Vec<u8>> {
+    let name = table.name();
+    let mut select = db.prepare_cached(&format!("SELECT body FROM {name} WHERE id = ?"))?;
+    let mut body: Vec<u8> = match select.query_row([id as i64], |row| row.get(0)) {
+        Err(rusqlite::Error::QueryReturnedNoRows) => {
+            return Err(Fault::Damaged(format!("record {id} of table {name} is missing")));
+        }
+        found => found?,
+    };
+    let stored = body.split_off(body.len().saturating_sub(size_of::<u32>()));
+    if stored != checksum(table, id, &body) {
+        return Err(Fault::Damaged(format!("record {id} of table {name} has a bad checksum")));
+    }
+    Ok(body)
+}
+
+pub fn put_bytes(db: &Connection, table: Table, id: u64, mut body: Vec<u8>) -> Result<u64> {
+    body.extend(checksum(table, id, &body));
+    let name = table.name();
+    let upsert = format!("INSERT INTO {name} VALUES (?1, ?2) ON CONFLICT DO UPDATE SET body = ?2");
+    db.prepare_cached(&upsert)?.execute((id as i64, &body))?;
+    Ok(body.len() as u64)
+}
+
+/// Deletes up to `limit` records whose ids are in `ids`. Returns how many there were.
+pub fn delete(db: &Connection, table: Table, ids: &Range<u64>, limit: u32) -> Result<usize> {
+    let name = table.name();
+    let delete = format!(
+        "DELETE FROM {name} WHERE id IN (SELECT id FROM {name} WHERE id >= ? AND id < ? LIMIT ?)"
+    );
+    Ok(db.prepare_cached(&delete)?.execute((ids.start as i64, ids.end as i64, limit))?)
+}
+
+/// Decodes bytes whose checksum was good, so a failure means that another format wrote them.
+pub fn decode<T: BorshDeserialize>(bytes: &[u8]) -> Result<T> {
+    borsh::from_slice(bytes)
+        .map_err(|error| Fault::Other(format!("another version of Meterline wrote it: {error}")))
+}
+
+fn checksum(table: Table, id: u64, body: &[u8]) -> [u8; 4] {
+    let mut hasher = crc32fast::Hasher::new();
+    hasher.update(table.name().as_bytes());
+    hasher.update(&id.to_le_bytes());
+    hasher.update(body);
+    hasher.finalize().to_le_bytes()
+}

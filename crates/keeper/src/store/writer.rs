@@ -1,0 +1,219 @@
+//! Group commit, on two threads.
+//!
+//! The writer commits all that is waiting as one record of the log. From then on the changes
+//! survive the end of the process. The syncer runs `fdatasync` behind it, so that they survive a
+//! power cut, and the next commit does not wait for the disk.
+
+use std::{
+    fs::File,
+    sync::{Arc, mpsc},
+    thread,
+    time::{Duration, Instant},
+};
+
+use meterline_protocol::{Amount, Epoch, Receipt, Voucher};
+use rusqlite::Connection;
+use tokio::sync::oneshot;
+
+use super::{
+    Shared,
+    batch::Batch,
+    db::{self, Head, Result, Table},
+    mark::Mark,
+    run::{Payment, Run},
+    takings_of,
+};
+use crate::sales::Day;
+
+/// The least time from one commit to the next. A commit writes a few pages besides its changes,
+/// so under load it pays to let changes gather. A change that finds the writer idle never waits.
+const COMMIT_INTERVAL: Duration = Duration::from_millis(1);
+/// A commit that nobody waits for is synced within about this long.
+const SYNC_INTERVAL: Duration = Duration::from_millis(50);
+
+/// What a provider does with a receipt, besides keeping it as evidence.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Purpose {
+    /// Nothing: it adds nothing to the exposure.
+    Evidence,
+    /// It serves on it.
+    Work,
+    /// It serves on it, unless it has already. The caller may be retrying one piece of work, so the
+    /// store remembers the attempt for at least a day, and counts it once.
+    RetriedWork,
+    /// It closes an open [`super::Attempt`], and gives the payer credit for it.
+    Credit,
+}
+
+/// A verified receipt on its way into the store.
+#[derive(Clone, Debug)]
+pub struct Deposit {
+    pub voucher: Voucher,
+    pub receipt: Receipt,
+    pub purpose: Purpose,
+    /// The epoch of the hub's newest root. A receipt dated earlier counts in this epoch.
+    pub rooted: Epoch,
+    /// The receipt is taken only if [`crate::exposure::Takings::used`] stays within this.
+    pub limit: Amount,
+}
+
+/// What became of a [`Deposit`]. The receipt is kept in either case.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Verdict {
+    /// Whether its purpose was carried out, which is false if it did not fit under the limit.
+    pub is_taken: bool,
+    /// The hub's [`crate::exposure::Takings::used`] afterwards.
+    pub used: Amount,
+}
+
+/// A caller that waits for the next commit.
+pub struct Waiter {
+    pub deposit: Option<Deposit>,
+    pub wants_sync: bool,
+    /// It is dropped unanswered if the store fails.
+    pub reply: oneshot::Sender<Verdict>,
+}
+
+/// All that the next commit will hold.
+#[derive(Default)]
+pub struct Queue {
+    pub batch: Batch,
+    pub has_changes: bool,
+    pub waiters: Vec<Waiter>,
+    /// No more will be added, because every handle was dropped or the store has failed.
+    pub is_closed: bool,
+}
+
+/// A commit that has not been synced yet, and the callers that wait for that.
+pub struct Unsynced {
+    commits: u64,
+    replies: Vec<(oneshot::Sender<Verdict>, Verdict)>,
+}
+
+pub fn write(shared: &Shared, syncer: &mpsc::Sender<Unsynced>) -> Result<()> {
+    while let Some(Queue { batch, has_changes, waiters, .. }) = next_queue(shared) {
+        let began = Instant::now();
+        let mut db = shared.writer.lock();
+        let (verdicts, head) = if has_changes {
+            db::commit(&mut db, |db, head| append(db, head, batch, &waiters))?
+        } else {
+            // These callers wait only for earlier commits.
+            (vec![Verdict::default(); waiters.len()], db::Singleton::load(&db)?)
+        };
+        drop(db);
+
+        let mut unsynced = Unsynced { commits: head.commits, replies: Vec::new() };
+        for (waiter, verdict) in waiters.into_iter().zip(verdicts) {
+            if waiter.wants_sync {
+                unsynced.replies.push((waiter.reply, verdict));
+            } else {
+                let _ = waiter.reply.send(verdict);
+            }
+        }
+        let _ = syncer.send(unsynced);
+        if has_changes {
+            thread::sleep(COMMIT_INTERVAL.saturating_sub(began.elapsed()));
+        }
+    }
+    Ok(())
+}
+
+fn next_queue(shared: &Shared) -> Option<Queue> {
+    let mut queue = shared.queue.lock();
+    while !queue.has_changes && queue.waiters.is_empty() {
+        if queue.is_closed {
+            return None;
+        }
+        shared.queue_changed.wait(&mut queue);
+    }
+    let empty = Queue { is_closed: queue.is_closed, ..Queue::default() };
+    Some(std::mem::replace(&mut queue, empty))
+}
+
+/// Decides each deposit and appends the batch. The limit is checked inside the transaction, so it
+/// holds among all the processes that share the file.
+fn append(
+    db: &Connection,
+    head: &mut Head,
+    mut batch: Batch,
+    waiters: &[Waiter],
+) -> Result<Vec<Verdict>> {
+    batch.day = Day::today();
+    let mut verdicts = Vec::with_capacity(waiters.len());
+    let mut receipts = Vec::with_capacity(waiters.len());
+    for waiter in waiters {
+        let Some(deposit) = &waiter.deposit else {
+            verdicts.push(Verdict::default());
+            continue;
+        };
+        let verdict = decide(db, head, deposit, batch.day)?;
+        let said = &deposit.receipt.statement;
+        let payment = if verdict.is_taken && deposit.purpose == Purpose::Credit {
+            Payment::Credited(said.attempt)
+        } else {
+            let voucher = deposit.voucher;
+            Payment::Kept { voucher, previous: said.previous, attempt: said.attempt }
+        };
+        receipts.push((payment, &deposit.receipt));
+        verdicts.push(verdict);
+    }
+    batch.runs = Run::pack(receipts);
+    head.log_bytes += db::put(db, Table::Log, head.log_end, &batch)?;
+    head.log_end += 1;
+    Ok(verdicts)
+}
+
+fn decide(db: &Connection, head: &mut Head, deposit: &Deposit, today: Day) -> Result<Verdict> {
+    let said = &deposit.receipt.statement;
+    let takings = takings_of(db, head, said.account.hub)?;
+    let step = said.total.saturating_sub(said.previous);
+    let mut take = || takings.try_add(said.epoch.max(deposit.rooted), step, deposit.limit);
+    let is_taken = match deposit.purpose {
+        Purpose::Evidence => false,
+        Purpose::Work | Purpose::Credit => take(),
+        Purpose::RetriedWork => {
+            let payment = borsh::to_vec(&(said.attempt, said.account, said.previous, said.total))?;
+            let mut select = db.prepare_cached("SELECT 1 FROM retries WHERE payment = ?")?;
+            if select.exists([&payment])? {
+                true
+            } else if take() {
+                db.prepare_cached("INSERT INTO retries VALUES (?, ?)")?
+                    .execute((payment, today.0))?;
+                true
+            } else {
+                false
+            }
+        }
+    };
+    Ok(Verdict { is_taken, used: takings.used() })
+}
+
+/// Syncs SQLite's write-ahead log, which is all that its `synchronous = FULL` would add to a
+/// commit, and then raises the mark.
+pub fn sync(
+    shared: &Arc<Shared>,
+    wal: &File,
+    mark: &Mark,
+    commits: &mpsc::Receiver<Unsynced>,
+) -> Result<()> {
+    while let Ok(mut unsynced) = commits.recv() {
+        let deadline = Instant::now() + SYNC_INTERVAL;
+        loop {
+            let can_wait = unsynced.replies.is_empty();
+            let left = deadline.saturating_duration_since(Instant::now());
+            let later = commits.recv_timeout(if can_wait { left } else { Duration::ZERO });
+            let Ok(later) = later else { break };
+            unsynced.commits = later.commits;
+            unsynced.replies.extend(later.replies);
+        }
+        *shared.syncing_since.lock() = Some(Instant::now());
+        wal.sync_data()?;
+        mark.write(unsynced.commits)?;
+        mark.file.sync_data()?;
+        *shared.syncing_since.lock() = None;
+        for (reply, verdict) in unsynced.replies {
+            let _ = reply.send(verdict);
+        }
+    }
+    Ok(())
+}
