@@ -1,134 +1,193 @@
-//! What the watcher does about one hub that may lie or die: check, freeze, present.
+//! What the watcher does about one hub that may cheat or die: it sends the fraud proof, fetches
+//! proofs ahead of a freeze, freezes a silent hub, and presents receipts after a freeze.
 
-use std::{collections::BTreeSet, convert::Infallible};
+use std::{collections::BTreeSet, sync::Arc};
 
-use futures_util::{StreamExt, stream::FuturesUnordered};
-use meterline_client::{Error as Trouble, Exit, ledger};
-use meterline_protocol::{Amount, Epoch, Height, HubId, Receipt, Voucher, ledger::Freeze};
-use tokio::sync::Mutex;
+use meterline_client::{Error as ClientError, Exit};
+use meterline_protocol::{
+    Amount, Height, HubId,
+    ledger::{Freeze, HubInfo, Terms},
+};
 
 use crate::{
     Error, Keeper,
-    risk::Standing,
-    store::tables,
-    watch::{News, outlast},
+    exposure::{Checked, RootCheck},
+    hubs::{Hub, Hubs},
+    standing::Standing,
+    store::HubView,
 };
 
+/// A hub that has owed us a root for this many blocks, or for a quarter of the ledger's `silence`,
+/// may be frozen at the root that it has. So we fetch the proofs that presenting would need (S4).
+const LATE_ROOT_BLOCKS: u64 = 150;
+
 impl Keeper {
-    /// As [`meterline_client::Provider::exit`], with the receipts in our file.
+    /// As [`meterline_client::Provider::exit`], with the receipts and proofs in the store.
     pub async fn exit(&self, hub: HubId) -> Result<Exit, Error> {
-        let freeze = self.provider.freeze(hub).await?;
-        Ok(self.provider.exit(hub, &self.evidence(hub, &freeze).await?, &[]).await?)
+        self.provider().freeze(hub).await?;
+        let receipts = self.store().receipts(hub).await?;
+        let proofs = self.store().exit_proofs(hub).await?;
+        let exit = self.provider().exit(hub, &receipts, &proofs).await?;
+        // The store has dropped the receipts that a root holds, but its takings include them.
+        let taken = self.store().takings().await?.get(&hub).map_or(Amount::ZERO, |it| it.total);
+        let unpaid = taken.saturating_sub(exit.claimed).saturating_sub(exit.presented);
+        Ok(Exit { unpaid: unpaid.max(exit.unpaid), ..exit })
     }
+}
 
-    /// Checks overlap, or a hub could stall on one root until it was too late to dispute the next.
-    pub(crate) async fn check_roots(
-        &self,
-        hub: HubId,
-        mut news: News,
-    ) -> Result<Infallible, Error> {
-        let mut next = self.store.with(move |db| tables::checked(db, hub)).await?.next();
-        let (turn, mut open) = (Mutex::new(()), BTreeSet::new());
-        let mut checks = FuturesUnordered::new();
-        news.mark_changed();
-        loop {
-            tokio::select! {
-                _ = news.changed() => {
-                    let now = Standing::of(&news.borrow()[usize::from(hub.0)]);
-                    next = next.max(now.last_final);
-                    while next <= now.posted && !now.frozen {
-                        checks.push(self.insist(hub, next, &turn));
-                        open.insert(next);
-                        next = next.next();
-                    }
-                }
-                Some(done) = checks.next() => {
-                    open.remove(&done?);
-                    let all_up_to = Epoch(open.first().unwrap_or(&next).0 - 1);
-                    self.store.with(move |db| tables::note_checked(db, hub, all_up_to)).await?;
-                }
-            }
+/// The watcher's progress at one hub. All of it can be lost, at the price of doing a step again.
+pub struct Guard {
+    hubs: Arc<Hubs>,
+    hub: Arc<Hub>,
+    terms: Terms,
+    /// The block of the hub's newest root, and the block at which we next fetch proofs under it.
+    prefetch: Option<(Height, Height)>,
+    freeze: Option<Freeze>,
+    /// The takings when we last presented. Another process may add receipts.
+    presented: Option<Amount>,
+    /// Every try at presenting pays fees, so failures back off exponentially.
+    present_from: Height,
+    present_backoff: u64,
+}
+
+impl Guard {
+    pub fn new(hubs: Arc<Hubs>, hub: Arc<Hub>, terms: Terms) -> Self {
+        Self {
+            hubs,
+            hub,
+            terms,
+            prefetch: None,
+            freeze: None,
+            presented: None,
+            present_from: Height(0),
+            present_backoff: 1,
         }
     }
 
-    /// Tries until the root is checked, or it no longer matters. Returns its epoch.
-    async fn insist(&self, hub: HubId, epoch: Epoch, turn: &Mutex<()>) -> Result<Epoch, Error> {
-        loop {
-            match self.check(hub, epoch, turn).await {
-                Ok(()) | Err(Error::Client(Trouble::Frozen(_))) => return Ok(epoch),
-                Err(Error::Client(Trouble::Ledger(ledger::Error::Failed(why)))) => {
-                    tracing::error!(%hub, %epoch, "a root is unchecked: the archive lacks it, and {why}");
-                    return Ok(epoch);
-                }
-                failed => outlast("check a root", failed).await?,
-            }
-            let now = self.standing(hub).await?;
-            if now.frozen || now.last_final > epoch {
-                return Ok(epoch);
-            }
-        }
+    pub fn has_work(standing: &Standing) -> bool {
+        let is_frozen = standing.info.frozen.is_some();
+        standing.is_counted && !standing.is_retired && (is_frozen || standing.takings.is_open())
     }
 
-    async fn check(&self, hub: HubId, epoch: Epoch, turn: &Mutex<()>) -> Result<(), Error> {
-        // After a restart there may be dozens, and each holds every pair in memory.
-        let turn = turn.lock().await;
-        let kept = self.store.highest(hub, epoch).await?;
-        if kept.is_empty() {
+    pub async fn look_after(&mut self) -> Result<(), Error> {
+        let now = self.hubs.provider.client().ledger().reach(Height(0)).await?;
+        let standing = self.hub.standing.lock().clone();
+        if standing.info.frozen.is_some() {
+            return self.recover(&standing, now).await;
+        }
+        let has_later_receipts = standing.takings.total > standing.takings.due(standing.rooted());
+        let is_owed = has_later_receipts || standing.exposure() > Amount::ZERO;
+        if is_owed && now >= standing.info.silent_from(&self.terms) {
+            return self.freeze_if_silent(now).await;
+        }
+        if matches!(standing.allowance.root, RootCheck::Suspect(_)) {
+            self.compare(&standing.info).await?;
+        }
+        if has_later_receipts {
+            self.prefetch_if_late(&standing.info, now).await?;
+        }
+        Ok(())
+    }
+
+    /// Compares each open receipt with its pair's leaf. One that is short freezes the hub.
+    async fn compare(&self, info: &HubInfo) -> Result<(), Error> {
+        let Hubs { provider, store, .. } = &*self.hubs;
+        let epoch = info.newest_epoch();
+        let view = store.update_hub(info.id, |view| view.clone()).await?;
+        let check = Checked { epoch, log_end: view.log_end, due: view.takings.due(epoch) };
+        if check.due <= view.takings.checked {
             return Ok(());
         }
-        drop(turn);
-        let receipts = Vec::from_iter(kept.into_iter().map(|(_, receipt)| receipt));
-        Ok(self.provider.check(&self.client().hub(hub).await?, &receipts).await?)
-    }
-
-    /// Freezes a silent hub if we have receipts that are in no final root. Once it is frozen, for
-    /// whatever cause, gets them paid.
-    pub(crate) async fn recover(&self, hub: HubId, mut news: News) -> Result<Infallible, Error> {
-        let (mut presented, mut done) = (None, false);
-        while !done {
-            let info = news.borrow_and_update()[usize::from(hub.0)].clone();
-            let step = async {
-                let (ledger, exposed) = (self.client().ledger(), self.standing(hub).await?.exposed);
-                let now = ledger.reach(Height(0)).await?;
-                if info.frozen.is_none() {
-                    let seen = info.newest.map_or(0, |newest| newest.root.seen.0);
-                    if exposed > Amount::ZERO && now.0 >= seen + self.silence().await? {
-                        tracing::warn!(%hub, %exposed, "the hub is silent: freezing it");
-                        self.provider.freeze(hub).await?;
-                    }
-                    return Ok(());
-                }
-                let freeze = self.provider.freeze(hub).await?;
-                if now >= freeze.closes {
-                    done = true;
-                // Another process may still add receipts to the file.
-                } else if presented != Some(exposed) {
-                    let kept = self.evidence(hub, &freeze).await?;
-                    let paid = self.provider.present(hub, &freeze, &kept, &[]).await?;
-                    tracing::warn!(%hub, %paid, "the hub is frozen, as {}: presented", freeze.cause);
-                    presented = Some(exposed);
-                }
-                Ok(())
-            };
-            outlast("get out of a hub", step.await).await?;
-            news.changed().await.expect("the sender outlives us");
+        let receipts = Vec::from_iter(store.receipts(info.id).await?.into_iter().map(|it| it.1));
+        match provider.check(info, &receipts).await {
+            Err(ClientError::Frozen(hub)) => {
+                tracing::warn!(%hub, %epoch, "a root left a receipt out, and that froze the hub");
+                self.hubs.look_up(hub).await.map(drop)
+            }
+            Err(error) => Err(error.into()),
+            Ok(()) => {
+                let note =
+                    move |view: &mut HubView| view.record.note_checked(&mut view.takings, check);
+                store.update_hub(info.id, note).await
+            }
         }
-        std::future::pending().await
     }
 
-    async fn silence(&self) -> Result<u64, Error> {
-        let status = async || self.client().ledger().status().await.map(|it| it.terms.silence);
-        Ok(u64::from(*self.silence.get_or_try_init(status).await?))
+    async fn prefetch_if_late(&mut self, info: &HubInfo, now: Height) -> Result<(), Error> {
+        let Some(newest) = info.newest else { return Ok(()) };
+        let interval = LATE_ROOT_BLOCKS.min(u64::from(self.terms.silence) / 4);
+        let next = Height(now.0 + interval);
+        match self.prefetch {
+            Some((posted, due)) if posted == newest.posted && now < due => return Ok(()),
+            Some((posted, _)) if posted == newest.posted => self.prefetch = Some((posted, next)),
+            _ => {
+                self.prefetch = Some((newest.posted, next));
+                return Ok(());
+            }
+        }
+        let Hubs { provider, store, .. } = &*self.hubs;
+        let mut proofs = store.exit_proofs(info.id).await?;
+        proofs.retain(|proof| proof.root == newest.root);
+        let receipts = store.receipts(info.id).await?;
+        let mut missing = BTreeSet::from_iter(receipts.iter().map(|it| it.0.account.index));
+        for proof in &proofs {
+            missing.remove(&proof.account);
+        }
+        if missing.is_empty() {
+            return Ok(());
+        }
+        proofs.extend(provider.exit_proofs(info, &Vec::from_iter(missing)).await?);
+        tracing::info!(hub = %info.id, pairs = proofs.len(), "a root is late: saved proofs");
+        store.save_exit_proofs(info.id, proofs).await
     }
 
-    /// Each pair's highest receipt, and the one that the frozen root should hold.
-    async fn evidence(
-        &self,
-        hub: HubId,
-        freeze: &Freeze,
-    ) -> Result<Vec<(Voucher, Receipt)>, Error> {
-        let mut kept = self.store.highest(hub, Epoch(u32::MAX)).await?;
-        kept.extend(self.store.highest(hub, freeze.root.map_or(Epoch(0), |it| it.epoch)).await?);
-        Ok(kept)
+    async fn freeze_if_silent(&self, now: Height) -> Result<(), Error> {
+        let hub = self.hubs.look_up(self.hub.id).await?;
+        let info = hub.standing.lock().info.clone();
+        if info.frozen.is_none() && now >= info.silent_from(&self.terms) {
+            tracing::warn!(hub = %hub.id, "the hub is silent and owes us a root: freezing it");
+            self.hubs.provider.freeze(hub.id).await?;
+            self.hubs.look_up(hub.id).await?;
+        }
+        Ok(())
+    }
+
+    /// Presents the open receipts while the window lasts, and then retires the hub.
+    async fn recover(&mut self, standing: &Standing, now: Height) -> Result<(), Error> {
+        let freeze = match self.freeze {
+            Some(freeze) => freeze,
+            None => *self.freeze.insert(self.hubs.provider.freeze(self.hub.id).await?),
+        };
+        if now >= freeze.closes {
+            return self.retire(&standing.info).await;
+        }
+        if self.presented == Some(standing.takings.total) || now < self.present_from {
+            return Ok(());
+        }
+        self.present_from = Height(now.0 + self.present_backoff.min((freeze.closes.0 - now.0) / 2));
+        self.present_backoff = self.present_backoff.saturating_mul(2);
+
+        let Hubs { provider, store, .. } = &*self.hubs;
+        let hub = self.hub.id;
+        let receipts = store.receipts(hub).await?;
+        let proofs = store.exit_proofs(hub).await?;
+        let paid = provider.present(hub, &freeze, &receipts, &proofs).await?;
+        if !receipts.is_empty() {
+            tracing::warn!(%hub, %paid, "the hub is frozen, as {}: presented", freeze.cause);
+        }
+        self.presented = Some(standing.takings.total);
+        Ok(())
+    }
+
+    /// Claims the last of what a frozen hub owes. After that it is never looked at again.
+    async fn retire(&self, info: &HubInfo) -> Result<(), Error> {
+        let mut claim = self.hubs.provider.claim_from(std::slice::from_ref(info)).await?;
+        if let Some((_, error)) = claim.missed.pop() {
+            return Err(error.into());
+        }
+        self.hubs.store.save_exit_proofs(info.id, Vec::new()).await?;
+        self.hubs.store.update_hub(info.id, HubView::retire).await?;
+        self.hub.standing.lock().is_retired = true;
+        Ok(())
     }
 }

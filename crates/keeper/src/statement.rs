@@ -1,28 +1,28 @@
-//! Where a party's money stands: receipted, then sealed, then claimable, then paid.
+//! Where a party's money stands: receipted, then sealed in a root, and then paid.
 //!
-//! Sealed and claimable amounts are proven under the ledger's roots. One that cannot be had just
-//! now is `None`, and the line says why.
+//! Sealed and claimable amounts are proven under the ledger's newest root. One that cannot be had
+//! just now is `None`, and the line says why.
 
 use futures_util::future::try_join_all;
 use meterline_client::{Client, Payer};
 use meterline_protocol::{
     AccountLeaf, Amount, Epoch, HubId, SecretKey,
-    ledger::{AccountInfo, HubInfo, PostedRoot},
+    ledger::{AccountInfo, HubInfo},
 };
 
-use crate::{Error, Keeper};
+use crate::{Error, Keeper, exposure::Takings};
 
 /// A provider's standing at one hub.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Earned {
     pub hub: HubId,
-    /// The sum of each pair's highest receipt in our file. Others may have taken more for us.
+    /// All that this store has taken on the hub's receipts. Other instances may have taken more.
     pub receipted: Amount,
     /// Earned, by the newest root.
     pub sealed: Option<Amount>,
-    /// Earned by the newest final root, and not paid.
+    /// Earned by that root, and not paid.
     pub claimable: Option<Amount>,
-    /// By claims, and after a freeze for presented receipts and from the bond.
+    /// By claims, and after a freeze for presented receipts.
     pub paid: Amount,
     pub trouble: Option<String>,
 }
@@ -36,7 +36,7 @@ pub struct Spent {
     pub receipted: Option<Amount>,
     /// Spent, by the newest root.
     pub sealed: Option<Amount>,
-    /// Released by the newest final root, and not paid back.
+    /// Released by that root, and not paid back.
     pub claimable: Option<Amount>,
     /// Paid back.
     pub paid: Amount,
@@ -47,39 +47,48 @@ impl Keeper {
     /// A line for each hub.
     pub async fn statement(&self) -> Result<Vec<Earned>, Error> {
         let ledger = self.client().ledger();
-        let us = ledger.provider(self.provider.id()).await?;
+        let us = ledger.provider(self.provider().id()).await?;
         let paid = |hub| us.as_ref().map_or(Amount::ZERO, |us| us.paid_by(hub));
         let hubs = ledger.hubs().await?;
-        try_join_all(hubs.iter().map(|hub| self.line(hub, paid(hub.id)))).await
+        let mut takings = self.store().takings().await?;
+        let line = |hub: &HubInfo| (hub.clone(), takings.remove(&hub.id).unwrap_or_default());
+        let hubs = Vec::from_iter(hubs.iter().map(line));
+        try_join_all(hubs.iter().map(|(hub, takings)| self.line(hub, paid(hub.id), takings))).await
     }
 
-    async fn line(&self, info: &HubInfo, claimed: Amount) -> Result<Earned, Error> {
-        let earned = async |posted: Option<PostedRoot>| {
-            let Some(_) = posted else { return Ok(Amount::ZERO) };
-            let leaf = self.provider.leaf(info).await?.1.leaf;
-            Ok::<_, meterline_client::Error>(leaf.map_or(Amount::ZERO, |leaf| leaf.earned()))
+    async fn line(
+        &self,
+        info: &HubInfo,
+        claimed: Amount,
+        takings: &Takings,
+    ) -> Result<Earned, Error> {
+        let earned = self.earned(info).await;
+        let trouble = match &earned {
+            Err(error) => Some(error.to_string()),
+            Ok((epoch, earned)) if *earned < takings.due(*epoch) && info.frozen.is_none() => {
+                let short = takings.due(*epoch) - *earned;
+                Some(format!("hub {}: its newest root is {short} short of our receipts", info.id))
+            }
+            Ok(_) => None,
         };
-        let (sealed, last_final) = tokio::join!(earned(newest(info)), earned(info.newest));
-        let kept = self.store.highest(info.id, Epoch(u32::MAX)).await?;
-        let sum_by = |epoch: Epoch| {
-            let by_then = kept.iter().filter(|(_, receipt)| receipt.statement.epoch <= epoch);
-            Amount(by_then.fold(0, |sum, (voucher, _)| voucher.total.0.saturating_add(sum)))
-        };
-        let owed = newest(info).map_or(Amount::ZERO, |posted| sum_by(posted.root.epoch));
-        let trouble = match (&sealed, &last_final) {
-            (Err(error), _) | (_, Err(error)) => Some(error.to_string()),
-            (Ok(sealed), _) if *sealed < owed && info.frozen.is_none() => Some(format!(
-                "hub {}: its newest root is {} short of our receipts",
-                info.id,
-                owed - *sealed
-            )),
-            _ => None,
-        };
-        let (receipted, sealed) = (sum_by(Epoch(u32::MAX)), sealed.ok());
-        let claimable = last_final.ok().map(|earned| earned.saturating_sub(claimed));
-        let recovered = self.client().ledger().recovered(info.id, self.provider.id()).await?;
-        let paid = claimed + recovered;
-        Ok(Earned { hub: info.id, receipted, sealed, claimable, paid, trouble })
+        let sealed = earned.ok().map(|(_, earned)| earned);
+        let presented = self.client().ledger().recovered(info.id, self.provider().id()).await?;
+        Ok(Earned {
+            hub: info.id,
+            receipted: takings.total,
+            sealed,
+            claimable: sealed.map(|earned| earned.saturating_sub(claimed)),
+            paid: claimed + presented,
+            trouble,
+        })
+    }
+
+    async fn earned(&self, info: &HubInfo) -> Result<(Epoch, Amount), meterline_client::Error> {
+        if info.newest.is_none() {
+            return Ok((Epoch(0), Amount::ZERO));
+        }
+        let (root, proven) = self.provider().leaf(info).await?;
+        Ok((root.epoch, proven.leaf.map_or(Amount::ZERO, |leaf| leaf.earned())))
     }
 }
 
@@ -89,11 +98,12 @@ pub async fn of_payer(
     signer: SecretKey,
 ) -> Result<Spent, meterline_client::Error> {
     let info = client.hub(account.id.hub).await?;
-    let leaf = async |posted: Option<PostedRoot>| {
-        let Some(_) = posted else { return Ok(AccountLeaf::default()) };
-        Ok(client.account_leaves(&info, &[account.id.index]).await?.items[0]
-            .leaf
-            .unwrap_or_default())
+    let leaf = async {
+        if info.newest.is_none() {
+            return Ok(AccountLeaf::default());
+        }
+        let proven = client.account_leaves(&info, &[account.id.index]).await?;
+        Ok(proven.items[0].leaf.unwrap_or_default())
     };
     let live = info.frozen.is_none();
     let now = async {
@@ -102,9 +112,9 @@ pub async fn of_payer(
         }
         Payer::attach(client, signer, account.id).await?.balance().await.map(|it| Some(it.spent))
     };
-    let (now, sealed, last_final) = tokio::join!(now, leaf(newest(&info)), leaf(info.newest));
-    let trouble = now.as_ref().err().or(sealed.as_ref().err()).or(last_final.as_ref().err());
-    let released = last_final.as_ref().ok().filter(|_| live).map(|leaf| leaf.released);
+    let (now, sealed) = tokio::join!(now, leaf);
+    let trouble = now.as_ref().err().or(sealed.as_ref().err());
+    let released = sealed.as_ref().ok().filter(|_| live).map(|leaf| leaf.released);
     Ok(Spent {
         hub: info.id,
         deposited: account.deposited,
@@ -114,8 +124,4 @@ pub async fn of_payer(
         claimable: released.map(|released| released.saturating_sub(account.withdrawn)),
         paid: account.withdrawn,
     })
-}
-
-fn newest(hub: &HubInfo) -> Option<PostedRoot> {
-    hub.newest
 }

@@ -1,0 +1,138 @@
+//! The records that the keeper's background work reads and changes, outside the log.
+
+use std::collections::{BTreeMap, btree_map::Entry};
+
+use meterline_client::ExitProof;
+use meterline_protocol::HubId;
+use rusqlite::Connection;
+
+use super::{
+    Store,
+    db::{self, DueSince, Fault, Head, Singleton, Table},
+};
+use crate::{
+    Error,
+    exposure::{HubRecord, Takings},
+};
+
+/// What the store holds about one hub, as of one commit.
+#[derive(Clone)]
+pub(crate) struct HubView {
+    pub takings: Takings,
+    pub record: HubRecord,
+    pub log_end: u64,
+}
+
+impl HubView {
+    /// Drops all that is known of a hub that has paid everything, except for our takings there.
+    pub fn retire(&mut self) {
+        let total = self.takings.total;
+        self.takings = Takings { total, checked: total, ..Takings::default() };
+        self.record = HubRecord::default();
+        self.record.is_retired = true;
+    }
+}
+
+impl Store {
+    pub(crate) fn instance(&self) -> u64 {
+        self.shared.owner.instance
+    }
+
+    pub(crate) async fn takings(&self) -> Result<BTreeMap<HubId, Takings>, Error> {
+        self.blocking(|shared| Ok(Head::load(&shared.writer.lock())?.takings)).await
+    }
+
+    /// Changes what the store holds about a hub, atomically. It writes only if something changed.
+    pub(crate) async fn update_hub<T: Send + 'static>(
+        &self,
+        hub: HubId,
+        change: impl Fn(&mut HubView) -> T + Send + 'static,
+    ) -> Result<T, Error> {
+        self.blocking(move |shared| {
+            let mut db = shared.writer.lock();
+            let reading = db.transaction()?;
+            let head = Head::load(&reading)?;
+            if let Some(takings) = head.takings.get(&hub) {
+                let record: HubRecord = db::get(&reading, Table::Hubs, hub.0.into())?;
+                let mut view = HubView {
+                    takings: takings.clone(),
+                    record: record.clone(),
+                    log_end: head.log_end,
+                };
+                let value = change(&mut view);
+                if view.takings == *takings && view.record == record {
+                    return Ok(value);
+                }
+            }
+            drop(reading);
+            let (value, _) = db::commit(&mut db, |db, head| {
+                let takings = takings_of(db, head, hub)?.clone();
+                let record = db::get(db, Table::Hubs, hub.0.into())?;
+                let mut view = HubView { takings, record, log_end: head.log_end };
+                let value = change(&mut view);
+                head.takings.insert(hub, view.takings);
+                db::put(db, Table::Hubs, hub.0.into(), &view.record)?;
+                Ok(value)
+            })?;
+            Ok(value)
+        })
+        .await
+    }
+
+    /// Records whether earnings are waiting for a claim at `now_ms`. Returns since when they are.
+    pub(crate) async fn note_due(&self, is_due: bool, now_ms: u64) -> Result<u64, Error> {
+        self.blocking(move |shared| {
+            let db = shared.writer.lock();
+            let DueSince(before) = DueSince::load(&db)?;
+            if before.is_some() != is_due {
+                DueSince(is_due.then_some(now_ms)).save(&db)?;
+            }
+            Ok(before.unwrap_or(now_ms))
+        })
+        .await
+    }
+
+    /// Reads the proofs that were saved for presenting at `hub`.
+    pub(crate) async fn exit_proofs(&self, hub: HubId) -> Result<Vec<ExitProof>, Error> {
+        self.read(move |db| {
+            if !db::has(db, Table::Proofs, hub.0.into())? {
+                return Ok(Vec::new());
+            }
+            match db::get(db, Table::Proofs, hub.0.into()) {
+                Err(Fault::Damaged(why)) => {
+                    tracing::warn!(%hub, why, "saved proofs are damaged, and will be fetched again");
+                    Ok(Vec::new())
+                }
+                proofs => proofs,
+            }
+        })
+        .await
+    }
+
+    pub(crate) async fn save_exit_proofs(
+        &self,
+        hub: HubId,
+        proofs: Vec<ExitProof>,
+    ) -> Result<(), Error> {
+        self.blocking(move |shared| {
+            db::put(&shared.writer.lock(), Table::Proofs, hub.0.into(), &proofs)
+        })
+        .await?;
+        self.synced().await
+    }
+}
+
+/// Returns a hub's entry in the head. A hub that is new gets its record in the same transaction.
+pub fn takings_of<'a>(
+    db: &Connection,
+    head: &'a mut Head,
+    hub: HubId,
+) -> db::Result<&'a mut Takings> {
+    match head.takings.entry(hub) {
+        Entry::Occupied(entry) => Ok(entry.into_mut()),
+        Entry::Vacant(entry) => {
+            db::put(db, Table::Hubs, hub.0.into(), &HubRecord::default())?;
+            Ok(entry.insert(Takings::default()))
+        }
+    }
+}
