@@ -25,8 +25,27 @@ fn key(n: u8) -> SecretKey {
 }
 
 fn genesis() -> Genesis {
-    let terms = Terms { bond: Amount(1), ..Terms::local() };
-    Genesis { terms, balances: vec![(key(1).public(), Amount(FUNDS))], ..Genesis::default() }
+    // Transactions are free here, so that balances show only what was transferred.
+    let terms = Terms { fee: Amount::ZERO, ..Terms::default() };
+    let validator =
+        ValidatorInfo { key: key(5).public(), address: "v:1".into(), proof_address: "v:2".into() };
+    Genesis {
+        terms,
+        balances: vec![(key(1).public(), Amount(FUNDS))],
+        validators: vec![validator],
+        ..Genesis::empty(key(1).public())
+    }
+}
+
+fn admission() -> Action {
+    Action::AdmitHub(Admission {
+        key: key(4).public(),
+        owner: key(6).public(),
+        addresses: vec!["hub:1".into()],
+        validators: vec![key(5).public()],
+        quorum: 1,
+        max_pairs: 9,
+    })
 }
 
 struct Group {
@@ -42,25 +61,32 @@ impl Group {
     async fn start(size: u8, max_connections: usize) -> Self {
         let folder = tempfile::tempdir().unwrap();
         let port = |_| reserve(([127, 0, 0, 1], 0).into()).unwrap();
-        let ports = Vec::from_iter((0..2 * size).map(port));
+        let ports = Vec::from_iter((0..3 * size).map(port));
         let mut addresses =
             Vec::from_iter(ports.iter().map(|p| p.local_addr().unwrap().to_string()));
+        let admitted = addresses.split_off(2 * usize::from(size));
         let peers = addresses.split_off(size.into());
         let member = |(n, at)| format!("{{ address = '{at}', key = '{}' }}", key(n).public());
         let members = Vec::from_iter((100..).zip(&peers).map(member)).join(", ");
         let config = |n: usize| {
             let (folder, listen, peer) = (folder.path().display(), &addresses[n], &peers[n]);
+            let admitted = &admitted[n];
             let text = format!(
                 "folder = '{folder}/{n}'\n listen = '{listen}'\n max_connections = {max_connections}
-                genesis_file = ''\n key_file = ''\n replica_key_file = ''
+                admitted_listen = '{admitted}'
+ genesis_file = ''\n key_file = ''\n replica_key_file = ''
                 [replica]\n id = {n}\n listen = '{peer}'\n members = [{members}]
                 [replica.tuning]\n checkpoint_floor_bytes = 65536\n segment_bytes = 65536"
             );
             toml::from_str::<Config>(&text).unwrap()
         };
         let configs = Vec::from_iter((0..size.into()).map(config));
-        let network =
-            Network { ledger: genesis().id(), key: key(99).public(), addresses, archive: None };
+        let network = Network {
+            ledger: genesis().id(),
+            key: key(99).public(),
+            addresses,
+            proof_sources: Vec::new(),
+        };
         let running = configs.iter().map(|_| None).collect();
         let mut group = Self { network, configs, running, _folder: folder, _ports: ports };
         for n in 0..size.into() {
@@ -140,12 +166,8 @@ async fn money_moves_once_and_blocks_keep_their_distance_while_leaders_come_and_
 async fn a_hub_hears_of_its_accounts_and_mistakes_are_named() {
     let group = Group::start(1, 64).await;
     let (ledger, rich, hub) = (group.client(group.network.addresses.clone()), key(1), HubId(0));
-    let register = Action::RegisterHub { addresses: vec!["hub:1".into()], bond: Amount(1) };
-    let (registered, unfunded) = tokio::join!(ledger.execute(&rich, register.clone()), async {
-        ledger.execute(&key(2), register).await
-    });
-    assert_eq!(registered, Ok(Effect::HubRegistered { hub }));
-    assert_eq!(unfunded, Err(Failure::InsufficientFunds { balance: Amount::ZERO }.into()));
+    assert_eq!(ledger.execute(&key(2), admission()).await, Err(Failure::NotAdmin.into()));
+    assert_eq!(ledger.execute(&rich, admission()).await, Ok(Effect::HubAdmitted { hub }));
 
     let (owner, signer, deposit) = (rich.public(), key(3).public(), Amount(9));
     let follow = async {
@@ -161,10 +183,12 @@ async fn a_hub_hears_of_its_accounts_and_mistakes_are_named() {
     };
     let open = ledger.execute(&rich, Action::OpenAccount { hub, signer, deposit });
     let (events, _) = tokio::join!(follow, open);
-    assert_eq!(events, [Event::AccountOpened { account: AccountIndex(0), owner, signer, deposit }]);
-    assert_eq!(ledger.account_of(owner).await.unwrap().unwrap().deposited, deposit);
+    let opened =
+        Event::AccountOpened { account: AccountIndex(0), owner, signer, deposit, pairs: 1000 };
+    assert_eq!(events[1..], [opened]);
+    assert_eq!(ledger.accounts_of(owner).await.unwrap()[0].deposited, deposit);
 
-    let mut forged = ledger.sign(&rich, Action::RegisterProvider).await.unwrap();
+    let mut forged = ledger.sign(&rich, Action::RegisterProvider { payee: owner }).await.unwrap();
     forged.body.nonce ^= 1;
     assert_eq!(ledger.send(&forged).await, Err(Rejection::BadSignature.into()));
     let other = Network { ledger: LedgerId([0; 8]), ..group.network.clone() };
@@ -176,6 +200,29 @@ async fn a_hub_hears_of_its_accounts_and_mistakes_are_named() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn the_second_listener_serves_only_admitted_hubs_and_their_validators() {
+    let group = Group::start(1, 64).await;
+    let addresses = vec![group.configs[0].admitted_listen.clone()];
+    let network = Network { addresses: addresses.clone(), ..group.network.clone() };
+    let is_served = async |party: u8| {
+        let net = Arc::new(Tls::default());
+        let patience = Duration::from_secs(30);
+        let ledger = Remote::connect_admitted(net, Arc::new(Os), &network, &key(party), patience);
+        match ledger.hubs().await {
+            Ok(_) => true,
+            Err(Error::Goodbye(Goodbye::NotAdmitted)) => false,
+            Err(error) => panic!("{error}"),
+        }
+    };
+    // These are the admin, the hub's hot key, its validator and its owner.
+    let parties = [1, 4, 5, 6];
+    assert_eq!(join_all(parties.map(is_served)).await, [false; 4]);
+    group.client(group.network.addresses.clone()).execute(&key(1), admission()).await.unwrap();
+    assert_eq!(join_all(parties.map(is_served)).await, [false, true, true, false]);
+    assert_eq!(group.client(addresses).hubs().await, Err(Goodbye::NotAdmitted.into()));
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn hostile_connections_are_told_why_and_keep_nobody_out() {
     let group = Group::start(1, 8).await;
     let ledger = group.client(group.network.addresses.clone());
@@ -183,7 +230,7 @@ async fn hostile_connections_are_told_why_and_keep_nobody_out() {
     let framed = |request: Request| encode(&encode(&request));
     let hello = |version| framed(Request::Hello { version, ledger: group.network.ledger });
     let cases = [
-        (hello(VERSION + 1), "version 1"),
+        (hello(VERSION + 1), "version 2"),
         (framed(Request::Submit { id: 0, transaction: vec![] }), "open with a hello"),
         ([hello(VERSION), hello(VERSION)].concat(), "only once"),
         ([hello(VERSION), encode(&vec![9u8])].concat(), "malformed"),
@@ -222,7 +269,7 @@ async fn a_full_queue_makes_senders_wait_rather_than_fail() {
     let group = Group::start(1, 64).await;
     let clients = [(); 3].map(|()| group.client(group.network.addresses.clone()));
     let (payer, to) = (key(1), key(2).public());
-    // Half as many again as the ordinary lane holds.
+    // Half as many again as the ordinary class holds.
     let senders = clients.iter().flat_map(|ledger| std::iter::repeat_n(ledger, MAX_BLOCK));
     let pay = || Action::Transfer { to, amount: Amount(1) };
     let paid = join_all(senders.map(|ledger| ledger.execute(&payer, pay()))).await;

@@ -1,5 +1,5 @@
-//! Pins the bytes in `docs/protocol.md` and `docs/protocol-disputes.md`. A change of format shows
-//! as a change to `docs/vectors.json` or `docs/vectors-disputes.json`, which
+//! Pins the bytes in `docs/protocol.md` and `docs/protocol-ledger.md`. A change of format shows
+//! as a change to `docs/vectors.json` or `docs/vectors-exits.json`, which
 //! `UPDATE_VECTORS=1 cargo test` rewrites.
 
 use meterline_protocol::{hub::*, *};
@@ -112,7 +112,7 @@ fn trees() -> Value {
 }
 
 /// Account 5 has a receipt for 300 to provider 7, and the root shows 200.
-struct Disputed {
+struct Shorted {
     root: Root,
     accounts: Tree<AccountLeaf>,
     providers: Tree<ProviderLeaf>,
@@ -123,7 +123,7 @@ struct Disputed {
     hub_key: PublicKey,
 }
 
-fn disputed() -> Disputed {
+fn shorted() -> Shorted {
     let (signer, hub) = (SecretKey::from_seed([1; 32]), SecretKey::from_seed([2; 32]));
     let (mut pairs, mut providers, mut accounts) = (Tree::new(), Tree::new(), Tree::new());
     let leaf = |spent| AccountLeaf { deposited: Amount(1000), spent, released: Amount::ZERO };
@@ -144,107 +144,49 @@ fn disputed() -> Disputed {
     let statement = step.statement(LEDGER, &voucher);
     let receipt = Receipt { statement, proof: Group::sign(&[statement.hash()], &hub).prove(0..1) };
     let (signer, hub_key) = (signer.public(), hub.public());
-    Disputed { root, accounts, providers, pairs, voucher, receipt, signer, hub_key }
+    Shorted { root, accounts, providers, pairs, voucher, receipt, signer, hub_key }
 }
 
-fn challenges(it: &Disputed) -> Value {
-    use ledger::{Action, Evidence};
-    let (account, provider, epoch) = (ACCOUNT.index, PROVIDER, it.root.epoch);
-    let pair = PairProof { provider: it.providers.prove(7), pair: it.pairs.prove(5) };
-    fn twice<P: Clone>(proof: P) -> [(Epoch, P); 2] {
-        [(Epoch(3), proof.clone()), (Epoch(4), proof)]
-    }
-    let action =
-        |evidence| bytes(&Action::Challenge { hub: ACCOUNT.hub, evidence: Box::new(evidence) });
-    let (hub_key, receipt) = (it.hub_key, it.receipt.clone());
-    json!({
-        "shorted, by the receipt": action(Evidence::Shorted { hub_key, receipt, epoch, proof: pair.clone() }),
-        "account 5": action(Evidence::Account { account, epoch, proof: it.accounts.prove(5) }),
-        "account 5 fell, with the same proof for epochs 3 and 4":
-            action(Evidence::AccountFell { account, proofs: twice(it.accounts.prove(5)) }),
-        "provider 7 fell, likewise":
-            action(Evidence::ProviderFell { provider, proofs: twice(it.providers.prove(7)) }),
-        "their pair fell, likewise": action(Evidence::PairFell { account, provider, proofs: twice(pair) }),
-    })
-}
-
-fn demands(it: &Disputed) -> Value {
-    use ledger::{Action, Answer, Demand, ListedPair, Subject};
-    let exchange = |subject, answer| {
-        let demand = Demand { hub: ACCOUNT.hub, epoch: it.root.epoch, subject };
-        json!({
-            "demand": demand,
-            "demand one page": bytes(&Action::Demand { demand, pages: 1 }),
-            "answer page 0": bytes(&Action::Answer { demand, page: 0, answer: Box::new(answer) }),
-        })
+fn exits() -> Value {
+    use ledger::*;
+    let it = shorted();
+    let Shorted { root, signer, hub_key, .. } = it;
+    let hub = ACCOUNT.hub;
+    let above = it.providers.prove(PROVIDER.0);
+    let pair = it.pairs.prove(ACCOUNT.index.0);
+    let account = it.accounts.prove(ACCOUNT.index.0);
+    let fraud = FraudProof {
+        hub_key,
+        receipt: it.receipt.clone(),
+        epoch: root.epoch,
+        proof: PairProof { provider: above.clone(), pair: pair.clone() },
     };
-    let accounts = |from| {
-        exchange(
-            Subject::Accounts { from: AccountIndex(from) },
-            Answer::Accounts(it.accounts.open(from)),
-        )
-    };
-    let proof = PairProof { provider: it.providers.prove(7), pair: it.pairs.prove(5) };
-    let Voucher { provider, total: signed, signature: voucher, .. } = it.voucher;
-    let rows = vec![ListedPair { provider, signed, voucher, proof }];
-    json!([
-        accounts(0),
-        accounts(2 * PAGE),
-        exchange(
-            Subject::Providers { from: ProviderId(0) },
-            Answer::Providers(it.providers.open(0))
-        ),
-        exchange(
-            Subject::Pairs { provider, from: AccountIndex(0) },
-            Answer::Pairs { provider: it.providers.prove(7), pairs: it.pairs.open(0) },
-        ),
-        exchange(
-            Subject::Listing { account: ACCOUNT.index },
-            Answer::Listing { signer: it.signer, account: it.accounts.prove(5), rows },
-        ),
-    ])
-}
-
-fn disputes() -> Value {
-    use {archive::*, ledger::*};
-    let (it, hub, provider) = (disputed(), ACCOUNT.hub, PROVIDER);
-    let Disputed { root, signer, hub_key, .. } = it;
-    let leaf = (ACCOUNT.index.0, PairLeaf { total: Amount(200) });
-    let (name, part) = PartName::pack(&[Run::whole(provider, &it.pairs)]).unwrap();
-    let index = Index { root: root.id(), complete: true, parts: vec![name] };
-    let summary = Summary::new(root, &it.accounts, &it.providers);
-    let (pair, account) = (it.pairs.prove(5), it.accounts.prove(5));
-    let (receipt, voucher) = (it.receipt.clone(), it.voucher.signature);
-    let rows = vec![PresentedRow { receipt, signer, voucher, pair, account: account.clone() }];
-    let freeze = Freeze {
-        height: Height(20),
-        cause: Cause::Shorted,
-        root: Some(root),
-        closes: Height(1820),
-    };
+    let rows = vec![PresentedRow {
+        receipt: it.receipt.clone(),
+        signer,
+        voucher: it.voucher.signature,
+        pair,
+        account: account.clone(),
+    }];
+    let freeze =
+        Freeze { height: Height(20), cause: Cause::Fraud, root: Some(root), closes: Height(1820) };
     json!({
         "ledger": LEDGER,
         "signer": signer,
         "hub": hub_key,
-        "accounts": summary.accounts,
-        "pairs of provider 7": [leaf],
+        "accounts": Vec::from_iter(it.accounts.iter()),
+        "pairs of provider 7": Vec::from_iter(it.pairs.iter()),
         "root": both(&root),
         "voucher": both(&it.voucher),
         "receipt": both(&it.receipt),
-        "challenges": challenges(&it),
-        "demands": demands(&it),
         "freeze": both(&freeze),
-        "winding up": {
+        "actions": {
+            "close hub 2, with successor 3": bytes(&Action::CloseHub { hub, successor: Some(HubId(3)) }),
             "freeze hub 2": bytes(&Action::Freeze { hub }),
+            "prove fraud by the receipt": bytes(&Action::ProveFraud(Box::new(fraud))),
             "present the receipt":
-                bytes(&Action::Present { hub, hub_key, provider, proof: it.providers.prove(7), rows }),
+                bytes(&Action::Present { hub, hub_key, provider: PROVIDER, proof: above, rows }),
             "refund account 5": bytes(&Action::Refund { account: ACCOUNT, proof: account }),
-            "compensate provider 7": bytes(&Action::Compensate { hub, provider }),
-        },
-        "archive": {
-            Summary::path(LEDGER, hub, root.epoch): hex::encode(summary.to_bytes()),
-            Index::path(LEDGER, hub, root.epoch): hex::encode(index.to_bytes()),
-            name.path(LEDGER, hub, root.epoch): hex::encode(part),
         },
     })
 }
@@ -252,7 +194,7 @@ fn disputes() -> Value {
 #[test]
 fn the_published_vectors_are_true() {
     let vectors = json!({ "ledger": LEDGER, "payments": payments(), "trees": trees() });
-    for (name, vectors) in [("vectors", vectors), ("vectors-disputes", disputes())] {
+    for (name, vectors) in [("vectors", vectors), ("vectors-exits", exits())] {
         let path = format!("{}/../../docs/{name}.json", env!("CARGO_MANIFEST_DIR"));
         if std::env::var_os("UPDATE_VECTORS").is_some() {
             std::fs::write(&path, format!("{vectors:#}\n")).unwrap();

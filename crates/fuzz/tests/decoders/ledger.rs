@@ -6,30 +6,38 @@ use meterline_fuzz::{ALLOWANCE, Dice, bounded, cases, decoder};
 use meterline_protocol::{
     Amount, Height, SecretKey, encode,
     ledger::{
-        Action, Genesis, GenesisAccount, GenesisHub, Terms, Transaction,
+        Action, Admission, Genesis, GenesisAccount, GenesisHub, GenesisProvider, Transaction,
+        ValidatorInfo,
         wire::{MAX_REPLY, Query, Reply, Request},
     },
 };
 use meterline_settlement::{Chain, Checked, check};
 
-/// A hub, a provider, a payer and a bystander.
+/// A hub, a provider, a payer who also owns the hub, and a validator who is also the admin.
 static KEYS: LazyLock<[SecretKey; 4]> =
     LazyLock::new(|| [1, 2, 3, 4].map(|seed| SecretKey::from_seed([seed; 32])));
 
 fn genesis() -> Genesis {
-    let [hub, provider, owner, _] = KEYS.each_ref().map(SecretKey::public);
-    let accounts = vec![GenesisAccount { owner, signer: owner, deposit: Amount(100) }];
+    let [hub, provider, owner, validator] = KEYS.each_ref().map(SecretKey::public);
+    let accounts = vec![GenesisAccount { owner, signer: owner, deposit: Amount(100), pairs: 1 }];
+    let admission = Admission {
+        key: hub,
+        owner,
+        addresses: vec!["hub:1".into()],
+        validators: vec![validator],
+        quorum: 1,
+        max_pairs: 9,
+    };
     Genesis {
-        salt: 0,
-        terms: Terms { bond: Amount(2), ..Terms::local() },
         balances: KEYS.iter().map(|key| (key.public(), Amount(u64::MAX / 5))).collect(),
-        providers: vec![provider],
-        hubs: vec![GenesisHub {
-            key: hub,
-            addresses: vec!["hub:1".into()],
-            bond: Amount(2),
-            accounts,
+        providers: vec![GenesisProvider { key: provider, payee: provider }],
+        validators: vec![ValidatorInfo {
+            key: validator,
+            address: "v:1".into(),
+            proof_address: "v:2".into(),
         }],
+        hubs: vec![GenesisHub { admission, accounts }],
+        ..Genesis::empty(validator)
     }
 }
 

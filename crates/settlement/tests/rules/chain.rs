@@ -4,9 +4,9 @@ use meterline_protocol::{
     ledger::{wire::*, *},
     *,
 };
-use meterline_settlement::{Book, Chain, Checked, check};
+use meterline_settlement::{Chain, Checked, Envelope, check};
 
-use crate::{evidence::*, world::*};
+use crate::world::*;
 
 fn chain() -> Chain {
     Chain::new(&genesis()).unwrap()
@@ -24,7 +24,7 @@ fn transfer() -> Action {
     Action::Transfer { to: key(STRANGER), amount: Amount(1) }
 }
 
-/// Admits copies of a transaction until its lane is full, and counts them. The copies get new ids
+/// Admits copies of a transaction until its class is full, and counts them. The copies get new ids
 /// in their encoding, which spares the test 100,000 signatures.
 fn fill(chain: &mut Chain, sender: usize, action: Action) -> usize {
     let height = chain.newest().height.0;
@@ -48,6 +48,12 @@ fn senders(chain: &Chain) -> Vec<PublicKey> {
     senders
 }
 
+/// Under ZIP-215, a signature of zeros is good for any message under the key of zeros.
+fn from_the_weak_key(ledger: LedgerId) -> Vec<u8> {
+    let body = Body { ledger, sender: WEAK, expires: Height(2), nonce: 0, action: transfer() };
+    encode(&Transaction { body, signature: Signature::default() })
+}
+
 #[test]
 fn only_a_sound_transaction_is_queued() {
     use Rejection::*;
@@ -59,7 +65,8 @@ fn only_a_sound_transaction_is_queued() {
     let addresses = vec!["a".repeat(MAX_TRANSACTION)];
     let cases = [
         (signed(&chain, RICH, 2, Action::Claim { provider: ProviderId(0), rows }), TooLarge),
-        (signed(&chain, RICH, 2, Action::RegisterHub { addresses, bond: Amount(1) }), TooLarge),
+        (signed(&chain, RICH, 2, Action::SetHubAddresses { hub: HUB, addresses }), TooLarge),
+        (from_the_weak_key(this), WeakKey),
         (good[..good.len() - 1].to_vec(), Malformed),
         ([&good[..], &[0]].concat(), Malformed),
         (flipped(0), WrongLedger { this }),
@@ -105,177 +112,62 @@ fn a_repeat_does_nothing_even_after_it_is_forgotten() {
 }
 
 #[test]
-fn roots_go_first_deposits_do_not_starve_and_a_full_queue_says_so() {
+fn every_transaction_pays_its_fee_once_and_one_that_cannot_is_not_even_verified() {
+    const FEE: u64 = 400;
+    let mut genesis = genesis();
+    genesis.terms.fee = Amount(FEE);
+    let mut chain = Chain::new(&genesis).unwrap();
+    let ledger = chain.book().ledger();
+    let screen =
+        |chain: &Chain, bytes: &[u8]| chain.screen(&Envelope::decode(ledger, bytes).unwrap());
+    let queued = Ok(Admitted::Queued { after: Height(0) });
+    let failing = signed(&chain, RICH, 9, Action::Freeze { hub: HUB });
+    let too_much = Action::Transfer { to: key(STRANGER), amount: Amount(BALANCE - 2 * FEE + 1) };
+    for bytes in [&failing, &signed(&chain, RICH, 9, too_much)] {
+        assert_eq!(screen(&chain, bytes), None);
+        for _ in 0..2 {
+            assert_eq!(chain.admit(check(ledger, bytes).unwrap()), queued);
+        }
+        assert_eq!(screen(&chain, bytes), Some(queued.clone()), "a repeat is not verified again");
+    }
+
+    // The first two have paid already, so they cannot be used to queue a third for nothing.
+    let balance = Amount(BALANCE - 2 * FEE);
+    let cannot_pay = Err(Rejection::CannotPayFee { balance, fee: Amount(FEE) });
+    let mut third = signed(&chain, RICH, 9, transfer());
+    let before = chain.clone();
+    assert_eq!(chain.admit(check(ledger, &third).unwrap()), cannot_pay);
+    assert!(chain == before);
+    *third.last_mut().unwrap() ^= 1;
+    assert_eq!(screen(&chain, &third), Some(cannot_pay), "its signature is never looked at");
+
+    chain.make_block(0);
+    assert_eq!(chain.newest().transactions, 2);
+    assert_eq!(balances(chain.book(), [RICH, STRANGER]), [balance.0, 0], "both failed, and paid");
+    assert_eq!(chain.book().burned(), Amount(2 * FEE));
+}
+
+#[test]
+fn roots_go_first_no_class_starves_and_a_full_queue_says_so() {
     let mut chain = chain();
-    let root = Action::PostRoot(Leaves::at_genesis().root(chain.book(), 0, 0));
+    let root = certified(Leaves::at_genesis().root(chain.book(), 0, 0));
     let claim = Action::Claim { provider: ProviderId(0), rows: vec![] };
     assert_eq!(fill(&mut chain, PROVIDERS[0], claim), 4 * MAX_BLOCK);
     chain.make_block(0);
-    assert_eq!(senders(&chain), [key(PROVIDERS[0]); MAX_BLOCK], "a lone lane has the whole block");
+    assert_eq!(senders(&chain), [key(PROVIDERS[0]); MAX_BLOCK], "a lone class has the whole block");
 
     assert_eq!(fill(&mut chain, STRANGER, root.clone()), 2 * MAX_BLOCK);
-    assert_eq!(fill(&mut chain, HUBS[0], root), 16, "a stranger's roots leave the hub's lane free");
-    let queued = Queued { hubs: 16, disputes: 0, ordinary: 12_000, claims: 18_000 };
+    assert_eq!(fill(&mut chain, HUBS[1], root.clone()), 0, "another hub is a stranger too");
+    assert_eq!(fill(&mut chain, RICH, Action::Freeze { hub: HUB }), MAX_BLOCK);
+    assert_eq!(fill(&mut chain, HUBS[0], root), 4, "only its hot key can fill a hub's own class");
+    let queued = Queued { roots: 4, exits: 6000, ordinary: 12_000, claims: 18_000 };
     assert_eq!(chain.queued(), queued);
     chain.make_block(0);
     let senders = senders(&chain);
-    assert_eq!(senders[..16], [key(HUBS[0]); 16]);
-    assert_eq!(senders[16..], [key(STRANGER), key(PROVIDERS[0])].repeat(2992), "failures count");
-    assert_eq!(chain.newest().transactions as usize, MAX_BLOCK);
-}
-
-/// Demands one page after another, of those that nobody has, until one is turned away.
-fn flood_with_demands(chain: &mut Chain, epoch: u32) -> u32 {
-    let height = chain.newest().height.0;
-    let refused = |page: &u32| {
-        let from = AccountIndex((height as u32 * 1000 + page) * PAGE);
-        let ask = Action::Demand { demand: demand(epoch, Subject::Accounts { from }), pages: 1 };
-        chain.admit(checked(chain, RICH, height + 1, ask)).is_err()
-    };
-    (0..).find(refused).unwrap()
-}
-
-/// A root in block 1, and demands that can wait.
-fn with_a_root() -> Chain {
-    let mut genesis = short_genesis();
-    genesis.terms.answer = 1000;
-    let mut chain = Chain::new(&genesis).unwrap();
-    post(&mut chain);
-    chain
-}
-
-fn post(chain: &mut Chain) {
-    let root = Action::PostRoot(Leaves::at_genesis().root(chain.book(), 0, 0));
-    chain.admit(checked(chain, HUBS[0], chain.newest().height.0 + 1, root)).unwrap();
-    chain.make_block(0);
-}
-
-fn takes_demands(chain: &Chain, epoch: u32) -> bool {
-    let demand = demand(epoch, Subject::Providers { from: ProviderId(0) });
-    act(&mut chain.book().clone(), RICH, Action::Demand { demand, pages: 1 }).is_ok()
-}
-
-#[test]
-fn only_demands_that_will_be_paid_for_can_keep_another_out() {
-    let mut chain = with_a_root();
-    let page = |n| demand(1, Subject::Accounts { from: AccountIndex(n * PAGE) });
-    let ask = |n| Action::Demand { demand: page(n), pages: 1 };
-    fill(&mut chain, RICH, ask(0));
-    assert_eq!(chain.queued().disputes, 1, "copies are ordinary transactions");
-    (0..FINALITY).for_each(|_| chain.make_block(0));
-    assert!(!takes_demands(&chain, 1), "so they extend no window");
-
-    // One fee buys one place, and is taken before its sender can give it away.
-    let mut chain = with_a_root();
-    chain.admit(checked(&chain, RICH, 9, transfer())).unwrap();
-    chain.make_block(0);
-    let give_away = Action::Transfer { to: key(RICH), amount: Amount(1) };
-    for action in [give_away, ask(1), ask(2)] {
-        chain.admit(checked(&chain, STRANGER, 9, action)).unwrap();
-    }
-    assert_eq!((chain.queued().disputes, chain.queued().ordinary), (1, 2));
-    chain.make_block(0);
-    assert_eq!(chain.book().burned(), Amount(1));
-}
-
-#[test]
-fn grace_costs_a_full_lane_of_fees_and_opens_no_window_again() {
-    let mut chain = with_a_root();
-    let hold =
-        Action::Demand { demand: demand(1, Subject::Accounts { from: AccountIndex(0) }), pages: 1 };
-    chain.admit(checked(&chain, RICH, 9, hold)).unwrap();
-    (0..FINALITY).for_each(|_| chain.make_block(0));
-    (0..2).for_each(|_| post(&mut chain));
-    assert_eq!(flood_with_demands(&mut chain, 3), 512);
-    for _ in 0..=GRACE {
-        assert_eq!([1, 2, 3].map(|epoch| takes_demands(&chain, epoch)), [false, true, true]);
-        chain.make_block(0);
-    }
-    assert_eq!([1, 2, 3].map(|epoch| takes_demands(&chain, epoch)), [false; 3]);
-    assert_eq!(chain.book().burned(), Amount(1 + 512));
-}
-
-#[test]
-fn a_liar_cannot_save_those_fees_by_freezing_its_own_hub_in_the_same_block() {
-    let mut chain = Chain::new(&short_genesis()).unwrap();
-    let leaves = Leaves::at_genesis().release(0, DEPOSIT + 1);
-    let root = Action::PostRoot(leaves.root(chain.book(), 0, 0));
-    chain.admit(checked(&chain, HUBS[0], 9, root)).unwrap();
-    chain.make_block(0);
-    chain.admit(checked(&chain, RICH, 9, leaves.misstated(1, 0))).unwrap();
-    assert_eq!(flood_with_demands(&mut chain, 1), 512);
-    chain.make_block(0);
-    assert!(chain.book().freeze(HUB).is_some());
-    assert_eq!(chain.book().burned(), Amount(512));
-}
-
-#[test]
-fn a_hub_whose_roots_a_flood_keeps_open_has_that_much_longer_to_answer() {
-    let (mut genesis, other) = (short_genesis(), HubId(1));
-    (genesis.terms.answer, genesis.balances[0].1) = (1000, Amount(2000));
-    let mut chain = Chain::new(&genesis).unwrap();
-    let demand = Demand { hub: other, ..demand(1, Subject::Providers { from: ProviderId(0) }) };
-    let ask = Action::Demand { demand, pages: 1 };
-    for block in 0..3 * GRACE {
-        let root = Action::PostRoot(Leaves::at_genesis().root(chain.book(), other.0, 0));
-        chain.admit(checked(&chain, HUBS[1], block + 1, root)).unwrap();
-        post(&mut chain);
-        if block % GRACE == 0 {
-            flood_with_demands(&mut chain, 1);
-            chain.admit(checked(&chain, RICH, block + 2, ask.clone())).unwrap_err();
-        }
-    }
-    assert_eq!(chain.book().burned(), Amount(3 * 512));
-    let (mut book, leaves) = (chain.book().clone(), Leaves::at_genesis());
-    let (now, stretch) = (chain.newest().height.0 + 1, 1 + (3 * GRACE).div_ceil(FINALITY.into()));
-    let due = |book: &mut Book, demand| {
-        act(book, RICH, Action::Demand { demand, pages: 1 }).unwrap();
-        book.demand(demand).unwrap().deadline.0
-    };
-    assert_eq!(due(&mut book, demand), now + 1000 * stretch + stretch / 8);
-
-    // Once grace is over, a new demand still allows for that page in full, until it is answered.
-    pass(&mut book, 1000 * stretch as u32 - 1);
-    let now = now + 1000 * stretch - 1;
-    leaves.post(&mut book, other.0, 0);
-    let epoch = Epoch(3 * GRACE as u32 + 1);
-    assert_eq!(due(&mut book, Demand { epoch, ..demand }), now + 1000 + (stretch + 1) / 8);
-    act(&mut book, HUBS[1], answer(demand, 0, leaves.opening(demand.subject))).unwrap();
-    pass(&mut book, 100);
-    leaves.post(&mut book, other.0, 0);
-    assert_eq!(due(&mut book, Demand { epoch: epoch.next(), ..demand }), now + 100 + 1000);
-}
-
-#[test]
-fn no_window_closes_on_a_dispute_that_was_turned_away() {
-    let mut chain = Chain::new(&short_genesis()).unwrap();
-    let send = |chain: &mut Chain, sender, action| {
-        let sent = checked(chain, sender, chain.newest().height.0 + 1, action);
-        chain.admit(sent).unwrap();
-        (0..2).for_each(|_| chain.make_block(0));
-    };
-    let (leaves, providers) =
-        (Leaves::at_genesis().release(0, DEPOSIT + 1), Subject::Providers { from: ProviderId(0) });
-    let root = leaves.root(chain.book(), 0, 0);
-    send(&mut chain, HUBS[0], Action::PostRoot(root));
-
-    let ask = |subject| Action::Demand { demand: demand(1, subject), pages: 1 };
-    assert_eq!(flood_with_demands(&mut chain, 1), 512);
-    (0..FINALITY + 2).for_each(|_| chain.make_block(0));
-    send(&mut chain, RICH, ask(providers));
-    assert!(
-        chain.book().demand(demand(1, providers)).is_some(),
-        "it would be too late without the flood"
-    );
-
-    send(&mut chain, RICH, leaves.misstated(1, 0));
-    let present = |paid: Paid| leaves.present(paid.1, vec![leaves.presented(paid)]);
-    assert_eq!(fill(&mut chain, RICH, present((0, 0, 1, 1))), MAX_BLOCK);
-    (0..GRACE).for_each(|_| chain.make_block(0));
-    send(&mut chain, PROVIDERS[1], present((0, 1, 70, 1)));
-    assert_eq!(chain.book().balance(&key(PROVIDERS[1])), Amount(70));
-    send(&mut chain, RICH, leaves.refund(0));
-    assert_eq!(chain.book().balance(&key(OWNERS[0][0])), Amount(29));
+    assert_eq!(senders[..4], [key(HUBS[0]); 4]);
+    let turns = [RICH, STRANGER, PROVIDERS[0]].map(key).repeat(2000);
+    assert_eq!(senders[4..], turns[..MAX_BLOCK - 4], "failures count");
+    assert_eq!(chain.book().hub(HUB).unwrap().newest_epoch(), Epoch(1));
 }
 
 #[test]
@@ -286,7 +178,7 @@ fn one_claim_covers_forty_hubs_of_forty_thousand_providers() {
         (0..40).map(|hub| ClaimRow { hub: HubId(hub), epoch: Epoch(1), proof: proof.clone() });
     let (chain, claim) = (chain(), Action::Claim { provider: ProviderId(0), rows: rows.collect() });
     assert_eq!(signed(&chain, RICH, 1, claim.clone()).len(), 28_409);
-    assert_eq!(encode(&checked(&chain, RICH, 1, claim)).len(), 2285, "proofs are not kept");
+    assert_eq!(encode(&checked(&chain, RICH, 1, claim)).len(), 2327, "proofs are not kept");
 }
 
 #[test]

@@ -1,9 +1,10 @@
-//! A hub that dies for good (R12), and the bond of one that lied (R16).
+//! The end of a hub: the three ways to freeze it, and paying out its pool (S5, S6, R12).
 
+use meterline_odd_signatures as odd_signatures;
 use meterline_protocol::{feed::*, ledger::*, *};
 use meterline_settlement::Book;
 
-use crate::{evidence::*, world::*};
+use crate::world::*;
 
 const FREEZE: Action = Action::Freeze { hub: HUB };
 
@@ -17,21 +18,16 @@ fn present(book: &mut Book, action: Action) -> (u64, u64, Vec<(u8, BadRow)>) {
 
 /// A book whose hub posted `leaves` as its only root, and was just frozen for its silence.
 fn frozen_at(leaves: &Leaves) -> Book {
-    let mut book = SHORT.clone();
+    let mut book = book();
     leaves.post(&mut book, 0, 0);
     pass(&mut book, SILENCE);
     act(&mut book, STRANGER, FREEZE).unwrap();
     book
 }
 
-fn balances<const N: usize>(book: &Book, parties: [usize; N]) -> [u64; N] {
-    assert_eq!(money(book), SUPPLY);
-    parties.map(|party| book.balance(&key(party)).0)
-}
-
 #[test]
 fn only_a_long_silence_freezes_a_hub_and_then_it_takes_nothing_more() {
-    let (mut book, leaves, mine) = (SHORT.clone(), Leaves::at_genesis(), account(0, 0));
+    let (mut book, leaves, mine) = (book(), Leaves::at_genesis(), account(0, 0));
     pass(&mut book, 5);
     leaves.post(&mut book, 0, 3);
     pass(&mut book, SILENCE - 3);
@@ -46,17 +42,19 @@ fn only_a_long_silence_freezes_a_hub_and_then_it_takes_nothing_more() {
         Ok(frozen),
         "a root that sees nothing new is silence"
     );
-    pass(&mut book, 2 * FINALITY);
+    pass(&mut book, 1);
 
     let freeze = book.freeze(HUB).unwrap();
-    assert_eq!((freeze.root.unwrap().epoch, freeze.closes), (Epoch(1), Height(48)));
-    assert_eq!(book.root(HUB, Epoch(2)).unwrap().finalized, None, "a pending root is void");
+    assert_eq!((freeze.root.unwrap().epoch, freeze.closes), (Epoch(2), Height(48)));
     let page = book.feed(HUB, Cursor { height: Height(44), offset: 0 }).unwrap();
-    assert_eq!(page.events, [Event::Frozen]);
+    assert_eq!(page.events, [Event::Block { height: Height(44) }, Event::Frozen]);
     let open = |hub| Action::OpenAccount { hub, signer: key(RICH), deposit: Amount::ZERO };
     let refused = [
         (STRANGER, FREEZE),
-        (HUBS[0], Action::PostRoot(leaves.root(&book, 0, 4))),
+        (HUB_OWNER, FREEZE),
+        (HUB_OWNER, Action::CloseHub { hub: HUB, successor: None }),
+        (HUBS[0], certified(leaves.root(&book, 0, 4))),
+        (OWNERS[0][0], Action::BuyPairs { account: mine, pairs: 1 }),
         (RICH, Action::Deposit { account: mine, amount: Amount(1) }),
         (RICH, open(HUB)),
         (RICH, leaves.withdrawal(mine, 1)),
@@ -65,15 +63,79 @@ fn only_a_long_silence_freezes_a_hub_and_then_it_takes_nothing_more() {
     for (sender, action) in refused {
         assert_eq!(act(&mut book, sender, action), Err(Failure::Frozen));
     }
-    assert!(act(&mut book, OWNERS[0][0], open(HubId(1))).is_ok(), "its payers may move on");
+}
+
+#[test]
+fn silence_counts_from_admission_and_only_the_owner_need_not_wait() {
+    let mut book = book();
+    pass(&mut book, 100);
+    act(&mut book, ADMIN, Action::AdmitHub(admission(key(STRANGER)))).unwrap();
+    let hub = HubId(2);
+    let not_silent = Err(Failure::NotSilent { from: Height(101 + u64::from(SILENCE) + 1) });
+    for sender in [ADMIN, STRANGER, VALIDATORS[0]] {
+        assert_eq!(act(&mut book, sender, Action::Freeze { hub }), not_silent);
+    }
+    let by_owner = act(&mut book.clone(), HUB_OWNER, Action::Freeze { hub });
+    assert_eq!(by_owner, Ok(Effect::Frozen { hub, cause: Cause::Owner }));
+
+    // A first root may have seen only blocks from long before the admission.
+    let root = Leaves::default().root(&book, 2, 0);
+    act(&mut book, RICH, signed_by(root, STRANGER, &VALIDATORS)).unwrap();
+    pass(&mut book, SILENCE);
+    assert_eq!(act(&mut book, RICH, Action::Freeze { hub }), not_silent);
+    pass(&mut book, 1);
+    assert!(act(&mut book, RICH, Action::Freeze { hub }).is_ok());
+}
+
+#[test]
+fn only_a_receipt_above_its_leaf_in_a_root_that_should_hold_it_proves_fraud() {
+    let mut book = book();
+    let first = Leaves::at_genesis().pay(0, 0, 10);
+    let second = first.clone().pay(0, 0, 5);
+    first.post(&mut book, 0, 0);
+    second.post(&mut book, 0, 0);
+    let row = |row| Err(Failure::Row { row });
+    let fraud = Ok(Effect::Frozen { hub: HUB, cause: Cause::Fraud });
+    let mut self_signed = first.fraud_proof(1, (0, 0, 11, 1));
+    let statement = self_signed.receipt.statement;
+    self_signed.receipt.proof = Group::sign(&[statement.hash()], &KEYS[RICH]).prove(0..1);
+    let cases = [
+        ("one unit short", first.fraud_proof(1, (0, 0, 11, 1)), fraud.clone()),
+        ("short in a later root", second.fraud_proof(2, (0, 0, 16, 1)), fraud.clone()),
+        ("an absent pair", first.fraud_proof(1, (1, 0, 1, 1)), fraud.clone()),
+        ("an absent provider", first.fraud_proof(1, (0, 2, 1, 1)), fraud),
+        ("exactly the leaf", first.fraud_proof(1, (0, 0, 10, 1)), Err(Failure::NoFraud)),
+        ("not due yet", first.fraud_proof(1, (0, 0, 15, 2)), Err(Failure::NoFraud)),
+        ("an older root's proof", first.fraud_proof(2, (0, 0, 15, 2)), row(BadRow::BadProof)),
+        ("no such root", second.fraud_proof(3, (0, 0, 16, 1)), row(BadRow::UnknownRoot)),
+        ("a forged receipt", self_signed.clone(), row(BadRow::BadReceipt)),
+        ("another key", FraudProof { hub_key: key(RICH), ..self_signed }, row(BadRow::BadReceipt)),
+    ];
+    for (name, proof, expected) in cases {
+        let outcome = act(&mut book.clone(), STRANGER, Action::ProveFraud(Box::new(proof)));
+        assert_eq!(outcome, expected, "{name}");
+    }
+}
+
+#[test]
+fn a_hub_that_never_posted_a_root_pays_out_with_no_proofs() {
+    let mut book = book();
+    act(&mut book, HUB_OWNER, FREEZE).unwrap();
+    let nothing = Leaves::default();
+    let rows = vec![nothing.presented((0, 0, 30, 1))];
+    assert_eq!(present(&mut book, nothing.present(0, rows)), (30, 0, vec![]));
+    pass(&mut book, PRESENTATION + 1);
+    for index in [0, 1] {
+        act(&mut book, STRANGER, nothing.refund(index)).unwrap();
+    }
+    assert_eq!(balances(&book, [PAYEES[0], OWNERS[0][0], OWNERS[0][1]]), [30, 70, DEPOSIT]);
 }
 
 #[test]
 fn everyone_ends_right_to_the_unit() {
-    let (mut book, mine) = (SHORT.clone(), account(0, 0));
+    let (mut book, mine) = (book(), account(0, 0));
     let leaves = Leaves::at_genesis().pay(0, 0, 30).pay(1, 1, 5).release(0, 20).release(1, 7);
     leaves.post(&mut book, 0, 0);
-    pass(&mut book, FINALITY + 1);
     act(&mut book, STRANGER, leaves.withdrawal(mine, 1)).unwrap();
     act(&mut book, RICH, Action::Deposit { account: mine, amount: Amount(50) }).unwrap();
     let open = Action::OpenAccount { hub: HUB, signer: key(RICH), deposit: Amount(10) };
@@ -102,9 +164,13 @@ fn everyone_ends_right_to_the_unit() {
         let claim = Action::Claim { provider: ProviderId(n), rows: vec![leaves.row(0, 1, n)] };
         act(&mut book, STRANGER, claim).unwrap();
     }
-    assert_eq!(balances(&book, PROVIDERS), [135, 5, 0]);
+    assert_eq!(balances(&book, PAYEES), [135, 5, 0]);
     assert_eq!(balances(&book, OWNERS[0]), [20, 94]);
-    assert_eq!(balances(&book, [RICH, HUBS[0], STRANGER]), [BALANCE - 54, BOND, 0]);
+    assert_eq!(
+        balances(&book, [RICH, STRANGER]),
+        [BALANCE - 54 - REGISTRATION_FEE - OPENING_PRICE, 0]
+    );
+    assert_eq!(book.recovered(HUB, ProviderId(0)), Amount(105));
     assert_eq!(book.hub(HUB).unwrap().pool, Amount::ZERO);
 }
 
@@ -114,8 +180,8 @@ fn a_false_row_pays_nothing_and_spoils_no_other() {
     let leaves = Leaves::at_genesis().pay(0, 0, 30).pay(1, 0, 1);
     let cases: [(fn(&mut PresentedRow), _); 8] = [
         (|row| row.receipt.statement.total.0 += 1, BadReceipt),
-        (|row| row.receipt = signed((0, 1, 40, 2)).0, BadReceipt),
-        (|row| row.voucher = signed((0, 0, 39, 2)).1, BadVoucher),
+        (|row| row.receipt = receipted((0, 1, 40, 2)).0, BadReceipt),
+        (|row| row.voucher = receipted((0, 0, 39, 2)).1, BadVoucher),
         (|row| row.signer = key(STRANGER), BadVoucher),
         (
             |row| {
@@ -145,47 +211,41 @@ fn a_false_row_pays_nothing_and_spoils_no_other() {
 }
 
 #[test]
-fn a_hub_that_reused_released_money_pays_from_its_bond_and_other_payers_do_not() {
-    // Two providers' receipts against the 10 that account 0 has left, and what the bond adds.
-    for (totals, expected) in [([30, 5], [30, 5]), ([100, 60], [40, 20]), ([u64::MAX; 2], [34, 25])]
-    {
-        let (mut book, leaves) = (SHORT.clone(), Leaves::at_genesis().release(0, 90));
+fn receipts_beyond_a_deposit_touch_neither_other_payers_nor_rooted_earnings() {
+    // Two providers' receipts against the 10 that account 0 has left, and what each is short.
+    for (totals, short) in [([30, 5], [20, 5]), ([u64::MAX; 2], [u64::MAX - 10, u64::MAX])] {
+        let mut book = book();
+        let leaves = Leaves::at_genesis().release(0, 70).pay(0, 2, 20);
         leaves.post(&mut book, 0, 0);
-        pass(&mut book, SILENCE);
         act(&mut book, STRANGER, leaves.withdrawal(account(0, 0), 1)).unwrap();
-        act(&mut book, STRANGER, FREEZE).unwrap();
-        for (provider, total) in (0..).zip(totals) {
+        act(&mut book, HUB_OWNER, FREEZE).unwrap();
+        for (provider, (total, short)) in (0..).zip(totals.into_iter().zip(short)) {
             let rows = vec![leaves.presented((0, provider, total, 2))];
-            present(&mut book, leaves.present(provider, rows));
+            assert_eq!(present(&mut book, leaves.present(provider, rows)).1, short);
         }
         pass(&mut book, PRESENTATION + 1);
-        for n in [0, 1, 0, 1] {
-            act(&mut book, STRANGER, Action::Compensate { hub: HUB, provider: ProviderId(n) })
-                .unwrap();
-            act(&mut book, STRANGER, leaves.refund(n)).unwrap();
+        for index in [0, 1, 0, 1] {
+            act(&mut book, STRANGER, leaves.refund(index)).unwrap();
         }
-        assert_eq!(balances(&book, [PROVIDERS[0], PROVIDERS[1]]), expected);
-        assert_eq!(balances(&book, [OWNERS[0][0], OWNERS[0][1], HUBS[0]]), [90, DEPOSIT, 0]);
+        let claim = Action::Claim { provider: ProviderId(2), rows: vec![leaves.row(0, 1, 2)] };
+        act(&mut book, STRANGER, claim).unwrap();
+        assert_eq!(balances(&book, PAYEES), [10, 0, 20]);
+        assert_eq!(balances(&book, OWNERS[0]), [70, DEPOSIT]);
     }
 }
 
-/// The limit that docs/guarantees.md states. Account 1 and provider 1 are the liar's own.
 #[test]
-fn an_invented_shortfall_wins_back_the_bond_and_nothing_else() {
-    let leaves = Leaves::at_genesis().pay(0, 0, 30);
+fn a_presented_voucher_may_have_any_valid_signature() {
+    let leaves = Leaves::at_genesis();
     let mut book = frozen_at(&leaves);
-    for paid in [(1, 1, u64::MAX, 2), (0, 0, 50, 2), (1, 0, 40, 2)] {
-        present(&mut book, leaves.present(paid.1, vec![leaves.presented(paid)]));
-    }
-    pass(&mut book, PRESENTATION + 1);
-    for n in [1, 0] {
-        let provider = ProviderId(n);
-        let claim = Action::Claim { provider, rows: vec![leaves.row(0, 1, n)] };
-        for action in [claim, Action::Compensate { hub: HUB, provider }, leaves.refund(n)] {
-            act(&mut book, STRANGER, action).unwrap();
-        }
-    }
-    // Provider 0 has all that an honest payer owed it, and none of the 40 from the liar's.
-    assert_eq!(balances(&book, [PROVIDERS[0], OWNERS[0][0]]), [50, 50]);
-    assert_eq!(balances(&book, [PROVIDERS[1], OWNERS[0][1]]), [DEPOSIT + BOND - 1, 0]);
+    let row = |kind| {
+        let mut row = leaves.presented((0, 0, kind as u64 + 1, 2));
+        let Statement { ledger, account, provider, total, .. } = row.receipt.statement;
+        let signer = &KEYS[OWNERS[0][0]];
+        row.voucher =
+            odd_signatures::voucher(signer, ledger, account, provider, total, kind).signature;
+        row
+    };
+    let rows = (0..odd_signatures::KINDS).map(row).collect();
+    assert_eq!(present(&mut book, leaves.present(0, rows)), (22, 0, vec![]));
 }

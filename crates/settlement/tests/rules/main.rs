@@ -1,12 +1,11 @@
 //! The ledger's rules, from outside the crate.
 
-mod book;
+mod accounts;
 mod chain;
-mod disputes;
-mod evidence;
-mod exhaustive;
 mod exits;
 mod format;
+mod hubs;
 mod model;
+mod roots;
 mod vectors;
 mod world;

@@ -34,10 +34,10 @@ enum Step {
         amount: u64,
         release: u64,
     },
-    /// A root that overstates a deposit by `excess`.
+    /// A root that this many validators signed.
     Post {
         hub: u16,
-        excess: u64,
+        signers: usize,
     },
     /// Each row's proof is from the root of its first epoch, and names its second.
     Claim {
@@ -64,7 +64,7 @@ fn step() -> impl Strategy<Value = Step> {
         6 => (account(), 0..3u32, 1..30u64, 0..9u64).prop_map(|(account, provider, amount, release)| {
             Step::Spend { account, provider, amount, release }
         }),
-        3 => (0..2u16, 0..6u64).prop_map(|(hub, roll)| Step::Post { hub, excess: roll / 5 }),
+        3 => (0..2u16, 2..=4usize).prop_map(|(hub, signers)| Step::Post { hub, signers }),
         4 => (0..3u32, prop::collection::vec(row, 0..4))
             .prop_map(|(provider, rows)| Step::Claim { provider, rows }),
         2 => (account(), 1..4u32).prop_map(|(account, epoch)| Step::Withdraw { account, epoch }),
@@ -76,12 +76,11 @@ fn step() -> impl Strategy<Value = Step> {
 #[derive(Default)]
 struct Model {
     height: u64,
-    balances: [u64; 11],
+    balances: [u64; PARTIES],
     /// What each hub would seal now, and the deposits that it has not seen yet.
     hubs: [Leaves; 2],
     unseen: Vec<((u16, u32), u64)>,
-    /// Each root's leaves and block.
-    roots: BTreeMap<(u16, u32), (Leaves, u64)>,
+    roots: BTreeMap<(u16, u32), Leaves>,
     paid: BTreeMap<(u32, u16), u64>,
     withdrawn: BTreeMap<(u16, u32), u64>,
 }
@@ -94,26 +93,26 @@ impl Model {
     }
 
     fn leaves(&self, hub: u16, epoch: u32) -> Leaves {
-        self.roots.get(&(hub, epoch)).map(|(leaves, _)| leaves.clone()).unwrap_or_default()
+        self.roots.get(&(hub, epoch)).cloned().unwrap_or_default()
     }
 
-    fn is_final(&self, hub: u16, epoch: u32) -> bool {
-        self.roots.get(&(hub, epoch)).is_some_and(|(_, at)| at + u64::from(FINALITY) <= self.height)
+    fn is_posted(&self, hub: u16, epoch: u32) -> bool {
+        self.roots.contains_key(&(hub, epoch))
     }
 
     fn claim(&mut self, provider: u32, (hub, from, named): (u16, u32, u32)) -> ClaimRow {
         let (shown, real) = (self.leaves(hub, from), self.leaves(hub, named));
-        if self.is_final(hub, named) && shown.pairs == real.pairs {
+        if self.is_posted(hub, named) && shown.pairs == real.pairs {
             let paid = self.paid.entry((provider, hub)).or_default();
             let due = real.earned(provider).saturating_sub(*paid);
             *paid += due;
-            self.balances[PROVIDERS[provider as usize]] += due;
+            self.balances[PAYEES[provider as usize]] += due;
         }
         shown.row(hub, named, provider)
     }
 
     fn withdraw(&mut self, (hub, index): (u16, u32), epoch: u32) -> (Action, bool) {
-        let (leaves, succeeds) = (self.leaves(hub, epoch), self.is_final(hub, epoch));
+        let (leaves, succeeds) = (self.leaves(hub, epoch), self.is_posted(hub, epoch));
         if succeeds {
             let withdrawn = self.withdrawn.entry((hub, index)).or_default();
             let due = leaves.accounts[index as usize][2].saturating_sub(*withdrawn);
@@ -156,11 +155,11 @@ impl Run {
     }
 
     fn take(&mut self, step: Step) {
-        let Queued { hubs, ordinary, claims, .. } = self.chain.queued();
+        let Queued { roots, ordinary, claims, .. } = self.chain.queued();
         let could_overtake = match step {
             Step::Transfer { .. } | Step::Deposit { .. } => claims > 0,
             Step::Claim { .. } | Step::Withdraw { .. } => ordinary > 0,
-            Step::Post { .. } => hubs > 0,
+            Step::Post { .. } => roots + claims > 0,
             _ => false,
         };
         if could_overtake {
@@ -195,7 +194,7 @@ impl Run {
                     *leaves = leaves.clone().pay(index, provider, amount).release(index, release);
                 }
             }
-            Step::Post { hub, excess } => self.post(hub, excess),
+            Step::Post { hub, signers } => self.post(hub, signers),
             Step::Claim { provider, rows } => {
                 let rows = rows.into_iter().map(|row| model.claim(provider, row)).collect();
                 self.send(STRANGER, Action::Claim { provider: ProviderId(provider), rows }, true);
@@ -207,14 +206,14 @@ impl Run {
         }
     }
 
-    fn post(&mut self, hub: u16, excess: u64) {
-        let mut leaves = self.model.hubs[usize::from(hub)].clone();
-        leaves.accounts[0][0] += excess;
+    fn post(&mut self, hub: u16, signers: usize) {
+        let leaves = self.model.hubs[usize::from(hub)].clone();
         let root = leaves.root(self.chain.book(), hub, self.model.height);
-        if excess == 0 {
-            self.model.roots.insert((hub, root.epoch.0), (leaves, self.model.height + 1));
+        let has_quorum = signers >= 3;
+        if has_quorum {
+            self.model.roots.insert((hub, root.epoch.0), leaves);
         }
-        self.send(hub.into(), Action::PostRoot(root), excess == 0);
+        self.send(hub.into(), signed_by(root, hub.into(), &VALIDATORS[..signers]), has_quorum);
     }
 }
 
@@ -233,7 +232,7 @@ proptest! {
     }
 
     #[test]
-    fn no_bytes_stop_the_ledger(action in prop::collection::vec(0..9u8, 0..200)) {
+    fn no_bytes_stop_the_ledger(action in prop::collection::vec(0..19u8, 0..200)) {
         let mut chain = Chain::new(&genesis()).unwrap();
         let ledger = chain.book().ledger();
         prop_assert!(check(ledger, &action).is_err());

@@ -19,7 +19,7 @@ fn vectors() -> Vec<(&'static str, Vec<u8>)> {
         |sender: usize, action| Transaction::sign(&KEYS[sender], ledger, Height(9), 1, action);
     let leaves = Leaves::at_genesis().pay(0, 0, 10).pay(1, 2, 5);
     let deposit = sign(RICH, Action::Deposit { account: account(0, 1), amount: Amount(25) });
-    let root = sign(HUBS[0], Action::PostRoot(leaves.root(chain.book(), 0, 0)));
+    let root = sign(HUBS[0], certified(leaves.root(chain.book(), 0, 0)));
     let rows = vec![leaves.row(0, 1, 2), leaves.row(0, 2, 2)];
     let claim = sign(STRANGER, Action::Claim { provider: ProviderId(2), rows });
     for block in [vec![&deposit, &root], vec![], vec![], vec![&claim]] {
@@ -28,6 +28,13 @@ fn vectors() -> Vec<(&'static str, Vec<u8>)> {
         }
         chain.make_block(0);
     }
+    let replacement = Replacement {
+        hub: HUB,
+        old: key(VALIDATORS[0]),
+        new: key(SPARE),
+        earlier: 0,
+        expires: Height(9),
+    };
     let found =
         |query| encode(&Reply::Found { id: 7, height: Height(4), finding: chain.find(query) });
     let feed = Query::Feed { hub: HubId(0), from: Cursor { height: Height(1), offset: 0 } };
@@ -38,6 +45,7 @@ fn vectors() -> Vec<(&'static str, Vec<u8>)> {
         ("deposit", encode(&deposit)),
         ("deposit id", encode(&deposit.id())),
         ("root", encode(&root)),
+        ("replacement message", replacement.message(ledger).into()),
         ("claim", encode(&claim)),
         ("found outcome of claim", found(Query::Outcome(claim.id()))),
         ("ask feed", encode(&Request::Ask { id: 7, at_least: Height(4), query: feed })),

@@ -1,4 +1,5 @@
-//! A small world to test in: two hubs, three providers, and two payers at each hub.
+//! A small world to test in: two hubs with four validators, three providers, and two payers at
+//! each hub. Its windows are short, and its fees are small primes.
 
 use std::{collections::BTreeMap, sync::LazyLock};
 
@@ -6,22 +7,40 @@ use meterline_protocol::{ledger::*, *};
 use meterline_settlement::{Book, Operation};
 use meterline_sumtree::Tree;
 
+// Parties are indexes into `KEYS`.
 pub const HUBS: [usize; 2] = [0, 1];
 pub const PROVIDERS: [usize; 3] = [2, 3, 4];
 /// `OWNERS[h][i]` owns account `h/i`, and is its signer too.
 pub const OWNERS: [[usize; 2]; 2] = [[5, 6], [7, 8]];
-/// Has only a balance.
+/// This party has only a balance.
 pub const RICH: usize = 9;
-/// Has nothing.
+/// This party has nothing.
 pub const STRANGER: usize = 10;
+pub const ADMIN: usize = 11;
+pub const HUB_OWNER: usize = 12;
+pub const VALIDATORS: [usize; 4] = [13, 14, 15, 16];
+/// A validator that is registered, and that no hub uses.
+pub const SPARE: usize = 17;
+pub const PAYEES: [usize; 3] = [18, 19, 20];
+pub const PARTIES: usize = 21;
+
+pub const HUB: HubId = HubId(0);
 pub const BALANCE: u64 = 1000;
 pub const DEPOSIT: u64 = 100;
-pub const BOND: u64 = 50;
-pub const FINALITY: u32 = 2;
-pub const SUPPLY: u64 = BALANCE + 4 * DEPOSIT + 2 * BOND;
+pub const SUPPLY: u64 = BALANCE + 4 * DEPOSIT;
+pub const SILENCE: u32 = 40;
+pub const PRESENTATION: u32 = 4;
+pub const REGISTRATION_FEE: u64 = 7;
+pub const PAIR_PRICE: u64 = 3;
+pub const OPENING_PAIRS: u32 = 5;
+pub const OPENING_PRICE: u64 = OPENING_PAIRS as u64 * PAIR_PRICE;
 
-pub static KEYS: LazyLock<[SecretKey; 11]> =
+/// The key of zeros has small order, so anyone can sign for it.
+pub const WEAK: PublicKey = PublicKey([0; 32]);
+
+pub static KEYS: LazyLock<[SecretKey; PARTIES]> =
     LazyLock::new(|| std::array::from_fn(|n| SecretKey::from_seed([n as u8; 32])));
+static BOOK: LazyLock<Book> = LazyLock::new(|| Book::new(&genesis()).unwrap());
 
 pub fn key(party: usize) -> PublicKey {
     KEYS[party].public()
@@ -31,27 +50,58 @@ pub fn account(hub: u16, index: u32) -> AccountId {
     AccountId { hub: HubId(hub), index: AccountIndex(index) }
 }
 
+pub fn admission(hot_key: PublicKey) -> Admission {
+    Admission {
+        key: hot_key,
+        owner: key(HUB_OWNER),
+        addresses: vec!["hub:7000".into()],
+        validators: VALIDATORS.map(key).into(),
+        quorum: 3,
+        max_pairs: 100,
+    }
+}
+
+/// Transactions are free here, so that any party can send one. Tests of the fee set their own.
 pub fn genesis() -> Genesis {
-    let funded = |n| GenesisAccount { owner: key(n), signer: key(n), deposit: Amount(DEPOSIT) };
-    let hub = |n| GenesisHub {
+    let funded =
+        |n| GenesisAccount { owner: key(n), signer: key(n), deposit: Amount(DEPOSIT), pairs: 3 };
+    let hub =
+        |n| GenesisHub { admission: admission(key(n)), accounts: OWNERS[n].map(funded).into() };
+    let provider = |n: usize| GenesisProvider { key: key(PROVIDERS[n]), payee: key(PAYEES[n]) };
+    let validator = |n| ValidatorInfo {
         key: key(n),
-        addresses: vec![format!("hub{n}:7000")],
-        bond: Amount(BOND),
-        accounts: OWNERS[n].map(funded).into(),
+        address: format!("v{n}:1"),
+        proof_address: format!("v{n}:2"),
     };
     Genesis {
         salt: 7,
-        terms: Terms { finality: FINALITY, root_gap: 0, bond: Amount(BOND), ..Terms::default() },
+        admin: key(ADMIN),
+        terms: Terms {
+            lease_s: 6,
+            silence: SILENCE,
+            presentation: PRESENTATION,
+            backlog: 1,
+            fee: Amount::ZERO,
+            registration_fee: Amount(REGISTRATION_FEE),
+            opening_pairs: OPENING_PAIRS,
+            pair_price: Amount(PAIR_PRICE),
+        },
         balances: vec![(key(RICH), Amount(BALANCE))],
-        providers: PROVIDERS.map(key).into(),
+        providers: [0, 1, 2].map(provider).into(),
+        validators: VALIDATORS.into_iter().chain([SPARE]).map(validator).collect(),
         hubs: HUBS.map(hub).into(),
     }
+}
+
+/// The book of [`genesis`], about to make block 1.
+pub fn book() -> Book {
+    BOOK.clone()
 }
 
 /// Executes one action. If it fails, it must have changed nothing.
 pub fn act(book: &mut Book, sender: usize, action: Action) -> Outcome {
     let before = book.clone();
-    let outcome = book.execute(key(sender), &Operation::of(book.ledger(), key(sender), action));
+    let outcome = book.execute(key(sender), &Operation::of(book.ledger(), action));
     assert!(outcome.is_ok() || *book == before, "{outcome:?} changed the book");
     outcome
 }
@@ -63,8 +113,55 @@ pub fn pass(book: &mut Book, blocks: u32) {
 /// All the money that the book shows, wherever it is.
 pub fn money(book: &Book) -> u64 {
     let balances = KEYS.iter().map(|key| book.balance(&key.public()));
-    let held: Amount = balances.chain(book.hubs().iter().map(|hub| hub.pool + hub.bond)).sum();
+    let held: Amount = balances.chain(book.hubs(HUB).map(|hub| hub.pool)).sum();
     (held + book.burned()).0
+}
+
+/// These parties' balances, after a check that no money was made or lost.
+pub fn balances<const N: usize>(book: &Book, parties: [usize; N]) -> [u64; N] {
+    assert_eq!(money(book), SUPPLY);
+    parties.map(|party| book.balance(&key(party)).0)
+}
+
+pub fn attestations(signers: &[usize], message: &[u8]) -> Vec<Attestation> {
+    signers.iter().map(|&signer| Attestation::sign(&KEYS[signer], message)).collect()
+}
+
+/// Posts `root` with the signatures of `hot_key` and `validators`.
+pub fn signed_by(root: Root, hot_key: usize, validators: &[usize]) -> Action {
+    let hub = Attestation::sign(&KEYS[hot_key], &root.message());
+    let certificate = Certificate { hub, validators: attestations(validators, &root.message()) };
+    Action::PostRoot { root: Box::new(root), certificate }
+}
+
+/// Posts `root` with the signatures of its hub and of a quorum.
+pub fn certified(root: Root) -> Action {
+    signed_by(root, root.hub.0.into(), &VALIDATORS[..3])
+}
+
+/// A receipt's account, provider, total and epoch, at [`HUB`].
+pub type Paid = (u32, u32, u64, u32);
+
+/// The hub's receipt, and the signature of its voucher.
+pub fn receipted((index, provider, total, epoch): Paid) -> (Receipt, Signature) {
+    let statement = Statement {
+        ledger: BOOK.ledger(),
+        account: account(0, index),
+        provider: ProviderId(provider),
+        previous: Amount::ZERO,
+        total: Amount(total),
+        epoch: Epoch(epoch),
+        attempt: AttemptId::default(),
+    };
+    let Statement { ledger, account, provider, total, .. } = statement;
+    let proof = Group::sign(&[statement.hash()], &KEYS[HUBS[0]]).prove(0..1);
+    let voucher = Voucher::sign(&KEYS[signer(index)], ledger, account, provider, total);
+    (Receipt { statement, proof }, voucher.signature)
+}
+
+/// Accounts after those of genesis are opened by [`RICH`].
+pub fn signer(account: u32) -> usize {
+    OWNERS[0].get(account as usize).copied().unwrap_or(RICH)
 }
 
 /// What a hub says under one root, true or not.
@@ -129,7 +226,7 @@ impl Leaves {
 
     pub fn post(&self, book: &mut Book, hub: u16, seen: u64) {
         let root = self.root(book, hub, seen);
-        act(book, hub.into(), Action::PostRoot(root)).unwrap();
+        act(book, STRANGER, certified(root)).unwrap();
     }
 
     pub fn row(&self, hub: u16, epoch: u32, provider: u32) -> ClaimRow {
@@ -140,6 +237,34 @@ impl Leaves {
     pub fn withdrawal(&self, account: AccountId, epoch: u32) -> Action {
         let proof = self.account_tree().prove(account.index.0);
         Action::Withdraw { account, epoch: Epoch(epoch), proof }
+    }
+
+    /// Holds a receipt against these leaves, as the root of `epoch`.
+    pub fn fraud_proof(&self, epoch: u32, paid @ (account, provider, ..): Paid) -> FraudProof {
+        let pair = self.pair_tree(provider).prove(account);
+        let proof = PairProof { provider: self.provider_tree().prove(provider), pair };
+        FraudProof { hub_key: key(HUBS[0]), receipt: receipted(paid).0, epoch: Epoch(epoch), proof }
+    }
+
+    pub fn presented(&self, paid @ (account, provider, ..): Paid) -> PresentedRow {
+        let (receipt, voucher) = receipted(paid);
+        PresentedRow {
+            receipt,
+            signer: key(signer(account)),
+            voucher,
+            pair: self.pair_tree(provider).prove(account),
+            account: self.account_tree().prove(account),
+        }
+    }
+
+    pub fn present(&self, provider: u32, rows: Vec<PresentedRow>) -> Action {
+        let proof = self.provider_tree().prove(provider);
+        let provider = ProviderId(provider);
+        Action::Present { hub: HUB, hub_key: key(HUBS[0]), provider, proof, rows }
+    }
+
+    pub fn refund(&self, index: u32) -> Action {
+        Action::Refund { account: account(0, index), proof: self.account_tree().prove(index) }
     }
 }
 
