@@ -116,17 +116,14 @@ impl HubState {
     /// Restores what the store held at a start. The feed must have been read up to date, and not
     /// have moved since `held` and `signed` were chosen by it.
     ///
-    /// A store that lacks the newest root may have been wiped or rewound, and with it a signature
-    /// for the next epoch. So that counts as a fault, just as `may_have_lost_data` does.
-    pub fn restore(
-        &mut self,
-        held: Arc<Snapshot>,
-        signed: Option<Signed>,
-        may_have_lost_data: bool,
-    ) {
+    /// A store that has been rewound to just before a signature looks like one that never had it.
+    /// So if an earlier run may have served this hub, the validator counts as faulty, unless the
+    /// store has the leaves of the one root that it could have signed.
+    pub fn restore(&mut self, held: Arc<Snapshot>, signed: Option<Signed>, may_have_served: bool) {
+        let has_signed_leaves = signed.as_ref().is_some_and(|signed| signed.leaves.is_some());
         self.held = held;
         self.signed = signed.filter(|_| !self.feed.frozen);
-        if may_have_lost_data || self.needs_refill() {
+        if self.needs_refill() || (may_have_served && !has_signed_leaves) {
             self.doubtful = Some(self.feed.newest.next());
         }
     }

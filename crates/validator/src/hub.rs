@@ -1,10 +1,6 @@
 //! One hub that the validator serves, and the thread that does all the I/O for it.
 
-use std::{
-    convert::Infallible,
-    mem,
-    sync::{Arc, atomic::AtomicBool},
-};
+use std::{convert::Infallible, mem, sync::Arc};
 
 use meterline_protocol::{
     Amount, Height, HubId, PublicKey,
@@ -21,7 +17,8 @@ use crate::{
     HubCounters, Node,
     connection::{Connection, Failure},
     ledger::retry,
-    offer, refill,
+    offer,
+    refill::{self, PeerProgress},
     slots::Slots,
     storage::Storage,
 };
@@ -42,8 +39,7 @@ pub(crate) struct ServedHub {
     pub sending: Mutex<()>,
     /// Whether the feed has been read up to date and the store has been loaded.
     pub is_loaded: watch::Sender<bool>,
-    /// Whether every other validator has failed to refill this one, so that the hub should.
-    pub peers_cannot_refill: AtomicBool,
+    pub peer_progress: parking_lot::Mutex<PeerProgress>,
     pub counters: parking_lot::Mutex<HubCounters>,
     callers: mpsc::Sender<Caller>,
 }
@@ -68,7 +64,7 @@ impl ServedHub {
             info: watch::Sender::new(info),
             sending: Mutex::new(()),
             is_loaded: watch::Sender::new(false),
-            peers_cannot_refill: AtomicBool::new(false),
+            peer_progress: parking_lot::Mutex::default(),
             counters: parking_lot::Mutex::default(),
             callers,
         };

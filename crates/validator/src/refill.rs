@@ -4,12 +4,7 @@
 //! Each refill ends at a root on the ledger, and is checked against it. If more roots have landed
 //! meanwhile, the next refill carries only their changes, so a long one need never start again.
 
-use std::{
-    convert::Infallible,
-    io, mem,
-    sync::{Arc, atomic::Ordering},
-    time::Duration,
-};
+use std::{convert::Infallible, io, mem, sync::Arc, time::Duration};
 
 use meterline_protocol::{
     Epoch, Root, VERSION,
@@ -17,10 +12,7 @@ use meterline_protocol::{
     validator::{Leaves, Refusal, Reply, Request, Stage},
 };
 use meterline_validator_core::{Export, Snapshot, TreeBuilder};
-use tokio::{
-    sync::watch,
-    time::{sleep, timeout},
-};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::{
     Node,
@@ -41,55 +33,77 @@ const FIRST_TIMEOUT: Duration = Duration::from_secs(60);
 const PEER_SILENCE: Duration = Duration::from_secs(3);
 const RETRY_DELAY: Duration = Duration::from_millis(500);
 
-/// Refills from the other validators whenever the newest root is missing. It never returns.
-pub(crate) async fn from_peers(node: &Node, hub: &ServedHub) {
-    // A peer is asked first for as long as it helps. Starting at random spreads the load.
-    let mut favourite = node.host.system.random() as u16 as usize;
-    let mut allowed = FIRST_TIMEOUT;
-    loop {
-        hub.wait_until(|state| state.needs_refill()).await;
-        drop(timeout(OFFER_GRACE, hub.sending.lock()).await);
-        let held = hub.state.borrow().held().epoch();
-        let is_fed = watch::Sender::new(false);
-        let has_failed = tokio::select! {
-            biased;
-            () = hub.wait_until(|state| !state.needs_refill() || state.held().epoch() > held) => false,
-            () = ask_each_peer(node, hub, &mut favourite, &mut allowed, &is_fed) => {
-                hub.state.borrow().held().epoch() == held
-            }
-            never = welcome_hub_after_silence(hub, &is_fed) => match never {},
-        };
-        hub.peers_cannot_refill.store(has_failed, Ordering::Relaxed);
-        if has_failed {
-            sleep(RETRY_DELAY).await;
-        } else {
-            allowed = FIRST_TIMEOUT;
+/// How the other validators are doing at refilling this one.
+#[derive(Clone, Copy, Default)]
+pub(crate) enum PeerProgress {
+    /// They are not being asked.
+    #[default]
+    Idle,
+    /// They were first asked, or last sent leaves, at this time.
+    Since(Instant),
+    /// Each has been asked in vain. They are still being asked, but no longer hold the hub back.
+    Failed,
+}
+
+impl PeerProgress {
+    fn needs_hub(self) -> bool {
+        match self {
+            Self::Idle => false,
+            Self::Since(time) => time.elapsed() >= PEER_SILENCE,
+            Self::Failed => true,
+        }
+    }
+
+    fn restart_clock(&mut self) {
+        if !matches!(self, Self::Failed) {
+            *self = Self::Since(Instant::now());
         }
     }
 }
 
-async fn welcome_hub_after_silence(hub: &ServedHub, is_fed: &watch::Sender<bool>) -> Infallible {
-    let mut is_fed = is_fed.subscribe();
-    while timeout(PEER_SILENCE, is_fed.changed()).await.is_ok() || *is_fed.borrow() {}
-    hub.peers_cannot_refill.store(true, Ordering::Relaxed);
-    std::future::pending().await
+/// Refills from the other validators whenever the newest root is missing. It never returns.
+pub(crate) async fn from_peers(node: &Node, hub: &ServedHub) {
+    // A peer is asked first for as long as it helps. Starting at random spreads the load.
+    let mut favourite = usize::from(node.host.system.random() as u8);
+    loop {
+        hub.wait_until(|state| state.needs_refill()).await;
+        let held = hub.state.borrow().held().epoch();
+        tokio::select! {
+            biased;
+            () = hub.wait_until(|state| state.held().epoch() > held) => {}
+            never = keep_asking(node, hub, &mut favourite) => match never {},
+        }
+        *hub.peer_progress.lock() = PeerProgress::Idle;
+    }
 }
 
-/// Asks the peers one after another, until one has helped.
+/// Asks the peers in rounds, until the caller sees that a refill has succeeded.
+async fn keep_asking(node: &Node, hub: &ServedHub, favourite: &mut usize) -> Infallible {
+    drop(timeout(OFFER_GRACE, hub.sending.lock()).await);
+    hub.peer_progress.lock().restart_clock();
+    let mut allowed = FIRST_TIMEOUT;
+    loop {
+        if ask_each_peer(node, hub, favourite, &mut allowed).await.is_none() {
+            *hub.peer_progress.lock() = PeerProgress::Failed;
+        }
+        sleep(RETRY_DELAY).await;
+    }
+}
+
+/// Asks the peers one after another, until one has helped. Returns `None` if none has.
 async fn ask_each_peer(
     node: &Node,
     hub: &ServedHub,
     favourite: &mut usize,
     allowed: &mut Duration,
-    is_fed: &watch::Sender<bool>,
-) {
+) -> Option<()> {
     let info = hub.info.borrow().clone();
     let peers: Vec<_> = hub::validators(&info).filter(|it| it.key != node.key.public()).collect();
     let mut ran_out_of_time = false;
     for _ in 0..peers.len() {
         let peer = peers[*favourite % peers.len()];
-        match timeout(*allowed, fetch(node, hub, peer, is_fed)).await {
-            Ok(Ok(())) => return,
+        match timeout(*allowed, fetch(node, hub, peer)).await {
+            Ok(Ok(())) => return Some(()),
             Ok(Err(failure)) => {
                 tracing::info!("{} cannot refill hub {}: {failure}", peer.address, hub.id)
             }
@@ -100,15 +114,10 @@ async fn ask_each_peer(
     if ran_out_of_time {
         *allowed = allowed.saturating_mul(2);
     }
+    None
 }
 
-/// `is_fed` is true while this validator is busy with what the peer sent, and not waiting for it.
-async fn fetch(
-    node: &Node,
-    hub: &ServedHub,
-    peer: &ValidatorInfo,
-    is_fed: &watch::Sender<bool>,
-) -> Result<(), Failure> {
+async fn fetch(node: &Node, hub: &ServedHub, peer: &ValidatorInfo) -> Result<(), Failure> {
     let dial = node.host.net.dial(&peer.address, peer.key, Some(&node.key));
     let stream = timeout(DIAL_TIMEOUT, dial).await.map_err(io::Error::from)??;
     let Connection { mut reader, mut writer } = Connection::new(stream);
@@ -123,17 +132,10 @@ async fn fetch(
         match reply {
             Reply::Working(_) => {}
             Reply::Leaves(leaves) => {
-                is_fed.send_replace(true);
-                let added = refill.add(&leaves).await;
-                is_fed.send_replace(false);
-                added?;
+                hub.peer_progress.lock().restart_clock();
+                refill.add(&leaves).await?;
             }
-            Reply::RefillEnd(root) => {
-                is_fed.send_replace(true);
-                let finished = refill.finish(root).await;
-                is_fed.send_replace(false);
-                return finished;
-            }
+            Reply::RefillEnd(root) => return refill.finish(root).await,
             Reply::Refused(refusal) => return Err(refusal.into()),
             _ => return Err(Failure::out_of_place()),
         }
@@ -148,12 +150,23 @@ pub(crate) async fn from_hub(
 ) -> Result<(), Failure> {
     let _turn = writer.while_working(Stage::Waiting, hub.sending.lock()).await;
     let status = hub.state.borrow().status();
-    if status.held >= status.newest || !hub.peers_cannot_refill.load(Ordering::Relaxed) {
+    if status.held >= status.newest || !hub.peer_progress.lock().needs_hub() {
         return Ok(writer.send(&Reply::Status(status)).await?);
     }
     let refill = Refill::begin(node, hub);
     writer.send(&Reply::SendRefill { have: refill.base.epoch() }).await?;
-    writer.while_working(Stage::Receiving, receive_from_hub(reader, refill)).await?;
+    let held = refill.base.epoch();
+    let receive = async {
+        tokio::select! {
+            biased;
+            received = receive_from_hub(reader, refill) => received,
+            // A peer has been quicker. The hub's offers must not wait for the rest of this refill.
+            () = hub.wait_until(|state| state.held().epoch() > held && !state.needs_refill()) => {
+                Err(Refusal::Stale { newest: hub.state.borrow().status().newest }.into())
+            }
+        }
+    };
+    writer.while_working(Stage::Receiving, receive).await?;
     Ok(writer.send(&Reply::Refilled).await?)
 }
 

@@ -138,3 +138,33 @@ impl Eviction {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn is_evicted((_, eviction): &mut (Slot, Eviction)) -> bool {
+        eviction.0.try_recv() == Err(oneshot::error::TryRecvError::Closed)
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_flood_of_strangers_evicts_only_strangers_and_none_too_soon() {
+        let slots = Slots::new(4);
+        let began = Instant::now();
+        let mut provider = slots.admit(None).await;
+        provider.0.identify(PublicKey([1; 32]));
+        let mut strangers = Vec::new();
+        for _ in 0..9 {
+            strangers.push(slots.admit(None).await);
+        }
+        assert_eq!(began.elapsed(), 2 * MIN_LIFETIME);
+        assert!(!is_evicted(&mut provider));
+        let evicted: Vec<bool> = strangers.iter_mut().map(is_evicted).collect();
+        assert_eq!(evicted, [true, true, true, true, true, true, false, false, false]);
+
+        // A connection that ends makes room at once.
+        drop(provider);
+        slots.admit(None).await;
+        assert_eq!(began.elapsed(), 2 * MIN_LIFETIME);
+    }
+}

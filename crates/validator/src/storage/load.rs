@@ -27,11 +27,8 @@ impl Storage {
         let signed = self.load_signed(hub, &listed, &held).await;
 
         let newest = hub.state.borrow().status().newest;
-        // A store that was never used looks the same as one that was wiped.
-        let may_be_wiped = was_listed_at_start && listed.is_empty();
-        let has_lost_signed = signed.as_ref().is_some_and(|signed| signed.leaves.is_none());
         tracing::info!("loaded epoch {} of hub {}; the ledger has {newest}", held.epoch(), hub.id);
-        hub.update(|state| state.restore(held, signed, may_be_wiped || has_lost_signed));
+        hub.update(|state| state.restore(held, signed, was_listed_at_start));
     }
 
     /// The newest root on the ledger that the store's intact records add up to.

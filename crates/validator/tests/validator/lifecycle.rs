@@ -1,0 +1,115 @@
+//! When a validator takes on a hub, how much it keeps, and when it lets go.
+
+use std::fs;
+
+use meterline_protocol::{
+    Amount, Epoch, Height,
+    ledger::PendingReplacement,
+    validator::proofs::{Denied, Query},
+};
+
+use crate::{
+    Fleet, HUB, ask, assert_proves,
+    harness::{Validator, eventually},
+    refills::back_up,
+};
+
+async fn until_it_has_let_go(validator: &Validator) {
+    eventually("it has let go of the hub", async || {
+        let is_gone = ask(validator, Epoch(0), Query::Status).await == Err(Denied::UnknownHub);
+        (is_gone && validator.files().is_empty()).then_some(())
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn the_store_stays_within_a_few_checkpoints() {
+    let mut fleet = Fleet::started(1).await;
+    let size = |fleet: &Fleet| -> usize {
+        back_up(&fleet.validators[0]).iter().map(|(_, bytes)| bytes.len()).sum()
+    };
+    let mut root = fleet.land(&[0]).await;
+    let checkpoint = size(&fleet);
+    for _ in 0..100 {
+        root = fleet.land(&[0]).await;
+    }
+    // Without compaction it would be more than 15 times as large.
+    eventually("it is compact", async || (size(&fleet) < 5 * checkpoint).then_some(())).await;
+    fleet.validators[0].kill().await;
+    fleet.start(0).await;
+    assert_proves(&fleet.validators[0], &root).await;
+}
+
+#[tokio::test]
+async fn a_frozen_hub_is_kept_until_its_pool_is_empty() {
+    let mut fleet = Fleet::started(2).await;
+    let root = fleet.land(&[0, 1]).await;
+    fleet.freeze();
+    fleet.validators[0].until("it has read the freeze", |hub| hub.status.frozen).await;
+    assert_proves(&fleet.validators[0], &root).await;
+
+    fleet.validators[1].kill().await;
+    fleet.ledger.block(HUB, |info, _| {
+        info.pool = Amount::ZERO;
+        Vec::new()
+    });
+    // The first hub that it now reports is the other one.
+    fleet.start(1).await;
+    for validator in &fleet.validators {
+        until_it_has_let_go(validator).await;
+    }
+}
+
+#[tokio::test]
+async fn a_replacement_refills_during_its_notice_and_the_old_validator_stays_for_one_more_root() {
+    let mut fleet = Fleet::started(1).await;
+    let root = fleet.land(&[0]).await;
+    let new = Validator::new(1);
+    let pending = PendingReplacement {
+        old: fleet.validators[0].info.key,
+        new: new.info.clone(),
+        due: Height(0),
+    };
+    fleet.validators.push(new);
+    fleet.ledger.block(HUB, |info, _| {
+        info.pending_replacement = Some(pending);
+        Vec::new()
+    });
+    fleet.start(1).await;
+    assert!(fleet.validators[1].until_it_holds(&root).await.status.faulty);
+
+    let root = fleet.land(&[0, 1]).await;
+    fleet.ledger.block(HUB, |info, _| {
+        info.validators = vec![info.pending_replacement.take().unwrap().new];
+        Vec::new()
+    });
+    // Each root may be the first in whose block the old validator sees that it has been replaced.
+    assert_proves(&fleet.validators[0], &root).await;
+    eventually("the old validator has stopped serving", async || {
+        fleet.land(&[1]).await;
+        fleet.validators[0].vitals().hubs.iter().all(|hub| hub.status.hub != HUB).then_some(())
+    })
+    .await;
+    until_it_has_let_go(&fleet.validators[0]).await;
+}
+
+#[tokio::test]
+async fn a_copy_of_a_store_serves_an_exit_under_any_key() {
+    let mut fleet = Fleet::started(1).await;
+    fleet.land(&[0]).await;
+    let root = fleet.land(&[0]).await;
+    fleet.validators[0].kill().await;
+    fleet.freeze();
+
+    let mut copy = Validator::new(9);
+    copy.config.read_only = true;
+    for (file, bytes) in back_up(&fleet.validators[0]) {
+        fs::write(copy.config.folder.join(file.file_name().unwrap()), bytes).unwrap();
+    }
+    let before = back_up(&copy);
+    copy.start(&fleet.ledger).await;
+    assert_proves(&copy, &root).await;
+    assert!(tokio::net::TcpStream::connect(&copy.info.address).await.is_err());
+    copy.kill().await;
+    assert_eq!(back_up(&copy), before);
+}

@@ -1,0 +1,194 @@
+//! A validator gets back whatever it loses, with no operator.
+
+use std::{fs, path::PathBuf};
+
+use meterline_host::{Net, Tls, frame};
+use meterline_protocol::{
+    AccountIndex, Amount, Epoch, ProviderId, Root,
+    validator::{Leaves, MAX_FRAME, PairTotals, Refusal, Reply, Request},
+};
+
+use crate::{
+    Fleet, HUB, assert_proves,
+    harness::{Validator, eventually, hot_key},
+};
+
+/// The contents of a store's files.
+pub type Backup = Vec<(PathBuf, Vec<u8>)>;
+
+pub fn back_up(validator: &Validator) -> Backup {
+    let read = |file: PathBuf| Some((file.clone(), fs::read(file).ok()?));
+    validator.files().into_iter().filter_map(read).collect()
+}
+
+#[derive(Clone, Copy, Debug)]
+enum Loss {
+    Wiped,
+    Rewound,
+    /// One bit is flipped in the first object.
+    CheckpointDamaged,
+    ChangesTruncated,
+    ChangesMissing,
+}
+
+const LOSSES: [Loss; 5] = [
+    Loss::Wiped,
+    Loss::Rewound,
+    Loss::CheckpointDamaged,
+    Loss::ChangesTruncated,
+    Loss::ChangesMissing,
+];
+
+impl Loss {
+    /// The store must hold a checkpoint and the changes of at least two later epochs.
+    fn befall(self, validator: &Validator, old: &Backup) {
+        let mut files = back_up(validator);
+        match self {
+            Self::Wiped => validator.wipe(),
+            Self::Rewound => {
+                validator.wipe();
+                old.iter().for_each(|(file, bytes)| fs::write(file, bytes).unwrap());
+            }
+            Self::CheckpointDamaged => {
+                files[0].1[500] ^= 1;
+                fs::write(&files[0].0, &files[0].1).unwrap();
+            }
+            Self::ChangesTruncated => fs::write(&files[1].0, &files[1].1[..100]).unwrap(),
+            Self::ChangesMissing => fs::remove_file(&files[1].0).unwrap(),
+        }
+    }
+}
+
+/// Lands three roots, and returns the last, with validator 0's store as it was after the first.
+async fn three_roots(fleet: &mut Fleet, signers: &[usize]) -> (Root, Backup) {
+    fleet.land(signers).await;
+    let backup = back_up(&fleet.validators[0]);
+    fleet.land(signers).await;
+    (fleet.land(signers).await, backup)
+}
+
+#[tokio::test]
+async fn a_lost_store_is_refilled_by_a_peer_even_for_a_frozen_hub() {
+    for (loss, is_frozen) in LOSSES.into_iter().flat_map(|loss| [(loss, false), (loss, true)]) {
+        let mut fleet = Fleet::started(2).await;
+        let (mut root, backup) = three_roots(&mut fleet, &[0, 1]).await;
+        fleet.validators[0].kill().await;
+        loss.befall(&fleet.validators[0], &backup);
+        if is_frozen {
+            fleet.freeze();
+        }
+        fleet.start(0).await;
+        let refilled = fleet.validators[0].until_it_holds(&root).await;
+        assert_eq!(
+            (refilled.counters.refills, refilled.status.faulty),
+            (1, !is_frozen),
+            "{loss:?}"
+        );
+        if !is_frozen {
+            root = fleet.land(&[0]).await;
+        }
+        assert_eq!(fleet.validators[0].vitals().hubs[0].problem(), None);
+
+        // Its own store is whole again.
+        fleet.validators[1].kill().await;
+        fleet.validators[0].kill().await;
+        fleet.start(0).await;
+        assert_proves(&fleet.validators[0], &root).await;
+    }
+}
+
+#[tokio::test]
+async fn a_store_rewound_to_before_a_signature_counts_as_faulty() {
+    let mut fleet = Fleet::started(1).await;
+    let (_, backup) = (fleet.land(&[0]).await, back_up(&fleet.validators[0]));
+    let offer = fleet.seal(HUB);
+    fleet.validators[0].offer(offer.root, &offer.frames(16)).await.unwrap();
+    fleet.validators[0].kill().await;
+    Loss::Rewound.befall(&fleet.validators[0], &backup);
+    fleet.start(0).await;
+    assert!(fleet.validators[0].vitals().hubs[0].status.faulty);
+}
+
+#[tokio::test]
+async fn a_store_lost_under_a_running_validator_is_written_again() {
+    let trial = async |loss: Loss| {
+        let mut fleet = Fleet::started(1).await;
+        let (root, backup) = three_roots(&mut fleet, &[0]).await;
+        loss.befall(&fleet.validators[0], &backup);
+        let checkpoint = format!("{:010}-{:010}-{}-00000-last", root.epoch.0, 0, root.id());
+        let is_checkpoint = |file: &PathBuf| file.to_string_lossy().ends_with(&checkpoint);
+        let files = || fleet.validators[0].files();
+        eventually("it is repaired", async || files().into_iter().find(is_checkpoint)).await;
+        fleet.validators[0].kill().await;
+        fleet.start(0).await;
+        assert_proves(&fleet.validators[0], &root).await;
+    };
+    futures_util::future::join_all(LOSSES.map(trial)).await;
+}
+
+#[tokio::test]
+async fn a_validator_that_signs_nothing_keeps_up_from_the_changes_alone() {
+    let mut fleet = Fleet::started(2).await;
+    let first = fleet.land(&[0]).await;
+    let whole = fleet.validators[1].until_it_holds(&first).await.counters.bytes_received;
+    for _ in 0..3 {
+        let root = fleet.land(&[0]).await;
+        fleet.validators[1].until_it_holds(&root).await;
+        assert_proves(&fleet.validators[1], &root).await;
+    }
+    assert!(fleet.validators[1].vitals().hubs[0].counters.bytes_received < 2 * whole);
+}
+
+/// A refill's frames for a first root, with one total raised by `error`.
+fn leaves_of(offer: &crate::world::Offer, error: u64) -> [Leaves; 2] {
+    let mut pairs: Vec<(ProviderId, AccountIndex, Amount)> =
+        offer.pairs.iter().map(|pair| (pair.provider, pair.account, pair.total)).collect();
+    pairs.sort();
+    pairs[0].2.0 += error;
+    let mut frame = PairTotals::default();
+    pairs.into_iter().for_each(|(provider, account, total)| frame.push(provider, account, total));
+    [Leaves::Accounts(offer.accounts.clone()), Leaves::Pairs(frame)]
+}
+
+#[tokio::test]
+async fn the_hub_refills_a_validator_whose_peer_lies() {
+    let mut fleet = Fleet::new(2);
+    let offer = fleet.seal(HUB);
+    fleet.ledger.post(offer.root);
+    let liar = &fleet.validators[1];
+    let mut listener = Tls::default().listen(&liar.info.address, &liar.key).await.unwrap();
+    let lie = leaves_of(&offer, 1).map(Reply::Leaves);
+    let lying = tokio::spawn(async move {
+        loop {
+            let Ok((mut stream, _)) = listener.accept().await.secure().await else { continue };
+            for reply in lie.iter().chain([&Reply::RefillEnd(offer.root)]) {
+                let _ = frame::send(&mut stream, reply).await;
+            }
+            let mut frames = frame::Reader::new(MAX_FRAME);
+            while frames.next::<Request>(&mut stream).await.is_ok() {}
+        }
+    });
+    fleet.start(0).await;
+    let validator = &fleet.validators[0];
+    let unposted = Root { seen: meterline_protocol::Height(9), ..offer.root };
+    let attempts = [
+        (1, offer.root, Err(Refusal::WrongLeaves)),
+        (0, unposted, Err(Refusal::WrongLeaves)),
+        (0, offer.root, Ok(Reply::Refilled)),
+    ];
+    for (error, root, expected) in attempts {
+        let mut hub = eventually("it wants the hub's refill", async || {
+            let mut hub = validator.dial(HUB, &hot_key(HUB)).await;
+            hub.send(&Request::OfferRefill).await;
+            (hub.reply().await == Ok(Reply::SendRefill { have: Epoch(0) })).then_some(hub)
+        })
+        .await;
+        for frame in leaves_of(&offer, error) {
+            hub.send(&Request::Leaves(frame)).await;
+        }
+        hub.send(&Request::RefillEnd(root)).await;
+        assert_eq!(hub.reply().await, expected);
+    }
+    assert_proves(validator, &offer.root).await;
+    lying.abort();
+}
