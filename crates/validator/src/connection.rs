@@ -5,10 +5,10 @@ use std::{io, pin::pin, time::Duration};
 use borsh::{BorshDeserialize, BorshSerialize};
 use meterline_host::{Stream, frame};
 use meterline_protocol::validator::{
-    FalseRoot, HEARTBEAT, IDLE_TIMEOUT, MAX_FRAME, Refusal, Reply, Stage,
+    FalseRoot, HEARTBEAT, IDLE_TIMEOUT, MAX_FRAME, Refusal, Reply, Request, Stage,
 };
 use tokio::{
-    io::{ReadHalf, WriteHalf},
+    io::{AsyncReadExt, ReadHalf, WriteHalf},
     time::timeout,
 };
 
@@ -16,6 +16,9 @@ use tokio::{
 const WRITE_TIMEOUT: Duration = Duration::from_secs(60);
 /// How long a refused caller gets to notice its refusal.
 const LINGER: Duration = Duration::from_secs(1);
+
+/// A tag, a version, a ledger's id and a hub's.
+const HELLO_LENGTH: usize = 1 + 2 + 8 + 2;
 
 /// Why an exchange ended early.
 #[derive(Debug, thiserror::Error)]
@@ -71,6 +74,17 @@ impl Connection {
 }
 
 impl Reader {
+    /// Reads the first frame. The caller is still a stranger, so it gets no more memory than a
+    /// [`Request::Hello`] takes, which is the same in every version of the protocol.
+    pub async fn hello(&mut self) -> Result<Request, Failure> {
+        let mut body = [0; HELLO_LENGTH];
+        if self.stream.read_u32_le().await? as usize != HELLO_LENGTH {
+            return Err(Failure::out_of_place());
+        }
+        self.stream.read_exact(&mut body).await?;
+        borsh::from_slice(&body).or(Err(Failure::out_of_place()))
+    }
+
     pub async fn next<T: BorshDeserialize>(&mut self) -> Result<T, Failure> {
         let read = timeout(IDLE_TIMEOUT, self.frames.next_bytes(&mut self.stream)).await;
         let malformed = |error: frame::Error| Refusal::Malformed(error.to_string()).into();

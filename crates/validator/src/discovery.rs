@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, convert::Infallible, sync::Arc};
 
 use meterline_host::Priority;
 use meterline_protocol::{Height, ledger::HubInfo};
-use tokio::time::Instant;
+use tokio::{task::JoinSet, time::Instant};
 
 use crate::{
     Node,
@@ -14,8 +14,9 @@ use crate::{
 };
 
 pub(crate) async fn run(node: &Arc<Node>) -> Infallible {
-    // The hubs whose objects have been deleted since the start.
+    // A hub may have paid out while this validator was down, so each such hub is cleared once.
     let mut cleared = BTreeSet::new();
+    let mut clearing = JoinSet::new();
     let mut next_block = Height(0);
     loop {
         let height = retry("reach the ledger", || node.ledger.reach(next_block)).await;
@@ -25,7 +26,8 @@ pub(crate) async fn run(node: &Arc<Node>) -> Infallible {
                 served.info.send_replace(info);
             } else if hub::has_paid_out(&info) {
                 if !node.config.read_only && cleared.insert(info.id) {
-                    clear(node, &info);
+                    let storage = Storage::new(node, info.id);
+                    clearing.spawn(async move { storage.clear().await });
                 }
             } else if should_serve(node, &info, is_first_listing).await {
                 start(node, info, is_first_listing);
@@ -51,10 +53,4 @@ fn start(node: &Arc<Node>, info: HubInfo, is_first_listing: bool) {
     node.hubs.write().insert(served.id, served.clone());
     let job = hub::run(node.clone(), served, connections, is_first_listing);
     node.spawn(&name, Priority::Background, job);
-}
-
-/// Deletes whatever the store has of a hub that owes nobody anything (S6).
-fn clear(node: &Node, info: &HubInfo) {
-    let storage = Storage::new(node, info.id);
-    node.spawn("clear", Priority::Background, async move { storage.clear().await });
 }

@@ -1,6 +1,6 @@
 //! One hub that the validator serves, and the thread that does all the I/O for it.
 
-use std::{convert::Infallible, mem, sync::Arc};
+use std::{convert::Infallible, mem, sync::Arc, time::Duration};
 
 use meterline_protocol::{
     Amount, Height, HubId, PublicKey,
@@ -18,7 +18,7 @@ use crate::{
     connection::{Connection, Failure},
     ledger::retry,
     offer,
-    refill::{self, PeerProgress},
+    refill::{self, PeerProgress, RefillsGiven},
     slots::Slots,
     storage::Storage,
 };
@@ -40,6 +40,7 @@ pub(crate) struct ServedHub {
     /// Whether the feed has been read up to date and the store has been loaded.
     pub is_loaded: watch::Sender<bool>,
     pub peer_progress: parking_lot::Mutex<PeerProgress>,
+    pub refills_given: RefillsGiven,
     pub counters: parking_lot::Mutex<HubCounters>,
     callers: mpsc::Sender<Caller>,
 }
@@ -65,6 +66,7 @@ impl ServedHub {
             sending: Mutex::new(()),
             is_loaded: watch::Sender::new(false),
             peer_progress: parking_lot::Mutex::default(),
+            refills_given: RefillsGiven::default(),
             counters: parking_lot::Mutex::default(),
             callers,
         };
@@ -178,7 +180,7 @@ async fn accept(
     hub: &Arc<ServedHub>,
     mut connections: mpsc::Receiver<Caller>,
 ) -> Infallible {
-    let slots = Slots::new(MAX_CONNECTIONS);
+    let slots = Slots::new(MAX_CONNECTIONS, Duration::ZERO);
     let mut tasks = JoinSet::new();
     loop {
         let (connection, key) = connections.recv().await.expect("the hub holds the sender");
@@ -237,7 +239,8 @@ async fn exchange(
             refill::from_hub(node, hub, connection).await
         }
         Request::Refill { have } if hub.is_validator(key) => {
-            refill::give(node, hub, &mut connection.writer, have).await
+            let give = refill::give(node, hub, &mut connection.writer, have);
+            hub.refills_given.replacing(key, give).await
         }
         Request::Offer(_) | Request::OfferRefill | Request::Refill { .. } => {
             Err(Refusal::WrongKey.into())

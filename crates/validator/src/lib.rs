@@ -2,7 +2,8 @@
 //! and serves proofs from them (S2 and S4). The rules are in `meterline-validator-core`.
 //!
 //! ```text
-//! the caller's thread    finds hubs on the ledger; accepts hubs and validators, and hands each on
+//! the caller's thread    reads the ledger, and finds the hubs there
+//! the peer thread        authenticates hubs and validators, and hands each connection on
 //! a thread for each hub  follows its feed; takes its offers; refills; maintains its store
 //! workers                verify vouchers and hash trees, taking the hubs' jobs in turn
 //! the proof thread       serves clients
@@ -123,17 +124,13 @@ pub async fn run_with_ledger(
     let probed = Arc::downgrade(&node);
     probe.attach(move || probed.upgrade().map(|node| Vitals::of(&node)).unwrap_or_default());
     node.spawn("proofs", Priority::Foreground, proofs::serve(node.clone(), proof_listener));
-    let serve_peers = async {
-        match peer_listener {
-            Some(listener) => peers::serve(&node, listener).await,
-            None => std::future::pending().await,
-        }
-    };
+    if let Some(listener) = peer_listener {
+        node.spawn("peers", Priority::Foreground, peers::serve(node.clone(), listener));
+    }
     tokio::select! {
         biased;
         () = shutdown => Ok(()),
         never = discovery::run(&node) => match never {},
-        never = serve_peers => match never {},
     }
 }
 

@@ -1,7 +1,7 @@
 //! The listener for hubs and other validators. It authenticates each caller, and hands the
 //! connection to the thread of the hub that it names.
 
-use std::{convert::Infallible, sync::Arc};
+use std::{sync::Arc, time::Duration};
 
 use meterline_host::{Incoming, Listener};
 use meterline_protocol::{
@@ -18,10 +18,13 @@ use crate::{
 };
 
 /// The most connections that have not yet been handed on.
-const MAX_HANDSHAKES: usize = 256;
+const MAX_HANDSHAKES: usize = 2048;
+/// Enough for a handshake across an ocean. It is short so that a flood of silent sockets drains at
+/// 8,192 a second, and a hub that waits behind a full accept queue is reached within 2 s.
+const MIN_LIFETIME: Duration = Duration::from_millis(250);
 
-pub(crate) async fn serve(node: &Arc<Node>, mut listener: Box<dyn Listener>) -> Infallible {
-    let slots = Slots::new(MAX_HANDSHAKES.min(node.host.system.descriptors() / 8));
+pub(crate) async fn serve(node: Arc<Node>, mut listener: Box<dyn Listener>) {
+    let slots = Slots::new(MAX_HANDSHAKES.min(node.host.system.descriptors() / 4), MIN_LIFETIME);
     let mut tasks = JoinSet::new();
     loop {
         let incoming = listener.accept().await;
@@ -51,7 +54,7 @@ async fn authenticate(
     key: Option<PublicKey>,
 ) -> Result<(Arc<ServedHub>, PublicKey), Failure> {
     let key = key.ok_or(Refusal::WrongKey)?;
-    let Request::Hello { version, ledger, hub } = connection.reader.next().await? else {
+    let Request::Hello { version, ledger, hub } = connection.reader.hello().await? else {
         return Err(Failure::out_of_place());
     };
     if version != VERSION {

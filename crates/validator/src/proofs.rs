@@ -17,6 +17,8 @@ use crate::{
 
 /// Each connection may hold one reply, so this bounds their memory at 256 MiB.
 const MAX_CONNECTIONS: usize = 2048;
+/// Enough for a handshake and a query from the other side of the world.
+const MIN_LIFETIME: Duration = Duration::from_secs(1);
 /// The time allowed for a handshake, for the next request, and for taking a reply.
 const CLIENT_TIMEOUT: Duration = Duration::from_secs(30);
 
@@ -29,7 +31,7 @@ struct Server {
 
 pub(crate) async fn serve(node: Arc<Node>, mut listener: Box<dyn Listener>) {
     // Half of the descriptors stay free for hubs, validators and the store.
-    let slots = Slots::new(MAX_CONNECTIONS.min(node.host.system.descriptors() / 2));
+    let slots = Slots::new(MAX_CONNECTIONS.min(node.host.system.descriptors() / 2), MIN_LIFETIME);
     let server = Arc::new(Server { node, anonymous_turn: Mutex::new(()) });
     let mut tasks = JoinSet::new();
     loop {

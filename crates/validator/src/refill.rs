@@ -4,15 +4,19 @@
 //! Each refill ends at a root on the ledger, and is checked against it. If more roots have landed
 //! meanwhile, the next refill carries only their changes, so a long one need never start again.
 
-use std::{convert::Infallible, io, mem, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, convert::Infallible, io, mem, sync::Arc, time::Duration};
 
 use meterline_protocol::{
-    Epoch, Root, VERSION,
+    Epoch, PublicKey, Root, VERSION,
     ledger::ValidatorInfo,
     validator::{Leaves, Refusal, Reply, Request, Stage},
 };
 use meterline_validator_core::{Export, Snapshot, TreeBuilder};
-use tokio::time::{Instant, sleep, timeout};
+use parking_lot::Mutex;
+use tokio::{
+    sync::oneshot,
+    time::{Instant, sleep, timeout},
+};
 
 use crate::{
     Node,
@@ -218,6 +222,28 @@ impl<'a> Refill<'a> {
         hub.update(|state| state.adopt(leaves));
         tracing::debug!("refilled hub {} from epoch {} to {}", hub.id, base.epoch(), root.epoch);
         Ok(())
+    }
+}
+
+/// The refills that this validator is giving, one for each peer at most. Each keeps an old root in
+/// memory, so a lying peer could otherwise fill that memory by reading many of them slowly.
+#[derive(Default)]
+pub(crate) struct RefillsGiven(Mutex<BTreeMap<PublicKey, oneshot::Sender<()>>>);
+
+impl RefillsGiven {
+    /// Ends the peer's previous refill, and runs `give` until it ends or is replaced in its turn.
+    pub async fn replacing(
+        &self,
+        peer: PublicKey,
+        give: impl Future<Output = Result<(), Failure>>,
+    ) -> Result<(), Failure> {
+        let (keep, replaced) = oneshot::channel();
+        self.0.lock().insert(peer, keep);
+        tokio::select! {
+            biased;
+            _ = replaced => Err(Failure::Connection(io::ErrorKind::ConnectionAborted.into())),
+            given = give => given,
+        }
     }
 }
 

@@ -13,15 +13,14 @@ use tokio::{
     time::{Instant, timeout_at},
 };
 
-/// No connection is evicted before it is this old. Otherwise a burst of honest callers would evict
-/// each other in the middle of their handshakes.
-const MIN_LIFETIME: Duration = Duration::from_secs(1);
-
 /// The key of a caller who has been identified.
 type Party = Option<PublicKey>;
 
 pub(crate) struct Slots {
     capacity: usize,
+    /// No connection is evicted before it is this old. Otherwise a burst of honest callers would
+    /// evict each other in the middle of their handshakes.
+    min_lifetime: Duration,
     table: Mutex<Table>,
     freed: Notify,
 }
@@ -51,11 +50,12 @@ pub(crate) struct Slot {
 pub(crate) struct Eviction(oneshot::Receiver<()>);
 
 impl Slots {
-    pub fn new(capacity: usize) -> Arc<Self> {
-        Arc::new(Self { capacity: capacity.max(1), table: Mutex::default(), freed: Notify::new() })
+    pub fn new(capacity: usize, min_lifetime: Duration) -> Arc<Self> {
+        let capacity = capacity.max(1);
+        Arc::new(Self { capacity, min_lifetime, table: Mutex::default(), freed: Notify::new() })
     }
 
-    /// Finds room for one more connection, which takes at most [`MIN_LIFETIME`].
+    /// Finds room for one more connection, which takes at most the minimum lifetime.
     pub async fn admit(self: &Arc<Self>, party: Party) -> (Slot, Eviction) {
         while let Some(retry_at) = self.make_room() {
             let _ = timeout_at(retry_at, self.freed.notified()).await;
@@ -80,8 +80,8 @@ impl Slots {
             Some((entries.len(), std::cmp::Reverse(*id), *party, entry.admitted))
         });
         let (_, std::cmp::Reverse(id), party, admitted) = oldest_of_each.max()?;
-        if admitted.elapsed() < MIN_LIFETIME {
-            return Some(admitted + MIN_LIFETIME);
+        if admitted.elapsed() < self.min_lifetime {
+            return Some(admitted + self.min_lifetime);
         }
         table.remove(party, id);
         None
@@ -143,13 +143,15 @@ impl Eviction {
 mod tests {
     use super::*;
 
+    const MIN_LIFETIME: Duration = Duration::from_secs(1);
+
     fn is_evicted((_, eviction): &mut (Slot, Eviction)) -> bool {
         eviction.0.try_recv() == Err(oneshot::error::TryRecvError::Closed)
     }
 
     #[tokio::test(start_paused = true)]
     async fn a_flood_of_strangers_evicts_only_strangers_and_none_too_soon() {
-        let slots = Slots::new(4);
+        let slots = Slots::new(4, MIN_LIFETIME);
         let began = Instant::now();
         let mut provider = slots.admit(None).await;
         provider.0.identify(PublicKey([1; 32]));
