@@ -2,16 +2,18 @@
 
 import pytest
 
-from models import ways
+from models import MAX_OUTPUT, ways
 from world import numbered
 
 pytestmark = pytest.mark.deposit(10_000_000)
 
 
 def check_raises(way, result, code):
-    assert result.error, f"{way} took {result.text!r} for a whole answer"
-    # The Vercel AI SDK gives the error event to its `onError`, and may then throw an error of its own.
-    assert code in result.error or way.startswith("vercel"), (way, result.error)
+    assert code in f"{result.error} {result.reported}", (way, result)
+    # The Vercel AI SDK takes a failure before any output for a refused request. Whatever the server, its `textStream`
+    # reports those only to `onError`. Once there has been output it must raise, as all others always must.
+    is_refusal = way.startswith("vercel") and way.endswith("stream") and result.text == ""
+    assert result.error or is_refusal, f"{way} took {result.text!r} for a whole answer"
 
 
 @pytest.mark.parametrize(
@@ -21,17 +23,18 @@ def check_raises(way, result, code):
         pytest.param("quit=40", {}, "upstream_failed", id="the server ends its body early"),
         pytest.param("cut=2000", {}, "stream_broken", id="the connection to the gateway is cut"),
         pytest.param("drop=2000", {}, "stream_broken", id="a proxy ends the body early"),
-        pytest.param("", {"per_call": 5000}, "over_ceiling", id="the wallet stops paying"),
+        pytest.param("", {"per_call": 12_000}, "over_ceiling", id="the wallet stops paying"),
     ],
 )
 def test_an_early_end_raises(providers, streamer, account, script, limits, code):
     provider = providers["stand-in"]
     streamer.begin(account, budget=10_000_000, **limits)
-    names = ways(streamer.name, ["stream", "helper"])
-    results = streamer.call(*(provider.call(way, f"batch=8 {script}") for way in names))
-    for way, result in zip(names, results, strict=True):
+    for way in ways(streamer.name, ["stream", "helper"]):
+        [result] = streamer.call(provider.call(way, f"batch=8 {script}"))
         check_raises(way, result, code)
-        assert numbered(1200).startswith(result.text)
+        assert numbered(MAX_OUTPUT).startswith(result.text)
+        if way.endswith("stream") and script.startswith(("crash", "quit")):
+            assert result.error and result.text
 
 
 def test_a_stream_from_llama_cpp_that_runs_out_of_money_raises(providers, streamer, account):
@@ -49,7 +52,8 @@ def test_a_stream_that_lacks_its_bill_raises(world, streamer, account):
 
 def test_an_answer_that_breaks_off_before_anything_is_released_raises_and_is_free(providers, streamer, account):
     provider = providers["stand-in"]
-    names = ways(streamer.name, ["whole"])
+    # The frameworks would retry such a failure for minutes.
+    names = [way for way in ways(streamer.name, ["whole"]) if way.startswith(("openai", "anthropic"))]
     for way, result in zip(names, streamer.call(*(provider.call(way, "crash=1") for way in names)), strict=True):
         check_raises(way, result, "upstream_failed")
     assert provider.books(account)[0] == 0

@@ -1,8 +1,10 @@
 """Stock clients call two kinds of model server, each through two gateways in round robin."""
 
+import itertools
+
 import pytest
 
-from models import FEE, MAX_OUTPUT, PRICES, price, ways
+from models import MAX_OUTPUT, price, ways
 from processes import until
 from world import numbered
 
@@ -13,10 +15,7 @@ pytestmark = pytest.mark.deposit(10_000_000)
 
 
 def check_answer(name, way, result):
-    if (name, way) == ("llama.cpp", "vercel responses stream"):
-        # llama.cpp's events lack fields that this client requires, with or without a gateway.
-        assert result.error or result.text == ""
-    elif name == "llama.cpp":
+    if name == "llama.cpp":
         assert result.error is None and len(result.text.split()) >= 1024, way
     else:
         assert (result.error, result.text) == (None, numbered(300)), way
@@ -61,28 +60,29 @@ def test_a_stock_x402_client_pays_the_most_at_once_and_is_charged_the_usage(
 
 
 @pytest.mark.parametrize("name", ["llama.cpp", "stand-in"])
-@pytest.mark.parametrize("at_once, rounds", [(1, 40), (8, 10)])
+@pytest.mark.parametrize("at_once, rounds", [(1, 60), (8, 12)])
 def test_round_robin_charges_exactly_and_strands_little_credit(providers, streamer, account, name, at_once, rounds):
     provider = providers[name]
     streamer.begin(account, budget=10_000_000)
-    # These calls are far shorter than their limit, so most of each first payment is left as credit.
-    styles = ["openai chat whole", "openai chat stream", "openai chat whole"]
-    paid = 0
-    for round in range(rounds):
-        calls = [provider.call(styles[(round + it) % 3], "batch=8 tokens=16", stop=[" "]) for it in range(at_once)]
-        assert [result.error for result in streamer.call(*calls)] == [None] * at_once
-        paid += sum(payment["amount"] for payment in streamer.payments if payment["status"] == "paid")
+    # Both kinds of call stop after a token, so nearly all of each first payment is left as credit. They take turns,
+    # as the instances do. That is the worst case: one instance gets the large payments, and the other the small.
+    large = provider.call("openai chat whole", "tokens=1", stop=[" "])
+    small = provider.call("openai chat stream" if name == "llama.cpp" else "openai chat whole", "hi", max_tokens=1)
+    calls = itertools.cycle([large, small])
+    payments = []
+    for _ in range(rounds):
+        results = streamer.call(*itertools.islice(calls, at_once))
+        assert [result.error for result in results] == [None] * at_once
+        payments += [payment["amount"] for payment in streamer.payments if payment["status"] == "paid"]
 
     reports = provider.reports(account)
     charged, credits = provider.books(account)
+    print(f"{streamer.name}, {name}, {at_once} at once: credit {credits} after {len(payments)} payments")
     assert len(reports) == at_once * rounds
-    assert charged == sum(map(price, reports)) == paid - sum(credits)
+    assert charged == sum(map(price, reports)) == sum(payments) - sum(credits)
 
-    # A call's hold is its funds at their peak. The stand-in's streams are paid for by time, up to the whole limit.
-    input_bound = 512 + 200
-    most = FEE + (PRICES["written"] * input_bound + PRICES["output"] * MAX_OUTPUT) // 1_000_000
-    hold = most if name == "stand-in" else most // 10
-    print(f"{name}, {at_once} at once: credit {credits}, first payments of about {most // 10}")
+    # The large call's hold is a tenth of the most that it can cost. Its input is bounded by 512 and its 100 bytes.
+    hold = price({"written": 512 + 100, "output": MAX_OUTPUT}) // 10
     assert max(credits) <= hold * (at_once + 1)
 
 

@@ -225,7 +225,10 @@ class Result:
     text: str
     status: int | None = None
     settlement: str | None = None
+    #: The exception that the client raised.
     error: str | None = None
+    #: The last error that the client gave to a callback.
+    reported: str | None = None
 
     @property
     def served(self):

@@ -89,6 +89,8 @@ export class Call {
   readonly #signed: Step[] = [];
   /** The sum of the steps that the provider has accepted for this call. */
   #paid = 0n;
+  /** The credit that its first payment counted on. */
+  #creditUsed = 0n;
 
   constructor({ wallet, offers, approved }: Payer, method: string, url: URL, body: Uint8Array) {
     this.#wallet = wallet;
@@ -153,17 +155,19 @@ export class Call {
   checkBill(bill: Json): void {
     const { origin } = this.#url;
     const terms = this.#terms!;
+    const charged = whole(bill.charged) ?? 0n;
     let fault;
     if (this.#quote) {
       fault = faultInBill(this.#quote, bill);
-    } else if ((whole(bill.charged) ?? 0n) > terms.price) {
-      fault = `it charges ${bill.charged} for a request that costs ${terms.price} at most`;
+    } else if (charged > terms.price) {
+      fault = `it charges ${charged} for a request that costs ${terms.price} at most`;
     }
     if (fault) {
       this.#wallet.block(origin, fault);
       throw new PaymentError("false_bill", `${origin} sent a false bill: ${fault}`);
     }
-    this.#wallet.noteCredit(terms, origin, whole(bill.credit) ?? 0n);
+    const unused = this.#paid + this.#creditUsed - charged;
+    this.#wallet.noteBill(terms, origin, unused, whole(bill.credit) ?? 0n);
   }
 
   /** Sends the request until it is accepted. There is no settlement if no payment was taken. */
@@ -274,7 +278,10 @@ export class Call {
 
   #close(step: Step, settlement?: Settlement, wasResent = false): void {
     this.#wallet.close(step, settlement);
-    if (settlement && !settlement.error) this.#paid += step.amount;
+    if (settlement && !settlement.error) {
+      this.#paid += step.amount;
+      this.#creditUsed += step.credit;
+    }
     const { onPayment } = this.#wallet;
     if (!onPayment) return;
     const status = statusOf(settlement, wasResent);

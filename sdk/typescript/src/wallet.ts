@@ -75,7 +75,7 @@ class Pair {
   voidUpTo = 0n;
   /** Unanswered, in the order signed. */
   open: Step[] = [];
-  /** What each server last said that it owes us. */
+  /** Our estimate of our credit at each origin, over all of its instances. */
   readonly credit = new Map<string, bigint>();
 
   nextStart(): bigint {
@@ -88,6 +88,16 @@ class Pair {
   spareCredit(origin: string): bigint {
     const countedOn = this.open.reduce((sum, step) => sum + (step.origin === origin ? step.credit : 0n), 0n);
     return max(0n, (this.credit.get(origin) ?? 0n) - countedOn);
+  }
+
+  /**
+   * Keeps a running balance, which a report can raise but not lower.
+   *
+   * A report is of one instance. If a low one replaced the balance, we would keep paying another instance that has
+   * plenty. A balance that is too high only makes a payment short, and that corrects it.
+   */
+  updateCredit(origin: string, { change = 0n, reported = 0n }): void {
+    this.credit.set(origin, max((this.credit.get(origin) ?? 0n) + change, reported));
   }
 
   /** Moves on to a total that bears our signature. */
@@ -205,12 +215,12 @@ export class Wallet {
     pair.open = pair.open.filter((other) => other !== step);
   }
 
-  /** Takes in the credit that a bill states. */
-  noteCredit(terms: Terms, origin: string, credit: bigint): void {
-    this.#pairs.get(pairKey(terms))!.credit.set(origin, credit);
+  /** Takes in a bill: how far the call's funds were above its charge, and the instance's credit afterwards. */
+  noteBill(terms: Terms, origin: string, unused: bigint, credit: bigint): void {
+    this.#pairs.get(pairKey(terms))!.updateCredit(origin, { change: unused, reported: credit });
   }
 
-  #learn(pair: Pair, step: Step, { error, credit, total, newest }: Settlement): void {
+  #learn(pair: Pair, step: Step, { error, credit, total, newest, bill }: Settlement): void {
     if (!error) {
       pair.adopt(step.voucher.total);
     } else if (newest && this.#signer.signed(step.terms.ledger, step.terms.provider, newest.total, newest.signature)) {
@@ -219,8 +229,9 @@ export class Wallet {
       this.#spent += pair.spent;
     }
     if (error?.code === "meterline_early" && pair.open.includes(step)) pair.giveUpOnGap(step, total);
-    // After a short payment the credit is about to be used, by the call that is sent again.
-    if (credit !== undefined) pair.credit.set(step.origin, error?.code === "meterline_short" ? 0n : credit);
+    if (!error || error.code === "meterline_short") pair.updateCredit(step.origin, { change: -step.credit });
+    // Beside a bill, the figure includes what the call did not use. `noteBill` takes that in.
+    if (!bill) pair.updateCredit(step.origin, { reported: credit });
   }
 
   #checkBudgets(terms: Terms, pair: Pair, rise: bigint): void {

@@ -48,15 +48,22 @@ async function request({ url, body }) {
   }
 }
 
+/** OpenAI's errors have our code as a property, and the others have it in their body. */
+function describe(error) {
+  const cause = error.lastError ?? error;
+  return `${cause.code}: ${cause.message} ${cause.responseBody ?? JSON.stringify(cause.error)}`;
+}
+
 async function call(options) {
-  let text = "";
+  const result = { text: "" };
+  // Only the Vercel AI SDK has such a callback.
+  const onError = ({ error }) => (result.reported = describe(error));
   try {
-    for await (const piece of ask(paying, options)) text += piece;
-    return { text };
+    for await (const piece of ask(paying, { ...options, onError })) result.text += piece;
   } catch (error) {
-    // OpenAI's errors have our code as a property, and the others have it in their body.
-    return { text, error: `${error.code}: ${error.message} ${error.responseBody ?? JSON.stringify(error.error)}` };
+    result.error = describe(error);
   }
+  return result;
 }
 
 for await (const line of createInterface({ input: process.stdin })) {

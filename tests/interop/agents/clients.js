@@ -45,7 +45,7 @@ const OFFICIAL = {
   },
 };
 
-async function* official(fetch, api, style, { url, model, prompt, ...options }) {
+async function* official(fetch, api, style, { url, model, prompt, onError, ...options }) {
   const format = OFFICIAL[api];
   const client =
     api === "messages"
@@ -72,15 +72,15 @@ async function* langchain(fetch, api, style, { url, model, prompt }) {
     yield piece.text;
 }
 
-async function* vercel(fetch, api, style, { url, model: name, prompt }) {
+async function* vercel(fetch, api, style, { url, model: name, prompt, onError }) {
   const settings = { baseURL: `${url}/v1`, apiKey, fetch };
   const model = api === "messages" ? createAnthropic(settings)(name) : createOpenAI(settings)[api](name);
   if (style === "whole") {
     yield (await generateText({ model, prompt })).text;
   } else if (style === "stream") {
-    yield* streamText({ model, prompt }).textStream;
+    yield* streamText({ model, prompt, onError }).textStream;
   } else {
-    yield await streamText({ model, prompt }).text;
+    yield await streamText({ model, prompt, onError }).text;
   }
 }
 

@@ -90,6 +90,8 @@ class Call:
         self._signed: list[Step] = []
         #: The sum of the steps that the provider has accepted for this call.
         self._paid = 0
+        #: The credit that its first payment counted on.
+        self._credit_used = 0
 
     def start(self) -> Flow[None]:
         """Makes the caller's request, and pays for it. The last response is the caller's."""
@@ -140,16 +142,18 @@ class Call:
     def check_bill(self, bill: Json) -> None:
         """Raises if the bill is false, and then the wallet pays this origin no more."""
         assert self._terms
+        charged = whole(bill.get("charged")) or 0
         if self._quote:
             fault = self._quote.fault_in(bill)
-        elif (whole(bill.get("charged")) or 0) > self._terms.price:
-            fault = f"it charges {bill['charged']} for a request that costs {self._terms.price} at most"
+        elif charged > self._terms.price:
+            fault = f"it charges {charged} for a request that costs {self._terms.price} at most"
         else:
             fault = None
         if fault:
             self._wallet.block(self.origin, fault)
             raise PaymentError("false_bill", f"{self.origin} sent a false bill: {fault}")
-        self._wallet.note_credit(self._terms, self.origin, whole(bill.get("credit")) or 0)
+        unused = self._paid + self._credit_used - charged
+        self._wallet.note_bill(self._terms, self.origin, unused, whole(bill.get("credit")) or 0)
 
     def _pay_first(self) -> Flow[tuple[Reply, Settlement | None]]:
         """Sends the request until it is accepted. The settlement is None if no payment was taken."""
@@ -249,6 +253,7 @@ class Call:
         self._wallet.close(step, settlement)
         if settlement and not settlement.error:
             self._paid += step.amount
+            self._credit_used += step.credit
         if not self._wallet.on_payment:
             return
         status = _status(settlement, was_resent)

@@ -89,7 +89,7 @@ class _Pair:
     void_up_to: int = 0
     #: Unanswered, in the order signed.
     open: list[Step] = field(default_factory=list)
-    #: What each server last said that it owes us.
+    #: Our estimate of our credit at each origin, over all of its instances.
     credit: dict[str, int] = field(default_factory=dict)
 
     def next_start(self) -> int:
@@ -102,6 +102,14 @@ class _Pair:
     def spare_credit(self, origin: str) -> int:
         counted_on = sum(step.credit for step in self.open if step.origin == origin)
         return max(0, self.credit.get(origin, 0) - counted_on)
+
+    def update_credit(self, origin: str, change: int = 0, reported: int = 0) -> None:
+        """Keeps a running balance, which a report can raise but not lower.
+
+        A report is of one instance. If a low one replaced the balance, we would keep paying another instance that
+        has plenty. A balance that is too high only makes a payment short, and that corrects it.
+        """
+        self.credit[origin] = max(self.credit.get(origin, 0) + change, reported)
 
     def adopt(self, total: int) -> None:
         """Moves on to a total that bears our signature."""
@@ -201,10 +209,10 @@ class Wallet:
             if step in pair.open:
                 pair.open.remove(step)
 
-    def note_credit(self, terms: Terms, origin: str, credit: int) -> None:
-        """Takes in the credit that a bill states."""
+    def note_bill(self, terms: Terms, origin: str, unused: int, credit: int) -> None:
+        """Takes in a bill: how far the call's funds were above its charge, and the instance's credit afterwards."""
         with self._lock:
-            self._pairs[terms.network, terms.provider].credit[origin] = credit
+            self._pairs[terms.network, terms.provider].update_credit(origin, unused, credit)
 
     def _learn(self, pair: _Pair, step: Step, settlement: Settlement) -> None:
         code = settlement.error and settlement.error.code
@@ -216,9 +224,11 @@ class Wallet:
             self._spent += pair.spent
         if code == "meterline_early" and step in pair.open:
             pair.give_up_on_gap(step, settlement.total)
-        if settlement.credit is not None:
-            # After a short payment the credit is about to be used, by the call that is sent again.
-            pair.credit[step.origin] = 0 if code == "meterline_short" else settlement.credit
+        if code in (None, "meterline_short"):
+            pair.update_credit(step.origin, change=-step.credit)
+        # Beside a bill, the figure includes what the call did not use. `note_bill` takes that in.
+        if not settlement.bill:
+            pair.update_credit(step.origin, reported=settlement.credit or 0)
 
     def _check_budgets(self, terms: Terms, pair: _Pair, rise: int) -> None:
         for name, limit, spent in (
