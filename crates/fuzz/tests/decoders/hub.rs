@@ -1,14 +1,10 @@
 //! What a hub reads, and what its clients do.
 
-use std::collections::BTreeMap;
-
 use meterline_escrow::{Checked, Command, Escrow, Limits, Payment, Restore, Terms};
 use meterline_fuzz::{Dice, bounded, cases, decoder};
 use meterline_protocol::{
-    AccountIndex, Amount, Epoch, Group, Hash, Height, Node, PairLeaf, PairProof, ProviderId,
-    PublicKey, Receipt, Root,
-    archive::{Index, Run, Summary, rebuild},
-    encode,
+    AccountIndex, Amount, Epoch, Group, Hash, Height, PairProof, ProviderId, PublicKey, Receipt,
+    Root,
     feed::{Cursor, Event, Page},
     hub::{Finding, Reply, Request},
 };
@@ -28,14 +24,10 @@ fn replies_and_what_a_client_checks_in_them() {
             let _ = Group::rebuild(&vec![Hash::default(); answers.len()], &proof);
         }
     });
-    decoder(|finding| match finding {
-        Finding::Pair(Some(pair)) => assert!(pair.1.verify(&PublicKey([9; 32])).is_err()),
-        Finding::AccountProof(proof) => drop(proof.walk(1)),
-        Finding::ProviderProof(proof) => drop(proof.walk(u32::MAX)),
-        Finding::PairProof(found) => {
-            assert!(found.1.verify(&found.0, AccountIndex(0), ProviderId(0)).is_err());
+    decoder(|finding| {
+        if let Finding::Pair(Some(pair)) = finding {
+            assert!(pair.1.verify(&PublicKey([9; 32])).is_err());
         }
-        _ => {}
     });
 }
 
@@ -56,49 +48,19 @@ fn receipts_and_proofs_as_json() {
 }
 
 #[test]
-fn the_archive() {
-    decoder::<Vec<Run>>(drop);
-    decoder(|(run, key): (Run, u32)| drop(run.crown.trunk(key)));
-    decoder(|index: Index| drop(Index::from_bytes(&index.to_bytes())));
-    decoder(|summary: Summary| drop(summary.trees(&summary.root)));
-}
-
-#[test]
-fn a_run_of_pairs() {
-    let mut accepted = 0;
-    cases(5000, |dice| {
-        let pairs = BTreeMap::from_iter(dice.value::<[(u32, PairLeaf); 6]>());
-        let pack = |pairs: Vec<_>| Run::pack(ProviderId(0), &Default::default(), pairs.into_iter());
-        let valid = encode(&pack(Vec::from_iter(pairs.clone())));
-        let valid = &valid[8..valid.len() - 4];
-        let rows = dice.spoil(valid.to_vec());
-        let (run, mut found) =
-            (borsh::from_slice::<Run>(&encode(&(0_u32, &rows, 0_u32))).unwrap(), Vec::new());
-        if bounded(&rows, 1 << 10, || run.unpack(&mut found)).is_ok() {
-            assert!(rows != valid || found == Vec::from_iter(pairs));
-            assert_eq!(pack(found.clone()), run, "two encodings");
-            let top = Node::root_of(&found);
-            assert_eq!(rebuild(&found, top.unwrap_or(Node::EMPTY)).is_ok(), top.is_some());
-            accepted += 1;
-        }
-    });
-    assert!(accepted > 500, "too few were understood");
-}
-
-#[test]
 fn commands() {
     decoder::<Command>(drop);
 }
 
 /// Three providers and three accounts, one of which holds nearly all the money there can be.
 fn escrow() -> Escrow {
-    let (mut escrow, key) = (Escrow::new(1), PublicKey::default());
-    let limits = Limits { retry_horizon: 8, ..Limits::default() };
-    escrow.apply(&Command::Terms(Terms { limits, lease_ms: 1, name: None }));
+    let (mut escrow, key) = (Escrow::new(1), PublicKey([1; 32]));
+    let limits = Limits { retry_horizon: 8 };
+    escrow.apply(&Command::Terms(Terms { limits, lease_ms: 1, max_pairs: 9, ..Terms::default() }));
     let providers = (0..3).map(|id| Event::ProviderRegistered { provider: ProviderId(id), key });
     let accounts = (0..).zip([0, 300, u64::MAX - 300]).map(|(index, deposit)| {
         let (account, deposit) = (AccountIndex(index), Amount(deposit));
-        Event::AccountOpened { account, owner: key, signer: key, deposit }
+        Event::AccountOpened { account, owner: key, signer: key, deposit, pairs: 3 }
     });
     let (from, to) = (Cursor::default(), Cursor { height: Height(1), offset: 0 });
     escrow.apply(&Command::Ledger(Page { from, to, events: providers.chain(accounts).collect() }));

@@ -3,6 +3,7 @@
 
 mod hub;
 mod ledger;
+mod validator;
 
 use futures_util::FutureExt;
 use meterline_fuzz::{ALLOWANCE, bounded, cases};
