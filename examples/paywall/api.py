@@ -7,6 +7,7 @@ Usage: api.py [PORT]. It needs only the standard library.
 import json
 import sys
 import time
+from contextlib import suppress
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 TOKENS_A_SECOND = 100
@@ -19,31 +20,43 @@ class Api(BaseHTTPRequestHandler):
         self.wfile.write(json.dumps(found).encode() + b"\n")
 
     def do_POST(self):
-        prompt = json.loads(self.rfile.read(int(self.headers["Content-Length"])))
+        if self.path != "/v1/chat/completions":
+            return self.send_error(404)
+        request = json.loads(self.rfile.read(int(self.headers["Content-Length"])))
+        # Each word of the prompt counts as a token, and so does each number in the answer.
+        self.prompt_tokens = sum(len(str(message["content"]).split()) for message in request["messages"])
+        tokens = [f"{number + 1} " for number in range(min(request.get("max_tokens", 250), 1000))]
+        if request.get("stream"):
+            with suppress(ConnectionError):
+                self.stream(tokens)
+        else:
+            self.begin("application/json")
+            choice = {"index": 0, "message": {"role": "assistant", "content": "".join(tokens)}, "finish_reason": "stop"}
+            self.wfile.write(self.completion("chat.completion", [choice], len(tokens)).encode())
+
+    def stream(self, tokens):
         self.begin("text/event-stream")
-        try:
-            for number in range(prompt.get("max_tokens", 250)):
-                self.chunk({"content": f"{number + 1} "}, None)
-                time.sleep(1 / TOKENS_A_SECOND)
-            self.chunk({}, "stop")
-            self.wfile.write(b"data: [DONE]\n\n")
-        except ConnectionError:
-            pass  # The reader has gone.
+        for count, token in enumerate(tokens, start=1):
+            finish_reason = "stop" if count == len(tokens) else None
+            self.send_chunk([{"index": 0, "delta": {"content": token}, "finish_reason": finish_reason}], count)
+            time.sleep(1 / TOKENS_A_SECOND)
+        self.send_chunk([], len(tokens))
+        self.wfile.write(b"data: [DONE]\n\n")
 
     def begin(self, content_type):
         self.send_response(200)
         self.send_header("Content-Type", content_type)
         self.end_headers()
 
-    def chunk(self, delta, finish_reason):
-        chunk = {
-            "id": "chatcmpl-1",
-            "object": "chat.completion.chunk",
-            "created": int(time.time()),
-            "model": "counter",
-            "choices": [{"index": 0, "delta": delta, "finish_reason": finish_reason}],
-        }
-        self.wfile.write(f"data: {json.dumps(chunk)}\n\n".encode())
+    def send_chunk(self, choices, tokens):
+        self.wfile.write(f"data: {self.completion('chat.completion.chunk', choices, tokens)}\n\n".encode())
+
+    def completion(self, kind, choices, tokens):
+        """An answer or one chunk of it, with the usage so far."""
+        usage = {"prompt_tokens": self.prompt_tokens, "completion_tokens": tokens}
+        usage["total_tokens"] = self.prompt_tokens + tokens
+        head = {"id": "chatcmpl-1", "object": kind, "created": int(time.time()), "model": "counter"}
+        return json.dumps({**head, "choices": choices, "usage": usage})
 
 
 if __name__ == "__main__":

@@ -23,38 +23,40 @@ def call(path, body=None, payment=None):
         return refusal
 
 
-def sign(terms):
-    command = ["meterline", "pay", terms["amount"], "--to", terms["payTo"], "--sign-only"]
-    voucher = json.loads(subprocess.check_output([*command, "--key", ".meterline/payer.key"]))
-    voucher = {field: str(value) for field, value in voucher.items()}
-    payload = {"voucher": voucher, "step": terms["amount"]}
-    payment = {"x402Version": 2, "accepted": terms, "payload": payload}
+def sign(terms, amount):
+    """A payment header for `amount`, which only this gate can accept."""
+    command = ["meterline", "pay", amount, "--to", terms["payTo"], "--sign-only", "--origin", GATE]
+    payload = json.loads(subprocess.check_output([*command, "--key", ".meterline/payer.key"]))
+    payment = {"x402Version": 2, "accepted": {**terms, "amount": amount}, "payload": payload}
     return base64.b64encode(json.dumps(payment).encode())
 
 
 def search():
     offer = json.load(call("/search?q=tea"))
     print("unpaid:  ", offer["error"])
-    payment = sign(offer["accepts"][0])
+    terms = offer["accepts"][0]
+    payment = sign(terms, terms["amount"])
     print("paid:    ", json.load(call("/search?q=tea", payment=payment)))
     print("replayed:", json.load(call("/search?q=tea", payment=payment))["error"]["message"])
 
 
 def chat():
-    path, prompt = "/v1/chat/completions", {"stream": True, "max_tokens": 250}
-    terms = json.load(call(path, prompt))["accepts"][0]
-    event = None
-    for line in call(path, prompt, sign(terms)):
-        field, _, value = line.decode().strip().partition(": ")
-        if field != "data" or value == "[DONE]":
-            event = value
-        elif event == "payment-need-voucher":
-            paid = json.load(call(json.loads(value)["url"], {}, sign(terms)))
-            print(f"\n[paid {paid['amount']} more]")
-        elif event == "payment-receipt":
-            print(f"\n[the bill: {value}]")
-        else:
-            print(json.loads(value)["choices"][0]["delta"].get("content", ""), end="", flush=True)
+    path = "/v1/chat/completions"
+    messages = [{"role": "user", "content": "Please count for me."}]
+    prompt = {"model": "counter", "messages": messages, "stream": True, "max_tokens": 250}
+    offer = json.load(call(path, prompt))
+    terms, quote = offer["accepts"][0], offer["call"]
+    print(f"[this call costs at most {quote['most']}, and starts with {quote['first']}]")
+    for line in call(path, prompt, sign(terms, quote["first"])):
+        if line.startswith(b"data: {"):
+            print(json.loads(line.removeprefix(b"data: "))["choices"][0]["delta"]["content"], end="", flush=True)
+        elif line.startswith(b": meterline "):
+            note = json.loads(line.removeprefix(b": meterline "))
+            if need := note.get("need"):
+                paid = json.load(call(need["url"], {}, sign(terms, need["amount"])))
+                print(f"\n[paid {paid['amount']} more]")
+            elif bill := note.get("bill"):
+                print(f"\n[charged {bill['charged']} for {bill['usage']}; {bill['credit']} is left as credit]")
 
 
 search()

@@ -66,12 +66,15 @@ class World:
         self.bypassed = Counter()
         self.http = httpx.Client(timeout=PATIENCE_S)
 
-    def start(self):
+    def start_cluster(self):
         self.dev = self.spawn("dev", PROGRAM, "dev", "--hubs=3", "--epoch-ms=500")
         self.dev.prints("Ready")
         status = self.run("status")
         self.network = f"meterline:{status['ledger']['id']}"
         self.receipts = Receipts(status["ledger"]["id"], {hub["id"]: hub["key"] for hub in status["hubs"]})
+
+    def start(self):
+        self.start_cluster()
         self.provider_keys = [self.folder / ".meterline/provider.key", self.folder / "provider-1.key"]
         self.run("keys", "new", self.provider_keys[1])
         self.run("register", "--key", self.provider_keys[1])

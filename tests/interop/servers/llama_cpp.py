@@ -20,6 +20,7 @@ PARALLEL_CALLS = 4
 WORDS = "an agent pays a provider and the hub signs its receipt before any work is released".split()
 BEGIN, END = "<|im_start|>", "<|im_end|>"
 CHAT_TEMPLATE = (
+    "{% for tool in tools or [] %}{{ tool | tojson(indent=4) }}\n{% endfor %}"
     "{% for message in messages %}<|im_start|>{{ message.role }}\n{{ message.content }}<|im_end|>\n{% endfor %}"
     "{% if add_generation_prompt %}<|im_start|>assistant\n{% endif %}"
 )

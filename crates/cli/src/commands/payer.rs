@@ -4,6 +4,10 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, bail, ensure};
 use meterline_client::{Client, Error, Keys, Moved, Payer};
+use meterline_gate::{
+    Binding, Origin,
+    x402::{Text, WirePayload},
+};
 use meterline_host::keyfile;
 use meterline_protocol::{
     AccountId, Amount, HubId, ProviderId, PublicKey, SecretKey,
@@ -151,6 +155,9 @@ pub struct Pay {
     /// Only print the voucher, for the provider to accept
     #[arg(long)]
     sign_only: bool,
+    /// Print the payload of an x402 payment instead, for the gateway at this origin
+    #[arg(long, value_name = "URL", requires = "sign_only")]
+    origin: Option<Origin>,
     #[command(flatten)]
     keys: KeyFiles,
 }
@@ -162,6 +169,17 @@ impl Pay {
             None => Payer::resume(client, self.keys.read()?).await?,
         };
         let voucher = payer.pay(self.to, self.amount).await?;
+        if let Some(origin) = &self.origin {
+            let signer = self.keys.read()?.signer;
+            let binding =
+                Binding::sign(&signer, client.ledger().id(), &voucher, &origin.to_string());
+            let payload = WirePayload {
+                voucher: voucher.into(),
+                step: Text(self.amount),
+                binding: Some(binding),
+            };
+            return Ok(Report::new(json!(payload).to_string(), json!(payload)));
+        }
         Ok(if self.sign_only {
             Report::new(json!(voucher).to_string(), json!(voucher))
         } else {

@@ -1,0 +1,86 @@
+"""One cluster serves all the attacks. Each attack has a gateway and accounts of its own, so its sums are exact."""
+
+import sys
+import uuid
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from parties import Gateway
+from world import HERE, World
+
+DEPOSIT = 10_000_000
+
+
+@pytest.fixture(scope="session")
+def world(tmp_path_factory):
+    world = World(tmp_path_factory.mktemp("world"))
+    print(f"The logs are in {world.folder}")
+    try:
+        world.start_cluster()
+        yield world
+    finally:
+        world.stop()
+
+
+@pytest.fixture(scope="session")
+def stand_in(world):
+    """A model server that batches tokens, hides reasoning and crashes when its prompt says so."""
+    world.upstream = world.spawn("upstream", "node", HERE / "servers/upstream.js").url
+    return world.upstream
+
+
+@pytest.fixture(scope="session")
+def llama(world):
+    server = world.spawn("llama-server", sys.executable, HERE / "servers/llama_cpp.py", "tiny.gguf")
+    # llama.cpp now and then drops a connection that is reused, and the recorder reuses none.
+    address = server.prints(r"ready at (\S+)\s")[1]
+    return world.spawn("llama-recorder", "node", HERE / "servers/recorder.js", address).url
+
+
+def needing(fixture, session):
+    return [test for test in session.items if fixture in test.fixturenames]
+
+
+@pytest.fixture(scope="session")
+def accounts(world, request):
+    """They are all opened at once, since each takes two blocks."""
+    tests = needing("account", request.session)
+    return dict(zip(tests, world.open_accounts([DEPOSIT] * len(tests)), strict=True))
+
+
+@pytest.fixture(scope="session")
+def provider_keys(world, request):
+    def register(number):
+        key = f"attacked-{number}.key"
+        world.run("keys", "new", key)
+        world.run("register", "--key", key)
+        return key
+
+    tests = needing("start_gateway", request.session)
+    with ThreadPoolExecutor(64) as threads:
+        return dict(zip(tests, threads.map(register, range(len(tests))), strict=True))
+
+
+@pytest.fixture
+def account(accounts, request):
+    return accounts[request.node]
+
+
+@pytest.fixture
+def start_gateway(world, provider_keys, request):
+    """Starts the test's one gateway, for a provider that nobody has paid yet."""
+    started = []
+
+    def start(upstream, server="generic", settings="", model=""):
+        started.append(Gateway(world, provider_keys[request.node], upstream, server, settings, model))
+        return started[-1].start()
+
+    yield start
+    for gateway in started:
+        gateway.process.stop()
+
+
+@pytest.fixture
+def tag():
+    return uuid.uuid4().hex

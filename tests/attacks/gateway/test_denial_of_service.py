@@ -1,0 +1,115 @@
+"""Strangers and dead hubs that try to use up what other payers need."""
+
+import asyncio
+import signal
+import socket
+import threading
+from contextlib import ExitStack, contextmanager, suppress
+
+import httpx
+import pytest
+
+from parties import CHAT, Payer, ask
+from processes import PATIENCE_S
+from world import PRICE
+
+CAP = 1_000_000
+#: More than the 16,384 undecided payments that all payers of a gateway once shared.
+FLOOD = 17_000
+CONNECTIONS = 500
+
+
+def flood(gateway, headers):
+    """Sends each payment on a connection of its own, and hangs up unless it is answered soon."""
+
+    async def keep_sending(queue):
+        for header in queue:
+            reader, writer = await asyncio.open_connection("127.0.0.1", gateway.port)
+            writer.write(f"GET /work HTTP/1.1\r\nhost: gateway\r\npayment-signature: {header}\r\n\r\n".encode())
+            with suppress(TimeoutError):
+                await asyncio.wait_for(reader.readline(), 0.2)
+            writer.close()
+
+    async def send_all():
+        queue = iter(headers)
+        await asyncio.gather(*(keep_sending(queue) for _ in range(CONNECTIONS)))
+
+    asyncio.run(send_all())
+
+
+@contextmanager
+def served_throughout(payer):
+    """An honest payer keeps buying during the block and once after it. Not one of its requests may fail."""
+    statuses = [payer.buy_work().status_code]
+    is_over = threading.Event()
+
+    def keep_buying():
+        while not is_over.wait(0.02):
+            statuses.append(payer.buy_work().status_code)
+
+    thread = threading.Thread(target=keep_buying)
+    thread.start()
+    try:
+        yield
+        assert thread.is_alive()
+    finally:
+        is_over.set()
+        thread.join()
+    statuses.append(payer.buy_work().status_code)
+    assert set(statuses) == {200}
+
+
+def assert_open_after_a_restart(gateway, payer):
+    assert gateway.is_ready()
+    gateway.crash()
+    gateway.start()
+    assert payer.buy_work().status_code == 200 and gateway.is_ready()
+
+
+@pytest.mark.parametrize("step", [CAP, CAP // 100], ids=["steps of the cap", "steps that add up to it"])
+def test_a_stranger_with_no_money_cannot_shut_a_gateway(world, start_gateway, stand_in, account, step):
+    gateway = start_gateway(stand_in, settings=f"cap = {CAP}")
+    honest = Payer(gateway, account)
+    # It shares the honest payer's hub. The ledger opens no account for less than one unit.
+    stranger = Payer(gateway, world.open_accounts([1])[0])
+    headers = [stranger.header(gateway.terms, step + number, step) for number in range(FLOOD)]
+    with served_throughout(honest):
+        flood(gateway, headers)
+    assert_open_after_a_restart(gateway, honest)
+
+
+def test_a_hub_that_is_down_does_not_shut_a_gateway_to_other_hubs(world, start_gateway, stand_in, account):
+    gateway = start_gateway(stand_in)
+    honest = Payer(gateway, account)
+    stranded = [Payer(gateway, it) for it in world.open_accounts([PRICE] * 10, hub=2)]
+    assert all(payer.buy_work().status_code == 200 for payer in stranded)
+    totals = range(2 * PRICE, (2 + FLOOD // len(stranded)) * PRICE, PRICE)
+    headers = [payer.header(gateway.terms, total, PRICE) for total in totals for payer in stranded]
+    for replica in range(3):
+        world.kill(2, replica, signal.SIGSTOP)
+    try:
+        with served_throughout(honest):
+            flood(gateway, headers)
+        assert gateway.metric("till_undecided") > 0
+        assert_open_after_a_restart(gateway, honest)
+    finally:
+        for replica in range(3):
+            world.kill(2, replica, signal.SIGCONT)
+
+
+def test_stalled_uploads_neither_fill_the_memory_nor_keep_large_prompts_out(start_gateway, stand_in, account):
+    gateway = start_gateway(stand_in)
+    size = 4_000_000
+    request = f"POST {CHAT} HTTP/1.1\r\nhost: gateway\r\ncontent-length: {size + 1}\r\n\r\n".encode() + b" " * size
+    with ExitStack() as stack:
+        uploads = []
+        for _ in range(250):
+            uploads.append(stack.enter_context(socket.create_connection(("127.0.0.1", gateway.port), PATIENCE_S)))
+            with suppress(ConnectionError):
+                uploads[-1].sendall(request)
+        assert uploads[0].recv(12) == b"HTTP/1.1 503"
+        assert Payer(gateway, account).call(ask("word " * 200_000, max_tokens=1)).status == 200
+        with open(f"/proc/{gateway.process.child.pid}/status") as status:
+            [peak_kb] = [int(line.split()[1]) for line in status if line.startswith("VmHWM")]
+        assert peak_kb * 1024 < len(uploads) * size * 0.7
+    assert httpx.get(f"{gateway.url}/work").status_code == 402

@@ -1,0 +1,66 @@
+"""Sites that try to take more than they earn from an agent, or to act as it. tests/interop has more of their lies."""
+
+import openai
+import pytest
+
+from meterline import Wallet, paying_client
+from parties import Gateway, Payer
+from receipts import decode, encode
+from world import HERE, PRICE, Account
+
+
+@pytest.fixture(scope="module")
+def site(world):
+    return world.spawn("dishonest", "node", HERE / "servers/dishonest.js", world.network).url
+
+
+@pytest.fixture
+def wallet(account):
+    return Wallet.from_key_file(account.key, account=account.id, budget=5_100_000)
+
+
+def test_one_get_cannot_take_the_budget(site, wallet):
+    response = paying_client(wallet).get(f"{site}/impostor?price=4999000")
+    assert (response.json()["error"]["code"], wallet.spent) == ("over_ceiling", 0)
+
+
+@pytest.mark.parametrize("trick, code", [("endless", "overcharged"), ("wrong-sum", "false_bill")])
+def test_a_gateway_cannot_take_more_than_a_call_can_cost(site, wallet, trick, code):
+    client = openai.OpenAI(base_url=f"{site}/{trick}/v1", api_key="-", max_retries=0, http_client=paying_client(wallet))
+    with pytest.raises(openai.APIError) as raised:
+        list(client.chat.completions.create(model="counter", messages=[], stream=True))
+    assert raised.value.code == code
+    assert wallet.spent <= 1001
+
+
+def test_a_site_cannot_relay_a_payment_to_a_real_provider(world, site, stand_in, wallet, account, tag):
+    # The site's 402 names provider 0.
+    gateway = Gateway(world, ".meterline/provider.key", stand_in, "generic", "", "")
+    gateway.start()
+    paying_client(wallet).get(f"{site}/relay?to={gateway.url}/work?tag={tag}")
+    assert world.http.get(f"{site}/loot").json() == ["meterline_wrong_origin"]
+    assert (world.charged(account), world.work(tag)["calls"]) == (0, 0)
+
+
+def test_a_captured_payment_cannot_be_bound_anew(world, start_gateway, stand_in, account, tag):
+    gateway = start_gateway(stand_in)
+    victim = Payer(gateway, account)
+    assert victim.buy_work("status=500").status_code == 500
+    world.run("keys", "new", "thief.key")
+    thief = Payer(gateway, Account(account.id, world.folder / "thief.key"))
+
+    captured = world.payment(account, "https://evil.example", gateway.terms, total=PRICE + 1, step=1)
+    binding = captured["payload"]["binding"]
+    own_binding = decode(thief.header(gateway.terms, PRICE + 1, 1))["payload"]["binding"]
+    attempts = [
+        (binding, "meterline_wrong_origin"),
+        (None, "meterline_no_binding"),
+        ({**binding, "origin": gateway.url}, "meterline_bad_binding"),
+        (own_binding, "meterline_bad_signature"),
+    ]
+    for captured["payload"]["binding"], code in attempts:
+        headers = {"payment-signature": encode(captured), "host": "evil.example"}
+        response = world.http.get(f"{gateway.url}/work?tag={tag}", headers=headers)
+        settlement = decode(response.headers["payment-response"])
+        assert (settlement["errorReason"], settlement["extra"]) == (code, {}), "it learns nothing of the account"
+    assert (world.charged(account), gateway.metric("till_owed"), world.work(tag)["calls"]) == (PRICE, PRICE, 0)
