@@ -26,6 +26,8 @@ from receipts import Receipts, decode
 HERE = Path(__file__).parent
 PROGRAM = os.environ["METERLINE"]
 PRICE = 250
+#: Enough for the fees of registering or opening an account, and of some thousand claims.
+FEE_MONEY = 3_000_000
 GATE = """
 listen = "127.0.0.1:0"
 upstream = "{upstream}"
@@ -132,13 +134,16 @@ class World:
         assert done.returncode == 0, f"{command}: {done.stdout} {done.stderr}"
         return json.loads(done.stdout)
 
+    def new_key(self, key, balance=FEE_MONEY):
+        public = self.run("keys", "new", key)["public"]
+        self.run("transfer", balance, "--to", public, "--key", ".meterline/spare.key")
+
     def open_accounts(self, deposits, hub=0):
         """All at once, since each takes two blocks."""
 
         def open_one(number, deposit):
             key = self.folder / f"payer-{number}.key"
-            public = self.run("keys", "new", key)["public"]
-            self.run("transfer", deposit, "--to", public, "--key", ".meterline/spare.key")
+            self.new_key(key, deposit + FEE_MONEY)
             return Account(self.run("deposit", deposit, "--hub", hub, "--key", key)["account"], key)
 
         first = len(self.accounts)

@@ -10,7 +10,6 @@ from parties import Gateway
 from world import HERE, World
 
 DEPOSIT = 10_000_000
-FEE_MONEY = 1_000_000
 
 
 @pytest.fixture(scope="session")
@@ -54,8 +53,7 @@ def accounts(world, request):
 def provider_keys(world, request):
     def register(number):
         key = f"attacked-{number}.key"
-        public = world.run("keys", "new", key)["public"]
-        world.run("transfer", FEE_MONEY, "--to", public, "--key", ".meterline/spare.key")
+        world.new_key(key)
         world.run("register", "--key", key)
         return key
 
