@@ -84,6 +84,14 @@ mod faults {
     }
 
     #[test]
+    fn restarts_while_one_of_three_is_down() {
+        let report = super::settles_exactly("faults/restart.toml");
+        // To wait for the replica that is down would take 19 s.
+        let outage = report["outage_s_max"].as_f64();
+        assert!(outage.is_some_and(|seconds| seconds <= 10.0), "{report}");
+    }
+
+    #[test]
     fn faults_on_top_of_faults() {
         survives("overlap", 17);
     }

@@ -161,6 +161,16 @@ mod tests {
         Step { previous: Amount(n), epoch: Epoch(1), attempt: n.into() }
     }
 
+    /// There are more pairs than chains, so some pairs share a chain.
+    #[test]
+    fn a_pair_is_never_given_the_statement_of_another_with_the_same_total() {
+        let mut history = History::new(7, 100);
+        let pairs = 16 * history.heads.len() as u32;
+        history.push(Overtaken::new(0, Amount(5), step(0)));
+        assert_eq!(history.find(0, Amount(5)), Some(step(0)));
+        assert!((1..pairs).all(|row| history.find(row, Amount(5)).is_none()));
+    }
+
     #[test]
     fn exactly_the_newest_are_found_even_when_their_numbers_wrap() {
         let page = PAGE as u64;

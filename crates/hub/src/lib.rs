@@ -20,6 +20,8 @@ mod queries;
 mod sealer;
 mod steward;
 mod tally;
+#[cfg(test)]
+mod testing;
 
 use std::{convert::Infallible, io, sync::Arc, time::Duration};
 

@@ -124,6 +124,15 @@ async fn seal_pairs(hub: &Hub, shares: &mut Vec<PairTrees>, sealed: &Arc<Sealed>
     if sealed.pairs.count() < LARGE_SEAL {
         return shares.iter_mut().flat_map(|share| share.seal(sealed)).collect();
     }
+    seal_in_parallel(hub, shares, sealed).await
+}
+
+/// The shares must come back in their order, because a provider's share is found by its position.
+async fn seal_in_parallel(
+    hub: &Hub,
+    shares: &mut Vec<PairTrees>,
+    sealed: &Arc<Sealed>,
+) -> Vec<Resealed> {
     let lend = |mut share: PairTrees| {
         let (sealed, (give_back, returned)) = (sealed.clone(), oneshot::channel());
         hub.host.spawn("sealer", Priority::Background, async move {
@@ -140,4 +149,32 @@ async fn seal_pairs(hub: &Hub, shares: &mut Vec<PairTrees>, sealed: &Arc<Sealed>
         providers.extend(leaves);
     }
     providers
+}
+
+#[cfg(test)]
+mod tests {
+    use meterline_protocol::{Amount, ProviderId};
+
+    use super::*;
+    use crate::testing::{PROVIDERS, TestHub};
+
+    #[tokio::test]
+    async fn a_large_seal_gives_the_same_trees_as_a_small_one() {
+        let (mut test, mut seals) = TestHub::new().await;
+        for provider in 0..PROVIDERS {
+            test.pay(ProviderId(provider), Amount(10 + u64::from(provider)));
+        }
+        test.seal_first_epoch();
+        let Some(Work::Seal(sealed)) = seals.recv().await else { panic!("no seal") };
+        let sealed = Arc::from(sealed);
+
+        let mut whole = PairTrees::shares(1);
+        whole[0].seal(&sealed);
+        let mut shares = PairTrees::shares(PROVIDERS);
+        assert_eq!(seal_in_parallel(&test.hub, &mut shares, &sealed).await.len(), shares.len());
+        for provider in (0..PROVIDERS).map(ProviderId) {
+            let root = |shares| PairTrees::of(shares, provider).map(|tree| tree.root());
+            assert_eq!(root(&shares), root(&whole));
+        }
+    }
 }

@@ -9,7 +9,7 @@ use std::{convert::Infallible, time::Duration};
 use meterline_client::ledger::Ledger;
 use meterline_escrow::{Command, Head, Terms};
 use meterline_protocol::{
-    Attestation, Certificate, Epoch, Height,
+    Attestation, Certificate, Epoch, Height, Root,
     ledger::{Action, HubInfo},
 };
 use tokio::time::{sleep, timeout};
@@ -180,9 +180,7 @@ async fn seal(hub: &Hub) -> Infallible {
 
 /// Posts each root once the log holds a quorum's signatures on it (S3).
 async fn post(hub: &Hub, ledger: &dyn Ledger) -> Infallible {
-    let certified = |head: &Head| {
-        Some((head.unposted_root(hub.replica_count())?, head.quorum_signatures()?.to_vec()))
-    };
+    let certified = |head: &Head| certified_root(hub, head);
     loop {
         hub.when(certified).await;
         // If the outgoing validator were always among the first to sign, it would never be replaced.
@@ -205,6 +203,11 @@ async fn post(hub: &Hub, ledger: &dyn Ledger) -> Infallible {
     }
 }
 
+/// The root to post, if a majority of replicas has computed it (R8) and a quorum has signed it.
+fn certified_root(hub: &Hub, head: &Head) -> Option<(Root, Vec<Attestation>)> {
+    Some((head.unposted_root(hub.replica_count())?, head.quorum_signatures()?.to_vec()))
+}
+
 /// Tries once. The caller learns from the state whether it worked.
 async fn propose(hub: &Hub, command: Command) {
     if hub.propose(command).await.is_err() {
@@ -215,4 +218,28 @@ async fn propose(hub: &Hub, command: Command) {
 async fn complain(trouble: impl std::fmt::Display) {
     tracing::warn!("settlement lags: {trouble}");
     sleep(PAUSE * 4).await;
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{sealer, testing::TestHub};
+
+    #[tokio::test]
+    async fn a_root_is_posted_only_once_a_majority_has_computed_it() {
+        let (mut test, seals) = TestHub::new().await;
+        let hub = test.hub.clone();
+        tokio::spawn(sealer::run(hub.clone(), seals));
+        test.seal_first_epoch();
+        let mut roots = hub.roots.subscribe();
+        let computed = roots.wait_for(|roots| roots.newest_root().is_some()).await;
+        let root = computed.unwrap().newest_root().unwrap();
+        for (replica, is_majority) in [(0, false), (1, true)] {
+            test.apply(&Command::Computed { replica, root });
+            // With a quorum of none, only the replicas can hold the root back.
+            let mut head = hub.view.head.borrow().clone();
+            head.terms.quorum = 0;
+            assert_eq!(certified_root(&hub, &head).is_some(), is_majority);
+        }
+    }
 }

@@ -62,7 +62,7 @@ pub async fn recover(disk: &dyn Disk, config: &Config, chores: Helper) -> Result
     });
     let (mut log, checkpoint, unusable) = match usable {
         Ok(checkpoint) => (log, checkpoint, None),
-        Err(why) => (Found::default(), None, Some(why)),
+        Err(why) => (log.emptied(), None, Some(why)),
     };
     check_members(config, &log, checkpoint.as_ref())?;
 

@@ -154,3 +154,32 @@ impl Batch {
         usher.answered(self.submissions.len(), self.began, now);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use meterline_protocol::{Amount, Epoch, ProviderId};
+
+    use super::*;
+    use crate::testing::TestHub;
+
+    /// A batch that was admitted under the lease can come back from the log after its end (R14).
+    #[tokio::test]
+    async fn no_receipt_is_signed_once_the_lease_has_ended() {
+        for (lease_ms, receipted, again) in [(u64::MAX, 1, 0), (1, 0, 1)] {
+            let (mut test, _seals) = TestHub::new().await;
+            let (submission, verdicts) = test.pay(ProviderId(0), Amount(10));
+            test.hub.view.head.send_modify(|head| {
+                head.epochs.posted = Epoch(1);
+                head.terms.lease_ms = lease_ms;
+            });
+            let began = Instant::now();
+            let batch =
+                Batch { began, submissions: vec![submission], turns: vec![], refused: vec![None] };
+            let mut usher = Usher::new(Arc::default(), began);
+            usher.gauge.gathered(batch.len(), true);
+            batch.answer(&test.hub, verdicts, &mut usher);
+            let answered = test.hub.tally.read();
+            assert_eq!((answered.receipted, answered.again), (receipted, again));
+        }
+    }
+}

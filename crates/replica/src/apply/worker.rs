@@ -200,3 +200,67 @@ impl<M: Machine> Worker<M> {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use meterline_host::Host;
+
+    use super::*;
+    use crate::{
+        ReplicaId, Tuning,
+        lanes::{Origin, Ticket},
+        log::{DiskThreads, Found},
+        raft,
+        threads::Threads,
+    };
+
+    /// Keeps the bytes of every command that it is given.
+    struct Recorder(Vec<u8>);
+
+    impl Machine for Recorder {
+        type Output = ();
+        fn is_well_formed(_: &[u8]) -> bool {
+            true
+        }
+        fn apply(&mut self, command: &[u8]) {
+            self.0.extend(command);
+        }
+        fn digest(&self) -> u64 {
+            0
+        }
+        fn begin_checkpoint(&mut self) {}
+        fn next_chunk(&mut self) -> Option<Vec<u8>> {
+            None
+        }
+        fn begin_restore(&mut self) {}
+        fn restore_chunk(&mut self, _: &[u8]) -> io::Result<()> {
+            Ok(())
+        }
+        fn finish_restore(&mut self) {}
+    }
+
+    #[tokio::test]
+    async fn a_command_that_is_repeated_or_early_never_reaches_the_machine() {
+        let folder = tempfile::tempdir().unwrap();
+        let host = Host::os(folder.path()).unwrap();
+        let threads = Threads::new(host.clone());
+        let disk = DiskThreads::start(&threads, Default::default());
+        let tuning = Tuning::default();
+        let log = Log::open(&host, &tuning, &threads, disk, Found::default(), None, false).await;
+        let lanes = Arc::new(Lanes::new(Origin { replica: ReplicaId(0), boot: 0 }, |_| true));
+        let peeks = mpsc::channel(1).1;
+        let mut worker = Worker::new(Recorder(vec![]), log.unwrap(), lanes, Arc::default(), peeks);
+
+        let origin = Origin { replica: ReplicaId(1), boot: 0 };
+        let mut batch = Vec::new();
+        raft::put(&mut batch, &Item::Open { origin, generation: 1 });
+        for sequence in [0, 0, 2, 1, 0, 2] {
+            let ticket = Ticket { slot: 0, lane: 1, sequence };
+            raft::put(&mut batch, &Item::Command { origin, ticket, bytes: 1 });
+            batch.push(sequence as u8);
+        }
+        worker.apply(batch.into()).unwrap();
+        assert_eq!(worker.machine.0, [0, 1, 2]);
+        threads.join().await;
+    }
+}

@@ -107,7 +107,8 @@ impl Log {
         memory: Option<Arc<dyn File>>,
         lost_data: bool,
     ) -> io::Result<Self> {
-        let number = found.segments.last().map_or(0, |last| last.segment.number + 1);
+        let after_last = found.segments.last().map(|last| last.segment.number + 1);
+        let number = after_last.or(found.first_number).unwrap_or(0);
         let end = found.end();
         let on_disk = host.clone();
         let resume = async move {

@@ -27,6 +27,9 @@ pub struct Found {
     pub(super) index: Index,
     pub(super) vote: Option<Ballot>,
     pub(super) segments: Vec<Filled>,
+    /// The number of the first segment on disk, sound or not. If none is sound, the log starts
+    /// again from this number, so an operator can tell new segments from those that were kept.
+    pub(super) first_number: Option<u64>,
     /// The last segment's offset and bytes, from its last mark to the end of its sound records.
     tail: (u64, Vec<u8>),
     /// The length of the last segment's sound records, without its [`Record::End`].
@@ -44,6 +47,7 @@ pub fn scan(disk: &dyn Disk) -> io::Result<Found> {
     let mut found = Found::default();
     for name in disk.list()? {
         let Some((number, salt)) = segment::parse(&name) else { continue };
+        found.first_number.get_or_insert(number);
         let segment = Arc::new(Segment { number, salt, file: disk.open(&name)? });
         let mut bytes = vec![0; segment.file.size()? as usize];
         if let Err(error) = segment.file.read_at(&mut bytes, 0) {
@@ -104,6 +108,11 @@ impl Found {
         self.tail = (marked as u64, bytes[marked..offset].to_vec());
         self.segments.push(Filled { segment, below });
         if self.unfinished { &bytes[offset..] } else { &[] }
+    }
+
+    /// What is left if no part of this log can be used.
+    pub fn emptied(self) -> Self {
+        Self { first_number: self.first_number, ..Self::default() }
     }
 
     pub fn first(&self) -> Option<&Head> {

@@ -44,6 +44,10 @@ fn assert_safe(scope: Scope) {
 #[test]
 fn three_replicas_are_safe() {
     assert_safe(Scope { interleaves_polls: true, ..THREE });
+}
+
+#[test]
+fn three_replicas_are_safe_in_longer_runs() {
     assert_safe(Scope { elections: 2, ..THREE });
     assert_safe(Scope { budget: Budget { floor_entries: 1, ..THREE.budget }, ..THREE });
     assert_safe(Scope { budget: Budget { restarts: 3, backups: 1, ..THREE.budget }, ..THREE });
@@ -63,7 +67,7 @@ fn five_replicas_are_safe() {
 }
 
 #[test]
-#[ignore = "it takes minutes: run it after a change to the barrier or the witness"]
+#[ignore = "it takes a quarter of an hour: run it after a change to the barrier or the witness"]
 fn larger_scopes_are_safe() {
     let budget = Budget { restarts: 3, writes: 1, backups: 1, floor_entries: 1 };
     assert_safe(Scope { budget, ..THREE });

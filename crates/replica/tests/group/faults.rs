@@ -25,7 +25,7 @@ pub struct Faults {
     pub starved: AtomicBool,
     pub slow_removal: AtomicBool,
     /// Reads fail in the files whose names begin with this, if they are opened while it is set.
-    pub unreadable: parking_lot::Mutex<Option<&'static str>>,
+    pub unreadable: parking_lot::Mutex<Option<String>>,
     /// The connections that it makes are silent, while those made to it still work.
     pub cannot_call: AtomicBool,
     /// Odd while cut off. A stream works only in the era it was opened in, and then falls silent.
@@ -86,7 +86,7 @@ impl Disk for Faulty<Arc<dyn Disk>> {
 
     fn open(&self, name: &str) -> io::Result<Arc<dyn File>> {
         let file = self.0.open(name)?;
-        if self.1.unreadable.lock().is_some_and(|prefix| name.starts_with(prefix)) {
+        if self.1.unreadable.lock().as_ref().is_some_and(|prefix| name.starts_with(prefix)) {
             return Ok(Arc::new(Unreadable(file)));
         }
         Ok(self.file(file))

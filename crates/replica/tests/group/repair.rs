@@ -1,6 +1,10 @@
 //! Empty, old and damaged disks, and a machine that goes wrong.
 
-use std::{fs, path::Path, sync::atomic::Ordering::Relaxed};
+use std::{
+    fs,
+    path::{Path, PathBuf},
+    sync::atomic::Ordering::Relaxed,
+};
 
 use meterline_replica::{Broken, Error, ReplicaId, Status};
 use tokio::time::sleep;
@@ -103,7 +107,7 @@ async fn a_file_that_cannot_be_read_is_replaced_from_a_peer() {
     for prefix in ["checkpoint", "log-"] {
         written = write_past_a_purge(&group, 0, written).await;
         group.kill([0]).await;
-        *group.nodes[0].faults.unreadable.lock() = Some(prefix);
+        *group.nodes[0].faults.unreadable.lock() = Some(prefix.into());
         group.nodes[0].faults.toggle_network();
         group.start([0]).await;
         assert!(!group.files(0, &format!("damaged-1-{prefix}")).is_empty());
@@ -111,6 +115,43 @@ async fn a_file_that_cannot_be_read_is_replaced_from_a_peer() {
         group.nodes[0].faults.toggle_network();
         group.expect(&[(1, written)]).await;
         until("a clean folder", async || group.files(0, "damaged-").is_empty().then_some(())).await;
+    }
+}
+
+/// The procedure of "A lost majority" in docs/operations.md.
+fn put_files_back(group: &Group, id: usize) {
+    let original = |file: &Path| PathBuf::from(file.to_str().unwrap().replace("damaged-1-", ""));
+    let number = |file: &Path| file.to_str().unwrap().rsplit('-').nth(1).unwrap().to_owned();
+    let first_damaged = number(&group.files(id, "damaged-1-log-")[0]);
+    let newer = group.files(id, "log-").into_iter().filter(|file| number(file) >= first_damaged);
+    newer.chain(group.files(id, "lost-data")).for_each(|file| fs::remove_file(file).unwrap());
+    for file in group.files(id, "damaged-1-") {
+        fs::rename(&file, original(&file)).unwrap();
+    }
+}
+
+#[tokio::test]
+async fn files_that_were_unreadable_for_a_time_on_every_replica_can_be_put_back() {
+    for (prefix, nth) in [("checkpoint", 0), ("log-", 0), ("log-", 1)] {
+        let mut group = Group::serving(3).await;
+        let mut written = 0;
+        for id in group.all() {
+            written = write_past_a_purge(&group, id, written).await;
+        }
+        group.kill(group.all()).await;
+        for id in group.all() {
+            let files = group.files(id, prefix);
+            let name = files[nth.min(files.len() - 1)].file_name().unwrap().to_str().unwrap();
+            *group.nodes[id].faults.unreadable.lock() = Some(name.into());
+        }
+        group.start(group.all()).await;
+        group.kill(group.all()).await;
+        for id in group.all() {
+            *group.nodes[id].faults.unreadable.lock() = None;
+            put_files_back(&group, id);
+        }
+        group.start(group.all()).await;
+        group.expect(&[(1, written)]).await;
     }
 }
 

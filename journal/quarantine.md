@@ -1,0 +1,38 @@
+# Recovery keeps what it cannot use, and a log takes only what can be decoded
+
+## Damaged files
+
+**Problem.** One bad byte in a checkpoint made recovery remove the checkpoint and the whole sound log, before any peer had been asked. A review flipped one
+byte on each of three replicas, each in another chunk. All nine files and 4,000 confirmed commands were gone, and the group then told the operator to bring back a disk.
+A read error was the opposite mistake: it did not count as damage, so the replica failed at every start.
+
+**Decided for us:** set the files aside, and remove them only once the replica has caught up. A read error counts as damage.
+
+**Choices.**
+
+- Files are renamed within the folder, which needs no space and no new call on the disk. Only a log segment that is damaged in the middle is copied, because its sound part stays in use.
+- Each start that finds damage has its own number. With one fixed name, a second damaged checkpoint would replace the first.
+- "Caught up" means that the restart barrier has opened. But the override opens it too, and then the files may hold just what the group has lost. So an override renames them to `kept-*`, which nothing removes.
+- Only a failed *read* is damage. A file that cannot be opened still stops the start, since the usual causes are permissions and limits, and a fresh copy would cure neither.
+- Treating read errors as damage has a cost: storage that fails for a moment under all replicas now stops the group until an operator puts the files back. A test follows that procedure.
+  Writing it showed that a log begun again from segment 0 could not be told from the segments that were kept, so it now begins at the first old number.
+
+**Not built.** Three checkpoints that are damaged in different chunks could in principle be merged. They are taken at different entries, so that would need more than a copy of chunks.
+
+## Commands that cannot be decoded
+
+**Problem.** The leader checked the envelope of a forwarded command, but not the command. One bad byte from one replica was committed, and then aborted all three at every start.
+
+| Option | Verdict |
+|---|---|
+| Skip such a command when it is applied | No. If versions differ, one replica would apply what another skips, and they would diverge in silence. |
+| Decode at the leader only | Not enough. Whoever has a replica's key can also act as the leader. |
+| **Decode at the proposer, the leader and each follower** | Chosen. A proposer panics, since that is its own bug. A leader or follower drops the link. |
+
+A well-formed command from a stolen key is still believed. That is stated in `docs/guarantees.md`.
+
+## Two replicas that disagree
+
+With one of three down, two replicas whose results differed only logged it, and both went on signing receipts, one of them wrongly. Now a replica that
+differs from a peer stops serving unless a majority has its result. It stays so if that peer falls silent, and serves again once a majority agrees with it.
+This trades an outage for a wrong answer, in a case that needs two faults at once. The comparison runs every five heartbeats, so wrong receipts can still leave for that long, as they always could before an outvoted replica stopped.
