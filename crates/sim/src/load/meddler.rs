@@ -34,7 +34,11 @@ impl Net for Meddler {
         theirs: PublicKey,
         ours: Option<&SecretKey>,
     ) -> io::Result<Stream> {
-        let (from_hub, mut to_hub) = split(self.net.dial(address, theirs, ours).await?);
+        let stream = self.net.dial(address, theirs, ours).await?;
+        if !address.starts_with("hub") {
+            return Ok(stream);
+        }
+        let (from_hub, mut to_hub) = split(stream);
         let (near, far) = duplex(4096);
         let (mut from_client, to_client) = split(far);
         let replies = meddle(from_hub, to_client, self.dice.lock().fork(), self.record.clone());
