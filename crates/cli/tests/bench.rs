@@ -74,6 +74,11 @@ mod faults {
     }
 
     #[test]
+    fn every_action_on_the_validators() {
+        survives("validators", 10);
+    }
+
+    #[test]
     fn a_loss_of_power_on_every_replica() {
         survives("blackout", 5);
     }

@@ -7,7 +7,7 @@ use std::{
     time::{SystemTime, UNIX_EPOCH},
 };
 
-use meterline_cluster::{Plan, Site};
+use meterline_cluster::{LedgerSite, Plan, Site, ValidatorSite};
 use serde_json::Value;
 
 const WORKLOAD: &str = "name = 'apart'\nhubs = 2\nreplicas = 1\nproviders = 20\nconnections = 6\n\
@@ -40,21 +40,28 @@ impl Drop for Running {
 }
 
 fn start(folder: &Path, node: &str) -> Running {
-    let kind = if node.starts_with("hub") { "hub" } else { "ledger" };
+    let kind = node.parse::<meterline_cluster::NodeId>().unwrap().group.kind();
     let mut command = meterline(folder, &format!("{kind} run {node}/node.toml --tethered"));
     Running(command.stdin(Stdio::piped()).stderr(Stdio::null()).spawn().unwrap())
 }
 
-fn sites(sites: &[Site]) -> String {
-    let site = |it: &Site| format!("{{ clients = '{}', peers = '{}' }}", it.clients, it.peers);
-    format!("[{}]", sites.iter().map(site).collect::<Vec<_>>().join(", "))
+fn list<T>(sites: &[T], fields: impl Fn(&T) -> String) -> String {
+    let tables = sites.iter().map(|site| format!("{{ {} }}", fields(site)));
+    format!("[{}]", tables.collect::<Vec<_>>().join(", "))
 }
 
 fn fleet_file(plan: &Plan, hubs: usize, more: &str) -> String {
+    let replica = |Site { clients, peers }: &_| format!("clients = '{clients}', peers = '{peers}'");
     let hubs = plan.hubs[..hubs].iter();
-    let hubs = hubs.map(|hub| format!("[[hub]]\nreplicas = {}\n", sites(&hub.replicas)));
-    let ledger = sites(&plan.ledger);
-    format!("epoch_ms = 2000\nledger = {ledger}\n{more}\n{}", hubs.collect::<String>())
+    let hubs = hubs.map(|hub| format!("[[hub]]\nreplicas = {}\n", list(&hub.replicas, replica)));
+    let ledger = list(&plan.ledger, |LedgerSite { clients, admitted, peers }| {
+        format!("clients = '{clients}', admitted = '{admitted}', peers = '{peers}'")
+    });
+    let validators = list(&plan.validators, |ValidatorSite { hubs, proofs, .. }| {
+        format!("hubs = '{hubs}', proofs = '{proofs}'")
+    });
+    let hubs = hubs.collect::<String>();
+    format!("epoch_ms = 2000\nledger = {ledger}\nvalidators = {validators}\n{more}\n{hubs}")
 }
 
 #[test]
@@ -64,10 +71,12 @@ fn the_parts_of_a_run_merge_into_one_report_only_if_all_are_there() {
     fs::write(folder.join("f"), fleet_file(&Plan::local(2, 1).unwrap(), 2, "")).unwrap();
     fs::write(folder.join("w"), WORKLOAD).unwrap();
     let script = "w --fleet f --seed 7";
-    let _nodes = ["ledger-0", "ledger-1", "ledger-2", "hub0-0", "hub1-0"].map(|node| {
+    // Three of the four validators are a quorum.
+    let nodes = "ledger-0 ledger-1 ledger-2 validator-0 validator-1 validator-3 hub0-0 hub1-0";
+    let _nodes = Vec::from_iter(nodes.split(' ').map(|node| {
         run(folder, &format!("bench-part lay-out {script} --node {node} --into .")).unwrap();
         start(folder, node)
-    });
+    }));
     let date = SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_secs() + 25;
     let parts = [
         "settle --out s",
@@ -112,16 +121,21 @@ fn no_folder_holds_another_groups_secret() {
     });
     let files: Vec<_> = files.collect();
     let keys = files.iter().filter(|(_, _, path)| path.extension() == Some("key".as_ref()));
-    assert_eq!(keys.clone().count(), 2 * 9);
+    assert_eq!(keys.clone().count(), 2 * 9 + 4);
     for (node, secret, path) in keys {
         let secret = secret.trim_ascii();
         let holders = files.iter().filter(|file| file.1.windows(64).any(|part| part == secret));
         let group = &node[..node.len() - 1];
-        let expected = match path.ends_with("replica.key") {
+        let expected = match path.ends_with("replica.key") || path.ends_with("validator.key") {
             true => vec![node.to_string()],
             false => (0..3).map(|replica| format!("{group}{replica}")).collect(),
         };
         assert_eq!(holders.map(|file| file.0).collect::<Vec<_>>(), expected);
+    }
+    let cold_keys = Vec::from_iter(folder.path().join("out/cold-keys").read_dir().unwrap());
+    assert_eq!(cold_keys.len(), 3);
+    for secret in cold_keys.into_iter().map(|file| fs::read(file.unwrap().path()).unwrap()) {
+        assert!(!files.iter().any(|file| file.1.windows(64).any(|it| it == secret.trim_ascii())));
     }
     assert!(run(folder.path(), "fleet write f out").unwrap_err().contains("holds one already"));
 }
@@ -130,10 +144,11 @@ fn no_folder_holds_another_groups_secret() {
 fn a_wrong_fleet_file_is_refused_with_the_reason() {
     let folder = tempfile::tempdir().unwrap();
     let plan = Plan::local(1, 1).unwrap();
-    let (good, Site { clients, peers }) = (fleet_file(&plan, 1, ""), &plan.ledger[0]);
+    let (good, LedgerSite { clients, peers, .. }) = (fleet_file(&plan, 1, ""), &plan.ledger[0]);
     for (file, why) in [
         (fleet_file(&plan, 1, "colour = 1"), "colour"),
-        (fleet_file(&plan, 1, "terms.finality = 0"), "finality"),
+        (fleet_file(&plan, 1, "terms.silence = 0"), "silence"),
+        (fleet_file(&plan, 1, "quorum = 2"), "majority"),
         (fleet_file(&Plan::local(1, 2).unwrap(), 1, ""), "1, 3 or 5"),
         (good.replace(peers, clients), "given twice"),
         (good.replace(peers, "somewhere"), "host:port"),
@@ -148,23 +163,30 @@ fn a_wrong_fleet_file_is_refused_with_the_reason() {
 fn a_hub_joins_a_running_fleet_and_takes_a_payment() {
     let folder = tempfile::tempdir().unwrap();
     let folder = folder.path();
-    let [hub, payer, _] = ["hub", "payer", "provider"].map(|name| {
+    let [_, payer, provider, owner] = ["hub", "payer", "provider", "owner"].map(|name| {
         let key = meterline_host::keyfile::generate();
         meterline_host::keyfile::write(&folder.join(name), &key).unwrap();
         key.public()
     });
     let plan = Plan::local(2, 1).unwrap();
-    let more = format!("terms.bond = 500\nbalances = [['{hub}', 500], ['{payer}', 90]]");
+    let more = format!("balances = [['{provider}', 500_000], ['{payer}', 500_000]]");
     fs::write(folder.join("f"), fleet_file(&plan, 1, &more)).unwrap();
     let nodes = run(folder, "fleet write f .").unwrap();
     let _nodes: Vec<_> = nodes.lines().map(|node| start(folder, &node[2..])).collect();
     let ask = |line: &str| run(folder, &format!("{line} --network network.toml"));
     ask("register --key provider").unwrap();
 
-    assert!(ask("fleet add-hub f . --key hub").unwrap_err().contains("registered already"));
-    fs::write(folder.join("f"), fleet_file(&plan, 2, &more)).unwrap();
-    assert!(ask("fleet add-hub f . --key payer").unwrap_err().contains("does not register"));
-    assert_eq!(ask("fleet add-hub f . --key hub").unwrap(), "./hub1-0\n");
+    let add = "fleet add-hub f . --key hub --admin cold-keys/admin.key";
+    assert!(ask(add).unwrap_err().contains("an `owner`"));
+    let list_hubs = |hubs| {
+        let file = fleet_file(&plan, hubs, &more) + &format!("owner = '{owner}'");
+        fs::write(folder.join("f"), file).unwrap();
+    };
+    list_hubs(1);
+    assert!(ask(add).unwrap_err().contains("admitted already"));
+    list_hubs(2);
+    assert!(ask("fleet add-hub f . --key hub --admin payer").unwrap_err().contains("admin key"));
+    assert_eq!(ask(add).unwrap(), "./hub1-0\n");
     let _newcomer = start(folder, "hub1-0");
     ask("deposit 90 --hub 1 --key payer").unwrap();
     ask("pay 7 --to 0 --key payer").unwrap();

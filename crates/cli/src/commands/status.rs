@@ -13,7 +13,7 @@ use meterline_host::{Tls, keyfile};
 use meterline_protocol::{
     Amount,
     hub::{Finding, Party, Query},
-    ledger::HubInfo,
+    ledger::{HubInfo, PendingReplacement},
 };
 use serde::Serialize;
 use serde_json::{Value, json};
@@ -157,6 +157,10 @@ async fn validators(text: &mut String, client: &Client, hub: &HubInfo) -> Vec<Va
             let faulty = if it.faulty { ", faulty until the next root" } else { "" };
             format!("{role:<9} {:.8}… holds epoch {}{refilling}{faulty}", validator.key, it.held)
         }));
+    }
+    if let Some(PendingReplacement { old, new, due }) = &hub.pending_replacement {
+        let new = new.key;
+        *text += &format!("  incoming {new:.8}… replaces {old:.8}… with a root from block {due}\n");
     }
     rows
 }

@@ -1,15 +1,15 @@
 //! Bad input gets a specific error. It changes nothing and stops nothing.
 
-use meterline_client::{Identity, Inquirer, Outcome, Reason, ledger::Error};
+use meterline_client::{Outcome, Reason, ledger::Error};
 use meterline_cluster::Group;
 use meterline_protocol::{
     AccountId, Amount, Epoch, HubId, LedgerId, Proof, ProviderId, ProviderLeaf, Refusal,
     Submission, VERSION, Voucher, encode,
-    hub::{self, Answer, Finding, Goodbye, Hello, MAX_SUBMISSIONS, Party, Query, Reply, Request},
+    hub::{self, Answer, Goodbye, Hello, MAX_SUBMISSIONS, Party, Reply, Request},
     ledger::{Action, BadRow, ClaimRow, Effect, Failure, Rejection, Transaction, wire},
 };
 
-use crate::rig::{BALANCE, DEPOSIT, EVER, HUB, PRICE, Raw, Rig, account, buy, framed};
+use crate::rig::{BALANCE, DEPOSIT, FEE, HUB, PRICE, Raw, Rig, account, buy, framed};
 
 fn plain(voucher: Voucher) -> Submission {
     Submission { voucher, attempt: 1.into(), price: None }
@@ -120,6 +120,7 @@ async fn the_ledger_names_what_is_wrong_with_a_frame_or_a_transaction() {
     let (mut forged, body) = (good.clone(), good.body.clone());
     forged.body.sender = rig.payers[1].public();
     let foreign = Transaction::sign(key, LedgerId([9; 8]), body.expires, 0, body.action);
+    let unfunded = ledger.sign(&rig.payees[0], deposit(account(0), PRICE)).await.unwrap();
     let mut raw = rig.dial(Group::Ledger, None).await;
     ledger_reply(&mut raw, &hello(VERSION, this)).await;
     for (transaction, rejection) in [
@@ -127,6 +128,7 @@ async fn the_ledger_names_what_is_wrong_with_a_frame_or_a_transaction() {
         (vec![0; 40_000], Rejection::TooLarge),
         (encode(&forged), Rejection::BadSignature),
         (encode(&foreign), Rejection::WrongLedger { this }),
+        (encode(&unfunded), Rejection::CannotPayFee { balance: Amount::ZERO, fee: FEE }),
     ] {
         let request = framed(&wire::Request::Submit { id: 1, transaction });
         let reply = ledger_reply(&mut raw, &request);
@@ -136,7 +138,6 @@ async fn the_ledger_names_what_is_wrong_with_a_frame_or_a_transaction() {
     let open = Action::OpenAccount { hub: HubId(0), signer: key.public(), deposit: PRICE };
     let cases = [
         (deposit(account(0), Amount::MAX), Failure::Overflow),
-        (deposit(account(0), BALANCE + Amount(1)), Failure::InsufficientFunds { balance: BALANCE }),
         (deposit(account(0), Amount::ZERO), Failure::ZeroAmount),
         (deposit(account(77), PRICE), Failure::UnknownAccount),
         (open, Failure::AlreadyOpen { account: account(0) }),
@@ -145,22 +146,24 @@ async fn the_ledger_names_what_is_wrong_with_a_frame_or_a_transaction() {
         assert_eq!(ledger.execute(key, action).await, Err(Error::Failed(failure)));
     };
     futures_util::future::join_all(cases.map(check)).await;
-    assert_eq!(ledger.balance(key.public()).await, Ok(BALANCE));
+    let balance = BALANCE - Amount(5 * FEE.0);
+    check((deposit(account(0), BALANCE), Failure::InsufficientFunds { balance, needed: BALANCE }))
+        .await;
+    assert_eq!(ledger.balance(key.public()).await, Ok(balance), "each failure cost only its fee");
 
     let first = ledger.send(&good).await.unwrap();
     assert_eq!(ledger.send(&good).await, Ok(first), "a repeat does nothing");
-    assert_eq!(ledger.balance(key.public()).await, Ok(BALANCE - PRICE));
+    assert_eq!(ledger.balance(key.public()).await, Ok(balance - FEE - PRICE));
 }
 
 /// Pays provider 0 once, and fetches the proof of it, as anyone can.
 pub async fn earn(rig: &Rig) -> ClaimRow {
     let (hub, provider) = (HubId(0), ProviderId(0));
     let receipt = buy(&rig.payer(0).await, &rig.provider(0)).await;
-    let epoch = rig.client().finality(hub, receipt.statement.epoch).await.unwrap().epoch;
-    let mut inquirer = Inquirer::new(rig.fleet.route(hub), Identity::ANYONE);
-    let found = inquirer.ask(Query::ProviderProof { epoch, provider }, EVER).await;
-    let Ok(Finding::ProviderProof(proof)) = found else { panic!("{found:?}") };
-    ClaimRow { hub, epoch, proof }
+    rig.client().finality(hub, receipt.statement.epoch).await.unwrap();
+    let info = rig.client().hub(hub).await.unwrap();
+    let mut proven = rig.client().provider_leaves(&info, &[provider]).await.unwrap();
+    ClaimRow { hub, epoch: proven.root.epoch, proof: proven.items.remove(0).proof }
 }
 
 #[tokio::test]

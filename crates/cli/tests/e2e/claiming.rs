@@ -1,25 +1,21 @@
-//! A provider that keeps its receipts, and leaves the rest to the watcher.
+//! The program's commands for a provider's receipts and proofs.
 
-use std::{fs, path::Path, process::Stdio, time::Duration};
+use std::{fs, path::Path, process::Stdio};
 
-use futures_util::future::join_all;
-use meterline_client::{Error, Outcome, Reason};
-use meterline_cluster::{Launch, Plan};
 use meterline_host::keyfile;
-use meterline_keeper::{Keeper, Policy};
-use meterline_protocol::{Amount, Height, HubId, encode};
+use meterline_protocol::{HubId, encode};
 use serde_json::{Value, json};
-use tokio::time::{sleep, timeout};
+use tokio::time::timeout;
 
 use crate::{
     program::{Running, meterline, said},
-    rig::{EVER, HUB, PRICE, PROGRAM, Rig, account},
+    rig::{EVER, HUB, Rig, account},
 };
 
 /// Runs the program as provider 0 or payer 0, whose keys are `shop` and `agent`.
-pub struct Desk(tempfile::TempDir);
+pub struct Terminal(tempfile::TempDir);
 
-impl Desk {
+impl Terminal {
     pub fn at(rig: &Rig) -> Self {
         let folder = tempfile::tempdir().unwrap();
         keyfile::write(&folder.path().join("shop"), &rig.providers[0]).unwrap();
@@ -42,6 +38,11 @@ impl Desk {
         if code == 0 { String::from_utf8(output.stdout).unwrap() } else { said(&output) }
     }
 
+    /// The result of a command that must succeed, as JSON.
+    pub async fn json(&self, line: &str) -> Value {
+        serde_json::from_str(&self.run(&format!("{line} --json"), 0).await).unwrap()
+    }
+
     pub fn start(&self, line: &str) -> Running {
         let mut command = meterline(self.path(), &format!("{line} --network net"));
         Running(command.stdout(Stdio::null()).spawn().unwrap())
@@ -53,99 +54,13 @@ impl Desk {
     }
 }
 
-pub async fn await_earnings(rig: &Rig, amount: u64) {
-    let (ledger, key) = (rig.fleet.ledger(), rig.providers[0].public());
-    let paid = async {
-        while ledger.balance(key).await != Ok(Amount(amount)) {
-            sleep(Duration::from_millis(200)).await;
-        }
-    };
-    timeout(EVER, paid).await.unwrap_or_else(|_| panic!("never paid {amount}"));
-}
-
-#[tokio::test]
-async fn the_watcher_claims_at_its_threshold_or_its_age_and_survives_being_killed() {
-    let rig = Rig::start(1).await;
-    let (desk, ledger) = (Desk::at(&rig), rig.fleet.ledger());
-    let watcher = desk.start("claim --watch --threshold 100 --key shop");
-    desk.accept(&rig, 99).await;
-    rig.client().settled(HubId(0)).await.unwrap();
-    ledger.reach(Height(ledger.reach(Height(0)).await.unwrap().0 + 3)).await.unwrap();
-    let csv = "role,hub,deposited,receipted,sealed,claimable,paid\n";
-    assert_eq!(
-        desk.run("statement --csv --key shop", 0).await,
-        format!("{csv}provider,0,,99,99,99,0\n")
-    );
-
-    desk.accept(&rig, 100).await;
-    await_earnings(&rig, 100).await;
-    desk.accept(&rig, 107).await;
-    drop(watcher);
-    let _watcher = desk.start("claim --watch --age-s 3 --key shop");
-    await_earnings(&rig, 107).await;
-
-    let statement = desk.run("statement --json --key shop", 0).await;
-    let line = &serde_json::from_str::<Value>(&statement).unwrap()["lines"][0];
-    assert_eq!(
-        ["receipted", "sealed", "claimable", "paid"].map(|it| &line[it]),
-        [107, 107, 0, 107]
-    );
-    let payer = desk.run("statement --csv --key agent", 0).await;
-    assert_eq!(payer, format!("{csv}payer,0,1000000,107,107,0,0\n"));
-}
-
-#[tokio::test]
-async fn no_more_than_the_cap_is_served_between_final_roots() {
-    let mut plan = Plan::local(1, 1).unwrap();
-    plan.terms.finality = 10_000;
-    let (rig, folder) =
-        (Rig::start_with(plan, Launch::new(PROGRAM)).await, tempfile::tempdir().unwrap());
-    let (file, payer) = (folder.path().join("kept"), rig.payer(0).await);
-    let policy = Policy { cap: Some(Amount(55)), ..Policy::default() };
-    let keeper = Keeper::open(rig.provider(0), &file, policy).unwrap();
-    let buy = async |keeper: &Keeper| {
-        let voucher = payer.pay(keeper.provider().id(), PRICE).await.unwrap();
-        keeper.accept(voucher, Some(PRICE)).await.unwrap()
-    };
-    let mut served = 0;
-    for outcome in join_all((0..20).map(|_| buy(&keeper))).await {
-        match outcome {
-            Outcome::Paid(_) => served += 1,
-            Outcome::Unknown { why: Error::AtCap(_), .. } => {}
-            Outcome::Refused(Reason::OverCap { .. }) => {}
-            other => panic!("{other:?}"),
-        }
-    }
-    assert_eq!(served, 5);
-
-    let restarted = Keeper::open(rig.provider(0), &file, policy).unwrap();
-    assert!(matches!(buy(&restarted).await, Outcome::Refused(Reason::OverCap { .. })));
-    let stranger = Keeper::open(rig.provider(1), &file, policy).err().unwrap().to_string();
-    assert!(stranger.contains("belongs to provider 0"), "{stranger}");
-}
-
-#[tokio::test]
-async fn a_final_root_makes_room_under_the_cap() {
-    let (rig, folder) = (Rig::start(1).await, tempfile::tempdir().unwrap());
-    let policy = Policy { cap: Some(PRICE), threshold: Amount(1), ..Policy::default() };
-    // As if in another process: the keeper that serves is told nothing by the one that watches.
-    let keeper = Keeper::open(rig.provider(0), &folder.path().join("kept"), policy).unwrap();
-    let watcher = Keeper::open(rig.provider(0), &folder.path().join("kept"), policy).unwrap();
-    tokio::spawn(async move { watcher.watch().await });
-    for total in [10, 20] {
-        let outcome = keeper.accept(rig.sign(account(0), 0, total), Some(PRICE)).await.unwrap();
-        assert!(matches!(outcome, Outcome::Paid(_)), "{outcome:?}");
-        await_earnings(&rig, total).await;
-    }
-}
-
 #[tokio::test]
 async fn receipts_and_proofs_are_verified_with_everything_stopped() {
     let rig = Rig::start(1).await;
-    let (desk, key) = (Desk::at(&rig), rig.door(HUB).1);
-    let accepted = desk.accept(&rig, 777).await;
+    let (terminal, key) = (Terminal::at(&rig), rig.door(HUB).1);
+    let accepted = terminal.accept(&rig, 777).await;
     rig.client().settled(HubId(0)).await.unwrap();
-    let proof = desk.run("proof 0/0 --key shop --json", 0).await;
+    let proof = terminal.run("proof 0/0 --key shop --json", 0).await;
     let field = |text: &str, name: &str| serde_json::from_str::<Value>(text).unwrap()[name].take();
     let receipt: meterline_protocol::Receipt =
         serde_json::from_value(field(&accepted, "receipt")).unwrap();
@@ -167,8 +82,8 @@ async fn receipts_and_proofs_are_verified_with_everything_stopped() {
         (&more(&proof), "", 1, "does not lead to its root"),
         (&"{}".into(), "", 1, "no receipt or proof"),
     ] {
-        fs::write(desk.path().join("it"), text).unwrap();
-        let said = desk.run(&format!("verify it{options}"), code).await;
+        fs::write(terminal.path().join("it"), text).unwrap();
+        let said = terminal.run(&format!("verify it{options}"), code).await;
         assert!(said.contains(words), "{words}: {said}");
     }
 }
@@ -176,10 +91,12 @@ async fn receipts_and_proofs_are_verified_with_everything_stopped() {
 #[tokio::test]
 async fn waiting_for_a_dead_hub_ends_with_advice() {
     let rig = Rig::start(1).await;
-    let desk = Desk::at(&rig);
+    let terminal = Terminal::at(&rig);
     rig.fleet.members(HUB).for_each(|node| node.kill());
-    let (claim, withdraw) =
-        tokio::join!(desk.run("claim --wait --key shop", 1), desk.run("withdraw --key agent", 1));
+    let (claim, withdraw) = tokio::join!(
+        terminal.run("claim --wait --key shop", 1),
+        terminal.run("withdraw --key agent", 1)
+    );
     assert!(claim.contains("hub 0 is down"), "{claim}");
     assert!(withdraw.contains("hub 0"), "{withdraw}");
 }

@@ -2,12 +2,11 @@
 
 mod bad_input;
 mod claiming;
-mod exits;
-mod honest_hub;
+mod hub_life;
 mod lies;
-mod lying_hub;
 mod paying;
 mod program;
 mod restarts;
 mod rig;
 mod security;
+mod validators;

@@ -3,16 +3,17 @@
 use std::time::Duration;
 
 use futures_util::future::join_all;
-use meterline_client::{Client, Error, Keys, Network, Outcome, Payer, Provider, Reason};
+use meterline_client::{Error, Keys, Outcome, Payer, Reason};
 use meterline_cluster::{Launch, Node, Plan};
 use meterline_host::keyfile;
+use meterline_odd_signatures::{KINDS, voucher as odd_voucher};
 use meterline_protocol::{
     Amount, HubId, ProviderId, Refusal, Submission,
     hub::{Party, Reply, Request},
-    ledger::Action,
+    ledger::{Action, GenesisAccount},
 };
 
-use crate::rig::{BALANCE, DEPOSIT, HUB, PRICE, PROGRAM, Rig, account, buy};
+use crate::rig::{DEPOSIT, HUB, PRICE, PROGRAM, Rig, account, buy};
 
 #[tokio::test]
 async fn one_voucher_buys_work_once_through_instances_that_share_nothing() {
@@ -88,9 +89,9 @@ async fn a_hub_that_is_down_gives_unknown_and_holds_up_no_other() {
     let rig = Rig::start_with(Plan::local(2, 1).unwrap(), Launch::new(PROGRAM)).await;
     let (client, provider) = (rig.client(), rig.provider(0));
     let keys = Keys { owner: keyfile::generate(), signer: keyfile::generate() };
-    let funding = Action::Transfer { to: keys.owner.public(), amount: BALANCE };
+    let funding = Action::Transfer { to: keys.owner.public(), amount: DEPOSIT + DEPOSIT };
     client.ledger().execute(&rig.payers[1], funding).await.unwrap();
-    let far = Payer::open(client, keys.clone(), HubId(1), BALANCE).await.unwrap();
+    let far = Payer::open(client, keys.clone(), HubId(1), DEPOSIT).await.unwrap();
     let far = Payer::attach(client, keys.signer, far.account()).await.unwrap();
     let near = rig.payer(0).await;
     let epochs = [buy(&near, &provider).await, buy(&far, &provider).await].map(|it| it.statement);
@@ -99,12 +100,8 @@ async fn a_hub_that_is_down_gives_unknown_and_holds_up_no_other() {
     }
 
     rig.fleet.members(HUB).for_each(Node::kill);
-    let no_archive = Client::connect(&Network { archive: None, ..rig.fleet.network().clone() });
-    let blind = Provider::new(&no_archive, provider.id(), rig.providers[0].clone());
-    let claim = blind.claim().await.unwrap();
-    assert_eq!((claim.paid, claim.missed.len(), claim.missed[0].0), (PRICE, 1, HubId(0)));
     let claim = provider.claim().await.unwrap();
-    assert_eq!((claim.paid, claim.missed), (PRICE, vec![]));
+    assert_eq!((claim.paid, claim.missed), (PRICE + PRICE, vec![]), "validators give the proofs");
     let voucher = near.pay(provider.id(), PRICE).await.unwrap();
     let hasty = provider.clone().with_patience(Duration::from_millis(300));
     let Outcome::Unknown { submission, .. } = hasty.accept(voucher, Some(PRICE)).await else {
@@ -115,4 +112,56 @@ async fn a_hub_that_is_down_gives_unknown_and_holds_up_no_other() {
     rig.fleet.ready().await.unwrap();
     assert!(matches!(provider.submit(submission).await, Outcome::Paid(_)));
     rig.assert_paid(Amount(30)).await;
+}
+
+#[tokio::test]
+async fn a_pair_beyond_the_allowance_is_refused_until_more_are_bought() {
+    let mut plan = Plan::local(1, 1).unwrap();
+    plan.terms.opening_pairs = 1;
+    plan.hubs[0].max_pairs = 3;
+    let rig = Rig::start_with(plan, Launch::new(PROGRAM)).await;
+    let payers = [rig.payer(0).await, rig.payer(1).await];
+    let second = rig.provider(1);
+    for payer in &payers {
+        buy(payer, &rig.provider(0)).await;
+    }
+    let used = Outcome::Refused(Reason::Hub(Refusal::AllowanceUsed { allowance: 1 }));
+    let mut outcomes = Vec::new();
+    for payer in &payers {
+        let voucher = payer.pay(second.id(), PRICE).await.unwrap();
+        outcomes.push(second.accept(voucher, Some(PRICE)).await);
+        payer.buy_pairs(1).await.unwrap();
+        rig.client().settled(HubId(0)).await.unwrap();
+        outcomes.push(second.accept(voucher, Some(PRICE)).await);
+    }
+    assert_eq!(outcomes[0], used);
+    assert!(matches!(outcomes[1], Outcome::Paid(_)), "{outcomes:?}");
+    assert_eq!(outcomes[3], Outcome::Refused(Reason::Hub(Refusal::HubFull)));
+    buy(&payers[1], &rig.provider(0)).await;
+    rig.assert_paid(Amount(30)).await;
+}
+
+/// Most libraries accept 2 of the 22 kinds. One that a hub receipts and its validators refuse
+/// would end the hub (R6).
+#[tokio::test]
+async fn every_valid_kind_of_signature_is_receipted_certified_and_paid() {
+    let mut plan = Plan::local(1, 1).unwrap();
+    let signers = Vec::from_iter((0..KINDS).map(|_| keyfile::generate()));
+    for owner in signers.iter().map(|signer| signer.public()) {
+        plan.hubs[0].accounts.push(GenesisAccount {
+            owner,
+            signer: owner,
+            deposit: DEPOSIT,
+            pairs: 1,
+        });
+    }
+    let rig = Rig::start_with(plan, Launch::new(PROGRAM)).await;
+    let provider = rig.provider(0);
+    for (kind, signer) in signers.iter().enumerate() {
+        let account = account(kind as u32);
+        let voucher = odd_voucher(signer, rig.ledger_id(), account, provider.id(), PRICE, kind);
+        let outcome = provider.accept(voucher, Some(PRICE)).await;
+        assert!(matches!(outcome, Outcome::Paid(_)), "kind {kind}: {outcome:?}");
+    }
+    rig.assert_paid(Amount(KINDS as u64 * PRICE.0)).await;
 }

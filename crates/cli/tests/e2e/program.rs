@@ -43,6 +43,16 @@ fn everyone_is_paid_exactly_when_a_hub_is_destroyed_under_load() {
     balances_and_leaves_nothing_behind("demo --scenario dead-hub");
 }
 
+#[test]
+fn a_thief_with_a_hubs_hot_key_gets_nothing() {
+    balances_and_leaves_nothing_behind("demo --scenario lying-hub");
+}
+
+#[test]
+fn a_retired_hub_pays_out_its_whole_pool() {
+    balances_and_leaves_nothing_behind("demo --scenario retire");
+}
+
 fn balances_and_leaves_nothing_behind(line: &str) {
     let folder = tempfile::tempdir().unwrap();
     let output = meterline(folder.path(), line).output().unwrap();
@@ -97,7 +107,7 @@ fn what_dev_suggests_works_and_its_nodes_die_with_it() {
     let second = meterline(folder, "dev").output().unwrap();
     assert!(said(&second).contains("running already"), "{}", said(&second));
     let nodes = running_in(folder);
-    assert_eq!(nodes.len(), 9);
+    assert_eq!(nodes.len(), 13);
     kill_process(nodes[0], Signal::STOP).unwrap();
     drop(dev);
     await_none_in(folder);
@@ -125,18 +135,24 @@ fn a_script_can_take_new_keys_from_deposit_to_withdrawal() {
         assert!(error.contains(words), "{line}: {error}");
     };
     let agent = run("keys new agent", 0, json!({}))["public"].clone();
-    run("keys new shop", 0, json!({}));
+    let shop = run("keys new shop", 0, json!({}))["public"].clone();
+    let payee = run("keys new payee", 0, json!({}))["public"].clone();
     run("keys show agent", 0, json!({ "/public": agent }));
     fails("keys new agent", "exists");
     fails("pay 5 --to 0 --key agent", "open one");
     fails("claim --key shop", "register it");
     fails("status --network nowhere", "meterline dev");
 
-    let funding =
-        format!("transfer 1000 --key .meterline/spare.key --to {}", agent.as_str().unwrap());
-    run(&funding, 0, json!({}));
-    run("register --key shop", 0, json!({ "/provider": 1 }));
-    fails("deposit 600 --hub 7 --key agent", "no such hub");
+    fails("register --key shop", "the fee is 1000");
+    for (to, amount) in [(&agent, 300_000), (&shop, 200_000)] {
+        let to = to.as_str().unwrap();
+        run(&format!("transfer {amount} --key .meterline/spare.key --to {to}"), 0, json!({}));
+    }
+    fails(&format!("transfer 5 --key agent --to {}", "00".repeat(32)), "weak");
+    let register = format!("register --key shop --payee {}", payee.as_str().unwrap());
+    run(&register, 0, json!({ "/provider": 1 }));
+    fails("deposit 98000 --hub 1 --key agent", "at most 88000");
+    fails("deposit 600 --hub 7 --key agent", "no hub 7");
     run("deposit 600 --hub 1 --key agent", 0, json!({ "/account": "1/0", "/available": 600 }));
     run("deposit 100 --key agent", 0, json!({ "/available": 700 }));
     run("pay 30 --to 1 --key agent", 0, json!({ "/receipt/statement/total": 30 }));
@@ -151,8 +167,11 @@ fn a_script_can_take_new_keys_from_deposit_to_withdrawal() {
     run("withdraw --collect --key agent", 0, json!({ "/paid": 0 }));
     run("claim --key shop", 0, json!({ "/paid": 42 }));
     run("proof 1/0 --key shop", 0, json!({ "/total": 42 }));
-    run("status --key agent", 0, json!({ "/balance": 358, "/account/spent": 42 }));
-    run("status --key shop", 0, json!({ "/balance": 42, "/provider/claimed": 42 }));
+    // The agent has paid for opening its account, and for four more transactions.
+    let left = 300_000 - 201_000 - 4 * 1000 - 700 + 58;
+    run("status --key agent", 0, json!({ "/balance": left, "/account/spent": 42 }));
+    run("status --key shop", 0, json!({ "/balance": 98_000, "/provider/claimed": 42 }));
+    run("status --key payee", 0, json!({ "/balance": 42 }));
     run("status", 0, json!({ "/hubs/1/pool": 600, "/hubs/1/replicas/0/status/receipts": 2 }));
 }
 
@@ -164,10 +183,10 @@ fn an_owner_needs_the_signers_key_only_to_pay() {
         ("keys new hot", true, ""),
         ("deposit 50 --signer hot", true, "spend 50"),
         ("deposit 20", true, "spend 70"),
-        ("deposit 20 --signer .meterline/payer.key", false, "sign"),
         ("pay 5 --to 0", false, "sign"),
         ("pay 5 --to 0 --signer hot", true, "5 in all"),
-        ("withdraw", true, "Withdrew 65"),
+        ("deposit 20 --signer .meterline/payer.key", true, "new account 0/2"),
+        ("withdraw --account 0/1", true, "Withdrew 65"),
     ] {
         let mut command = meterline(folder.path(), line);
         let output = command.env("METERLINE_KEY", ".meterline/spare.key").output().unwrap();
@@ -193,9 +212,11 @@ async fn a_wrong_configuration_is_named() {
         ("hub found", "", "", "only once"),
         ("ledger run", "\"genesis.bin\"", "\"node.toml\"", "not a genesis file"),
         ("ledger run", "\"genesis.bin\"", "\"lost.bin\"", "lost.bin"),
+        ("validator run", "proofs_listen =", "proofs =", "unknown field `proofs`"),
+        ("validator run", "\"validator.key\"", "\"lost.key\"", "key file lost.key"),
     ];
     for (command, from, to, words) in cases {
-        let node = if command.starts_with("hub") { "hub0-0" } else { "ledger-0" };
+        let node = &format!("{}-0", command.split(' ').next().unwrap().replace("hub", "hub0"));
         let good = fs::read_to_string(folder.path().join(node).join("node.toml")).unwrap();
         assert!(good.contains(from));
         fs::write(folder.path().join(node).join("wrong.toml"), good.replace(from, to)).unwrap();

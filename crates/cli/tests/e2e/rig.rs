@@ -10,7 +10,7 @@ use meterline_protocol::{
     AccountId, AccountIndex, Amount, HubId, LedgerId, ProviderId, PublicKey, Receipt, SecretKey,
     VERSION, Voucher,
     hub::{Hello, Party, Reply, Request},
-    ledger::GenesisAccount,
+    ledger::{GenesisAccount, GenesisProvider},
 };
 use tempfile::TempDir;
 use tokio::{io::AsyncWriteExt, time::timeout};
@@ -18,8 +18,10 @@ use tokio::{io::AsyncWriteExt, time::timeout};
 pub const PROGRAM: &str = env!("CARGO_BIN_EXE_meterline");
 pub const HUB: Group = Group::Hub(HubId(0));
 pub const DEPOSIT: Amount = Amount(1_000_000);
-/// What each payer holds on the ledger besides.
-pub const BALANCE: Amount = Amount(5000);
+/// What each payer and each provider's hot key holds on the ledger besides.
+pub const BALANCE: Amount = Amount(5_000_000);
+/// What one transaction costs.
+pub const FEE: Amount = Amount(1000);
 pub const PRICE: Amount = Amount(10);
 /// Only a hang takes this long.
 pub const EVER: Duration = Duration::from_secs(120);
@@ -28,6 +30,8 @@ pub struct Rig {
     pub fleet: Fleet,
     pub payers: [SecretKey; 2],
     pub providers: [SecretKey; 2],
+    /// The keys that the providers' earnings go to.
+    pub payees: [SecretKey; 2],
     _folder: TempDir,
 }
 
@@ -41,16 +45,25 @@ impl Rig {
     }
 
     pub async fn start_with(mut plan: Plan, launch: Launch) -> Self {
-        let [payers, providers] = [(); 2].map(|()| [(); 2].map(|()| keyfile::generate()));
+        let [payers, providers, payees] = [(); 3].map(|()| [(); 2].map(|()| keyfile::generate()));
         plan.epoch_ms = 500;
-        plan.providers = providers.iter().map(SecretKey::public).collect();
+        for (key, payee) in providers.iter().zip(&payees) {
+            plan.providers.push(GenesisProvider { key: key.public(), payee: payee.public() });
+            plan.balances.push((key.public(), BALANCE));
+        }
         for owner in payers.iter().map(SecretKey::public) {
+            let pairs = plan.terms.opening_pairs;
             plan.balances.push((owner, BALANCE));
-            plan.hubs[0].accounts.push(GenesisAccount { owner, signer: owner, deposit: DEPOSIT });
+            plan.hubs[0].accounts.push(GenesisAccount {
+                owner,
+                signer: owner,
+                deposit: DEPOSIT,
+                pairs,
+            });
         }
         let folder = tempfile::tempdir().unwrap();
         let fleet = Fleet::start(plan.write(folder.path()).await.unwrap(), launch).await.unwrap();
-        Self { fleet, payers, providers, _folder: folder }
+        Self { fleet, payers, providers, payees, _folder: folder }
     }
 
     pub fn client(&self) -> &Client {
@@ -77,20 +90,24 @@ impl Rig {
         Voucher::sign(&self.payers[0], ledger, account, ProviderId(provider), Amount(total))
     }
 
-    /// Provider 0 claims, and ends up holding exactly `receipted`.
+    /// Provider 0 claims, and its payee ends up holding exactly `receipted`.
     pub async fn assert_paid(&self, receipted: Amount) {
         timeout(EVER, self.client().settled(HubId(0))).await.unwrap().unwrap();
         let claim = self.provider(0).claim().await.unwrap();
         assert_eq!(claim.missed, []);
-        assert_eq!(self.fleet.ledger().balance(self.providers[0].public()).await, Ok(receipted));
+        assert_eq!(self.fleet.ledger().balance(self.payees[0].public()).await, Ok(receipted));
         self.fleet.crashed().unwrap();
     }
 
-    /// The address at which a group's first replica takes clients, and the key it shows them.
+    /// The address at which a group's first node takes clients, and the key it shows them.
     pub fn door(&self, group: Group) -> (&str, PublicKey) {
         let (network, hubs) = (self.fleet.network(), &self.fleet.layout().hubs);
         match group {
             Group::Ledger => (&network.addresses[0], network.key),
+            Group::Validators => {
+                let validator = &self.fleet.layout().validators[0];
+                (&validator.proof_address, validator.key)
+            }
             Group::Hub(hub) => (&hubs[usize::from(hub.0)].1[0], hubs[usize::from(hub.0)].0),
         }
     }

@@ -3,11 +3,11 @@
 use std::{fs, os::unix::fs::PermissionsExt, time::Duration};
 
 use futures_util::future::join_all;
-use meterline_client::ledger::Error;
+use meterline_client::{Error::NoProof, ledger::Error};
 use meterline_cluster::{Group, Launch, Node, Plan};
 use meterline_host::{Net, Tls, keyfile};
 use meterline_protocol::{
-    AccountIndex, Amount, Epoch, HubId, ProviderId, Root, Submission, VERSION,
+    AccountIndex, Attestation, Certificate, Epoch, HubId, ProviderId, Root, Submission, VERSION,
     hub::{Denied, Goodbye, MAX_REQUEST, Party, Query, Reply, Request},
     ledger::{Action, Failure, wire},
 };
@@ -19,7 +19,7 @@ use tokio::{
 
 use crate::{
     bad_input::earn,
-    rig::{EVER, HUB, PRICE, PROGRAM, Raw, Rig, account, buy, config_of, framed},
+    rig::{BALANCE, EVER, FEE, HUB, PRICE, PROGRAM, Raw, Rig, account, buy, config_of, framed},
 };
 
 #[tokio::test]
@@ -27,17 +27,13 @@ async fn a_stranger_cannot_read_a_pair_or_a_balance_or_pass_as_its_party() {
     let rig = Rig::start(1).await;
     earn(&rig).await;
     let (account, provider) = (AccountIndex(0), ProviderId(0));
-    let queries = [
-        Query::Balance { account },
-        Query::Pair { account, provider },
-        Query::PairProof { account, provider },
-    ];
+    let queries = [Query::Balance { account }, Query::Pair { account, provider }];
     for (party, key, allowed) in [
-        (Party::Payer(account), Some(&rig.payers[0]), [true, true, false]),
-        (Party::Provider(provider), Some(&rig.providers[0]), [false, true, true]),
-        (Party::Payer(AccountIndex(1)), Some(&rig.payers[1]), [false; 3]),
-        (Party::Provider(ProviderId(1)), Some(&rig.providers[1]), [false; 3]),
-        (Party::Anyone, None, [false; 3]),
+        (Party::Payer(account), Some(&rig.payers[0]), [true, true]),
+        (Party::Provider(provider), Some(&rig.providers[0]), [false, true]),
+        (Party::Payer(AccountIndex(1)), Some(&rig.payers[1]), [false; 2]),
+        (Party::Provider(ProviderId(1)), Some(&rig.providers[1]), [false; 2]),
+        (Party::Anyone, None, [false; 2]),
     ] {
         let mut raw = rig.greet(party, key).await;
         for (query, allowed) in queries.into_iter().zip(allowed) {
@@ -61,6 +57,20 @@ async fn a_stranger_cannot_read_a_pair_or_a_balance_or_pass_as_its_party() {
             assert_eq!(reply, Reply::Goodbye(Goodbye::WrongKey));
         }
     }
+
+    // A pair's proof shows other customers' totals, so not even its payer gets it.
+    let hub = rig.client().hub(HubId(0)).await.unwrap();
+    let ask = async |key| rig.client().pair_leaves(&hub, provider, key, &[account]).await;
+    let [ours, payers, theirs] =
+        join_all([&rig.providers[0], &rig.payers[0], &rig.providers[1]].map(ask))
+            .await
+            .try_into()
+            .unwrap();
+    assert_eq!(ours.unwrap().items[0].total, PRICE);
+    for refused in [payers, theirs] {
+        let Err(NoProof { why, .. }) = refused else { panic!("{refused:?}") };
+        assert_eq!(why.matches("shown only to their provider").count(), 4, "{why}");
+    }
 }
 
 #[tokio::test]
@@ -69,8 +79,10 @@ async fn a_stranger_cannot_post_a_root_or_redirect_a_payout() {
     let (row, ledger, stranger) = (earn(&rig).await, rig.fleet.ledger(), &rig.providers[1]);
     let last = rig.client().hub(HubId(0)).await.unwrap().newest.unwrap().root;
     let root = Root { epoch: Epoch(last.epoch.0 + 1), previous: last.id(), ..last };
+    let own = Attestation::sign(stranger, &root.message());
+    let certificate = Certificate { hub: own, validators: vec![own] };
     let (posted, withdrawn, claimed) = tokio::join!(
-        ledger.execute(stranger, Action::PostRoot(root)),
+        ledger.execute(stranger, Action::PostRoot { root: Box::new(root), certificate }),
         ledger.execute(stranger, Action::RequestWithdrawal { account: account(0), amount: PRICE }),
         ledger.execute(stranger, Action::Claim { provider: ProviderId(0), rows: vec![row] }),
     );
@@ -78,8 +90,8 @@ async fn a_stranger_cannot_post_a_root_or_redirect_a_payout() {
     assert_eq!(withdrawn, Err(Error::Failed(Failure::NotOwner)));
     // Anyone may send a claim, but it pays the provider.
     claimed.unwrap();
-    assert_eq!(ledger.balance(stranger.public()).await, Ok(Amount::ZERO));
-    assert_eq!(ledger.balance(rig.providers[0].public()).await, Ok(PRICE));
+    assert_eq!(ledger.balance(stranger.public()).await, Ok(BALANCE - FEE - FEE - FEE));
+    assert_eq!(ledger.balance(rig.payees[0].public()).await, Ok(PRICE));
 }
 
 #[tokio::test]
@@ -87,6 +99,9 @@ async fn a_stranger_cannot_speak_to_a_group_or_take_a_place_in_it() {
     let rig = Rig::start(3).await;
     let stranger = keyfile::generate();
     for node in rig.fleet.nodes().iter().filter(|node| node.id.replica == 0) {
+        if node.id.group == Group::Validators {
+            continue;
+        }
         let member = &config_of(node)["replica"]["members"][0];
         let (address, key) = (member["address"].as_str().unwrap(), member["key"].as_str().unwrap());
         // Not even the key that the group shows its clients opens this door.
@@ -154,7 +169,7 @@ async fn silent_slow_and_flooding_connections_do_not_exhaust_memory() {
     let before: Vec<u64> = rig.fleet.nodes().iter().map(resident_mib).collect();
 
     let (mut silent, mut slow, mut floods) = (Vec::new(), Vec::new(), Vec::new());
-    for group in [HUB, Group::Ledger] {
+    for group in [HUB, Group::Ledger, Group::Validators] {
         for _ in 0..150 {
             silent.push(TcpStream::connect(rig.door(group).0).await.unwrap());
             let mut raw = rig.dial(group, None).await;
@@ -173,7 +188,8 @@ async fn silent_slow_and_flooding_connections_do_not_exhaust_memory() {
     }
     let mut raw = rig.dial(Group::Ledger, None).await;
     raw.write(&framed(&wire::Request::Hello { version: VERSION, ledger: rig.ledger_id() })).await;
-    let ask = wire::Request::Ask { id: 0, at_least: Default::default(), query: wire::Query::Hubs };
+    let query = wire::Query::Hubs { from: HubId(0) };
+    let ask = wire::Request::Ask { id: 0, at_least: Default::default(), query };
     floods.push(flood(raw, framed(&ask)));
     let _still_open = join_all(floods).await;
 
@@ -217,6 +233,9 @@ async fn keys_are_private_and_never_logged() {
         written += &fs::read_to_string(&node.config).unwrap();
         for name in [&format!("{}.key", node.id.group.kind()), "replica.key"] {
             let file = node.folder.join(name);
+            if node.id.group == Group::Validators && name == "replica.key" {
+                continue;
+            }
             assert_eq!(fs::metadata(&file).unwrap().permissions().mode() & 0o777, 0o600);
             keys.push(keyfile::read(&file).unwrap());
         }

@@ -93,7 +93,7 @@ pub enum Goodbye {
     WrongLedger { ledger: LedgerId },
     #[error("{0}")]
     Malformed(String),
-    #[error("this address serves only admitted hubs and their validators: use the public one")]
+    #[error("this address serves only admitted hubs and their validators: wait to be admitted")]
     NotAdmitted,
 }
 
