@@ -93,6 +93,8 @@ enum Command {
     Exit(Reported<exit::Args>),
     /// Reconcile what is receipted, sealed, claimable and paid, for a provider or a payer
     Statement(Reported<statement::Args>),
+    /// List what a gateway has sold, by day, route, model and payer, as CSV
+    Sales(Reported<commands::sales::Args>),
     /// Check a receipt or a proof, offline
     Verify(Reported<verify::Args>),
     /// Show the ledger, the hubs and their replicas, or what one key holds
@@ -198,6 +200,7 @@ async fn run(Cli { network, command, .. }: Cli) -> Result<ExitCode> {
         Command::Gate(args) => args.run().await.map(done),
         Command::Facilitator(args) => args.run(network.client()?).await.map(done),
         Command::Exit(it) => it.run(async |args| args.run(&network.client()?).await).await,
+        Command::Sales(it) => it.run(async |args| args.run(&network.client()?).await).await,
         Command::Statement(it) => it.run(async |args| args.run(&network.client()?).await).await,
         Command::Verify(it) => it.run(async |args| args.run()).await,
         Command::Status(it) => it.run(async |args| args.run(&network.read()?).await).await,

@@ -77,8 +77,8 @@ pub struct FacilitatorArgs {
     /// Where this instance keeps receipts and credit
     #[arg(long, default_value = "facilitator-data")]
     folder: PathBuf,
-    /// How often to claim earnings
-    #[arg(long, default_value_t = 60, value_parser = clap::value_parser!(u32).range(1..))]
+    /// How often to claim earnings. Each claim costs a fee
+    #[arg(long, default_value_t = 3600, value_parser = clap::value_parser!(u32).range(1..))]
     claim_every_s: u32,
     /// The most to have taken at one hub beyond what its newest root pays [default: ten minutes'
     /// takings there, and at least 1000000000]

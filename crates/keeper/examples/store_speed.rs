@@ -66,11 +66,19 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
     println!("latency to the synced receipt: p50 {p50:.1?}, p99 {p99:.1?}");
     compacting.abort();
 
+    // This waits for a compaction that is under way.
+    store.sales(Day(0)..Day(0)).await?;
     let began = Instant::now();
-    let accounts = Store::open(&file, LEDGER, PROVIDER, true)?.accounts().await?;
+    let reopened = Store::open(&file, LEDGER, PROVIDER, true)?;
+    let checked = began.elapsed();
+    let accounts = reopened.accounts().await?;
     let credit: u64 = accounts.credit.values().map(|credit| credit.0).sum();
     assert_eq!(credit, payments * (STEP.0 - traffic::CHARGE as u64));
-    println!("{} MB reopened in {:.1?}", fs::metadata(&file)?.len() >> 20, began.elapsed());
+    let megabytes = fs::metadata(&file)?.len() >> 20;
+    println!(
+        "{megabytes} MB checked in {checked:.1?}, and read in {:.1?}",
+        began.elapsed() - checked
+    );
     Ok(())
 }
 

@@ -5,6 +5,7 @@ pub mod keys;
 pub mod operator;
 pub mod payer;
 pub mod provider;
+pub mod sales;
 pub mod statement;
 pub mod status;
 pub mod verify;

@@ -243,6 +243,32 @@ async fn a_payment_whose_gate_died_before_the_hub_answered_becomes_credit() {
 }
 
 #[tokio::test]
+async fn a_gate_whose_only_hub_is_down_is_unready_and_holds_nothing_for_its_payments() {
+    let shop = shop(1).await;
+    let (gate, agent, terms) = (shop.gate("a", ""), shop.agent(0), shop.terms(PRICE));
+    let work = format!("POST {}/work/1", gate.url);
+    let readyz = format!("GET {}/readyz", gate.http);
+    let pay = |total| Some(x402::to_header(&agent.payment(&terms, total, PRICE)));
+    assert_eq!(agent.call(&work, pay(PRICE), &Null).await.status(), 200);
+    assert_eq!(agent.call(&readyz, None, &Null).await.status(), 200);
+
+    let hub = shop.fleet.members(Group::Hub(HubId(0))).next().unwrap();
+    hub.kill();
+    shop.await_metric(&gate, "till_blocked{hub=\"0\"}", 1).await;
+    let unready = agent.call(&readyz, None, &Null).await;
+    assert_eq!(unready.status(), 503);
+    assert!(unready.text().await.contains("hub 0 cannot be reached"));
+    let refused = agent.call(&work, pay(2 * PRICE), &Null).await;
+    assert_eq!((refused.status(), refused.reason()), (503, "meterline_busy".into()));
+    assert_eq!(shop.metric(&gate, "till_undecided").await, 0.0);
+
+    hub.start().unwrap();
+    assert_eq!(agent.call(&work, pay(2 * PRICE), &Null).await.status(), 200);
+    assert_eq!(agent.call(&readyz, None, &Null).await.status(), 200);
+    shop.assert_earned(2 * PRICE).await;
+}
+
+#[tokio::test]
 async fn a_payment_that_is_over_the_cap_is_not_taken() {
     let shop = shop(1).await;
     let (gate, agent) = (shop.gate("a", &format!("cap = {PRICE}")), shop.agent(0));
@@ -252,4 +278,5 @@ async fn a_payment_that_is_over_the_cap_is_not_taken() {
     assert_eq!((over.status(), over.reason()), (402, "meterline_refused".into()));
     assert_eq!(agent.call(&work, pay(PRICE), &Null).await.status(), 200);
     shop.assert_earned(PRICE).await;
+    assert_eq!(shop.sales("a"), [format!("/work/*,,0/0,1,{PRICE},0")]);
 }

@@ -40,7 +40,7 @@ pub struct Config {
     routes: Vec<RouteConfig>,
     /// This instance's name in the address to which a stream's payments go. Random by default.
     pub instance: Option<String>,
-    #[serde(default = "seconds::<60>")]
+    #[serde(default = "seconds::<3600>")]
     pub claim_every_s: NonZeroU32,
     pub cap: Option<Amount>,
     /// Where this instance listens for the others, if it holds their shared count of exposure.

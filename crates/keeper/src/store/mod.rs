@@ -45,7 +45,7 @@ pub use self::{
     writer::{Deposit, Purpose, Verdict},
 };
 use self::{
-    db::{Fault, Owner, Singleton},
+    db::{Fault, Head, Owner, Singleton},
     mark::Mark,
     writer::{Queue, Waiter},
 };
@@ -299,6 +299,9 @@ fn open_checked(file: &Path, new_owner: Owner) -> db::Result<(Connection, Owner)
         let why = format!("it belongs to provider {provider} of ledger {ledger}: use another file");
         return Err(Fault::Other(why));
     }
+    // A backup that `VACUUM INTO` made has no write-ahead log, until these two lines create it.
+    db.pragma_update(None, "journal_mode", "WAL")?;
+    Head::load(&db)?;
     db.set_db_config(DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, false)?;
     Ok((db, owner))
 }

@@ -179,3 +179,13 @@ async fn a_store_that_lost_a_file_is_reported() {
         assert!(error.to_string().contains("is damaged, and was left as it is"), "{error}");
     }
 }
+
+#[tokio::test]
+async fn a_backup_of_a_running_store_can_be_opened() {
+    let (files, expected) = small_store().await;
+    let running = lay_out(&files);
+    let backup = tempfile::tempdir().unwrap();
+    let db = rusqlite::Connection::open(running.path().join("store")).unwrap();
+    db.execute("VACUUM INTO ?", [backup.path().join("store").to_str()]).unwrap();
+    assert_eq!(contents(&open(backup.path()).unwrap()).await.unwrap(), expected);
+}

@@ -17,7 +17,8 @@ use meterline_cluster::{Fleet, Group, Launch, Layout, NodeId, Plan};
 use meterline_gate::x402::Requirements;
 use meterline_host::{Os, System};
 use meterline_protocol::{
-    AccountId, AccountIndex, Amount, HubId, ProviderId, SecretKey, ledger::GenesisAccount,
+    AccountId, AccountIndex, Amount, HubId, ProviderId, PublicKey, SecretKey,
+    ledger::{GenesisAccount, GenesisProvider},
 };
 use serde_json::Value::Null;
 use tempfile::TempDir;
@@ -44,7 +45,7 @@ pub struct Shop {
     pub fleet: Fleet,
     pub api: Api,
     program: PathBuf,
-    provider: SecretKey,
+    payee: PublicKey,
     payers: Vec<SecretKey>,
     folder: TempDir,
 }
@@ -79,16 +80,19 @@ impl Shop {
     ) -> (Self, T) {
         let (provider, folder) = (keyfile::generate(), tempfile::tempdir().unwrap());
         let payers: Vec<_> = (0..payers).map(|_| keyfile::generate()).collect();
-        let account = |owner| GenesisAccount { owner, signer: owner, deposit: Amount(DEPOSIT) };
+        let account =
+            |owner| GenesisAccount { owner, signer: owner, deposit: Amount(DEPOSIT), pairs: 1 };
         let mut plan = Plan::local(1, replicas).unwrap();
         plan.epoch_ms = 500;
-        plan.providers = vec![provider.public()];
+        let payee = keyfile::generate().public();
+        plan.providers = vec![GenesisProvider { key: provider.public(), payee }];
+        plan.balances = vec![(provider.public(), Amount(1_000_000))];
         plan.hubs[0].accounts = payers.iter().map(SecretKey::public).map(account).collect();
         let layout = plan.write(folder.path()).await.unwrap();
         keyfile::write(&folder.path().join("provider.key"), &provider).unwrap();
         let prepared = prepare(&layout).await;
         let fleet = Fleet::start(layout, Launch::new(&program)).await.unwrap();
-        (Self { fleet, api: Api::start().await, program, provider, payers, folder }, prepared)
+        (Self { fleet, api: Api::start().await, program, payee, payers, folder }, prepared)
     }
 
     /// A gate of the same name carries on in the same folder.
@@ -148,6 +152,18 @@ impl Shop {
         Server { url, http: format!("http://{http}"), process }
     }
 
+    /// The lines of `meterline sales` for the gate of this name, without their dates.
+    pub fn sales(&self, name: &str) -> Vec<String> {
+        let store = format!("{name}/{}-0/provider.receipts", self.fleet.network().ledger);
+        let mut command = Command::new(&self.program);
+        command.args(["sales", "--network", "network.toml", "--key", "provider.key"]);
+        command
+            .args(["--from", "2020-01-01", "--receipts", &store])
+            .current_dir(self.folder.path());
+        let csv = String::from_utf8(command.output().unwrap().stdout).unwrap();
+        csv.lines().skip(1).map(|line| line.split_once(',').unwrap().1.into()).collect()
+    }
+
     /// One series of a server's metrics, by its name and labels.
     pub async fn metric(&self, server: &Server, series: &str) -> f64 {
         let get = format!("GET {}/metrics", server.http);
@@ -190,7 +206,7 @@ impl Shop {
         let root = timeout(EVER, self.fleet.client().settled(HubId(0))).await.unwrap().unwrap();
         assert_eq!(root.providers.sum, amount);
         let claimed = async {
-            while self.fleet.ledger().balance(self.provider.public()).await != Ok(Amount(amount)) {
+            while self.fleet.ledger().balance(self.payee).await != Ok(Amount(amount)) {
                 sleep(Duration::from_millis(100)).await;
             }
         };

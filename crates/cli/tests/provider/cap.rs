@@ -1,0 +1,140 @@
+//! The cap on a provider's exposure at one hub (S5).
+
+use futures_util::future::join_all;
+use meterline_client::{Error as ClientError, Outcome, Provider, Reason};
+use meterline_cluster::Group;
+use meterline_host::{Os, System, keyfile};
+use meterline_keeper::{Error, Keeper, Policy, Sharing, store::Purpose};
+use meterline_protocol::{Amount, Epoch, ProviderId, Submission, ledger::Terms};
+
+use crate::shop::{HUB, Shop, until};
+
+const PRICE: u64 = 10;
+
+fn capped(cap: u64) -> Policy {
+    Policy { cap: Some(Amount(cap)), ..Policy::default() }
+}
+
+/// Whether the outcome is a payment. The only other outcomes allowed are those at the cap.
+fn is_served(outcome: &Outcome) -> bool {
+    match outcome {
+        Outcome::Paid(_) => true,
+        Outcome::Unknown { why: ClientError::AtCap(_), .. } => false,
+        Outcome::Refused(Reason::OverCap { .. }) => false,
+        other => panic!("{other:?}"),
+    }
+}
+
+#[tokio::test]
+async fn no_more_than_the_cap_is_served_until_a_root_makes_room() {
+    let shop = Shop::start(Terms::default()).await;
+    shop.kill(Group::Validators);
+    let keeper = shop.keeper(capped(55));
+    let accept = async |keeper: &Keeper, payer| {
+        keeper.accept(shop.sign(payer, PRICE), Some(Amount(PRICE))).await.unwrap()
+    };
+    let outcomes = join_all((0..20).map(|payer| accept(&keeper, payer))).await;
+    assert_eq!(outcomes.iter().filter(|outcome| is_served(outcome)).count(), 5);
+
+    // As if in another process, and with no watcher.
+    let restarted = shop.keeper(capped(55));
+    assert_eq!(accept(&restarted, 20).await, Outcome::Refused(Reason::OverCap { room: Amount(5) }));
+    let other = Provider::new(shop.fleet.client(), ProviderId(1), shop.key.clone());
+    let refusal = Keeper::open(other, &shop.file(), capped(55)).err().unwrap().to_string();
+    assert!(refusal.contains("belongs to provider 0"), "{refusal}");
+
+    shop.restart(Group::Validators);
+    until("room", async || is_served(&accept(&restarted, 20).await)).await;
+    // The payments that were receipted beyond the cap are served now, and a retry counts once.
+    let mut taken = 60;
+    for outcome in outcomes {
+        if let Outcome::Unknown { submission, .. } = outcome {
+            for _ in 0..2 {
+                until("a retry", async || is_served(&keeper.submit(submission).await.unwrap()))
+                    .await;
+            }
+            taken += PRICE;
+        }
+    }
+    assert_eq!(keeper.statement().await.unwrap()[0].receipted, Amount(taken));
+    let is_empty = async || keeper.store().receipts(HUB).await.unwrap().is_empty();
+    until("the receipts to be dropped", is_empty).await;
+}
+
+#[tokio::test]
+async fn a_thief_takes_one_cap_however_it_repeats_and_dates_its_receipts() {
+    let (shop, mut thief) = Shop::with_a_thief(Terms::default()).await;
+    let keeper = shop.keeper(capped(100));
+    let voucher = shop.sign(0, PRICE);
+    let far_ahead = thief.false_receipt(voucher, Epoch(5));
+    let refusal = keeper.keep(voucher, &far_ahead, Purpose::Work).await;
+    assert!(matches!(refusal, Err(Error::Client(ClientError::Implausible { .. }))), "{refusal:?}");
+
+    // Its roots are true: they pay that voucher, once. So no fraud proof can be made.
+    let receipt = thief.receipt(voucher);
+    let mut served = 0;
+    for _ in 0..3 {
+        for _ in 0..50 {
+            served +=
+                u64::from(keeper.keep(voucher, &receipt, Purpose::Work).await.is_ok()) * PRICE;
+        }
+        thief.catch_up().await.unwrap();
+        thief.post().await.unwrap();
+        shop.await_blocks(2).await;
+    }
+    assert_eq!(served, 100 + PRICE);
+    assert_eq!(keeper.exposure()[0].amount, Amount(100));
+}
+
+#[tokio::test]
+async fn instances_share_one_cap_across_a_restart_of_the_one_that_holds_the_count() {
+    let shop = Shop::start(Terms::default()).await;
+    shop.kill(Group::Validators);
+    // All of 127/8 is loopback, so no other test has this address.
+    let [a, b, c, ..] = Os.random().to_le_bytes();
+    let address = format!("127.{}.{b}.{}:9403", a.max(1), c.clamp(1, 254));
+    let hold =
+        async || shop.instance("a", capped(300), Sharing::Hold(address.clone()), &shop.key).await;
+    let join = async |name, key| {
+        shop.instance(name, Policy::default(), Sharing::Join(address.clone()), key).await
+    };
+    let holder = hold().await;
+    let members = [join("b", &shop.key).await, join("c", &shop.key).await];
+    let offer = async |keeper: &Keeper, payer| {
+        keeper.accept(shop.sign(payer, PRICE), Some(Amount(PRICE))).await.unwrap()
+    };
+
+    let strangers_key = keyfile::generate();
+    let stranger = join("d", &strangers_key).await;
+    assert!(!is_served(&offer(&stranger, 79).await) && stranger.sharing_trouble().is_some());
+
+    let instances = [&holder, &members[0], &members[1]];
+    let mut outcomes =
+        join_all((0..12).map(|payer| offer(instances[payer as usize % 3], payer))).await;
+    assert!(outcomes.iter().all(is_served));
+
+    // Without the holder, members go on within the allowances that they have.
+    drop(holder);
+    outcomes
+        .extend(join_all((12..40).map(|payer| offer(&members[payer as usize % 2], payer))).await);
+    let holder = hold().await;
+    until("the holder", async || members.iter().all(|it| it.sharing_trouble().is_none())).await;
+    for member in &members {
+        member.leave().await.unwrap();
+    }
+    let instances = [&holder, &members[0], &members[1]];
+    outcomes
+        .extend(join_all((40..79).map(|payer| offer(instances[payer as usize % 3], payer))).await);
+    let served = outcomes.iter().filter(|outcome| is_served(outcome)).count() as u64 * PRICE;
+    assert!((150..=300).contains(&served), "{served}");
+
+    shop.restart(Group::Validators);
+    let unknown = |outcome| match outcome {
+        Outcome::Unknown { submission, .. } => Some::<Submission>(submission),
+        _ => None,
+    };
+    for submission in outcomes.into_iter().filter_map(unknown) {
+        until("room", async || is_served(&members[0].submit(submission).await.unwrap())).await;
+    }
+    until("no exposure", async || holder.exposure()[0].amount == Amount::ZERO).await;
+}

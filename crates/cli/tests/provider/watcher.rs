@@ -1,0 +1,115 @@
+//! The watcher claims, and gets receipts paid when a hub cheats or dies.
+
+use futures_util::future::join_all;
+use meterline_client::Outcome;
+use meterline_cluster::Group;
+use meterline_keeper::Policy;
+use meterline_protocol::{
+    AccountIndex, Amount, HubId, ProviderId,
+    ledger::{Cause, Terms},
+};
+use serde_json::{Value, json};
+
+use crate::shop::{DEPOSIT, HUB, PAYERS, Shop, account, until};
+
+fn short_terms() -> Terms {
+    Terms { lease_s: 20, silence: 14, presentation: 12, backlog: 2, ..Terms::default() }
+}
+
+#[tokio::test]
+async fn the_watcher_claims_at_its_threshold_or_its_age_and_survives_being_killed() {
+    let shop = Shop::start(Terms::default()).await;
+    let accept = async |total| shop.run(&format!("accept {}", json!(shop.sign(0, total)))).await;
+    let watcher = shop.spawn("claim --watch --threshold 100");
+    accept(99).await;
+    shop.fleet.client().settled(HUB).await.unwrap();
+    shop.await_blocks(3).await;
+    let statement = shop.run("statement --csv").await;
+    assert!(statement.contains("\nprovider,0,,99,99,99,0\n"), "{statement}");
+
+    accept(100).await;
+    shop.await_earnings(100).await;
+    accept(107).await;
+    drop(watcher);
+    let _watcher = shop.spawn("claim --watch --age-s 3");
+    shop.await_earnings(107).await;
+    let statement = shop.run("statement --csv").await;
+    assert!(statement.contains("\nprovider,0,,107,107,0,107\n"), "{statement}");
+}
+
+/// Every payer pays 1, which a root holds, and then 9 more, which no root will hold.
+async fn kill_the_hub_with_receipts_open(shop: &Shop) {
+    let keeper = shop.keeper(Policy::default());
+    join_all((1..PAYERS).map(|payer| shop.pay(&keeper, payer, 1))).await;
+    // Another instance takes this one, so the store alone does not give the frozen root's pairs.
+    let elsewhere = shop.provider().accept(shop.sign(0, 7), None).await;
+    assert!(matches!(elsewhere, Outcome::Paid(_)));
+    shop.fleet.client().settled(HUB).await.unwrap();
+
+    shop.kill(Group::Validators);
+    join_all((1..PAYERS).map(|payer| shop.pay(&keeper, payer, 10))).await;
+    shop.kill(Group::Hub(HUB));
+    shop.restart(Group::Validators);
+}
+
+#[tokio::test]
+async fn exit_pays_a_provider_exactly_and_only_once() {
+    let shop = Shop::start(short_terms()).await;
+    kill_the_hub_with_receipts_open(&shop).await;
+    for _ in 0..2 {
+        let exit: Value = serde_json::from_str(&shop.run("exit --hub 0 --json").await).unwrap();
+        assert_eq!(exit["provider"], json!({ "claimed": 86, "presented": 711, "unpaid": 0 }));
+    }
+    assert_eq!(shop.earnings().await, Amount(797));
+    let statement = shop.run("statement --csv").await;
+    assert!(statement.ends_with("provider,0,,790,86,0,797\nprovider,1,,0,0,0,0\n"), "{statement}");
+    let refund = async |payer| shop.fleet.client().refund(&shop.key, account(payer)).await;
+    assert_eq!(
+        tokio::join!(refund(0), refund(1)),
+        (Ok(DEPOSIT - Amount(7)), Ok(DEPOSIT - Amount(10)))
+    );
+}
+
+#[tokio::test]
+async fn the_watcher_freezes_a_silent_hub_presents_without_validators_and_retires_it() {
+    let shop = Shop::start(Terms { silence: 20, ..short_terms() }).await;
+    kill_the_hub_with_receipts_open(&shop).await;
+    let (watcher, log) = shop.spawn_logged("claim --watch");
+    until("the proofs to be saved", async || log().contains("saved proofs")).await;
+    drop(watcher);
+    shop.kill(Group::Validators);
+
+    let _watcher = shop.spawn("claim --watch");
+    shop.await_earnings(711).await;
+    let ledger = shop.fleet.ledger();
+    assert_eq!(ledger.freeze(HUB).await.unwrap().unwrap().cause, Cause::Silence);
+    assert_eq!(ledger.freeze(HubId(1)).await, Ok(None), "a hub that owes us nothing is left alone");
+
+    // What is due is far below the threshold, but it is claimed before the hub is forgotten.
+    shop.restart(Group::Validators);
+    shop.await_earnings(797).await;
+    let keeper = shop.keeper(Policy::default());
+    until("retirement", async || keeper.store().receipts(HUB).await.unwrap().is_empty()).await;
+    assert!(matches!(keeper.accept(shop.sign(1, 11), None).await, Ok(Outcome::Refused(_))));
+    assert_eq!(keeper.exposure(), []);
+}
+
+#[tokio::test]
+async fn the_watcher_proves_that_a_root_is_short_and_is_paid_from_the_deposit() {
+    let (shop, mut thief) = Shop::with_a_thief(Terms::default()).await;
+    let keeper = shop.keeper(Policy::default());
+    for total in [100, 900] {
+        let receipt = thief.receipt(shop.sign(0, total));
+        assert!(keeper.add(shop.sign(0, total + 1), &receipt).await.is_err());
+        keeper.add(shop.sign(0, total), &receipt).await.unwrap();
+        thief.books.set(AccountIndex(0), ProviderId(0), Amount(100));
+        thief.catch_up().await.unwrap();
+        thief.post().await.unwrap();
+    }
+
+    let _watcher = shop.spawn("claim --watch --threshold 1");
+    shop.await_earnings(900).await;
+    let ledger = shop.fleet.ledger();
+    assert_eq!(ledger.freeze(HUB).await.unwrap().unwrap().cause, Cause::Fraud);
+    assert_eq!(ledger.freeze(HubId(1)).await, Ok(None), "the honest hub is left alone");
+}
