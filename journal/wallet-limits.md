@@ -53,6 +53,31 @@ own hooks see an empty payload, so `on_payment` is the place to log vouchers.
 It let us delete a rule. Open steps were forgotten after a minute, only because stock clients never reported a network error.
 That rule would now have done harm: a call that does not stream hears its settlement with the answer, which can take minutes.
 
+## How much credit to count on
+
+The design bounds the credit that is stranded at an instance by about one hold more than the calls that run at once. It gets
+there by sending a short payment's call back to the same instance, and we took that to be enough. Our first test passed 9 cases
+of 12, and we suspected its arithmetic. The fault was in the rule that we had kept from the old wallet: count on the credit in the
+latest settlement.
+
+Let large and small calls take turns, as two instances do. The small calls' instance reports little credit, so each large call
+pays in full at the other, which already has plenty. No payment there is ever short, and the credit grows without bound.
+
+The wallet now keeps a running balance for the origin, which a report can raise but not lower. Then an instance's credit grows
+only when the balance is low, or by a payment that was short there. This is the credit at the fuller instance, in units, in
+`test_round_robin_charges_exactly_and_strands_little_credit`. A hold is about 2,070. Each figure is one run, with Python or TypeScript, on one of two servers.
+
+| | The bound | The latest report | **A running balance** |
+|---|---|---|---|
+| 60 calls, one at a time | 4,100 | 12,046 to 51,935 | 2,063 to 3,569 |
+| 96 calls, eight at once | 18,700 | 9,204 to 37,199 | 6,410 to 8,448 |
+| Payments for the 60 calls | | 62 to 75 | 62 to 75 |
+| Payments for the 96 calls | | 96 to 97 | 98 to 102 |
+
+So the price is a few more short payments, each of which is one more round trip. We also considered naming the instance in every
+settlement, and counting on the largest figure. That needs a rule for forgetting an instance that has gone. A balance corrects
+itself, because each short payment lowers it.
+
 ## Telling the reader at once
 
 When the wallet stops paying for a stream with no running counts, the gateway reads on to the end of the answer before it can
@@ -66,6 +91,10 @@ send a bill. The first specification said that the wallet should tell its reader
 Clients stop reading at `[DONE]`, so an error event after it is never seen. The wallet therefore looks at each event that might
 be the last, and replaces it if no bill has come. In TypeScript a stream that fails drops what it has queued, so the wallet's stream
 has no queue.
+
+One case does not raise. If a stream fails before any output, the Vercel AI SDK takes it for a refused request, and its
+`textStream` reports those only to `onError`, whatever the server. (`await text` throws.) We could force an exception only by
+making up output, so the guide says it instead.
 
 ## One flow for both Python transports
 

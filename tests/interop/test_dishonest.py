@@ -86,7 +86,8 @@ def test_a_false_bill_is_named_and_its_origin_is_paid_no_more(world, streamer, t
 
     [result] = streamer.call(ask(world, trick, style))
     assert result.error.startswith("false_bill") and fault in result.error
-    assert seen() == [FIRST, 2 * FIRST]
+    # The second call counted on the 50 that the first did not use.
+    assert seen() == [FIRST, 2 * FIRST - 50]
 
     assert streamer.call(ask(world, "honest", style))[0].error.startswith("false_bill")
     assert seen() == []

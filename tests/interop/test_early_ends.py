@@ -5,11 +5,19 @@ import pytest
 from models import MAX_OUTPUT, ways
 from world import numbered
 
-pytestmark = pytest.mark.deposit(10_000_000)
+#: A part of each error's message.
+MESSAGES = {
+    "upstream_failed": "the model server",
+    "stream_broken": "the stream ended early",
+    "over_ceiling": "ceiling on one call",
+    "false_bill": "sent a false bill",
+}
 
 
 def check_raises(way, result, code):
-    assert code in f"{result.error} {result.reported}", (way, result)
+    # The Vercel AI SDK keeps only the message of an error in Anthropic's format.
+    reason = MESSAGES[code] if way.startswith("vercel messages") else code
+    assert reason in f"{result.error} {result.reported}", (way, result)
     # The Vercel AI SDK takes a failure before any output for a refused request. Whatever the server, its `textStream`
     # reports those only to `onError`. Once there has been output it must raise, as all others always must.
     is_refusal = way.startswith("vercel") and way.endswith("stream") and result.text == ""
@@ -28,7 +36,7 @@ def check_raises(way, result, code):
 )
 def test_an_early_end_raises(providers, streamer, account, script, limits, code):
     provider = providers["stand-in"]
-    streamer.begin(account, budget=10_000_000, **limits)
+    streamer.begin(account, **limits)
     for way in ways(streamer.name, ["stream", "helper"]):
         [result] = streamer.call(provider.call(way, f"batch=8 {script}"))
         check_raises(way, result, code)
@@ -39,7 +47,7 @@ def test_an_early_end_raises(providers, streamer, account, script, limits, code)
 
 def test_a_stream_from_llama_cpp_that_runs_out_of_money_raises(providers, streamer, account):
     provider = providers["llama.cpp"]
-    streamer.begin(account, budget=10_000_000, per_call=5000)
+    streamer.begin(account, per_call=5000)
     for way in ways(streamer.name, ["stream", "helper"]):
         check_raises(way, *streamer.call(provider.call(way, "hi")), "over_ceiling")
 

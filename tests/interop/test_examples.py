@@ -18,7 +18,8 @@ def command(example):
 
 @pytest.fixture(scope="module")
 def providers(world):
-    world.run("keys", "new", "examples.key")
+    world.new_key("examples.key")
+    world.run("register", "--key", "examples.key")
     config = GATE.format(upstream=world.upstream, key="examples.key", name="examples-gate")
     (world.folder / "examples.toml").write_text(config.replace("/work", "/search"))
     gate = world.spawn("examples-gate", PROGRAM, "gate", "examples.toml").url

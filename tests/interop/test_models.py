@@ -11,8 +11,6 @@ from world import numbered
 #: The stand-in puts 8 tokens in each event, and hides 200 of reasoning. llama.cpp takes this for any other prompt.
 PROMPT = "batch=8 reasoning=200 tokens=300"
 
-pytestmark = pytest.mark.deposit(10_000_000)
-
 
 def check_answer(name, way, result):
     if name == "llama.cpp":
@@ -63,7 +61,6 @@ def test_a_stock_x402_client_pays_the_most_at_once_and_is_charged_the_usage(
 @pytest.mark.parametrize("at_once, rounds", [(1, 60), (8, 12)])
 def test_round_robin_charges_exactly_and_strands_little_credit(providers, streamer, account, name, at_once, rounds):
     provider = providers[name]
-    streamer.begin(account, budget=10_000_000)
     # Both kinds of call stop after a token, so nearly all of each first payment is left as credit. They take turns,
     # as the instances do. That is the worst case: one instance gets the large payments, and the other the small.
     large = provider.call("openai chat whole", "tokens=1", stop=[" "])

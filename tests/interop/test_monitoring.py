@@ -37,6 +37,13 @@ class Dev:
         os.kill(int(self.main.prints(rf"{node} +pid (\d+)")[1]), signal.SIGKILL)
         self.main.prints(f"{node} exited")
 
+    def lose_memory(self, node):
+        """Removes the node's witness, as a loss of power would. Without it a replica waits at the restart barrier."""
+        folder = (self.folder / ".meterline" / node).resolve()
+        links = Path(f"/dev/shm/meterline-{os.getuid()}").glob("*.folder")
+        [link] = [link for link in links if link.resolve().is_relative_to(folder)]
+        link.with_suffix("").unlink()
+
     def revive(self, node):
         """Gives the address of its HTTP port, from a log in which every line must be JSON."""
         kind, config = re.match("[a-z]+", node)[0], f".meterline/{node}/node.toml"
@@ -70,7 +77,6 @@ def page(dev):
 
 def prove(page, kind, number, hub=0):
     page.select_option("[name=kind]", kind)
-    page.select_option("[name=root]", "final")
     page.fill("[name=number]", str(number))
     page.fill("[name=hub]", str(hub))
     page.click("button")
@@ -89,7 +95,7 @@ def test_the_page_follows_a_payment_to_its_proof_and_a_leader_to_its_successor(d
     expect(page.locator("#rate path").first).to_have_attribute("d", re.compile(r" (?!130\.0)[\d.]+h"))
     expect(page.locator("#hub-0 tr td:last-child .done").first).to_have_text(re.compile(r"#\d+"))
 
-    until(lambda: "earned 1,250" in prove(page, "provider", 0), "a final root with the payment")
+    until(lambda: "earned 1,250" in prove(page, "provider", 0), "a root with the payment")
     assert "deposited 100,000,000 spent 1,250 released 0" in prove(page, "account", 0)
     assert "Proven absent: account 7" in prove(page, "account", 7)
     assert "hub 9" in prove(page, "account", 0, hub=9) and page.is_visible("#leaf .bad")
@@ -110,10 +116,12 @@ def test_the_page_follows_a_payment_to_its_proof_and_a_leader_to_its_successor(d
 
 
 def test_a_node_says_why_it_is_not_ready_and_counts_what_it_answers(dev):
-    for node in ["hub0-0", "hub0-1", "hub0-2", "ledger-0"]:
+    for node in ["hub0-0", "hub0-1", "hub0-2", "ledger-0", "validator-0"]:
         dev.kill(node)
+    dev.lose_memory("hub0-0")
+    validator = dev.revive("validator-0")
     ledger, hub = dev.revive("ledger-0"), [dev.revive("hub0-0")]
-    until(lambda: "restart gate for replicas [1, 2]" in httpx.get(f"{hub[0]}/readyz").text, "the gate")
+    until(lambda: "restart barrier for replicas [1, 2]" in httpx.get(f"{hub[0]}/readyz").text, "the restart barrier")
     assert [httpx.get(f"{hub[0]}/{path}").status_code for path in ["healthz", "readyz"]] == [200, 503]
     alone = scrape(hub[0])
     assert (alone["meterline_serving",], alone["meterline_awaited_replicas",]) == (0, 2)
@@ -129,5 +137,5 @@ def test_a_node_says_why_it_is_not_ready_and_counts_what_it_answers(dev):
     assert 3 <= receipted <= sum(sheet["meterline_hub_wait_seconds_bucket", "+Inf"] for sheet in sheets)
     assert sum(sheet["meterline_hub_wait_seconds_sum",] for sheet in sheets) > 0
 
-    exported = {name for name, *_ in [*sheets[0], *scrape(ledger)]}
+    exported = {name for name, *_ in [*sheets[0], *scrape(ledger), *scrape(validator)]}
     assert set(re.findall(r"meterline_\w+", (ROOT / "deploy/alerts.yml").read_text())) <= exported

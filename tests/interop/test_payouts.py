@@ -17,8 +17,8 @@ def test_what_each_provider_is_finally_paid_equals_its_receipts(world, account, 
     # Nobody runs `meterline claim`: the gates and facilitators do that by themselves.
     for provider, key in enumerate(world.provider_keys):
 
-        def balance(key=key):
-            return world.run("status", "--key", key)["balance"]
+        def balance(payee=world.payee_keys[provider]):
+            return world.run("status", "--key", payee)["balance"]
 
         until(lambda due=earned[provider]: balance() >= due, f"provider {provider} to be paid {earned[provider]}")
         assert world.run("claim", "--wait", "--key", key)["paid"] == 0

@@ -28,6 +28,8 @@ PROGRAM = os.environ["METERLINE"]
 PRICE = 250
 #: Enough for the fees of registering or opening an account, and of some thousand claims.
 FEE_MONEY = 3_000_000
+#: What a payer has beside its deposit. There are hundreds of payers, so FEE_MONEY for each would empty the spare key.
+PAYER_FEE_MONEY = 500_000
 GATE = """
 listen = "127.0.0.1:0"
 upstream = "{upstream}"
@@ -78,8 +80,10 @@ class World:
     def start(self):
         self.start_cluster()
         self.provider_keys = [self.folder / ".meterline/provider.key", self.folder / "provider-1.key"]
-        self.run("keys", "new", self.provider_keys[1])
-        self.run("register", "--key", self.provider_keys[1])
+        self.payee_keys = [self.folder / ".meterline/payee.key", self.folder / "payee-1.key"]
+        self.new_key(self.provider_keys[1])
+        payee = self.run("keys", "new", self.payee_keys[1])["public"]
+        self.run("register", "--key", self.provider_keys[1], "--payee", payee)
 
         self.upstream = self.spawn("upstream", "node", HERE / "servers/upstream.js").url
         self.dishonest = self.spawn("dishonest", "node", HERE / "servers/dishonest.js", self.network).url
@@ -143,11 +147,11 @@ class World:
 
         def open_one(number, deposit):
             key = self.folder / f"payer-{number}.key"
-            self.new_key(key, deposit + FEE_MONEY)
+            self.new_key(key, deposit + PAYER_FEE_MONEY)
             return Account(self.run("deposit", deposit, "--hub", hub, "--key", key)["account"], key)
 
         first = len(self.accounts)
-        with ThreadPoolExecutor(64) as threads:
+        with ThreadPoolExecutor(128) as threads:
             self.accounts += threads.map(open_one, range(first, first + len(deposits)), deposits)
         return self.accounts[first:]
 
