@@ -82,6 +82,10 @@ impl Script {
         {
             script.wipe_in_turn(dies_at + 6000, dice);
         }
+        if let Some(haunts_at) = settings.haunts_at() {
+            // The hub that comes back must not rescue an exit that the validators alone would fail.
+            (0..COUNT).for_each(|validator| script.add(validator, CutFromHubs, haunts_at, NEVER));
+        }
         script
     }
 
