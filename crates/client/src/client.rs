@@ -135,8 +135,8 @@ impl Client {
         self.ledger.hub(hub).await?.ok_or(Error::UnknownHub(hub))
     }
 
-    /// Waits until what the hub receipted in `epoch` can be claimed.
-    pub async fn finality(&self, hub: HubId, epoch: Epoch) -> Result<Root, Error> {
+    /// Waits for a root that holds what the hub receipted in `epoch`, which can then be claimed.
+    pub async fn root_holding(&self, hub: HubId, epoch: Epoch) -> Result<Root, Error> {
         self.await_root(hub, |root| root.epoch >= epoch).await
     }
 

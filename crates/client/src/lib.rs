@@ -22,7 +22,7 @@
 //! match provider.accept(voucher, Some(price)).await {
 //!     Outcome::Paid(receipt) => {
 //!         println!("do the work");
-//!         client.finality(HubId(0), receipt.statement.epoch).await?;
+//!         client.root_holding(HubId(0), receipt.statement.epoch).await?;
 //!         assert_eq!(provider.claim().await?.paid, price);
 //!     }
 //!     Outcome::Refused(reason) => println!("no work: {reason}"),

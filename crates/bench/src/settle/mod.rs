@@ -117,11 +117,11 @@ impl Settler {
             let seen = self.move_money(clock, news).await?;
             let epochs = epochs.await?;
             display.stage("waiting for the last roots");
-            let finality = timeout(self.scene.workload.patience(), self.finality(&epochs, seen));
-            finality.await.context("the last roots did not reach the ledger")?
+            let landed = timeout(self.scene.workload.patience(), self.await_roots(&epochs, seen));
+            landed.await.context("the last roots did not reach the ledger")?
         };
         select! {
-            finality = last_roots => finality?,
+            landed = last_roots => landed?,
             Err(error) = &mut claims => return Err(error),
         }
         display.stage("claiming");
@@ -226,7 +226,7 @@ impl Settler {
     }
 
     /// Waits until each hub has a root for its epoch in `epochs` that has `seen` this block.
-    async fn finality(&self, epochs: &[Epoch], seen: Height) -> Result<()> {
+    async fn await_roots(&self, epochs: &[Epoch], seen: Height) -> Result<()> {
         let is_final = |followed: &Followed| {
             epochs.iter().enumerate().all(|(hub, &epoch)| {
                 followed.newest(hub).is_some_and(|root| root.epoch >= epoch && root.seen >= seen)

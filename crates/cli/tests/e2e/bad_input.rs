@@ -160,7 +160,7 @@ async fn the_ledger_names_what_is_wrong_with_a_frame_or_a_transaction() {
 pub async fn earn(rig: &Rig) -> ClaimRow {
     let (hub, provider) = (HubId(0), ProviderId(0));
     let receipt = buy(&rig.payer(0).await, &rig.provider(0)).await;
-    rig.client().finality(hub, receipt.statement.epoch).await.unwrap();
+    rig.client().root_holding(hub, receipt.statement.epoch).await.unwrap();
     let info = rig.client().hub(hub).await.unwrap();
     let mut proven = rig.client().provider_leaves(&info, &[provider]).await.unwrap();
     ClaimRow { hub, epoch: proven.root.epoch, proof: proven.items.remove(0).proof }

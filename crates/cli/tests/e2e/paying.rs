@@ -96,7 +96,7 @@ async fn a_hub_that_is_down_gives_unknown_and_holds_up_no_other() {
     let near = rig.payer(0).await;
     let epochs = [buy(&near, &provider).await, buy(&far, &provider).await].map(|it| it.statement);
     for statement in epochs {
-        client.finality(statement.account.hub, statement.epoch).await.unwrap();
+        client.root_holding(statement.account.hub, statement.epoch).await.unwrap();
     }
 
     rig.fleet.members(HUB).for_each(Node::kill);

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use meterline_protocol::{Amount, Epoch, Statement};
 
-use super::{Chains, Verdict, demand};
+use super::{Chains, Verdict, require};
 use crate::record::{Closing, Exchange, Record};
 
 #[derive(Default)]
@@ -26,7 +26,7 @@ pub fn build<'a>(record: &'a Record, closing: &Closing) -> Result<Chains<'a>, St
     for statement in returned.chain(closing.newest.values().copied()) {
         let chain = chains.entry((statement.account, statement.provider)).or_default();
         let first = *chain.statements.entry(statement.total).or_insert(statement);
-        demand!(first == statement, "lost receipt: {first:?} was later told as {statement:?}");
+        require!(first == statement, "lost receipt: {first:?} was later told as {statement:?}");
     }
     chains.values().try_for_each(Chain::check)?;
     Ok(chains)
@@ -36,7 +36,7 @@ pub fn build<'a>(record: &'a Record, closing: &Closing) -> Result<Chains<'a>, St
 pub fn check_ends(chains: &Chains<'_>, closing: &Closing) -> Verdict {
     for (pair, chain) in chains {
         let (highest, held) = (chain.statements.values().next_back(), closing.newest.get(pair));
-        demand!(
+        require!(
             highest == held,
             "lost receipt: {highest:?} was returned, but the hub has {held:?}"
         );
@@ -82,17 +82,17 @@ impl Chain<'_> {
         for statement in self.statements.values() {
             let Statement { previous, total, epoch, .. } = *statement;
             let reached = before.map_or(Amount::ZERO, |before| before.total);
-            demand!(previous < total, "total fell: {statement:?}");
-            demand!(previous >= reached, "lost receipt: {statement:?} forgets {before:?}");
-            demand!(
+            require!(previous < total, "total fell: {statement:?}");
+            require!(previous >= reached, "lost receipt: {statement:?} forgets {before:?}");
+            require!(
                 previous == reached || self.may_have_slipped_in(previous),
                 "false refusal: {statement:?} builds on a total that was refused or never sent"
             );
-            demand!(
+            require!(
                 before.is_none_or(|before| before.epoch <= epoch),
                 "wrong epoch: {statement:?} comes after {before:?}"
             );
-            demand!(
+            require!(
                 self.with_total(total).any(|exchange| earned(exchange, statement)),
                 "false receipt: no genuine submission at that price stands behind {statement:?}"
             );

@@ -8,8 +8,9 @@ use meterline_protocol::{
 };
 
 use super::{
-    Chains, Verdict, demand, fees,
+    Chains, Verdict, fees,
     funds::{EVER, Funds},
+    require,
     roots::{Leaves, Sealed},
 };
 use crate::{
@@ -37,7 +38,7 @@ pub fn check(
     sealed: &Sealed,
 ) -> Verdict {
     for (then, now) in record.blocks.iter().zip(&closing.blocks) {
-        demand!(then == now, "lost block: {then:?} has become {now:?}");
+        require!(then == now, "lost block: {then:?} has become {now:?}");
     }
     let accounts = scenario.payers.iter().map(|payer| payer.account).collect();
     let (paid, withdrawn) = Default::default();
@@ -49,11 +50,11 @@ pub fn check(
     }
     for block in &closing.blocks {
         for entry in &block.entries {
-            demand!(seen.insert(entry.id), "executed twice: {entry:?}");
+            require!(seen.insert(entry.id), "executed twice: {entry:?}");
             let executed = Executed { height: block.header.height, outcome: entry.outcome.clone() };
             let told = sent.remove(&entry.id).unwrap_or_default();
             for (_, answer) in &told {
-                demand!(*answer == executed, "lost block: {answer:?} has become {executed:?}");
+                require!(*answer == executed, "lost block: {answer:?} has become {executed:?}");
             }
             if let Some((transaction, _)) = told.first() {
                 let payer = scenario.payers.iter().position(|p| p.owner.public() == entry.sender);
@@ -61,7 +62,7 @@ pub fn check(
             }
         }
     }
-    demand!(sent.is_empty(), "lost block: no block holds {sent:?}");
+    require!(sent.is_empty(), "lost block: no block holds {sent:?}");
     books.check_providers(scenario, chains)?;
     books.check_hub_owners(scenario)?;
     books.check_payers(scenario, chains)
@@ -106,7 +107,7 @@ impl Books<'_> {
             }
             _ => return Err(format!("wrong payout: {action:?} led to {executed:?}")),
         };
-        demand!(executed.outcome.as_ref() == Ok(&due), "wrong payout: {executed:?}, not {due:?}");
+        require!(executed.outcome.as_ref() == Ok(&due), "wrong payout: {executed:?}, not {due:?}");
         Ok(())
     }
 
@@ -121,7 +122,7 @@ impl Books<'_> {
             let earned = fees::earned_by_owner(&scenario.genesis.terms, &self.closing.blocks, hub);
             let due = self.purse(scenario, key.public()) + earned;
             let held = self.closing.balances[&key.public()];
-            demand!(held == due, "wrong payout: the owner of hub {hub} has {held}, not {due}");
+            require!(held == due, "wrong payout: the owner of hub {hub} has {held}, not {due}");
         }
         Ok(())
     }
@@ -133,9 +134,9 @@ impl Books<'_> {
             let receipted: Amount = pairs.map(|(_, chain)| chain.highest()).sum();
             let held = self.closing.balances[&key.public()];
             let due = self.purse(scenario, key.public());
-            demand!(held == due, "wrong payout: provider {provider}'s key has {held}, not {due}");
+            require!(held == due, "wrong payout: provider {provider}'s key has {held}, not {due}");
             let paid = self.closing.balances[&scenario.payees[provider.0 as usize]];
-            demand!(
+            require!(
                 paid == receipted,
                 "wrong payout: provider {provider} has receipts for {receipted}, and got {paid}"
             );
@@ -155,14 +156,14 @@ impl Books<'_> {
                 self.purse(scenario, payer.owner.public()) + granted + withdrawn - deposited,
                 self.closing.balances[&payer.owner.public()],
             );
-            demand!(held == due, "wrong payout: the owner of {account} has {held}, not {due}");
+            require!(held == due, "wrong payout: the owner of {account} has {held}, not {due}");
             let pairs = chains.iter().filter(|(pair, _)| pair.0 == account);
             let used = withdrawn + pairs.map(|(_, chain)| chain.highest()).sum();
-            demand!(used <= deposited, "overdraft: {account} used {used} of {deposited}");
+            require!(used <= deposited, "overdraft: {account} used {used} of {deposited}");
             *pools.entry(account.hub).or_default() += deposited - used;
         }
         let held = &self.closing.pools;
-        demand!(*held == pools, "wrong payout: the pools hold {held:?}, not {pools:?}");
+        require!(*held == pools, "wrong payout: the pools hold {held:?}, not {pools:?}");
         Ok(())
     }
 }

@@ -23,7 +23,7 @@ type Verdict = Result<(), String>;
 type Chains<'a> = BTreeMap<Pair, Chain<'a>>;
 
 /// Returns the violation, unless the condition holds.
-macro_rules! demand {
+macro_rules! require {
     ($holds:expr, $($violation:tt)+) => {
         let holds: bool = $holds;
         if !holds {
@@ -31,7 +31,7 @@ macro_rules! demand {
         }
     };
 }
-use demand;
+use require;
 
 /// What can be checked of receipts alone, even if the run never settled.
 pub fn receipts(record: &Record) -> Verdict {

@@ -3,8 +3,9 @@
 use meterline_protocol::{AccountId, Amount, Height, Refusal};
 
 use super::{
-    Chain, Chains, Verdict, demand,
+    Chain, Chains, Verdict,
     funds::{EVER, Funds},
+    require,
 };
 use crate::{
     record::{Exchange, Moment},
@@ -18,7 +19,7 @@ pub fn check(scenario: &Scenario, chains: &Chains<'_>, funds: &Funds) -> Verdict
             let Some(answer) = exchange.answer else { continue };
             let forgery_caught = answer.outcome == Err(Refusal::BadSignature);
             let Err(refusal) = answer.outcome else {
-                demand!(!exchange.forged, "false receipt: {exchange:?} is a forgery");
+                require!(!exchange.forged, "false receipt: {exchange:?} is a forgery");
                 continue;
             };
             let (asked, price) = (exchange.total(), exchange.submission.price);
@@ -54,7 +55,7 @@ pub fn check(scenario: &Scenario, chains: &Chains<'_>, funds: &Funds) -> Verdict
                 }
                 _ => false,
             };
-            demand!(true_then, "false refusal: {exchange:?}");
+            require!(true_then, "false refusal: {exchange:?}");
         }
     }
     Ok(())

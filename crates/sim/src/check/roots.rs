@@ -11,7 +11,7 @@ use meterline_protocol::{
     ProviderLeaf, Root,
 };
 
-use super::{Chains, Verdict, demand, funds::Funds};
+use super::{Chains, Verdict, funds::Funds, require};
 use crate::{
     record::{Closing, Pair},
     scenario::Scenario,
@@ -41,7 +41,7 @@ pub fn recompute(closing: &Closing, chains: &Chains<'_>, funds: &Funds) -> Resul
     for (&(hub, epoch), root) in &closing.roots {
         let last = (hub, Epoch(epoch.0 - 1));
         let chained = root.previous == closing.roots.get(&last).map(Root::id).unwrap_or_default();
-        demand!(chained, "wrong root: {root:?} does not follow the one before");
+        require!(chained, "wrong root: {root:?} does not follow the one before");
         let before = sealed.get(&last).unwrap_or(&nothing);
         let pairs = pairs(root, before, chains)?;
         let accounts = accounts(root, before, &pairs, funds)?;
@@ -49,7 +49,7 @@ pub fn recompute(closing: &Closing, chains: &Chains<'_>, funds: &Funds) -> Resul
     }
     for statement in chains.values().flat_map(|chain| chain.statements.values()) {
         let is_sealed = sealed.contains_key(&(statement.account.hub, statement.epoch));
-        demand!(is_sealed, "wrong root: none has the epoch of {statement:?}");
+        require!(is_sealed, "wrong root: none has the epoch of {statement:?}");
     }
     Ok(sealed)
 }
@@ -63,10 +63,10 @@ pub fn check_pair_limits(scenario: &Scenario, sealed: &Sealed, funds: &Funds) ->
         }
         let all: u32 = counts.values().sum();
         let limit = scenario.settings.max_pairs;
-        demand!(all <= limit, "too many pairs: root {epoch} of hub {hub} has {all} of {limit}");
+        require!(all <= limit, "too many pairs: root {epoch} of hub {hub} has {all} of {limit}");
         for (account, count) in counts {
             let bought = funds.allowances(account, leaves.seen.unwrap_or_default()).last();
-            demand!(
+            require!(
                 Some(count) <= bought,
                 "too many pairs: {account} has {count} in root {epoch}, and bought {bought:?}"
             );

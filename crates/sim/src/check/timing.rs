@@ -5,7 +5,7 @@ use meterline_protocol::{
     ledger::{BLOCK_INTERVAL, Effect},
 };
 
-use super::{Verdict, demand};
+use super::{Verdict, require};
 use crate::{
     nemesis::{MAX_DATE_ERROR_MS, MAX_DRIFT_PER_MILLE},
     record::{Closing, Record},
@@ -36,7 +36,7 @@ pub fn check(scenario: &Scenario, record: &Record, closing: &Closing) -> Verdict
                 leased_from(record, closing, statement.account.hub, answer.at.ms + skew)
         {
             let in_time = exchange.sent.ms <= sealed + lease + 2 * skew;
-            demand!(
+            require!(
                 in_time,
                 "no lease: it ran for {lease} ms from {sealed} ms, before {exchange:?}"
             );
@@ -44,7 +44,7 @@ pub fn check(scenario: &Scenario, record: &Record, closing: &Closing) -> Verdict
     }
     let (blocks, time) = (closing.blocks.len() as u64, record.now.ms);
     let most = (time + drift) / BLOCK_INTERVAL.as_millis() as u64;
-    demand!(blocks <= most, "hasty ledger: {blocks} blocks in {time} ms");
+    require!(blocks <= most, "hasty ledger: {blocks} blocks in {time} ms");
     Ok(())
 }
 

@@ -5,7 +5,7 @@ use meterline_protocol::{
     ledger::{BLOCK_INTERVAL, Effect},
 };
 
-use super::{Verdict, demand, timing::FOUNDING};
+use super::{Verdict, require, timing::FOUNDING};
 use crate::{
     record::{Closing, Record},
     scenario::Scenario,
@@ -28,10 +28,10 @@ pub fn check(scenario: &Scenario, record: &Record, closing: &Closing) -> Verdict
         let hold = exchange.submission.price.map_or(0, |_| EARLY_HOLD + ANSWER_WITHIN);
         let due = exchange.sent.ms.max(FOUNDING) + hold + ANSWER_WITHIN;
         let in_time = exchange.answer.is_some_and(|answer| answer.at.ms <= due);
-        demand!(in_time, "outage: {exchange:?} was due by {due} ms");
+        require!(in_time, "outage: {exchange:?} was due by {due} ms");
     }
     for (hub, leaders) in &record.leaders {
-        demand!(leaders.len() == 1, "deposed: hub {hub} was led by replicas {leaders:?}");
+        require!(leaders.len() == 1, "deposed: hub {hub} was led by replicas {leaders:?}");
     }
     scenario.settings.hub_ids().try_for_each(|hub| check_roots(scenario, closing, hub))
 }
@@ -45,7 +45,7 @@ fn check_roots(scenario: &Scenario, closing: &Closing, hub: HubId) -> Verdict {
         let now = block.header.unix_ms - DAWN_UNIX_MS;
         let outages = scenario.validator_script.outages.iter().filter(|(from, _)| *from <= now);
         let due = outages.map(|(_, until)| until + CATCH_UP).fold(last + gap, Millis::max);
-        demand!(now <= due, "late root: hub {hub} posted none from {last} ms to {now} ms");
+        require!(now <= due, "late root: hub {hub} posted none from {last} ms to {now} ms");
         let mut effects = block.entries.iter().filter_map(|entry| entry.outcome.as_ref().ok());
         if effects.any(|effect| matches!(effect, Effect::RootPosted { hub: by, .. } if *by == hub))
         {

@@ -93,7 +93,7 @@ async fn await_last_root(market: &Market, hub: HubId, closing: &Closing) -> Resu
     let mut epoch = statements.map(|statement| statement.epoch).max().unwrap_or(Epoch(1));
     let last = market.record.lock().transactions.iter().map(|(_, done)| done.height).max();
     loop {
-        let root = market.client.finality(hub, epoch).await?;
+        let root = market.client.root_holding(hub, epoch).await?;
         if Some(root.seen) >= last {
             return Ok(());
         }
