@@ -1,5 +1,7 @@
 //! Serving HTTP/1.1 within bounds, and the few shapes of answer that we make ourselves.
 
+mod connections;
+
 use std::{convert::Infallible, pin::pin, time::Duration};
 
 use bytes::Bytes;
@@ -19,8 +21,11 @@ use serde::Serialize;
 use tokio::{
     net::{TcpListener, TcpStream},
     task::JoinSet,
-    time::{sleep, timeout},
+    time::{MissedTickBehavior, interval, sleep, timeout},
 };
+
+use self::connections::Connections;
+pub use self::connections::{Connection, Protection};
 
 /// A body that gives an error has its connection cut, so the peer cannot take it for complete.
 pub type Body = UnsyncBoxBody<Bytes, BodyError>;
@@ -34,8 +39,11 @@ pub const BUFFER: usize = 64 << 10;
 const SLOWEST: Duration = Duration::from_secs(60);
 /// How long answers that are under way may go on after a shutdown.
 const DRAIN: Duration = Duration::from_secs(10);
+/// How often a full server looks for connections to close.
+const EVICTION_INTERVAL: Duration = Duration::from_millis(50);
 
-/// Answers requests until `shutdown`. Connections beyond `most` wait in the listener's queue.
+/// Answers requests until `shutdown`. With `most` connections open, newcomers wait in the listener's
+/// queue while the server closes connections that are not [protected](Connection::protect).
 /// Returns the connections that did not finish in time, which are cut off when dropped.
 pub async fn serve<F: Future<Output = Response> + Send + 'static>(
     listener: TcpListener,
@@ -47,24 +55,32 @@ pub async fn serve<F: Future<Output = Response> + Send + 'static>(
     builder.timer(TokioTimer::new()).header_read_timeout(SLOWEST).max_buf_size(BUFFER);
     // Tokens are small, so copying them together costs less than a vectored write.
     builder.writev(false);
-    let (graceful, mut connections) = (GracefulShutdown::new(), JoinSet::new());
+    let graceful = GracefulShutdown::new();
+    let mut connections = Connections::default();
+    let mut evictions = interval(EVICTION_INTERVAL);
+    evictions.set_missed_tick_behavior(MissedTickBehavior::Delay);
     let mut shutdown = pin!(shutdown);
     loop {
+        let is_full = connections.tasks.len() >= most;
         let accepted = tokio::select! {
             () = &mut shutdown => break,
-            Some(_) = connections.join_next() => continue,
-            accepted = listener.accept(), if connections.len() < most => accepted,
+            Some(()) = connections.reap() => continue,
+            _ = evictions.tick(), if is_full => {
+                connections.evict();
+                continue;
+            }
+            accepted = listener.accept(), if !is_full => accepted,
         };
         match accepted.and_then(|(stream, _)| tune(stream)) {
-            Ok(stream) => {
+            Ok(stream) => connections.spawn(|connection| {
                 let answer = answer.clone();
-                let service = service_fn(move |request| {
+                let service = service_fn(move |mut request: Request| {
+                    request.extensions_mut().insert(connection.clone());
                     let response = answer(request);
                     async { Ok::<_, Infallible>(response.await) }
                 });
-                let connection = builder.serve_connection(TokioIo::new(stream), service);
-                connections.spawn(graceful.watch(connection));
-            }
+                graceful.watch(builder.serve_connection(TokioIo::new(stream), service))
+            }),
             Err(error) => {
                 tracing::warn!(%error, "cannot accept a connection");
                 sleep(Duration::from_millis(50)).await;
@@ -73,7 +89,7 @@ pub async fn serve<F: Future<Output = Response> + Send + 'static>(
     }
     drop(listener);
     let _ = timeout(DRAIN, graceful.shutdown()).await;
-    connections
+    connections.tasks
 }
 
 fn tune(stream: TcpStream) -> std::io::Result<TcpStream> {

@@ -9,9 +9,9 @@ from contextlib import ExitStack, contextmanager, suppress
 import httpx
 import pytest
 
-from parties import CHAT, Payer, ask
+from parties import CHAT, Payer, ask, read_stream
 from processes import PATIENCE_S
-from world import PRICE
+from world import PRICE, numbered
 
 CAP = 1_000_000
 #: More than the 16,384 undecided payments that all payers of a gateway once shared.
@@ -95,6 +95,29 @@ def test_a_hub_that_is_down_does_not_shut_a_gateway_to_other_hubs(world, start_g
     finally:
         for replica in range(3):
             world.kill(2, replica, signal.SIGCONT)
+
+
+@pytest.mark.parametrize("holder", ["idle", "half a request", "paid, with a stalled upload"])
+def test_connections_that_are_held_open_keep_no_payer_out(world, start_gateway, stand_in, account, tag, holder):
+    gateway = start_gateway(stand_in, "vllm", "max_connections = 64")
+    honest = Payer(gateway, account)
+    hog = Payer(gateway, world.open_accounts([100 * PRICE])[0]) if holder.startswith("paid") else None
+
+    def opening():
+        if not hog:
+            return "" if holder == "idle" else "GET /work HTTP/1.1\r\n"
+        payment = hog.pay(gateway.terms, PRICE)["payment-signature"]
+        return f"POST /work?ms=600000 HTTP/1.1\r\nhost: a\r\ncontent-length: 9\r\npayment-signature: {payment}\r\n\r\n"
+
+    with ExitStack() as stack:
+        stream = stack.enter_context(honest.begin(ask(f"tag={tag} hold=10 tokens=20", stream=True)))
+        for _ in range(100):
+            stack.enter_context(socket.create_connection(("127.0.0.1", gateway.port))).sendall(opening().encode())
+        # It comes on a new connection, behind all of those, and long before their timeout of 60 s.
+        served = httpx.get(f"{gateway.url}/work", headers=honest.pay(gateway.terms, PRICE), timeout=30)
+        assert served.status_code == 200
+        world.http.get(f"{stand_in}/release", params={"tag": tag})
+        assert read_stream(stream, honest.top_up).text == numbered(20), "the oldest connection of all was safe"
 
 
 def test_stalled_uploads_neither_fill_the_memory_nor_keep_large_prompts_out(start_gateway, stand_in, account):

@@ -166,6 +166,29 @@ async fn a_stream_without_running_counts_is_covered_ahead_and_charged_its_report
 }
 
 #[tokio::test]
+async fn a_report_below_the_checkpoints_estimate_is_what_is_charged() {
+    let shop = shop(1).await;
+    let (gate, agent) = (shop.gate_for("openai", "", "a", ""), shop.agent(0));
+    let most = 100_000 * UNIT_PRICE / 100;
+    let mut terms = shop.model_terms(&gate).await;
+    terms.amount.0.0 = most;
+    let mut reader = agent.chat(&gate.url, &terms, prompt(301)).await;
+    reader.read_to(299).await;
+    let permits = reader.permits.take().unwrap();
+    reader.read_to(300).await;
+    // These tokens have far more than four bytes each, so their estimate is above their price.
+    let checkpointed = async {
+        while shop.metric(&gate, "till_owed").await >= (most - 452) as f64 {
+            sleep(Duration::from_millis(10)).await;
+        }
+    };
+    timeout(EVER, checkpointed).await.unwrap();
+    permits.add_permits(1);
+    reader.read_to(301).await;
+    assert_eq!(figures(reader.end().await), (301, 452, most - 452, "[DONE]".into()));
+}
+
+#[tokio::test]
 async fn a_gate_that_crashes_mid_stream_keeps_the_price_of_what_it_released() {
     let shop = shop(1).await;
     let (gate, agent) = (shop.gate("a", ""), shop.agent(0));

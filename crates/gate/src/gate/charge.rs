@@ -73,9 +73,9 @@ impl Gate {
         price: &RequestPrice,
     ) -> Response {
         let (head, body) = request.into_parts();
-        let (funds, sale) = match self.take_first_payment(&head, &Offer::Fixed(price.amount)).await
+        let (funds, paid) = match self.take_first_payment(&head, &Offer::Fixed(price.amount)).await
         {
-            Ok(paid) => paid,
+            Ok(taken) => taken,
             Err(refusal) => return refusal,
         };
         let charge = Charge {
@@ -101,7 +101,7 @@ impl Gate {
             }
             None => forward.await,
         };
-        self.with_settlement(served, &sale)
+        self.with_settlement(served, paid)
     }
 
     /// Whether an answer only sends the payer to another priced route here, as FastAPI does for a

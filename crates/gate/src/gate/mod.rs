@@ -4,6 +4,7 @@ mod call_funds;
 mod calls;
 mod charge;
 mod config;
+mod fairness;
 mod lines;
 mod memory;
 mod model_call;
@@ -16,10 +17,11 @@ mod upstream;
 use std::{net::SocketAddr, sync::Arc, time::Duration};
 
 use anyhow::{Result, ensure};
+use http_body_util::BodyExt;
 use hyper::{
     Method, StatusCode, Uri,
     header::{self, HeaderValue},
-    http::request::Parts,
+    http::{Extensions, request::Parts},
 };
 use meterline_client::{Client, Network, keyfile};
 use tokio::{
@@ -30,6 +32,7 @@ use tokio::{
 pub use self::config::Config;
 use self::{
     calls::{Calls, Message},
+    fairness::{Fairness, PaidConnection},
     memory::MemoryBudget,
     offer::Offer,
     routes::{Price, Routes},
@@ -56,12 +59,19 @@ pub struct Gate {
     till: Till,
     upstream: Upstream,
     calls: Calls,
+    fairness: Fairness,
     call_slots: Arc<Semaphore>,
     parser_slots: Arc<Semaphore>,
     unpaid_requests: MemoryBudget,
     unpaid_answers: MemoryBudget,
     turns: Turns,
     figures: Arc<GateFigures>,
+}
+
+/// A payment that has its receipt, and the connection that it came on.
+struct Paid {
+    sale: Sale,
+    connection: Option<PaidConnection>,
 }
 
 /// The response to a payment that was taken, and what its settlement should say of the money.
@@ -101,6 +111,7 @@ impl Gate {
             till,
             upstream,
             calls: Calls::new(config.instance.as_deref()),
+            fairness: Fairness::new(config.max_connections.get()),
             call_slots: Arc::new(Semaphore::new(config.max_connections.get())),
             parser_slots: Arc::new(Semaphore::new(PARSERS)),
             unpaid_requests: MemoryBudget::new(UNPAID_BYTES.max(config.max_prompt_bytes.get())),
@@ -170,7 +181,7 @@ impl Gate {
         &self,
         head: &Parts,
         offer: &Offer<'_>,
-    ) -> Result<(Funds, Sale), Response> {
+    ) -> Result<(Funds, Paid), Response> {
         let Some(header) = head.headers.get(x402::SIGNATURE) else {
             return Err(offer.payment_required(&self.till, head));
         };
@@ -190,7 +201,8 @@ impl Gate {
         let payload = self.verify(&payment).map_err(|failure| refuse(failure, None))?;
         let bought =
             async { self.till.buy(payload, offer.check(&self.till, &payment.accepted)?).await };
-        bought.await.map_err(|failure| refuse(failure, Some(payload)))
+        let (funds, sale) = bought.await.map_err(|failure| refuse(failure, Some(payload)))?;
+        Ok((funds, self.paid(sale, &payload, &head.extensions)))
     }
 
     /// Handles a payer's reply to a call that asked for money.
@@ -212,6 +224,7 @@ impl Gate {
             Ok(taken) => taken,
             Err(failure) => return self.refuse(&failure, Some(payload)),
         };
+        let paid = self.paid(sale, &payload, request.extensions());
         let (reply, served) = oneshot::channel();
         self.calls.send(url, Message::Paid(funds, reply));
         let served = if wants_answer {
@@ -220,25 +233,36 @@ impl Gate {
                 .await
                 .unwrap_or_else(|_| http::error(StatusCode::GONE, "answer_expired", message).into())
         } else {
-            http::json(StatusCode::OK, &self.till.settlement(&sale)).into()
+            http::json(StatusCode::OK, &self.till.settlement(&paid.sale)).into()
         };
-        self.with_settlement(served, &sale)
+        self.with_settlement(served, paid)
     }
 
     fn verify(&self, payment: &Payment) -> Result<Payload, Failure> {
         binding::verify(&payment.payload, self.till.ledger(), &self.config.origins)
     }
 
-    fn with_settlement(&self, served: Served, sale: &Sale) -> Response {
+    fn paid(&self, sale: Sale, payload: &Payload, request: &Extensions) -> Paid {
+        let connection = request.get().expect("the server gives every request its connection");
+        Paid { sale, connection: self.fairness.protect(connection, payload.signer) }
+    }
+
+    fn with_settlement(&self, served: Served, paid: Paid) -> Response {
         let Served { mut response, bill, due } = served;
-        let mut settlement = self.till.settlement(sale);
+        let mut settlement = self.till.settlement(&paid.sale);
         settlement.extra.bill = bill;
         settlement.extra.due = due;
         let headers = response.headers_mut();
         headers.insert(x402::RESPONSE, x402::to_header(&settlement));
         // A shared cache in front of the gateway would give the answer away.
         headers.append(header::CACHE_CONTROL, HeaderValue::from_static("private"));
-        response
+        // The body owns the connection's protection, so that it lasts until the response has ended.
+        let protection = paid.connection;
+        let keep_protection = move |error| {
+            let _ = &protection;
+            error
+        };
+        response.map(|body| body.map_err(keep_protection).boxed_unsync())
     }
 
     fn refuse(&self, failure: &Failure, payload: Option<Payload>) -> Response {

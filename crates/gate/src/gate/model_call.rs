@@ -14,7 +14,7 @@ use meterline_protocol::{AccountId, Amount};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::{
-    Gate, Served,
+    Gate, Paid, Served,
     call_funds::CallFunds,
     calls::{ANSWERS, Inbox, Message},
     detached,
@@ -26,7 +26,7 @@ use super::{
 use crate::{
     billing::{BadRequest, Call, Endpoint, Outcome, usage_of_answer},
     http::{self, Request, Response},
-    till::{Item, Sale},
+    till::Item,
     x402::{Need, Text},
 };
 
@@ -36,7 +36,7 @@ const MAX_ANSWER_BYTES: usize = 64 << 20;
 /// A call whose first payment has its receipt.
 struct Admitted {
     funds: CallFunds,
-    sale: Sale,
+    paid: Paid,
     payer: AccountId,
     /// The request for the model server.
     request: hyper::Request<http::Body>,
@@ -56,12 +56,12 @@ impl Gate {
             () = memory.evicted() => Err(busy("too many large requests are arriving")),
         };
         drop(memory);
-        let Admitted { funds, sale, payer, request } = match admitted {
+        let Admitted { funds, paid, payer, request } = match admitted {
             Ok(admitted) => admitted,
             Err(refusal) => return refusal,
         };
         let served = detached(run(funds, request, payer)).await;
-        self.with_settlement(served, &sale)
+        self.with_settlement(served, paid)
     }
 
     async fn admit(
@@ -81,13 +81,13 @@ impl Gate {
 
         let slot = self.call_slots.clone().try_acquire_owned();
         let slot = slot.map_err(|_| busy("too many calls are under way"))?;
-        let (funds, sale) =
+        let (funds, paid) =
             self.take_first_payment(&head, &Offer::Call(endpoint, call.quote)).await?;
         let payer = funds.account();
         let item = Item::new(path, Some(&call.model.name));
         Ok(Admitted {
             funds: CallFunds::new(self.clone(), call, funds, item, slot),
-            sale,
+            paid,
             payer,
             request,
         })
