@@ -70,6 +70,14 @@ impl Mock {
         let view = View { tip: tip.subscribe(), latest: latest.subscribe() };
         (Self { chain, saving: None, tip, latest }, view)
     }
+
+    /// Intake must have the block before any client hears of it. Otherwise it could reject a
+    /// transaction whose expiry counts from that block, or whose fee that block has provided.
+    fn publish_block(&self, reached: Instant) {
+        let tip = Tip::of(&self.chain, reached);
+        self.latest.send_replace(tip.chain.clone());
+        self.tip.send_replace(tip);
+    }
 }
 
 impl Machine for Mock {
@@ -84,16 +92,16 @@ impl Machine for Mock {
         match borsh::from_slice(command).expect("it was decoded before it was appended") {
             Command::Admit(batch) => {
                 verdicts.extend(batch.into_iter().map(|checked| self.chain.admit(checked)));
+                self.latest.send_replace(Arc::new(self.chain.clone()));
             }
             Command::MakeBlock { height, unix_ms } => {
                 if height.0 == self.chain.newest().height.0 + 1 {
                     let reached = Instant::now();
                     self.chain.make_block(unix_ms);
-                    self.tip.send_replace(Tip::of(&self.chain, reached));
+                    self.publish_block(reached);
                 }
             }
         }
-        self.latest.send_replace(Arc::new(self.chain.clone()));
         verdicts
     }
 
@@ -120,8 +128,7 @@ impl Machine for Mock {
     }
 
     fn finish_restore(&mut self) {
-        self.tip.send_replace(Tip::of(&self.chain, Instant::now()));
-        self.latest.send_replace(Arc::new(self.chain.clone()));
+        self.publish_block(Instant::now());
     }
 }
 
@@ -137,5 +144,20 @@ mod tests {
         assert_eq!(encode(&Command::Admit(Vec::new())), [0; 5]);
         let block = encode(&Command::MakeBlock { height: Height(2), unix_ms: 3 });
         assert_eq!(block, [1, 2, 0, 0, 0, 0, 0, 0, 0, 3, 0, 0, 0, 0, 0, 0, 0]);
+    }
+
+    #[test]
+    fn no_client_hears_of_a_block_before_intake_does() {
+        let (mut machine, view) = Mock::new(Chain::default());
+        let before = view.height();
+        let block = encode(&Command::MakeBlock { height: Height(before.0 + 1), unix_ms: 1 });
+        // While this is borrowed, the machine cannot replace the state that intake screens against.
+        let screened_against = view.latest.borrow();
+        let applying = std::thread::spawn(move || machine.apply(&block));
+        std::thread::sleep(std::time::Duration::from_millis(200));
+        assert_eq!(view.height(), before);
+        drop(screened_against);
+        applying.join().unwrap();
+        assert_eq!(view.height(), Height(before.0 + 1));
     }
 }
