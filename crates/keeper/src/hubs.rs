@@ -273,6 +273,10 @@ impl Hubs {
         standing.takings = view.takings;
         standing.is_retired = view.record.is_retired;
         standing.is_counted = true;
+        // A member that has fallen idle needs one more recount, to give its allowance back.
+        if view.record.is_member && !standing.takings.is_open() {
+            standing.is_wanted |= standing.unused() > Amount::ZERO;
+        }
         Ok(())
     }
 

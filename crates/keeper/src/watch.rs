@@ -8,7 +8,10 @@ use std::{collections::BTreeMap, convert::Infallible, sync::Arc, time::Duration}
 use meterline_client::STRAGGLERS;
 use meterline_host::{Os, System};
 use meterline_protocol::{Amount, HubId, ledger::BLOCK_INTERVAL};
-use tokio::{sync::Mutex, time::sleep};
+use tokio::{
+    sync::Mutex,
+    time::{sleep, timeout},
+};
 
 use crate::{Error, Keeper, exposure::sum, guard::Guard, tasks::HubTasks};
 
@@ -16,6 +19,7 @@ use crate::{Error, Keeper, exposure::sum, guard::Guard, tasks::HubTasks};
 /// there come only from vouchers that went another way.
 const MIN_SWEEP_INTERVAL: Duration = Duration::from_secs(600);
 
+const NEW_HUB_INTERVAL: Duration = Duration::from_secs(10);
 const BALANCE_INTERVAL: Duration = Duration::from_secs(60);
 
 /// What the watcher knows of its claims.
@@ -67,9 +71,22 @@ impl Keeper {
                     for info in hubs {
                         self.hubs.learn(info);
                     }
-                    sleep(self.policy.age.max(MIN_SWEEP_INTERVAL)).await;
+                    let interval = self.policy.age.max(MIN_SWEEP_INTERVAL);
+                    let _ = timeout(interval, self.keep_noticing_new_hubs()).await;
                 }
                 Err(error) => outlast("list the hubs", Err(error.into())).await?,
+            }
+        }
+    }
+
+    /// Hubs are numbered in order, so one small lookup finds the next. Without it, an instance
+    /// whose hubs have all ended would call itself unready until the next sweep.
+    async fn keep_noticing_new_hubs(&self) -> Infallible {
+        loop {
+            let last = self.hubs.all().last().map(|hub| hub.id.0);
+            let next = HubId(last.map_or(0, |last| last.saturating_add(1)));
+            if self.hubs.look_up(next).await.is_err() || last == Some(next.0) {
+                sleep(NEW_HUB_INTERVAL).await;
             }
         }
     }

@@ -137,4 +137,5 @@ async fn instances_share_one_cap_across_a_restart_of_the_one_that_holds_the_coun
         until("room", async || is_served(&members[0].submit(submission).await.unwrap())).await;
     }
     until("no exposure", async || holder.exposure()[0].amount == Amount::ZERO).await;
+    until("idle members to give back", async || holder.exposure()[0].room == Amount(300)).await;
 }

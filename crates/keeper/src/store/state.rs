@@ -89,11 +89,14 @@ pub fn load(db: &Connection, with_receipts: impl Fn(HubId) -> bool) -> Result<Lo
         read_segments(db, manifest.snapshot.clone())?
     };
     state.receipts.retain(|(account, epoch), kept| wanted.wants(account.hub, *epoch, kept.log_id));
+    let mut replay = Replay { state, wanted, credit_changes: HashMap::default() };
     for id in manifest.log_start..head.log_end {
         let contradiction =
             || Fault::Damaged(format!("record {id} of the log fits no earlier one"));
-        state.apply(db::get(db, Table::Log, id)?, id, &wanted).ok_or_else(contradiction)?;
+        replay.apply(db::get(db, Table::Log, id)?, id).ok_or_else(contradiction)?;
     }
+    let overspent = || Fault::Damaged("the log spends credit that it never gave".into());
+    let state = replay.finish().ok_or_else(overspent)?;
     Ok(Loaded { state, head, manifest })
 }
 
@@ -106,54 +109,59 @@ pub fn read_segments<T: BorshDeserialize>(db: &Connection, ids: Range<u64>) -> R
     db::decode(&bytes)
 }
 
-impl State {
-    /// Returns `None` if the batch refers to an attempt, a signer or credit that does not exist.
-    fn apply(&mut self, batch: Batch, log_id: u64, wanted: &Wanted) -> Option<()> {
-        self.accounts.signers.extend(batch.signers);
+/// A state to which the log is being applied.
+struct Replay {
+    state: State,
+    wanted: Wanted,
+    /// Credit is added up by account, and moved to signers at the end. That saves two lookups in
+    /// large tables for each payment.
+    credit_changes: HashMap<AccountId, i64>,
+}
+
+impl Replay {
+    /// Returns `None` if the batch refers to an attempt that is not open.
+    fn apply(&mut self, batch: Batch, log_id: u64) -> Option<()> {
+        let accounts = &mut self.state.accounts;
+        accounts.signers.extend(batch.signers);
         for attempt in batch.attempts {
-            self.accounts.attempts.insert(attempt.submission.attempt.0, attempt);
+            accounts.attempts.insert(attempt.submission.attempt.0, attempt);
         }
         for (attempt, number) in batch.doubts {
-            self.accounts.doubts.insert(attempt.0, number);
+            accounts.doubts.insert(attempt.0, number);
         }
         for run in &batch.runs {
-            self.apply_run(run, batch.day, log_id, wanted)?;
+            self.apply_run(run, batch.day, log_id)?;
         }
         for attempt in batch.refusals {
-            self.accounts.close(attempt)?;
-        }
-        // A sale may spend what a correction in the same batch gave back.
-        let changes = || batch.sales.values().flatten();
-        for (account, totals) in changes().filter(|(_, totals)| totals.charged < 0) {
-            self.accounts.add_credit(*account, Amount(totals.charged.unsigned_abs()))?;
-        }
-        for (account, totals) in changes().filter(|(_, totals)| totals.charged > 0) {
-            self.accounts.spend_credit(*account, Amount(totals.charged.unsigned_abs()))?;
+            self.state.accounts.close(attempt)?;
         }
         for ((day, item), payers) in batch.sales {
-            self.days.entry(day).or_default().sell(item, payers);
+            for (account, totals) in &payers {
+                *self.credit_changes.entry(*account).or_default() -= totals.charged;
+            }
+            self.state.days.entry(day).or_default().sell(item, payers);
         }
         Some(())
     }
 
-    fn apply_run(&mut self, run: &Run, day: Day, log_id: u64, wanted: &Wanted) -> Option<()> {
+    fn apply_run(&mut self, run: &Run, day: Day, log_id: u64) -> Option<()> {
         let mut vouchers = Vec::with_capacity(run.payments.len());
         let mut statements = Vec::with_capacity(run.payments.len());
         for payment in &run.payments {
             let (voucher, previous, attempt) = match *payment {
                 Payment::Kept { voucher, previous, attempt } => (voucher, previous, attempt),
                 Payment::Credited(attempt) => {
-                    let submission = self.accounts.close(attempt)?.submission;
+                    let submission = self.state.accounts.close(attempt)?.submission;
                     let voucher = submission.voucher;
                     let step = submission.price?;
-                    self.accounts.add_credit(voucher.account, step)?;
-                    self.days.entry(day).or_default().receive(voucher.account.hub, step);
+                    *self.credit_changes.entry(voucher.account).or_default() += step.0 as i64;
+                    self.state.days.entry(day).or_default().receive(voucher.account.hub, step);
                     (voucher, voucher.total.checked_sub(step)?, attempt)
                 }
             };
             vouchers.push(voucher);
             statements.push(Statement {
-                ledger: wanted.ledger,
+                ledger: self.wanted.ledger,
                 account: voucher.account,
                 provider: voucher.provider,
                 previous,
@@ -162,7 +170,7 @@ impl State {
                 attempt,
             });
         }
-        if wanted.wants(vouchers.first()?.account.hub, run.epoch, log_id) {
+        if self.wanted.wants(vouchers.first()?.account.hub, run.epoch, log_id) {
             for (voucher, receipt) in vouchers.into_iter().zip(run.receipts(&statements)?) {
                 self.keep(Kept { voucher, receipt, log_id });
             }
@@ -171,10 +179,27 @@ impl State {
     }
 
     fn keep(&mut self, kept: Kept) {
-        match self.receipts.entry((kept.voucher.account, kept.receipt.statement.epoch)) {
+        match self.state.receipts.entry((kept.voucher.account, kept.receipt.statement.epoch)) {
             Entry::Occupied(older) if older.get().voucher.total > kept.voucher.total => {}
             entry => drop(entry.insert_entry(kept)),
         }
+    }
+
+    /// Returns `None` if an account has no signer, or a signer's credit would be negative.
+    fn finish(mut self) -> Option<State> {
+        let accounts = &mut self.state.accounts;
+        let mut by_signer = HashMap::<PublicKey, i64>::default();
+        for (account, change) in self.credit_changes {
+            *by_signer.entry(*accounts.signers.get(&account)?).or_default() += change;
+        }
+        for (signer, change) in by_signer {
+            let before = accounts.credit.remove(&signer).unwrap_or_default();
+            let after = before.0.checked_add_signed(change)?;
+            if after > 0 {
+                accounts.credit.insert(signer, Amount(after));
+            }
+        }
+        Some(self.state)
     }
 }
 
@@ -182,21 +207,5 @@ impl Accounts {
     fn close(&mut self, attempt: AttemptId) -> Option<Attempt> {
         self.doubts.remove(&attempt.0);
         self.attempts.remove(&attempt.0)
-    }
-
-    fn add_credit(&mut self, account: AccountId, amount: Amount) -> Option<()> {
-        let credit = self.credit.entry(*self.signers.get(&account)?).or_default();
-        *credit = credit.checked_add(amount)?;
-        Some(())
-    }
-
-    fn spend_credit(&mut self, account: AccountId, amount: Amount) -> Option<()> {
-        let signer = self.signers.get(&account)?;
-        let credit = self.credit.get_mut(signer)?;
-        *credit = credit.checked_sub(amount)?;
-        if *credit == Amount::ZERO {
-            self.credit.remove(signer);
-        }
-        Some(())
     }
 }
