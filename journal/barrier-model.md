@@ -41,7 +41,7 @@ which is cheaper and does not depend on luck. These are the six that had survive
 
 | Bug | Caught by |
 |---|---|
-| It votes below its floor | A group test, and 12 of 32 seeds of the new `amnesia` story |
+| It votes below its floor | A group test, and 12 of 32 seeds of the new `amnesia` story when it was written |
 | The floor's vote is not stored | 6 of 32 seeds of that story |
 | A leader answers a read without a quorum | A group test |
 | A large seal reverses its shares | A unit test of the hub |

@@ -29,6 +29,8 @@ A read error was the opposite mistake: it did not count as damage, so the replic
 | Decode at the leader only | Not enough. Whoever has a replica's key can also act as the leader. |
 | **Decode at the proposer, the leader and each follower** | Chosen. A proposer panics, since that is its own bug. A leader or follower drops the link. |
 
+Decoding a batch of 256 vouchers takes 17 ns a voucher in a release build (a throw-away driver, on a busy machine). At 500,000 vouchers a second, that is under 1% of the Raft thread.
+
 A well-formed command from a stolen key is still believed. That is stated in `docs/guarantees.md`.
 
 ## Two replicas that disagree

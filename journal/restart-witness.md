@@ -54,6 +54,14 @@ Neither closes the gap, so we built neither.
 
 ## Result
 
-It is measured by `workloads/faults/restart.toml`.
+`workloads/faults/restart.toml` keeps one of three replicas down for 21 s, and meanwhile kills and restarts the follower and then the leader.
+Each figure is from one run of a test build, on a machine that was busy with other work.
+
+| Vouchers a second | Longest outage | Unserved | Violations |
+|---|---|---|---|
+| 500 | 0.7 s | 0 | 0 |
+| 20,000 | none that the benchmark counts, so under 1 s | 0 | 0 |
+
+We did not measure the cost of the record's write by itself.
 
 The tests are in `crates/replica/tests/group/restart.rs`. Two planted bugs make the witness too trusting, and both are caught. The [model](barrier-model.md) drives the same code.

@@ -45,6 +45,8 @@ mod record;
 mod recover;
 mod rejoin;
 mod replica;
+#[cfg(test)]
+mod testing;
 mod threads;
 mod timeouts;
 

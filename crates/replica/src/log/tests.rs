@@ -11,11 +11,11 @@ use tempfile::TempDir;
 
 use super::*;
 use crate::{
-    Machine,
     apply::{Applier, Worker},
     checkpoint::Checkpoints,
     lanes::{Lanes, Origin},
     raft::{Runtime, Types},
+    testing::Recorder,
 };
 
 struct Rig {
@@ -75,37 +75,18 @@ impl From<u64> for ReplicaId {
     }
 }
 
-/// The suite applies no commands.
-struct Idle;
+/// Builds the stores that the suite tests.
+struct Stores;
 
-impl Machine for Idle {
-    type Output = ();
-    fn is_well_formed(_: &[u8]) -> bool {
-        true
-    }
-    fn apply(&mut self, _: &[u8]) {}
-    fn digest(&self) -> u64 {
-        0
-    }
-    fn begin_checkpoint(&mut self) {}
-    fn next_chunk(&mut self) -> Option<Vec<u8>> {
-        None
-    }
-    fn begin_restore(&mut self) {}
-    fn restore_chunk(&mut self, _: &[u8]) -> io::Result<()> {
-        Ok(())
-    }
-    fn finish_restore(&mut self) {}
-}
-
-impl StoreBuilder<Types, Log, Applier, Rig> for Idle {
+impl StoreBuilder<Types, Log, Applier, Rig> for Stores {
     async fn build(&self) -> Result<(Rig, Log, Applier), StorageError<Types>> {
         let rig = Rig::new(200).await;
         let log = rig.log.clone();
         let checkpoints = Checkpoints::new(rig.host.clone(), log.disk.clone(), u64::MAX, None);
         let (applier, mut jobs) = Applier::new(Arc::new(checkpoints));
         let lanes = Arc::new(Lanes::new(Origin { replica: ReplicaId(0), boot: 0 }, |_| true));
-        let mut worker = Worker::new(Idle, log.clone(), lanes, Arc::default(), mpsc::channel(1).1);
+        let mut worker =
+            Worker::new(Recorder(vec![]), log.clone(), lanes, Arc::default(), mpsc::channel(1).1);
         let work = async move { worker.run(&mut jobs).await.unwrap() };
         rig.threads.spawn("machine", Priority::Foreground, work);
         Ok((rig, log, applier))
@@ -114,7 +95,7 @@ impl StoreBuilder<Types, Log, Applier, Rig> for Idle {
 
 #[tokio::test]
 async fn it_passes_openrafts_suite() {
-    Runtime::scope(0, Suite::test_all(Idle)).await.unwrap();
+    Runtime::scope(0, Suite::test_all(Stores)).await.unwrap();
 }
 
 #[tokio::test]

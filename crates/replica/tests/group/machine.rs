@@ -20,8 +20,9 @@ pub fn command(writer: u32, count: u32) -> Bytes {
     id.to_le_bytes().repeat(1 + count as usize % 64).into()
 }
 
+/// Unless it `CHECKS` them, it takes any bytes for a well-formed command.
 #[derive(Default)]
-pub struct Tape {
+pub struct Tape<const CHECKS: bool = true> {
     ids: Vec<u64>,
     digest: u64,
     saving: Range<usize>,
@@ -29,7 +30,7 @@ pub struct Tape {
     pub glitch: Arc<AtomicBool>,
 }
 
-impl Tape {
+impl<const CHECKS: bool> Tape<CHECKS> {
     pub fn len(&self) -> usize {
         self.ids.len()
     }
@@ -45,12 +46,12 @@ impl Tape {
     }
 }
 
-impl Machine for Tape {
+impl<const CHECKS: bool> Machine for Tape<CHECKS> {
     /// The command's count.
     type Output = u32;
 
     fn is_well_formed(command: &[u8]) -> bool {
-        command.len() >= size_of::<u64>()
+        !CHECKS || command.len() >= size_of::<u64>()
     }
 
     fn apply(&mut self, command: &[u8]) -> u32 {

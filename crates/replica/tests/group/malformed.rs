@@ -1,45 +1,19 @@
 //! A replica that sends commands which its peers cannot decode does not stop them.
 
-use std::{io, sync::atomic::Ordering::Relaxed};
+use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
 use meterline_host::Host;
-use meterline_replica::{Machine, Replica};
+use meterline_replica::Replica;
 use tokio::time::timeout;
 
-use crate::harness::{A_WHILE, Group, until};
+use crate::{
+    harness::{A_WHILE, Group, until},
+    machine::Tape,
+};
 
 /// Stands for a replica of another version, or one whose key was stolen. It takes any command.
-struct Lax;
-
-impl Machine for Lax {
-    type Output = ();
-
-    fn is_well_formed(_: &[u8]) -> bool {
-        true
-    }
-
-    fn apply(&mut self, _: &[u8]) {}
-
-    /// The digest of a tape with no commands.
-    fn digest(&self) -> u64 {
-        0
-    }
-
-    fn begin_checkpoint(&mut self) {}
-
-    fn next_chunk(&mut self) -> Option<Vec<u8>> {
-        None
-    }
-
-    fn begin_restore(&mut self) {}
-
-    fn restore_chunk(&mut self, _: &[u8]) -> io::Result<()> {
-        Ok(())
-    }
-
-    fn finish_restore(&mut self) {}
-}
+type Lax = Tape<false>;
 
 /// Restarts replica 0 with a [`Lax`] machine, and has it propose a command of three bytes.
 async fn send_a_malformed_command(from_the_leader: bool) {
@@ -48,7 +22,8 @@ async fn send_a_malformed_command(from_the_leader: bool) {
     group.leader().await;
     let node = &group.nodes[0];
     let host = Host::os(&node.folder).unwrap();
-    let lax = Replica::start(host, node.config.clone(), node.key.clone(), Lax).await.unwrap();
+    let lax =
+        Replica::start(host, node.config.clone(), node.key.clone(), Lax::default()).await.unwrap();
     let status = lax.status();
     until("serving", async || status.borrow().serving.then_some(())).await;
     if from_the_leader {
