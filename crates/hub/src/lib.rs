@@ -83,7 +83,7 @@ struct Hub {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Phase {
-    /// Cannot answer for now: at the gate, without a leader, behind, or without a lease.
+    /// Cannot answer for now: at the restart barrier, without a leader or a lease, or behind.
     Away,
     Serving,
     Stopped,

@@ -102,7 +102,7 @@ pub struct Status {
     pub replica: u8,
     pub leader: Option<u8>,
     pub serving: bool,
-    /// The replicas that it waits for at the restart gate (R7).
+    /// The replicas that it waits for at the restart barrier (R7).
     pub waiting_for: Vec<u8>,
     pub newest: Header,
     pub queued: Queued,
