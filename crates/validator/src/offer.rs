@@ -47,7 +47,7 @@ pub(crate) async fn take(
         },
     };
     hub.update(|state| state.commit(leaves.clone()))?;
-    let save = hub.storage.save_signed(hub, &base, &leaves);
+    let save = hub.storage.save(hub, &base, &leaves);
     let saved = connection.writer.while_working(Stage::Checking, save).await;
     saved.map_err(|error| Refusal::Store(error.to_string()))?;
 

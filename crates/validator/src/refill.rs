@@ -217,7 +217,7 @@ impl<'a> Refill<'a> {
         let leaves =
             node.workers.finish(hub.id, builder, root).await.or(Err(Refusal::WrongLeaves))?;
         // If the store fails, the leaves still serve proofs, and maintenance writes them later.
-        let _ = hub.storage.save_refill(hub, &base, &leaves).await;
+        let _ = hub.storage.save(hub, &base, &leaves).await;
         hub.counters.lock().refills += 1;
         hub.update(|state| state.adopt(leaves));
         tracing::debug!("refilled hub {} from epoch {} to {}", hub.id, base.epoch(), root.epoch);

@@ -59,32 +59,18 @@ impl Storage {
         self.last_error.lock().clone()
     }
 
-    /// Makes both the ledger's newest root and the next one durable, as S2 requires of a signature.
-    pub async fn save_signed(
+    /// Makes durable both `base`, which is on the ledger, and the later root `next`.
+    pub async fn save(
         &self,
         hub: &ServedHub,
-        newest: &Arc<Snapshot>,
+        base: &Arc<Snapshot>,
         next: &Arc<Snapshot>,
     ) -> io::Result<()> {
         let _writing = self.writing.lock().await;
         self.report(async {
             self.refresh(hub).await?;
-            self.ensure(newest, &Arc::default()).await?;
-            self.ensure(next, newest).await
-        })
-        .await
-    }
-
-    pub async fn save_refill(
-        &self,
-        hub: &ServedHub,
-        base: &Arc<Snapshot>,
-        refilled: &Arc<Snapshot>,
-    ) -> io::Result<()> {
-        let _writing = self.writing.lock().await;
-        self.report(async {
-            self.refresh(hub).await?;
-            self.ensure(refilled, base).await
+            self.ensure(base, &Arc::default()).await?;
+            self.ensure(next, base).await
         })
         .await
     }

@@ -22,14 +22,6 @@ struct OnDisk {
 }
 
 impl OnDisk {
-    async fn on_thread<T, F>(&self, name: &str, job: fn(Arc<dyn Disk>, String) -> F) -> T
-    where
-        T: Send + 'static,
-        F: Future<Output = T> + Send + 'static,
-    {
-        self.queue(job(self.disk.clone(), name.into())).await
-    }
-
     /// Each caller waits for one operation before it starts the next, so a single queue is fair.
     async fn queue<T: Send + 'static>(&self, job: impl Future<Output = T> + Send + 'static) -> T {
         self.thread.run(HubId(0), job).await
@@ -39,7 +31,7 @@ impl OnDisk {
 #[async_trait]
 impl Store for OnDisk {
     async fn get(&self, name: &str) -> io::Result<Bytes> {
-        self.on_thread(name, read).await
+        self.queue(read(self.disk.clone(), name.into())).await
     }
 
     async fn put(&self, name: &str, bytes: Bytes) -> io::Result<()> {
@@ -47,11 +39,11 @@ impl Store for OnDisk {
     }
 
     async fn list(&self, prefix: &str) -> io::Result<Vec<String>> {
-        self.on_thread(prefix, list).await
+        self.queue(list(self.disk.clone(), prefix.into())).await
     }
 
     async fn remove(&self, name: &str) -> io::Result<()> {
-        self.on_thread(name, remove).await
+        self.queue(remove(self.disk.clone(), name.into())).await
     }
 }
 

@@ -7,7 +7,7 @@ use async_trait::async_trait;
 use meterline_client::Network;
 use meterline_host::{Host, Net, Probe, Stream, Tls, frame, reserve};
 use meterline_protocol::{
-    Amount, Height, HubId, LedgerId, Root, SecretKey, VERSION,
+    Amount, Epoch, Height, HubId, LedgerId, Root, SecretKey, VERSION,
     feed::{Cursor, Event, MAX_PAGE, Page},
     ledger::{HubInfo, PostedRoot, ValidatorInfo},
     validator::{MAX_FRAME, Refusal, Reply, Request},
@@ -215,6 +215,16 @@ impl Validator {
         let mut peer = Peer { stream, frames: frame::Reader::new(MAX_FRAME) };
         peer.send(&Request::Hello { version: VERSION, ledger: LEDGER, hub }).await;
         peer
+    }
+
+    /// Offers hub 0's refill to a validator that holds nothing, until it takes it.
+    pub async fn until_it_asks_the_hub(&self) -> Peer {
+        eventually("it wants the hub's refill", async || {
+            let mut hub = self.dial(HubId(0), &hot_key(HubId(0))).await;
+            hub.send(&Request::OfferRefill).await;
+            (hub.reply().await == Ok(Reply::SendRefill { have: Epoch(0) })).then_some(hub)
+        })
+        .await
     }
 
     /// Offers a root as its hub. Returns whether the validator asked for the frames.

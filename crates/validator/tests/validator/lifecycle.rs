@@ -33,7 +33,6 @@ async fn the_store_stays_within_a_few_checkpoints() {
     for _ in 0..100 {
         root = fleet.land(&[0]).await;
     }
-    // Without compaction it would be more than 15 times as large.
     eventually("it is compact", async || (size(&fleet) < 5 * checkpoint).then_some(())).await;
     fleet.validators[0].kill().await;
     fleet.start(0).await;
@@ -83,8 +82,8 @@ async fn a_replacement_refills_during_its_notice_and_the_old_validator_stays_for
         info.validators = vec![info.pending_replacement.take().unwrap().new];
         Vec::new()
     });
-    // Each root may be the first in whose block the old validator sees that it has been replaced.
     assert_proves(&fleet.validators[0], &root).await;
+    // It may first see that it has been replaced in the block of the next root, so land several.
     eventually("the old validator has stopped serving", async || {
         fleet.land(&[1]).await;
         fleet.validators[0].vitals().hubs.iter().all(|hub| hub.status.hub != HUB).then_some(())

@@ -1,6 +1,7 @@
 //! Real validators over TLS and on real folders, offered the roots of the real escrow.
 
 mod harness;
+mod large;
 mod lifecycle;
 mod offers;
 mod refills;

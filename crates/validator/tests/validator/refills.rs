@@ -4,13 +4,13 @@ use std::{fs, path::PathBuf};
 
 use meterline_host::{Net, Tls, frame};
 use meterline_protocol::{
-    AccountIndex, Amount, Epoch, ProviderId, Root,
+    AccountIndex, Amount, ProviderId, Root,
     validator::{Leaves, MAX_FRAME, PairTotals, Refusal, Reply, Request},
 };
 
 use crate::{
     Fleet, HUB, assert_proves,
-    harness::{Validator, eventually, hot_key},
+    harness::{Validator, eventually},
 };
 
 /// The contents of a store's files.
@@ -177,12 +177,7 @@ async fn the_hub_refills_a_validator_whose_peer_lies() {
         (0, offer.root, Ok(Reply::Refilled)),
     ];
     for (error, root, expected) in attempts {
-        let mut hub = eventually("it wants the hub's refill", async || {
-            let mut hub = validator.dial(HUB, &hot_key(HUB)).await;
-            hub.send(&Request::OfferRefill).await;
-            (hub.reply().await == Ok(Reply::SendRefill { have: Epoch(0) })).then_some(hub)
-        })
-        .await;
+        let mut hub = validator.until_it_asks_the_hub().await;
         for frame in leaves_of(&offer, error) {
             hub.send(&Request::Leaves(frame)).await;
         }
