@@ -110,3 +110,9 @@ CPU time in Python, from a throw-away driver on a busy machine, in two turns eac
 |---|---|---|
 | Reading one event | 10.6 and 8.2 µs | 10.5 and 5.9 µs |
 | Signing one payment | 39 and 28 µs | 83 and 53 µs, since the binding is a second signature |
+
+## Can the tests fail?
+
+We broke the Python SDK in four ways at once: skip the bill's arithmetic, forget a call's earlier vouchers, take a cut
+connection for the end of a stream, and send a short payment's call back to the balancer. The interop test meant for each one
+failed. The last left 66,548 of credit at one instance after 60 calls, which is 32 holds.
