@@ -15,6 +15,8 @@ use crate::{
     workload::Workload,
 };
 
+/// The longest that a failover may keep a voucher waiting.
+pub const PROMISED: Micros = 10 * SECOND;
 const SLOT: Micros = 10 * MILLISECOND;
 /// An outage is measured in windows of this many slots.
 const WINDOW: usize = 10;
@@ -128,6 +130,8 @@ struct Slot {
     served: u32,
     /// Served within a second.
     timely: u32,
+    /// Served within the promised time.
+    as_promised: u32,
 }
 
 /// Where a good voucher is counted.
@@ -194,6 +198,7 @@ impl Tally {
         let (wait, slot) = (now - planned, &mut self.slots[hub][(planned / SLOT) as usize]);
         slot.served += 1;
         slot.timely += u32::from(wait <= SECOND);
+        slot.as_promised += u32::from(wait <= PROMISED);
         self.seconds[(planned / SECOND) as usize].waits.record(wait);
         if let Some(second) = self.seconds.get_mut((now / SECOND) as usize) {
             second.receipts += 1;
@@ -230,6 +235,7 @@ impl Tally {
             ours.due += theirs.due;
             ours.served += theirs.served;
             ours.timely += theirs.timely;
+            ours.as_promised += theirs.as_promised;
         }
         self.lateness.merge(&other.lateness);
         self.sealing.merge(&other.sealing);
@@ -258,6 +264,14 @@ impl Tally {
             }
         }
         (self.sealing.percentiles(endless), self.sealing.count())
+    }
+
+    /// The hub's vouchers that waited longer than promised or were never served: when they were
+    /// planned, to within a slot, and how many there were.
+    pub fn overdue(&self, hub: usize) -> impl Iterator<Item = (Range<Micros>, u32)> {
+        let slots = (0..).step_by(SLOT as usize).zip(&self.slots[hub]);
+        let counted = slots.map(|(start, slot)| (start..start + SLOT, slot.due - slot.as_promised));
+        counted.filter(|(_, count)| *count > 0)
     }
 
     /// How long after `event` it took for 99% of the hub's new vouchers to be served within a
@@ -321,6 +335,18 @@ mod tests {
         let mut tally = tally(|at| Some(if (3.0..=4.0).contains(&at) { 0.002 } else { 0.001 }));
         let (waits, count) = tally.sealing(&[vec![-SECOND..SECOND / 2, 3 * SECOND..4 * SECOND]]);
         assert_eq!((waits.p50, count), (Some(2.0), 1_001));
+    }
+
+    #[test]
+    fn a_single_voucher_that_is_late_or_unserved_is_overdue() {
+        let tally = tally(|at| match (at * 1e3).round() as u32 {
+            2001 => Some(10.0),
+            3001 => Some(10.001),
+            4001 => None,
+            _ => Some(0.002),
+        });
+        let slot = |start| (start * SECOND..start * SECOND + SLOT, 1);
+        assert_eq!(Vec::from_iter(tally.overdue(0)), [slot(3), slot(4)]);
     }
 
     #[test]

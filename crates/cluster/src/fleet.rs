@@ -89,7 +89,7 @@ impl Fleet {
     pub async fn ready(&self) -> Result<()> {
         let deadline = Instant::now() + READY;
         for node in self.nodes.iter().filter(|node| node.pid().is_some()) {
-            while !self.standing(node.id).await.is_some_and(|standing| standing.serving) {
+            while !self.serves(node.id).await {
                 self.crashed()?;
                 if Instant::now() > deadline {
                     bail!("{} is not serving after {READY:?}{}", node.id, node.last_words());
@@ -98,6 +98,11 @@ impl Fleet {
             }
         }
         Ok(())
+    }
+
+    /// Whether the node says that it serves.
+    pub async fn serves(&self, node: NodeId) -> bool {
+        self.standing(node).await.is_some_and(|standing| standing.serving)
     }
 
     /// Waits until a member of the group says that it leads and serves.

@@ -4,6 +4,7 @@ use std::{
     collections::BTreeMap,
     mem::take,
     path::{Path, PathBuf},
+    time::Duration,
 };
 
 use anyhow::{Context, Result, ensure};
@@ -20,7 +21,7 @@ use crate::{
     load::Harvest,
     machine::{self, Meter},
     report::{self, Evidence, Machine, Report, Shape, Struck},
-    time::{Clock, Micros, SECOND, micros},
+    time::{Clock, Micros, SECOND, micros, seconds},
 };
 
 /// What the parts saw, sorted by kind.
@@ -134,6 +135,11 @@ struct Dealt {
     hubs: Vec<HubId>,
     began: f64,
     ended: f64,
+    /// The replicas of those hubs that it struck. Without them, the hubs count as having a majority.
+    #[serde(default)]
+    replicas: Vec<u8>,
+    /// When the last of them served again, if it had to be started.
+    served: Option<f64>,
 }
 
 fn read_faults(setting: &Setting, diary: Option<&Path>, start: Micros) -> Result<Vec<Struck>> {
@@ -147,11 +153,15 @@ fn read_faults(setting: &Setting, diary: Option<&Path>, start: Micros) -> Result
         dealt.len() >= workload.faults.len(),
         "the workload has faults, which no part deals: say with --faults when you dealt them"
     );
-    let struck = |Dealt { what, hubs, began, ended }| {
+    let struck = |(number, Dealt { what, hubs, began, ended, replicas, served })| {
         let events = [began, ended].map(|date| micros(date).saturating_sub(start));
         ensure!(0 <= events[0] && events[0] <= events[1], "`{what}` is not within the run");
         ensure!(hubs.iter().all(|hub| hub.0 < workload.hubs), "`{what}` names an unknown hub");
-        Ok(Struck { what, hubs, events })
+        let sound_at = served.map_or(events[1], |date| micros(date).saturating_sub(start));
+        ensure!(events[1] <= sound_at, "`{what}` must have ended before it `served`");
+        let impaired = replicas.into_iter().map(|replica| (replica, sound_at)).collect();
+        let rejoin = Some(Duration::from_secs_f64(seconds(sound_at - events[1])));
+        Ok(Struck { number, what, hubs, events, impaired, rejoin })
     };
-    dealt.into_iter().map(struck).collect()
+    dealt.into_iter().enumerate().map(struck).collect()
 }

@@ -5,6 +5,7 @@
 
 mod answers;
 mod audit;
+pub mod failover;
 mod roots;
 mod violation;
 

@@ -35,6 +35,8 @@ pub enum Promise {
     WithdrawalsPayTheUnspent,
     /// R10.
     BlocksKeepTheirLimits,
+    /// While a majority of a hub is sound, no fault keeps a voucher waiting for over 10 s.
+    FailoverTakesTenSeconds,
     /// No node stops of itself, every voucher is answered in the end, and all can be settled.
     TheFleetKeepsGoing,
 }
@@ -53,8 +55,13 @@ pub struct Violations(BTreeMap<Promise, Violation>);
 
 impl Violations {
     pub fn add(&mut self, promise: Promise, evidence: impl Display) {
+        self.add_many(promise, 1, evidence);
+    }
+
+    /// Adds `count` cases that share one piece of evidence.
+    pub fn add_many(&mut self, promise: Promise, count: u64, evidence: impl Display) {
         let violation = self.entry(promise);
-        violation.count += 1;
+        violation.count += count;
         if violation.evidence.len() < EXAMPLES {
             violation.evidence.push(evidence.to_string());
         }

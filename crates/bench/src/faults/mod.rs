@@ -10,7 +10,7 @@ mod victim;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use futures_util::future::try_join_all;
+use futures_util::future::{join_all, try_join_all};
 use meterline_cluster::{Fleet, Group};
 use meterline_protocol::HubId;
 use parking_lot::Mutex;
@@ -22,6 +22,7 @@ pub use self::{
     layer::{faulty_host, lose_unsynced},
     spec::{Action, Fault, Scope, Target},
 };
+use crate::run::PATIENCE;
 
 /// Whether the nodes must be started with `meterline faulty-node`, on a [`faulty_host`].
 pub fn need_layer(faults: &[Fault]) -> bool {
@@ -31,17 +32,24 @@ pub fn need_layer(faults: &[Fault]) -> bool {
 /// A fault as it happened to one group.
 #[derive(Clone, Debug)]
 pub struct Span {
+    /// The fault's place in the workload.
+    pub number: usize,
     pub action: Action,
     /// Those whose service it could disturb.
     pub hubs: Vec<HubId>,
     pub nodes: Vec<String>,
     pub began: Instant,
     pub ended: Instant,
+    /// The hub's replicas that it took out of the majority, and when each was sound again, if ever.
+    pub impaired: Vec<(u8, Option<Instant>)>,
+    /// The longest time from a node's start until it served. `None` if one never did.
+    pub rejoin: Option<Duration>,
 }
 
 pub struct Injector<'a> {
     fleet: &'a Fleet,
-    faults: Vec<(Fault, Group)>,
+    /// Each with its place in the workload, once for each group that it strikes.
+    faults: Vec<(usize, Fault, Group)>,
     victims: Vec<Victim<'a>>,
     random: Mutex<StdRng>,
 }
@@ -49,18 +57,21 @@ pub struct Injector<'a> {
 impl<'a> Injector<'a> {
     /// Call it just before the warm-up, since it copies the disks that may be rewound.
     pub async fn prepare(fleet: &'a Fleet, faults: &[Fault], seed: u64) -> Result<Self> {
-        let groups = |fault: Fault| match fault.hub {
-            Scope::Ledger => vec![(fault, Group::Ledger)],
-            Scope::Validators => vec![(fault, Group::Validators)],
-            Scope::Hub(hub) => vec![(fault, Group::Hub(HubId(hub)))],
-            Scope::AllHubs => hubs(fleet).map(|hub| (fault, Group::Hub(hub))).collect(),
+        let groups = |fault: &Fault| match fault.hub {
+            Scope::Ledger => vec![Group::Ledger],
+            Scope::Validators => vec![Group::Validators],
+            Scope::Hub(hub) => vec![Group::Hub(HubId(hub))],
+            Scope::AllHubs => hubs(fleet).map(Group::Hub).collect(),
         };
-        let faults: Vec<_> = faults.iter().copied().flat_map(groups).collect();
+        let faults = faults.iter().enumerate().flat_map(|(number, fault)| {
+            groups(fault).into_iter().map(move |group| (number, *fault, group))
+        });
+        let faults: Vec<_> = faults.collect();
         let victims = fleet.nodes().iter().map(|node| Victim::new(fleet, node));
         let victims = victims.collect::<Result<Vec<_>>>()?;
         for victim in &victims {
-            let mut on_it = faults.iter().filter(|(_, group)| *group == victim.node.id.group);
-            if on_it.any(|(fault, _)| fault.action == Action::Rewind) {
+            let mut on_it = faults.iter().filter(|(.., group)| *group == victim.node.id.group);
+            if on_it.any(|(_, fault, _)| fault.action == Action::Rewind) {
                 victim.back_up().await?;
                 fleet.ready().await?;
             }
@@ -68,11 +79,12 @@ impl<'a> Injector<'a> {
         Ok(Self { fleet, faults, victims, random: Mutex::new(StdRng::seed_from_u64(seed)) })
     }
 
-    /// Deals out every fault at its time after `start`, and returns once all are undone.
+    /// Deals out every fault at its time after `start`, and returns once all are undone and
+    /// every node that was killed serves again.
     pub async fn run(&self, start: Instant) -> Result<Vec<Span>> {
-        let strike = async |(fault, group): (Fault, Group)| {
+        let strike = async |(number, fault, group): (usize, Fault, Group)| {
             sleep_until(start + Duration::from_secs_f64(fault.at_s)).await;
-            let struck = self.strike(fault, group).await;
+            let struck = self.strike(number, fault, group).await;
             struck.with_context(|| format!("the fault at {} s could not be produced", fault.at_s))
         };
         try_join_all(self.faults.iter().map(|&fault| strike(fault))).await
@@ -80,6 +92,7 @@ impl<'a> Injector<'a> {
 
     async fn strike(
         &self,
+        number: usize,
         Fault { action, target, for_s, .. }: Fault,
         group: Group,
     ) -> Result<Span> {
@@ -93,10 +106,25 @@ impl<'a> Injector<'a> {
         let ended = Instant::now();
         victims.iter().try_for_each(|victim| victim.release(action))?;
         try_join_all(victims.iter().map(|victim| victim.confirm())).await?;
-        let hubs =
-            hubs(self.fleet).filter(|&hub| !matches!(group, Group::Hub(struck) if struck != hub));
+
+        let deadline = ended + PATIENCE;
+        let recover = async |victim: &&Victim<'_>| match action.kills() {
+            true => victim.rejoin(self.fleet, deadline).await,
+            false => Some(ended..ended),
+        };
+        let recoveries = join_all(victims.iter().map(recover)).await;
+        let mut impaired = Vec::new();
+        let mut rejoin = Some(Duration::ZERO);
+        for (victim, recovery) in victims.iter().zip(recoveries) {
+            if matches!(group, Group::Hub(_)) && !action.leaves_replica_sound() {
+                impaired.push((victim.node.id.replica, recovery.as_ref().map(|it| it.end)));
+            }
+            rejoin = rejoin.zip(recovery).map(|(longest, it)| longest.max(it.end - it.start));
+        }
+        let is_disturbed = |hub: &HubId| !matches!(group, Group::Hub(struck) if struck != *hub);
+        let hubs = hubs(self.fleet).filter(is_disturbed).collect();
         let nodes = victims.iter().map(|victim| victim.node.id.to_string()).collect();
-        Ok(Span { action, hubs: hubs.collect(), nodes, began, ended })
+        Ok(Span { number, action, hubs, nodes, began, ended, impaired, rejoin })
     }
 
     async fn choose(&self, group: Group, target: Target) -> Result<Vec<&Victim<'a>>> {

@@ -75,6 +75,14 @@ pub enum Action {
     Corrupt,
     /// Every sync takes 200 ms.
     SlowDisk,
+    /// No sync returns.
+    HungDisk,
+    /// Connections made to it go silent. Those that it makes still work.
+    Deaf,
+    /// Its writes of over 1,400 bytes never leave, and hold up all that follows them.
+    MtuHole,
+    /// Half of its connections, old and new, go silent, as when one of two paths fails.
+    HalfFlows,
     /// Every client connection is reset, and so is each new one until the fault ends.
     CutClients,
 }
@@ -82,6 +90,11 @@ pub enum Action {
 impl Action {
     pub(super) fn kills(self) -> bool {
         matches!(self, Self::Kill | Self::PowerLoss | Self::Wipe | Self::Rewind | Self::Corrupt)
+    }
+
+    /// Whether a replica under this fault still counts towards the majority that must keep serving.
+    pub(super) fn leaves_replica_sound(self) -> bool {
+        matches!(self, Self::CutClients | Self::CutLedger)
     }
 
     /// Whether it takes more than signals and the handling of files.

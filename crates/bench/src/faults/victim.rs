@@ -2,6 +2,7 @@
 
 use std::{
     fs, io,
+    ops::Range,
     os::unix::fs::FileExt,
     path::{Path, PathBuf},
     time::Duration,
@@ -24,6 +25,7 @@ use super::{
 
 /// How long a running node may take to confirm its conditions.
 const CONFIRM: Duration = Duration::from_secs(30);
+const SERVES_POLL: Duration = Duration::from_millis(50);
 const FLIPS_PER_FILE: usize = 3;
 
 pub struct Victim<'a> {
@@ -42,6 +44,8 @@ pub struct Victim<'a> {
 struct State {
     holds: Vec<Action>,
     paused: bool,
+    /// When the benchmark last started it.
+    started: Option<Instant>,
     /// `None` until a fault has needed the layer.
     conditions: Option<Conditions>,
 }
@@ -88,7 +92,7 @@ impl<'a> Victim<'a> {
     }
 
     fn obey_holds(&self) -> Result<()> {
-        let State { holds, paused, conditions } = &mut *self.state.lock();
+        let State { holds, paused, started, conditions } = &mut *self.state.lock();
         // A kill must not hide that the node had fallen over by itself.
         self.node.crashed()?;
         if conditions.is_some() || holds.iter().any(|action| action.needs_layer()) {
@@ -100,6 +104,7 @@ impl<'a> Victim<'a> {
             return Ok(());
         }
         if self.node.pid().is_none() {
+            *started = Some(Instant::now());
             self.node.start()?;
         }
         match (std::mem::replace(paused, holds.contains(&Action::Pause)), *paused) {
@@ -117,6 +122,10 @@ impl<'a> Victim<'a> {
                 Action::CutLedger => conditions.silent.extend_from_slice(&self.ledger),
                 Action::CutClients => conditions.reset.push(self.clients.clone()),
                 Action::SlowDisk => conditions.slow_disk = true,
+                Action::HungDisk => conditions.hung_disk = true,
+                Action::Deaf => conditions.deaf = true,
+                Action::MtuHole => conditions.mtu_hole = true,
+                Action::HalfFlows => conditions.half_flows = true,
                 _ => {}
             }
         }
@@ -138,6 +147,20 @@ impl<'a> Victim<'a> {
             sleep(Duration::from_millis(5)).await;
         }
         Ok(())
+    }
+
+    /// Waits until a node that was killed serves again. Returns the time from its start until then,
+    /// or `None` if it has not served by the `deadline`.
+    pub async fn rejoin(&self, fleet: &Fleet, deadline: Instant) -> Option<Range<Instant>> {
+        while Instant::now() < deadline && self.node.crashed().is_ok() {
+            // Another fault may kill and start it while it is being asked.
+            let started = self.state.lock().started;
+            if fleet.serves(self.node.id).await && self.state.lock().started == started {
+                return Some(started?..Instant::now());
+            }
+            sleep(SERVES_POLL).await;
+        }
+        None
     }
 
     /// Does what remains of an action once it has a hold.

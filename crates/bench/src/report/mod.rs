@@ -1,5 +1,6 @@
 //! What a run found. Its keys are described in `workloads/README.md`.
 
+mod faults;
 mod text;
 
 use std::{collections::BTreeMap, path::Path, time::Duration};
@@ -10,9 +11,9 @@ use meterline_protocol::{
 };
 use serde::Serialize;
 
+pub use self::faults::{FaultReport, Struck};
 use crate::{
     check::{Findings, Violation},
-    faults::Span,
     load::Harvest,
     machine::{self, Cores, Meter, Usage},
     observe::Seals,
@@ -41,23 +42,6 @@ pub struct Evidence<'a> {
     pub shape: Shape,
     pub meter: Meter,
     pub machine: Machine,
-}
-
-/// A fault, whoever dealt it.
-pub struct Struck {
-    pub what: String,
-    /// Those whose service it could disturb.
-    pub hubs: Vec<HubId>,
-    /// Its start and its end.
-    pub events: [Micros; 2],
-}
-
-impl Struck {
-    pub fn new(span: &Span, clock: Clock) -> Self {
-        let what = format!("{:?} {}", span.action, span.nodes.join(" "));
-        let events = [span.began, span.ended].map(|at| clock.of_instant(at));
-        Self { what, hubs: span.hubs.clone(), events }
-    }
 }
 
 /// Times are in seconds from the end of the warm-up, as in the workload.
@@ -152,15 +136,6 @@ pub struct Try {
 }
 
 #[derive(Serialize)]
-pub struct FaultReport {
-    pub what: String,
-    pub began_s: f64,
-    pub ended_s: f64,
-    /// From its start, and from its end.
-    pub outage_s: [Option<f64>; 2],
-}
-
-#[derive(Serialize)]
 pub struct SealReport {
     pub hub: HubId,
     pub epoch: Epoch,
@@ -211,7 +186,8 @@ impl Machine {
 }
 
 impl Report {
-    pub fn new(evidence: Evidence<'_>) -> Self {
+    pub fn new(mut evidence: Evidence<'_>) -> Self {
+        evidence.check_failovers();
         let (seals, faults) = (evidence.seal_reports(), evidence.fault_reports());
         let blocks = evidence.block_reports();
         let Evidence { workload, mut harvest, findings, meter, machine, .. } = evidence;
@@ -349,26 +325,5 @@ impl Evidence<'_> {
             }));
         }
         reports
-    }
-
-    fn fault_reports(&self) -> Vec<FaultReport> {
-        let outage = |hub: &HubId, event: Micros| {
-            let faults = self.faults.iter().filter(|fault| fault.hubs.contains(hub));
-            let next = faults.flat_map(|fault| fault.events).filter(|&other| other > event).min();
-            self.harvest.tally.outage(hub.0.into(), event, next)
-        };
-        let report = |fault: &Struck| FaultReport {
-            what: fault.what.clone(),
-            began_s: self.since_warmup(fault.events[0]),
-            ended_s: self.since_warmup(fault.events[1]),
-            outage_s: fault.events.map(|event| {
-                fault
-                    .hubs
-                    .iter()
-                    .try_fold(0, |most, hub| Some(outage(hub, event)?.max(most)))
-                    .map(seconds)
-            }),
-        };
-        self.faults.iter().map(report).collect()
     }
 }

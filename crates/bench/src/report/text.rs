@@ -66,7 +66,11 @@ impl Display for Report {
         for fault in &self.faults {
             let [start, end] = fault.outage_s.map(wait);
             let (began, ended, what) = (fault.began_s, fault.ended_s, &fault.what);
-            writeln!(f, "{began:6.1} to {ended:5.1} s  {what}: out {start} s, then {end} s")?;
+            write!(f, "{began:6.1} to {ended:5.1} s  {what}: out {start} s, then {end} s")?;
+            match fault.rejoin_s {
+                Some(0.0) => writeln!(f)?,
+                rejoin => writeln!(f, "; rejoined in {} s", wait(rejoin))?,
+            }
         }
         self.search.iter().try_for_each(|tried| writeln!(f, "{tried}"))?;
         writeln!(f, "\n{} at scale {:.3}, seed {}", self.name, self.scale, self.seed)?;

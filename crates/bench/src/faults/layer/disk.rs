@@ -1,4 +1,4 @@
-//! A real folder whose syncs can be slow, and whose unsynced changes can be taken back.
+//! A real folder whose syncs can be slow or hang, and whose unsynced changes can be taken back.
 
 use std::{
     collections::BTreeMap,
@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 
 use super::{
-    Conditions,
+    Conditions, POLL,
     undo::{Journal, Shadow},
 };
 
@@ -55,8 +55,11 @@ impl Disk {
     }
 }
 
-/// A slow disk blocks the thread that syncs, as a real one would.
+/// A slow or hung disk blocks the thread that syncs, as a real one would.
 fn dawdle(conditions: &watch::Receiver<Conditions>) {
+    while conditions.borrow().hung_disk {
+        std::thread::sleep(POLL);
+    }
     if conditions.borrow().slow_disk {
         std::thread::sleep(SLOW_SYNC);
     }

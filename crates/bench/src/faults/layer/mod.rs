@@ -32,7 +32,14 @@ pub(super) struct Conditions {
     /// Nothing gets through these, either way, and nobody is told.
     pub silent: Vec<String>,
     pub reset: Vec<String>,
+    /// Every connection that was made to this node is silent.
+    pub deaf: bool,
+    /// A connection falls silent at its first large write.
+    pub mtu_hole: bool,
+    /// Each connection is silent or not by the toss of a coin, when it is made.
+    pub half_flows: bool,
     pub slow_disk: bool,
+    pub hung_disk: bool,
 }
 
 impl Conditions {

@@ -1,4 +1,7 @@
 //! Connections that fall silent, or are reset, on demand.
+//!
+//! A silent connection behaves as TCP does when its packets are lost: nothing arrives, not even a
+//! close, and everything arrives once the path is back.
 
 use std::{
     io::{self, ErrorKind},
@@ -18,21 +21,25 @@ use tokio::{
 
 use super::Conditions;
 
+/// The largest write that gets through an MTU black hole.
+const MTU: usize = 1400;
+
 pub struct Net {
     pub inner: Arc<dyn host::Net>,
     pub conditions: watch::Receiver<Conditions>,
 }
 
 impl Net {
-    fn route(&self, address: &str) -> Route {
-        Route { address: address.into(), conditions: self.conditions.clone() }
+    fn route(&self, address: &str, is_inbound: bool) -> Route {
+        let conditions = self.conditions.clone();
+        Route { address: address.into(), is_inbound, is_on_bad_path: rand::random(), conditions }
     }
 }
 
 #[async_trait]
 impl host::Net for Net {
     async fn listen(&self, address: &str, key: &SecretKey) -> io::Result<Box<dyn host::Listener>> {
-        Ok(Box::new(Via(self.inner.listen(address, key).await?, self.route(address))))
+        Ok(Box::new(Listener(self.inner.listen(address, key).await?, self.route(address, true))))
     }
 
     async fn dial(
@@ -41,42 +48,62 @@ impl host::Net for Net {
         theirs: PublicKey,
         ours: Option<&SecretKey>,
     ) -> io::Result<Stream> {
-        let mut route = self.route(address);
+        let mut route = self.route(address, false);
         route.passable().await?;
         Ok(Socket::wrap(self.inner.dial(address, theirs, ours).await?, route))
     }
 }
 
-struct Via<T>(T, Route);
+struct Listener(Box<dyn host::Listener>, Route);
 
 #[async_trait]
-impl host::Listener for Via<Box<dyn host::Listener>> {
+impl host::Listener for Listener {
     async fn accept(&mut self) -> Box<dyn host::Incoming> {
-        Box::new(Via(self.0.accept().await, self.1.clone()))
+        let incoming = self.0.accept().await;
+        let route = Route { is_on_bad_path: rand::random(), ..self.1.clone() };
+        Box::new(Caller { incoming: Some(incoming), route })
     }
 }
 
+struct Caller {
+    /// `None` once its handshake has begun.
+    incoming: Option<Box<dyn host::Incoming>>,
+    route: Route,
+}
+
 #[async_trait]
-impl host::Incoming for Via<Box<dyn host::Incoming>> {
-    async fn secure(self: Box<Self>) -> io::Result<(Stream, Option<PublicKey>)> {
-        let Via(incoming, mut route) = *self;
-        route.passable().await?;
-        let (stream, key) = incoming.secure().await?;
-        Ok((Socket::wrap(stream, route), key))
+impl host::Incoming for Caller {
+    async fn secure(mut self: Box<Self>) -> io::Result<(Stream, Option<PublicKey>)> {
+        self.route.passable().await?;
+        let (stream, key) = self.incoming.take().expect("it is secured once").secure().await?;
+        Ok((Socket::wrap(stream, self.route.clone()), key))
+    }
+}
+
+impl Drop for Caller {
+    fn drop(&mut self) {
+        if let Some(incoming) = self.incoming.take() {
+            self.route.close(incoming, false);
+        }
     }
 }
 
 #[derive(Clone, Copy, PartialEq)]
 enum State {
     Clear,
+    /// Only small writes get through.
+    Narrow,
     Silent,
     Reset,
 }
 
-/// The conditions as they concern one address.
+/// The conditions as they concern one connection.
 #[derive(Clone)]
 struct Route {
     address: String,
+    is_inbound: bool,
+    /// Whether it is among the half that `half_flows` silences.
+    is_on_bad_path: bool,
     conditions: watch::Receiver<Conditions>,
 }
 
@@ -85,6 +112,9 @@ impl Route {
         match &*self.conditions.borrow_and_update() {
             now if now.reset.contains(&self.address) => State::Reset,
             now if now.silent.contains(&self.address) => State::Silent,
+            now if now.deaf && self.is_inbound => State::Silent,
+            now if now.half_flows && self.is_on_bad_path => State::Silent,
+            now if now.mtu_hole => State::Narrow,
             _ => State::Clear,
         }
     }
@@ -97,10 +127,27 @@ impl Route {
     async fn passable(&mut self) -> io::Result<()> {
         loop {
             match self.state() {
-                State::Clear => return Ok(()),
+                State::Clear | State::Narrow => return Ok(()),
                 State::Reset => return Err(ErrorKind::ConnectionReset.into()),
                 State::Silent => *self = self.clone().changed().await,
             }
+        }
+    }
+
+    /// Drops a connection once a close could get through. Any sooner would tell the other side
+    /// something that a cut cable would not.
+    fn close(&self, connection: impl Send + 'static, is_stuck: bool) {
+        let is_held = move |state| state == State::Silent || (state == State::Narrow && is_stuck);
+        let mut route = self.clone();
+        if is_held(route.state())
+            && let Ok(runtime) = tokio::runtime::Handle::try_current()
+        {
+            runtime.spawn(async move {
+                while is_held(route.state()) {
+                    route = route.changed().await;
+                }
+                drop(connection);
+            });
         }
     }
 }
@@ -108,22 +155,26 @@ impl Route {
 /// One direction of a socket. Each has its own, since two tasks may wait on them.
 struct Valve {
     state: State,
+    /// A write was too large for a narrow route, and nothing can pass it.
+    is_stuck: bool,
     change: BoxFuture<'static, Route>,
 }
 
 impl Valve {
     fn new(mut route: Route) -> Self {
-        Self { state: route.state(), change: route.changed().boxed() }
+        Self { state: route.state(), is_stuck: false, change: route.changed().boxed() }
     }
 
-    fn poll_open(&mut self, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+    fn poll_open(&mut self, context: &mut Context<'_>, bytes: usize) -> Poll<io::Result<()>> {
         while self.state != State::Reset
             && let Poll::Ready(route) = self.change.poll_unpin(context)
         {
-            *self = Self::new(route);
+            *self = Self { is_stuck: self.is_stuck, ..Self::new(route) };
         }
+        self.is_stuck = self.state != State::Clear && (self.is_stuck || bytes > MTU);
         match self.state {
-            State::Clear => Poll::Ready(Ok(())),
+            State::Narrow if self.is_stuck => Poll::Pending,
+            State::Clear | State::Narrow => Poll::Ready(Ok(())),
             State::Silent => Poll::Pending,
             State::Reset => Poll::Ready(Err(ErrorKind::ConnectionReset.into())),
         }
@@ -150,7 +201,7 @@ impl AsyncRead for Socket {
         context: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        ready!(self.reads.poll_open(context))?;
+        ready!(self.reads.poll_open(context, 0))?;
         Pin::new(&mut self.inner).poll_read(context, buffer)
     }
 }
@@ -161,31 +212,25 @@ impl AsyncWrite for Socket {
         context: &mut Context<'_>,
         bytes: &[u8],
     ) -> Poll<io::Result<usize>> {
-        ready!(self.writes.poll_open(context))?;
+        ready!(self.writes.poll_open(context, bytes.len()))?;
         Pin::new(&mut self.inner).poll_write(context, bytes)
     }
 
     fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
-        ready!(self.writes.poll_open(context))?;
+        ready!(self.writes.poll_open(context, 0))?;
         Pin::new(&mut self.inner).poll_flush(context)
     }
 
     fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
-        ready!(self.writes.poll_open(context))?;
+        ready!(self.writes.poll_open(context, 0))?;
         Pin::new(&mut self.inner).poll_shutdown(context)
     }
 }
 
 impl Drop for Socket {
-    /// Closing it now would tell the other side something that a cut cable would not.
     fn drop(&mut self) {
-        if self.route.state() == State::Silent
-            && let Ok(runtime) = tokio::runtime::Handle::try_current()
-        {
-            let inner = std::mem::replace(&mut self.inner, Box::new(tokio::io::empty()));
-            let mut route = self.route.clone();
-            runtime.spawn(async move { route.passable().await.map(|()| drop(inner)) });
-        }
+        let inner = std::mem::replace(&mut self.inner, Box::new(tokio::io::empty()));
+        self.route.close(inner, self.writes.is_stuck);
     }
 }
 
@@ -195,10 +240,48 @@ mod tests {
 
     use super::*;
 
-    fn connected() -> (watch::Sender<Conditions>, Stream, tokio::io::DuplexStream) {
+    type Connected = (watch::Sender<Conditions>, Stream, tokio::io::DuplexStream);
+
+    fn connected() -> Connected {
+        connected_as(false, false)
+    }
+
+    fn connected_as(is_inbound: bool, is_on_bad_path: bool) -> Connected {
         let (announce, conditions) = watch::channel(Conditions::default());
-        let (near, far) = tokio::io::duplex(64);
-        (announce, Socket::wrap(Box::new(near), Route { address: "a:1".into(), conditions }), far)
+        let (near, far) = tokio::io::duplex(4 * MTU);
+        let route = Route { address: "a:1".into(), is_inbound, is_on_bad_path, conditions };
+        (announce, Socket::wrap(Box::new(near), route), far)
+    }
+
+    #[tokio::test]
+    async fn a_partial_fault_silences_only_its_own_connections() {
+        let deaf = Conditions { deaf: true, ..Conditions::default() };
+        let half = Conditions { half_flows: true, ..Conditions::default() };
+        for (conditions, is_inbound, is_on_bad_path, works) in [
+            (&deaf, true, false, false),
+            (&deaf, false, true, true),
+            (&half, true, false, true),
+            (&half, false, true, false),
+        ] {
+            let (announce, mut near, mut far) = connected_as(is_inbound, is_on_bad_path);
+            announce.send_replace(conditions.clone());
+            far.write_u8(7).await.unwrap();
+            assert_eq!(near.read_u8().now_or_never().is_some(), works);
+            assert_eq!(near.write_u8(8).now_or_never().is_some(), works);
+        }
+    }
+
+    #[tokio::test]
+    async fn an_mtu_hole_stops_a_large_write_and_all_behind_it() {
+        let (announce, mut near, mut far) = connected();
+        announce.send_modify(|conditions| conditions.mtu_hole = true);
+        assert!(near.write_all(&[0; MTU]).now_or_never().is_some());
+        assert!(near.write_all(&[0; MTU + 1]).now_or_never().is_none());
+        assert!(near.write_u8(8).now_or_never().is_none());
+        far.write_u8(7).await.unwrap();
+        assert!(near.read_u8().now_or_never().is_some());
+        announce.send_replace(Conditions::default());
+        assert!(near.write_all(&[0; MTU + 1]).now_or_never().is_some());
     }
 
     #[tokio::test]
