@@ -1,4 +1,4 @@
-//! `meterline bench` on real processes. Nothing here depends on how fast they are.
+//! `meterline bench` on real processes. Only the promised 10 s depend on how fast they are.
 
 use std::process::{Command, Output};
 
@@ -51,7 +51,7 @@ fn a_wrong_request_fails_and_says_why() {
     }
 }
 
-/// A fault may cost time, which is not judged here, but every voucher is served in the end.
+/// Every voucher is served in the end, and within 10 s while its hub has a sound majority.
 mod faults {
     fn survives(name: &str, faults: usize) {
         let report = super::settles_exactly(&format!("faults/{name}.toml"));
@@ -66,6 +66,11 @@ mod faults {
     #[test]
     fn every_action_on_a_hub_of_five() {
         survives("five", 10);
+    }
+
+    #[test]
+    fn leaders_that_stay_sick_for_longer_than_the_promise() {
+        survives("sick", 8);
     }
 
     #[test]

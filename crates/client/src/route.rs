@@ -10,6 +10,7 @@ use std::{
     time::Duration,
 };
 
+use futures_util::{StreamExt, stream::FuturesUnordered};
 use meterline_host::{Net, Stream, System, frame};
 use meterline_protocol::{
     BadReceipt, HubId, LedgerId, PublicKey, SecretKey, Signature, VERSION,
@@ -29,6 +30,8 @@ use crate::{Ledger, Trouble};
 const GREETING: Duration = Duration::from_secs(1);
 /// How long a handshake is waited for while the replica is heard from on other connections.
 const BUSY_GREETING: Duration = Duration::from_secs(8);
+/// The pause after a round of visits that found no replica.
+const ESCAPE_BACKOFF: Duration = Duration::from_millis(200);
 /// Handshakes under way with one replica. More would only make each one slower, on both sides.
 const HANDSHAKES: usize = 256;
 /// Of those, the ones by links that still have a connection. A prompt replica takes thousands a
@@ -283,6 +286,37 @@ impl Route {
         visit.await.ok()?.ok()
     }
 
+    /// Finds another connection for a link that `from` keeps waiting. It tries the other replicas in
+    /// turn, and then `from` itself, since it may be only one connection that is dead. A visit that is
+    /// slow may be on a dead path too, so the next one does not wait for it to end.
+    pub(crate) async fn escape(self: Arc<Self>, identity: Identity, from: usize) -> Connection {
+        let count = self.replicas.len();
+        let mut visits = FuturesUnordered::new();
+        loop {
+            for replica in (1..=count).map(|step| (from + step) % count) {
+                if !self.is_shunned(replica) && visits.len() < count {
+                    visits.push(self.visit(replica, &identity));
+                }
+                if let Ok(Some(Some(connection))) = timeout(GREETING, visits.next()).await {
+                    return connection;
+                }
+            }
+            sleep(self.jitter(ESCAPE_BACKOFF)).await;
+        }
+    }
+
+    /// Resolves once a whole `span` has passed in which the replica answered no handshake.
+    async fn handshakes_stall(&self, replica: usize, span: Duration) {
+        let answered = &self.replicas[replica].answered;
+        loop {
+            let before = answered.load(Relaxed);
+            sleep(span).await;
+            if answered.load(Relaxed) == before {
+                return;
+            }
+        }
+    }
+
     /// Signs of life excuse a slow handshake only until a later one is answered. Then ours is
     /// probably lost: a machine that lost power says nothing of the connections it had.
     async fn silence(&self, replica: usize, handshake: u64, span: Duration) {
@@ -327,7 +361,17 @@ impl Search {
         let mut ring = (self.next..self.next + count).map(|replica| replica % count);
         let replica = ring.find(|&replica| !self.route.is_shunned(replica)).unwrap_or(self.next);
         let within = GREETING * (1 << self.silences.min(2));
-        let greeted = self.route.greet(replica, &self.identity, within).await;
+        // A replica that others hear from is waited for longer. That makes sense while it works
+        // through a queue of handshakes. If it answers none, our path to it may be dead.
+        let elsewhere = async {
+            self.route.handshakes_stall(replica, within + GREETING).await;
+            self.route.clone().escape(self.identity.clone(), replica).await
+        };
+        let greeted = tokio::select! {
+            biased;
+            greeted = self.route.greet(replica, &self.identity, within) => greeted,
+            connection = elsewhere => Ok(connection),
+        };
         greeted.inspect_err(|trouble| self.failed(replica, trouble))
     }
 

@@ -20,7 +20,7 @@ use std::{io, path::Path, sync::Arc};
 pub use disk::{Disk, File, Folder};
 pub use net::{Incoming, Listener, Net, Socket, Stream};
 pub use probe::Probe;
-pub use system::{Job, Os, Priority, System};
+pub use system::{Job, Os, Priority, RARE_TARGET, System, note_rare};
 pub use tls::{Tls, reserve};
 
 /// What a node runs on.

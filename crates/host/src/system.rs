@@ -33,6 +33,22 @@ pub trait System: Send + Sync {
     fn unix_ms(&self) -> u64;
     /// Unguessable on a real machine.
     fn random(&self) -> u64;
+
+    /// A size at which the code changes its way of working, and which only a large load reaches.
+    /// A real machine returns `usual`. A simulation may return any value from 1 up, so that a small
+    /// load takes the same paths (as FoundationDB's does with its knobs).
+    fn threshold(&self, usual: usize) -> usize {
+        usual
+    }
+}
+
+/// The target of the events that [`note_rare`] emits.
+pub const RARE_TARGET: &str = "rare";
+
+/// Marks a branch that is seldom taken. The simulation counts these, so that its tests can require
+/// that each has run. Elsewhere it is a trace event that nobody listens to.
+pub fn note_rare(branch: &str) {
+    tracing::trace!(target: RARE_TARGET, branch);
 }
 
 /// The real machine.

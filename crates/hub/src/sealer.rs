@@ -15,7 +15,7 @@ use crate::Hub;
 
 /// Fewer changed pairs than this take one thread a few seconds at most. More threads would have
 /// the root sooner, and make receipts wait meanwhile.
-const LARGE_SEAL: u32 = 4_000_000;
+const LARGE_SEAL: usize = 4_000_000;
 
 pub enum Work {
     Seal(Box<Sealed>),
@@ -121,9 +121,10 @@ pub async fn run(hub: Arc<Hub>, mut seals: mpsc::Receiver<Work>) {
 
 /// Lends each share to a thread of its own, if the seal is large.
 async fn seal_pairs(hub: &Hub, shares: &mut Vec<PairTrees>, sealed: &Arc<Sealed>) -> Vec<Resealed> {
-    if sealed.pairs.count() < LARGE_SEAL {
+    if (sealed.pairs.count() as usize) < hub.host.system.threshold(LARGE_SEAL) {
         return shares.iter_mut().flat_map(|share| share.seal(sealed)).collect();
     }
+    meterline_host::note_rare("large-seal");
     seal_in_parallel(hub, shares, sealed).await
 }
 

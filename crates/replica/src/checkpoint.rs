@@ -36,7 +36,7 @@ pub const NAME: &str = "checkpoint";
 pub const UNFINISHED_PREFIX: &str = "unfinished-";
 /// Chunks that may wait between whoever makes them and the disk.
 pub const CHUNKS_AHEAD: usize = 4;
-const SYNC_BYTES: u64 = 2 << 20;
+const SYNC_BYTES: usize = 2 << 20;
 /// An old checkpoint is given back to the file system in steps of this size.
 const SHRINK_BYTES: u64 = 32 << 20;
 const SHRINK_PAUSE: Duration = Duration::from_millis(20);
@@ -225,7 +225,8 @@ impl Checkpoints {
                 return file.sync().await.map(|()| true);
             };
             let unsynced = write(&Part::Chunk, &chunk)? - synced;
-            if unsynced >= SYNC_BYTES {
+            if unsynced >= self.host.system.threshold(SYNC_BYTES) as u64 {
+                meterline_host::note_rare("paced-checkpoint");
                 file.sync().await?;
                 // So that the same few pages serve again. On a virtual machine, gigabytes of fresh
                 // ones cost half a core, and slow every other thread.

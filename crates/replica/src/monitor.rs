@@ -8,6 +8,7 @@ use std::{
     time::Duration,
 };
 
+use meterline_host::note_rare;
 use openraft::{LogIdOptionExt, async_runtime::watch::WatchReceiver};
 use tokio::{
     sync::watch,
@@ -155,9 +156,7 @@ impl Monitor {
         let is_led = has_contact && !view.leaders_report.is_some_and(|report| report.stranded);
         status.leader = leader.filter(|_| is_led);
         status.leading = view.is_leader && is_led;
-        status.failing = health.failing().map(|duty| duty.name).collect();
-        let is_between_leaders = !has_contact && expects_election(node);
-        let is_away = !(is_led || is_between_leaders) || health.is_failing(Duty::APPLY);
+        let is_away = !(is_led || expects_election(node)) || health.is_failing(Duty::APPLY);
         let is_answered = view.is_leader || view.leaders_report.is_some();
         let goal = (is_led && is_answered).then_some(view.committed);
         let is_level = self.standing.look(is_away, goal, status.applied);
@@ -166,7 +165,7 @@ impl Monitor {
             && lanes.is_open()
             && node.barrier.lock().is_open()
             && !is_stalled
-            && !is_outdone_by_a_faster_disk(node, &view, &health);
+            && !are_clients_better_off_elsewhere(&view, &health);
 
         self.hand_over_if_outdone(node, raft, &view, &health);
         *node.health.lock() = health;
@@ -232,18 +231,22 @@ impl Monitor {
             return;
         };
         tracing::warn!(duty = duty.name, %successor, "a follower does better: handing over");
+        note_rare(&format!("handover-{}", duty.name));
         let node = node.clone();
         let raft = raft.clone();
         self.handover.spawn(async move { election::give_way(&node, &raft, successor).await });
     }
 }
 
-/// A follower with a slow disk sends its clients to a peer with a prompt one. A leader hands over
-/// first. If it cannot, its owner's duties need it to keep serving.
-fn is_outdone_by_a_faster_disk(node: &Node, view: &View, health: &Health) -> bool {
-    let recent = node.reports_within(node.peers.timeouts().lease() / 2);
-    let has_fit_peer = recent.iter().any(|(.., report)| policy::is_fit(report));
-    !view.is_leader && health.is_failing(Duty::SYNC) && has_fit_peer
+/// Clients are sent away if this replica lacks a quorum of working links, or has a slow disk, while a
+/// peer does not. A leader with a slow disk hands over first, and if it cannot, it keeps serving,
+/// because its owner's duties wait for that.
+fn are_clients_better_off_elsewhere(view: &View, health: &Health) -> bool {
+    let is_outdone = |duty| {
+        let does_better = |report: &Report| report.serving && report.able.contains(duty);
+        health.is_failing(duty) && view.reports.iter().any(|(_, report)| does_better(report))
+    };
+    is_outdone(Duty::CONNECT) || (is_outdone(Duty::SYNC) && !view.is_leader)
 }
 
 fn expects_election(node: &Node) -> bool {

@@ -70,9 +70,8 @@ pub fn expects_election(
     silence < 30 * tick && 1 + bereft >= majority
 }
 
-/// Whether a peer could do our job better than a slow disk lets us. If all disks are slow, nobody
-/// can, and sending clients elsewhere would only add an outage.
-pub fn is_fit(report: &Report) -> bool {
+/// Whether commits can count on this follower to answer promptly.
+fn is_fit(report: &Report) -> bool {
     report.serving && report.able.contains(Duty::SYNC)
 }
 

@@ -34,8 +34,6 @@ pub struct Status {
     pub waiting_for: Vec<ReplicaId>,
     /// The index of the last log entry applied here.
     pub applied: u64,
-    /// The names of the leader's duties that this replica is failing at, whether it leads or not.
-    pub failing: Vec<&'static str>,
 }
 
 /// Cheap to clone, and usable from any thread's runtime. Dropping the last one stops the replica

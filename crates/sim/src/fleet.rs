@@ -67,6 +67,7 @@ impl Fleet {
         }
         for node in nodes.values() {
             world.machine(node.machine).drive.trouble(|disk| disk.sync_ms = settings.sync_ms);
+            world.network.lock().paths(node.machine).distance = settings.distance;
         }
         Self { scenario: scenario.clone(), nodes }
     }
@@ -194,6 +195,7 @@ impl Seat {
             tuning: Default::default(),
         };
         config.limits.retry_horizon = scenario.settings.retry_horizon;
+        config.tuning.sealer_threads = Some(1 + host.system.random() as usize % 3);
         if scenario.settings.busy {
             // A lone voucher may be checked on the spot, while the batch before it is out on loan.
             config.tuning.lent_batch = Some(1 + host.system.random() as usize % 2);

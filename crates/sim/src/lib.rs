@@ -12,6 +12,7 @@ mod dice;
 mod fleet;
 mod load;
 mod nemesis;
+mod rare;
 mod record;
 mod scenario;
 mod validators;
@@ -21,7 +22,6 @@ use std::{cell::RefCell, collections::BTreeMap, rc::Rc, sync::Arc};
 
 use serde::{Deserialize, Serialize};
 
-pub use self::scenario::Story;
 use self::{
     dice::Dice,
     fleet::Fleet,
@@ -31,6 +31,7 @@ use self::{
     validators::Validators,
     world::{Exit, Image, MachineId, Millis, World},
 };
+pub use self::{rare::RareBranches, scenario::Story};
 
 /// How long after the last fault all must be paid. It takes about ten blocks.
 const SETTLING: Millis = 60_000;
@@ -87,6 +88,8 @@ impl Run {
         let mut world = World::new(dice.fork(), settings.tick);
         world.network.lock().weather = settings.weather;
         world.is_steady = settings.only_validators_fail;
+        // A tiny window carries one command in each round trip. Far apart, that is less than the load.
+        world.tiny_thresholds = settings.distance == 0;
         let fleet = Fleet::found(&mut world, &scenario, dice.fork());
         let validators = Validators::new(&mut world, &scenario, dice.fork());
 

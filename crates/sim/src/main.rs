@@ -10,9 +10,9 @@ use std::{
 };
 
 use clap::{Parser, Subcommand, ValueEnum};
-use meterline_sim::{Report, Story, simulate};
+use meterline_sim::{RareBranches, Report, Story, simulate};
 use parking_lot::Mutex;
-use tracing_subscriber::EnvFilter;
+use tracing_subscriber::{EnvFilter, prelude::*};
 
 /// A seed takes about a second. One that takes this long is in an endless loop.
 const HUNG: Duration = Duration::from_secs(300);
@@ -53,13 +53,16 @@ fn main() -> ExitCode {
 
 fn replay(story: Story, seed: u64) -> bool {
     let filter = EnvFilter::try_from_default_env().unwrap_or_else(|_| EnvFilter::new("off"));
-    tracing_subscriber::fmt().with_env_filter(filter).without_time().with_writer(stderr).init();
+    let log = tracing_subscriber::fmt::layer().without_time().with_writer(stderr);
+    let rare = RareBranches::default();
+    tracing_subscriber::registry().with(log.with_filter(filter)).with(rare.layer()).init();
     thread::spawn(|| {
         thread::sleep(HUNG);
         eprintln!("no end after {HUNG:?} of real time");
         std::process::abort();
     });
-    let report = simulate(story, seed);
+    let mut report = simulate(story, seed);
+    report.counts.extend(rare.counts());
     println!("{}", serde_json::to_string(&report).expect("a report is plain data"));
     report.violation.is_none()
 }

@@ -22,7 +22,9 @@ fn run(story: &str, seeds: &str, kinds: &str) {
     }
 }
 
-const VALIDATOR_HARMS: &str = "ValidatorDead ValidatorPowerLoss ValidatorFuse ValidatorPaused \
+const VALIDATOR_HARMS: &str = "ValidatorHungDisk ValidatorFirewall ValidatorMtuHole \
+    ValidatorHalfFlows ValidatorHungCalls ValidatorStallThread \
+    ValidatorDead ValidatorPowerLoss ValidatorFuse ValidatorPaused \
     ValidatorSlowDisk ValidatorFailingDisk ValidatorCutFromLedger ValidatorCutFromHubs \
     ValidatorWiped ValidatorRewound ValidatorCorrupted ValidatorLying";
 
@@ -40,9 +42,14 @@ fn every_promise_holds_and_everything_is_tried() {
     let effects = "AccountOpened Deposited WithdrawalRequested RootPosted Claimed Withdrawn \
                    PairsBought";
     let harms = "Stop Kill PowerLoss Fuse Wipe Rewind Corrupt Unreadable Pause Isolate Deafen Mute CutLeader \
-                 CutOutside CutClients Reset SlowDisk FailingDisk FullDisk SkewClock Storm";
-    for kind in
-        [answers, effects, harms, VALIDATOR_HARMS].into_iter().flat_map(str::split_whitespace)
+                 CutOutside CutClients Reset SlowDisk FailingDisk FullDisk SkewClock Storm \
+                 HungDisk Firewall MtuHole HalfFlows HungCalls StallThread";
+    let branches = "large-seal full-piece full-entry full-append-window log-read-from-disk \
+                    paced-checkpoint checkpoint-received follower-too-far-behind hedged-call \
+                    link-with-fewer-streams transfer-failed";
+    for kind in [answers, effects, harms, branches, VALIDATOR_HARMS]
+        .into_iter()
+        .flat_map(str::split_whitespace)
     {
         assert!(counts.get(kind) >= Some(&20), "too little of {kind} in {counts:?}");
     }
@@ -92,6 +99,15 @@ fn a_replica_that_forgets_loses_no_receipt() {
         "replay with `cargo run -p meterline-sim replay SEED --story amnesia`\n{printed}"
     );
     assert!(printed.contains("Rewind") && printed.contains("Wipe"), "{printed}");
+}
+
+#[test]
+fn a_sick_leader_costs_less_than_ten_seconds_even_between_distant_replicas() {
+    let (passed, printed) = sim(&["run", "80", "--story", "gray"]);
+    assert!(passed, "replay with `cargo run -p meterline-sim replay SEED --story gray`\n{printed}");
+    for duty in ["connect", "apply", "ledger", "sync", "cpu"] {
+        assert!(printed.contains(&format!("handover-{duty}")), "no handover for {duty}\n{printed}");
+    }
 }
 
 /// The report holds a hash of every byte that crossed the network, and of when it did.

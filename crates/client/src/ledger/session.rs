@@ -31,6 +31,9 @@ use super::{Error, Network};
 
 /// A live replica speaks twice a second. One that is quiet for this long is frozen or cut off.
 const SILENCE: Duration = Duration::from_secs(2);
+/// A replica holds a query for at most 5 s. One that leaves its oldest call unanswered for this long
+/// has a thread that hangs, even if it still answers other calls.
+const CALL_TIMEOUT: Duration = Duration::from_secs(8);
 /// The pause before trying the next replica.
 const PAUSE: Duration = Duration::from_millis(50);
 
@@ -259,7 +262,16 @@ impl Open {
         mut reader: frame::Reader,
         news: &News,
     ) -> Result<Infallible, Error> {
+        let mut oldest_call = None;
+        let mut oldest_since = Instant::now();
         loop {
+            let oldest_now = self.calls.lock().keys().next().copied();
+            if oldest_now != oldest_call {
+                oldest_call = oldest_now;
+                oldest_since = Instant::now();
+            } else if oldest_call.is_some() && oldest_since.elapsed() > CALL_TIMEOUT {
+                return Err(unreachable("a replica left a call unanswered"));
+            }
             let reply = timeout(SILENCE, reader.next(&mut from)).await;
             let reply = reply.map_err(|_| unreachable("a replica fell silent"))?;
             let reply = reply.map_err(unreachable)?;

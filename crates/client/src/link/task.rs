@@ -248,7 +248,7 @@ impl<S: Sink> Task<S> {
         {
             let mut verdict = talk.watch.tick(route.pulse(replica), route.is_shunned(replica));
             if verdict == Verdict::Leave {
-                let escape = || escape(route.clone(), self.search.identity.clone(), replica);
+                let escape = || route.clone().escape(self.search.identity.clone(), replica);
                 talk.escape.get_or_insert_with(|| Box::pin(escape()));
                 verdict = talk.watch.meanwhile();
             } else {
@@ -346,20 +346,5 @@ async fn go_home(
         if let Some(connection) = route.visit(home, &identity).await {
             return connection;
         }
-    }
-}
-
-/// Tries the others in turn, and then `from` itself: it may be only our connection that is dead.
-async fn escape(route: Arc<Route>, identity: Identity, from: usize) -> Connection {
-    let count = route.addresses().len();
-    loop {
-        for replica in (1..=count).map(|step| (from + step) % count) {
-            if !route.is_shunned(replica)
-                && let Some(connection) = route.visit(replica, &identity).await
-            {
-                return connection;
-            }
-        }
-        sleep(route.jitter(TICK)).await;
     }
 }

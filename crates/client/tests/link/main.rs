@@ -206,6 +206,22 @@ async fn a_lost_handshake_is_given_up_though_the_replica_answers_later_ones() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_handshake_on_a_dead_path_is_not_excused_by_traffic_on_other_paths() {
+    let (hub, (sender, _deliveries)) = (Hub::default(), mpsc::unbounded_channel());
+    let route = hub.route();
+    let open =
+        |_| Link::open(route.clone(), Identity::ANYONE, Limits::default(), Collect(sender.clone()));
+    hub.0.lock().moods = [Mood::Busy; 3];
+    let old: Vec<_> = (0..3).map(open).collect();
+    sleep(Duration::from_millis(1)).await;
+    old.iter().for_each(|link| link.submit(submission(REFUSED.0), 0).unwrap());
+    hub.0.lock().dead_path_to = Some(0);
+    let new: Vec<_> = (0..3).map(open).collect();
+    sleep(Duration::from_millis(2500)).await;
+    assert!(new.iter().all(|link| link.connection().is_ok()));
+}
+
+#[tokio::test(start_paused = true)]
 async fn others_pass_a_payer_that_is_held_back_and_its_own_keep_their_order() {
     for afterwards in [Mood::Rationing, Mood::Well, Mood::Dead, Mood::Frozen] {
         let mut rig = Rig::new(Limits { window: 20, queue: 200 }).await;

@@ -55,6 +55,8 @@ pub enum Mood {
 pub struct Record {
     pub moods: [Mood; 3],
     pub dials: usize,
+    /// New connections to this replica go nowhere, while its old ones still work.
+    pub dead_path_to: Option<usize>,
     door_free_at: Option<Instant>,
     pub receipted: Vec<Submission>,
 }
@@ -208,6 +210,9 @@ impl Net for Hub {
 
     async fn dial(&self, address: &str, _: PublicKey, _: Option<&SecretKey>) -> io::Result<Stream> {
         self.0.lock().dials += 1;
+        if self.0.lock().dead_path_to == address.parse().ok() {
+            std::future::pending::<()>().await;
+        }
         // Smaller than a frame, so that reads and writes are partial.
         let (ours, theirs) = tokio::io::duplex(1000);
         tokio::spawn(self.clone().serve(address.parse().unwrap(), theirs));

@@ -4,6 +4,7 @@
 use std::{convert::Infallible, io, sync::Arc};
 
 use bytes::Bytes;
+use meterline_host::note_rare;
 use tokio::time::sleep;
 
 use super::{Item, Lanes};
@@ -44,7 +45,8 @@ pub async fn run<O>(node: Arc<Node>, lanes: Arc<Lanes<O>>) {
 }
 
 async fn send_to<O>(node: &Node, leader: ReplicaId, lanes: &Lanes<O>) -> io::Result<Infallible> {
-    let mut unsent = Unsent { lanes, items: Vec::new().into_iter() };
+    let piece_bytes = node.host.system.threshold(PIECE_BYTES);
+    let mut unsent = Unsent { lanes, piece_bytes, items: Vec::new().into_iter() };
     if leader == node.config.id {
         let inlet = node.inlet.current();
         let send = async { while inlet.send(unsent.next_piece().await).await.is_ok() {} };
@@ -80,6 +82,7 @@ async fn stalled<O>(node: &Node, lanes: &Lanes<O>) {
 
 struct Unsent<'a, O> {
     lanes: &'a Lanes<O>,
+    piece_bytes: usize,
     items: std::vec::IntoIter<(Item, Bytes)>,
 }
 
@@ -94,11 +97,14 @@ impl<O> Unsent<'_, O> {
         }
         let mut bytes = 0;
         let fits = |(_, command): &&(Item, Bytes)| {
-            let has_room = bytes < PIECE_BYTES;
+            let has_room = bytes < self.piece_bytes;
             bytes += if has_room { ITEM_BYTES + command.len() } else { 0 };
             has_room
         };
         let count = self.items.as_slice().iter().take_while(fits).count();
+        if count < self.items.len() {
+            note_rare("full-piece");
+        }
         let mut piece = Vec::with_capacity(bytes);
         for (item, command) in self.items.by_ref().take(count) {
             raft::put(&mut piece, &item);

@@ -8,6 +8,7 @@ use std::{io, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures_util::{StreamExt, TryFutureExt, stream::FuturesOrdered};
+use meterline_host::note_rare;
 use openraft::impls::ProgressResponder;
 use parking_lot::Mutex;
 use tokio::{sync::mpsc, time::Instant};
@@ -56,6 +57,7 @@ pub async fn run(node: Arc<Node>, raft: Raft) {
 /// Returns when an entry was refused or overwritten.
 async fn merge(node: &Node, raft: &Raft, mut pieces: mpsc::Receiver<Bytes>) {
     let limit = node.config.tuning.entries_in_flight;
+    let entry_bytes = node.host.system.threshold(ENTRY_BYTES);
     let (mut uncommitted, mut last_entry) = (FuturesOrdered::new(), Instant::now());
     let (mut waiting, mut bytes, mut gap) = (Vec::new(), 0, ENTRY_GAP);
     loop {
@@ -69,17 +71,20 @@ async fn merge(node: &Node, raft: &Raft, mut pieces: mpsc::Receiver<Bytes>) {
                 gap = ENTRY_GAP.max(took.div_f64(limit as f64));
                 None
             }
-            piece = pieces.recv(), if bytes < ENTRY_BYTES => piece,
+            piece = pieces.recv(), if bytes < entry_bytes => piece,
         };
-        while bytes < ENTRY_BYTES
+        while bytes < entry_bytes
             && let Some(piece) = next.take().or_else(|| pieces.try_recv().ok())
         {
             bytes += piece.len();
             waiting.push(piece);
         }
-        let is_due = uncommitted.is_empty() || bytes >= ENTRY_BYTES || last_entry.elapsed() >= gap;
+        let is_due = uncommitted.is_empty() || bytes >= entry_bytes || last_entry.elapsed() >= gap;
         if waiting.is_empty() || uncommitted.len() == limit || !is_due {
             continue;
+        }
+        if bytes >= entry_bytes {
+            note_rare("full-entry");
         }
         let batch = if waiting.len() == 1 { waiting.remove(0) } else { waiting.concat().into() };
         waiting.clear();

@@ -9,6 +9,7 @@
 
 use std::{sync::Arc, time::Duration};
 
+use meterline_host::note_rare;
 use openraft::{
     Instant as _, TokioInstant, async_runtime::watch::WatchReceiver, raft::TransferLeaderRequest,
 };
@@ -132,6 +133,7 @@ pub async fn give_way(node: &Node, raft: &Raft, successor: ReplicaId) {
     let attempt = async {
         let _ = raft.trigger().transfer_leader(successor).await;
         sleep(timeouts.ticks(TRANSFER_TICKS)).await;
+        note_rare("transfer-failed");
         fall_silent(node).await;
         // Nobody took over, so the others may first need our log. They get time to fetch it.
         sleep(timeouts.ticks(SILENCE_TICKS)).await;

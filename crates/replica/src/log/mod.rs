@@ -52,6 +52,7 @@ pub struct Log {
     /// Bounded by what feeds it: a leader's entries in flight, and a follower's append window.
     writes: mpsc::UnboundedSender<Write>,
     disk: DiskThreads,
+    read_bytes: usize,
 }
 
 /// Where the disk is used, other than by the writer.
@@ -132,6 +133,7 @@ impl Log {
             shared: shared.clone(),
             segment_bytes: tuning.segment_bytes,
             cache_bytes: tuning.cache_bytes,
+            group_bytes: host.system.threshold(writer::GROUP_BYTES),
             ready,
             retire,
             full: segments.into(),
@@ -150,7 +152,7 @@ impl Log {
             // The alarm first: those who wait for a write would report a vaguer reason.
             let _ = alarm.check(writer.run(&mut queue).await);
         });
-        Ok(Self { shared, writes, disk })
+        Ok(Self { shared, writes, disk, read_bytes: host.system.threshold(READ_BYTES) })
     }
 
     /// Whether the log is known to hold all that this replica has ever acknowledged.
@@ -236,13 +238,14 @@ impl Log {
             let fits = |slot: &&Slot| {
                 let before = bytes;
                 bytes += slot.head.batch_bytes() + size_of::<Slot>();
-                before < READ_BYTES
+                before < self.read_bytes
             };
             index.slots(range).take_while(fits).cloned().collect()
         });
         if slots.iter().all(|slot| slot.batch.is_some()) {
             return slots.into_iter().map(load).collect();
         }
+        meterline_host::note_rare("log-read-from-disk");
         let from_disk = self.disk.reader.run(async { slots.into_iter().map(load).collect() });
         self.disk.alarm.check(from_disk.await)
     }

@@ -24,7 +24,7 @@ use crate::{
 /// Writes are padded to whole blocks, so that the kernel never has to read one to change it.
 const BLOCK_BYTES: u64 = 4096;
 /// No more writes join a group of this size.
-const GROUP_BYTES: usize = 16 << 20;
+pub const GROUP_BYTES: usize = 16 << 20;
 /// After this long with nothing to write, the last mark gets a sync of its own.
 const IDLE: Duration = Duration::from_secs(1);
 
@@ -45,6 +45,7 @@ pub struct Writer {
     pub shared: Arc<Shared>,
     pub segment_bytes: u64,
     pub cache_bytes: u64,
+    pub group_bytes: usize,
     pub ready: mpsc::Receiver<Segment>,
     pub retire: mpsc::UnboundedSender<Arc<Segment>>,
     pub full: VecDeque<Filled>,
@@ -89,7 +90,7 @@ impl Writer {
             places.extend(write.records.iter().filter_map(|(head, tail)| self.add(head, tail)));
             waiting.push(write.on_synced);
             last = write.last;
-            next = if self.buffer.len() < GROUP_BYTES { queue.try_recv().ok() } else { None };
+            next = if self.buffer.len() < self.group_bytes { queue.try_recv().ok() } else { None };
         }
         let bytes = self.offset + self.buffer.len() as u64;
         let end = LogEnd { segment: self.current.segment.salt, bytes };

@@ -7,6 +7,7 @@
 use std::{collections::VecDeque, io, pin::pin, sync::Arc};
 
 use futures_util::{FutureExt, Stream, StreamExt, stream};
+use meterline_host::note_rare;
 use openraft::{
     LogIdOptionExt,
     raft::{AppendEntriesRequest, AppendResult},
@@ -76,7 +77,7 @@ impl Pipeline {
             Some(link) => link,
             None => self.peers.dial(self.peer, Purpose::Append).await.map_err(Err)?,
         };
-        let (window, mut unanswered) = mpsc::channel(WINDOW);
+        let (window, mut unanswered) = mpsc::channel(self.peers.system.threshold(WINDOW));
         let write = async { self.write(requests, &mut writer, window).await.map_err(Err) };
         let read = async {
             while unanswered.recv().await.is_some() {
@@ -112,7 +113,11 @@ impl Pipeline {
             let has_entries = !request.entries.is_empty();
             // Raft would put off purging for as long as a slow follower keeps up a trickle.
             if has_entries && request.prev_log_id.next_index() < self.log.wanted_from() {
+                note_rare("follower-too-far-behind");
                 return Err(io::Error::other("the follower is too far behind"));
+            }
+            if has_entries && window.capacity() == 0 {
+                note_rare("full-append-window");
             }
             let wants_answer = std::mem::take(&mut is_first) || has_entries;
             let (append, batches) = Append::split(request);

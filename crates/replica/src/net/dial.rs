@@ -7,6 +7,7 @@
 use std::{io, time::Duration};
 
 use futures_util::{StreamExt, stream::FuturesUnordered};
+use meterline_host::note_rare;
 use tokio::time::{Instant, sleep_until};
 
 /// With half of all connections dead, one hedged request in 256 finds none that works.
@@ -23,7 +24,7 @@ pub async fn first_of<F: Future>(delay: Duration, attempt: impl Fn() -> F) -> F:
         tokio::select! {
             biased;
             Some(outcome) = attempts.next() => return outcome,
-            () = sleep_until(hedge_at), if attempts.len() < MOST_ATTEMPTS => {}
+            () = sleep_until(hedge_at), if attempts.len() < MOST_ATTEMPTS => note_rare("hedged-call"),
         }
     }
 }
@@ -52,6 +53,9 @@ pub async fn up_to<S, F: Future<Output = io::Result<S>>>(
         if streams.len() == wanted || (round >= ROUNDS && !streams.is_empty()) {
             break;
         }
+    }
+    if streams.len() < wanted {
+        note_rare("link-with-fewer-streams");
     }
     Ok(streams)
 }

@@ -81,10 +81,10 @@ impl Peers {
         Timeouts::new(&self.config.tuning, farthest.unwrap_or_default())
     }
 
-    /// How long an exchange of so many round trips may take before a second attempt joins it.
-    fn hedge_delay(&self, peer: ReplicaId, round_trips: u32) -> Duration {
+    /// How long a call or a handshake may take before a second attempt joins it.
+    fn hedge_delay(&self, peer: ReplicaId) -> Duration {
         let round_trip = self.round_trips.lock().get(&peer).and_then(RoundTrip::estimate);
-        self.config.tuning.heartbeats(1) + round_trip.unwrap_or_default() * round_trips
+        self.config.tuning.heartbeats(1) + round_trip.unwrap_or_default() * HANDSHAKE_ROUND_TRIPS
     }
 
     /// Keeps Raft from sending anything until the result is dropped.
@@ -105,7 +105,7 @@ impl Peers {
     /// Opens a link for bulk data, of as many streams as will open.
     pub async fn dial(&self, peer: ReplicaId, purpose: Purpose) -> io::Result<Link> {
         let wanted = usize::from(self.config.tuning.streams);
-        let delay = self.hedge_delay(peer, HANDSHAKE_ROUND_TRIPS);
+        let delay = self.hedge_delay(peer);
         let opened = async {
             let streams = dial::up_to(wanted, delay, || self.connect(peer)).await?;
             self.greet(streams, purpose).await
@@ -152,7 +152,7 @@ impl Peers {
             let link = self.greet(vec![self.connect(peer).await?], Purpose::Calls).await?;
             self.call_on(link, peer, call).await
         };
-        within(self.timeouts().link(), dial::first_of(self.hedge_delay(peer, 1), attempt)).await
+        within(self.timeouts().link(), dial::first_of(self.hedge_delay(peer), attempt)).await
     }
 
     async fn call_on(&self, mut link: Link, peer: ReplicaId, call: &Call) -> io::Result<Reply> {

@@ -71,6 +71,7 @@ pub async fn receive(node: &Node, raft: &Raft, link: Link) -> io::Result<()> {
     let ((leader, header), _): ((Ballot, Header), _) =
         within(patience(tuning), reader.receive()).await?;
     tracing::info!(leader = %leader.candidate, "receiving a checkpoint");
+    meterline_host::note_rare("checkpoint-received");
     let (chunks, to_disk) = mpsc::channel(CHUNKS_AHEAD);
     let read = async move {
         loop {

@@ -12,7 +12,7 @@ use crate::{
     machine::command,
 };
 
-async fn busy_group(size: u8) -> (Group, usize, Writer) {
+pub async fn busy_group(size: u8) -> (Group, usize, Writer) {
     let group = Group::keeping_its_log(size).await;
     let leader = group.leader().await;
     let writer = Writer::start(group.replica((leader + 1) % group.nodes.len()).lane(), 1);

@@ -19,6 +19,7 @@ use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 #[derive(Default)]
 pub struct Faults {
     pub slow_disk: AtomicBool,
+    pub hung_disk: AtomicBool,
     pub full_disk: AtomicBool,
     pub failing_sync: AtomicBool,
     /// Its host takes half of every core, or says so.
@@ -28,6 +29,15 @@ pub struct Faults {
     pub unreadable: parking_lot::Mutex<Option<String>>,
     /// The connections that it makes are silent, while those made to it still work.
     pub cannot_call: AtomicBool,
+    /// The opposite: the connections made to it are silent.
+    pub deaf: AtomicBool,
+    /// Its writes of over 1,400 bytes never leave.
+    pub mtu_hole: AtomicBool,
+    /// Two in three of its connections are silent.
+    pub dead_paths: AtomicBool,
+    /// Blocks the raft thread, when that next reads the steal time.
+    pub hung_raft_thread: AtomicBool,
+    connections: AtomicU32,
     /// Odd while cut off. A stream works only in the era it was opened in, and then falls silent.
     era: AtomicU32,
 }
@@ -36,6 +46,15 @@ impl Faults {
     /// Cuts the replica off, or lets it make new connections again.
     pub fn toggle_network(&self) {
         self.era.fetch_add(1, Relaxed);
+    }
+
+    /// Whether `dead_paths` would silence a new connection. If it does already, this never returns.
+    async fn choose_path(&self) -> bool {
+        let is_on_dead_path = !self.connections.fetch_add(1, Relaxed).is_multiple_of(3);
+        if is_on_dead_path && self.dead_paths.load(Relaxed) {
+            std::future::pending::<()>().await;
+        }
+        is_on_dead_path
     }
 }
 
@@ -57,6 +76,9 @@ impl System for Faulty<Os> {
     }
 
     fn stolen(&self) -> Option<Duration> {
+        while self.1.hung_raft_thread.load(Relaxed) {
+            std::thread::sleep(Duration::from_millis(10));
+        }
         let ms = if self.1.starved.load(Relaxed) { self.unix_ms() / 2 } else { 0 };
         Some(Duration::from_millis(ms))
     }
@@ -135,6 +157,9 @@ impl File for Faulty<Arc<dyn File>> {
     }
 
     async fn sync(&self) -> io::Result<()> {
+        while self.1.hung_disk.load(Relaxed) {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
         if self.1.slow_disk.load(Relaxed) {
             tokio::time::sleep(Duration::from_millis(200)).await;
         }
@@ -182,7 +207,8 @@ impl Net for Faulty<Tls> {
         theirs: PublicKey,
         ours: Option<&SecretKey>,
     ) -> io::Result<Stream> {
-        Ok(Wire::around(self.0.dial(to, theirs, ours).await?, &self.1, true))
+        let is_on_dead_path = self.1.choose_path().await;
+        Ok(Wire::around(self.0.dial(to, theirs, ours).await?, &self.1, true, is_on_dead_path))
     }
 }
 
@@ -196,8 +222,9 @@ impl Listener for Faulty<Box<dyn Listener>> {
 #[async_trait]
 impl Incoming for Faulty<Box<dyn Incoming>> {
     async fn secure(self: Box<Self>) -> io::Result<(Stream, Option<PublicKey>)> {
+        let is_on_dead_path = self.1.choose_path().await;
         let (stream, key) = self.0.secure().await?;
-        Ok((Wire::around(stream, &self.1, false), key))
+        Ok((Wire::around(stream, &self.1, false, is_on_dead_path), key))
     }
 }
 
@@ -206,16 +233,24 @@ struct Wire {
     faults: Arc<Faults>,
     era: u32,
     is_outgoing: bool,
+    is_on_dead_path: bool,
 }
 
 impl Wire {
-    fn around(stream: Stream, faults: &Arc<Faults>, is_outgoing: bool) -> Stream {
+    fn around(
+        stream: Stream,
+        faults: &Arc<Faults>,
+        is_outgoing: bool,
+        is_on_dead_path: bool,
+    ) -> Stream {
         let era = faults.era.load(Relaxed) & !1;
-        Box::new(Self { stream, faults: faults.clone(), era, is_outgoing })
+        Box::new(Self { stream, faults: faults.clone(), era, is_outgoing, is_on_dead_path })
     }
 
     fn live(&mut self) -> Poll<Pin<&mut Stream>> {
-        let is_barred = self.is_outgoing && self.faults.cannot_call.load(Relaxed);
+        let barrier = if self.is_outgoing { &self.faults.cannot_call } else { &self.faults.deaf };
+        let is_barred =
+            barrier.load(Relaxed) || (self.is_on_dead_path && self.faults.dead_paths.load(Relaxed));
         let is_live = self.faults.era.load(Relaxed) == self.era && !is_barred;
         if is_live { Poll::Ready(Pin::new(&mut self.stream)) } else { Poll::Pending }
     }
@@ -231,6 +266,9 @@ impl AsyncRead for Wire {
 
 impl AsyncWrite for Wire {
     fn poll_write(mut self: Pin<&mut Self>, cx: &mut Context, bytes: &[u8]) -> Polled<usize> {
+        if bytes.len() > 1400 && self.faults.mtu_hole.load(Relaxed) {
+            return Poll::Pending;
+        }
         std::task::ready!(self.live()).poll_write(cx, bytes)
     }
 

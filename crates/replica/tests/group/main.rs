@@ -4,6 +4,7 @@ mod failover;
 mod faults;
 mod harness;
 mod lanes;
+mod leadership;
 mod machine;
 mod malformed;
 mod repair;

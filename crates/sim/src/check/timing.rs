@@ -24,7 +24,8 @@ pub fn check(scenario: &Scenario, record: &Record, closing: &Closing) -> Verdict
     let settings = &scenario.settings;
     let lease = Millis::from(settings.lease_s) * 1000;
     let healthy_from = if settings.gentle { FOUNDING } else { settings.calm_at };
-    let patience = if lease < settings.calm_at { OUTAGE + RENEWAL } else { OUTAGE };
+    let may_lose_lease = lease < settings.calm_at && !settings.gray;
+    let patience = if may_lose_lease { OUTAGE + RENEWAL } else { OUTAGE };
     let drift = record.now.ms * MAX_DRIFT_PER_MILLE / 1000;
     let skew = MAX_DATE_ERROR_MS + drift;
     for exchange in &record.exchanges {

@@ -5,6 +5,7 @@
 //! that it serves again.
 
 mod amnesia;
+mod gray;
 mod lookout;
 mod script;
 
@@ -22,6 +23,8 @@ use crate::{
 pub const MAX_DRIFT_PER_MILLE: u64 = 20;
 pub const MAX_DATE_ERROR_MS: Millis = 500;
 const SLOW_SYNC: Millis = 400;
+/// The loads here are light, so a hole that is narrower than a real one stops what a real load would.
+const MTUS: [usize; 2] = [150, 1400];
 const STORM: Weather = Weather { max_delay: 150, loss: 0.1 };
 
 /// A blow that has found its replica.
@@ -33,6 +36,14 @@ struct Strike {
     group: Group,
     replica: usize,
     leader: usize,
+    /// Decides the details of some harms, such as which thread stalls.
+    draw: u64,
+}
+
+impl Strike {
+    fn pick<'a, T>(&self, choices: &'a [T]) -> Option<&'a T> {
+        choices.get(self.draw.checked_rem(choices.len() as u64)? as usize)
+    }
 }
 
 pub struct Nemesis {
@@ -47,14 +58,28 @@ pub struct Nemesis {
     backups: BTreeMap<MachineId, Image>,
     /// When each replica last lost saved data.
     damaged: BTreeMap<(Group, usize), Millis>,
+    /// The name of the thread that a strike stalls, by its draw.
+    stalled: BTreeMap<u64, String>,
     pub dealt: BTreeMap<Harm, u64>,
 }
 
 impl Nemesis {
     pub fn new(settings: Settings, mut dice: Dice, lookout: Lookout, clients: MachineId) -> Self {
         let episodes = script::draw(&settings, &mut dice).into();
-        let (coming, active, backups, damaged, dealt) = Default::default();
-        Self { settings, dice, lookout, clients, episodes, coming, active, backups, damaged, dealt }
+        let (coming, active, backups, damaged, stalled, dealt) = Default::default();
+        Self {
+            settings,
+            dice,
+            lookout,
+            clients,
+            episodes,
+            coming,
+            active,
+            backups,
+            damaged,
+            stalled,
+            dealt,
+        }
     }
 
     /// Does whatever has come due.
@@ -102,6 +127,7 @@ impl Nemesis {
             group,
             replica: ranks[blow.rank],
             leader: ranks[0],
+            draw: self.dice.any(),
         });
         self.coming.extend(strikes.filter(|strike| strike.from < calm_at));
     }
@@ -136,6 +162,13 @@ impl Nemesis {
             Harm::Corrupt => (0..self.dice.roll(1..=4)).for_each(|_| drive.flip_byte()),
             Harm::Unreadable => drive.break_sector(),
             Harm::Reset => world.network.lock().reset(id, self.dice.pick(&[0.3, 1.0])),
+            Harm::HungCalls => world.network.lock().lose_calls(id),
+            Harm::StallThread => {
+                let names = world.machine(id).threads.names();
+                let name = strike.pick(&names).cloned();
+                tracing::info!(?name, "a thread stalls");
+                self.stalled.extend(name.map(|name| (strike.draw, name)));
+            }
             Harm::SkewClock => {
                 let mut within = |most: u64| self.dice.roll(0..=2 * most) as i64 - most as i64;
                 world.machine(id).clock.set(within(MAX_DRIFT_PER_MILLE), within(MAX_DATE_ERROR_MS));
@@ -170,9 +203,21 @@ impl Nemesis {
         machine.drive.trouble(|trouble| {
             trouble.sync_ms = if has(&[SlowDisk]) { SLOW_SYNC } else { self.settings.sync_ms };
             (trouble.failing, trouble.full) = (has(&[FailingDisk]), has(&[FullDisk]));
+            trouble.hung = has(&[HungDisk]);
         });
+        let strikes = || self.active.iter().filter(on_it);
+        machine
+            .threads
+            .stall(strikes().filter_map(|it| self.stalled.get(&it.draw).cloned()).collect());
+        let find = |harm| strikes().find(|strike| strike.harm == harm);
+        let mut network = world.network.lock();
+        let paths = network.paths(node.machine);
+        paths.firewalled = has(&[Firewall]);
+        paths.mtu = find(MtuHole).and_then(|strike| strike.pick(&MTUS).copied());
+        paths.half_flows = find(HalfFlows).map(|strike| strike.draw);
+        paths.hung_calls = has(&[HungCalls]);
         let stormy = self.active.iter().any(|strike| strike.harm == Storm);
-        world.network.lock().weather = if stormy { STORM } else { self.settings.weather };
+        network.weather = if stormy { STORM } else { self.settings.weather };
     }
 
     /// Senders and receivers.

@@ -2,7 +2,7 @@
 
 use meterline_protocol::HubId;
 
-use super::amnesia;
+use super::{amnesia, gray};
 use crate::{
     dice::Dice,
     scenario::{Group, Settings},
@@ -38,11 +38,23 @@ pub enum Harm {
     SkewClock,
     /// Long delays and heavy loss, everywhere.
     Storm,
+    /// No sync returns.
+    HungDisk,
+    /// Connections made to it go silent, while those that it makes still work.
+    Firewall,
+    /// Its large writes never arrive.
+    MtuHole,
+    /// Half of its connections, old and new, go silent.
+    HalfFlows,
+    /// No call that it has made, or makes meanwhile, will ever be answered.
+    HungCalls,
+    /// One kind of its threads stands still.
+    StallThread,
 }
 
 use Harm::*;
 
-const HARMS: [Harm; 21] = [
+const HARMS: [Harm; 27] = [
     Stop,
     Kill,
     PowerLoss,
@@ -64,6 +76,12 @@ const HARMS: [Harm; 21] = [
     SkewClock,
     Storm,
     Unreadable,
+    HungDisk,
+    Firewall,
+    MtuHole,
+    HalfFlows,
+    HungCalls,
+    StallThread,
 ];
 
 /// `rank` 0 is whoever leads when the episode begins; the others follow in a random order.
@@ -86,6 +104,9 @@ pub struct Episode {
 pub fn draw(settings: &Settings, dice: &mut Dice) -> Vec<Episode> {
     if settings.amnesia {
         return amnesia::episodes(settings, dice);
+    }
+    if settings.gray {
+        return gray::episodes(settings, dice);
     }
     if settings.only_validators_fail {
         return Vec::new();

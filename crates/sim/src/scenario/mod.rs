@@ -39,6 +39,8 @@ pub enum Story {
     DeadHub,
     /// Replicas forget what they helped to commit, again and again. It tests the restart barrier.
     Amnesia,
+    /// Leaders turn sick and stay so, and replicas may be far apart. The 10 s must hold throughout.
+    Gray,
 }
 
 /// A set of replicas.

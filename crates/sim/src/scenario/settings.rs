@@ -15,6 +15,10 @@ pub struct Settings {
     pub busy: bool,
     /// Every episode is aimed at the restart barrier.
     pub amnesia: bool,
+    /// Every episode makes a replica sick for long.
+    pub gray: bool,
+    /// The one-way delay between any two replicas, on top of the weather.
+    pub distance: Millis,
     pub tick: Millis,
     pub weather: Weather,
     pub sync_ms: Millis,
@@ -52,6 +56,7 @@ impl Settings {
             Story::Theft => Self { is_robbed: true, ..usual.with_a_death(dice) },
             Story::DeadHub => usual.with_a_death(dice),
             Story::Amnesia => usual.with_amnesia(dice),
+            Story::Gray => usual.with_gray_faults(dice),
         }
     }
 
@@ -67,6 +72,8 @@ impl Settings {
             gentle,
             busy: false,
             amnesia: false,
+            gray: false,
+            distance: 0,
             tick: dice.pick(&[2, 5, 5, 10]),
             weather: Weather { max_delay: dice.pick(&[0, 5, 20]), loss },
             sync_ms: dice.pick(&[0, 4, 12, 30]),
@@ -127,6 +134,22 @@ impl Settings {
             ledger_replicas: 1,
             lease_s: 60,
             calm_at: dice.roll(50_000..=70_000),
+            ..self
+        }
+    }
+
+    /// The lease is shorter than some faults, and long enough for a handover.
+    fn with_gray_faults(self, dice: &mut Dice) -> Self {
+        Self {
+            gray: true,
+            gentle: true,
+            distance: dice.pick(&[0, 0, 100]),
+            weather: Weather { loss: 0.0, ..self.weather },
+            hubs: 1,
+            hub_replicas: dice.pick(&[3, 3, 5]),
+            ledger_replicas: 3,
+            lease_s: 45,
+            calm_at: 80_000,
             ..self
         }
     }

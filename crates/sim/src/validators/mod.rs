@@ -15,7 +15,7 @@ use crate::{
     dice::Dice,
     fleet::{Fleet, RESTART_AFTER},
     scenario::{Group, Scenario},
-    world::{Exit, Image, MachineId, Millis, World},
+    world::{Exit, Image, MachineId, Millis, Paths, World},
 };
 
 /// Every hub has the same four validators. A fifth, the spare, may replace one of them.
@@ -23,6 +23,8 @@ pub const COUNT: usize = 4;
 pub const SPARE: usize = COUNT;
 pub const QUORUM: u8 = 3;
 const SLOW_SYNC: Millis = 3000;
+/// Narrow enough to stop the light loads here.
+const MTU: usize = 150;
 
 pub fn info(index: usize, key: &SecretKey) -> ValidatorInfo {
     ValidatorInfo {
@@ -130,6 +132,7 @@ impl Validators {
             Harm::Wiped => drive.replace(Image::default()),
             Harm::Rewound => drive.replace(node.backup.clone()),
             Harm::Corrupted => drive.flip_byte(),
+            Harm::HungCalls => world.network.lock().lose_calls(node.machine),
             _ => {}
         }
         for other in self.cut_off(fault, fleet) {
@@ -172,7 +175,24 @@ impl Validators {
         machine.drive.trouble(|trouble| {
             trouble.sync_ms = if is_slow { SLOW_SYNC } else { self.scenario.settings.sync_ms };
             trouble.failing = self.suffers(validator, &[Harm::FailingDisk]);
+            trouble.hung = self.suffers(validator, &[Harm::HungDisk]);
         });
+        let began = |harm| {
+            let is_it = |fault: &&Fault| fault.validator == validator && fault.harm == harm;
+            self.active.iter().find(is_it).map(|fault| fault.from)
+        };
+        // The time at which a fault began is as good as a random draw.
+        let names = machine.threads.names();
+        let stalled = began(Harm::StallThread)
+            .and_then(|from| names.get((from as usize).checked_rem(names.len())?).cloned());
+        machine.threads.stall(stalled.into_iter().collect());
+        *world.network.lock().paths(node.machine) = Paths {
+            firewalled: began(Harm::Firewall).is_some(),
+            mtu: began(Harm::MtuHole).map(|_| MTU),
+            half_flows: began(Harm::HalfFlows),
+            hung_calls: began(Harm::HungCalls).is_some(),
+            distance: 0,
+        };
     }
 
     fn restart(&mut self, index: usize, world: &mut World) {

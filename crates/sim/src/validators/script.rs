@@ -28,13 +28,34 @@ pub enum Harm {
     Corrupted,
     /// A liar runs in its place, with its key.
     Lying,
+    /// These six are as for a replica. See [`crate::nemesis::Harm`].
+    HungDisk,
+    Firewall,
+    MtuHole,
+    HalfFlows,
+    HungCalls,
+    StallThread,
 }
 
 use Harm::*;
 
 /// Harms that lose nothing that a validator has synced.
-const PASSING: [Harm; 8] =
-    [Dead, PowerLoss, Fuse, Paused, SlowDisk, FailingDisk, CutFromLedger, CutFromHubs];
+const PASSING: [Harm; 14] = [
+    Dead,
+    PowerLoss,
+    Fuse,
+    Paused,
+    SlowDisk,
+    FailingDisk,
+    CutFromLedger,
+    CutFromHubs,
+    HungDisk,
+    Firewall,
+    MtuHole,
+    HalfFlows,
+    HungCalls,
+    StallThread,
+];
 const LOSSES: [Harm; 3] = [Wiped, Rewound, Corrupted];
 
 #[derive(Clone, Copy, Debug)]

@@ -27,6 +27,8 @@ pub struct Trouble {
     pub sync_ms: Millis,
     /// Syncs fail. What a file's sync should have saved can still be read, but never will be saved.
     pub failing: bool,
+    /// No sync returns.
+    pub hung: bool,
     /// Files cannot grow.
     pub full: bool,
 }
@@ -239,6 +241,9 @@ impl Drive {
             (*changes, dice.roll(trouble.sync_ms / 4..=trouble.sync_ms))
         };
         tokio::time::sleep(Duration::from_millis(time)).await;
+        while self.0.lock().trouble.hung {
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
         self.0.lock().stamp();
         covered
     }

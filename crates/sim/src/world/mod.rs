@@ -16,9 +16,9 @@ use std::sync::Arc;
 
 pub use disk::{Drive, Image};
 use meterline_host::Host;
-pub use network::{Network, Weather};
+pub use network::{Network, Paths, Weather};
 use parking_lot::Mutex;
-pub use process::{Clock, DAWN_UNIX_MS, Exit};
+pub use process::{Clock, DAWN_UNIX_MS, Exit, Threads};
 
 use self::{process::Process, socket::Port};
 use crate::dice::Dice;
@@ -34,6 +34,7 @@ pub struct Machine {
     pub name: String,
     pub drive: Drive,
     pub clock: Clock,
+    pub threads: Threads,
     pub paused: bool,
     process: Option<Process>,
 }
@@ -52,12 +53,22 @@ pub struct World {
     pub network: Arc<Mutex<Network>>,
     /// If set, no thread is ever kept off its core, so no leader has a reason to hand over.
     pub is_steady: bool,
+    /// Whether processes draw tiny values for their thresholds.
+    pub tiny_thresholds: bool,
 }
 
 impl World {
     pub fn new(mut dice: Dice, tick: Millis) -> Self {
         let network = Arc::new(Mutex::new(Network::new(dice.fork())));
-        Self { tick, now: 0, dice, machines: Vec::new(), network, is_steady: false }
+        Self {
+            tick,
+            now: 0,
+            dice,
+            machines: Vec::new(),
+            network,
+            is_steady: false,
+            tiny_thresholds: false,
+        }
     }
 
     pub fn now(&self) -> Millis {
@@ -70,7 +81,8 @@ impl World {
         let network = self.network.clone();
         let drive = Drive::new(self.dice.fork(), move || network.lock().set_power(id, false));
         let (name, clock) = (name.into(), Clock::default());
-        self.machines.push(Machine { name, drive, clock, paused: false, process: None });
+        let threads = Threads::default();
+        self.machines.push(Machine { name, drive, clock, threads, paused: false, process: None });
         id
     }
 
@@ -86,7 +98,8 @@ impl World {
         let machine = &mut self.machines[id.0];
         assert!(!machine.is_running(), "{} is already running", machine.name);
         self.network.lock().set_power(id, true);
-        let system = process::System::new(self.dice.fork(), machine.clock.clone(), self.is_steady);
+        let system =
+            process::System::new(self.dice.fork(), machine, self.is_steady, self.tiny_thresholds);
         let host = Host {
             net: Arc::new(Port { network: self.network.clone(), machine: id }),
             disk: Arc::new(machine.drive.clone()),

@@ -4,6 +4,7 @@
 //! - **Loss:** a lost write is sent again after a timeout, and holds up all behind it.
 //! - **A cut** works in one direction. Writes wait, and arrive some time after it heals, even if
 //!   their sender has died since. A partition is many cuts.
+//! - **A partial fault** holds up only some of a machine's writes, as a cut does. See [`Paths`].
 //! - **A reset** ends a connection and destroys what was on its way.
 //! - **Duplicates** never get through TLS. They reach a node as they do in life: a reset hides
 //!   whether a message arrived, and its sender repeats it on a new connection.
@@ -27,6 +28,36 @@ pub struct Weather {
     pub max_delay: Millis,
     /// The share of writes that are lost the first time.
     pub loss: f64,
+}
+
+/// What is wrong with the paths to and from one machine.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Paths {
+    /// Connections that were made to it carry nothing.
+    pub firewalled: bool,
+    /// Its writes of more bytes than this do not arrive.
+    pub mtu: Option<usize>,
+    /// Half of its connections carry nothing. The value decides which half.
+    pub half_flows: Option<u64>,
+    /// The connections that it makes now will never carry anything.
+    pub hung_calls: bool,
+    /// Added to each write to or from a machine that also has a distance.
+    pub distance: Millis,
+}
+
+impl Paths {
+    fn silences(&self, connection: u64, was_called: bool) -> bool {
+        let is_on_bad_path = self.half_flows.is_some_and(|salt| {
+            let mut hasher = DefaultHasher::new();
+            (salt, connection).hash(&mut hasher);
+            hasher.finish().is_multiple_of(2)
+        });
+        is_on_bad_path || (self.firewalled && was_called)
+    }
+
+    fn is_too_large(&self, segment: &Segment) -> bool {
+        matches!((segment, self.mtu), (Segment::Data(bytes), Some(mtu)) if bytes.len() > mtu)
+    }
 }
 
 /// A connection's number, and which of its ends: 0 dialled, 1 was called.
@@ -57,6 +88,8 @@ pub(super) struct End {
     machine: MachineId,
     /// Whether a program holds this end.
     held: bool,
+    /// Nothing that is sent from it will ever arrive.
+    lost: bool,
     outgoing: VecDeque<(Millis, Segment)>,
     pub inbox: VecDeque<u8>,
     pub heard: Heard,
@@ -69,7 +102,17 @@ pub(super) struct End {
 impl End {
     fn new(machine: MachineId, held: bool) -> Self {
         let (outgoing, inbox, heard) = (VecDeque::new(), VecDeque::new(), Heard::Nothing);
-        Self { machine, held, outgoing, inbox, heard, unread: 0, reader: None, writer: None }
+        Self {
+            machine,
+            held,
+            lost: false,
+            outgoing,
+            inbox,
+            heard,
+            unread: 0,
+            reader: None,
+            writer: None,
+        }
     }
 
     fn wake(&mut self) {
@@ -89,6 +132,7 @@ pub struct Network {
     pub(super) dice: Dice,
     names: Vec<String>,
     powered: Vec<bool>,
+    paths: Vec<Paths>,
     /// Sender and receiver, once for each cut between them.
     cuts: Vec<(MachineId, MachineId)>,
     pub(super) doors: BTreeMap<String, Door>,
@@ -105,6 +149,7 @@ impl Network {
             dice,
             names: Vec::new(),
             powered: Vec::new(),
+            paths: Vec::new(),
             cuts: Vec::new(),
             doors: BTreeMap::new(),
             connections: BTreeMap::new(),
@@ -127,6 +172,20 @@ impl Network {
         self.cuts.swap_remove(cut.expect("only a cut can heal"));
     }
 
+    pub fn paths(&mut self, machine: MachineId) -> &mut Paths {
+        &mut self.paths[machine.0]
+    }
+
+    /// Silences for good every connection that a machine has made, as a firewall does when it loses
+    /// its state. Neither end is told.
+    pub fn lose_calls(&mut self, machine: MachineId) {
+        let made_by_it = self.connections.values_mut().filter(|ends| ends[0].machine == machine);
+        for end in made_by_it.flatten() {
+            end.lost = true;
+            end.outgoing.clear();
+        }
+    }
+
     /// Resets each of a machine's connections, with this probability.
     pub fn reset(&mut self, machine: MachineId, probability: f64) {
         for ends in self.connections.values_mut() {
@@ -143,6 +202,7 @@ impl Network {
     pub(super) fn plug_in(&mut self, name: &str) -> MachineId {
         self.names.push(name.into());
         self.powered.push(true);
+        self.paths.push(Paths::default());
         MachineId(self.names.len() - 1)
     }
 
@@ -156,6 +216,7 @@ impl Network {
         let to = MachineId(self.names.iter().position(|known| known == name)?);
         self.dialled += 1;
         self.connections.insert(self.dialled, [End::new(from, true), End::new(to, false)]);
+        self.end((self.dialled, 0)).lost = self.paths[from.0].hung_calls;
         self.send((self.dialled, 0), Segment::Open(Box::new(call)));
         Some((self.dialled, 0))
     }
@@ -166,13 +227,15 @@ impl Network {
 
     pub(super) fn send(&mut self, from: EndId, segment: Segment) {
         let machine = self.end(from).machine;
-        if !self.powered[machine.0] {
+        if !self.powered[machine.0] || self.end(from).lost {
             return;
         }
         if let Segment::Data(bytes) = &segment {
             (self.now, from, bytes).hash(&mut self.traffic);
         }
-        let mut due = self.now + self.dice.roll(0..=self.weather.max_delay);
+        let receiver = self.end((from.0, 1 - from.1)).machine;
+        let distance = self.paths[machine.0].distance.min(self.paths[receiver.0].distance);
+        let mut due = self.now + distance + self.dice.roll(0..=self.weather.max_delay);
         if self.dice.chance(self.weather.loss) {
             due += self.dice.roll(RETRANSMIT_MS);
         }
@@ -193,8 +256,15 @@ impl Network {
             for side in 0..2 {
                 let way = (ends[side].machine, ends[1 - side].machine);
                 let outgoing = &mut ends[side].outgoing;
-                while let Some((due, _)) = outgoing.front_mut().filter(|(due, _)| *due <= now) {
-                    if self.cuts.contains(&way) || !self.powered[way.1.0] {
+                let sender = &self.paths[way.0.0];
+                let receiver = &self.paths[way.1.0];
+                while let Some((due, next)) = outgoing.front_mut().filter(|(due, _)| *due <= now) {
+                    let is_held_up = self.cuts.contains(&way)
+                        || !self.powered[way.1.0]
+                        || sender.silences(connection, side == 1)
+                        || receiver.silences(connection, side == 0)
+                        || sender.is_too_large(next);
+                    if is_held_up {
                         *due = now + self.dice.roll(RETRANSMIT_MS);
                     } else if let Some((_, segment)) = outgoing.pop_front() {
                         arrived.push(((connection, 1 - side), segment));

@@ -1,7 +1,9 @@
 //! A process: one seeded runtime with a paused clock, whose threads are tasks.
 
 use std::{
+    collections::BTreeSet,
     future::poll_fn,
+    hash::{DefaultHasher, Hash, Hasher},
     pin::Pin,
     sync::{
         Arc,
@@ -18,7 +20,7 @@ use tokio::{
     time::sleep,
 };
 
-use super::Millis;
+use super::{Machine, Millis};
 use crate::dice::Dice;
 
 /// A process that polls this often within one tick is spinning, and time would never move again.
@@ -111,37 +113,83 @@ impl Clock {
     }
 }
 
+/// The threads of a machine's programs, by name.
+#[derive(Clone, Default)]
+pub struct Threads(Arc<Mutex<ThreadNames>>);
+
+#[derive(Default)]
+struct ThreadNames {
+    seen: BTreeSet<String>,
+    stalled: Vec<String>,
+}
+
+impl Threads {
+    /// Every name that a thread has had on this machine.
+    pub fn names(&self) -> Vec<String> {
+        self.0.lock().seen.iter().cloned().collect()
+    }
+
+    /// Keeps exactly the threads with these names from running. Tasks that such a thread has already
+    /// started go on, since the runtime cannot tell them from those of other threads.
+    pub fn stall(&self, names: Vec<String>) {
+        self.0.lock().stalled = names;
+    }
+}
+
 pub struct System {
     dice: Mutex<Dice>,
     clock: Clock,
+    threads: Threads,
     cores: usize,
     /// How likely a thread is to be kept waiting, each time that it wakes.
     stalls: f64,
+    /// Decides which thresholds are tiny in this process, if any may be.
+    threshold_salt: Option<u64>,
 }
 
 impl System {
-    pub fn new(mut dice: Dice, clock: Clock, is_steady: bool) -> Self {
+    pub fn new(mut dice: Dice, machine: &Machine, is_steady: bool, tiny_thresholds: bool) -> Self {
         let cores = dice.pick(&[1, 2, 4]);
         let stalls = if is_steady { 0.0 } else { dice.pick(&[0.0, 0.01, 0.1]) };
-        Self { cores, stalls, dice: Mutex::new(dice), clock }
+        let threshold_salt = Some(dice.any()).filter(|_| tiny_thresholds);
+        let clock = machine.clock.clone();
+        let threads = machine.threads.clone();
+        Self { cores, stalls, threshold_salt, dice: Mutex::new(dice), clock, threads }
     }
 }
 
 impl meterline_host::System for System {
     /// A thread may be kept off its core for a while, so that threads fall behind each other.
-    fn spawn(&self, _: &str, priority: Priority, mut job: Job) {
+    fn spawn(&self, name: &str, priority: Priority, mut job: Job) {
         let longest = if priority == Priority::Background { 300 } else { 30 };
         let (mut dice, stalls, mut stall) = (self.dice.lock().fork(), self.stalls, None);
+        let name = name.to_owned();
+        let Threads(threads) = self.threads.clone();
+        threads.lock().seen.insert(name.clone());
         tokio::spawn(poll_fn(move |context| {
             if stall.is_none() && dice.chance(stalls) {
                 stall = Some(Box::pin(sleep(Duration::from_millis(dice.roll(0..=longest)))));
             }
-            if let Some(timer) = &mut stall {
-                ready!(timer.as_mut().poll(context));
-                stall = None;
+            loop {
+                if let Some(timer) = &mut stall {
+                    ready!(timer.as_mut().poll(context));
+                    stall = None;
+                }
+                if !threads.lock().stalled.contains(&name) {
+                    return job.as_mut().poll(context);
+                }
+                stall = Some(Box::pin(sleep(Duration::from_millis(50))));
             }
-            job.as_mut().poll(context)
         }));
+    }
+
+    /// Half of them are tiny. Each keeps its value for as long as the process runs.
+    fn threshold(&self, usual: usize) -> usize {
+        let Some(salt) = self.threshold_salt else { return usual };
+        let mut hasher = DefaultHasher::new();
+        (salt, usual).hash(&mut hasher);
+        let choices = [1, 4, 200, usual, usual, usual];
+        choices[(hasher.finish() % choices.len() as u64) as usize].min(usual)
     }
 
     fn cores(&self) -> usize {
