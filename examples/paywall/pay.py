@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Pays the gate by hand, to show all that crosses the wire. Real agents use the packages in sdk/.
 
-Usage: pay.py [GATE], at the top of the repository. `meterline pay --sign-only` signs the vouchers.
+Usage: pay.py [GATE], at the top of the repository. `meterline pay` signs the vouchers.
 """
 
 import base64
@@ -25,7 +25,7 @@ def call(path, body=None, payment=None):
 
 def sign(terms, amount):
     """A payment header for `amount`, which only this gate can accept."""
-    command = ["meterline", "pay", amount, "--to", terms["payTo"], "--sign-only", "--origin", GATE]
+    command = ["meterline", "pay", amount, "--to", terms["payTo"], "--origin", GATE]
     payload = json.loads(subprocess.check_output([*command, "--key", ".meterline/payer.key"]))
     payment = {"x402Version": 2, "accepted": {**terms, "amount": amount}, "payload": payload}
     return base64.b64encode(json.dumps(payment).encode())

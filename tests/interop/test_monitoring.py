@@ -31,6 +31,7 @@ class Dev:
 
     def pay(self, amount):
         command = [PROGRAM, "pay", str(amount), "--to=0", "--key=.meterline/payer.key"]
+        command.append("--provider-key=.meterline/provider.key")
         subprocess.run(command, cwd=self.folder, check=True, timeout=PATIENCE_S)
 
     def kill(self, node):

@@ -24,7 +24,7 @@ pub struct Observer(Inquirer);
 
 impl Observer {
     pub fn new(route: &Arc<Route>) -> Self {
-        Self(Inquirer::new(route.clone(), Identity::ANYONE))
+        Self(Inquirer::new(route.clone(), Identity::anyone()))
     }
 
     /// Asks until some replica's status is `wanted`, through any outage.

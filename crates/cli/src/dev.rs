@@ -129,7 +129,7 @@ The status page is at http://{page}
 
 {} Ctrl-C stops it. In another terminal, try:
 
-{export}  {program} pay 250 --to 0 --key {shown}/payer.key
+{export}  {program} pay 250 --to 0 --key {shown}/payer.key --provider-key {shown}/provider.key
   {program} claim --wait --key {shown}/provider.key
   {program} status
 ",

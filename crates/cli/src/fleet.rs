@@ -8,8 +8,9 @@ use meterline_client::{Client, Network};
 use meterline_cluster::{Group, NodeId, Plan};
 use meterline_host::keyfile;
 use meterline_protocol::{
-    Amount, PublicKey, SecretKey,
+    Amount, HubId, PublicKey, SecretKey,
     ledger::{Action, Effect, HubInfo},
+    relay::RelayInfo,
 };
 
 use crate::Whereabouts;
@@ -32,6 +33,17 @@ pub enum Command {
         #[arg(long)]
         index: u8,
         /// The validator's key, whose balance pays for registering
+        #[arg(long, value_name = "FILE")]
+        key: PathBuf,
+    },
+    /// Make folders for the file's new relays, and list exactly the file's relays for some hubs
+    SetRelays {
+        file: PathBuf,
+        folder: PathBuf,
+        /// A hub to list them for. Give this once for each hub
+        #[arg(long = "hub", value_name = "HUB", required = true)]
+        hubs: Vec<HubId>,
+        /// Those hubs' owner key
         #[arg(long, value_name = "FILE")]
         key: PathBuf,
     },
@@ -73,6 +85,11 @@ impl Command {
                 add_validator(&Plan::read(&file)?, node, &key, &network.read()?, &folder).await?;
                 (vec![node], folder)
             }
+            Self::SetRelays { file, folder, hubs, key } => {
+                let owner = keyfile::read(&key)?;
+                let plan = Plan::read(&file)?;
+                (set_relays(&plan, &hubs, &owner, &network.read()?, &folder).await?, folder)
+            }
         };
         nodes.iter().for_each(|node| println!("{}", folder.join(node.to_string()).display()));
         Ok(())
@@ -109,8 +126,11 @@ impl NewHub<'_> {
                     !hubs.iter().any(is_taken),
                     "the file's last hub is admitted already: add the new [[hub]] after it"
                 );
-                let admission =
-                    plan.admission(hub, key.public(), owner, &validator_keys(plan, &hubs)?);
+                let validators = validator_keys(plan, &hubs)?;
+                let relays =
+                    plan.relays.iter().filter_map(|site| listed_relay(&site.address, &hubs));
+                let relays = Vec::from_iter(relays);
+                let admission = plan.admission(hub, key.public(), owner, &validators, &relays);
                 match ledger.submit(&admin, Action::AdmitHub(admission)).await?.outcome {
                     Ok(Effect::HubAdmitted { hub }) => hub,
                     Ok(other) => return Err(anyhow!("the ledger answered {other:?}")),
@@ -140,6 +160,46 @@ fn validator_keys(plan: &Plan, hubs: &[HubInfo]) -> Result<Vec<PublicKey>> {
         keys.push(site.key.or(found).with_context(unknown)?);
     }
     Ok(keys)
+}
+
+/// The relay that the newest live hub lists at `address`.
+fn listed_relay(address: &str, hubs: &[HubInfo]) -> Option<RelayInfo> {
+    let live = hubs.iter().rev().filter(|hub| hub.frozen.is_none());
+    live.flat_map(|hub| &hub.relays).find(|relay| relay.address == address).cloned()
+}
+
+/// Returns the relays that no hub listed yet. This can be repeated until it succeeds, since a
+/// relay whose folder exists keeps the key that is in it.
+async fn set_relays(
+    plan: &Plan,
+    hubs: &[HubId],
+    owner: &SecretKey,
+    network: &Network,
+    folder: &Path,
+) -> Result<Vec<NodeId>> {
+    let client = Client::connect(network);
+    let known = client.ledger().hubs().await?;
+    let mut relays = Vec::new();
+    let mut new_nodes = Vec::new();
+    for (node, site) in Group::Relays.nodes(plan.relays.len()).zip(&plan.relays) {
+        if let Some(relay) = listed_relay(&site.address, &known) {
+            relays.push(relay);
+            continue;
+        }
+        let key_file = folder.join(node.to_string()).join("relay.key");
+        if !key_file.exists() {
+            plan.write_relay(node, &keyfile::generate(), network, folder)?;
+        }
+        let key = keyfile::read(&key_file)?.public();
+        relays.push(RelayInfo { key, address: site.address.clone() });
+        new_nodes.push(node);
+    }
+    for &hub in hubs {
+        let action = Action::SetHubRelays { hub, relays: relays.clone() };
+        let listed = client.ledger().execute(owner, action).await;
+        listed.with_context(|| format!("cannot list the relays for hub {hub}"))?;
+    }
+    Ok(new_nodes)
 }
 
 async fn add_validator(

@@ -58,7 +58,7 @@ enum Command {
     /// Play one part of a benchmark whose nodes and generators are on separate machines
     #[command(subcommand)]
     BenchPart(meterline_bench::Part),
-    /// Turn a fleet file into each node's folder, or add a hub or a validator to a running fleet
+    /// Turn a fleet file into each node's folder, or add hubs, validators or relays to a running fleet
     #[command(subcommand)]
     Fleet(fleet::Command),
     /// Make a key, or show one's public half
@@ -67,7 +67,7 @@ enum Command {
     Transfer(Reported<keys::Transfer>),
     /// As a payer: open an account, or top it up
     Deposit(Reported<payer::Deposit>),
-    /// As a payer: sign a voucher and get its receipt
+    /// As a payer: sign a voucher, for its provider to accept
     Pay(Reported<payer::Pay>),
     /// As a payer: take back what is unspent
     Withdraw(Reported<payer::Withdraw>),
@@ -107,6 +107,9 @@ enum Command {
     /// Run a validator, or act for it on the ledger
     #[command(subcommand)]
     Validator(ValidatorCommand),
+    /// Run a relay, which holds providers' connections for the hubs
+    #[command(subcommand)]
+    Relay(node::Relay),
     /// Found or run one replica of the ledger
     #[command(subcommand)]
     Ledger(node::Command),
@@ -156,6 +159,7 @@ fn main() -> ExitCode {
         cli.command,
         Command::Hub(HubCommand::Node(_))
             | Command::Validator(ValidatorCommand::Node(_))
+            | Command::Relay(_)
             | Command::Ledger(_)
             | Command::FaultyNode(_)
     );
@@ -214,6 +218,7 @@ async fn run(Cli { network, command, .. }: Cli) -> Result<ExitCode> {
             it.run(async |args| args.run(&network.client()?).await).await
         }
         Command::Validator(ValidatorCommand::Approve(it)) => it.run(async |args| args.run()).await,
+        Command::Relay(command) => command.run(Host::os).await.map(done),
         Command::Ledger(command) => command.ledger(Host::os).await.map(done),
         Command::FaultyNode(node) => node.run().await.map(done),
     }

@@ -1,4 +1,4 @@
-//! One validator, or one replica of a hub or of the ledger, from its TOML file.
+//! One validator, one relay, or one replica of a hub or of the ledger, from its TOML file.
 
 use std::{
     env, fs, io,
@@ -54,6 +54,20 @@ pub enum Validator {
     },
 }
 
+#[derive(Subcommand)]
+pub enum Relay {
+    /// Run the relay. It serves every hub that lists its key on the ledger
+    Run {
+        /// The relay's configuration. Paths in it are relative to it
+        file: PathBuf,
+        /// Exit at once when standard input closes, so as not to outlive the parent
+        #[arg(long)]
+        tethered: bool,
+        #[command(flatten)]
+        http: serve::Exposure,
+    },
+}
+
 /// A node under the benchmark's fault layer.
 #[derive(Subcommand)]
 pub enum Faulty {
@@ -63,6 +77,8 @@ pub enum Faulty {
     Ledger(Command),
     #[command(subcommand)]
     Validator(Validator),
+    #[command(subcommand)]
+    Relay(Relay),
     /// Take out of a killed replica's data folder all that it had not synced
     LosePower { folder: PathBuf },
 }
@@ -73,6 +89,7 @@ impl Faulty {
             Self::Hub(command) => command.hub(meterline_bench::faulty_host).await,
             Self::Ledger(command) => command.ledger(meterline_bench::faulty_host).await,
             Self::Validator(command) => command.run(meterline_bench::faulty_host).await,
+            Self::Relay(command) => command.run(meterline_bench::faulty_host).await,
             Self::LosePower { folder } => Ok(meterline_bench::lose_unsynced(&folder)?),
         }
     }
@@ -119,6 +136,16 @@ impl Validator {
         let probe = http.open().await?;
         let host = open(&config.folder)?;
         Ok(meterline_validator::run(host, config, probe, process::interrupted()?).await?)
+    }
+}
+
+impl Relay {
+    pub async fn run(self, open: Open) -> Result<()> {
+        let Self::Run { file, tethered, http } = self;
+        let config: meterline_relay::Config = enter(&file, tethered)?;
+        let probe = http.open().await?;
+        let host = open(&config.folder)?;
+        Ok(meterline_relay::run(host, config, probe, process::interrupted()?).await?)
     }
 }
 

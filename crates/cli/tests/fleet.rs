@@ -189,6 +189,6 @@ fn a_hub_joins_a_running_fleet_and_takes_a_payment() {
     assert_eq!(ask(add).unwrap(), "./hub1-0\n");
     let _newcomer = start(folder, "hub1-0");
     ask("deposit 90 --hub 1 --key payer").unwrap();
-    ask("pay 7 --to 0 --key payer").unwrap();
+    ask("pay 7 --to 0 --key payer --provider-key provider").unwrap();
     assert!(ask("status --key payer").unwrap().contains("account   1/0"));
 }

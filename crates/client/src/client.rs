@@ -3,18 +3,22 @@
 use std::{collections::BTreeMap, fs, io, path::Path, sync::Arc};
 
 use futures_util::future::join_all;
-use meterline_host::{Net, Os, System, Tls};
+use meterline_host::{Net, Os, System, Tls, frame};
 use meterline_protocol::{
-    AccountId, Amount, Epoch, Height, HubId, PublicKey, Root,
+    AccountId, Amount, Epoch, Height, HubId, PublicKey, Root, VERSION,
+    hub::{Hello, MAX_REPLY, Party, Reply, Request},
     ledger::{AccountInfo, HubInfo, Terms},
+    relay::RelayInfo,
 };
 use parking_lot::Mutex;
 use tokio::sync::OnceCell;
 
 use crate::{
-    Error, Ledger, Network, PATIENCE, Route,
+    Error, Ledger, Network, PATIENCE, Route, Trouble,
     ledger::{ProofSource, Remote},
     proofs::ConnectionPool,
+    receipt_key::ReceiptKey,
+    route::RelayPool,
 };
 
 /// Blocks without a root that a usual epoch and a failover do not explain.
@@ -33,6 +37,8 @@ pub struct Client {
     pub(crate) extra_proof_sources: Arc<[ProofSource]>,
     pub(crate) connections: Arc<ConnectionPool>,
     routes: Arc<Mutex<BTreeMap<HubId, Arc<Route>>>>,
+    receipt_keys: Arc<Mutex<BTreeMap<HubId, Arc<ReceiptKey>>>>,
+    relay_pool: Arc<RelayPool>,
 }
 
 impl Network {
@@ -64,6 +70,8 @@ impl Client {
     /// For another ledger, or a simulated network.
     pub fn new(net: Arc<dyn Net>, system: Arc<dyn System>, ledger: Arc<dyn Ledger>) -> Self {
         Self {
+            relay_pool: Arc::new(RelayPool::new(system.random())),
+            receipt_keys: Arc::default(),
             net,
             system,
             ledger,
@@ -71,6 +79,22 @@ impl Client {
             extra_proof_sources: Arc::default(),
             connections: Arc::default(),
             routes: Arc::default(),
+        }
+    }
+
+    /// A client that has its own connections to hubs and relays, and learns by itself which of them
+    /// are alive. It shares this one's connection to the ledger, and its cache of checked signatures.
+    pub fn independent(&self) -> Self {
+        self.with_relay_seed(self.system.random())
+    }
+
+    /// As [`Self::independent`]. Clients with the same `seed` prefer the same relays.
+    pub fn with_relay_seed(&self, seed: u64) -> Self {
+        Self {
+            connections: Arc::default(),
+            routes: Arc::default(),
+            relay_pool: Arc::new(RelayPool::new(seed)),
+            ..self.clone()
         }
     }
 
@@ -105,26 +129,42 @@ impl Client {
         }
     }
 
-    /// The way to a hub, at the addresses that `hub` lists.
+    /// The way to a hub, by the addresses and the relays that `hub` lists.
     pub fn route_to(&self, hub: &HubInfo) -> Arc<Route> {
         let mut routes = self.routes.lock();
         if let Some(route) = routes.get(&hub.id) {
-            route.set_addresses(&hub.addresses);
+            route.update(hub);
             if route.addresses().len() == hub.addresses.len() {
                 return route.clone();
             }
         }
-        let route = Route::new(
+        let new_key = || Arc::new(ReceiptKey::new(hub.key));
+        let receipt_key = self.receipt_keys.lock().entry(hub.id).or_insert_with(new_key).clone();
+        let route = Route::sharing(
             self.net.clone(),
             self.system.clone(),
             self.ledger.id(),
             hub.id,
-            hub.key,
-            hub.addresses.clone(),
+            &hub.addresses,
+            receipt_key,
+            self.relay_pool.clone(),
         );
+        route.update(hub);
         route.follow(self.ledger.clone());
         routes.insert(hub.id, route.clone());
         route
+    }
+
+    /// Checks that one of a hub's relays is up, and has a connection to that hub.
+    pub async fn check_relay(&self, relay: &RelayInfo, hub: HubId) -> Result<(), Trouble> {
+        let hello = Hello { version: VERSION, ledger: self.ledger.id(), hub, party: Party::Anyone };
+        let mut channel = RelayPool::new(0).open(&self.net, relay, None);
+        frame::send(&mut channel, &Request::Hello(hello)).await?;
+        match frame::Reader::new(MAX_REPLY).next(&mut channel).await? {
+            Reply::Welcome => Ok(()),
+            Reply::Goodbye(goodbye) => Err(goodbye.into()),
+            _ => Err(Trouble::nonsense("a reply before its welcome")),
+        }
     }
 
     pub async fn account(&self, account: AccountId) -> Result<AccountInfo, Error> {

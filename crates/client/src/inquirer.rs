@@ -74,7 +74,7 @@ impl Inquirer {
             None => self.search.connect().await?,
         };
         let asked = ask_missing(&mut connection, queries, found).await;
-        asked.inspect_err(|trouble| self.search.failed(connection.replica, trouble))?;
+        asked.inspect_err(|trouble| self.search.failed(connection.endpoint, trouble))?;
         self.search.served();
         self.connection = Some(connection);
         Ok(())
@@ -112,7 +112,7 @@ impl Route {
     ) -> Result<[Option<Finding>; N], Trouble> {
         let mut found = [const { None }; N];
         let ask = async {
-            let mut connection = self.greet(replica, &Identity::ANYONE, within).await?;
+            let mut connection = self.greet(replica, &Identity::anyone(), within).await?;
             ask_missing(&mut connection, &queries, &mut found).await
         };
         timeout(within, ask).await.map_err(|_| Trouble::Silent)??;

@@ -67,7 +67,7 @@ impl Fleet {
         self.routes[usize::from(hub.0)].clone()
     }
 
-    /// The ledger's replicas, the validators, and then each hub's replicas.
+    /// The ledger's replicas, the validators, each hub's replicas, and then the relays.
     pub fn nodes(&self) -> &[Node] {
         &self.nodes
     }
@@ -140,6 +140,17 @@ impl Fleet {
                     if status.held < status.newest {
                         return Some(Standing { leading: false, serving: false });
                     }
+                }
+                (None, true)
+            }
+            Group::Relays => {
+                // A relay serves once it reaches every hub.
+                let relay = &self.layout.relays[usize::from(replica)];
+                for route in &self.routes {
+                    timeout(ANSWER, self.client.check_relay(relay, route.hub()))
+                        .await
+                        .ok()?
+                        .ok()?;
                 }
                 (None, true)
             }

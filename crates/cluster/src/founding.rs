@@ -10,6 +10,7 @@ use meterline_host::{Host, keyfile};
 use meterline_protocol::{
     HubId, PublicKey, SecretKey,
     ledger::{Admission, Genesis, GenesisHub, ValidatorInfo},
+    relay::RelayInfo,
 };
 use toml::{Table, Value, toml};
 
@@ -27,6 +28,7 @@ pub struct Founding {
     groups: BTreeMap<Group, ReplicaGroup>,
     /// The validators' keys. One is `None` if its operator holds it.
     validator_keys: Vec<Option<SecretKey>>,
+    relay_keys: Vec<SecretKey>,
     /// The admin's and owners' keys that were made here, by name.
     cold_keys: Vec<(String, SecretKey)>,
 }
@@ -94,13 +96,21 @@ impl Plan {
         let validators = Vec::from_iter(genesis.validators.iter().map(|validator| validator.key));
         operators.extend(&validators);
 
+        let mut relay_keys = Vec::new();
+        let mut relays = Vec::new();
+        for (node, site) in Group::Relays.nodes(self.relays.len()).zip(&self.relays) {
+            let made = key(&node.to_string());
+            relays.push(RelayInfo { key: made.public(), address: site.address.clone() });
+            relay_keys.push(made);
+        }
+
         let mut groups = BTreeMap::new();
         for index in 0..self.hubs.len() {
             let group = Group::Hub(HubId(index as u16));
             let hub = &self.hubs[index];
             let replicas = ReplicaGroup::new(group, hub.replicas.clone(), &key);
             let owner = cold_key(hub.owner, format!("{group}-owner"));
-            let admission = self.admission(hub, replicas.key.public(), owner, &validators);
+            let admission = self.admission(hub, replicas.key.public(), owner, &validators, &relays);
             operators.extend([admission.key, admission.owner]);
             // The lists are moved, since they may hold millions.
             let accounts = take(&mut self.hubs[index].accounts);
@@ -125,7 +135,7 @@ impl Plan {
             addresses: self.ledger.iter().map(|site| site.clients.clone()).collect(),
             proof_sources: Vec::new(),
         };
-        Ok(Founding { network, genesis, plan: self, groups, validator_keys, cold_keys })
+        Ok(Founding { network, genesis, plan: self, groups, validator_keys, relay_keys, cold_keys })
     }
 
     /// What the ledger's admin must state in order to admit `hub` with these keys.
@@ -135,11 +145,13 @@ impl Plan {
         key: PublicKey,
         owner: PublicKey,
         validators: &[PublicKey],
+        relays: &[RelayInfo],
     ) -> Admission {
         Admission {
             key,
             owner,
             addresses: hub.addresses(),
+            relays: relays.to_vec(),
             validators: validators.to_vec(),
             quorum: self.quorum(),
             max_pairs: hub.max_pairs,
@@ -190,6 +202,27 @@ impl Plan {
             config.insert("store".into(), store.as_str().into());
         }
         merge(&mut config, &self.validator_tuning);
+        write_synced(&folder.join(CONFIG), toml::to_string_pretty(&config)?.as_bytes())
+    }
+
+    pub fn write_relay(
+        &self,
+        node: NodeId,
+        key: &SecretKey,
+        network: &Network,
+        parent: &Path,
+    ) -> Result<()> {
+        let site = &self.relays[usize::from(node.replica)];
+        let folder = parent.join(node.to_string());
+        fs::create_dir_all(folder.join(DATA))?;
+        keyfile::write(&folder.join("relay.key"), key)?;
+        let mut config = toml! {
+            folder = DATA
+            key_file = "relay.key"
+            listen = (self.bound(&site.address)?)
+            network = (Table::try_from(network)?)
+        };
+        merge(&mut config, &self.relay_tuning);
         write_synced(&folder.join(CONFIG), toml::to_string_pretty(&config)?.as_bytes())
     }
 
@@ -264,6 +297,11 @@ impl Founding {
             if node.group == Group::Validators {
                 let key = self.validator_keys.get(index).with_context(unknown)?;
                 self.plan.write_validator(node, key.as_ref(), &self.network, folder)?;
+                continue;
+            }
+            if node.group == Group::Relays {
+                let key = self.relay_keys.get(index).with_context(unknown)?;
+                self.plan.write_relay(node, key, &self.network, folder)?;
                 continue;
             }
             let replicas = self.groups.get(&node.group).filter(|it| index < it.members.len());

@@ -11,6 +11,7 @@ use meterline_client::Network;
 use meterline_protocol::{
     HubId, PublicKey,
     ledger::{Genesis, ValidatorInfo},
+    relay::RelayInfo,
 };
 
 pub(crate) const CONFIG: &str = "node.toml";
@@ -20,12 +21,13 @@ pub(crate) const GENESIS: &str = "genesis.bin";
 /// The folder of the keys that belong on no node: the admin's, and the hubs' owners'.
 pub(crate) const COLD_KEYS: &str = "cold-keys";
 
-/// The ledger's replicas, the validators, or one hub's replicas.
+/// The ledger's replicas, the validators, one hub's replicas, or the relays.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Group {
     Ledger,
     Validators,
     Hub(HubId),
+    Relays,
 }
 
 impl Group {
@@ -35,25 +37,26 @@ impl Group {
             Self::Ledger => "ledger",
             Self::Validators => "validator",
             Self::Hub(_) => "hub",
+            Self::Relays => "relay",
         }
     }
 
     /// The group's first `count` nodes.
     pub fn nodes(self, count: usize) -> impl Iterator<Item = NodeId> {
-        (0..).take(count).map(move |replica| NodeId { group: self, replica })
+        (0..=u8::MAX).take(count).map(move |replica| NodeId { group: self, replica })
     }
 }
 
 impl fmt::Display for Group {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
-            Self::Ledger | Self::Validators => f.pad(self.kind()),
+            Self::Ledger | Self::Validators | Self::Relays => f.pad(self.kind()),
             Self::Hub(hub) => f.pad(&format!("hub{hub}")),
         }
     }
 }
 
-/// Written `ledger-2`, `validator-3` or `hub0-1`, which is also the name of its folder.
+/// Written `ledger-2`, `validator-3`, `relay-0` or `hub0-1`, which is also the name of its folder.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct NodeId {
     pub group: Group,
@@ -75,11 +78,13 @@ impl FromStr for NodeId {
             let group = match group {
                 "ledger" => Group::Ledger,
                 "validator" => Group::Validators,
+                "relay" => Group::Relays,
                 hub => Group::Hub(HubId(hub.strip_prefix("hub")?.parse().ok()?)),
             };
             Some(Self { group, replica: replica.parse().ok()? })
         };
-        parse().ok_or_else(|| "a node is named like ledger-2, validator-3 or hub0-1".into())
+        parse()
+            .ok_or_else(|| "a node is named like ledger-2, validator-3, relay-0 or hub0-1".into())
     }
 }
 
@@ -90,6 +95,8 @@ pub struct Layout {
     /// Each hub's key, and where its replicas take clients.
     pub hubs: Vec<(PublicKey, Vec<String>)>,
     pub validators: Vec<ValidatorInfo>,
+    /// The relays, which all hubs share.
+    pub relays: Vec<RelayInfo>,
     pub nodes: Vec<NodeId>,
 }
 
@@ -113,7 +120,9 @@ impl Layout {
         for (hub, (_, addresses)) in (0..).map(HubId).zip(&hubs) {
             nodes.extend(Group::Hub(hub).nodes(addresses.len()));
         }
-        Self { folder, network, hubs, validators, nodes }
+        let relays = genesis.hubs.first().map_or(Vec::new(), |hub| hub.admission.relays.clone());
+        nodes.extend(Group::Relays.nodes(relays.len()));
+        Self { folder, network, hubs, validators, relays, nodes }
     }
 
     /// The file of the ledger's admin key, unless the fleet file named that key.

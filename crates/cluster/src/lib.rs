@@ -21,4 +21,6 @@ pub use fleet::Fleet;
 pub use founding::{Founding, found};
 pub use layout::{Group, Layout, NodeId};
 pub use node::{Launch, Node};
-pub use plan::{HubPlan, LEDGER_REPLICAS, LedgerSite, Plan, Site, VALIDATORS, ValidatorSite};
+pub use plan::{
+    HubPlan, LEDGER_REPLICAS, LedgerSite, Plan, RelaySite, Site, VALIDATORS, ValidatorSite,
+};

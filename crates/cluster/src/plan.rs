@@ -11,6 +11,7 @@ use meterline_host::{Os, System, reserve};
 use meterline_protocol::{
     Amount, HubId, PublicKey,
     ledger::{GenesisAccount, GenesisProvider, MAX_VALIDATORS, Terms},
+    relay::MAX_RELAYS,
 };
 use serde::Deserialize;
 
@@ -31,6 +32,9 @@ pub struct Plan {
     pub validators: Vec<ValidatorSite>,
     /// How many of them must sign a root. By default it is two thirds, rounded up.
     pub quorum: Option<u8>,
+    /// The relays, which all hubs share. A small fleet needs none.
+    #[serde(default)]
+    pub relays: Vec<RelaySite>,
     /// The key that admits hubs. By default, one is made.
     pub admin: Option<PublicKey>,
     #[serde(rename = "hub")]
@@ -59,6 +63,9 @@ pub struct Plan {
     /// Merged into the `node.toml` of every validator.
     #[serde(default)]
     pub validator_tuning: toml::Table,
+    /// Merged into the `node.toml` of every relay.
+    #[serde(default)]
+    pub relay_tuning: toml::Table,
 }
 
 #[derive(Clone, Debug, Deserialize)]
@@ -107,6 +114,13 @@ pub struct ValidatorSite {
     pub store: Option<String>,
 }
 
+/// Where one relay accepts providers, as `host:port`.
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct RelaySite {
+    pub address: String,
+}
+
 impl HubPlan {
     pub fn addresses(&self) -> Vec<String> {
         self.replicas.iter().map(|site| site.clients.clone()).collect()
@@ -142,8 +156,10 @@ impl Plan {
         let hubs = hubs.flat_map(|site| [&site.clients, &site.peers]);
         let ledger = self.ledger.iter().flat_map(|it| [&it.clients, &it.admitted, &it.peers]);
         let validators = self.validators.iter().flat_map(|site| [&site.hubs, &site.proofs]);
+        ensure!(self.relays.len() <= MAX_RELAYS, "list at most {MAX_RELAYS} relays");
+        let relays = self.relays.iter().map(|site| &site.address);
         let mut taken = BTreeSet::new();
-        for address in hubs.chain(ledger).chain(validators) {
+        for address in hubs.chain(ledger).chain(validators).chain(relays) {
             port(address)?;
             ensure!(taken.insert(address), "{address} is given twice");
         }
@@ -166,6 +182,15 @@ impl Plan {
         })
     }
 
+    /// Adds `count` relays on loopback. Where it can, it gives each an IP address of its own.
+    pub fn add_local_relays(&mut self, count: usize) -> Result<()> {
+        for _ in 0..count {
+            let address = free_addresses().next().context("there is no free port on loopback")?;
+            self.relays.push(RelaySite { address });
+        }
+        Ok(())
+    }
+
     /// As [`Self::local`], with each address of each node taken from `address`.
     pub fn at(
         hubs: u16,
@@ -176,6 +201,7 @@ impl Plan {
             ledger: Vec::new(),
             validators: Vec::new(),
             quorum: None,
+            relays: Vec::new(),
             admin: None,
             hubs: Vec::new(),
             listen: None,
@@ -187,6 +213,7 @@ impl Plan {
             hub_tuning: toml::Table::new(),
             ledger_tuning: toml::Table::new(),
             validator_tuning: toml::Table::new(),
+            relay_tuning: toml::Table::new(),
         };
         for node in Group::Ledger.nodes(LEDGER_REPLICAS) {
             let site = LedgerSite {

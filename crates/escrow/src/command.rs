@@ -75,6 +75,8 @@ pub struct Terms {
     pub name: Option<(LedgerId, HubId)>,
     /// The hub's cold key.
     pub owner: Option<PublicKey>,
+    /// The keys of the relays that may submit any provider's vouchers.
+    pub relays: Vec<PublicKey>,
     /// The most pairs that the hub may hold. Validators refuse a root with more (S1).
     pub max_pairs: u32,
     /// The validators whose signatures the ledger counts, and how many of them must sign a root.
@@ -93,6 +95,7 @@ impl Default for Terms {
             lease_ms: 0,
             name: None,
             owner: None,
+            relays: Vec::new(),
             max_pairs: u32::MAX,
             validators: Vec::new(),
             quorum: u8::MAX,

@@ -21,6 +21,9 @@ const PATIENCE: Duration = Duration::from_millis(300);
 /// How long a place on the porch is safe, however many are waiting for one.
 const GRACE: Duration = Duration::from_millis(400);
 
+/// The most connections from all relays together. They come out of the descriptors that are kept back.
+const RELAY_LINKS: usize = 1024;
+
 pub struct Door {
     /// Places for those who have not said who they are, so that they cannot crowd out the rest.
     porch: Arc<Semaphore>,
@@ -80,6 +83,8 @@ impl Door {
             Party::Anyone => theirs < tuning.anonymous_connections,
             // A crowd must not keep the operator from draining the hub.
             Party::Operator => theirs < tuning.connections_per_party,
+            // One link from a relay carries thousands of providers, so it too has a reserved place.
+            Party::Relay => theirs < RELAY_LINKS,
             _ => theirs < tuning.connections_per_party && inside.named < self.most_named,
         };
         room.then(|| {
@@ -121,7 +126,8 @@ pub async fn admit(hub: &Hub, hello: Hello, key: Option<PublicKey>) -> Result<Pa
     if (hello.ledger, hello.hub) != (ledger, id) {
         return Err(Goodbye::WrongHub { ledger, hub: id });
     }
-    if may_submit(party) && !hub.serves_within(PATIENCE).await {
+    let needs_service = !matches!(party, Party::Anyone | Party::Operator);
+    if needs_service && !hub.serves_within(PATIENCE).await {
         return Err(Goodbye::Elsewhere);
     }
     if speaks_for(hub, key, party) != Some(true) {
@@ -136,7 +142,7 @@ pub async fn admit(hub: &Hub, hello: Hello, key: Option<PublicKey>) -> Result<Pa
 }
 
 pub fn may_submit(party: Party) -> bool {
-    matches!(party, Party::Provider(_) | Party::Payer(_))
+    matches!(party, Party::Provider(_) | Party::Relay)
 }
 
 /// Whether `key` speaks for `party`, or `None` if this replica does not know the party.
@@ -149,6 +155,7 @@ pub fn speaks_for(hub: &Hub, key: Option<PublicKey>, party: Party) -> Option<boo
             let keys = directory.account(index)?.keys;
             key == Some(keys.owner) || key == Some(keys.signer)
         }
+        Party::Relay => key.is_some_and(|key| hub.view.head.borrow().terms.relays.contains(&key)),
         Party::Operator => {
             let owner = hub.view.head.borrow().terms.owner;
             key.is_some_and(|key| key == hub.key.public() || Some(key) == owner)

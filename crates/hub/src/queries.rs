@@ -16,7 +16,7 @@ fn may_ask(party: Party, query: Query) -> bool {
         Query::Status | Query::Traffic => true,
         Query::Balance { account } => party == Party::Payer(account),
         Query::Pair { account, provider } => {
-            party == Party::Payer(account) || party == Party::Provider(provider)
+            [Party::Payer(account), Party::Provider(provider), Party::Relay].contains(&party)
         }
         Query::Drain => party == Party::Operator,
     }
@@ -126,12 +126,13 @@ mod tests {
             Party::Provider(ProviderId(1)),
             Party::Anyone,
             Party::Operator,
+            Party::Relay,
         ];
         for (query, allowed) in [
-            (Query::Balance { account }, [true, false, false, false, false, false]),
-            (Query::Pair { account, provider }, [true, true, false, false, false, false]),
-            (Query::Drain, [false, false, false, false, false, true]),
-            (Query::Status, [true; 6]),
+            (Query::Balance { account }, [true, false, false, false, false, false, false]),
+            (Query::Pair { account, provider }, [true, true, false, false, false, false, true]),
+            (Query::Drain, [false, false, false, false, false, true, false]),
+            (Query::Status, [true; 7]),
         ] {
             assert_eq!(parties.map(|party| may_ask(party, query)), allowed, "{query:?}");
         }

@@ -151,6 +151,7 @@ fn terms(hub: &Hub, info: HubInfo, lease: Duration) -> Result<Terms, Error> {
         lease_ms,
         name: Some((hub.config.network.ledger, info.id)),
         owner: Some(info.owner),
+        relays: info.relays.iter().map(|relay| relay.key).collect(),
         max_pairs: info.max_pairs,
         validators: info.validators,
         quorum: info.quorum,

@@ -42,6 +42,7 @@ fn admission() -> Action {
         key: key(4).public(),
         owner: key(6).public(),
         addresses: vec!["hub:1".into()],
+        relays: Vec::new(),
         validators: vec![key(5).public()],
         quorum: 1,
         max_pairs: 9,

@@ -11,6 +11,7 @@ mod metrics;
 mod node;
 mod page;
 mod pulse;
+mod relay;
 mod survey;
 mod validator;
 

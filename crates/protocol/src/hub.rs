@@ -1,16 +1,16 @@
-//! The conversation between a client and a hub.
+//! The conversation between a client and a hub, which a [relay](crate::relay) can also carry.
 //!
 //! The client opens with [`Request::Hello`] and waits for [`Reply::Welcome`]. Submissions are
-//! then answered once each, in the order they were sent. Queries carry an id, and are answered
-//! in any order. If the connection ends, every unanswered outcome is unknown: send the same
-//! submissions again, in the same order, to any replica.
+//! numbered in the order in which they are sent, from 0, and each is answered once. Queries carry
+//! an id, and are answered in any order. If the connection ends, every unanswered outcome is
+//! unknown: send the same submissions again, in the same order, to any replica.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AccountIndex, AccountLeaf, Amount, AttemptId, Epoch, GroupProof, Height, HubId, LedgerId,
-    ProviderId, PublicKey, Receipt, Refusal, Statement, Submission, Voucher,
+    AccountIndex, AccountLeaf, Amount, AttemptId, Delegation, Epoch, GroupProof, Height, HubId,
+    LedgerId, ProviderId, PublicKey, Receipt, Refusal, Statement, Submission, Voucher,
 };
 
 /// The longest frame that a hub reads.
@@ -19,12 +19,24 @@ pub const MAX_REQUEST: usize = 64 << 10;
 pub const MAX_REPLY: usize = 1 << 20;
 /// The most submissions in one frame.
 pub const MAX_SUBMISSIONS: usize = 512;
+/// The most delegations in one frame. Each costs the server a signature check.
+pub const MAX_DELEGATIONS: usize = 16;
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Request {
     Hello(Hello),
     Submit(Vec<Submission>),
-    Ask { id: u32, query: Query },
+    Ask {
+        id: u32,
+        query: Query,
+    },
+    /// Lets this connection submit the vouchers of further providers. It has no answer.
+    Delegate(Vec<Delegation>),
+    /// Asks for a [`Reply::Pong`], which shows that the connection is alive.
+    Ping,
+    /// Says that the submissions which were answered [`Answer::Again`] now follow, in their order.
+    /// Until then a relay that had no room puts off all later ones, so that none overtakes them.
+    Resume,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -41,11 +53,14 @@ pub struct Hello {
 pub enum Party {
     /// May only ask what is public. Welcome even at a replica that is not serving.
     Anyone,
+    /// By the provider's hot key. It may submit its own vouchers.
     Provider(ProviderId),
-    /// By the account's owner key or its signer key.
+    /// By the account's owner key or its signer key. It may only ask.
     Payer(AccountIndex),
     /// The hub's operator, by the hub's hot key or its owner's key.
     Operator,
+    /// One of the relays that the ledger lists for the hub. It may act for any provider.
+    Relay,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -53,12 +68,7 @@ pub enum Reply {
     Welcome,
     /// The hub's last words on this connection.
     Goodbye(Goodbye),
-    /// Answers to the oldest unanswered submissions. `proof` covers the statements of those that
-    /// are receipted, in order, and is absent if there are none.
-    Answers {
-        answers: Vec<Answer>,
-        proof: Option<GroupProof>,
-    },
+    Answers(Answers),
     Found {
         id: u32,
         result: Result<Finding, Denied>,
@@ -71,6 +81,20 @@ pub enum Reply {
         account: AccountIndex,
         ms: u16,
     },
+    Pong,
+}
+
+/// The answers to a run of submissions with consecutive numbers.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Answers {
+    /// The number of the first. Numbers wrap around.
+    pub first: u32,
+    /// Whether a relay sent these submissions to the hub more than once. If it did, a refusal says
+    /// nothing about the earlier copies, which may still be accepted.
+    pub resent: bool,
+    pub answers: Vec<Answer>,
+    /// Covers the statements of those that are receipted, in order. It is absent if there are none.
+    pub proof: Option<GroupProof>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, thiserror::Error)]
@@ -89,6 +113,10 @@ pub enum Goodbye {
     Malformed(String),
     #[error("too many connections, in all or of this party: close some, or try another replica")]
     Crowded,
+    #[error(
+        "this connection has not proved the current key of provider {provider}: only that provider may submit its vouchers"
+    )]
+    NotYours { provider: ProviderId },
 }
 
 /// The outcome of one submission (R3).
@@ -119,7 +147,7 @@ impl Step {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Query {
-    /// Public. How this replica is doing; answered at once, so it also shows that it is alive.
+    /// Public. How this replica is doing.
     Status,
     /// For its payer. An account's standing, no older than the query.
     Balance { account: AccountIndex },

@@ -23,6 +23,8 @@ pub enum Domain {
     Replacement,
     /// A key's agreement to become a provider's hot key.
     ProviderKey,
+    /// A provider's statement that the holder of another key may submit its vouchers.
+    Delegation,
 }
 
 impl Domain {
@@ -36,6 +38,7 @@ impl Domain {
             Self::Root => *b"\x04MLc1",
             Self::Replacement => *b"\x04MLs1",
             Self::ProviderKey => *b"\x04MLp1",
+            Self::Delegation => *b"\x04MLd1",
         }
     }
 }

@@ -5,6 +5,7 @@
 
 mod amount;
 mod certificate;
+mod delegation;
 pub mod feed;
 pub mod hub;
 mod ids;
@@ -12,12 +13,14 @@ mod keys;
 pub mod ledger;
 mod receipt;
 mod refusal;
+pub mod relay;
 mod root;
 pub mod validator;
 mod voucher;
 
 pub use amount::Amount;
 pub use certificate::{Attestation, Certificate};
+pub use delegation::{Delegation, ProvenProviders};
 pub use ids::{AccountId, AccountIndex, AttemptId, Epoch, Height, HubId, LedgerId, ProviderId};
 pub use keys::{Domain, PublicKey, SecretKey, Signature};
 pub use meterline_sumtree::{Hash, Node, Proof};
@@ -27,7 +30,7 @@ pub use root::{AccountLeaf, PairLeaf, PairProof, ProviderLeaf, Root};
 pub use voucher::{Submission, Voucher};
 
 /// The version of the wire protocol that this build speaks.
-pub const VERSION: u16 = 2;
+pub const VERSION: u16 = 3;
 
 /// The encoding of `value`.
 pub fn encode(value: &impl borsh::BorshSerialize) -> Vec<u8> {

@@ -2,7 +2,7 @@
 //! as a change to `docs/vectors.json` or `docs/vectors-exits.json`, which
 //! `UPDATE_VECTORS=1 cargo test` rewrites.
 
-use meterline_protocol::{hub::*, *};
+use meterline_protocol::{hub::*, relay::Envelope, *};
 use meterline_sumtree::Tree;
 use serde_json::{Value, json};
 
@@ -68,8 +68,11 @@ fn payments() -> Value {
         "messages": {
             "hello as provider 7": bytes(&Request::Hello(hello)),
             "submit the voucher, attempt 1001, price 100": bytes(&Request::Submit(vec![submission])),
-            "answers: statement 1, over limit with 9 left, again, statement 2":
-                bytes(&Reply::Answers { answers, proof: Some(group.prove(1..3)) }),
+            "answers from 6: statement 1, over limit with 9 left, again, statement 2":
+                bytes(&Reply::Answers(Answers { first: 6, resent: false, answers, proof: Some(group.prove(1..3)) })),
+            "delegate: provider 7, whose hot key is the signer's here, to the hub's key":
+                bytes(&Request::Delegate(vec![Delegation::sign(&signer, LEDGER, PROVIDER, hub.public())])),
+            "to a relay: ping on channel 2": bytes(&Envelope { channel: 2, message: Some(Request::Ping) }),
             "hold back account 5 for 40 ms": bytes(&Reply::HoldBack { account: ACCOUNT.index, ms: 40 }),
             "ask 4: balance of account 5":
                 bytes(&Request::Ask { id: 4, query: Query::Balance { account: ACCOUNT.index } }),

@@ -104,6 +104,13 @@ async fn connect(scene: &Scene, shard: &Arc<Mutex<Shard>>, lines: Vec<Line>) {
             let route = scene.routes[usize::from(line.hub.0)].clone();
             let key = scene.keys.providers[line.sender.0 as usize].clone();
             let identity = Identity::new(Party::Provider(line.sender), key);
+            let mut providers = std::collections::BTreeSet::new();
+            for pair in line.sources.iter().flat_map(|source| &source.pairs) {
+                let key = &scene.keys.providers[pair.provider.0 as usize];
+                if providers.insert(pair.provider) {
+                    identity.add_provider(route.ledger(), pair.provider, key);
+                }
+            }
             let link = Link::open(route, identity, limits(scene, &line), Inbox(shard.clone()));
             opening.push((link, line));
         }

@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, bail, ensure};
-use meterline_client::{Client, Error, Keys, Moved, Payer};
+use meterline_client::{Client, Error, Keys, Moved, Payer, Provider};
 use meterline_gate::{
     Binding, Origin,
     x402::{Text, WirePayload},
@@ -152,11 +152,11 @@ pub struct Pay {
     /// The account, such as 0/17. With this, --key need only be its signer
     #[arg(long)]
     account: Option<AccountId>,
-    /// Only print the voucher, for the provider to accept
-    #[arg(long)]
-    sign_only: bool,
+    /// The provider's hot key, to get the receipt at once. A hub takes a voucher only from its provider
+    #[arg(long, value_name = "FILE")]
+    provider_key: Option<PathBuf>,
     /// Print the payload of an x402 payment instead, for the gateway at this origin
-    #[arg(long, value_name = "URL", requires = "sign_only")]
+    #[arg(long, value_name = "URL", conflicts_with = "provider_key")]
     origin: Option<Origin>,
     #[command(flatten)]
     keys: KeyFiles,
@@ -180,11 +180,11 @@ impl Pay {
             };
             return Ok(Report::new(json!(payload).to_string(), json!(payload)));
         }
-        Ok(if self.sign_only {
-            Report::new(json!(voucher).to_string(), json!(voucher))
-        } else {
-            report_outcome(voucher, payer.deliver(voucher, self.amount).await)
-        })
+        let Some(provider_key) = &self.provider_key else {
+            return Ok(Report::new(json!(voucher).to_string(), json!(voucher)));
+        };
+        let provider = Provider::resume(client, keyfile::read(provider_key)?).await?;
+        Ok(report_outcome(voucher, provider.accept(voucher, Some(self.amount)).await))
     }
 }
 

@@ -74,9 +74,9 @@ impl ReplaceKey {
 
 #[derive(clap::Args)]
 pub struct Accept {
-    /// As `pay --sign-only` prints it
+    /// As `pay` prints it
     #[arg(value_parser = |text: &str| serde_json::from_str::<Voucher>(text).map_err(|error| {
-        format!("give the JSON that `pay --sign-only` prints, in single quotes ({error})")
+        format!("give the JSON that `pay` prints, in single quotes ({error})")
     }))]
     voucher: Voucher,
     /// Take it only as a step of exactly this much

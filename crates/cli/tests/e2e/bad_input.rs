@@ -3,9 +3,9 @@
 use meterline_client::{Outcome, Reason, ledger::Error};
 use meterline_cluster::Group;
 use meterline_protocol::{
-    AccountId, Amount, Epoch, HubId, LedgerId, Proof, ProviderId, ProviderLeaf, Refusal,
-    Submission, VERSION, Voucher, encode,
-    hub::{self, Answer, Goodbye, Hello, MAX_SUBMISSIONS, Party, Reply, Request},
+    AccountId, Amount, Delegation, Epoch, HubId, LedgerId, Proof, ProviderId, ProviderLeaf,
+    Refusal, Submission, VERSION, Voucher, encode,
+    hub::{self, Answer, Answers, Goodbye, Hello, MAX_SUBMISSIONS, Party, Reply, Request},
     ledger::{Action, BadRow, ClaimRow, Effect, Failure, Rejection, Transaction, wire},
 };
 
@@ -32,7 +32,6 @@ async fn a_hub_names_what_is_wrong_with_a_voucher() {
         (plain(Voucher { total: Amount(31), ..good }), Refusal::BadSignature),
         (plain(rig.sign(account(1), 0, 30)), Refusal::BadSignature),
         (plain(foreign), Refusal::BadSignature),
-        (plain(rig.sign(ours, 77, 30)), Refusal::UnknownProvider),
         (plain(rig.sign(ours, 0, 15)), Refusal::Superseded { total }),
         (plain(rig.sign(ours, 0, 0)), Refusal::Superseded { total }),
         (priced(9), Refusal::Early { total }),
@@ -41,8 +40,13 @@ async fn a_hub_names_what_is_wrong_with_a_voucher() {
         (plain(rig.sign(ours, 1, u64::MAX)), Refusal::OverLimit { available }),
     ];
     let mut raw = rig.greet(Party::Provider(ProviderId(0)), Some(&rig.providers[0])).await;
-    for (submission, refusal) in cases {
-        let expected = Reply::Answers { answers: vec![Answer::Refused(refusal)], proof: None };
+    let ledger = rig.ledger_id();
+    let delegation =
+        Delegation::sign(&rig.providers[1], ledger, ProviderId(1), rig.providers[0].public());
+    raw.write(&framed(&Request::Delegate(vec![delegation]))).await;
+    for (first, (submission, refusal)) in (0..).zip(cases) {
+        let answers = vec![Answer::Refused(refusal)];
+        let expected = Reply::Answers(Answers { first, resent: false, answers, proof: None });
         assert_eq!(raw.call::<Reply>(&Request::Submit(vec![submission])).await, expected);
     }
     for (voucher, reason) in [

@@ -41,7 +41,8 @@ async fn a_hub_is_retired_and_its_payers_move_before_or_after_the_freeze() {
     assert!(terminal.run("status", 0).await.contains("hub 0 (closed: move to hub 1)"));
     let moved = terminal.json("move --key agent").await;
     assert_eq!((&moved["account"], &moved["deposited"]), (&json!("1/0"), &json!(DEPOSIT - PRICE)));
-    terminal.run("pay 7 --to 1 --key agent", 0).await;
+    let voucher = serde_json::from_value(terminal.json("pay 7 --to 1 --key agent").await).unwrap();
+    assert!(matches!(rig.provider(1).accept(voucher, None).await, Outcome::Paid(_)));
 
     buy(&laggard, &provider).await;
     terminal.run(&format!("hub drain {owner}"), 0).await;
@@ -96,7 +97,7 @@ async fn a_payee_replaces_a_stolen_hot_key_and_loses_no_earnings() {
     terminal.run(&format!("{replace} --key payee"), 0).await;
     rig.client().settled(HubId(0)).await.unwrap();
 
-    let voucher = terminal.json("pay 10 --to 0 --sign-only --key agent").await;
+    let voucher = terminal.json("pay 10 --to 0 --key agent").await;
     let stale =
         rig.provider(0).accept(serde_json::from_value(voucher.clone()).unwrap(), None).await;
     assert!(format!("{stale:?}").contains("WrongKey"), "{stale:?}");

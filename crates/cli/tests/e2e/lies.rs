@@ -8,7 +8,7 @@ use meterline_client::{Client, Error, Outcome, Payer, Provider, Trouble};
 use meterline_host::{Listener, Net, Os, Stream, Tls, frame};
 use meterline_protocol::{
     Amount, BadReceipt, Epoch, ProviderId, PublicKey, SecretKey, encode,
-    hub::{Answer, Finding, MAX_REPLY, Reply},
+    hub::{Answer, Answers, Finding, MAX_REPLY, Reply},
     validator::proofs,
 };
 use tokio::io::{AsyncRead, AsyncWrite};
@@ -25,7 +25,7 @@ struct Liar {
 
 fn alter(reply: &mut Reply) {
     match reply {
-        Reply::Answers { answers, .. } => {
+        Reply::Answers(Answers { answers, .. }) => {
             if let Some(Answer::Receipted(step)) = answers.first_mut() {
                 step.epoch = Epoch(9999);
             }

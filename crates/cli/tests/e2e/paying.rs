@@ -9,7 +9,7 @@ use meterline_host::keyfile;
 use meterline_odd_signatures::{KINDS, voucher as odd_voucher};
 use meterline_protocol::{
     Amount, HubId, ProviderId, Refusal, Submission,
-    hub::{Party, Reply, Request},
+    hub::{Answers, Party, Reply, Request},
     ledger::{Action, GenesisAccount},
 };
 
@@ -44,14 +44,15 @@ async fn one_voucher_buys_work_once_through_instances_that_share_nothing() {
     rig.assert_paid(Amount(630)).await;
 }
 
+/// Only a relay, or an instance of the provider, could send the first copy.
 #[tokio::test]
 async fn a_payer_that_knows_the_attempt_id_still_pays_the_price() {
     let rig = Rig::start(1).await;
     let (voucher, attempt) = (rig.sign(account(0), 0, 1), 7.into());
     let unpriced = Submission { voucher, attempt, price: None };
-    let mut payer = rig.greet(Party::Payer(account(0).index), Some(&rig.payers[0])).await;
-    let reply: Reply = payer.call(&Request::Submit(vec![unpriced])).await;
-    assert!(matches!(reply, Reply::Answers { proof: Some(_), .. }), "{reply:?}");
+    let mut first = rig.greet(Party::Provider(ProviderId(0)), Some(&rig.providers[0])).await;
+    let reply: Reply = first.call(&Request::Submit(vec![unpriced])).await;
+    assert!(matches!(reply, Reply::Answers(Answers { proof: Some(_), .. })), "{reply:?}");
 
     let outcome = rig.provider(0).submit(Submission { price: Some(PRICE), ..unpriced }).await;
     assert!(matches!(outcome, Outcome::Refused(Reason::Replay(_))), "{outcome:?}");

@@ -155,10 +155,14 @@ fn a_script_can_take_new_keys_from_deposit_to_withdrawal() {
     fails("deposit 600 --hub 7 --key agent", "no hub 7");
     run("deposit 600 --hub 1 --key agent", 0, json!({ "/account": "1/0", "/available": 600 }));
     run("deposit 100 --key agent", 0, json!({ "/available": 700 }));
-    run("pay 30 --to 1 --key agent", 0, json!({ "/receipt/statement/total": 30 }));
+    run(
+        "pay 30 --to 1 --key agent --provider-key shop",
+        0,
+        json!({ "/receipt/statement/total": 30 }),
+    );
     fails("pay 671 --to 1 --key agent", "only 670");
-    run("pay 5 --to 9 --key agent", 1, json!({ "/reason": "unknown_provider" }));
-    let voucher = run("pay 12 --to 1 --sign-only --key agent", 0, json!({ "/total": 42 }));
+    run("pay 5 --to 0 --key agent --provider-key shop", 1, json!({ "/reason": "not_ours" }));
+    let voucher = run("pay 12 --to 1 --key agent", 0, json!({ "/total": 42 }));
     let accept = format!("accept {voucher} --price 12 --key shop");
     run(&accept, 0, json!({ "/outcome": "paid" }));
     run(&accept, 1, json!({ "/outcome": "refused", "/reason": "replay" }));
@@ -184,7 +188,7 @@ fn an_owner_needs_the_signers_key_only_to_pay() {
         ("deposit 50 --signer hot", true, "spend 50"),
         ("deposit 20", true, "spend 70"),
         ("pay 5 --to 0", false, "sign"),
-        ("pay 5 --to 0 --signer hot", true, "5 in all"),
+        ("pay 5 --to 0 --signer hot --provider-key .meterline/provider.key", true, "5 in all"),
         ("deposit 20 --signer .meterline/payer.key", true, "new account 0/2"),
         ("withdraw --account 0/1", true, "Withdrew 65"),
     ] {

@@ -108,6 +108,10 @@ impl Rig {
                 let validator = &self.fleet.layout().validators[0];
                 (&validator.proof_address, validator.key)
             }
+            Group::Relays => {
+                let relay = &self.fleet.layout().relays[0];
+                (&relay.address, relay.key)
+            }
             Group::Hub(hub) => (&hubs[usize::from(hub.0)].1[0], hubs[usize::from(hub.0)].0),
         }
     }

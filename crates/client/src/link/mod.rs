@@ -1,7 +1,7 @@
 //! A stream of submissions to one hub that outlives any one connection.
 //!
 //! ```text
-//! submit -> queue -> window -> whichever replica serves -> check the receipts -> sink
+//! submit -> queue -> window -> whichever endpoint serves -> check the receipts -> sink
 //!   |        ^         ^--- outcome unknown: the same bytes again, in order ---'
 //!   '-> held back, if the hub is overloaded and asks for that payer to be
 //! ```
@@ -16,10 +16,10 @@ mod task;
 mod watch;
 mod window;
 
-use std::{collections::VecDeque, sync::Arc, task::Waker};
+use std::{collections::VecDeque, sync::Arc, task::Waker, time::Duration};
 
 use meterline_protocol::{AccountIndex, Group, Receipt, Refusal, Statement, Submission};
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use tokio::{task::JoinHandle, time::Instant};
 
 use self::hold::Holds;
@@ -32,6 +32,14 @@ pub trait Sink: Send + 'static {
 
     fn deliver(&mut self, sent: Sent<Self::Token>, outcome: Result<Verified<'_>, Refusal>);
 
+    /// The hub has answered "again". The link sends the submission again if it is handed back.
+    fn again(&mut self, sent: Sent<Self::Token>) -> Option<Sent<Self::Token>> {
+        Some(sent)
+    }
+
+    /// All the answers of one frame have been delivered. `group` holds their receipts, if any.
+    fn frame_delivered(&mut self, _group: Option<&Group>) {}
+
     /// Asked while the hub is not answering. What is no longer wanted is dropped, undelivered.
     fn wants(&self, _token: &Self::Token) -> bool {
         true
@@ -42,6 +50,9 @@ pub trait Sink: Send + 'static {
 
     /// The hub says that this connection, or a payer on it, is sending more than its share.
     fn slow_down(&mut self) {}
+
+    /// The hub asks for this payer to be held back, and the link is doing that.
+    fn hold_back(&mut self, _payer: AccountIndex, _length: Duration) {}
 }
 
 /// A submission that a link has taken on.
@@ -49,7 +60,7 @@ pub trait Sink: Send + 'static {
 pub struct Sent<T> {
     pub submission: Submission,
     pub token: T,
-    /// Whether it went out more than once. If so, a refusal says nothing of the earlier times.
+    /// Whether it went out more than once, from here or from a relay. If so, a refusal says nothing of the earlier times.
     pub resent: bool,
     /// How often it was answered "again". Only that lets a later one of its payer come back first.
     pub put_off: u32,
@@ -70,6 +81,11 @@ pub struct Verified<'a> {
 }
 
 impl Verified<'_> {
+    /// The statement's place in its group.
+    pub fn place(&self) -> usize {
+        self.place
+    }
+
     /// The statement with a proof of its own, to keep or pass on.
     pub fn receipt(&self) -> Receipt {
         Receipt { statement: self.statement, proof: self.group.prove(self.place..self.place + 1) }
@@ -108,8 +124,35 @@ struct Shared<T> {
     holds: Holds<T>,
     /// Present while the task has room for more.
     waker: Option<Waker>,
-    replica: Option<usize>,
+    endpoint: Option<usize>,
     trouble: Option<Trouble>,
+}
+
+impl<T> Shared<T> {
+    fn push(&mut self, submission: Submission, token: T, limit: usize) -> Result<(), Full<T>> {
+        if self.queue.len() + self.holds.waiting() >= limit {
+            return Err(Full(token));
+        }
+        let sent = Sent { submission, token, resent: false, put_off: 0 };
+        if self.holds.holds(sent.payer()) {
+            let held = self.holds.push(sent, limit / 2, Instant::now());
+            return held.map_err(|sent| Full(sent.token));
+        }
+        self.queue.push_back(sent);
+        Ok(())
+    }
+}
+
+/// Wakes the link's task if it has work. The lock is released first, since the task will want it.
+fn wake_task<T>(mut shared: MutexGuard<'_, Shared<T>>) {
+    if shared.queue.is_empty() {
+        return;
+    }
+    let waker = shared.waker.take();
+    drop(shared);
+    if let Some(waker) = waker {
+        waker.wake();
+    }
 }
 
 impl<T: Send + 'static> Link<T> {
@@ -121,7 +164,7 @@ impl<T: Send + 'static> Link<T> {
         sink: impl Sink<Token = T>,
     ) -> Self {
         let (queue, holds) = Default::default();
-        let shared = Shared { queue, holds, waker: None, replica: None, trouble: None };
+        let shared = Shared { queue, holds, waker: None, endpoint: None, trouble: None };
         let shared = Arc::new(Mutex::new(shared));
         let task = task::Task::new(Search::new(route, identity), shared.clone(), limits, sink);
         Self { shared, limits, task: tokio::spawn(task.run()) }
@@ -131,21 +174,24 @@ impl<T: Send + 'static> Link<T> {
     /// the link's task runs goes out in one write.
     pub fn submit(&self, submission: Submission, token: T) -> Result<(), Full<T>> {
         let mut shared = self.shared.lock();
-        if shared.queue.len() + shared.holds.waiting() >= self.limits.queue {
-            return Err(Full(token));
-        }
-        let sent = Sent { submission, token, resent: false, put_off: 0 };
-        if shared.holds.holds(sent.payer()) {
-            let held = shared.holds.push(sent, self.limits.queue / 2, Instant::now());
-            return held.map_err(|sent| Full(sent.token));
-        }
-        shared.queue.push_back(sent);
-        let waker = shared.waker.take();
-        drop(shared);
-        if let Some(waker) = waker {
-            waker.wake();
-        }
+        shared.push(submission, token, self.limits.queue)?;
+        wake_task(shared);
         Ok(())
+    }
+
+    /// As [`Self::submit`], with nobody else's submissions between these, so that they can share one
+    /// proof. It stops at the first that finds no room, and returns how many it took.
+    pub fn submit_all(&self, submissions: impl IntoIterator<Item = (Submission, T)>) -> usize {
+        let mut shared = self.shared.lock();
+        let mut taken = 0;
+        for (submission, token) in submissions {
+            if shared.push(submission, token, self.limits.queue).is_err() {
+                break;
+            }
+            taken += 1;
+        }
+        wake_task(shared);
+        taken
     }
 
     /// How many submissions wait for a place in the window.
@@ -154,10 +200,10 @@ impl<T: Send + 'static> Link<T> {
         shared.queue.len() + shared.holds.waiting()
     }
 
-    /// The replica that it is connected to, or why there is none.
+    /// The [route's](Route) endpoint that it is connected to, or why there is none.
     pub fn connection(&self) -> Result<usize, Trouble> {
         let shared = self.shared.lock();
-        shared.replica.ok_or_else(|| shared.trouble.clone().unwrap_or(Trouble::Silent))
+        shared.endpoint.ok_or_else(|| shared.trouble.clone().unwrap_or(Trouble::Silent))
     }
 
     /// What went wrong last, unless something has been answered since.

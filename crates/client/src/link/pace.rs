@@ -77,6 +77,11 @@ impl Pace {
         short.max(long.min(longest))
     }
 
+    /// Counts the gap from a write that another channel made on the same socket.
+    pub fn follow(&mut self, last_write: Option<Instant>) {
+        self.last_left = last_write;
+    }
+
     pub fn sent(&mut self, submissions: usize, now: Instant) {
         let is_alone = submissions == 1 && self.frames.is_empty();
         self.lonely = if is_alone { self.lonely.saturating_add(1) } else { 0 };

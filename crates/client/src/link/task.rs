@@ -9,12 +9,12 @@ use std::{
 };
 
 use meterline_host::frame;
-use meterline_protocol::hub::{Answer, Denied, Query, Reply, Request};
+use meterline_protocol::hub::{Answer, Denied, Reply, Request};
 use parking_lot::Mutex;
 use tokio::{
     io::AsyncWrite,
     sync::Notify,
-    time::{Instant, Sleep, sleep, sleep_until, timeout},
+    time::{Instant, Sleep, sleep, sleep_until},
 };
 
 use super::{
@@ -23,14 +23,10 @@ use super::{
     window::Window,
 };
 use crate::{
-    Identity, Route, Trouble,
+    Trouble,
     route::{Connection, Search},
 };
 
-/// About how often a link that was driven from its home replica tries to return.
-const HOMESICK: Duration = Duration::from_secs(20);
-/// And how soon, if its host has too much to do. Its home may be standing idle.
-const PRESSED: Duration = Duration::from_secs(1);
 /// After this many rounds of nothing but "again", about a second, another replica is tried.
 const MAX_AGAIN: u32 = 8;
 
@@ -87,7 +83,8 @@ impl<S: Sink> Task<S> {
             self.sink.trouble(&trouble);
             {
                 let mut shared = self.shared.lock();
-                (shared.replica, shared.trouble) = (None, Some(trouble));
+                shared.endpoint = None;
+                shared.trouble = Some(trouble);
             }
             self.rewind();
         }
@@ -95,18 +92,17 @@ impl<S: Sink> Task<S> {
 
     async fn converse(&mut self, mut connection: Connection) -> Trouble {
         loop {
-            let (replica, home) = (connection.replica, self.search.home);
-            self.shared.lock().replica = Some(replica);
+            let endpoint = connection.endpoint;
+            self.shared.lock().endpoint = Some(endpoint);
+            self.window.start_connection();
             let mut talk = Conversation::new(connection);
-            if replica != home {
-                let Search { route, identity, .. } = &self.search;
-                let errand = go_home(route.clone(), identity.clone(), home, talk.pressed.clone());
-                talk.homecoming = Some(Box::pin(errand));
-            }
+            let improve =
+                self.search.clone().improve(endpoint, talk.connection.key, talk.pressed.clone());
+            talk.homecoming = Some(Box::pin(improve));
             match poll_fn(|cx| self.poll(&mut talk, cx)).await {
                 Ok(successor) => connection = successor,
                 Err(trouble) => {
-                    self.search.failed(replica, &trouble);
+                    self.search.failed(endpoint, &trouble);
                     return trouble;
                 }
             }
@@ -141,7 +137,7 @@ impl<S: Sink> Task<S> {
             }
             self.poll_watch(talk, cx)?;
             if let Some(Poll::Ready(other)) = talk.escape.as_mut().map(|e| e.as_mut().poll(cx)) {
-                tracing::debug!(replica = talk.connection.replica, "leaving a slow replica");
+                tracing::debug!(endpoint = talk.connection.endpoint, "leaving a slow endpoint");
                 self.sink.trouble(&Trouble::Silent);
                 return Poll::Ready(Ok(other));
             }
@@ -159,13 +155,12 @@ impl<S: Sink> Task<S> {
     ) -> Poll<Result<(), Trouble>> {
         while let Some(reply) = talk.connection.reader.buffered()? {
             match reply {
-                Reply::Answers { answers, proof } => {
-                    let route = &self.search.route;
-                    self.shared.lock().holds.answered(self.window.payers().take(answers.len()));
-                    self.window.answer(route, &answers, proof.as_ref(), &mut self.sink)?;
+                Reply::Answers(frame) => {
+                    self.shared.lock().holds.answered(self.window.payers_of(&frame));
+                    self.window.answer(&self.search.route, &frame, &mut self.sink)?;
                     talk.watch.answered();
                     talk.escape = None;
-                    if answers.iter().any(|answer| *answer != Answer::Again) {
+                    if frame.answers.iter().any(|answer| *answer != Answer::Again) {
                         if self.search.served() {
                             self.shared.lock().trouble = None;
                         }
@@ -179,19 +174,15 @@ impl<S: Sink> Task<S> {
                     self.sink.slow_down();
                 }
                 Reply::HoldBack { account, ms } => {
+                    let length = Duration::from_millis(ms.into());
                     talk.pressed.notify_one();
                     self.sink.slow_down();
+                    self.sink.hold_back(account, length);
                     let Shared { queue, holds, .. } = &mut *self.shared.lock();
                     let out = || self.window.payers().filter(|payer| *payer == account).count();
-                    holds.pause(
-                        account,
-                        out,
-                        Duration::from_millis(ms.into()),
-                        queue,
-                        Instant::now(),
-                    );
+                    holds.pause(account, out, length, queue, Instant::now());
                 }
-                Reply::Found { .. } => {}
+                Reply::Found { .. } | Reply::Pong => {}
                 Reply::Goodbye(goodbye) => return Poll::Ready(Err(goodbye.into())),
                 Reply::Welcome => return Poll::Ready(Err(Trouble::nonsense("a second welcome"))),
             }
@@ -215,6 +206,7 @@ impl<S: Sink> Task<S> {
             talk.pause.get_or_insert_with(|| Box::pin(sleep(self.search.route.jitter(most))));
         if pause.as_mut().poll(cx).is_ready() {
             (talk.pause, talk.pauses) = (None, talk.pauses + 1);
+            frame::put(&mut talk.out, &Request::Resume);
             self.rewind();
         }
         Ok(())
@@ -232,13 +224,19 @@ impl<S: Sink> Task<S> {
             shared.waker = Some(cx.waker().clone());
         }
         drop(shared);
-        while let Some(due) = self.window.send(&mut talk.out)
+        if let Some(clock) = &talk.connection.write_clock
+            && self.window.has_unsent()
+        {
+            self.window.follow(clock.poll_last_write(cx));
+        }
+        while let Some(due) = self.window.send(&mut talk.out, &self.search.identity)
             && poll_until(&mut talk.gap, due, cx).is_ready()
         {}
     }
 
     fn poll_watch(&mut self, talk: &mut Conversation, cx: &mut Context<'_>) -> Result<(), Trouble> {
-        let (route, replica) = (&self.search.route, talk.connection.replica);
+        let route = &self.search.route;
+        let endpoint = talk.connection.endpoint;
         if talk.tick.is_none() && self.window.awaits_answers() {
             // What was heard while idle may be old. Reported now, it would vouch for a frozen replica.
             (talk.tick, talk.watch) = (Some(Box::pin(sleep(TICK))), Watch::default());
@@ -246,19 +244,17 @@ impl<S: Sink> Task<S> {
         while let Some(tick) = &mut talk.tick
             && tick.as_mut().poll(cx).is_ready()
         {
-            let mut verdict = talk.watch.tick(route.pulse(replica), route.is_shunned(replica));
+            let mut verdict = talk.watch.tick(route.pulse(endpoint), route.is_shunned(endpoint));
             if verdict == Verdict::Leave {
-                let escape = || route.clone().escape(self.search.identity.clone(), replica);
+                let escape = || self.search.clone().escape(endpoint);
                 talk.escape.get_or_insert_with(|| Box::pin(escape()));
                 verdict = talk.watch.meanwhile();
             } else {
                 talk.escape = None;
             }
             match verdict {
-                Verdict::Alive => route.heard_from(replica),
-                Verdict::Probe => {
-                    frame::put(&mut talk.out, &Request::Ask { id: 0, query: Query::Status });
-                }
+                Verdict::Alive => route.heard_from(endpoint),
+                Verdict::Probe => frame::put(&mut talk.out, &Request::Ping),
                 Verdict::Wait => {}
                 Verdict::Leave => return Err(Trouble::Silent),
             }
@@ -330,21 +326,4 @@ fn poll_until(timer: &mut Option<Pin<Box<Sleep>>>, due: Instant, cx: &mut Contex
         timer.as_mut().reset(due);
     }
     timer.as_mut().poll(cx)
-}
-
-/// Without this, every fault would leave the load a little more uneven, for good.
-async fn go_home(
-    route: Arc<Route>,
-    identity: Identity,
-    home: usize,
-    pressed: Arc<Notify>,
-) -> Connection {
-    loop {
-        if timeout(route.jitter(HOMESICK), pressed.notified()).await.is_ok() {
-            sleep(route.jitter(PRESSED)).await;
-        }
-        if let Some(connection) = route.visit(home, &identity).await {
-            return connection;
-        }
-    }
 }

@@ -4,87 +4,158 @@
 //! all after a failover, when waits are long and a backlog must be cleared. So one that is in use
 //! widens as answers come, and narrows when the hub says that submissions are queueing there.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 
 use meterline_host::frame;
 use meterline_protocol::{
-    AccountIndex, Group, GroupProof, Hash, Submission,
-    hub::{Answer, MAX_SUBMISSIONS, Request},
+    AccountIndex, Group, Hash, ProviderId, Submission,
+    hub::{Answer, Answers, MAX_DELEGATIONS, MAX_SUBMISSIONS, Request},
 };
 use tokio::time::Instant;
 
 use super::{Sent, Sink, Verified, pace::Pace};
-use crate::{Route, Trouble};
+use crate::{Identity, Route, Trouble, route::LastWrite};
 
 /// It widens by one for each so many answers, up to this many times its first size.
 const GROWTH: usize = 4;
 const WIDEST: usize = 8;
 
+/// The most submissions that may be sent after one that is still unanswered. A relay answers out
+/// of order while it holds a payer back, and each of those takes a slot until then.
+const MAX_SLOTS: usize = 1 << 18;
+
 pub struct Window<T> {
-    first: usize,
+    first_limit: usize,
     limit: usize,
-    /// In the order of submission. The first `sent` are on their way.
-    open: VecDeque<Sent<T>>,
-    sent: usize,
+    /// What was sent on this connection, from the oldest that has not been delivered.
+    slots: VecDeque<Slot<T>>,
+    /// The number of the first slot.
+    first_number: u32,
+    /// How many slots are awaiting an answer.
+    awaited: usize,
+    /// How many were answered "again". They are older than all that are unsent, so nothing is sent past them.
+    put_off: usize,
+    unsent: VecDeque<Sent<T>>,
+    /// The providers whose delegations this connection has been sent.
+    delegated: BTreeSet<ProviderId>,
     pace: Pace,
-    /// Answered "again". They are older than all that are open, so nothing is sent past them.
-    again: Vec<Sent<T>>,
     batch: Vec<Submission>,
     hashes: Vec<Hash>,
 }
 
+enum Slot<T> {
+    Awaited(Sent<T>),
+    PutOff(Sent<T>),
+    Delivered,
+}
+
+impl<T> Slot<T> {
+    fn awaited(&self) -> Option<&Sent<T>> {
+        match self {
+            Self::Awaited(sent) => Some(sent),
+            Self::PutOff(_) | Self::Delivered => None,
+        }
+    }
+}
+
 impl<T> Window<T> {
     pub fn new(limit: usize) -> Self {
-        let (pace, again, batch, hashes) = Default::default();
-        Self { first: limit, limit, open: VecDeque::new(), sent: 0, pace, again, batch, hashes }
+        Self {
+            first_limit: limit,
+            limit,
+            slots: VecDeque::new(),
+            first_number: 0,
+            awaited: 0,
+            put_off: 0,
+            unsent: VecDeque::new(),
+            delegated: BTreeSet::new(),
+            pace: Pace::default(),
+            batch: Vec::new(),
+            hashes: Vec::new(),
+        }
+    }
+
+    /// Call it after [`Self::rewind`], when the submissions go to a new connection.
+    pub fn start_connection(&mut self) {
+        self.first_number = 0;
+        self.delegated.clear();
     }
 
     pub fn narrow(&mut self) {
-        self.limit = (self.limit * 3 / 4).max(self.first);
+        self.limit = (self.limit * 3 / 4).max(self.first_limit);
     }
 
     pub fn awaits_answers(&self) -> bool {
-        self.sent > 0
+        self.awaited > 0
+    }
+
+    pub fn has_unsent(&self) -> bool {
+        !self.unsent.is_empty()
     }
 
     /// Whether some must be sent again before any other is.
     pub fn is_held(&self) -> bool {
-        !self.again.is_empty()
+        self.put_off > 0
+    }
+
+    fn used(&self) -> usize {
+        self.awaited + self.unsent.len()
     }
 
     pub fn has_room(&self) -> bool {
-        !self.is_held() && self.open.len() < self.limit
+        !self.is_held() && self.used() < self.limit && self.slots.len() < MAX_SLOTS
     }
 
-    /// Whose submissions the next answers are for.
+    /// The payer of each submission that awaits an answer.
     pub fn payers(&self) -> impl Iterator<Item = AccountIndex> {
-        self.open.range(..self.sent).map(Sent::payer)
+        self.slots.iter().filter_map(Slot::awaited).map(Sent::payer)
+    }
+
+    /// The payer of each submission that `frame` answers.
+    pub fn payers_of(&self, frame: &Answers) -> impl Iterator<Item = AccountIndex> {
+        let answered = self.slots.iter().skip(self.first_slot(frame)).take(frame.answers.len());
+        answered.filter_map(Slot::awaited).map(Sent::payer)
+    }
+
+    fn first_slot(&self, frame: &Answers) -> usize {
+        frame.first.wrapping_sub(self.first_number) as usize
     }
 
     /// Takes on as many as fit.
     pub fn admit(&mut self, queue: &mut VecDeque<Sent<T>>) {
         if self.has_room() {
-            let count = queue.len().min(self.limit - self.open.len());
-            self.open.extend(queue.drain(..count));
+            let count = queue.len().min(self.limit - self.used());
+            self.unsent.extend(queue.drain(..count));
         }
     }
 
+    /// Times the next frame by the last write on a socket that other links share.
+    pub fn follow(&mut self, last_write: LastWrite) {
+        self.pace.follow(match last_write {
+            LastWrite::At(instant) => Some(instant),
+            LastWrite::Pending | LastWrite::Never => None,
+        });
+    }
+
     /// Appends the frames for all that may be sent now, and says when the rest may be.
-    pub fn send(&mut self, out: &mut Vec<u8>) -> Option<Instant> {
-        while !self.is_held() && self.sent < self.open.len() {
+    pub fn send(&mut self, out: &mut Vec<u8>, identity: &Identity) -> Option<Instant> {
+        while !self.is_held() && self.has_unsent() {
             let now = Instant::now();
-            let due = self.pace.wait(self.open.len() - self.sent, now);
+            let due = self.pace.wait(self.unsent.len(), now);
             // A full window cannot gather more, so it does not wait.
             if due.is_some() && self.has_room() {
                 return due;
             }
+            let count = self.unsent.len().min(MAX_SUBMISSIONS);
             let mut batch = std::mem::take(&mut self.batch);
             batch.clear();
-            batch.extend(
-                self.open.range(self.sent..).take(MAX_SUBMISSIONS).map(|open| open.submission),
-            );
-            self.sent += batch.len();
-            self.pace.sent(batch.len(), now);
+            for sent in self.unsent.drain(..count) {
+                batch.push(sent.submission);
+                self.slots.push_back(Slot::Awaited(sent));
+            }
+            self.awaited += count;
+            self.pace.sent(count, now);
+            self.send_delegations(&batch, out, identity);
             let request = Request::Submit(batch);
             frame::put(out, &request);
             if let Request::Submit(batch) = request {
@@ -94,30 +165,57 @@ impl<T> Window<T> {
         None
     }
 
+    fn send_delegations(&mut self, batch: &[Submission], out: &mut Vec<u8>, identity: &Identity) {
+        let mut delegations = Vec::new();
+        for provider in batch.iter().map(|submission| submission.voucher.provider) {
+            if identity.needs_delegation(provider)
+                && !self.delegated.contains(&provider)
+                && let Some(delegation) = identity.delegation(provider)
+            {
+                self.delegated.insert(provider);
+                delegations.push(delegation);
+            }
+        }
+        for delegations in delegations.chunks(MAX_DELEGATIONS) {
+            frame::put(out, &Request::Delegate(delegations.to_vec()));
+        }
+    }
+
     /// Starts over from the oldest whose outcome is unknown. No answer may be on its way.
     pub fn rewind(&mut self, wanted: impl Fn(&T) -> bool) {
-        self.open.range_mut(..self.sent).for_each(|open| open.resent = true);
-        self.again.drain(..).rev().for_each(|again| self.open.push_front(again));
-        self.open.retain(|open| wanted(&open.token));
-        (self.sent, self.pace) = (0, Pace::default());
+        self.first_number = self.first_number.wrapping_add(self.slots.len() as u32);
+        for slot in self.slots.drain(..).rev() {
+            if let Slot::Awaited(sent) | Slot::PutOff(sent) = slot {
+                self.unsent.push_front(Sent { resent: true, ..sent });
+            }
+        }
+        self.unsent.retain(|unsent| wanted(&unsent.token));
+        self.awaited = 0;
+        self.put_off = 0;
+        self.pace = Pace::default();
     }
 
     /// Delivers a frame's answers: all of them, or none if its receipts do not hold.
     pub fn answer(
         &mut self,
         route: &Route,
-        answers: &[Answer],
-        proof: Option<&GroupProof>,
+        frame: &Answers,
         sink: &mut impl Sink<Token = T>,
     ) -> Result<(), Trouble> {
-        let group = self.verify(route, answers, proof)?;
-        let mut place = proof.map_or(0, |proof| usize::from(proof.first));
-        if self.open.len() >= self.limit / 2 {
-            self.limit = (self.limit + answers.len() / GROWTH).min(self.first * WIDEST);
+        let group = self.verify(route, frame)?;
+        let count = frame.answers.len();
+        if self.used() >= self.limit / 2 {
+            self.limit = (self.limit + count / GROWTH).min(self.first_limit * WIDEST);
         }
-        self.sent -= answers.len();
-        self.pace.answered(answers.len(), Instant::now());
-        for (answer, sent) in answers.iter().zip(self.open.drain(..answers.len())) {
+        self.awaited -= count;
+        self.pace.answered(count, Instant::now());
+        let mut place = frame.proof.as_ref().map_or(0, |proof| usize::from(proof.first));
+        let first_slot = self.first_slot(frame);
+        for (answer, slot) in frame.answers.iter().zip(self.slots.range_mut(first_slot..)) {
+            let Slot::Awaited(mut sent) = std::mem::replace(slot, Slot::Delivered) else {
+                unreachable!("the frame was verified");
+            };
+            sent.resent |= frame.resent;
             match *answer {
                 Answer::Receipted(step) => {
                     let statement = step.statement(route.ledger(), &sent.submission.voucher);
@@ -127,36 +225,41 @@ impl<T> Window<T> {
                 }
                 Answer::Refused(refusal) => sink.deliver(sent, Err(refusal)),
                 Answer::Again => {
-                    let put_off = sent.put_off.saturating_add(1);
-                    self.again.push(Sent { resent: true, put_off, ..sent });
+                    sent.put_off = sent.put_off.saturating_add(1);
+                    if let Some(sent) = sink.again(sent) {
+                        *slot = Slot::PutOff(sent);
+                        self.put_off += 1;
+                    }
                 }
             }
+        }
+        sink.frame_delivered(group.as_ref());
+        while let Some(Slot::Delivered) = self.slots.front() {
+            self.slots.pop_front();
+            self.first_number = self.first_number.wrapping_add(1);
         }
         Ok(())
     }
 
     /// Statements are rebuilt from what we sent, so a receipt for anything else cannot pass.
-    fn verify(
-        &mut self,
-        route: &Route,
-        answers: &[Answer],
-        proof: Option<&GroupProof>,
-    ) -> Result<Option<Group>, Trouble> {
-        if answers.len() > self.sent {
-            return Err(Trouble::nonsense("more answers than submissions"));
+    fn verify(&mut self, route: &Route, frame: &Answers) -> Result<Option<Group>, Trouble> {
+        let unasked = || Trouble::nonsense("an answer to no submission");
+        if frame.answers.is_empty() {
+            return Err(unasked());
         }
         self.hashes.clear();
-        for (answer, Sent { submission, .. }) in answers.iter().zip(&self.open) {
+        for (answer, slot) in frame.answers.iter().zip(self.first_slot(frame)..) {
+            let sent = self.slots.get(slot).and_then(Slot::awaited).ok_or_else(unasked)?;
             if let Answer::Receipted(step) = answer {
-                self.hashes.push(step.statement(route.ledger(), &submission.voucher).hash());
+                self.hashes.push(step.statement(route.ledger(), &sent.submission.voucher).hash());
             }
         }
-        match proof {
+        match &frame.proof {
             None if self.hashes.is_empty() => Ok(None),
             None => Err(Trouble::nonsense("receipts without a proof")),
             Some(proof) => {
                 let group = Group::rebuild(&self.hashes, proof)?;
-                route.check((group.message(), proof.signature))?;
+                route.receipt_key.check((group.message(), proof.signature))?;
                 Ok(Some(group))
             }
         }

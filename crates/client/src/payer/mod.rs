@@ -11,9 +11,7 @@ use parking_lot::Mutex;
 use tokio::time::{Duration, Instant, sleep};
 
 use self::purse::Purse;
-use crate::{
-    Client, Error, Identity, Inquirer, Outcome, PATIENCE, Trouble, courier::Courier, ledger,
-};
+use crate::{Client, Error, Identity, Inquirer, PATIENCE, Trouble, ledger};
 
 /// An account's two keys. One key may be both.
 #[derive(Clone, Debug)]
@@ -40,7 +38,6 @@ pub struct Payer {
     signer: PublicKey,
     purse: Mutex<Purse>,
     hub: tokio::sync::Mutex<Inquirer>,
-    courier: Courier,
 }
 
 impl Payer {
@@ -100,10 +97,9 @@ impl Payer {
     async fn connect(client: &Client, keys: Keys, info: AccountInfo) -> Result<Self, Error> {
         let AccountInfo { id: account, signer, .. } = info;
         let identity = Identity::new(Party::Payer(account.index), keys.signer.clone());
-        let courier = Courier::new(client, identity.clone());
         let hub = Inquirer::new(client.route(account.hub).await?, identity).into();
         let (client, purse) = (client.clone(), Purse::new().into());
-        let payer = Self { client, account, keys, signer, purse, hub, courier };
+        let payer = Self { client, account, keys, signer, purse, hub };
         payer.balance().await?;
         Ok(payer)
     }
@@ -132,12 +128,6 @@ impl Payer {
         };
         let ledger = self.client.ledger().id();
         Ok(Voucher::sign(&self.keys.signer, ledger, self.account, provider, total))
-    }
-
-    /// Takes a voucher to the hub ourselves, as a gift or to settle a bill. It then buys no work,
-    /// since its provider would see a replay.
-    pub async fn deliver(&self, voucher: Voucher, price: Amount) -> Outcome {
-        self.courier.submit(self.courier.attempt(voucher, Some(price))).await
     }
 
     /// Makes the pair's next voucher follow the hub's total, and returns that. Call it after a

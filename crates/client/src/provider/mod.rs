@@ -67,6 +67,13 @@ impl Provider {
         Self { client: client.clone(), id, key, courier, paid_off: Arc::default() }
     }
 
+    /// Another provider that shares this one's connections, for a server that sells for several.
+    /// Whoever steals this provider's hot key and the delegation can then submit the other's vouchers.
+    pub fn sibling(&self, id: ProviderId, key: SecretKey) -> Self {
+        self.courier.identity.add_provider(self.client.ledger().id(), id, &key);
+        Self { id, key, paid_off: Arc::default(), ..self.clone() }
+    }
+
     /// How long to wait for a hub before an outcome counts as unknown. The default, 15 s,
     /// outlasts a failover.
     pub fn with_patience(mut self, patience: Duration) -> Self {

@@ -43,7 +43,7 @@ struct Rig {
 impl Rig {
     async fn new(limits: Limits) -> Self {
         let (hub, (sender, deliveries)) = (Hub::default(), mpsc::unbounded_channel());
-        let link = Link::open(hub.route(), Identity::ANYONE, limits, Collect(sender));
+        let link = Link::open(hub.route(), Identity::anyone(), limits, Collect(sender));
         sleep(Duration::from_millis(1)).await;
         Self { home: link.connection().unwrap(), hub, link, deliveries }
     }
@@ -130,8 +130,9 @@ async fn a_throng_of_links_shakes_hands_once_each_and_spreads_evenly() {
     let (hub, (sender, _deliveries)) = (Hub::default(), mpsc::unbounded_channel());
     hub.0.lock().moods = [Mood::Thronged; 3];
     let route = hub.route();
-    let open =
-        |_| Link::open(route.clone(), Identity::ANYONE, Limits::default(), Collect(sender.clone()));
+    let open = |_| {
+        Link::open(route.clone(), Identity::anyone(), Limits::default(), Collect(sender.clone()))
+    };
     let links: Vec<_> = (0..1500).map(open).collect();
     sleep(Duration::from_secs(16)).await;
     let at = |replica| links.iter().filter(|link| link.connection() == Ok(replica)).count();
@@ -146,7 +147,7 @@ async fn a_throng_leaves_a_stuck_replica_in_time_but_does_not_storm_a_swamped_hu
     {
         let (hub, (sender, deliveries)) = (Hub::default(), mpsc::unbounded_channel());
         let (route, sink) = (hub.route(), || Collect(sender.clone()));
-        let open = |_| Link::open(route.clone(), Identity::ANYONE, Limits::default(), sink());
+        let open = |_| Link::open(route.clone(), Identity::anyone(), Limits::default(), sink());
         let links: Vec<_> = (0..3000).map(open).collect();
         sleep(Duration::from_millis(1)).await;
         hub.0.lock().moods = moods;
@@ -195,7 +196,7 @@ async fn a_lost_handshake_is_given_up_though_the_replica_answers_later_ones() {
     let (hub, (sender, _deliveries)) = (Hub::default(), mpsc::unbounded_channel());
     hub.0.lock().moods = [Mood::Frozen; 3];
     let route = hub.route();
-    let link = Link::open(route.clone(), Identity::ANYONE, Limits::default(), Collect(sender));
+    let link = Link::open(route.clone(), Identity::anyone(), Limits::default(), Collect(sender));
     sleep(Duration::from_millis(1)).await;
     hub.0.lock().moods = [Mood::Well; 3];
     for replica in (0..3).cycle().take(30) {
@@ -209,8 +210,9 @@ async fn a_lost_handshake_is_given_up_though_the_replica_answers_later_ones() {
 async fn a_handshake_on_a_dead_path_is_not_excused_by_traffic_on_other_paths() {
     let (hub, (sender, _deliveries)) = (Hub::default(), mpsc::unbounded_channel());
     let route = hub.route();
-    let open =
-        |_| Link::open(route.clone(), Identity::ANYONE, Limits::default(), Collect(sender.clone()));
+    let open = |_| {
+        Link::open(route.clone(), Identity::anyone(), Limits::default(), Collect(sender.clone()))
+    };
     hub.0.lock().moods = [Mood::Busy; 3];
     let old: Vec<_> = (0..3).map(open).collect();
     sleep(Duration::from_millis(1)).await;

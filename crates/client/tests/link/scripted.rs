@@ -7,7 +7,7 @@ use meterline_client::{Client, Network, Route, ledger::Remote};
 use meterline_host::{Listener, Net, Os, Stream, frame};
 use meterline_protocol::{
     AccountIndex, Amount, Epoch, Group, HubId, LedgerId, PublicKey, Refusal, SecretKey, Submission,
-    hub::{Answer, Finding, Goodbye, MAX_REQUEST, Reply, Request, Step},
+    hub::{Answer, Answers, Finding, Goodbye, MAX_REQUEST, Reply, Request, Step},
     ledger::HubInfo,
 };
 use parking_lot::Mutex;
@@ -99,6 +99,7 @@ impl Hub {
             key,
             owner: key,
             addresses,
+            relays: Vec::new(),
             validators: Vec::new(),
             quorum: 0,
             replacements: 0,
@@ -128,6 +129,7 @@ impl Hub {
             }
         });
         let mut reader = frame::Reader::new(MAX_REQUEST);
+        let mut next_number = 0;
         while let Ok(request) = reader.next(&mut from).await {
             let mood = self.0.lock().moods[replica];
             let (mut delay, replies) = (Duration::ZERO, replies.clone());
@@ -142,6 +144,8 @@ impl Hub {
                     Reply::Welcome
                 }
                 (_, Request::Hello(_)) => Reply::Welcome,
+                (_, Request::Ping) => Reply::Pong,
+                (_, Request::Delegate(_) | Request::Resume) => continue,
                 (_, Request::Ask { id, .. }) => {
                     Reply::Found { id, result: Ok(Finding::Status(Box::default())) }
                 }
@@ -162,7 +166,9 @@ impl Hub {
                     if mood == Mood::Rationing {
                         let _ = replies.send(Reply::HoldBack { account: AccountIndex(0), ms: 100 });
                     }
-                    self.answer(mood, &submissions)
+                    let first = next_number;
+                    next_number += submissions.len() as u32;
+                    self.answer(mood, first, &submissions)
                 }
             };
             if delay.is_zero() {
@@ -173,7 +179,7 @@ impl Hub {
         }
     }
 
-    fn answer(&self, mood: Mood, submissions: &[Submission]) -> Reply {
+    fn answer(&self, mood: Mood, first: u32, submissions: &[Submission]) -> Reply {
         let (mut answers, mut hashes) = (Vec::new(), Vec::new());
         for submission @ Submission { voucher, attempt, .. } in submissions {
             let step = Step { previous: Amount::ZERO, epoch: Epoch(1), attempt: *attempt };
@@ -198,7 +204,7 @@ impl Hub {
         let signer = if mood == Mood::Forging { SecretKey::from_seed([2; 32]) } else { key() };
         let proof =
             (!hashes.is_empty()).then(|| Group::sign(&hashes, &signer).prove(0..hashes.len()));
-        Reply::Answers { answers, proof }
+        Reply::Answers(Answers { first, resent: false, answers, proof })
     }
 }
 

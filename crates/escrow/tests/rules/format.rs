@@ -24,6 +24,7 @@ fn the_bytes_of_commands_and_checkpoints_never_change() {
             lease_ms: 12,
             name: Some((LedgerId([13; 8]), HubId(14))),
             owner: Some(PublicKey([15; 32])),
+            relays: vec![meterline_protocol::PublicKey([8; 32])],
             max_pairs: 16,
             validators: vec![ValidatorInfo {
                 key: PublicKey([17; 32]),
@@ -45,8 +46,8 @@ fn the_bytes_of_commands_and_checkpoints_never_change() {
     assert_eq!(
         digests,
         [
-            "7cc988e0906d742fa706bfc4131536c97cc8d88f3a35a0175881b1199566a264",
-            "1232af4681ab2f05eac3136ab9ef483876a481f15aac75ab2e12bc213dbcb3d0"
+            "44e58048c2094b47e8ea170a9273a5e9c01744c58667f1a68cd1cb608dd0b444",
+            "47bb93b9f4972c93abbcf47d16fc0fea8433d08800838df6545be5c4419709f5"
         ]
     );
 }

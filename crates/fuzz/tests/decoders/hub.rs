@@ -6,7 +6,9 @@ use meterline_protocol::{
     AccountIndex, Amount, Epoch, Group, Hash, Height, PairProof, ProviderId, PublicKey, Receipt,
     Root,
     feed::{Cursor, Event, Page},
+    hub::Answers,
     hub::{Finding, Reply, Request},
+    relay::Envelope,
 };
 
 /// The index of retries is sized by the checkpoint's word, up to 64 MiB.
@@ -15,12 +17,13 @@ const RESTORE_ALLOWANCE: usize = 80 << 20;
 #[test]
 fn requests() {
     decoder::<Request>(drop);
+    decoder::<Envelope<Request>>(drop);
 }
 
 #[test]
 fn replies_and_what_a_client_checks_in_them() {
     decoder(|reply| {
-        if let Reply::Answers { answers, proof: Some(proof) } = reply {
+        if let Reply::Answers(Answers { answers, proof: Some(proof), .. }) = reply {
             let _ = Group::rebuild(&vec![Hash::default(); answers.len()], &proof);
         }
     });

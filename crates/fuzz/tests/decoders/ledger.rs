@@ -24,6 +24,7 @@ fn genesis() -> Genesis {
         key: hub,
         owner,
         addresses: vec!["hub:1".into()],
+        relays: Vec::new(),
         validators: vec![validator],
         quorum: 1,
         max_pairs: 9,

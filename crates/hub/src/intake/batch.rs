@@ -4,10 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use meterline_escrow::{Checked, Command, Verdicts};
-use meterline_protocol::{
-    Group, Refusal, Submission, Voucher, encode,
-    hub::{Answer, Reply},
-};
+use meterline_protocol::{Group, Refusal, Submission, Voucher, encode, hub::Answer};
 use meterline_verify::{Check, Verifier};
 use tokio::time::Instant;
 
@@ -135,7 +132,7 @@ impl Batch {
             let receipts = answers.iter().filter(|answer| matches!(answer, Answer::Receipted(_)));
             run = run.end..run.end + receipts.count();
             let proof = group.as_ref().filter(|_| !run.is_empty()).map(|it| it.prove(run.clone()));
-            client.reply(&Reply::Answers { answers, proof });
+            client.answer(answers, proof);
         }
     }
 

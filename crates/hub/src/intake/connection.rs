@@ -4,8 +4,8 @@ use std::{convert::Infallible, io, sync::Arc, time::Duration};
 
 use meterline_host::{Incoming, Stream, frame};
 use meterline_protocol::{
-    PublicKey,
-    hub::{Goodbye, MAX_REQUEST, MAX_SUBMISSIONS, Party, Reply, Request},
+    Delegation, ProvenProviders, PublicKey, Submission,
+    hub::{Goodbye, MAX_DELEGATIONS, MAX_REQUEST, MAX_SUBMISSIONS, Party, Reply, Request},
 };
 use tokio::{
     io::{AsyncWriteExt, ReadHalf, WriteHalf},
@@ -89,43 +89,92 @@ async fn read(
     mut frames: frame::Reader,
     mut input: ReadHalf<Stream>,
 ) -> Result<Infallible, Option<Goodbye>> {
+    let party = client.pass.party;
+    // A relay has checked its providers' keys itself.
+    let mut proven = match (party, key) {
+        (Party::Provider(_), Some(key)) => {
+            Some(ProvenProviders::new(hub.config.network.ledger, key))
+        }
+        _ => None,
+    };
     loop {
         client.keeping_up().await;
-        let request = match seat {
-            Some(_) => frames.next(&mut input).await,
-            None => timeout(ANONYMOUS_IDLE, frames.next(&mut input)).await.map_err(|_| None)?,
+        let request = match party {
+            Party::Anyone | Party::Operator => {
+                timeout(ANONYMOUS_IDLE, frames.next(&mut input)).await.map_err(|_| None)?
+            }
+            _ => frames.next(&mut input).await,
         };
-        // A provider's key can be replaced while it is connected, as it is after a theft (S9).
-        let party = client.pass.party;
-        if matches!(party, Party::Provider(_)) && door::speaks_for(hub, key, party) != Some(true) {
+        // The ledger can withdraw a provider's or a relay's key while it is connected, as after a theft.
+        if door::may_submit(party) && door::speaks_for(hub, key, party) != Some(true) {
             return Err(Some(Goodbye::WrongKey));
         }
-        match (request.map_err(explain)?, &seat) {
-            (Request::Submit(submissions), _) if submissions.len() > MAX_SUBMISSIONS => {
-                return Err(Some(malformed(format!(
-                    "a frame may hold {MAX_SUBMISSIONS} submissions at most"
-                ))));
-            }
-            (Request::Submit(submissions), Some(seat)) => {
+        match request.map_err(explain)? {
+            Request::Submit(submissions) => {
+                let seat = seat.as_ref().ok_or_else(not_a_provider)?;
+                check_submissions(hub, proven.as_ref(), &submissions)?;
                 if !seat.submit(submissions) {
                     client.reply(&Reply::SlowDown);
                     seat.room().await;
                 }
             }
-            (Request::Submit(_), None) => {
-                return Err(Some(malformed(
-                    "to submit vouchers, say hello as a provider or a payer",
-                )));
+            Request::Delegate(delegations) => {
+                let proven = proven.as_mut().ok_or_else(not_a_provider)?;
+                Box::pin(add_delegations(hub, proven, &delegations)).await?;
             }
             // One at a time, which bounds what a connection's questions can cost.
-            (Request::Ask { id, query }, _) => {
+            Request::Ask { id, query } => {
                 let result = Box::pin(queries::answer(hub, party, query)).await;
                 client.reply(&Reply::Found { id, result });
             }
-            (Request::Hello(_), _) => return Err(Some(malformed("say hello only once"))),
+            Request::Ping => client.reply(&Reply::Pong),
+            Request::Resume => {}
+            Request::Hello(_) => return Err(Some(malformed("say hello only once"))),
         }
         tokio::task::consume_budget().await;
     }
+}
+
+/// Checks the size of a frame, and that each of its vouchers pays one of the `proven` providers.
+fn check_submissions(
+    hub: &Hub,
+    proven: Option<&ProvenProviders>,
+    submissions: &[Submission],
+) -> Result<(), Goodbye> {
+    if submissions.len() > MAX_SUBMISSIONS {
+        return Err(malformed(format!("a frame may hold {MAX_SUBMISSIONS} submissions at most")));
+    }
+    let Some(proven) = proven else { return Ok(()) };
+    for run in submissions.chunk_by(|a, b| a.voucher.provider == b.voucher.provider) {
+        let provider = run[0].voucher.provider;
+        proven.check(provider, hub.view.directory.provider_key(provider))?;
+    }
+    Ok(())
+}
+
+async fn add_delegations(
+    hub: &Hub,
+    proven: &mut ProvenProviders,
+    delegations: &[Delegation],
+) -> Result<(), Goodbye> {
+    if delegations.len() > MAX_DELEGATIONS {
+        return Err(malformed(format!("a frame may hold {MAX_DELEGATIONS} delegations at most")));
+    }
+    for delegation in delegations {
+        let current_key = || hub.view.directory.provider_key(delegation.provider);
+        if proven.add(delegation, current_key()).is_err() {
+            // Our copy of the key may lag. After a read it has all that the hub knew (R3).
+            hub.replica.read(|_| ()).await.map_err(|_| Goodbye::Elsewhere)?;
+            proven.add(delegation, current_key())?;
+        }
+    }
+    // Those signature checks took up to a millisecond, so other connections go next.
+    tokio::task::yield_now().await;
+    Ok(())
+}
+
+fn not_a_provider() -> Goodbye {
+    malformed("to submit vouchers, say hello as their provider")
 }
 
 async fn write(client: &Client, mut output: WriteHalf<Stream>) -> io::Result<()> {

@@ -13,8 +13,8 @@ use std::{
 
 use meterline_host::frame;
 use meterline_protocol::{
-    Submission,
-    hub::{Goodbye, Reply},
+    GroupProof, Submission,
+    hub::{Answer, Answers, Goodbye, Party, Reply},
 };
 use parking_lot::Mutex;
 use tokio::{sync::Notify, time::Instant};
@@ -24,6 +24,8 @@ use crate::door::Pass;
 
 /// The most that a party gets in one turn, split between its connections.
 const TURN: usize = 64;
+/// The most that one link from a relay gets in one turn. It speaks for many providers.
+const RELAY_TURN: usize = 256;
 /// A connection is not read while it has its window of submissions waiting, or this many once the
 /// desk as a whole is crowded. That bounds the thread's memory. Those that the log has do not
 /// count, or a slow log would cap each connection's rate.
@@ -71,6 +73,8 @@ pub struct Client {
 struct ClientState {
     waiting: VecDeque<Submission>,
     backlog_since: Option<Instant>,
+    /// The number of the next submission to be answered.
+    next_answer: u32,
     replies: Vec<u8>,
     /// It has had its last reply.
     dismissed: bool,
@@ -141,7 +145,7 @@ impl Desk {
         loop {
             let client = state.lines[line as usize].pop_front()?;
             let mut theirs = client.state.lock();
-            let count = theirs.waiting.len().min(TURN.div_ceil(client.pass.connections()));
+            let count = theirs.waiting.len().min(client.turn());
             batch.extend(theirs.waiting.drain(..count));
             state.waiting -= count;
             let (left, half) = (theirs.waiting.len(), state.window(self.window) / 2);
@@ -219,6 +223,23 @@ impl Client {
             has_replies: Notify::new(),
             has_room: Notify::new(),
         })
+    }
+
+    fn turn(&self) -> usize {
+        match self.pass.party {
+            Party::Relay => RELAY_TURN,
+            _ => TURN.div_ceil(self.pass.connections()),
+        }
+    }
+
+    /// Answers the oldest submissions that have no answer yet.
+    pub fn answer(&self, answers: Vec<Answer>, proof: Option<GroupProof>) {
+        let first = {
+            let mut state = self.state.lock();
+            let next = state.next_answer.wrapping_add(answers.len() as u32);
+            std::mem::replace(&mut state.next_answer, next)
+        };
+        self.reply(&Reply::Answers(Answers { first, resent: false, answers, proof }));
     }
 
     pub fn reply(&self, reply: &Reply) {

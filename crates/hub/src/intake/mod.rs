@@ -9,8 +9,8 @@
 //!     '------------------ batch: sign receipts <------- lane <------'
 //! ```
 //!
-//! Every step is first in, first out. So a connection's answers need no ids, and one pair's
-//! vouchers cannot overtake each other.
+//! Every step is first in, first out. So a connection's answers leave in the order of its
+//! submissions, and one pair's vouchers cannot overtake each other.
 
 mod batch;
 mod checkers;

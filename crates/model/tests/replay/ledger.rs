@@ -39,6 +39,7 @@ fn genesis(scenario: &Scenario) -> Genesis {
         key: KEY.hot.public(),
         owner: KEY.owner.public(),
         addresses: vec!["hub:7000".into()],
+        relays: Vec::new(),
         validators: validators[..SEATS].into(),
         quorum: QUORUM as u8,
         max_pairs: scenario.pair_limit.into(),

@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::{Domain, Height, HubId, LedgerId, PublicKey, encode_array};
+use crate::{Domain, Height, HubId, LedgerId, PublicKey, encode_array, relay::RelayInfo};
 
 /// What the ledger's admin key states when it admits a hub. All of these keys must differ.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -14,6 +14,8 @@ pub struct Admission {
     pub owner: PublicKey,
     /// Where the replicas accept clients, each as `host:port`.
     pub addresses: Vec<String>,
+    /// The relays that the hub trusts, and that its providers should use. There may be none.
+    pub relays: Vec<RelayInfo>,
     /// The validators' keys. Each validator must have registered its addresses already.
     pub validators: Vec<PublicKey>,
     /// How many validators must sign a root. It must be a majority of them.

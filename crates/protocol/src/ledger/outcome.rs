@@ -9,7 +9,9 @@ use super::{
     Cause, KEPT_ROOTS, MAX_ADDRESS, MAX_ADDRESSES, MAX_HUBS, MAX_LIFETIME, MAX_ROWS,
     MAX_TRANSACTION, MAX_VALIDATORS,
 };
-use crate::{AccountId, Amount, Epoch, Height, HubId, LedgerId, ProviderId, PublicKey};
+use crate::{
+    AccountId, Amount, Epoch, Height, HubId, LedgerId, ProviderId, PublicKey, relay::MAX_RELAYS,
+};
 
 pub type Outcome = Result<Effect, Failure>;
 
@@ -92,6 +94,9 @@ pub enum Effect {
         account: AccountId,
         paid: Amount,
     },
+    HubRelaysSet {
+        hub: HubId,
+    },
 }
 
 /// Why one row paid less than it asked for. The other rows stand (R9).
@@ -144,7 +149,9 @@ pub enum Failure {
     BadAddresses,
     #[error("list 1 to {MAX_VALIDATORS} validators, with a quorum that is a majority of them")]
     BadQuorum,
-    #[error("a hub's hot key, owner key and validators' keys must all differ: generate another")]
+    #[error(
+        "a hub's hot key, owner key, validators' keys and relays' keys must all differ: generate another"
+    )]
     RepeatedKey,
     #[error("the hub holds as many accounts as its limit on pairs: use another hub")]
     HubFull,
@@ -200,6 +207,8 @@ pub enum Failure {
     WindowClosed { closes: Height },
     #[error("receipts may be presented up to block {closes}: send this after it")]
     WindowOpen { closes: Height },
+    #[error("list at most {MAX_RELAYS} relays, each with an address of 1 to {MAX_ADDRESS} bytes")]
+    BadRelays,
 }
 
 fn successor_name(successor: Option<HubId>) -> String {

@@ -12,7 +12,7 @@ use super::{Admission, FraudProof, PresentedRow, Replacement};
 use crate::{
     AccountId, AccountLeaf, Amount, Attestation, Certificate, Domain, Epoch, Hash, Height, HubId,
     LedgerId, Proof, ProviderId, ProviderLeaf, PublicKey, Root, SecretKey, Signature, encode,
-    encode_array,
+    encode_array, relay::RelayInfo,
 };
 
 const TRANSACTION_TAG: u8 = 19;
@@ -68,6 +68,8 @@ pub enum Action {
     /// Pays the account's owner all that is left, after that window. `proof` is the account's leaf
     /// in the frozen root.
     Refund { account: AccountId, proof: Proof<AccountLeaf> },
+    /// Replaces the list of a hub's relays. The sender must be the hub's owner.
+    SetHubRelays { hub: HubId, relays: Vec<RelayInfo> },
 }
 
 /// What a key signs to agree to become the hot key of `provider`.

@@ -4,7 +4,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use super::{Header, PendingReplacement, Terms, ValidatorInfo};
-use crate::{AccountId, Amount, Epoch, Height, HubId, ProviderId, PublicKey, Root};
+use crate::{
+    AccountId, Amount, Epoch, Height, HubId, ProviderId, PublicKey, Root, relay::RelayInfo,
+};
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 pub struct HubInfo {
@@ -14,6 +16,7 @@ pub struct HubInfo {
     /// The cold key.
     pub owner: PublicKey,
     pub addresses: Vec<String>,
+    pub relays: Vec<RelayInfo>,
     /// The validators in force. A quorum of them has signed the newest root.
     pub validators: Vec<ValidatorInfo>,
     pub quorum: u8,

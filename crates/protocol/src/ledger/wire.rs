@@ -23,8 +23,8 @@ pub const MAX_REPLY: usize = 1 << 20;
 pub const MAX_UNANSWERED: usize = 512;
 /// The most entries of a block, or accounts of an owner, in one answer.
 pub const MAX_ENTRIES: usize = 1024;
-/// The most hubs in one answer.
-pub const MAX_LISTED_HUBS: usize = 128;
+/// The most hubs in one answer. A hub with its relays can take 40 KiB.
+pub const MAX_LISTED_HUBS: usize = 16;
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Request {

@@ -7,6 +7,7 @@ use meterline_protocol::{
     ledger::{
         Admission, Cause, Closed, Effect, Failure, MAX_HUBS, Outcome, Replacement, ValidatorInfo,
     },
+    relay::RelayInfo,
 };
 
 use super::Book;
@@ -16,6 +17,7 @@ pub(super) struct Hub {
     pub key: PublicKey,
     pub owner: PublicKey,
     pub addresses: Vec<String>,
+    pub relays: Vec<RelayInfo>,
     pub committee: Committee,
     pub max_pairs: u32,
     pub admitted: Height,
@@ -125,6 +127,7 @@ impl Book {
             key: admission.key,
             owner: admission.owner,
             addresses: admission.addresses.clone(),
+            relays: admission.relays.clone(),
             committee,
             max_pairs: admission.max_pairs,
             admitted: self.head.now,
@@ -148,6 +151,24 @@ impl Book {
         self.owned_hub(sender, hub)?;
         self.hubs[&hub].addresses = addresses.to_vec();
         Ok(Effect::HubAddressesSet { hub })
+    }
+
+    /// A relay faces the public, so it may not hold a key that signs receipts or roots.
+    pub(super) fn set_relays(
+        &mut self,
+        sender: PublicKey,
+        id: HubId,
+        relays: &[RelayInfo],
+    ) -> Outcome {
+        self.owned_hub(sender, id)?;
+        let hub = &mut self.hubs[&id];
+        let is_taken =
+            |key| key == hub.key || key == hub.owner || self.validators.contains_key(&key);
+        if relays.iter().any(|relay| is_taken(relay.key)) {
+            return Err(Failure::RepeatedKey);
+        }
+        hub.relays = relays.to_vec();
+        Ok(Effect::HubRelaysSet { hub: id })
     }
 
     /// Announces a replacement. The notice of `silence` blocks lets a payer who distrusts the new

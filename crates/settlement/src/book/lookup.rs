@@ -38,6 +38,7 @@ impl Book {
             key: hub.key,
             owner: hub.owner,
             addresses: hub.addresses.clone(),
+            relays: hub.relays.clone(),
             validators: validators.iter().map(|key| self.validators[key].clone()).collect(),
             quorum: *quorum,
             replacements: *replacements,

@@ -91,6 +91,7 @@ impl Book {
             Op::SetHubAddresses { hub, ref addresses } => {
                 self.set_addresses(sender, hub, addresses)
             }
+            Op::SetHubRelays { hub, ref relays } => self.set_relays(sender, hub, relays),
             Op::ReplaceValidator { ref replacement, ref signers } => {
                 self.replace_validator(sender, replacement, signers)
             }

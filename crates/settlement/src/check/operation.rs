@@ -14,6 +14,7 @@ use meterline_protocol::{
         Action, Admission, BadRow, Failure, MAX_VALIDATORS, Replacement, addresses_fit,
         provider_key_message,
     },
+    relay::{MAX_RELAYS, RelayInfo},
 };
 
 use super::{Earned, Fraud, Presented, Proven, is_weak, proofs};
@@ -39,6 +40,10 @@ pub(crate) enum Op {
     SetHubAddresses {
         hub: HubId,
         addresses: Vec<String>,
+    },
+    SetHubRelays {
+        hub: HubId,
+        relays: Vec<RelayInfo>,
     },
     /// `signers` are distinct, and each signed the replacement.
     ReplaceValidator {
@@ -119,6 +124,7 @@ fn reduce(ledger: LedgerId, action: Action) -> Result<Op, Failure> {
         }
         Action::AdmitHub(admission) => Op::AdmitHub(Box::new(admission)),
         Action::SetHubAddresses { hub, addresses } => Op::SetHubAddresses { hub, addresses },
+        Action::SetHubRelays { hub, relays } => Op::SetHubRelays { hub, relays },
         Action::ReplaceValidator { replacement, validators } => {
             let signers = signers(&validators, &replacement.message(ledger))?;
             Op::ReplaceValidator { replacement, signers }
@@ -172,6 +178,7 @@ fn check_arguments(action: &Action) -> Result<(), Failure> {
         }
         Action::AdmitHub(admission) => check_admission(admission),
         Action::SetHubAddresses { addresses, .. } => check_addresses(addresses),
+        Action::SetHubRelays { relays, .. } => check_relays(relays),
         _ => Ok(()),
     }
 }
@@ -188,6 +195,25 @@ pub(crate) fn check_validator(address: &str, proof_address: &str) -> Result<(), 
     check_addresses(&[address.to_owned(), proof_address.to_owned()])
 }
 
+fn check_relays(relays: &[RelayInfo]) -> Result<(), Failure> {
+    let address_fits = |relay: &RelayInfo| addresses_fit(std::slice::from_ref(&relay.address));
+    if relays.len() > MAX_RELAYS || !relays.iter().all(address_fits) {
+        return Err(Failure::BadRelays);
+    }
+    check_distinct_keys(relays.iter().map(|relay| &relay.key))
+}
+
+fn check_distinct_keys<'a>(keys: impl Iterator<Item = &'a PublicKey>) -> Result<(), Failure> {
+    let mut seen = BTreeSet::new();
+    for key in keys {
+        check_key(key)?;
+        if !seen.insert(key) {
+            return Err(Failure::RepeatedKey);
+        }
+    }
+    Ok(())
+}
+
 /// Checks a hub's addresses, its quorum, and that its keys are strong and all differ (S1).
 pub(crate) fn check_admission(admission: &Admission) -> Result<(), Failure> {
     check_addresses(&admission.addresses)?;
@@ -196,14 +222,10 @@ pub(crate) fn check_admission(admission: &Admission) -> Result<(), Failure> {
     if validators > MAX_VALIDATORS || !majorities.contains(&usize::from(admission.quorum)) {
         return Err(Failure::BadQuorum);
     }
-    let mut keys = BTreeSet::new();
-    for key in [&admission.key, &admission.owner].into_iter().chain(&admission.validators) {
-        check_key(key)?;
-        if !keys.insert(key) {
-            return Err(Failure::RepeatedKey);
-        }
-    }
-    Ok(())
+    check_relays(&admission.relays)?;
+    let relays = admission.relays.iter().map(|relay| &relay.key);
+    let own = [&admission.key, &admission.owner];
+    check_distinct_keys(own.into_iter().chain(&admission.validators).chain(relays))
 }
 
 fn certified(ledger: LedgerId, root: Box<Root>, certificate: &Certificate) -> Result<Op, Failure> {

@@ -72,8 +72,8 @@ fn the_bytes_of_transactions_and_checkpoints_never_change() {
     assert_eq!(
         digests,
         [
-            "ce04ee6b0f0baa57a2f4b3f323a776bf8918a73ae748f1c40011c0571041ff38",
-            "45762c0fdedef6c189f3e2de63bf90bb723f9e5fc37037a96ec707fe1d88e25c"
+            "0be8a56903c794ad3c9e92f444887fe7f88643a90593552d5bdfbbd6b2626657",
+            "fdfa88580d7057c8e57438ac20e1a05d4a1f24a98267e6120dc8d0ac7781e318"
         ]
     );
 }

@@ -73,6 +73,30 @@ fn the_owner_changes_a_hubs_addresses_and_a_validator_changes_its_own() {
 }
 
 #[test]
+fn only_the_owner_lists_relays_and_none_may_hold_a_key_that_signs_for_the_hub() {
+    use meterline_protocol::{PublicKey, relay::RelayInfo};
+    let mut book = book();
+    let relay = |key, address: &str| RelayInfo { key, address: address.into() };
+    let sound = relay(key(SPARE), "relay:1");
+    for (sender, relays, expected) in [
+        (ADMIN, vec![sound.clone()], Err(Failure::NotOwner)),
+        (HUBS[0], vec![sound.clone()], Err(Failure::NotOwner)),
+        (HUB_OWNER, vec![relay(key(HUBS[0]), "relay:1")], Err(Failure::RepeatedKey)),
+        (HUB_OWNER, vec![relay(key(HUB_OWNER), "relay:1")], Err(Failure::RepeatedKey)),
+        (HUB_OWNER, vec![relay(key(VALIDATORS[0]), "relay:1")], Err(Failure::RepeatedKey)),
+        (HUB_OWNER, vec![sound.clone(); 2], Err(Failure::RepeatedKey)),
+        (HUB_OWNER, vec![sound.clone(); 257], Err(Failure::BadRelays)),
+        (HUB_OWNER, vec![relay(key(SPARE), "")], Err(Failure::BadRelays)),
+        (HUB_OWNER, vec![relay(PublicKey([0; 32]), "relay:1")], Err(Failure::WeakKey)),
+        (HUB_OWNER, vec![sound.clone()], Ok(Effect::HubRelaysSet { hub: HUB })),
+    ] {
+        assert_eq!(book.hub(HUB).unwrap().relays, []);
+        assert_eq!(act(&mut book, sender, Action::SetHubRelays { hub: HUB, relays }), expected);
+    }
+    assert_eq!(book.hub(HUB).unwrap().relays, [sound]);
+}
+
+#[test]
 fn a_closed_hub_takes_no_new_money_and_still_pays() {
     let mut book = book();
     let mine = account(0, 0);

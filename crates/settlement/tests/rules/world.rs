@@ -55,6 +55,7 @@ pub fn admission(hot_key: PublicKey) -> Admission {
         key: hot_key,
         owner: key(HUB_OWNER),
         addresses: vec!["hub:7000".into()],
+        relays: Vec::new(),
         validators: VALIDATORS.map(key).into(),
         quorum: 3,
         max_pairs: 100,

@@ -62,7 +62,7 @@ async fn meddle(
     let mut frames = frame::Reader::new(MAX_REPLY);
     loop {
         let reply = frames.next(&mut from).await?;
-        while matches!(reply, Reply::Answers { .. }) && dice.chance(0.6) {
+        while matches!(reply, Reply::Answers(_)) && dice.chance(0.6) {
             let (account, ms) = (AccountIndex(dice.index(5) as u32), dice.pick(&[0, 20, 300]));
             frame::send(&mut to, &Reply::HoldBack { account, ms }).await?;
             record.lock().tally("HoldBack".into());

@@ -150,6 +150,7 @@ impl Scenario {
             key: self.hub_keys[usize::from(hub.0)].public(),
             owner: self.hub_owners[usize::from(hub.0)].public(),
             addresses: self.settings.client_addresses(Group::Hub(hub)),
+            relays: Vec::new(),
             validators: validators.map(SecretKey::public).collect(),
             quorum: validators::QUORUM,
             max_pairs: self.settings.max_pairs,

@@ -51,6 +51,7 @@ impl ScriptedLedger {
             key: hot_key(id).public(),
             owner: hot_key(id).public(),
             addresses: Vec::new(),
+            relays: Vec::new(),
             quorum: validators.len() as u8 / 2 + 1,
             validators,
             replacements: 0,

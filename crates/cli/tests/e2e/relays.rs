@@ -1,0 +1,169 @@
+//! Paying through relays, and the rule that only a voucher's own provider may submit it.
+
+use std::{
+    io,
+    sync::{Arc, Mutex},
+};
+
+use async_trait::async_trait;
+use futures_util::future::join_all;
+use meterline_client::{Client, Identity, Inquirer, Outcome, Payer, Provider};
+use meterline_cluster::{Group, Launch, Plan};
+use meterline_host::{Listener, Net, Os, Stream, Tls};
+use meterline_protocol::{
+    Amount, Delegation, HubId, ProviderId, PublicKey, SecretKey, Submission,
+    hub::{Denied, Finding, Goodbye, Party, Query, Reply, Request},
+    relay::Envelope,
+};
+
+use crate::rig::{DEPOSIT, EVER, HUB, PRICE, PROGRAM, Raw, Rig, account, buy, framed};
+
+async fn rig_with_relays(hubs: u16, replicas: u8, relays: usize) -> Rig {
+    let mut plan = Plan::local(hubs, replicas).unwrap();
+    plan.add_local_relays(relays).unwrap();
+    Rig::start_with(plan, Launch::new(PROGRAM)).await
+}
+
+/// The real network, with a record of the addresses that were dialled.
+#[derive(Default)]
+struct Recorder(Mutex<Vec<String>>);
+
+#[async_trait]
+impl Net for Recorder {
+    async fn listen(&self, _: &str, _: &SecretKey) -> io::Result<Box<dyn Listener>> {
+        Err(io::ErrorKind::Unsupported.into())
+    }
+
+    async fn dial(&self, to: &str, key: PublicKey, ours: Option<&SecretKey>) -> io::Result<Stream> {
+        self.0.lock().unwrap().push(to.into());
+        Tls::default().dial(to, key, ours).await
+    }
+}
+
+impl Recorder {
+    fn dialled(&self) -> Vec<String> {
+        self.0.lock().unwrap().clone()
+    }
+}
+
+fn recorded_provider(rig: &Rig) -> (Provider, Arc<Recorder>) {
+    let net = Arc::<Recorder>::default();
+    let client = Client::new(net.clone(), Arc::new(Os), rig.fleet.ledger());
+    (Provider::new(&client, ProviderId(0), rig.providers[0].clone()), net)
+}
+
+#[tokio::test]
+async fn one_connection_to_a_relay_serves_every_hub_and_a_dead_hub_holds_up_no_other() {
+    let rig = rig_with_relays(2, 1, 2).await;
+    let first = rig.payer(0).await;
+    let second = Payer::open(rig.client(), rig.payers[1].clone(), HubId(1), DEPOSIT).await.unwrap();
+    let (provider, net) = recorded_provider(&rig);
+    let sibling = provider.sibling(ProviderId(1), rig.providers[1].clone());
+    let pairs = [(&first, &provider), (&second, &provider), (&first, &sibling)];
+    join_all((0..300).map(|call| buy(pairs[call % 3].0, pairs[call % 3].1))).await;
+
+    let identity = Identity::new(Party::Provider(ProviderId(0)), rig.providers[0].clone());
+    let mut inquirer = Inquirer::new(provider.client().route(HubId(0)).await.unwrap(), identity);
+    let pair = Query::Pair { account: account(0).index, provider: ProviderId(0) };
+    let Ok(Finding::Pair(Some(newest))) = inquirer.ask(pair, EVER).await else { panic!() };
+    assert_eq!(newest.0.total, Amount(1000));
+    let relays = Vec::from_iter(rig.fleet.layout().relays.iter().map(|relay| &relay.address));
+    assert!(matches!(&net.dialled()[..], [only] if relays.contains(&only)), "{:?}", net.dialled());
+
+    let stopped = rig.fleet.members(Group::Hub(HubId(1))).next().unwrap();
+    stopped.pause().unwrap();
+    let waiting = buy(&second, &provider);
+    tokio::pin!(waiting);
+    tokio::select! {
+        biased;
+        _ = &mut waiting => panic!("a paused hub gave a receipt"),
+        _ = join_all((0..100).map(|_| buy(&first, &provider))) => {}
+    }
+    stopped.resume().unwrap();
+    waiting.await;
+}
+
+#[tokio::test]
+async fn a_provider_outlasts_a_failover_and_the_loss_of_every_relay() {
+    let rig = rig_with_relays(1, 3, 2).await;
+    let payer = rig.payer(0).await;
+    let (provider, net) = recorded_provider(&rig);
+    let buy_many = async || drop(join_all((0..200).map(|_| buy(&payer, &provider))).await);
+    buy_many().await;
+    let leader = rig.fleet.leader(HUB).await.unwrap();
+    tokio::join!(buy_many(), async { leader.kill() });
+
+    let mut relays = Vec::from_iter(rig.fleet.members(Group::Relays));
+    if rig.fleet.layout().relays[0].address != net.dialled()[0] {
+        relays.reverse();
+    }
+    tokio::join!(buy_many(), async { relays[0].pause().unwrap() });
+    tokio::join!(buy_many(), async { relays[1].kill() });
+    let replicas = &rig.fleet.layout().hubs[0].1;
+    assert!(net.dialled().iter().any(|address| replicas.contains(address)));
+    rig.assert_paid(Amount(800 * PRICE.0)).await;
+}
+
+/// A raw conversation with hub 0, either straight or on channel 0 of a relay.
+struct Conversation {
+    raw: Raw,
+    is_relayed: bool,
+}
+
+impl Conversation {
+    async fn call(&mut self, requests: &[Request]) -> Reply {
+        for request in requests {
+            let enveloped = framed(&Envelope { channel: 0, message: Some(request) });
+            self.raw.write(&if self.is_relayed { enveloped } else { framed(request) }).await;
+        }
+        if self.is_relayed {
+            self.raw.next::<Envelope<Reply>>().await.unwrap().message.unwrap()
+        } else {
+            self.raw.next().await.unwrap()
+        }
+    }
+}
+
+#[tokio::test]
+async fn nobody_but_its_provider_can_submit_a_voucher() {
+    let rig = rig_with_relays(1, 1, 1).await;
+    let provider = ProviderId(0);
+    let voucher = rig.sign(account(0), 0, PRICE.0);
+    let submit = Request::Submit(vec![Submission { voucher, attempt: 1.into(), price: None }]);
+    let [victim, thief] = &rig.providers;
+    let delegate = |by: &SecretKey, to: &SecretKey| {
+        Request::Delegate(vec![Delegation::sign(by, rig.ledger_id(), provider, to.public())])
+    };
+    let read = Request::Ask { id: 0, query: Query::Pair { account: account(0).index, provider } };
+    let not_yours = Reply::Goodbye(Goodbye::NotYours { provider });
+    let hello = |party| Request::Hello(rig.hello(party));
+    for group in [HUB, Group::Relays] {
+        let is_relayed = group == Group::Relays;
+        let dial = async |key| Conversation { raw: rig.dial(group, Some(key)).await, is_relayed };
+        for (requests, expected) in [
+            (vec![submit.clone()], not_yours.clone()),
+            (vec![delegate(thief, thief), submit.clone()], not_yours.clone()),
+            (vec![delegate(victim, &rig.payers[0]), submit.clone()], not_yours.clone()),
+            (vec![read.clone()], Reply::Found { id: 0, result: Err(Denied::NotYours) }),
+        ] {
+            let mut conversation = dial(thief).await;
+            let welcome = conversation.call(&[hello(Party::Provider(ProviderId(1)))]).await;
+            assert_eq!(welcome, Reply::Welcome);
+            assert_eq!(conversation.call(&requests).await, expected, "{group}: {requests:?}");
+        }
+        for (key, party) in [
+            (thief, Party::Provider(provider)),
+            (thief, Party::Relay),
+            (thief, Party::Anyone),
+            (&rig.payers[0], Party::Payer(account(0).index)),
+        ] {
+            let mut conversation = dial(key).await;
+            let mut reply = conversation.call(&[hello(party)]).await;
+            if reply == Reply::Welcome {
+                reply = conversation.call(std::slice::from_ref(&submit)).await;
+            }
+            assert!(matches!(reply, Reply::Goodbye(_)), "{group} as {party:?}: {reply:?}");
+        }
+    }
+    assert!(matches!(rig.provider(0).accept(voucher, Some(PRICE)).await, Outcome::Paid(_)));
+}

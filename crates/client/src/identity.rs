@@ -1,0 +1,45 @@
+//! Whom a connection speaks for.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use meterline_protocol::{Delegation, LedgerId, ProviderId, SecretKey, hub::Party};
+use parking_lot::RwLock;
+
+/// A party, and the key that proves it. Clones share the providers that are added later.
+#[derive(Clone, Debug)]
+pub struct Identity {
+    pub party: Party,
+    pub key: Option<SecretKey>,
+    /// The further providers whose vouchers its connections may submit.
+    delegations: Arc<RwLock<BTreeMap<ProviderId, Delegation>>>,
+}
+
+impl Identity {
+    pub fn anyone() -> Self {
+        Self { party: Party::Anyone, key: None, delegations: Arc::default() }
+    }
+
+    pub fn new(party: Party, key: SecretKey) -> Self {
+        Self { party, key: Some(key), delegations: Arc::default() }
+    }
+
+    /// Lets this identity's links submit the vouchers of another provider, whose hot key is `key`.
+    /// A link sends the delegation just before that provider's first voucher on each connection.
+    ///
+    /// # Panics
+    /// If this identity has no key.
+    pub fn add_provider(&self, ledger: LedgerId, provider: ProviderId, key: &SecretKey) {
+        let ours = self.key.as_ref().expect("only a provider's identity can carry other providers");
+        let delegation = Delegation::sign(key, ledger, provider, ours.public());
+        self.delegations.write().insert(provider, delegation);
+    }
+
+    /// Whether a connection must be sent a delegation before it takes `provider`'s vouchers.
+    pub(crate) fn needs_delegation(&self, provider: ProviderId) -> bool {
+        matches!(self.party, Party::Provider(own) if own != provider)
+    }
+
+    pub(crate) fn delegation(&self, provider: ProviderId) -> Option<Delegation> {
+        self.delegations.read().get(&provider).copied()
+    }
+}

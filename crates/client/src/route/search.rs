@@ -1,0 +1,186 @@
+//! Which endpoint a client tries next: when it has no connection, when its connection is stuck, and
+//! when it is not at the endpoint that it prefers.
+
+use std::{sync::Arc, time::Duration};
+
+use futures_util::{StreamExt, stream::FuturesUnordered};
+use meterline_protocol::{PublicKey, hub::Party};
+use tokio::{
+    sync::Notify,
+    time::{sleep, timeout},
+};
+
+use super::{Connection, Route, handshake::HANDSHAKE_TIMEOUT};
+use crate::{Identity, Trouble};
+
+/// The backoff after a round of visits that found no replica.
+const ESCAPE_BACKOFF: Duration = Duration::from_millis(200);
+/// A client of relays backs off after each visit, doubling up to this. When a hub is down, every
+/// provider is stuck, and they share nothing that could limit their handshakes.
+const MAX_ESCAPE_BACKOFF: Duration = Duration::from_secs(5);
+/// About how often a link that is not at its preferred endpoint tries to return.
+const RETURN_INTERVAL: Duration = Duration::from_secs(20);
+/// How soon it tries if its present replica is overloaded, since its own may be idle.
+const OVERLOADED_RETURN_DELAY: Duration = Duration::from_secs(1);
+/// About how often a link that has no trouble looks for changes to its hub's relays.
+const ROUTINE_LOOKUP_INTERVAL: Duration = Duration::from_secs(3600);
+
+/// One client's search for an endpoint that serves.
+#[derive(Clone)]
+pub(crate) struct Search {
+    pub route: Arc<Route>,
+    pub identity: Identity,
+    /// The replica that it prefers. A route deals these out in turn.
+    home_replica: usize,
+    /// The place in [`Self::candidates`] to try next.
+    next: usize,
+    failures: u32,
+    silences: u32,
+}
+
+impl Search {
+    pub fn new(route: Arc<Route>, identity: Identity) -> Self {
+        let home_replica = route.next_home_replica();
+        Self { route, identity, home_replica, next: 0, failures: 0, silences: 0 }
+    }
+
+    /// The relays that this client may use, best first. Only providers use relays.
+    fn relays(&self) -> impl Iterator<Item = usize> {
+        let is_provider = matches!(self.identity.party, Party::Provider(_));
+        self.route.relay_endpoints().filter(move |_| is_provider)
+    }
+
+    /// Every endpoint, best first. So a provider reaches the replicas even if all its relays are down.
+    fn candidates(&self) -> Vec<usize> {
+        let count = self.route.replica_count;
+        let replicas = (0..count).map(|step| (self.home_replica + step) % count);
+        self.relays().chain(replicas).collect()
+    }
+
+    /// Tries one endpoint, after a backoff if the last tries failed.
+    pub async fn connect(&mut self) -> Result<Connection, Trouble> {
+        if self.failures > 0 {
+            let most = Duration::from_millis((10 << self.failures.min(6)).min(400));
+            sleep(self.route.jitter(most)).await;
+        }
+        let mut candidates = self.candidates();
+        let count = candidates.len();
+        if self.failures as usize >= count {
+            self.route.refresh(Duration::ZERO);
+        }
+        candidates.rotate_left(self.next % count);
+        let is_usable = |endpoint: &&usize| !self.route.is_shunned(**endpoint);
+        let endpoint = *candidates.iter().find(is_usable).unwrap_or(&candidates[0]);
+        let within = HANDSHAKE_TIMEOUT * (1 << self.silences.min(2));
+        // An endpoint that others hear from is waited for longer. That makes sense while it works
+        // through a queue of handshakes. If it answers none, our path to it may be dead.
+        let elsewhere = async {
+            self.route.handshakes_stall(endpoint, within + HANDSHAKE_TIMEOUT).await;
+            self.clone().escape(endpoint).await
+        };
+        let greeted = tokio::select! {
+            biased;
+            greeted = self.route.greet(endpoint, &self.identity, within) => greeted,
+            connection = elsewhere => Ok(connection),
+        };
+        if let Err(trouble) = &greeted {
+            self.failed(endpoint, trouble);
+        }
+        greeted
+    }
+
+    /// The endpoint in use has answered, so the next failure is met promptly. Returns whether
+    /// that ends a run of failures.
+    pub fn served(&mut self) -> bool {
+        self.silences = 0;
+        std::mem::take(&mut self.failures) > 0
+    }
+
+    pub fn failed(&mut self, endpoint: usize, trouble: &Trouble) {
+        tracing::debug!(hub = %self.route.hub, endpoint, %trouble, "leaving an endpoint");
+        if *trouble == Trouble::Silent {
+            self.route.shun(endpoint);
+            self.silences = self.silences.saturating_add(u32::from(self.failures > 0));
+        }
+        let candidates = self.candidates();
+        let place = candidates.iter().position(|&candidate| candidate == endpoint).unwrap_or(0);
+        // A failed replica's clients scatter over all the others, and from there they go round.
+        // Relays need no scattering, since each client ranks them differently.
+        let scatter = self.failures == 0 && candidates.len() > 2 && self.relays().next().is_none();
+        let skip =
+            if scatter { self.route.system.random() as usize % (candidates.len() - 1) } else { 0 };
+        self.next = place + 1 + skip;
+        self.failures = self.failures.saturating_add(1);
+    }
+
+    /// Finds another connection for a link that `from` keeps waiting. It tries the other endpoints in
+    /// turn, and then `from` itself, since it may be only one connection that is dead. A visit that is
+    /// slow may be on a dead path too, so the next one does not wait for it to end.
+    pub async fn escape(self, from: usize) -> Connection {
+        let mut visits = FuturesUnordered::new();
+        let mut backoff = ESCAPE_BACKOFF;
+        loop {
+            let mut candidates = self.candidates();
+            let count = candidates.len();
+            let place = candidates.iter().position(|&candidate| candidate == from);
+            candidates.rotate_left(place.map_or(0, |place| place + 1));
+            for endpoint in candidates {
+                if self.route.is_shunned(endpoint) && visits.is_empty() {
+                    continue;
+                }
+                if !self.route.is_shunned(endpoint) && visits.len() < count {
+                    visits.push(self.route.visit(endpoint, &self.identity));
+                }
+                if let Ok(Some(Some(connection))) = timeout(HANDSHAKE_TIMEOUT, visits.next()).await
+                {
+                    return connection;
+                }
+                if self.relays().next().is_some() {
+                    sleep(self.route.jitter(backoff)).await;
+                    backoff = (backoff * 2).min(MAX_ESCAPE_BACKOFF);
+                }
+            }
+            sleep(self.route.jitter(ESCAPE_BACKOFF)).await;
+        }
+    }
+
+    /// Finds a connection to an endpoint that this client prefers to its `present` one, which holds
+    /// `key`. Without this, every fault would leave the load a little more uneven, for good.
+    pub async fn improve(
+        self,
+        present: usize,
+        key: PublicKey,
+        overloaded: Arc<Notify>,
+    ) -> Connection {
+        loop {
+            if timeout(self.route.jitter(RETURN_INTERVAL), overloaded.notified()).await.is_ok() {
+                sleep(self.route.jitter(OVERLOADED_RETURN_DELAY)).await;
+            }
+            for endpoint in self.better_than(present, key) {
+                // Boxed, since every link holds this future, and few are ever visiting.
+                if let Some(connection) = Box::pin(self.route.visit(endpoint, &self.identity)).await
+                {
+                    return connection;
+                }
+                if self.route.is_relay(endpoint) {
+                    self.route.refresh(RETURN_INTERVAL * 3);
+                }
+            }
+            self.route.refresh(self.route.jitter(ROUTINE_LOOKUP_INTERVAL * 2));
+        }
+    }
+
+    fn better_than(&self, present: usize, key: PublicKey) -> Vec<usize> {
+        let mut better = Vec::new();
+        for relay in self.relays() {
+            if self.route.key_of(relay) == Some(key) {
+                return better;
+            }
+            better.push(relay);
+        }
+        if present != self.home_replica {
+            better.push(self.home_replica);
+        }
+        better
+    }
+}

@@ -1,0 +1,193 @@
+//! A relay: it holds providers' connections, so that a hub need not.
+//!
+//! ```text
+//! provider --one connection, a channel for each hub--> session --> upstream: a few links --> hub
+//!          <------------------------------------------ outbox <--- cuts each provider's proof <--'
+//! ```
+//!
+//! A hub's machines run out of packets long before they run out of CPU. A relay merges thousands of
+//! small frames into a few large ones, and relays can be added without limit, since they keep no state.
+//!
+//! A relay decides nothing. It checks that each voucher comes from its own provider, and passes the
+//! hub's answers back. The provider verifies each receipt against the hub's key, as it would without a relay.
+
+mod config;
+mod directory;
+mod outbox;
+mod session;
+mod upstream;
+mod vitals;
+
+use std::{collections::BTreeMap, convert::Infallible, io, sync::Arc, time::Duration};
+
+use meterline_client::{Client, Identity, ledger::Remote};
+use meterline_host::{Host, Job, Listener, Priority, Probe, keyfile};
+use meterline_protocol::{HubId, SecretKey, hub::Party, ledger::HubInfo};
+use parking_lot::RwLock;
+use tokio::{
+    sync::{Notify, Semaphore, mpsc},
+    task::JoinSet,
+    time::{sleep, timeout},
+};
+
+pub use self::{
+    config::Config,
+    vitals::{HubVitals, Vitals},
+};
+use self::{directory::Directory, upstream::Upstream};
+
+/// A busy thread polls its sockets once in this long, so that one wake-up serves many of them.
+const POLL_INTERVAL: Duration = Duration::from_micros(500);
+/// The ledger's list of hubs is read this often, and sooner if a provider asks for an unknown one.
+const HUB_LOOKUP_INTERVAL: Duration = Duration::from_secs(60);
+const MIN_HUB_LOOKUP_INTERVAL: Duration = Duration::from_secs(2);
+
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error("in the relay's configuration, {0}")]
+    Config(String),
+    #[error(transparent)]
+    Io(#[from] io::Error),
+}
+
+/// What all of a relay's threads share.
+struct Relay {
+    client: Client,
+    identity: Identity,
+    directory: Directory,
+    /// The hubs that list this relay on the ledger.
+    hubs: RwLock<BTreeMap<HubId, Arc<Upstream>>>,
+    /// Asks for the list of hubs to be read again.
+    hub_is_missing: Notify,
+    /// There is one permit for each connection that the relay has room for.
+    places: Arc<Semaphore>,
+}
+
+/// The relay's threads. Each runs the tasks that it is sent, and ends when this is dropped.
+struct Workers(Vec<mpsc::UnboundedSender<Job>>);
+
+/// Runs a relay until `shutdown` resolves.
+pub async fn run(
+    host: Host,
+    config: Config,
+    probe: Probe<Vitals>,
+    shutdown: impl Future<Output = ()>,
+) -> Result<(), Error> {
+    let key = keyfile::read(&config.key_file)?;
+    run_with(host, config, key, probe, shutdown).await
+}
+
+/// As [`run`], for those who bring their own key.
+pub async fn run_with(
+    host: Host,
+    config: Config,
+    key: SecretKey,
+    probe: Probe<Vitals>,
+    shutdown: impl Future<Output = ()>,
+) -> Result<(), Error> {
+    config.check().map_err(Error::Config)?;
+    let listener = host.net.listen(&config.listen, &key).await?;
+    let ledger = Remote::connect(host.net.clone(), host.system.clone(), &config.network);
+    let room = config.connections(&host);
+    tracing::info!("there is room for {room} connections");
+    let relay = Arc::new(Relay {
+        client: Client::new(host.net.clone(), host.system.clone(), Arc::new(ledger)),
+        identity: Identity::new(Party::Relay, key.clone()),
+        directory: Directory::default(),
+        hubs: RwLock::default(),
+        hub_is_missing: Notify::new(),
+        places: Arc::new(Semaphore::new(room)),
+    });
+    let probed = relay.clone();
+    probe.attach(move || vitals::read(&probed, room));
+    let workers = Workers::start(&host, config.threads(&host));
+    tokio::select! {
+        biased;
+        () = shutdown => {}
+        never = relay.directory.follow(&relay.client) => match never {},
+        never = follow_hubs(&relay, &key, &workers) => match never {},
+        never = accept(&relay, listener, &workers) => match never {},
+    }
+    relay.hubs.write().clear();
+    Ok(())
+}
+
+/// Deals connections out to the threads in turn.
+async fn accept(
+    relay: &Arc<Relay>,
+    mut listener: Box<dyn Listener>,
+    workers: &Workers,
+) -> Infallible {
+    loop {
+        for thread in 0..workers.count() {
+            let incoming = listener.accept().await;
+            // Closing the connection sends the provider to another relay at once.
+            let Ok(place) = relay.places.clone().try_acquire_owned() else { continue };
+            workers.spawn(thread, session::run(relay.clone(), thread, incoming, place));
+        }
+    }
+}
+
+/// Keeps links open to exactly the hubs that list this relay.
+async fn follow_hubs(relay: &Relay, key: &SecretKey, workers: &Workers) -> Infallible {
+    loop {
+        match relay.client.ledger().hubs().await {
+            Ok(hubs) => {
+                for hub in &hubs {
+                    let is_listed = hub.relays.iter().any(|listed| listed.key == key.public());
+                    update_hub(relay, hub, is_listed, workers).await;
+                }
+            }
+            Err(error) => {
+                tracing::warn!(%error, "cannot read the list of hubs");
+                relay.hub_is_missing.notify_one();
+            }
+        }
+        sleep(MIN_HUB_LOOKUP_INTERVAL).await;
+        let _ = timeout(HUB_LOOKUP_INTERVAL, relay.hub_is_missing.notified()).await;
+    }
+}
+
+async fn update_hub(relay: &Relay, hub: &HubInfo, is_listed: bool, workers: &Workers) {
+    let present = relay.hubs.read().get(&hub.id).cloned();
+    // A frozen hub's refusals are passed on for as long as it runs.
+    let is_running = present.as_ref().is_some_and(|upstream| upstream.is_connected());
+    if !is_listed || (hub.frozen.is_some() && !is_running) {
+        relay.hubs.write().remove(&hub.id);
+        return;
+    }
+    // This also gives the existing links the hub's newest addresses.
+    let route = relay.client.route_to(hub);
+    if present.is_none() {
+        tracing::info!(hub = %hub.id, "relaying for a hub");
+        let upstream = Upstream::open(route, &relay.identity, hub.relays.len(), workers).await;
+        relay.hubs.write().insert(hub.id, Arc::new(upstream));
+    }
+}
+
+impl Workers {
+    /// The queues need no bound of their own, since each job holds a connection's place or is a link.
+    fn start(host: &Host, count: usize) -> Self {
+        let start = |_| {
+            let (sender, mut jobs) = mpsc::unbounded_channel::<Job>();
+            host.spawn("relay", Priority::Coalesced(POLL_INTERVAL), async move {
+                let mut tasks = JoinSet::new();
+                while let Some(job) = jobs.recv().await {
+                    while tasks.try_join_next().is_some() {}
+                    tasks.spawn(job);
+                }
+            });
+            sender
+        };
+        Self((0..count).map(start).collect())
+    }
+
+    fn count(&self) -> usize {
+        self.0.len()
+    }
+
+    fn spawn(&self, thread: usize, job: impl Future<Output = ()> + Send + 'static) {
+        // A thread ends only when its sender is dropped, so this cannot fail.
+        let _ = self.0[thread].send(Box::pin(job));
+    }
+}

@@ -1,0 +1,380 @@
+//! One provider's connection, and the channels on it.
+
+use std::{
+    collections::BTreeMap,
+    convert::Infallible,
+    io,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use futures_util::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
+use meterline_client::link::Link;
+use meterline_host::{Incoming, Stream, frame};
+use meterline_protocol::{
+    Delegation, ProvenProviders, ProviderId, PublicKey, Submission, VERSION,
+    hub::{
+        Answer, Answers, Denied, Finding, Goodbye, Hello, MAX_DELEGATIONS, MAX_SUBMISSIONS, Party,
+        Query, Reply, Request,
+    },
+    relay::{Envelope, MAX_CHANNELS, MAX_REQUEST},
+};
+use tokio::{
+    io::{AsyncWriteExt, ReadHalf, WriteHalf},
+    sync::OwnedSemaphorePermit,
+    time::{Instant, sleep, sleep_until, timeout},
+};
+
+use crate::{
+    Relay,
+    outbox::{Outbox, ReadNumber},
+    upstream::{Origin, Upstream},
+};
+
+/// A caller that has not proved a provider's key within this time is dropped.
+const HELLO_TIMEOUT: Duration = Duration::from_secs(5);
+/// A hello waits this long for a link to its hub, so that an election sends nobody to another relay.
+const HUB_TIMEOUT: Duration = Duration::from_millis(600);
+const HUB_POLL_INTERVAL: Duration = Duration::from_millis(20);
+/// A provider that takes no bytes for this long is dropped.
+const WRITE_TIMEOUT: Duration = Duration::from_secs(10);
+/// A buffer that a burst has grown beyond this is not kept.
+const KEPT_BUFFER: usize = 16 << 10;
+/// The most submissions that one channel may have unanswered. It is a link's widest window.
+const MAX_UNANSWERED: usize = 32_768;
+/// The most hellos and queries that one connection may have under way.
+const MAX_PENDING: usize = MAX_CHANNELS;
+
+/// The part of a channel that its submissions carry, so that their answers find their way back.
+pub struct Channel {
+    number: u32,
+    outbox: Arc<Outbox>,
+    is_open: AtomicBool,
+    unanswered: AtomicUsize,
+}
+
+impl Channel {
+    pub fn is_open(&self) -> bool {
+        self.is_open.load(Relaxed)
+    }
+
+    pub fn reply(&self, reply: &Reply) {
+        if self.is_open() {
+            self.outbox.reply(self.number, reply);
+        }
+    }
+
+    pub fn answer(&self, read: ReadNumber, answers: Answers) {
+        let count = answers.answers.len();
+        self.unanswered.fetch_sub(count, Relaxed);
+        if self.is_open() {
+            self.outbox.answer(self.number, &Reply::Answers(answers), read, count);
+        }
+    }
+}
+
+/// A channel that was welcomed. Dropping it discards the answers that are still to come.
+struct Conversation {
+    channel: Arc<Channel>,
+    upstream: Arc<Upstream>,
+    link: Arc<Link<Origin>>,
+    next_number: u32,
+    /// It is set once a submission has found no room. All later ones are then put off too, until the
+    /// provider starts over, so that none of them overtakes it (as in go-back-N).
+    awaits_resume: bool,
+}
+
+impl Drop for Conversation {
+    fn drop(&mut self) {
+        self.channel.is_open.store(false, Relaxed);
+    }
+}
+
+/// The end of a request that had to wait.
+enum Completion {
+    Hello { channel: u32, upstream: Option<Arc<Upstream>> },
+    Query { channel: u32, id: u32, result: Result<Finding, Denied> },
+}
+
+struct Session {
+    relay: Arc<Relay>,
+    thread: usize,
+    outbox: Arc<Outbox>,
+    key: Option<PublicKey>,
+    /// It is `None` until a hello has proved a provider's key.
+    proven: Option<ProvenProviders>,
+    /// A channel maps to `None` while its hello waits.
+    channels: BTreeMap<u32, Option<Conversation>>,
+    pending: FuturesUnordered<BoxFuture<'static, Completion>>,
+    read: ReadNumber,
+}
+
+pub async fn run(
+    relay: Arc<Relay>,
+    thread: usize,
+    incoming: Box<dyn Incoming>,
+    _place: OwnedSemaphorePermit,
+) {
+    let hello_deadline = Instant::now() + HELLO_TIMEOUT;
+    let Ok(Ok((stream, key))) = timeout(HELLO_TIMEOUT, incoming.secure()).await else { return };
+    let outbox = Arc::<Outbox>::default();
+    let mut session = Session {
+        relay,
+        thread,
+        outbox: outbox.clone(),
+        key,
+        proven: None,
+        channels: BTreeMap::new(),
+        pending: FuturesUnordered::new(),
+        read: 0,
+    };
+    let (input, output) = tokio::io::split(stream);
+    tokio::select! {
+        biased;
+        _ = write(&outbox, output) => {}
+        _ = session.read(input, hello_deadline) => {}
+    }
+}
+
+async fn write(outbox: &Outbox, mut output: WriteHalf<Stream>) -> io::Result<Infallible> {
+    let mut bytes = Vec::new();
+    loop {
+        outbox.take(&mut bytes).await;
+        let send = async {
+            output.write_all(&bytes).await?;
+            output.flush().await
+        };
+        timeout(WRITE_TIMEOUT, send).await??;
+        bytes.clear();
+        bytes.shrink_to(KEPT_BUFFER);
+    }
+}
+
+impl Session {
+    async fn read(
+        &mut self,
+        mut input: ReadHalf<Stream>,
+        hello_deadline: Instant,
+    ) -> Result<(), frame::Error> {
+        let mut frames = frame::Reader::new(MAX_REQUEST);
+        loop {
+            while let Some(Envelope { channel, message }) = frames.buffered()? {
+                let checks_signatures = matches!(message, Some(Request::Delegate(_)));
+                if let Err(goodbye) = self.handle(channel, message) {
+                    self.close(channel, goodbye);
+                }
+                if checks_signatures {
+                    tokio::task::yield_now().await;
+                }
+            }
+            self.read += 1;
+            self.outbox.room().await;
+            tokio::select! {
+                biased;
+                () = async { sleep_until(hello_deadline).await }, if self.proven.is_none() => return Ok(()),
+                Some(completion) = self.pending.next() => self.complete(completion),
+                filled = frames.fill(&mut input) => filled?,
+            }
+        }
+    }
+
+    fn close(&mut self, channel: u32, goodbye: Goodbye) {
+        self.channels.remove(&channel);
+        self.outbox.reply(channel, &Reply::Goodbye(goodbye));
+    }
+
+    fn handle(&mut self, channel: u32, request: Option<Request>) -> Result<(), Goodbye> {
+        let Some(request) = request else {
+            self.channels.remove(&channel);
+            return Ok(());
+        };
+        match request {
+            Request::Hello(hello) => self.open(channel, hello),
+            // The request was on its way when we closed the channel.
+            _ if !self.channels.contains_key(&channel) => Ok(()),
+            Request::Submit(submissions) => self.submit(channel, submissions),
+            Request::Delegate(delegations) => self.delegate(&delegations),
+            Request::Ask { id, query } => self.ask(channel, id, query),
+            Request::Ping => {
+                self.outbox.reply(channel, &Reply::Pong);
+                Ok(())
+            }
+            Request::Resume => {
+                self.conversation(channel)?.awaits_resume = false;
+                Ok(())
+            }
+        }
+    }
+
+    fn conversation(&mut self, channel: u32) -> Result<&mut Conversation, Goodbye> {
+        let conversation = self.channels.get_mut(&channel).and_then(Option::as_mut);
+        conversation.ok_or_else(|| malformed("wait for the welcome"))
+    }
+
+    fn open(&mut self, channel: u32, hello: Hello) -> Result<(), Goodbye> {
+        let ledger = self.relay.client.ledger().id();
+        if hello.version != VERSION {
+            return Err(Goodbye::Version { speaks: VERSION });
+        }
+        if hello.ledger != ledger {
+            return Err(Goodbye::WrongHub { ledger, hub: hello.hub });
+        }
+        if self.channels.contains_key(&channel) {
+            return Err(malformed("say hello only once on each channel"));
+        }
+        if self.channels.len() >= MAX_CHANNELS || self.pending.len() >= MAX_PENDING {
+            return Err(Goodbye::Crowded);
+        }
+        if !self.relay.directory.is_current() {
+            return Err(Goodbye::Elsewhere);
+        }
+        match (hello.party, self.key) {
+            (Party::Anyone, _) => {}
+            (Party::Provider(provider), Some(key))
+                if self.relay.directory.key(provider) == Some(key) =>
+            {
+                self.proven.get_or_insert_with(|| ProvenProviders::new(ledger, key));
+            }
+            // Our copy of the key may lag, so it is left to the hub to say that a key is wrong.
+            (Party::Provider(_), _) => return Err(Goodbye::UnknownParty),
+            _ => return Err(malformed("a relay serves only providers: connect to the hub")),
+        }
+        self.channels.insert(channel, None);
+        let relay = self.relay.clone();
+        let connected = async move {
+            loop {
+                let upstream = relay.hubs.read().get(&hello.hub).cloned();
+                match upstream {
+                    Some(upstream) if upstream.is_connected() => return upstream,
+                    Some(_) => {}
+                    None => relay.hub_is_missing.notify_one(),
+                }
+                sleep(HUB_POLL_INTERVAL).await;
+            }
+        };
+        let upstream = timeout(HUB_TIMEOUT, connected).map(Result::ok);
+        self.pending
+            .push(upstream.map(move |upstream| Completion::Hello { channel, upstream }).boxed());
+        Ok(())
+    }
+
+    fn complete(&mut self, completion: Completion) {
+        match completion {
+            Completion::Hello { channel, upstream: Some(upstream) } => {
+                self.welcome(channel, upstream)
+            }
+            Completion::Hello { channel, upstream: None } => {
+                self.close(channel, Goodbye::Elsewhere)
+            }
+            Completion::Query { channel, id, result } => {
+                self.outbox.reply(channel, &Reply::Found { id, result });
+            }
+        }
+    }
+
+    fn welcome(&mut self, number: u32, upstream: Arc<Upstream>) {
+        let Some(waiting @ None) = self.channels.get_mut(&number) else { return };
+        let channel = Arc::new(Channel {
+            number,
+            outbox: self.outbox.clone(),
+            is_open: AtomicBool::new(true),
+            unanswered: AtomicUsize::new(0),
+        });
+        channel.reply(&Reply::Welcome);
+        let link = upstream.choose_link(self.thread);
+        *waiting =
+            Some(Conversation { channel, upstream, link, next_number: 0, awaits_resume: false });
+    }
+
+    /// Checks that this connection has proved the current key of `provider`.
+    fn check_provider(&self, provider: ProviderId) -> Result<(), Goodbye> {
+        let proven = self.proven.as_ref().ok_or(Goodbye::NotYours { provider })?;
+        let key = self.relay.directory.key(provider).ok_or(Goodbye::UnknownParty)?;
+        proven.check(provider, Some(key))
+    }
+
+    fn delegate(&mut self, delegations: &[Delegation]) -> Result<(), Goodbye> {
+        if delegations.len() > MAX_DELEGATIONS {
+            return Err(malformed(format!(
+                "a frame may hold {MAX_DELEGATIONS} delegations at most"
+            )));
+        }
+        let proven = self.proven.as_mut().ok_or_else(|| malformed("say hello as a provider"))?;
+        for delegation in delegations {
+            proven.add(delegation, self.relay.directory.key(delegation.provider))?;
+        }
+        Ok(())
+    }
+
+    fn submit(&mut self, channel: u32, submissions: Vec<Submission>) -> Result<(), Goodbye> {
+        let count = submissions.len();
+        if count > MAX_SUBMISSIONS {
+            return Err(malformed(format!(
+                "a frame may hold {MAX_SUBMISSIONS} submissions at most"
+            )));
+        }
+        for run in submissions.chunk_by(|a, b| a.voucher.provider == b.voucher.provider) {
+            self.check_provider(run[0].voucher.provider)?;
+        }
+        let read = self.read;
+        if self.channels.len() > 1 {
+            self.outbox.expect(read, count);
+        }
+        self.conversation(channel)?.submit(submissions, read);
+        Ok(())
+    }
+
+    fn ask(&mut self, channel: u32, id: u32, query: Query) -> Result<(), Goodbye> {
+        let upstream = self.conversation(channel)?.upstream.clone();
+        let is_allowed = match query {
+            Query::Status | Query::Traffic => self.proven.is_some(),
+            Query::Pair { provider, .. } => self.check_provider(provider).is_ok(),
+            Query::Balance { .. } | Query::Drain => false,
+        };
+        if !is_allowed {
+            self.complete(Completion::Query { channel, id, result: Err(Denied::NotYours) });
+        } else if self.pending.len() >= MAX_PENDING {
+            self.complete(Completion::Query { channel, id, result: Err(Denied::Again) });
+        } else {
+            let asked = async move {
+                let result = upstream.ask(query).await;
+                Completion::Query { channel, id, result }
+            };
+            self.pending.push(asked.boxed());
+        }
+        Ok(())
+    }
+}
+
+impl Conversation {
+    /// Hands submissions to the link, and answers "again" to those that find no room. It never
+    /// waits for room, because the connection's other channels would wait too.
+    fn submit(&mut self, submissions: Vec<Submission>, read: ReadNumber) {
+        let count = submissions.len();
+        let first = self.next_number;
+        self.next_number = first.wrapping_add(count as u32);
+        let unanswered = self.channel.unanswered.fetch_add(count, Relaxed) + count;
+        let mut taken = 0;
+        if !self.awaits_resume && unanswered <= MAX_UNANSWERED {
+            let with_origin = |(submission, offset): (Submission, u32)| {
+                let number = first.wrapping_add(offset);
+                (submission, Origin { channel: self.channel.clone(), number, read })
+            };
+            taken = self.link.submit_all(submissions.into_iter().zip(0..).map(with_origin));
+        }
+        if taken < count {
+            self.awaits_resume = true;
+            self.upstream.counters.again.fetch_add((count - taken) as u64, Relaxed);
+            let first = first.wrapping_add(taken as u32);
+            let answers = vec![Answer::Again; count - taken];
+            self.channel.answer(read, Answers { first, resent: false, answers, proof: None });
+        }
+    }
+}
+
+fn malformed(rule: impl Into<String>) -> Goodbye {
+    Goodbye::Malformed(rule.into())
+}

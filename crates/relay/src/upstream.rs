@@ -1,0 +1,267 @@
+//! A relay's links to one hub, and how their answers are split between providers.
+//!
+//! The links are the client library's. So they follow failovers and send vouchers again by
+//! themselves, and providers keep their connections meanwhile.
+
+use std::{
+    collections::BTreeMap,
+    ops::Range,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use meterline_client::{
+    Identity, Inquirer, Route, Trouble,
+    link::{Limits, Link, Sent, Sink, Verified},
+};
+use meterline_protocol::{
+    AccountIndex, Group, Refusal, Statement,
+    hub::{Answer, Answers, Denied, Finding, Query, Reply, Step},
+};
+use tokio::{
+    sync::{mpsc, oneshot},
+    time::{Instant, timeout},
+};
+
+use crate::{Workers, outbox::ReadNumber, session::Channel};
+
+/// All of a hub's relays together open at least this many links to it. That is two for each intake
+/// thread of three 8-core replicas, which spreads the load well enough and keeps the frames large.
+const LINKS_TO_A_HUB: usize = 24;
+/// No relay opens more than this to one hub.
+const MAX_LINKS: usize = 6;
+/// The submissions that may wait for one link. It holds ten seconds of a busy link's traffic.
+const MAX_QUEUE: usize = 1 << 18;
+const MAX_QUEUED_QUERIES: usize = 1024;
+/// A provider leaves a relay that keeps a query for 2 s, so the relay gives up before that.
+const QUERY_TIMEOUT: Duration = Duration::from_millis(1500);
+
+type QueryResult = Result<Finding, Denied>;
+type Question = (Query, oneshot::Sender<QueryResult>);
+
+/// Where a submission came from.
+pub struct Origin {
+    pub channel: Arc<Channel>,
+    /// Its number on that channel.
+    pub number: u32,
+    pub read: ReadNumber,
+}
+
+pub struct Upstream {
+    /// Each link, with the thread that runs it.
+    links: Vec<(usize, Arc<Link<Origin>>)>,
+    next_link: AtomicUsize,
+    questions: mpsc::Sender<Question>,
+    pub counters: Arc<Counters>,
+}
+
+/// How many submissions had each outcome.
+#[derive(Default)]
+pub struct Counters {
+    pub receipted: AtomicU64,
+    pub refused: AtomicU64,
+    pub again: AtomicU64,
+    /// Those that were sent to the hub more than once.
+    pub resent: AtomicU64,
+}
+
+impl Upstream {
+    /// Opens this relay's share of the links to a hub that lists `relays` relays.
+    pub async fn open(
+        route: Arc<Route>,
+        identity: &Identity,
+        relays: usize,
+        workers: &Workers,
+    ) -> Self {
+        let counters = Arc::<Counters>::default();
+        let first_thread = usize::from(route.hub().0);
+        let mut links = Vec::new();
+        for index in 0..LINKS_TO_A_HUB.div_ceil(relays).min(MAX_LINKS) {
+            let thread = (first_thread + index) % workers.count();
+            let route = route.clone();
+            let identity = identity.clone();
+            let sink = Splitter::new(counters.clone());
+            let limits = Limits { queue: MAX_QUEUE, ..Limits::default() };
+            let (opened, link) = oneshot::channel();
+            workers.spawn(thread, async move {
+                let _ = opened.send(Link::open(route, identity, limits, sink));
+            });
+            links.push((thread, Arc::new(link.await.expect("the thread outlives its caller"))));
+        }
+        let (questions, queue) = mpsc::channel(MAX_QUEUED_QUERIES);
+        let inquirer = Inquirer::new(route, identity.clone());
+        workers.spawn(first_thread % workers.count(), keep_asking(inquirer, queue));
+        Self { links, next_link: AtomicUsize::new(0), questions, counters }
+    }
+
+    pub fn links(&self) -> impl Iterator<Item = &Link<Origin>> {
+        self.links.iter().map(|(_, link)| &**link)
+    }
+
+    pub fn is_connected(&self) -> bool {
+        self.links().any(|link| link.connection().is_ok())
+    }
+
+    /// Chooses the link for a new channel, which keeps it so that its vouchers stay in order. A link
+    /// on the channel's own thread is preferred, since it needs no wake-ups between threads.
+    pub fn choose_link(&self, thread: usize) -> Arc<Link<Origin>> {
+        let turn = self.next_link.fetch_add(1, Relaxed);
+        let own = Vec::from_iter(self.links.iter().filter(|(runs_on, _)| *runs_on == thread));
+        let (_, link) = match own.len() {
+            0 => &self.links[turn % self.links.len()],
+            count => own[turn / self.links.len() % count],
+        };
+        link.clone()
+    }
+
+    pub async fn ask(&self, query: Query) -> QueryResult {
+        let (reply, found) = oneshot::channel();
+        self.questions.try_send((query, reply)).map_err(|_| Denied::Again)?;
+        match timeout(QUERY_TIMEOUT, found).await {
+            Ok(Ok(result)) => result,
+            Ok(Err(_)) | Err(_) => Err(Denied::Again),
+        }
+    }
+}
+
+/// Asks together whatever has queued up, so that a burst of queries shares its round trips.
+async fn keep_asking(mut inquirer: Inquirer, mut queue: mpsc::Receiver<Question>) {
+    let mut batch = Vec::new();
+    while queue.recv_many(&mut batch, MAX_QUEUED_QUERIES).await > 0 {
+        let wanted = batch.drain(..).filter(|(_, reply)| !reply.is_closed());
+        let (queries, replies): (Vec<_>, Vec<_>) = wanted.unzip();
+        // The inquirer needs longer than one query's timeout to notice a silent replica.
+        let results = match inquirer.ask_all(&queries, QUERY_TIMEOUT * 2).await {
+            Ok(findings) => findings.into_iter().map(Ok).collect(),
+            Err(Trouble::Denied(denied)) => vec![Err(denied); queries.len()],
+            Err(_) => vec![Err(Denied::Again); queries.len()],
+        };
+        for (reply, result) in replies.into_iter().zip(results) {
+            let _ = reply.send(result);
+        }
+    }
+}
+
+/// Splits each frame of a hub's answers into one frame for each run of a provider's submissions.
+///
+/// A run's receipts are neighbours in the hub's signed group. So its proof is cut from the hub's
+/// proof, and the relay needs no key that signs receipts.
+struct Splitter {
+    runs: Vec<Run>,
+    /// The payers that the hub has asked to be held back, and until when.
+    held: BTreeMap<AccountIndex, Instant>,
+    counters: Arc<Counters>,
+}
+
+/// The answers to consecutive submissions of one channel.
+struct Run {
+    first: Origin,
+    resent: bool,
+    answers: Vec<Answer>,
+    /// Where its receipts are in the hub's group.
+    places: Option<Range<usize>>,
+    /// The payer whose provider was last told to hold it back.
+    warned: Option<AccountIndex>,
+}
+
+impl Run {
+    fn continues_with(&self, sent: &Sent<Origin>) -> bool {
+        Arc::ptr_eq(&self.first.channel, &sent.token.channel)
+            && self.first.number.wrapping_add(self.answers.len() as u32) == sent.token.number
+            && self.first.read == sent.token.read
+            && self.resent == sent.resent
+    }
+}
+
+impl Splitter {
+    fn new(counters: Arc<Counters>) -> Self {
+        Self { runs: Vec::new(), held: BTreeMap::new(), counters }
+    }
+
+    fn add(&mut self, sent: Sent<Origin>, answer: Answer, place: Option<usize>) {
+        let payer = sent.submission.voucher.account.index;
+        if !self.runs.last().is_some_and(|run| run.continues_with(&sent)) {
+            let Sent { token: first, resent, .. } = sent;
+            self.runs.push(Run { first, resent, answers: Vec::new(), places: None, warned: None });
+        }
+        let run = self.runs.last_mut().expect("a run was just made");
+        run.answers.push(answer);
+        if let Some(place) = place {
+            run.places.get_or_insert(place..place).end = place + 1;
+        }
+        // The link holds the payer back too, but the backlog belongs at its provider.
+        if let Some(&until) = self.held.get(&payer)
+            && run.warned != Some(payer)
+        {
+            run.warned = Some(payer);
+            let ms = (until - Instant::now()).as_millis() as u16;
+            run.first.channel.reply(&Reply::HoldBack { account: payer, ms });
+        }
+    }
+
+    fn count(&self, run: &Run) {
+        let receipted = run.places.as_ref().map_or(0, Range::len);
+        let again = run.answers.iter().filter(|answer| **answer == Answer::Again).count();
+        let refused = run.answers.len() - receipted - again;
+        let resent = if run.resent { run.answers.len() } else { 0 };
+        for (counter, count) in [
+            (&self.counters.receipted, receipted),
+            (&self.counters.refused, refused),
+            (&self.counters.again, again),
+            (&self.counters.resent, resent),
+        ] {
+            if count > 0 {
+                counter.fetch_add(count as u64, Relaxed);
+            }
+        }
+    }
+}
+
+impl Sink for Splitter {
+    type Token = Origin;
+
+    fn deliver(&mut self, sent: Sent<Origin>, outcome: Result<Verified<'_>, Refusal>) {
+        match outcome {
+            Ok(verified) => {
+                let Statement { previous, epoch, attempt, .. } = verified.statement;
+                let answer = Answer::Receipted(Step { previous, epoch, attempt });
+                self.add(sent, answer, Some(verified.place()));
+            }
+            Err(refusal) => self.add(sent, Answer::Refused(refusal), None),
+        }
+    }
+
+    /// The provider sends it again. If the link did, every other provider's vouchers would wait for it.
+    fn again(&mut self, sent: Sent<Origin>) -> Option<Sent<Origin>> {
+        self.add(sent, Answer::Again, None);
+        None
+    }
+
+    fn frame_delivered(&mut self, group: Option<&Group>) {
+        let mut runs = std::mem::take(&mut self.runs);
+        for run in runs.drain(..) {
+            self.count(&run);
+            let Run { first, resent, answers, places, .. } = run;
+            let proof = group.zip(places).map(|(group, places)| group.prove(places));
+            first
+                .channel
+                .answer(first.read, Answers { first: first.number, resent, answers, proof });
+        }
+        self.runs = runs;
+        if !self.held.is_empty() {
+            let now = Instant::now();
+            self.held.retain(|_, until| *until > now);
+        }
+    }
+
+    fn hold_back(&mut self, payer: AccountIndex, length: Duration) {
+        self.held.insert(payer, Instant::now() + length);
+    }
+
+    fn wants(&self, origin: &Origin) -> bool {
+        origin.channel.is_open()
+    }
+}

@@ -1,0 +1,65 @@
+//! What a relay reports about itself, for its health check and its metrics.
+
+use std::sync::atomic::Ordering::Relaxed;
+
+use meterline_protocol::HubId;
+
+use crate::Relay;
+
+#[derive(Clone, Debug, Default)]
+pub struct Vitals {
+    /// Whether it has read the providers' keys from the ledger lately.
+    pub knows_providers: bool,
+    pub connections: usize,
+    pub max_connections: usize,
+    pub hubs: Vec<HubVitals>,
+}
+
+#[derive(Clone, Debug)]
+pub struct HubVitals {
+    pub hub: HubId,
+    pub connected_links: usize,
+    /// The submissions that wait for a place in a link's window.
+    pub backlog: usize,
+    pub receipted: u64,
+    pub refused: u64,
+    pub again: u64,
+    /// The answered submissions that were sent to the hub more than once.
+    pub resent: u64,
+}
+
+impl Vitals {
+    /// Why the relay can serve nobody, if that is so. One hub that is down does not count.
+    pub fn problem(&self) -> Option<&'static str> {
+        if !self.knows_providers {
+            Some("it has not read the ledger lately")
+        } else if self.hubs.is_empty() {
+            Some("no hub lists it on the ledger")
+        } else if self.hubs.iter().all(|hub| hub.connected_links == 0) {
+            Some("it reaches none of its hubs")
+        } else {
+            None
+        }
+    }
+}
+
+pub(crate) fn read(relay: &Relay, max_connections: usize) -> Vitals {
+    let mut hubs = Vec::new();
+    for (&hub, upstream) in relay.hubs.read().iter() {
+        hubs.push(HubVitals {
+            hub,
+            connected_links: upstream.links().filter(|link| link.connection().is_ok()).count(),
+            backlog: upstream.links().map(|link| link.backlog()).sum(),
+            receipted: upstream.counters.receipted.load(Relaxed),
+            refused: upstream.counters.refused.load(Relaxed),
+            again: upstream.counters.again.load(Relaxed),
+            resent: upstream.counters.resent.load(Relaxed),
+        });
+    }
+    Vitals {
+        knows_providers: relay.directory.is_current(),
+        connections: max_connections - relay.places.available_permits(),
+        max_connections,
+        hubs,
+    }
+}
