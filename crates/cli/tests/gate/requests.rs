@@ -1,8 +1,8 @@
 //! Routes that are priced by the request.
 
-use std::time::Duration;
+use std::{cell::Cell, time::Duration};
 
-use futures_util::future::join_all;
+use futures_util::future::{join_all, select_all};
 use meterline_cluster::Group;
 use meterline_gate::x402::{self, Payment};
 use meterline_protocol::{HubId, ProviderId, Receipt};
@@ -10,8 +10,8 @@ use serde_json::{Value::Null, json};
 use tokio::time::{sleep, timeout};
 
 use crate::{
-    shop,
-    world::{DEPOSIT, EVER, PRICE},
+    PROGRAM, shop,
+    world::{DEPOSIT, EVER, PRICE, Shop},
 };
 
 #[tokio::test]
@@ -279,4 +279,36 @@ async fn a_payment_that_is_over_the_cap_is_not_taken() {
     assert_eq!(agent.call(&work, pay(PRICE), &Null).await.status(), 200);
     shop.assert_earned(PRICE).await;
     assert_eq!(shop.sales("a"), [format!("/work/*,,0/0,1,{PRICE},0")]);
+}
+
+#[tokio::test]
+async fn under_load_and_kills_every_payment_ends_as_a_sale_or_as_credit() {
+    const PAYERS: usize = 64;
+    let shop = Shop::start(PROGRAM.into(), 1, PAYERS).await;
+    let served = Cell::new(0);
+    for _ in 0..6 {
+        let gate = shop.gate("a", "");
+        let (url, terms) = (format!("{}/work/1", gate.url), shop.terms(PRICE));
+        let enough = served.get() + 500;
+        let buy_until_enough = async |payer| {
+            let agent = shop.agent(payer);
+            while served.get() < enough {
+                let answer = agent.buy(&url, &terms, PRICE, &Null).await;
+                served.set(served.get() + u64::from(answer.status() == 200));
+            }
+        };
+        // When the first payer stops, all the others have payments under way.
+        let payers = select_all((0..PAYERS).map(|payer| Box::pin(buy_until_enough(payer))));
+        let under_way = timeout(EVER, payers).await.unwrap();
+        drop(gate);
+        drop(under_way);
+    }
+
+    let gate = shop.gate("a", "");
+    shop.await_metric(&gate, "till_undecided", 0).await;
+    let credit = shop.metric(&gate, "till_owed").await as u64;
+    let charged = |line: &String| line.split(',').nth(4).unwrap().parse::<u64>().unwrap();
+    let sold: u64 = shop.sales("a").iter().map(charged).sum();
+    assert!(credit > 0 && sold >= (served.get() - 6 * PAYERS as u64) * PRICE, "{credit} {sold}");
+    shop.assert_earned(sold + credit).await;
 }
