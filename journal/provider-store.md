@@ -30,7 +30,21 @@ Two things make that record small. Neighbouring receipts share one Merkle proof,
 
 The log lives in SQLite, which was here already. It gives atomic commits, recovery, and locking between processes, which `statement` and `exit` need beside a running gateway. The price is that the records are opaque to SQL, and that compaction is our code.
 
-`store_speed` held 300,000 payments a second for 40 s on 8 cores, and wrote 429 bytes for each.
+`store_speed` offers payments at a fixed rate. Each is an attempt, a synced receipt, credit and a sale, and no root ever lands, which is compaction's worst case. It measures the store alone, with no signature checks and no HTTP.
+The machine's load was between 45 and 180 on 32 cores, so the rates and latencies say little. The bytes are steady.
+
+| Offered a second | Neighbours in a run | Kept a second | Bytes for each | Latency, p50 and p99 |
+|---|---|---|---|---|
+| 300,000 for 40 s, on 8 cores | 8 | 299,500 | 429 | 16 ms, 1.1 s |
+| 300,000 for 30 s, on 8 cores, under a profiler and beside a build | 8 | 199,300 | 450 | it fell behind |
+| 300,000 for 30 s, at a load of 95 | 8 | 263,700 | 427 | it fell behind |
+| 100,000 for 12 s, at a load of up to 180 | 1 | 86,000 | 1,309 | it fell behind |
+| 1,000 for 10 s | 1 | 999 | 13,099 | 4 ms, 16 ms |
+
+So the aim for bytes is met only if receipts come in runs. Eight is what one hub's share of 300,000 a second gathers in a millisecond; we have not measured it on a real fleet.
+
+We had not thought about restarts. The first run left 2.4 GB, which took 50 s to open while its last compaction was still running. Replay was mostly cache misses, so credit is now summed by account before it is moved to signers.
+That took replay from 2.8 to 1.4 µs a payment, in single noisy runs: 1.4 GB was checked in 2 s and read in 11 s. A shorter log would open faster, and write more.
 
 ## Damage
 
@@ -38,12 +52,15 @@ SQLite has no checksums on pages, so every record has a CRC, and is named by ano
 A rollback journal has no such fault, but needs about three syncs in every commit, on the payment's path. Instead a 16-byte file beside the database holds the last synced commit. It also catches a deleted or restored file.
 
 The test of power cuts replaces `fsync` in the test program, and builds images in which each sector is either as last synced or as last written.
+We took out the sync, the mark and the checksums in turn, and a test failed each time.
 
 ## Exposure
 
 It is two running totals, so repeating or backdating a receipt gains nothing. The design's default cap was "what was earned in the ten minutes before the newest root". The model in `crates/model` showed that a hub sets that figure by when it posts, so we use our own clock and takings, and a ceiling.
 
 **Reserving room before a voucher is sent** would refuse every payment that cannot be served. We rejected it, because a voucher that arrives early waits 22 s, and would hold the whole cap for nothing. So the cap is checked before, and decided in the commit that saves the receipt.
+
+At first a receipt that did not fit was still kept as evidence. But if its hub was then frozen, we would have presented it, and charged a payer that got nothing. Now it is dropped, and fetched again by the retry.
 
 **Sharing a count.** These were reasoned, not built:
 

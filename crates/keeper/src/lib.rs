@@ -279,7 +279,7 @@ impl Keeper {
         Ok(None)
     }
 
-    /// The last step of taking a payment: saves a verified receipt, and counts its step.
+    /// The last step of taking a payment: counts a verified receipt against the cap, and saves it.
     ///
     /// An [`Error::Client`] means that nothing was taken, and says why you must not serve yet.
     pub async fn keep(

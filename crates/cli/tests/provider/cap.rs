@@ -35,6 +35,7 @@ async fn no_more_than_the_cap_is_served_until_a_root_makes_room() {
     };
     let outcomes = join_all((0..20).map(|payer| accept(&keeper, payer))).await;
     assert_eq!(outcomes.iter().filter(|outcome| is_served(outcome)).count(), 5);
+    assert_eq!(keeper.store().receipts(HUB).await.unwrap().len(), 5, "only these may be presented");
 
     // As if in another process, and with no watcher.
     let restarted = shop.keeper(capped(55));

@@ -121,7 +121,7 @@ impl Store {
         }
     }
 
-    /// Saves a receipt, and takes its step if that fits under its limit.
+    /// Saves a receipt and takes its step, if that fits under its limit.
     pub async fn deposit(&self, deposit: Deposit) -> Result<Verdict, Error> {
         self.wait(Some(deposit), self.syncs_receipts).await
     }

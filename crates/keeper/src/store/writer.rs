@@ -57,7 +57,8 @@ pub struct Deposit {
     pub limit: Amount,
 }
 
-/// What became of a [`Deposit`]. The receipt is kept in either case.
+/// What became of a [`Deposit`]. A receipt that does not fit is not kept. Otherwise a freeze would
+/// have us present it, and charge a payer that got neither work nor credit.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Verdict {
     /// Whether its purpose was carried out, which is false if it did not fit under the limit.
@@ -147,15 +148,18 @@ fn append(
             continue;
         };
         let verdict = decide(db, head, deposit, batch.day)?;
+        verdicts.push(verdict);
+        if !verdict.is_taken && deposit.purpose != Purpose::Evidence {
+            continue;
+        }
         let said = &deposit.receipt.statement;
-        let payment = if verdict.is_taken && deposit.purpose == Purpose::Credit {
+        let payment = if deposit.purpose == Purpose::Credit {
             Payment::Credited(said.attempt)
         } else {
             let voucher = deposit.voucher;
             Payment::Kept { voucher, previous: said.previous, attempt: said.attempt }
         };
         receipts.push((payment, &deposit.receipt));
-        verdicts.push(verdict);
     }
     batch.runs = Run::pack(receipts);
     head.log_bytes += db::put(db, Table::Log, head.log_end, &batch)?;
