@@ -43,6 +43,7 @@ const MAX_BUFFERED: usize = 1 << 20;
 pub fn start(funds: CallFunds, upstream: Answer, began: Instant) -> Body {
     let gate = funds.gate.clone();
     gate.figures.streams.inc();
+    let turn = gate.turns.join();
     let stream = Stream {
         meter: Meter::new(funds.call.clone()),
         inbox: gate.calls.open(STREAMS),
@@ -55,11 +56,11 @@ pub fn start(funds: CallFunds, upstream: Answer, began: Instant) -> Body {
         is_declined: false,
         is_paused: false,
         stopped: None,
-        waiting_reader: None,
+        waker: turn.waker().clone(),
     };
     let stream = Arc::new(Mutex::new(Some(stream)));
     tokio::spawn(keep_ticking(stream.clone()));
-    StreamBody { turn: gate.turns.join(), state: BodyState::Running(stream) }.boxed_unsync()
+    StreamBody { turn, state: BodyState::Running(stream) }.boxed_unsync()
 }
 
 /// It is `None` once the stream has ended, or its payer has hung up.
@@ -80,23 +81,26 @@ struct Stream {
     is_paused: bool,
     /// Why nothing more is released, if the payer is the cause.
     stopped: Option<StreamError>,
-    /// Set while the payer's connection waits for output. Otherwise it will poll again by itself.
-    waiting_reader: Option<Waker>,
+    /// Wakes whoever drives the stream: the payer's connection, until the payer hangs up.
+    waker: Waker,
 }
 
 impl Stream {
-    /// Makes all the progress that is possible now.
+    /// Makes all the progress that is possible now, and has `context` woken when more is.
     fn advance(&mut self, context: &mut Context) {
-        while let Poll::Ready(Some(message)) = self.inbox.messages.poll_recv(context) {
-            match message {
-                Message::Paid(payment, _) => self.funds.add(payment),
-                Message::Declined => self.is_declined = true,
-            }
-        }
         loop {
             let is_server_pending = self.read(context).is_pending();
             self.release();
-            if is_server_pending || !self.wants_input() {
+            // Most tokens find the funds sufficient, and then nothing is expected from the payer.
+            let expects_message = self.is_paused || self.funds.total() < self.asked;
+            if expects_message
+                && let Poll::Ready(Some(message)) = self.inbox.messages.poll_recv(context)
+            {
+                match message {
+                    Message::Paid(payment, _) => self.funds.add(payment),
+                    Message::Declined => self.is_declined = true,
+                }
+            } else if is_server_pending || !self.wants_input() {
                 return;
             }
         }
@@ -188,17 +192,14 @@ impl Stream {
     }
 
     fn tick(&mut self) {
-        let was_paused = self.is_paused;
-        if self.waiting_reader.is_none() {
-            self.advance(&mut Context::from_waker(Waker::noop()));
-        }
         let payment_timeout = self.funds.gate.config.payment_timeout();
         self.meter.check_silence(self.began.elapsed(), payment_timeout);
         if self.is_paused {
             // A payment whose request was cut off ends up as credit.
             self.funds.draw(self.asked);
         }
-        self.release();
+        let waker = self.waker.clone();
+        self.advance(&mut Context::from_waker(&waker));
 
         let silence = self.last_read.elapsed();
         let seconds = payment_timeout.as_secs();
@@ -216,16 +217,16 @@ impl Stream {
         let step = self.funds.call.model.price_of_output(STEP_TOKENS);
         self.funds.checkpoint(self.meter.released_cost(), step);
 
-        if (was_paused || self.has_ended() || !self.out.is_empty())
-            && let Some(reader) = &self.waiting_reader
-        {
-            reader.wake_by_ref();
+        if self.stopped.is_some() || self.has_ended() || !self.out.is_empty() {
+            waker.wake();
         }
     }
 
     /// Bills the call. Gives the stream's last bytes, and whether the answer is whole.
     fn close(self) -> impl Future<Output = (Vec<u8>, bool)> + Send {
-        let Self { meter, funds, upstream, stopped, mut out, .. } = self;
+        let Self { meter, funds, inbox, upstream, stopped, mut out, .. } = self;
+        // Payments that are still in the inbox become credit, on which the bill can draw.
+        drop(inbox);
         let ending = match (stopped, meter.end()) {
             (Some(error), _) => Err(error),
             (None, Some(End::Done(last))) => Ok(last.clone()),
@@ -262,7 +263,7 @@ impl Stream {
 
     fn hang_up(mut self) {
         self.stop("hung_up", "the payer hung up");
-        self.waiting_reader = None;
+        self.waker = Waker::noop().clone();
         self.funds.checkpoint(self.meter.released_cost(), Amount::ZERO);
         // A gateway that is stopping cuts its streams off, and cannot wait for their reports.
         if !self.funds.gate.till.is_closed()
@@ -324,16 +325,17 @@ impl BodyState {
             Self::Running(shared) => {
                 let mut slot = shared.lock();
                 let stream = slot.as_mut().expect("only this body takes the stream");
-                stream.waiting_reader = None;
                 stream.advance(context);
                 if !stream.out.is_empty() {
                     if stream.meter.has_released_text() {
                         turn.be_patient();
                     }
+                    if stream.wants_input() {
+                        turn.await_news();
+                    }
                     return Poll::Ready(Some(Ok(std::mem::take(&mut stream.out))));
                 }
                 if !stream.has_ended() {
-                    stream.waiting_reader = Some(context.waker().clone());
                     return Poll::Pending;
                 }
                 let closing = slot.take().expect("it was there just now").close().boxed();

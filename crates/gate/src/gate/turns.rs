@@ -70,6 +70,17 @@ impl Turn {
         self.bell.patient.store(true, Relaxed);
     }
 
+    /// The waker that `poll` gives to the stream.
+    pub fn waker(&self) -> &Waker {
+        &self.waker
+    }
+
+    /// Called within `poll` by a stream that has an item, but no other until it is woken. It saves
+    /// the further poll that would only find that out.
+    pub fn await_news(&self) {
+        let _ = self.bell.state.compare_exchange(POLLING, SILENT, AcqRel, Acquire);
+    }
+
     /// Polls `stream`, unless it is waiting and has had no news.
     pub fn poll<T>(
         &self,
@@ -82,8 +93,10 @@ impl Turn {
             return Poll::Pending;
         }
         let polled = stream(&mut Context::from_waker(&self.waker));
-        let next = if polled.is_ready() { RUNG } else { SILENT };
-        if state.swap(next, AcqRel) == RUNG && polled.is_pending() {
+        if polled.is_ready() {
+            // The stream may have another item, unless it has called `await_news`.
+            let _ = state.compare_exchange(POLLING, RUNG, AcqRel, Acquire);
+        } else if state.swap(SILENT, AcqRel) == RUNG {
             self.waker.wake_by_ref();
         }
         polled
