@@ -3,11 +3,15 @@
 //! A network with several paths picks one for each connection, by a hash of its ports. So a
 //! connection that is silent says little about the next one. Both functions here use **hedged
 //! requests**: an attempt that is late stays in flight, and another one joins it.
+//!
+//! A path that is merely congested also makes attempts late, and more attempts would make it
+//! worse. So all the extra attempts to one peer come out of a [`HedgeBudget`].
 
 use std::{io, time::Duration};
 
 use futures_util::{StreamExt, stream::FuturesUnordered};
 use meterline_host::note_rare;
+use parking_lot::Mutex;
 use tokio::time::{Instant, sleep_until};
 
 /// With half of all connections dead, one hedged request in 256 finds none that works.
@@ -15,32 +19,73 @@ const MOST_ATTEMPTS: usize = 8;
 /// A link gets this many rounds of attempts to find all its streams. Then it takes those it has.
 const ROUNDS: usize = 3;
 
-/// Returns the outcome of whichever attempt ends first. A new one starts after every `delay`.
-pub async fn first_of<F: Future>(delay: Duration, attempt: impl Fn() -> F) -> F::Output {
-    let mut attempts = FuturesUnordered::new();
+/// A token bucket that limits the extra attempts to one peer, like gRPC's retry throttling.
+///
+/// Without it, a moment of congestion made every call open eight connections, and those kept the
+/// path congested after its cause had gone.
+#[derive(Default)]
+pub struct HedgeBudget {
+    /// When the bucket will be full again, if nothing more is taken.
+    full_at: Mutex<Option<Instant>>,
+}
+
+impl HedgeBudget {
+    /// Enough to replace all the links to a peer at once, when half of all connections are dead.
+    const BURST: u32 = 32;
+    /// The bucket gains one token in this time.
+    const INTERVAL: Duration = Duration::from_millis(250);
+
+    /// Takes a token, if there is one.
+    fn take(&self) -> bool {
+        let now = Instant::now();
+        let mut full_at = self.full_at.lock();
+        let after_taking = full_at.unwrap_or(now).max(now) + Self::INTERVAL;
+        let has_token = after_taking <= now + Self::INTERVAL * Self::BURST;
+        if has_token {
+            *full_at = Some(after_taking);
+        }
+        has_token
+    }
+}
+
+/// Returns the outcome of whichever attempt ends first. A new one starts after every `delay`, if
+/// the budget allows.
+pub async fn first_of<F: Future>(
+    delay: Duration,
+    budget: &HedgeBudget,
+    attempt: impl Fn() -> F,
+) -> F::Output {
+    let mut attempts = FuturesUnordered::from_iter([attempt()]);
     loop {
-        attempts.push(attempt());
         let hedge_at = Instant::now() + delay;
         tokio::select! {
             biased;
             Some(outcome) = attempts.next() => return outcome,
-            () = sleep_until(hedge_at), if attempts.len() < MOST_ATTEMPTS => note_rare("hedged-call"),
+            () = sleep_until(hedge_at), if attempts.len() < MOST_ATTEMPTS => {}
+        }
+        if budget.take() {
+            note_rare("hedged-call");
+            attempts.push(attempt());
         }
     }
 }
 
 /// Opens up to `wanted` streams, and at least one. After every `delay` it tries again for those that
-/// are missing. A refusal fails the whole link, since it comes from the peer and not from a path.
+/// are missing, if the budget allows. A refusal fails the whole link, since it comes from the peer
+/// and not from a path.
 pub async fn up_to<S, F: Future<Output = io::Result<S>>>(
     wanted: usize,
     delay: Duration,
+    budget: &HedgeBudget,
     open: impl Fn() -> F,
 ) -> io::Result<Vec<S>> {
     let mut streams = Vec::new();
     let mut opening = FuturesUnordered::new();
     for round in 1.. {
-        if round <= ROUNDS {
-            opening.extend((streams.len()..wanted).map(|_| open()));
+        for _ in streams.len()..wanted {
+            if round == 1 || (round <= ROUNDS && budget.take()) {
+                opening.push(open());
+            }
         }
         let round_end = Instant::now() + delay;
         while streams.len() < wanted {
@@ -64,6 +109,7 @@ pub async fn up_to<S, F: Future<Output = io::Result<S>>>(
 mod tests {
     use std::{cell::Cell, future::pending};
 
+    use futures_util::future::join;
     use tokio::time::{sleep, timeout};
 
     use super::*;
@@ -90,7 +136,8 @@ mod tests {
         for (case, paths, expected) in cases {
             let start = Instant::now();
             let made = Cell::new(0);
-            let call = first_of(DELAY, || connect(paths, made.replace(made.get() + 1)));
+            let budget = HedgeBudget::default();
+            let call = first_of(DELAY, &budget, || connect(paths, made.replace(made.get() + 1)));
             let outcome = timeout(DELAY * 20, call).await.ok().map(Result::unwrap);
             assert_eq!(outcome.map(|it| (it, start.elapsed().as_millis())), expected, "{case}");
         }
@@ -107,9 +154,27 @@ mod tests {
         for (case, paths, expected, took_ms) in cases {
             let start = Instant::now();
             let made = Cell::new(0);
-            let link = up_to(3, DELAY, || connect(paths, made.replace(made.get() + 1))).await;
+            let budget = HedgeBudget::default();
+            let link =
+                up_to(3, DELAY, &budget, || connect(paths, made.replace(made.get() + 1))).await;
             assert_eq!(link.unwrap(), expected, "{case}");
             assert_eq!(start.elapsed().as_millis(), took_ms, "{case}");
         }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_silent_peer_gets_only_the_budget_of_extra_attempts() {
+        const SECONDS: usize = 10;
+        let budget = HedgeBudget::default();
+        let made = Cell::new(0);
+        let attempt = || connect(&[], made.replace(made.get() + 1));
+        for _ in 0..SECONDS {
+            let call = first_of(DELAY, &budget, attempt);
+            let link = up_to(6, DELAY, &budget, attempt);
+            assert!(timeout(Duration::from_secs(1), join(call, link)).await.is_err());
+        }
+        let first_attempts = SECONDS * (1 + 6);
+        let extra = made.get() - first_attempts;
+        assert!((32 + 3 * SECONDS..=32 + 4 * SECONDS).contains(&extra), "{extra}");
     }
 }

@@ -33,7 +33,7 @@ pub use self::{
     link::Link,
     message::{Call, Purpose, Reply, Report},
 };
-use self::{message::Hello, throttle::Throttle};
+use self::{dial::HedgeBudget, message::Hello, throttle::Throttle};
 use crate::{
     Config, ReplicaId,
     error::invalid,
@@ -56,6 +56,7 @@ pub struct Peers {
     checkpoints_sent: Mutex<BTreeMap<ReplicaId, u64>>,
     pub throttle: Mutex<Throttle>,
     round_trips: Mutex<BTreeMap<ReplicaId, RoundTrip>>,
+    hedge_budgets: Mutex<BTreeMap<ReplicaId, Arc<HedgeBudget>>>,
     /// Raft sends nothing while this is alive.
     silence: Mutex<Weak<()>>,
 }
@@ -71,6 +72,7 @@ impl Peers {
             key,
             idle: Mutex::default(),
             round_trips: Mutex::default(),
+            hedge_budgets: Mutex::default(),
             silence: Mutex::default(),
             checkpoints_sent: Mutex::default(),
         }
@@ -85,6 +87,10 @@ impl Peers {
     fn hedge_delay(&self, peer: ReplicaId) -> Duration {
         let round_trip = self.round_trips.lock().get(&peer).and_then(RoundTrip::estimate);
         self.config.tuning.heartbeats(1) + round_trip.unwrap_or_default() * HANDSHAKE_ROUND_TRIPS
+    }
+
+    fn hedge_budget(&self, peer: ReplicaId) -> Arc<HedgeBudget> {
+        self.hedge_budgets.lock().entry(peer).or_default().clone()
     }
 
     /// Keeps Raft from sending anything until the result is dropped.
@@ -106,8 +112,9 @@ impl Peers {
     pub async fn dial(&self, peer: ReplicaId, purpose: Purpose) -> io::Result<Link> {
         let wanted = usize::from(self.config.tuning.streams);
         let delay = self.hedge_delay(peer);
+        let budget = self.hedge_budget(peer);
         let opened = async {
-            let streams = dial::up_to(wanted, delay, || self.connect(peer)).await?;
+            let streams = dial::up_to(wanted, delay, &budget, || self.connect(peer)).await?;
             self.greet(streams, purpose).await
         };
         within(self.timeouts().link(), opened).await
@@ -152,7 +159,9 @@ impl Peers {
             let link = self.greet(vec![self.connect(peer).await?], Purpose::Calls).await?;
             self.call_on(link, peer, call).await
         };
-        within(self.timeouts().link(), dial::first_of(self.hedge_delay(peer), attempt)).await
+        let budget = self.hedge_budget(peer);
+        let hedged = dial::first_of(self.hedge_delay(peer), &budget, attempt);
+        within(self.timeouts().link(), hedged).await
     }
 
     async fn call_on(&self, mut link: Link, peer: ReplicaId, call: &Call) -> io::Result<Reply> {
