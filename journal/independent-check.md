@@ -314,3 +314,63 @@ Reading found no wrong answer, loss or panic. The successor's table is as strict
 - **The first, third and fifth stand.** A replica that remembers a failed write too long is now also passed over by a leader that stops.
 - **New, and not reproduced:** volunteering counts for more than the longest log, so a volunteer that serves but is behind is chosen before a level follower that does not volunteer.
   If it cannot catch up in time, the handover becomes an ordinary election. That costs only time.
+
+## After certified roots
+
+Certified roots replaced demands and the archive, and the restart barrier and the choice of a leader changed. Someone who wrote none of that
+ported the client and the checker from the documents. The Rust was read for the nodes' settings, the odd signatures, the fault layer's file, and the storm below.
+
+**What went.** The story of floods, the archive's reader, the seven lying hubs, and the checks of demands, finality and the bond went with their rules.
+The fault that forbade a leader to write the archive became a second cut from the ledger. Every other fault, load, limit and wait is as it was, except that hub 2 is now
+frozen by its owner after 24 s, where it used to miss a demand after 38 s.
+
+**What came.** Validators fail all through the first two stories, and a thief with a hot key offers them false roots. A third story, `upkeep.py`, has two validators away at once,
+a replacement, allowances, a retirement, damaged files and sick leaders. It has a cluster of its own for two reasons. A leader that is wrongly deposed shows only
+at a hub that has no other fault. And with the first story's lease of 30 s, two absent validators and an absent ledger could rightly stop receipts, which would have needed a new excuse.
+The client now signs and verifies by ZIP-215 in plain Python, because no library makes the odd signatures. The checker used to list them as not checked.
+
+### What it found
+
+**A connection storm between replicas, which outlived its cause.** A late call was hedged on up to eight new connections, and the losers were dropped. All links of a cluster pass through one relay process.
+In the first run the machine's load average was near 190, the relay fell behind, and so every call was late. The hedges then kept the relay behind:
+it reached its limit of 20,000 descriptors, and all three groups had no leader until the run was stopped half a minute later. In the third story's cluster, a black hole at one replica of one hub
+took the leaders of both hubs and the ledger for 8 s, until that fault ended. That stayed just under the 10 s, so no check objected, and only the printed longest wait showed it.
+
+It would have been easy to call that a starved machine, or a weak relay. But the recorder was never more than 0.4 s late, the machine had idle cores, and the relay used a whole one.
+A firewall or a NAT that all replicas share would behave alike. Two cures were considered:
+
+| Cure | |
+|---|---|
+| A budget that successes refill, as in gRPC | It is empty after a peer's pause, and refills only once calls succeed, which is when hedges are no longer needed. Not built |
+| A token bucket for each peer: 32 at once, then 4 a second | Chosen, since it bounds the extra connections whatever the cause |
+
+With the bucket and the same seeds, the first story's relay held under 800 descriptors, and the black hole troubled no other group. The machine was less loaded by then (50 to 90), so that is no controlled comparison.
+`a_silent_peer_gets_only_the_budget_of_extra_attempts` pins the bound.
+
+**A ledger replica can say `CannotPayFee` to a sender that has just been funded,** if the client saw that block at another replica. Nothing is lost, and to confirm each such
+rejection with the leader would let junk cost the ledger a round trip. So the protocol document now says so. The new check had demanded more than any document promised.
+It now requires the rejection to be true as of a block that the same connection has shown.
+
+**Documents.** Two protocol pages said version 1, while hubs and validators speak 2. The example of the fault layer's file lacked four new fields, and such a file was ignored in silence. Fields are now optional.
+
+**Mistakes in the ported test,** each confirmed from the record:
+
+- Hub 2 was frozen at once, and its last receipts were presented 50 s later, when the window had closed. The old story froze it late enough, and the new one does again.
+- An account was opened between "load began" and the first voucher, and that counted as 7 s of an outage. It is now opened before.
+- The check that roots go first counted the failed post of a frozen hub, which has no class of its own.
+
+### The runs
+
+Debug builds, on a machine that others kept at a load average of 50 to 190.
+
+| Program | Story | Seed | Longest wait with a majority up | Result |
+|---|---|---|---|---|
+| Before the budget | faults | 2925855105 | | the storm; stopped |
+| | exits | 20699119 | 10.5 s | the three mistakes above |
+| | upkeep | 4044018199 | 9.4 s | the storm, and `CannotPayFee` |
+| With it | faults | 2925855105 | 3.6 s | all kept: 73,728 submissions, 48 faults |
+| | exits | 20699119 | 2.8 s | all kept: 18,011 submissions, 60 faults |
+| | upkeep | 4044018199 | 4.0 s | `CannotPayFee`; all kept by the corrected check |
+| With hung disks too | all three | 3758719480, 2191289089, 1580492592 | 2.4, 2.7 and 4.0 s | all kept, in 150 s: 122,677 submissions, 127 faults |
+
+The third story's 4.0 s was its own start: it registered a provider before it began to pay. It no longer does.

@@ -1,15 +1,14 @@
-"""The rules of docs/protocol-ledger.md, for the actions that the load takes.
+"""The rules of docs/protocol-ledger.md for a live hub, as far as the load tries them.
 
 Each action is a method that returns its effect or raises its failure.
 """
 
-import math
 from collections import Counter
 from dataclasses import dataclass, field
 
 from borsh import a
-from protocol import ACCOUNTS, PROVIDERS
-from protocol_ledger import ledger_id
+from protocol import ACCOUNTS, PROVIDERS, root_id, signed_by
+from protocol_ledger import ROOTS_KEPT, consent_message, ledger_id, replacement_message, root_message
 
 NEUTRAL_POINT = "01" + "00" * 31  # the one weak key that the load tries
 
@@ -35,22 +34,35 @@ def account_of(account):
 @dataclass
 class Hub:
     key: str
-    bond: int
-    seen: int  # by its newest root, or the block that registered it
+    owner: str
+    addresses: list
+    validators: list  # as admitted
+    quorum: int
+    max_pairs: int
+    admitted: int
     pool: int = 0
-    roots: list = field(default_factory=list)  # each with the block that posted it
-    finalized: list = field(default_factory=list)  # the block in which each root became final
+    roots: tuple = ()  # each with the block that posted it
+    replacement: dict = field(default_factory=dict)  # the load announces at most one
+    closed: dict | None = None
     freeze: dict | None = None
+
+    @property
+    def newest(self):
+        return self.roots[-1][0] if self.roots else None
+
+    def require_quorum(self, attestations):
+        signed = sum(each["key"] in self.validators for each in attestations)
+        require(signed >= self.quorum, "NoQuorum", signed=signed, quorum=self.quorum)
 
 
 class Books:
     def __init__(self, genesis):
-        self.ledger, self.terms, self.height = ledger_id(genesis), genesis["terms"], 0
+        self.ledger, self.admin, self.terms = ledger_id(genesis), genesis["admin"], genesis["terms"]
+        self.height = 0
         self.balances = Counter({each["key"]: each["amount"] for each in genesis["balances"]})
-        self.hubs = [Hub(hub["key"], hub["bond"], seen=0) for hub in genesis["hubs"]]
-        self.providers, self.registered = [], []  # each one's key, and its block
+        self.hubs = [Hub(**hub["admission"], admitted=0) for hub in genesis["hubs"]]
+        self.providers, self.payees = [], []  # the hot and the cold key of each
         self.accounts = {}  # by (hub, index)
-        self.told = {}  # likewise: a tuple of (height, deposited, requested, floor), for each change
         self.paid = Counter()  # by (provider, hub)
 
     def execute(self, body):
@@ -60,87 +72,124 @@ class Books:
         except Failed as failed:
             return a("Err", error=failed.failure)
 
-    def Transfer(self, sender, to, amount, **_):
+    # Parties and deposits
+
+    def Transfer(self, sender, to, amount):
         self.debit(sender, amount)
         self.balances[to] += amount
         return a("Transferred", to=to, amount=amount)
 
-    def RegisterHub(self, sender, bond, **_):
-        self.debit(sender, bond)
-        self.hubs.append(Hub(sender, bond, seen=self.height))
-        return a("HubRegistered", hub=len(self.hubs) - 1)
-
-    def RegisterProvider(self, sender, **_):
+    def RegisterProvider(self, sender, payee):
+        self.debit(sender, self.terms["registration_fee"])
         self.providers.append(sender)
-        self.registered.append(self.height)
+        self.payees.append(payee)
         return a("ProviderRegistered", provider=len(self.providers) - 1)
 
-    def OpenAccount(self, sender, hub, signer, deposit, **_):
+    def ReplaceProviderKey(self, sender, provider, new_key):
+        require(is_signed(new_key, consent_message(self.ledger, provider)), "NoConsent")
+        require(sender == self.payees[provider], "NotPayee")
+        self.debit(sender, self.terms["registration_fee"])
+        self.providers[provider] = new_key["key"]
+        return a("ProviderKeyReplaced", provider=provider)
+
+    def OpenAccount(self, sender, hub, signer, deposit):
         require(signer != NEUTRAL_POINT, "WeakKey")
-        self.live(hub)
+        own, pairs = self.open(hub), self.terms["opening_pairs"]
+        price = pairs * self.terms["pair_price"]
+        self.debit(sender, deposit + self.terms["registration_fee"] + price)
+        self.balances[own.owner] += price
+        own.pool += deposit
         account = {"hub": hub, "index": sum(at == hub for at, _ in self.accounts)}
-        self.accounts[account_of(account)] = dict(id=account, owner=sender, signer=signer, deposited=0, withdrawn=0)
-        self.Deposit(sender, account, deposit)
+        self.accounts[account_of(account)] = dict(
+            id=account, owner=sender, signer=signer, opened=self.height, deposited=deposit, withdrawn=0, pairs=pairs
+        )
         return a("AccountOpened", account=account, deposit=deposit)
 
-    def Deposit(self, sender, account, amount, **_):
-        hub = self.live(account["hub"])
+    def Deposit(self, sender, account, amount):
+        hub = self.open(account["hub"])
         self.debit(sender, amount)
         hub.pool += amount
         self.accounts[account_of(account)]["deposited"] += amount
-        self.tell(account_of(account), requested=0)
         return a("Deposited", account=account, amount=amount)
 
-    def RequestWithdrawal(self, sender, account, amount, **_):
+    def BuyPairs(self, sender, account, pairs):
+        hub, info = self.live(account["hub"]), self.accounts[account_of(account)]
+        require(sender == info["owner"], "NotOwner")
+        self.debit(sender, price := pairs * self.terms["pair_price"])
+        self.balances[hub.owner] += price
+        info["pairs"] += pairs
+        return a("PairsBought", account=account, pairs=pairs)
+
+    def RequestWithdrawal(self, sender, account, amount):
         self.live(account["hub"])
         require(sender == self.accounts[account_of(account)]["owner"], "NotOwner")
-        self.tell(account_of(account), requested=amount)
         return a("WithdrawalRequested", account=account, amount=amount)
 
-    def PostRoot(self, sender, root, **_):
+    # Hubs and validators
+
+    def AdmitHub(self, sender, admission):
+        require(2 * admission["quorum"] > len(admission["validators"]), "BadQuorum")
+        require(sender == self.admin, "NotAdmin")
+        self.hubs.append(Hub(**admission, admitted=self.height))
+        return a("HubAdmitted", hub=len(self.hubs) - 1)
+
+    def SetHubAddresses(self, sender, hub, addresses):
+        self.owned(hub, sender).addresses = addresses
+        return a("HubAddressesSet", hub=hub)
+
+    def ReplaceValidator(self, sender, replacement, validators):
+        require_attested(validators, replacement_message(self.ledger, replacement))
+        hub = self.owned(replacement["hub"], sender)
+        require(not hub.replacement, "ReplacementPending", due=hub.replacement.get("due"))
+        require(replacement["earlier"] == 0, "StaleReplacement", earlier=0)
+        require(self.height <= replacement["expires"], "ApprovalExpired")
+        hub.require_quorum(validators)
+        hub.replacement = {**replacement, "due": self.height + self.terms["silence"] + 1}
+        return a("ReplacementAnnounced", hub=replacement["hub"], due=hub.replacement["due"])
+
+    def CloseHub(self, sender, hub, successor):
+        own = self.owned(hub, sender)
+        require(successor != hub, "BadSuccessor")
+        own.closed = {"successor": successor}
+        return a("HubClosed", hub=hub, successor=successor)
+
+    # Roots and payouts
+
+    def PostRoot(self, sender, root, hub, validators):
+        require(is_signed(hub, root_message(root)), "NotHub")
+        require_attested(validators, root_message(root))
+        own = self.live(root["hub"])
+        require(hub["key"] == own.key, "NotHub")
+        own.require_quorum(validators)
+        return self.PostCertifiedRoot(sender, root)
+
+    def PostCertifiedRoot(self, sender, root):
+        """The rest of `PostRoot`. A real hub's post starts here, because a block does not show its certificate."""
         hub = self.live(root["hub"])
-        require(sender == hub.key, "NotHub")
-        if root["epoch"] > len(hub.roots):
+        if not any(root == posted for posted, _ in hub.roots):
             require(root["epoch"] == len(hub.roots) + 1, "WrongEpoch", expected=len(hub.roots) + 1)
-            self.keep_distance(root["hub"])
-            hub.roots.append((root, self.height))
-            hub.seen = max(hub.seen, root["seen"])
+            require(root["previous"] == (root_id(hub.newest) if hub.roots else "00" * 32), "WrongPrevious")
+            hub.roots += ((root, self.height),)
         return a("RootPosted", hub=root["hub"], epoch=root["epoch"])
 
-    def PostUnseenRoot(self, hub, **_):
-        """Of a hub's root that was refused as too soon, a block shows only the sender."""
-        self.live(hub)
-        self.keep_distance(hub)
-
-    def keep_distance(self, hub):
-        for _, posted in self.hubs[hub].roots[-1:]:
-            require(self.height >= posted + self.root_gap(hub), "TooSoon", start=posted + self.root_gap(hub))
-
-    def root_gap(self, hub):
-        return self.terms["root_gap"]
-
-    def Claim(self, provider, rows, **_):
+    def Claim(self, sender, provider, rows):
         paid, bad_rows = 0, []
         for place, row in enumerate(rows):
             try:
-                root = self.final_root(row["hub"], row["epoch"])
-                leaf = present(PROVIDERS, root["providers"], provider, row["proof"])
-                if self.registered[provider] > root["seen"]:
-                    raise bad_row("BadProof")
+                leaf = present(PROVIDERS, self.root(row["hub"], row["epoch"])["providers"], provider, row["proof"])
             except Failed as failed:
                 bad_rows.append({"place": place, "why": failed.failure["row"]})
                 continue
             due = max(0, leaf["pairs"]["sum"] - self.paid[provider, row["hub"]])
             self.paid[provider, row["hub"]] += due
-            paid += self.pay_out(row["hub"], self.providers[provider], due)
+            paid += self.pay_out(row["hub"], self.payees[provider], due)
         return a("Claimed", provider=provider, paid=paid, bad_rows=bad_rows)
 
-    def Withdraw(self, account, epoch, proof, **_):
+    def Withdraw(self, sender, account, epoch, proof):
         self.live(account["hub"])
-        root = self.final_root(account["hub"], epoch)
-        leaf = present(ACCOUNTS, root["accounts"], account["index"], proof)
+        leaf = present(ACCOUNTS, self.root(account["hub"], epoch)["accounts"], account["index"], proof)
         info = self.accounts[account_of(account)]
-        due = max(0, min(leaf["released"], self.as_of(account_of(account), root["seen"])[0]) - info["withdrawn"])
+        due = max(0, min(leaf["released"], info["deposited"]) - info["withdrawn"])
         info["withdrawn"] += due
         return a("Withdrawn", account=account, paid=self.pay_out(account["hub"], info["owner"], due))
 
@@ -148,34 +197,39 @@ class Books:
         require(not self.hubs[hub].freeze, "Frozen")
         return self.hubs[hub]
 
+    def open(self, hub):
+        if closed := self.live(hub).closed:
+            raise Failed("Closed", **closed)
+        return self.hubs[hub]
+
+    def owned(self, hub, sender):
+        require(sender == self.live(hub).owner, "NotOwner")
+        return self.hubs[hub]
+
     def root(self, hub, epoch):
-        if not 1 <= epoch <= len(self.hubs[hub].roots):
+        roots = self.hubs[hub].roots
+        if not max(0, len(roots) - ROOTS_KEPT) < epoch <= len(roots):
             raise bad_row("UnknownRoot")
-        return self.hubs[hub].roots[epoch - 1][0]
-
-    def final_root(self, hub, epoch):
-        root = self.root(hub, epoch)
-        if epoch > len(self.hubs[hub].finalized):
-            raise bad_row("NotFinal")
-        return root
-
-    def tell(self, account, requested):
-        deposited, (_, before, floor) = self.accounts[account]["deposited"], self.as_of(account, self.height)
-        floor = min(floor + requested, deposited) if requested else floor
-        self.told[account] = (*self.told.get(account, ()), (self.height, deposited, before + requested, floor))
-
-    def as_of(self, account, height):
-        """(deposited, requested, floor) at the end of that block."""
-        return next((told[1:] for told in self.told.get(account, ())[::-1] if told[0] <= height), (0, 0, math.inf))
+        return roots[epoch - 1][0]
 
     def debit(self, key, amount):
-        require(amount <= self.balances[key], "InsufficientFunds", balance=self.balances[key])
+        require(amount <= self.balances[key], "InsufficientFunds", balance=self.balances[key], needed=amount)
         self.balances[key] -= amount
 
     def pay_out(self, hub, key, amount):
         self.hubs[hub].pool -= amount
         self.balances[key] += amount
         return amount
+
+
+def is_signed(attestation, message):
+    return signed_by(attestation["key"], message, attestation["signature"])
+
+
+def require_attested(attestations, message):
+    for place, each in enumerate(attestations):
+        require(all(each["key"] != other["key"] for other in attestations[:place]), "RepeatedSigner", key=each["key"])
+        require(is_signed(each, message), "BadAttestation", key=each["key"])
 
 
 def proven(tree, node, key, proof):

@@ -4,7 +4,7 @@ import gc
 import sys
 from collections import Counter
 
-from checks import CHECKS, exits, hub, ledger, service  # noqa: F401 (each module enrols its checks)
+from checks import CHECKS, exits, hub, ledger, service, validators  # noqa: F401 (each module enrols its checks)
 from history import read_record
 from model import Model
 
@@ -19,8 +19,8 @@ def summary(h):
     late = [event["seconds"] for event in h.events["late"]]
     return (
         f"{len(h.submissions)} submissions: {len(h.payments)} payments, {unknown} unknown, refused {dict(refusals)}\n"
-        f"{len(h.hub_asks)} hub queries, {len(h.roots)} roots, {len(h.transactions)} transactions"
-        f" in {len(h.blocks)} blocks (the fullest held {fullest})\n"
+        f"{len(h.hub_asks)} hub queries, {len(h.events['proved'])} proofs, {len(h.roots)} roots,"
+        f" {len(h.transactions)} transactions in {len(h.blocks)} blocks (the fullest held {fullest})\n"
         f"{faults.total()} faults: {dict(faults)}\n"
         f"longest wait with a majority up: {longest:.1f} s, for {what}\n"
         f"{len(syncs)} slow syncs on this machine's disk; the worst, as (seconds, at): {syncs[:5]}\n"

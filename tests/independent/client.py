@@ -1,4 +1,4 @@
-"""Clients of a hub and of the ledger. They carry on through faults and judge nothing: the checker does."""
+"""Clients of a hub, a validator and the ledger. They carry on through faults and judge nothing: the checker does."""
 
 import asyncio
 import contextlib
@@ -9,12 +9,13 @@ from dataclasses import dataclass, field
 
 import protocol
 import protocol_ledger
-from archive import Archive
+import protocol_validator
 from borsh import a
 from connection import LOST, Connection, Record
 
 SILENCE_S = 2
 PAUSE_S = 0.05
+VALIDATOR_WAIT_S = 2  # how long a validator may wait for a root before it answers
 
 
 @dataclass
@@ -27,7 +28,9 @@ class Group:
     key: str
     addresses: list[str]
     progress: int = 0  # rises with each new receipt or block, so that a fault can last until service is back
-    archive: Archive | None = None
+    epoch: int = 0  # of the hub's newest root that we have seen in a block
+    validators: list = field(default_factory=list)  # those that should hold the hub's leaves
+    admitted_addresses: list = field(default_factory=list)  # of the ledger's listener for hubs and validators
     kept: dict = field(default_factory=lambda: defaultdict(dict))  # each receipt, by (index, provider) and by total
 
     def keep(self, submissions, reply):
@@ -67,6 +70,34 @@ class Group:
                     connection.send(a("Ask", id=0, query=a("Status")))
                     result = (await hear(connection))["result"]
                     return result["value"]["status"] if result["is"] == "Ok" else None
+
+
+@dataclass(eq=False)
+class Validator:
+    """How to reach a validator."""
+
+    record: Record
+    name: str
+    key: str
+    address: str
+    proof_address: str
+
+    async def connect_as_peer(self, key):
+        async with asyncio.timeout(SILENCE_S):
+            return await Connection.open(self.record, protocol_validator.PEERS, self, self.address, key)
+
+    async def ask(self, hub, query, at_least=0, key=None):
+        """The finding, or None if it is denied or does not come."""
+        request = dict(version=protocol_validator.VERSION, ledger=hub.ledger, hub=hub.hub, at_least=at_least)
+        with contextlib.suppress(*LOST):
+            async with asyncio.timeout(SILENCE_S):
+                connection = await Connection.open(
+                    self.record, protocol_validator.PROOFS, self, self.proof_address, key
+                )
+            with contextlib.closing(connection):
+                connection.send({**request, "query": query})
+                async with asyncio.timeout(VALIDATOR_WAIT_S + SILENCE_S):
+                    return (await connection.receive()).get("value")
 
 
 async def hear(connection):
@@ -112,10 +143,9 @@ class HubLink:
                 connection = await self.connect()
                 connection.send(a("Ask", id=0, query=query))
                 result = (await hear(connection))["result"]
-                if result.get("error") in (a("Again"), a("NotHeld")):
-                    await self.move_on()
                 if result.get("error") != a("Again"):
                     return result.get("value")
+                await self.move_on()
             except LOST:
                 await self.move_on()
 
@@ -157,7 +187,7 @@ class LedgerLink:
             await asyncio.sleep(PAUSE_S)
 
     async def converse(self, connection):
-        connection.send(a("Hello", version=protocol.VERSION, ledger=self.group.ledger))
+        connection.send(a("Hello", version=protocol_ledger.VERSION, ledger=self.group.ledger))
         reply = await hear(connection)
         self.connection = connection
         for request, _ in self.unanswered.values():
@@ -182,6 +212,10 @@ class LedgerLink:
             if reply["is"] == "Found":
                 return reply["finding"]["value"]
 
+    async def reach(self, height):
+        """Waits for this block."""
+        await self.ask(a("Hubs", start=0), at_least=height)
+
     def sign(self, key, action):
         expires, nonce = self.height + 150, random.getrandbits(64)
         return protocol_ledger.sign_transaction(key, self.group.ledger, expires, nonce, action)
@@ -192,7 +226,7 @@ class LedgerLink:
             result = (await self.call("Submit", transaction=transaction))["result"]
             if result["is"] == "Ok":
                 break
-            await self.ask(a("Hubs"), at_least=self.height + 1)
+            await self.reach(self.height + 1)
         query = a("Outcome", id=protocol_ledger.transaction_id(transaction["body"]))
         executed = result["value"].get("executed")
         while not executed:

@@ -1,4 +1,4 @@
-"""A real cluster, laid out by hand: a ledger of three replicas, and some hubs."""
+"""A real cluster, laid out by hand: a ledger of three replicas, some hubs, and their validators."""
 
 import asyncio
 import itertools
@@ -6,21 +6,20 @@ import json
 import os
 import signal
 import subprocess
-from pathlib import Path
 
-from archive import Archive
-from client import Group
+from client import Group, Validator
 from protocol import Key
 from protocol_ledger import DEFAULT_TERMS, genesis_file, ledger_id
 from relay import Relay
 
-LEDGER_REPLICAS, EPOCH_MS = 3, 1000
+LEDGER_REPLICAS, EPOCH_MS, QUORUM = 3, 1000, 3
+STRANGERS, FEE_MONEY = 8, 10**7
 # Small enough that this light load makes checkpoints, and that a replica which falls behind needs a snapshot.
 TUNING = {"segment_bytes": 1 << 17, "checkpoint_floor_bytes": 1 << 18}
 
 
 class Node:
-    """One replica's folder and process."""
+    """The folder and process of one replica or validator."""
 
     def __init__(self, record, program, role, folder):
         self.record, self.program, self.role, self.folder = record, program, role, folder
@@ -29,12 +28,8 @@ class Node:
         self.ledger_relays = []  # and, in a hub, to each replica of the ledger
         self.process, self.ending = None, False
 
-    def point_archive(self, hub, target):
-        """A hub's replica reaches the archive through a link of its own, which can be turned at a stroke."""
-        link = self.folder / "archive" / hub.ledger / str(hub.hub)
-        link.parent.mkdir(parents=True, exist_ok=True)
-        link.with_suffix(".new").symlink_to(Path(target).resolve())
-        link.with_suffix(".new").replace(link)
+    def configure(self, config):
+        (self.folder / "node.toml").write_text("".join(f"{name} = {toml(each)}\n" for name, each in config.items()))
 
     async def start(self, *layer):
         """Tethered to a pipe, the node cannot outlive us even if we are killed."""
@@ -78,30 +73,53 @@ def write_key(path, key):
 
 
 class Cluster:
-    def __init__(self, record, program, folder, rng, hub_replicas, terms):
+    def __init__(self, record, program, folder, rng, story):
         self.record, self.program, self.folder, self.rng = record, program, folder, rng
         host = "127.%d.%d.%d" % tuple(byte % 250 + 1 for byte in os.urandom(3))  # so that runs cannot collide
         self.addresses = (f"{host}:{port}" for port in itertools.count(20000))
-        self.bank, *self.keys = self.new_keys(2 + len(hub_replicas))
-        ledger, *hubs = (list(itertools.islice(self.addresses, count)) for count in (LEDGER_REPLICAS, *hub_replicas))
+        self.bank, *self.keys = self.new_keys(2 + len(story.HUBS))  # the bank is the admin too
+        self.owners = self.new_keys(len(story.HUBS))
+        self.strangers = self.new_keys(STRANGERS)
+        self.validator_keys = self.new_keys(story.VALIDATORS)
+        self.validators = [
+            Validator(record, f"validator-{number}", key.public, *self.new_addresses(2))
+            for number, key in enumerate(self.validator_keys)
+        ]
+        self.funded = [*self.keys[1:], *self.owners, *self.strangers]
+        admissions = [self.admission(number, **hub) for number, hub in enumerate(story.HUBS)]
         self.genesis = {
             "salt": rng.getrandbits(64),
-            "terms": {**DEFAULT_TERMS, "root_gap": 0, **terms},
-            "balances": [{"key": self.bank.public, "amount": 10**12}],
+            "admin": self.bank.public,
+            "terms": {**DEFAULT_TERMS, **story.TERMS},
+            "balances": [{"key": self.bank.public, "amount": 10**12}]
+            + [{"key": key.public, "amount": FEE_MONEY} for key in self.funded],
             "providers": [],
-            "hubs": [
-                {"key": key.public, "addresses": addresses, "bond": DEFAULT_TERMS["bond"], "accounts": []}
-                for key, addresses in zip(self.keys[1:], hubs)
+            "validators": [
+                dict(key=it.key, address=it.address, proof_address=it.proof_address) for it in self.validators
             ],
+            "hubs": [{"admission": admission, "accounts": []} for admission in admissions],
         }
-        self.groups = [
-            Group(record, ledger_id(self.genesis), hub, key.public, addresses)
-            for hub, key, addresses in zip([None, *range(len(hubs))], self.keys, [ledger, *hubs])
-        ]
-        self.nodes = {}  # by group name
-        for hub in self.groups[1:]:
-            hub.archive = Archive(folder / f"{hub.name}-archive")
-            hub.archive.folder.mkdir()
+        ledger = Group(record, ledger_id(self.genesis), None, self.keys[0].public, self.new_addresses(LEDGER_REPLICAS))
+        ledger.admitted_addresses = self.new_addresses(LEDGER_REPLICAS)
+        self.groups = [ledger]
+        for hub, admission in enumerate(admissions):
+            validators = [each for each in self.validators if each.key in admission["validators"]]
+            group = Group(record, ledger.ledger, hub, admission["key"], admission["addresses"], validators=validators)
+            self.groups.append(group)
+        self.nodes = {}  # by group name, or under "validators"
+
+    def admission(self, hub, replicas, validators=range(4), max_pairs=10**6):
+        return {
+            "key": self.keys[1 + hub].public,
+            "owner": self.owners[hub].public,
+            "addresses": self.new_addresses(replicas),
+            "validators": [self.validators[number].key for number in validators],
+            "quorum": QUORUM,
+            "max_pairs": max_pairs,
+        }
+
+    def new_addresses(self, count):
+        return list(itertools.islice(self.addresses, count))
 
     def new_keys(self, count):
         return [Key(self.rng.randbytes(32)) for _ in range(count)]
@@ -109,6 +127,7 @@ class Cluster:
     async def start(self):
         for group, key in zip(self.groups, self.keys):
             self.found(group, key)
+        self.nodes["validators"] = list(map(self.lay_out_validator, self.validators, self.validator_keys))
         for node in itertools.chain(*self.nodes.values()):
             await node.start()
 
@@ -133,9 +152,9 @@ class Cluster:
                 "key_file": "group.key",
                 "replica_key_file": "replica.key",
                 "replica": {"id": replica, "listen": listen, "members": peers, "tuning": TUNING},
-                **self.settings_of(group, node),
+                **self.settings_of(group, node, replica),
             }
-            (node.folder / "node.toml").write_text("".join(f"{name} = {toml(each)}\n" for name, each in config.items()))
+            node.configure(config)
             (node.folder / "genesis.bin").write_bytes(genesis_file(self.genesis))
             write_key(node.folder / "group.key", key)
             write_key(node.folder / "replica.key", replica_key)
@@ -143,12 +162,21 @@ class Cluster:
                 [self.program, role, "found", node.folder / "node.toml"], check=True, stdout=subprocess.DEVNULL
             )
 
-    def settings_of(self, group, node):
+    def settings_of(self, group, node, replica):
         if group.hub is None:
-            return {"genesis_file": "genesis.bin"}
-        ledger = self.groups[0]
-        node.ledger_relays = [Relay(address) for address in ledger.addresses]
-        network = {"ledger": ledger.ledger, "key": ledger.key, "addresses": [it.address for it in node.ledger_relays]}
-        node.point_archive(group, group.archive.folder)
-        tuning = {"archive_old_roots": 0}  # so that it removes all that it may
-        return {"hub": group.hub, "archive": "archive", "epoch_ms": EPOCH_MS, "network": network, "tuning": tuning}
+            return {"genesis_file": "genesis.bin", "admitted_listen": group.admitted_addresses[replica]}
+        node.ledger_relays = [Relay(address) for address in self.groups[0].admitted_addresses]
+        network = self.network([relay.address for relay in node.ledger_relays])
+        return {"hub": group.hub, "epoch_ms": EPOCH_MS, "network": network}
+
+    def network(self, addresses):
+        return {"ledger": self.groups[0].ledger, "key": self.groups[0].key, "addresses": addresses}
+
+    def lay_out_validator(self, validator, key):
+        node = Node(self.record, self.program, "validator", self.folder / validator.name)
+        node.data.mkdir(parents=True)
+        write_key(node.folder / "validator.key", key)
+        files = {"folder": "data", "key_file": "validator.key"}
+        listeners = {"listen": validator.address, "proofs_listen": validator.proof_address}
+        node.configure({**files, **listeners, "network": self.network(self.groups[0].admitted_addresses)})
+        return node

@@ -29,8 +29,11 @@ class Record:
         self.began = time.monotonic()
         self.connections = itertools.count()
 
+    def now(self):
+        return round(time.monotonic() - self.began, 6)
+
     def write(self, event, **fields):
-        line = {"at": round(time.monotonic() - self.began, 6), "event": event, **fields}
+        line = {"at": self.now(), "event": event, **fields}
         self.file.write(json.dumps(line, separators=(",", ":")) + "\n")
 
 
@@ -58,7 +61,7 @@ class Connection:
 
     @classmethod
     async def open(cls, record, wire, group, address, key):
-        """`wire` is a module with a `Request` and a `Reply`; `group` has a `name` and a public `key`."""
+        """`wire` has a `Request` and a `Reply`; `group` has a `name` and a public `key`."""
         host, port = address.rsplit(":", 1)
         reader, writer = await asyncio.open_connection(host, port, ssl=tls_context(key))
         certificate = x509.load_der_x509_certificate(writer.get_extra_info("ssl_object").getpeercert(True))

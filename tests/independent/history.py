@@ -4,7 +4,7 @@ import bisect
 import itertools
 import json
 import math
-from collections import defaultdict, deque
+from collections import Counter, defaultdict, deque
 from dataclasses import dataclass
 from functools import cached_property
 
@@ -25,6 +25,7 @@ class Call:
     request: dict
     sent: float
     number: int  # in the order of sending
+    shown: int = 0  # the newest block that a ledger's connection had shown by then
     reply: dict | None = None
     answered: float = math.inf
 
@@ -98,29 +99,34 @@ class History:
             self.events[event["event"]].append(event)
         (start,) = self.events["started"]
         self.genesis, self.began_unix_s = start["genesis"], start["unix_s"] - start["at"]
-        self.story = start["story"]
+        self.story, self.admitted_addresses = start["story"], start["admitted"]
         self.ledger = ledger_id(self.genesis)
-        self.hub_keys = [hub["key"] for hub in self.genesis["hubs"]]
+        self.hub_keys = [hub["admission"]["key"] for hub in self.genesis["hubs"]]
         self.doomed = {event["hub"]: event for event in self.events["doomed"]}  # the hubs that were meant to be lost
         self.hellos, self.submissions, self.hub_asks, self.ledger_calls = [], [], [], []
+        self.proof_asks = []
         self.runs = []  # (the calls that one Answers frame receipted, its proof)
         self.match_replies(events)
 
     def match_replies(self, events):
         connections, waiting, numbers = {}, defaultdict(deque), itertools.count()
+        shown = Counter()
         for event in events:
             if event["event"] == "opened":
-                hub = None if event["group"] == "ledger" else int(event["group"].removeprefix("hub"))
+                hub = int(event["group"].removeprefix("hub")) if event["group"].startswith("hub") else None
                 connections[event["connection"]] = {**event, "hub": hub}
+            elif "message" in event and connections[event["connection"]]["group"].startswith("validator"):
+                self.match_proof(connections[event["connection"]], event, waiting[event["connection"]], next(numbers))
             elif event["event"] == "sent":
                 connection, message = connections[event["connection"]], event["message"]
                 for request in message.get("submissions", [message]):
-                    call = Call(connection, request, event["at"], next(numbers))
+                    call = Call(connection, request, event["at"], next(numbers), shown[event["connection"]])
                     self.file(call, message)
                     slot = "Submit" if "submissions" in message else message.get("id", "Hello")
                     waiting[event["connection"], slot].append(call)
             elif event["event"] == "received":
                 message = event["message"]
+                shown[event["connection"]] = max(shown[event["connection"]], message.get("height", 0))
                 slot = {"Answers": "Submit", "Welcome": "Hello", "Goodbye": "Hello"}.get(
                     message["is"], message.get("id")
                 )
@@ -131,6 +137,15 @@ class History:
                         call.reply, call.answered = reply, event["at"]
                 if run := [call for call in answered if call.reply["is"] == "Receipted"]:
                     self.runs.append((run, message["proof"]))
+
+    def match_proof(self, connection, event, waiting, number):
+        """Only a request for proofs has a query. The thief's exchanges are summed up in "offered" events."""
+        if event["event"] == "sent" and "query" in event["message"]:
+            waiting.append(call := Call(connection, event["message"], event["at"], number))
+            self.proof_asks.append(call)
+        elif event["event"] == "received" and waiting:
+            call = waiting.popleft()
+            call.reply, call.answered = event["message"], event["at"]
 
     def file(self, call, message):
         if call.hub is None:
@@ -151,6 +166,17 @@ class History:
         for call in self.hub_asks:
             if call.reply and call.request["query"]["is"] == kind and call.reply["result"]["is"] == "Ok":
                 yield call, call.request["query"], call.reply["result"]["value"]
+
+    def proofs(self):
+        """(call, query, finding) for each request for proofs that a validator granted."""
+        for call in self.proof_asks:
+            if call.reply and call.reply["is"] == "Ok" and call.request["query"]["is"] != "Status":
+                yield call, call.request["query"], call.reply["value"]
+
+    def rejections(self, kind):
+        """The calls that submitted a transaction, and were rejected for this reason."""
+        submissions = (call for call in self.ledger_calls if call.request["is"] == "Submit" and call.reply)
+        return [call for call in submissions if call.reply["result"].get("error", {}).get("is") == kind]
 
     def ledger_findings(self, kind):
         """(call, query, value) for each query of this kind that the ledger answered."""

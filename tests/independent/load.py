@@ -5,12 +5,16 @@ import contextlib
 import itertools
 from dataclasses import dataclass, field
 
+import protocol_ledger
 from borsh import a
 from client import LOST, SILENCE_S, Group, HubLink, LedgerLink, hear
-from protocol import Key, sign_voucher
+from connection import Connection
+from protocol import Key, OddKey, sign_voucher, voucher_message
+from protocol_ledger import attest, root_message
 
 PROVIDERS = 9
 RICH = 10**10
+POCKET_MONEY = 10**7  # for fees and pairs
 FLOOD = 7000  # transactions: more than a block holds
 WEAK_KEY = "01" + "00" * 31  # the curve's neutral point, under which anyone can sign
 
@@ -24,11 +28,26 @@ class Payer:
     totals: dict = field(default_factory=lambda: dict.fromkeys(range(PROVIDERS), 0))  # as the hub last told them
 
 
+@dataclass
+class Proofs:
+    """What the validators have shown of one root."""
+
+    accounts: dict
+    providers: dict
+    pairs: dict  # by (index, provider)
+
+    def pair_proof(self, index, provider):
+        return {"provider": self.providers[provider], "pair": self.pairs[index, provider]}
+
+
 class Load:
-    def __init__(self, rng, bank, ledger, hubs):
-        self.rng, self.bank, self.hubs, self.record = rng, bank, hubs, ledger.record
+    def __init__(self, rng, bank, strangers, ledger, hubs):
+        self.rng, self.bank, self.strangers, self.hubs = rng, bank, strangers, hubs
+        self.record = ledger.record
         self.ledger_links = [LedgerLink(ledger, replica) for replica in range(len(ledger.addresses))]
-        self.providers, self.payers = {}, []
+        self.providers, self.payees = {}, {}  # the hot and the cold key of each
+        self.payers = []
+        self.other_keys = []  # that may hold money at the end
         self.doubtful = []  # (hub, submission) that were refused once, though a lost copy might yet be accepted
         self.stopping = False
 
@@ -40,6 +59,10 @@ class Load:
 
     def key(self):
         return Key(self.rng.randbytes(32))
+
+    def stranger(self):
+        """A key that has money for fees, and no rights."""
+        return self.rng.choice(self.strangers)
 
     def link(self, hub, provider=None, replica=None):
         provider = self.rng.randrange(PROVIDERS) if provider is None else provider
@@ -74,51 +97,88 @@ class Load:
             yield
             await asyncio.sleep(min(self.rng.expovariate(1 / mean_pause_s), 2 * mean_pause_s))
 
+    async def pay_once(self, payer, provider, total):
+        """Pays, as soon as the hub has read the block that makes it possible."""
+        with contextlib.closing(self.link(payer.hub)) as link:
+            submission = self.offer(payer, provider, total)
+            while (await self.pay(payer, link, [submission]))[0]["is"] != "Receipted":
+                await asyncio.sleep(0.3)
+
+    async def fund(self, key, amount=0):
+        await self.ledger.execute(self.bank, a("Transfer", to=key.public, amount=amount + POCKET_MONEY))
+
     async def register_provider(self):
-        key = self.key()
-        executed = await self.ledger.execute(key, a("RegisterProvider"))
-        self.providers[provider := executed["outcome"]["value"]["provider"]] = key
+        key, payee = self.key(), self.key()
+        await self.fund(key)
+        executed = await self.ledger.execute(key, a("RegisterProvider", payee=payee.public))
+        provider = executed["outcome"]["value"]["provider"]
+        self.providers[provider], self.payees[provider] = key, payee
         return provider
 
-    async def open_account(self, hub, deposit):
-        owner, signer = self.key(), self.key()
-        await self.ledger.execute(self.bank, a("Transfer", to=owner.public, amount=deposit))
+    async def open_account(self, hub, deposit, key_type=Key):
+        owner, signer = (key_type(self.rng.randbytes(32)) for _ in range(2))
+        await self.fund(owner, deposit)
         executed = await self.ledger.execute(
             owner, a("OpenAccount", hub=hub.hub, signer=signer.public, deposit=deposit)
         )
         self.payers.append(payer := Payer(hub, owner, signer, executed["outcome"]["value"]["account"]))
         return payer
 
-    async def final_root(self, hub, seen=0, epoch=1):
-        """Waits for a final root that has seen this block and is no older than this epoch."""
+    def payers_at(self, hub):
+        return {payer.account["index"]: payer for payer in self.payers if payer.hub is hub}
+
+    async def posted_root(self, hub, seen=0, epoch=1):
+        """Waits for a root on the ledger that has seen this block and is no older than this epoch."""
         while True:
-            posted = (await self.ledger.ask(a("Hub", hub=hub.hub)))["newest_final"]
+            posted = (await self.ledger.ask(a("Hub", hub=hub.hub)))["newest"]
             if posted and posted["root"]["seen"] >= seen and posted["root"]["epoch"] >= epoch:
                 return posted["root"]
             await asyncio.sleep(0.5)
 
-    async def prove(self, hub, query, seen=0):
-        """A proof from the hub against a final root, with that root's epoch."""
-        with contextlib.closing(HubLink(hub, a("Anyone"), None, self.rng.randrange(len(hub.addresses)))) as link:
-            while True:
-                epoch = (await self.final_root(hub, seen))["epoch"]
-                if finding := await link.ask({**query, "epoch": epoch}):
-                    return {"epoch": epoch, "proof": finding["proof"]}
+    async def find(self, hub, query, epoch=1):
+        """Asks one validator after another for proofs under a posted root, of this epoch or a later one."""
+        began, key = self.record.now(), self.providers.get(query.get("provider"))
+        while True:
+            for validator in self.rng.sample(hub.validators, len(hub.validators)):
+                if found := await validator.ask(hub, query, epoch, key):
+                    self.record.write("proved", hub=hub.hub, began=began)
+                    return found
+            await asyncio.sleep(0.25)
+
+    async def prove(self, hub, tree, key, seen=0):
+        """A proof of an account's or a provider's leaf, with its root's epoch."""
+        found = await self.find(hub, a(tree, keys=[key]), (await self.posted_root(hub, seen))["epoch"])
+        return {"epoch": found["root"]["epoch"], "proof": found["proofs"][0]}
+
+    async def proofs_of(self, hub, epoch):
+        """Every proof that an exit needs, at a hub whose last root is of this epoch."""
+        indexes, providers = list(self.payers_at(hub)), list(self.providers)
+        accounts = await self.find(hub, a("Accounts", keys=indexes), epoch)
+        pages = await asyncio.gather(
+            *(self.find(hub, a("Pairs", provider=it, keys=indexes), epoch) for it in providers)
+        )
+        proofs = Proofs(dict(zip(indexes, accounts["proofs"])), {}, {})
+        for provider, page in zip(providers, pages):
+            proofs.providers[provider] = page["provider"]
+            proofs.pairs.update({(index, provider): proof for index, proof in zip(indexes, page["proofs"])})
+        return proofs
+
+    async def ask_back(self, payer, amount):
+        """Requests a withdrawal, and returns the request's block."""
+        request = a("RequestWithdrawal", account=payer.account, amount=amount)
+        return (await self.ledger.execute(payer.owner, request))["height"]
 
     async def withdraw(self, payer, amount):
-        request = a("RequestWithdrawal", account=payer.account, amount=amount)
-        height = (await self.ledger.execute(payer.owner, request))["height"]
-        proven = await self.prove(payer.hub, a("AccountProof", index=payer.account["index"]), seen=height)
+        proven = await self.prove(payer.hub, "Accounts", payer.account["index"], await self.ask_back(payer, amount))
         action = a("Withdraw", account=payer.account, **proven)
-        await asyncio.gather(self.ledger.execute(payer.owner, action), self.ledger.execute(self.key(), action))
+        await asyncio.gather(self.ledger.execute(payer.owner, action), self.ledger.execute(self.stranger(), action))
 
     async def claim(self, provider, stale=(), hubs=None):
         """Claims from every hub: twice as the provider, and once as a stranger who adds bad rows."""
-        query = a("ProviderProof", provider=provider)
-        rows = [{"hub": hub.hub, **await self.prove(hub, query)} for hub in hubs or self.hubs]
+        rows = [{"hub": hub.hub, **await self.prove(hub, "Providers", provider)} for hub in hubs or self.hubs]
         bad = [{**rows[0], "epoch": 1 << 30}, *(inflated(row) for row in rows if row["proof"])]
         claim = self.ledger.sign(self.providers[provider], a("Claim", provider=provider, rows=rows))
-        padded = self.ledger.sign(self.key(), a("Claim", provider=provider, rows=[*bad, *stale, *rows, *rows]))
+        padded = self.ledger.sign(self.stranger(), a("Claim", provider=provider, rows=[*bad, *stale, *rows, *rows]))
         await asyncio.gather(*(self.ledger.settle(transaction) for transaction in (claim, claim, padded)))
         await self.ledger.settle(claim)
         return rows
@@ -166,6 +226,9 @@ class Load:
                 sign_voucher(payer.signer, ledger, account, provider, self.rng.randint(0, payer.totals[provider])),
                 sign_voucher(payer.signer, ledger, account, provider, (1 << 64) - 1),
             ]
+            unsigned = {"account": account, "provider": provider, "total": higher}
+            nearly_valid = payer.signer.nearly_sign(voucher_message(ledger, unsigned))
+            vouchers.append({**unsigned, "signature": self.rng.choice(nearly_valid)})
             mispriced = [self.offer(payer, provider, higher, price) for price in (49, 51)]
             await self.pay(payer, link, self.rng.sample([old, *mispriced, *map(self.hand_over, vouchers)], 8))
 
@@ -198,11 +261,25 @@ class Load:
         async for _ in self.rounds(0.15):
             whose = index if self.rng.random() < 0.8 else self.rng.choice(others).account["index"]
             about = {"index": whose, "provider": self.rng.choice([provider, self.rng.randrange(PROVIDERS)])}
-            query = self.rng.choice([a("Balance", index=whose), a("Pair", **about), a("PairProof", **about)])
+            query = self.rng.choice([a("Balance", index=whose), a("Pair", **about)])
             await self.rng.choice(links).ask(query)
             if self.rng.random() < 0.1:
                 await self.ledger.ask(a("Account", account=payer.account))
-                await self.ledger.ask(a("Balance", key=self.providers[provider].public))
+                await self.ledger.ask(a("Balance", key=self.rng.choice([self.providers, self.payees])[provider].public))
+
+    async def proof_reader(self, payer):
+        """Asks for a proof under each new root, and for a provider's pairs under keys that must not see them."""
+        hub, index = payer.hub, payer.account["index"]
+        async for _ in self.rounds(0.7):
+            provider = self.rng.randrange(PROVIDERS)
+            pairs = a("Pairs", provider=provider, keys=[index, self.rng.randrange(20)])
+            queries = [pairs, a("Accounts", keys=pairs["keys"]), a("Providers", keys=[provider, 1 << 20])]
+            epoch = (await self.posted_root(hub))["epoch"]
+            await self.find(hub, self.rng.choice(queries), epoch)
+            outsiders = [None, payer.owner, self.payees[provider], self.providers[(provider + 1) % PROVIDERS]]
+            await self.rng.choice(hub.validators).ask(hub, pairs, key=self.rng.choice(outsiders))
+            # The next root may be signed already, but nothing may be proven under it until it is posted.
+            await self.rng.choice(hub.validators).ask(hub, queries[1], epoch + 1)
 
     async def claimant(self, provider):
         rows = []
@@ -219,29 +296,32 @@ class Load:
                 await asyncio.sleep(0.1)
 
     async def intruder(self, payer):
-        """Tries to speak for a payer, for a provider and for a hub."""
-        stranger, hub = self.key(), payer.hub
+        """Tries to speak for a payer, a provider, an operator and a hub, and to use the ledger without paying."""
+        stranger, hub = self.stranger(), payer.hub
+        parties = [a("Payer", index=payer.account["index"]), a("Provider", provider=0), a("Operator")]
         async for _ in self.rounds(1):
-            party = self.rng.choice([a("Payer", index=payer.account["index"]), a("Provider", provider=0)])
-            with contextlib.suppress(*LOST):
-                async with asyncio.timeout(SILENCE_S):
-                    replica, key = self.rng.randrange(len(hub.addresses)), self.rng.choice([stranger, None])
-                    with contextlib.closing(await hub.connect(replica, key)) as connection:
-                        connection.send(hub.hello(party))
-                        await hear(connection)
-            root = await self.final_root(hub)
+            key = self.rng.choice([stranger, None])
+            await knock(hub.connect(self.rng.randrange(len(hub.addresses)), key), hub.hello(self.rng.choice(parties)))
+            ledger = self.ledger.group
+            private = Connection.open(
+                self.record, protocol_ledger, ledger, self.rng.choice(ledger.admitted_addresses), key
+            )
+            await knock(private, a("Hello", version=protocol_ledger.VERSION, ledger=ledger.ledger))
+            root = await self.posted_root(hub)
+            root = {**root, "epoch": root["epoch"] + self.rng.randrange(4)}
             actions = [
-                a("PostRoot", root={**root, "epoch": root["epoch"] + self.rng.randrange(4)}),
+                a("PostRoot", root=root, hub=attest(stranger, root_message(root)), validators=[]),
                 a("RequestWithdrawal", account=payer.account, amount=1),
                 a("Deposit", account=payer.account, amount=RICH),
                 a("OpenAccount", hub=hub.hub, signer=WEAK_KEY, deposit=0),
             ]
             forged = self.ledger.sign(self.bank, a("Transfer", to=stranger.public, amount=1))
             await self.ledger.call("Submit", transaction={**forged, "signature": self.rng.randbytes(64).hex()})
+            await self.ledger.call("Submit", transaction=self.ledger.sign(self.key(), self.rng.choice(actions)))
             await asyncio.gather(*(self.ledger.execute(stranger, action) for action in actions))
 
     async def read_block(self, link, height):
-        """Reads a whole block, the roots and answers that it posts, and what the archive has of those roots."""
+        """Reads a whole block, and the roots that it posts."""
         entries = []
         while True:
             block = await link.ask(a("Block", height=height, skip=len(entries)))
@@ -249,14 +329,10 @@ class Load:
             if len(entries) >= block["header"]["transactions"]:
                 break
         for effect in (entry["outcome"].get("value", {}) for entry in entries):
-            if effect.get("is") == "Answered":
-                await link.ask(a("Answer", demand=effect["demand"], page=effect["page"]))
-            if effect.get("is") == "RootPosted" and effect["hub"] < len(self.hubs):  # the rest are our own liars
-                self.read_archive(self.hubs[effect["hub"]], effect["epoch"])
+            if effect.get("is") == "RootPosted" and effect["hub"] < len(self.hubs):  # any other is the thief's
                 await link.ask(a("Root", hub=effect["hub"], epoch=effect["epoch"]))
-
-    def read_archive(self, hub, epoch):
-        self.record.write("archived", hub=hub.hub, epoch=epoch, **hub.archive.report(epoch))
+                hub = self.hubs[effect["hub"]]
+                hub.epoch = max(hub.epoch, effect["epoch"])
 
     async def watch_blocks(self):
         for height in itertools.count(1):
@@ -268,14 +344,15 @@ class Load:
         """Registers the providers and opens the accounts, on the ledger. Returns the cast, ready to run."""
         deposits = [RICH, RICH, 100, 2000, 3000, 10_000]
         opening = [asyncio.gather(*(self.open_account(hub, each) for each in deposits)) for hub in self.hubs]
+        odd = asyncio.gather(*(self.open_account(hub, RICH, OddKey) for hub in self.hubs))
         await asyncio.gather(*(self.register_provider() for _ in range(PROVIDERS)))
-        cast = []
+        cast = [self.streamer(payer, provider, 2, 0.5) for payer in await odd for provider in range(3)]
         for whale, trader, *poor in await asyncio.gather(*opening):
             cast += [self.streamer(whale, 0, 150, 0.5), self.streamer(whale, 1, 3, 0.02)]
             cast += [self.streamer(whale, provider, 10, 0.1 * provider) for provider in range(2, PROVIDERS)]
             cast += [self.twins(trader, 0), self.twins(trader, 1), self.cheat(trader, 2)]
             cast += [*map(self.spendthrift, poor), *map(self.inquirer, [whale, trader, poor[0]])]
-            cast += [self.newcomer(whale.hub), self.intruder(trader)]
+            cast += [self.newcomer(whale.hub), self.intruder(trader), self.proof_reader(whale)]
         return cast + [self.claimant(provider) for provider in range(0, PROVIDERS, 2)]
 
     async def resolve_doubts(self, hubs):
@@ -291,26 +368,40 @@ class Load:
         for _ in range(FLOOD):
             transactions.append(link.sign(self.bank, a("Transfer", to=self.providers[0].public, amount=1)))
             await asyncio.sleep(0)
-        await link.ask(a("Hubs"), at_least=link.height + 1)
+        await link.reach(link.height + 1)
         await asyncio.gather(*(link.call("Submit", transaction=transaction) for transaction in transactions))
 
     async def wind_up(self):
-        """Everyone takes out all that is theirs, and then the books are read."""
+        """Everyone takes out all that is theirs, during a flood."""
         await self.resolve_doubts(self.hubs)
         # Each withdrawal waits for a root sealed after its request, and so after the last receipt.
         await asyncio.gather(self.flood(), *(self.withdraw(payer, 2 * RICH) for payer in self.payers))
         await asyncio.gather(*map(self.claim, self.providers))
-        await self.read_books()
 
-    async def read_books(self, others=()):
-        keys = [self.bank, *self.providers.values(), *(payer.owner for payer in self.payers), *others]
-        queries = [a("Hubs"), *(a("Balance", key=key.public) for key in keys)]
+    async def cash_out(self, hub):
+        """Everyone takes out all that is theirs at one live hub."""
+        await self.resolve_doubts([hub])
+        await asyncio.gather(*(self.withdraw(payer, 2 * RICH) for payer in self.payers_at(hub).values()))
+        await asyncio.gather(*(self.claim(provider, hubs=[hub]) for provider in self.providers))
+
+    async def read_books(self, others):
+        keys = [self.bank, *self.providers.values(), *self.payees.values(), *self.other_keys, *others]
+        keys += [payer.owner for payer in self.payers]
+        queries = [a("Hubs", start=0), *(a("Balance", key=key.public) for key in keys)]
         queries += [a("Provider", provider=provider) for provider in self.providers]
         queries += [a("Account", account=payer.account) for payer in self.payers]
         await asyncio.gather(*map(self.ledger.ask, queries))
         last = self.ledger_links[0].group.progress
         self.record.write("settled", height=last)
         await asyncio.gather(*(self.read_block(self.ledger, height) for height in range(1, last + 1)))
+
+
+async def knock(connecting, hello):
+    with contextlib.suppress(*LOST):
+        async with asyncio.timeout(SILENCE_S):
+            with contextlib.closing(await connecting) as connection:
+                connection.send(hello)
+                await hear(connection)
 
 
 def inflated(row):

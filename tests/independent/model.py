@@ -9,20 +9,21 @@ from collections import defaultdict
 from dataclasses import dataclass
 from functools import cached_property
 
-from archive import Leaves
 from books import account_of
-from books_disputes import DEMANDS_PER_BLOCK, DisputedBooks
+from books_exits import ExitBooks
 from borsh import a
 from history import History
+from protocol import Leaves
 
 
 @dataclass
 class Limit:
-    """An account's `deposited` and `released` from block `height` on. Its hub learnt of them between the two times."""
+    """An account's figures from block `height` on. Its hub learnt of them between the two times."""
 
     height: int
     deposited: int
     released: int
+    pairs: int
     possible: float
     certain: float
 
@@ -31,31 +32,27 @@ class Model(History):
     @cached_property
     def replay(self):
         """The books after each block from genesis on, and (height, entry, the outcome it should have had)."""
-        books, outcomes = [DisputedBooks(self.genesis)], []
+        books, outcomes = [ExitBooks(self.genesis)], []
         for height, (_, entries) in enumerate(self.blocks, 1):
-            books.append(now := copy.deepcopy(books[-1]))
+            shared = {id(hub.roots): hub.roots for hub in books[-1].hubs}  # these tuples never change
+            books.append(now := copy.deepcopy(books[-1], shared))
             now.height = height
-            for hub in {hub for _, hub, before in self.turned_away if before == height}:
-                now.graces.setdefault(hub, []).append(height)
+            for entry in entries:
+                now.balances[entry["sender"]] -= now.terms["fee"]
             for entry in entries:
                 if body := self.body_of(entry):
                     outcomes.append((height, entry, now.execute(body)))
-            now.end_block()
         return books, outcomes
 
-    @cached_property
-    def turned_away(self):
-        """(call, hub, block) for each demand that found its lane full. The block is None if it was not full."""
-        demanded = (sum(it["outcome"].get("value", {}).get("is") == "Demanded" for it in all) for _, all in self.blocks)
-        full = [height for height, count in enumerate(demanded, 1) if count >= DEMANDS_PER_BLOCK]
-        found = []
-        for call in self.ledger_calls:
-            if call.request["is"] == "Submit" and call.reply and call.reply["result"].get("error") == a("QueueFull"):
-                if demand := call.request["transaction"]["body"]["action"].get("demand"):
-                    later = (height for height in full if call.sent < self.made(height) + 0.1)
-                    during = (height for height in later if self.made(height - 1) < call.answered)
-                    found.append((call, demand["hub"], max(during, default=None)))
-        return found
+    def could_be_balance(self, said, balance, key, height, time):
+        """Whether a key that had `balance` in a block could show `said`, given the fees that it had paid in advance.
+
+        A fee is taken when its transaction is queued, but the replay takes it only in the block that executes it.
+        """
+        later = (entry for _, entries in self.blocks[height:] for entry in entries if entry["sender"] == key)
+        calls = (self.transactions.get(entry["id"]) for entry in later)
+        queued = sum(bool(each) and each[0].sent < time for each in calls)
+        return balance - said in [self.genesis["terms"]["fee"] * count for count in range(queued + 1)]
 
     def body_of(self, entry):
         """A transaction as we sent it, or as much of a hub's own as its effect shows."""
@@ -63,18 +60,11 @@ class Model(History):
             return calls[0].request["transaction"]["body"]
         effect = entry["outcome"].get("value", {})
         if effect.get("is") == "RootPosted" and (posted := self.roots.get((effect["hub"], effect["epoch"]))):
-            return {"sender": entry["sender"], "action": {"is": "PostRoot", "root": posted["root"]}}
-        if entry["outcome"].get("error", {}).get("is") == "TooSoon" and entry["sender"] in self.hub_keys:
-            return {"sender": entry["sender"], "action": a("PostUnseenRoot", hub=self.hub_keys.index(entry["sender"]))}
-        if effect.get("is") == "Answered":
-            listed = self.listing(effect["demand"]) if effect["demand"]["subject"]["is"] == "Listing" else ()
-            return {"sender": entry["sender"], "action": {**effect, "is": "Answer", "listed": listed}}
+            if entry["sender"] == self.hub_keys[effect["hub"]]:
+                return {"sender": entry["sender"], "action": a("PostCertifiedRoot", root=posted["root"])}
 
-    def listing(self, demand):
-        """The providers and totals that the answer to a demand for a listing should show."""
-        account = demand["hub"], demand["subject"]["account"]
-        totals = ((key[2], pair.in_epoch(demand["epoch"])) for key, pair in self.pairs.items() if key[:2] == account)
-        return sorted((provider, total) for provider, total in totals if total)
+    def books_at(self, time):
+        return self.books[sum(self.made(height) <= time for height in range(1, len(self.books)))]
 
     def frozen_since(self, hub):
         """When the block that froze this hub was made."""
@@ -99,7 +89,7 @@ class Model(History):
         limits = defaultdict(list)
         for height, entry, outcome in self.replay[1]:
             effect = outcome.get("value", {})
-            if effect.get("is") not in ("AccountOpened", "Deposited", "WithdrawalRequested"):
+            if effect.get("is") not in ("AccountOpened", "Deposited", "PairsBought", "WithdrawalRequested"):
                 continue
             hub, index = account_of(effect["account"])
             deposited, released = next(((old.deposited, old.released) for old in limits[hub, index][-1:]), (0, 0))
@@ -110,10 +100,11 @@ class Model(History):
                 epoch = min(epochs, default=math.inf)
                 spent = sum(pair.in_epoch(epoch) for pair in self.pairs_of(hub, index))
                 released += max(0, min(effect["amount"], deposited - spent - released))
-            else:
+            elif effect["is"] != "PairsBought":
                 deposited += effect.get("deposit", effect.get("amount"))
             times = self.transactions[entry["id"]][0].sent, self.known_to_hub(hub, height)
-            limits[hub, index].append(Limit(height, deposited, released, *times))
+            pairs = self.books[height].accounts[hub, index]["pairs"]
+            limits[hub, index].append(Limit(height, deposited, released, pairs, *times))
         return limits
 
     def limits_during(self, hub, index, call):

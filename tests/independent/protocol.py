@@ -2,13 +2,16 @@
 
 import functools
 import hashlib
+import itertools
+from dataclasses import dataclass
 
 from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
 
+import zip215
 from borsh import Bool, Choice, List, Option, Result, String, Struct, Type, fixed, u8, u16, u32, u64
 
-VERSION = 1
+VERSION = 2
 Hash, PublicKey, Signature, LedgerId, AttemptId = fixed(32), fixed(32), fixed(64), fixed(8), fixed(8)
 AccountId = Struct(hub=u16, index=u32)
 
@@ -43,13 +46,33 @@ class Key:
     def sign(self, message):
         return self.secret.sign(message).hex()
 
+    @functools.cached_property
+    def signer(self):
+        return zip215.Signer(self.secret.private_bytes_raw())
+
+    def nearly_sign(self, message):
+        return [signature.hex() for signature in self.signer.nearly_valid(message)]
+
+
+class OddKey(Key):
+    """A key that makes each of the 22 kinds of valid signature in turn."""
+
+    def __init__(self, seed):
+        super().__init__(seed)
+        self.kinds = itertools.cycle(range(zip215.KINDS))
+
+    def sign(self, message):
+        return self.signer.valid(message, next(self.kinds)).hex()
+
 
 @functools.cache
 def signed_by(public, message, signature):
+    """By ZIP-215. The library goes first because it is faster, and it accepts nothing that ZIP-215 refuses."""
+    public, signature = bytes.fromhex(public), bytes.fromhex(signature)
     try:
-        Ed25519PublicKey.from_public_bytes(bytes.fromhex(public)).verify(bytes.fromhex(signature), message)
+        Ed25519PublicKey.from_public_bytes(public).verify(signature, message)
     except InvalidSignature:
-        return False
+        return zip215.verify(public, message, signature)
     return True
 
 
@@ -155,7 +178,6 @@ class Tree:
         self.tag, self.Leaf, self.sum_of, self.zero = tag, leaf_type, sum_of, zero
         self.Proof = Type(self.encode_proof, self.read_proof)
         self.Leaves = List(Struct(key=u32, leaf=leaf_type))
-        self.Opening = Struct(steps=List(Step), leaves=self.Leaves)
 
     def leaf_node(self, key, leaf):
         total = self.sum_of(leaf)
@@ -167,14 +189,6 @@ class Tree:
             return self.leaf_node(*next(iter(leaves.items()))) if leaves else EMPTY
         bit, sides = split(leaves)
         return join(bit, *map(self.root, sides))
-
-    def prove(self, leaves, key):
-        steps = []
-        while len(leaves) > 1:
-            bit, sides = split(leaves)
-            leaves = sides.pop(bit_of(key, bit))
-            steps.append({"bit": bit, "sibling": self.root(*sides)})
-        return next(({"steps": steps, "key": key, "leaf": leaf} for key, leaf in leaves.items()), None)
 
     def open(self, root, key, proof):
         """The leaf that `proof` shows at `key`, or None if it shows absence. A bad proof raises ValueError."""
@@ -196,11 +210,6 @@ class Tree:
         return {"steps": steps, "key": u32.read(stream), "leaf": self.Leaf.read(stream)}
 
 
-def by_key(leaves):
-    """A tree's `Leaves` as a dict."""
-    return {each["key"]: each["leaf"] for each in leaves}
-
-
 AccountLeaf, NOTHING = Struct(deposited=u64, spent=u64, released=u64), dict(deposited=0, spent=0, released=0)
 ACCOUNTS = Tree(2, AccountLeaf, lambda leaf: leaf["deposited"] - leaf["spent"], zero=NOTHING)
 PROVIDERS = Tree(3, Struct(pairs=Node), lambda leaf: leaf["pairs"]["sum"], zero={"pairs": EMPTY})
@@ -215,17 +224,25 @@ def open_pair(root, index, provider, proof):
     return leaf["total"] if leaf else 0
 
 
+@dataclass
+class Leaves:
+    """All that is under one root."""
+
+    accounts: dict
+    pairs: dict  # by provider, and then by account
+
+    @functools.cached_property
+    def providers(self):
+        return {provider: {"pairs": PAIRS.root(leaves)} for provider, leaves in self.pairs.items()}
+
+    def nodes(self):
+        return {"accounts": ACCOUNTS.root(self.accounts), "providers": PROVIDERS.root(self.providers)}
+
+
 # Talking to a hub
 
-Party = Choice(Anyone={}, Provider={"provider": u32}, Payer={"index": u32})
-Query = Choice(
-    Status={},
-    Balance={"index": u32},
-    Pair={"index": u32, "provider": u32},
-    AccountProof={"epoch": u32, "index": u32},
-    ProviderProof={"epoch": u32, "provider": u32},
-    PairProof={"index": u32, "provider": u32},
-)
+Party = Choice(Anyone={}, Provider={"provider": u32}, Payer={"index": u32}, Operator={})
+Query = Choice(Status={}, Balance={"index": u32}, Pair={"index": u32, "provider": u32}, Traffic={}, Drain={})
 Request = Choice(
     Hello={"version": u16, "ledger": LedgerId, "hub": u16, "party": Party},
     Submit={"submissions": List(Submission)},
@@ -248,26 +265,32 @@ Refusal = Choice(
     Frozen={},
     UnknownProvider={},
     Superseded={"total": u64},
+    Retired={"successor": Option(u16)},
     Early={"total": u64},
     Underpaid={"total": u64},
     OverLimit={"available": u64},
-    TooManyPairs={},
+    HubFull={},
+    AllowanceUsed={"allowance": u32},
 )
 Answer = Choice(Receipted={"previous": u64, "epoch": u32, "attempt": AttemptId}, Refused={"refusal": Refusal}, Again={})
+Retirement = Choice(Open={}, Closed={}, Draining={}, Drained={})
+Validator = Struct(
+    key=PublicKey, address=String, state=Choice(Unreachable={}, Behind={}, Refusing={}, Ready={}), holds=u32,
+    problem=String,
+)  # fmt: skip
 Status = Struct(
     replica=u8, leader=Option(u8), serving=Bool, waiting_for=List(u8),
     epoch=u32, computed=u32, posted=u32, sealed_at_ms=u64, computed_at_ms=u64,
-    next_block=u64, frozen=Bool, accounts=u32, pairs=u64, receipts=u64, verifier=String,
+    next_block=u64, frozen=Bool, foreign_root=Option(u32), retirement=Retirement,
+    accounts=u32, pairs=u64, pair_limit=u64, fee_balance=Option(u64), root_fee=u64,
+    quorum=u8, validators=List(Validator), receipts=u64, verifier=String,
 )  # fmt: skip
 Finding = Choice(
     Status={"status": Status},
     Balance={"leaf": ACCOUNTS.Leaf},
     Pair={"newest": Option(Struct(voucher=Voucher, receipt=Receipt))},
-    AccountProof={"proof": ACCOUNTS.Proof},
-    ProviderProof={"proof": PROVIDERS.Proof},
-    PairProof={"root": Root, "proof": PairProof},
 )
-Denied = Choice(Again={}, NotYours={}, UnknownAccount={}, NotHeld={}, Frozen={})
+Denied = Choice(Again={}, NotYours={}, UnknownAccount={}, NotClosed={}, Frozen={})
 Reply = Choice(
     Welcome={},
     Goodbye={"why": Goodbye},

@@ -3,47 +3,68 @@
 import hashlib
 
 from borsh import Bool, Choice, List, Option, Result, Sized, String, Struct, u8, u16, u32, u64
-from protocol import ACCOUNTS, PROVIDERS, AccountId, H, Hash, LedgerId, PublicKey, Root, Signature
-from protocol_disputes import ACTIONS, EFFECTS, FAILURES, FINDINGS, QUERIES, BadRow, BadRows
+from protocol import (
+    ACCOUNTS, PAIRS, PROVIDERS, AccountId, H, Hash, LedgerId, PairProof, PublicKey, Receipt, Root, Signature, root_id,
+)  # fmt: skip
+
+VERSION = 2
+ROOTS_KEPT = 256
 
 Terms = Struct(
-    finality=u32, lease_s=u32, silence=u32, presentation=u32, backlog=u32, answer=u32, root_gap=u32,
-    bond=u64, page_fee=u64,
+    lease_s=u32, silence=u32, presentation=u32, backlog=u32,
+    fee=u64, registration_fee=u64, opening_pairs=u32, pair_price=u64,
 )  # fmt: skip
 DEFAULT_TERMS = dict(
-    finality=300, lease_s=600, silence=1800, presentation=1800, backlog=900, answer=150, root_gap=10,
-    bond=10**9, page_fee=10_000,
+    lease_s=3600, silence=43_200, presentation=129_600, backlog=900,
+    fee=1000, registration_fee=100_000, opening_pairs=1000, pair_price=100,
 )  # fmt: skip
-GenesisAccount = Struct(owner=PublicKey, signer=PublicKey, deposit=u64)
-GenesisHub = Struct(key=PublicKey, addresses=List(String), bond=u64, accounts=List(GenesisAccount))
+ValidatorInfo = Struct(key=PublicKey, address=String, proof_address=String)
+Admission = Struct(
+    key=PublicKey, owner=PublicKey, addresses=List(String), validators=List(PublicKey), quorum=u8, max_pairs=u32
+)
+GenesisAccount = Struct(owner=PublicKey, signer=PublicKey, deposit=u64, pairs=u32)
 Genesis = Struct(
     salt=u64,
+    admin=PublicKey,
     terms=Terms,
     balances=List(Struct(key=PublicKey, amount=u64)),
-    providers=List(PublicKey),
-    hubs=List(GenesisHub),
+    providers=List(Struct(key=PublicKey, payee=PublicKey)),
+    validators=List(ValidatorInfo),
+    hubs=List(Struct(admission=Admission, accounts=List(GenesisAccount))),
 )
 
 
 def genesis_file(genesis):
-    return b"MLgenes2" + Genesis.encode(genesis)
+    return b"MLgenes3" + Genesis.encode(genesis)
 
 
 def ledger_id(genesis):
     return hashlib.sha256(genesis_file(genesis)).digest()[:8].hex()
 
 
+Attestation = Struct(key=PublicKey, signature=Signature)
+Replacement = Struct(hub=u16, old=PublicKey, new=PublicKey, earlier=u32, expires=u64)
+PresentedRow = Struct(receipt=Receipt, signer=PublicKey, voucher=Signature, pair=PAIRS.Proof, account=ACCOUNTS.Proof)
 Action = Choice(
     Transfer={"to": PublicKey, "amount": u64},
-    RegisterHub={"addresses": List(String), "bond": u64},
-    RegisterProvider={},
+    RegisterValidator={"address": String, "proof_address": String},
+    AdmitHub={"admission": Admission},
+    SetHubAddresses={"hub": u16, "addresses": List(String)},
+    ReplaceValidator={"replacement": Replacement, "validators": List(Attestation)},
+    CloseHub={"hub": u16, "successor": Option(u16)},
+    RegisterProvider={"payee": PublicKey},
+    ReplaceProviderKey={"provider": u32, "new_key": Attestation},
     OpenAccount={"hub": u16, "signer": PublicKey, "deposit": u64},
     Deposit={"account": AccountId, "amount": u64},
+    BuyPairs={"account": AccountId, "pairs": u32},
     RequestWithdrawal={"account": AccountId, "amount": u64},
-    PostRoot={"root": Root},
+    PostRoot={"root": Root, "hub": Attestation, "validators": List(Attestation)},
     Claim={"provider": u32, "rows": List(Struct(hub=u16, epoch=u32, proof=PROVIDERS.Proof))},
     Withdraw={"account": AccountId, "epoch": u32, "proof": ACCOUNTS.Proof},
-    **ACTIONS,
+    Freeze={"hub": u16},
+    ProveFraud={"hub_key": PublicKey, "receipt": Receipt, "epoch": u32, "proof": PairProof},
+    Present={"hub": u16, "hub_key": PublicKey, "provider": u32, "proof": PROVIDERS.Proof, "rows": List(PresentedRow)},
+    Refund={"account": AccountId, "proof": ACCOUNTS.Proof},
 )
 Body = Struct(ledger=LedgerId, sender=PublicKey, expires=u64, nonce=u64, action=Action)
 Transaction = Struct(body=Body, signature=Signature)
@@ -57,59 +78,98 @@ def transaction_message(body):
     return b"\x04MLt1" + Hash.encode(transaction_id(body))
 
 
+def root_message(root):
+    return b"\x04MLc1" + Hash.encode(root_id(root))
+
+
+def replacement_message(ledger, replacement):
+    return b"\x04MLs1" + LedgerId.encode(ledger) + Replacement.encode(replacement)
+
+
+def consent_message(ledger, provider):
+    return b"\x04MLp1" + LedgerId.encode(ledger) + u32.encode(provider)
+
+
+def attest(key, message):
+    return {"key": key.public, "signature": key.sign(message)}
+
+
 def sign_transaction(key, ledger, expires, nonce, action):
     body = {"ledger": ledger, "sender": key.public, "expires": expires, "nonce": nonce, "action": action}
     return {"body": body, "signature": key.sign(transaction_message(body))}
 
 
+Cause = Choice(Silence={}, Owner={}, Fraud={})
+BadRow = Choice(UnknownRoot={}, BadProof={}, PoolEmpty={}, BadReceipt={}, BadVoucher={})
+BadRows = List(Struct(place=u8, why=BadRow))
 Effect = Choice(
     Transferred={"to": PublicKey, "amount": u64},
-    HubRegistered={"hub": u16},
+    ValidatorRegistered={},
+    HubAdmitted={"hub": u16},
+    HubAddressesSet={"hub": u16},
+    ReplacementAnnounced={"hub": u16, "due": u64},
+    HubClosed={"hub": u16, "successor": Option(u16)},
     ProviderRegistered={"provider": u32},
+    ProviderKeyReplaced={"provider": u32},
     AccountOpened={"account": AccountId, "deposit": u64},
     Deposited={"account": AccountId, "amount": u64},
+    PairsBought={"account": AccountId, "pairs": u32},
     WithdrawalRequested={"account": AccountId, "amount": u64},
     RootPosted={"hub": u16, "epoch": u32},
     Claimed={"provider": u32, "paid": u64, "bad_rows": BadRows},
     Withdrawn={"account": AccountId, "paid": u64},
-    **EFFECTS,
+    Frozen={"hub": u16, "cause": Cause},
+    Presented={"provider": u32, "paid": u64, "short": u64, "bad_rows": BadRows},
+    Refunded={"account": AccountId, "paid": u64},
 )
 Failure = Choice(
-    InsufficientFunds={"balance": u64}, ZeroAmount={}, WeakKey={}, UnknownHub={}, UnknownProvider={},
-    UnknownAccount={}, AlreadyHub={"hub": u16}, AlreadyProvider={"provider": u32}, AlreadyOpen={"account": AccountId},
-    TooManyHubs={}, BadAddresses={}, SmallBond={"least": u64}, Overflow={}, NotOwner={}, NotHub={}, Frozen={},
-    ForeignRoot={}, WrongEpoch={"expected": u32}, WrongPrevious={}, WrongSeen={"least": u64},
-    WrongSum={"deposited": u64}, EarningsFell={"earned": u64}, Row={"row": BadRow}, **FAILURES,
+    InsufficientFunds={"balance": u64, "needed": u64}, ZeroAmount={}, WeakKey={}, UnknownHub={}, UnknownProvider={},
+    UnknownAccount={}, UnknownValidator={"key": PublicKey}, AlreadyHub={"hub": u16}, AlreadyProvider={"provider": u32},
+    AlreadyOpen={"account": AccountId}, TooManyHubs={}, BadAddresses={}, BadQuorum={}, RepeatedKey={}, HubFull={},
+    Overflow={}, NotAdmin={}, NotOwner={}, NotPayee={}, NoConsent={}, Closed={"successor": Option(u16)},
+    BadSuccessor={}, Frozen={}, ForeignRoot={}, NotHub={}, BadAttestation={"key": PublicKey},
+    RepeatedSigner={"key": PublicKey}, NoQuorum={"signed": u8, "quorum": u8}, WrongEpoch={"expected": u32},
+    WrongPrevious={}, WrongSeen={"least": u64}, NotValidator={}, StaleReplacement={"earlier": u32},
+    ReplacementPending={"due": u64}, ApprovalExpired={}, Row={"row": BadRow}, NotSilent={"start": u64}, NoFraud={},
+    NotFrozen={}, WindowClosed={"closes": u64}, WindowOpen={"closes": u64},
 )  # fmt: skip
 Rejection = Choice(
-    TooLarge={}, Malformed={}, WrongLedger={"this": LedgerId}, BadSignature={}, TooEarly={"height": u64},
-    Expired={}, Forgotten={}, QueueFull={},
+    TooLarge={}, Malformed={}, WrongLedger={"this": LedgerId}, BadSignature={}, WeakKey={},
+    CannotPayFee={"balance": u64, "fee": u64}, TooEarly={"height": u64}, Expired={}, Forgotten={}, QueueFull={},
 )  # fmt: skip
 Outcome = Result(Effect, Failure)
 Executed = Struct(height=u64, outcome=Outcome)
 
 Header = Struct(height=u64, unix_ms=u64, transactions=u32, bytes=u64)
 Entry = Struct(id=Hash, sender=PublicKey, outcome=Outcome)
-PostedRoot = Struct(root=Root, posted=u64, finalized=Option(u64))
+PostedRoot = Struct(root=Root, posted=u64)
 HubInfo = Struct(
-    id=u16, key=PublicKey, addresses=List(String), bond=u64, deposited=u64, pool=u64, accounts=u32,
-    newest=Option(PostedRoot), newest_final=Option(PostedRoot), frozen=Option(u64),
+    id=u16, key=PublicKey, owner=PublicKey, addresses=List(String), validators=List(ValidatorInfo), quorum=u8,
+    replacements=u32, pending_replacement=Option(Struct(old=PublicKey, new=ValidatorInfo, due=u64)),
+    max_pairs=u32, admitted=u64, deposited=u64, pool=u64, accounts=u32,
+    newest=Option(PostedRoot), closed=Option(Struct(successor=Option(u16))), frozen=Option(u64),
 )  # fmt: skip
-AccountInfo = Struct(id=AccountId, owner=PublicKey, signer=PublicKey, deposited=u64, withdrawn=u64)
-ProviderInfo = Struct(id=u32, key=PublicKey, paid=List(Struct(hub=u16, amount=u64)))
+AccountInfo = Struct(
+    id=AccountId, owner=PublicKey, signer=PublicKey, opened=u64, deposited=u64, withdrawn=u64, pairs=u32
+)
+ProviderInfo = Struct(id=u32, key=PublicKey, payee=PublicKey, paid=List(Struct(hub=u16, amount=u64)))
+Freeze = Struct(height=u64, cause=Cause, root=Option(Root), closes=u64)
 Status = Struct(
     replica=u8, leader=Option(u8), serving=Bool, waiting_for=List(u8), newest=Header,
-    queued=Struct(hubs=u32, disputes=u32, ordinary=u32, claims=u32), providers=u32, terms=Terms,
+    queued=Struct(roots=u32, exits=u32, ordinary=u32, claims=u32), providers=u32, terms=Terms,
 )  # fmt: skip
 
 Cursor = Struct(height=u64, offset=u32)
 Event = Choice(
+    Block={"height": u64},
     ProviderRegistered={"provider": u32, "key": PublicKey},
-    AccountOpened={"account": u32, "owner": PublicKey, "signer": PublicKey, "deposit": u64},
+    ProviderKeyReplaced={"provider": u32, "key": PublicKey},
+    AccountOpened={"account": u32, "owner": PublicKey, "signer": PublicKey, "deposit": u64, "pairs": u32},
     Deposited={"account": u32, "amount": u64},
+    PairsBought={"account": u32, "pairs": u32},
     WithdrawalRequested={"account": u32, "amount": u64},
     RootPosted={"epoch": u32, "id": Hash},
-    RootFinal={"epoch": u32},
+    Closed={"successor": Option(u16)},
     Frozen={},
 )
 Query = Choice(
@@ -118,13 +178,15 @@ Query = Choice(
     Feed={"hub": u16, "start": Cursor},
     Balance={"key": PublicKey},
     Hub={"hub": u16},
-    Hubs={},
+    Hubs={"start": u16},
     Root={"hub": u16, "epoch": u32},
     Account={"account": AccountId},
-    AccountOf={"owner": PublicKey},
+    AccountsOf={"owner": PublicKey, "after": Option(AccountId)},
     Provider={"provider": u32},
     ProviderOf={"key": PublicKey},
-    **QUERIES,
+    Validator={"key": PublicKey},
+    Freeze={"hub": u16},
+    Recovered={"hub": u16, "provider": u32},
 )
 Finding = Choice(
     Outcome={"value": Option(Executed)},
@@ -135,8 +197,11 @@ Finding = Choice(
     Hubs={"value": List(HubInfo)},
     Root={"value": Option(PostedRoot)},
     Account={"value": Option(AccountInfo)},
+    Accounts={"value": List(AccountInfo)},
     Provider={"value": Option(ProviderInfo)},
-    **FINDINGS,
+    Validator={"value": Option(ValidatorInfo)},
+    Freeze={"value": Option(Freeze)},
+    Recovered={"value": u64},
 )
 
 Request = Choice(
@@ -145,7 +210,9 @@ Request = Choice(
     Ask={"id": u32, "at_least": u64, "query": Query},
     Status={"id": u32},
 )
-Goodbye = Choice(Elsewhere={}, Version={"speaks": u16}, WrongLedger={"ledger": LedgerId}, Malformed={"why": String})
+Goodbye = Choice(
+    Elsewhere={}, Version={"speaks": u16}, WrongLedger={"ledger": LedgerId}, Malformed={"why": String}, NotAdmitted={}
+)
 Admitted = Choice(Queued={"after": u64}, Executed={"executed": Executed})
 Reply = Choice(
     Welcome={"height": u64},

@@ -7,12 +7,13 @@ import random
 import signal
 import time
 from pathlib import Path
+from types import SimpleNamespace
 
 import exits
-import floods
+import upkeep
 from cluster import Cluster
 from connection import Record
-from faults import LEASE_S, Nemesis
+from faults import LEASE_S, Nemesis, ValidatorNemesis
 from load import Load
 
 STAGE_S = 120  # for preparing, and for winding up
@@ -43,37 +44,44 @@ async def watch_self(record):
             record.write("late", seconds=round(seconds, 2))
 
 
-async def faults(cluster, load, nemeses, seconds):
-    """Every group suffers every fault, and comes back."""
+async def faults(cluster, load, nemeses, validators, seconds):
+    """Every group suffers every fault and comes back, while one validator after another fails too."""
     cast = await asyncio.wait_for(load.prepare(), STAGE_S)
     cluster.record.write("load began")
     async with asyncio.TaskGroup() as tasks:
         acting = [tasks.create_task(actor) for actor in cast]
+        acting.append(tasks.create_task(validators.harry(enough := asyncio.Event())))
         await asyncio.gather(*(nemesis.run(seconds) for nemesis in nemeses))
         cluster.record.write("load ended")
         load.stopping = True
+        enough.set()
         async with asyncio.timeout(STAGE_S):
             await asyncio.gather(*acting)
             await load.wind_up()
 
 
-STORIES = {  # the replicas of each hub, the terms, and what happens
-    "faults": ((3, 5), {"finality": 1, "lease_s": LEASE_S}, faults),
-    "exits": (exits.HUB_REPLICAS, exits.TERMS, exits.story),
-    "floods": (floods.HUB_REPLICAS, floods.TERMS, floods.story),
-}
+FAULTS = SimpleNamespace(
+    HUBS=[{"replicas": 3}, {"replicas": 5}], VALIDATORS=4, TERMS={"lease_s": LEASE_S}, story=faults
+)
+STORIES = {"faults": FAULTS, "exits": exits, "upkeep": upkeep}
 
 
 async def play(cluster, rng, story, seconds):
     ledger, *hubs = cluster.groups
-    load = Load(random.Random(rng.random()), cluster.bank, ledger, hubs)
+    load = Load(random.Random(rng.random()), cluster.bank, cluster.strangers, ledger, hubs)
     nemeses = [Nemesis(random.Random(rng.random()), group, cluster.nodes[group.name]) for group in cluster.groups]
+    validators = ValidatorNemesis(random.Random(rng.random()), hubs, list(cluster.nodes["validators"]))
     await asyncio.gather(*(nemesis.whole() for nemesis in nemeses))
     async with asyncio.TaskGroup() as tasks:
         chores = [watch_disk(cluster), watch_self(cluster.record)]
         chores += [load.watch_blocks(), *(link.run() for link in load.ledger_links)]
         servants = [tasks.create_task(chore) for chore in chores]
-        await story(cluster, load, nemeses, seconds)
+        await story(cluster, load, nemeses, validators, seconds)
+        # A hub pays a fee for each root, so the balances add up only once no hub runs.
+        await asyncio.gather(*(node.end() for hub in hubs for node in cluster.nodes[hub.name]))
+        async with asyncio.timeout(STAGE_S):
+            await load.ledger.reach(ledger.progress + 2)
+            await load.read_books(cluster.funded)
         for servant in servants:
             servant.cancel()
 
@@ -81,12 +89,13 @@ async def play(cluster, rng, story, seconds):
 async def main(options):
     asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, asyncio.current_task().cancel)
     rng, record = random.Random(options.seed), Record(options.folder / "record.jsonl")
-    hub_replicas, terms, story = STORIES[options.story]
-    cluster = Cluster(record, options.program, options.folder, rng, hub_replicas, terms)
-    record.write("started", story=options.story, seed=options.seed, unix_s=time.time(), genesis=cluster.genesis)
+    story = STORIES[options.story]
+    cluster = Cluster(record, options.program, options.folder, rng, story)
+    about = dict(story=options.story, seed=options.seed, unix_s=time.time())
+    record.write("started", **about, genesis=cluster.genesis, admitted=cluster.groups[0].admitted_addresses)
     try:
         await cluster.start()
-        await play(cluster, rng, story, options.seconds)
+        await play(cluster, rng, story.story, options.seconds)
     finally:
         await cluster.end()
 

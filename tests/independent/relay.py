@@ -1,4 +1,5 @@
 """TCP relays that can be cut. A cut holds bytes back in silence, as a lost network does.
+A narrowed relay is an MTU black hole: it passes small writes, and holds a stream back from its first large one.
 
 They run in a process of their own. In the recorder's, every heartbeat would queue behind its clients'
 handshakes, so a failover would slow all the links of the majority, which no fault had asked for.
@@ -9,6 +10,8 @@ import contextlib
 import functools
 import subprocess
 import sys
+
+MTU = 1400
 
 
 class Relay:
@@ -23,6 +26,9 @@ class Relay:
             self.is_whole = whole
             order("heal" if whole else "cut", self.address)
 
+    def narrow(self, is_narrow):
+        order("narrow" if is_narrow else "widen", self.address)
+
 
 @functools.cache
 def exchange():
@@ -36,30 +42,45 @@ def order(verb, address):
     return answer
 
 
+class Path:
+    """The state of one relay, in the relays' process."""
+
+    def __init__(self):
+        self.whole, self.wide = asyncio.Event(), asyncio.Event()
+        self.whole.set()
+        self.wide.set()
+
+    def obey(self, verb):
+        {"cut": self.whole.clear, "heal": self.whole.set, "narrow": self.wide.clear, "widen": self.wide.set}[verb]()
+
+
 async def obey():
-    wholes = {}  # by the relay's address
+    paths = {}  # by the relay's address
     while line := await asyncio.to_thread(sys.stdin.readline):
         verb, address = line.split()
         if verb == "open":
-            whole = asyncio.Event()
-            server = await asyncio.start_server(functools.partial(serve, whole, address), "127.0.0.1", 0)
+            path = Path()
+            server = await asyncio.start_server(functools.partial(serve, path, address), "127.0.0.1", 0)
             address = "127.0.0.1:%d" % server.sockets[0].getsockname()[1]
-            wholes[address] = whole
-        (wholes[address].clear if verb == "cut" else wholes[address].set)()
+            paths[address] = path
+        else:
+            paths[address].obey(verb)
         print(address, flush=True)
 
 
-async def serve(whole, target, near_reader, near_writer):
+async def serve(path, target, near_reader, near_writer):
     with contextlib.suppress(OSError, asyncio.CancelledError), contextlib.closing(near_writer):
-        await whole.wait()
+        await path.whole.wait()
         far_reader, far_writer = await asyncio.open_connection(*target.rsplit(":", 1))
-        await asyncio.gather(pump(whole, near_reader, far_writer), pump(whole, far_reader, near_writer))
+        await asyncio.gather(pump(path, near_reader, far_writer), pump(path, far_reader, near_writer))
 
 
-async def pump(whole, reader, writer):
+async def pump(path, reader, writer):
     with contextlib.suppress(OSError), contextlib.closing(writer):
         while data := await reader.read(1 << 16):
-            await whole.wait()
+            if len(data) > MTU:
+                await path.wide.wait()
+            await path.whole.wait()
             writer.write(data)
             await writer.drain()
 

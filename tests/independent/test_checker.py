@@ -111,6 +111,38 @@ def hub_1(part):
     return part.get("id") == 1 and "frozen" in part
 
 
+def without(name):
+    return [event for event in genuine() if event["event"] != name]
+
+
+def verdict(name):
+    return lambda part: part.get("verdict") == name
+
+
+def queued(part):
+    return isinstance(part.get("value"), dict) and part["value"].get("is") == "Queued"
+
+
+def pairs_denied(part):
+    return part.get("error") == a("WrongKey")
+
+
+def some_pairs():
+    return next(found for _, query, found in Model(genuine()).proofs() if query["is"] == "Pairs")
+
+
+def signed_a_rival_with_a_sound_store():
+    events = doctor(verdict("SignedAnother"), put(verdict="Signed"), "offered")
+    return [event for event in events if event["event"] != "fault"]
+
+
+def root_behind_a_stranger(block):
+    entries = block.get("entries", [])
+    return any(entry["outcome"].get("value", {}).get("is") == "RootPosted" for entry in entries[:1]) and any(
+        "error" in entry["outcome"] for entry in entries
+    )
+
+
 FAULTS = {
     "receipts_are_signed_by_the_hub": [lambda: doctor(its_answer, put(attempt="00" * 8))],
     "only_genuine_vouchers_are_receipted": [lambda: doctor(its_voucher, put(signature="11" * 64), "sent")],
@@ -142,7 +174,19 @@ FAULTS = {
         lambda: doctor(kind("Pair", "newest"), put(newest=None), every=True),
     ],
     "proofs_hold_against_the_ledgers_roots": [
-        lambda: doctor(having("sibling"), lambda step: add("sum")(step["sibling"]))
+        lambda: doctor(having("sibling"), lambda step: add("sum")(step["sibling"])),
+        lambda: doctor(kind("Accounts", "root"), lambda found: add("seen")(found["root"])),  # a root never posted
+        lambda: doctor(having("at_least", "version"), add("at_least", 1000), "sent", every=True),
+    ],
+    "only_its_provider_gets_a_pairs_proof": [lambda: doctor(pairs_denied, replace(a("Ok", value=some_pairs())))],
+    "a_posted_root_can_be_proven_within_ten_seconds": [lambda: doctor(having("began"), add("began", -10.1), "proved")],
+    "roots_do_not_queue_behind_strangers": [
+        lambda: doctor(root_behind_a_stranger, lambda block: block["entries"].reverse(), every=True),
+        lambda: doctor(lambda part: part.get("why") == a("NotAdmitted"), replace(a("Welcome", height=1))),
+    ],
+    "a_transaction_that_cannot_pay_its_fee_is_dropped": [
+        lambda: doctor(kind("CannotPayFee"), replace(a("BadSignature"))),
+        lambda: doctor(queued, replace(a("Err", error=a("CannotPayFee", balance=0, fee=1000)))),
     ],
     "only_its_parties_read_a_pair": [
         lambda: doctor(lambda part: part.get("why") == a("WrongKey"), replace(a("Welcome"))),
@@ -155,69 +199,86 @@ FAULTS = {
     "a_queued_transaction_is_executed_exactly_once": [
         lambda: doctor(entry_of_repeated_claim, put(id="00" * 32), every=True)
     ],
-    "each_transaction_does_what_the_rules_say": [lambda: doctor(repeated_claim, put(paid=1), every=True)],
+    "each_transaction_does_what_the_rules_say": [
+        lambda: doctor(repeated_claim, put(paid=1), every=True),
+        lambda: doctor(kind("InsufficientFunds"), add("balance", -1), every=True),
+    ],
     "the_ledgers_books_match_its_blocks": [lambda: doctor(having("pool"), add("pool"), every=True)],
     "everyone_is_paid_exactly_once": [
         lambda: doctor(having("hub", "amount"), add("amount")),
         lambda: doctor(having("withdrawn"), add("withdrawn", -1)),
     ],
-    "money_is_conserved": [lambda: doctor(kind("Balance", "value"), add("value"))],
+    "money_is_conserved": [
+        lambda: doctor(kind("Balance", "value"), add("value")),
+        lambda: doctor(having("fee", "lease_s"), add("fee"), "started"),
+    ],
     "no_receipts_without_a_lease": [lambda: doctor(having("lease_s"), add("lease_s", -20), "started")],
     "service_is_back_within_ten_seconds": [lambda: stall(10.1)],
-    "nodes_recover_with_no_operator": [lambda: [event for event in genuine() if event["event"] != "healed"]],
+    "nodes_recover_with_no_operator": [lambda: without("healed")],
 }
 EXITS = {
-    "a_posted_root_is_in_the_archive": [
-        lambda: doctor(having("rebuilt"), replace({"at": 0, "event": "archived", "hub": 1, "epoch": 2}), "archived"),
-        lambda: doctor(having("rebuilt"), lambda event: add("sum")(event["rebuilt"]["providers"]), "archived"),
-    ],
     "a_lost_hub_is_frozen_and_owes_nothing": [
-        lambda: doctor(lambda part: part.get("paid") and "compensated" in part, add("short"), every=True),
-        lambda: doctor(lambda part: part == a("Balance", value=10**9), put(value=0)),  # the bond is not returned
+        lambda: doctor(kind("Presented"), add("short"), every=True),
+        lambda: doctor(kind("Silence"), replace(a("Fraud")), every=True),
     ],
     "everyone_is_paid_exactly_once": [
-        lambda: doctor(lambda part: part.get("paid") and part.get("compensated") == 0, add("paid", -1), every=True),
+        lambda: doctor(lambda part: kind("Recovered")(part) and part["value"], add("value", -1), every=True),
         lambda: doctor(lambda part: "withdrawn" in part and part["id"] == {"hub": 0, "index": 5}, add("withdrawn")),
     ],
     "each_transaction_does_what_the_rules_say": [
         lambda: doctor(kind("Presented"), add("paid"), every=True),
         lambda: doctor(kind("Refunded"), add("paid"), every=True),
-        lambda: doctor(kind("Compensated"), add("paid"), every=True),
-        lambda: doctor(kind("Demanded"), add("deadline", -1), every=True),
+        lambda: doctor(kind("NoQuorum"), add("signed"), every=True),
         lambda: doctor(kind("NotSilent"), add("start", -1), every=True),
         lambda: doctor(kind("WindowClosed"), add("closes", -1), every=True),
     ],
-    "the_ledgers_books_match_its_blocks": [lambda: doctor(having("finalized"), add("finalized", -1), every=True)],
-    "money_is_conserved": [lambda: doctor(hub_1, add("bond"))],
+    "the_ledgers_books_match_its_blocks": [lambda: doctor(having("cause", "closes"), add("closes"))],
     "refusals_are_true": [lambda: doctor(its_answer, put(**a("Refused", refusal=a("Frozen"))))],
     "a_frozen_hub_that_comes_back_returns_no_receipt": [
         lambda: doctor(frozen_answer, put(**a("Receipted", previous=0, epoch=1, attempt="00" * 8)))
     ],
     "an_honest_hub_that_is_up_is_never_frozen": [lambda: doctor(hub_1, put(frozen=50))],
-    "every_demand_is_answered_with_the_truth": [
-        lambda: doctor(having("signed"), add("signed")),
-        lambda: doctor(kind("Listing", "rows"), lambda answer: answer["rows"].clear(), every=True),
-        lambda: doctor(having("leaves"), lambda opening: opening["leaves"].pop()),
-        lambda: doctor(kind("Answered"), replace(a("Transferred")), every=True),
+    "a_validator_signs_true_roots_and_no_others": [
+        lambda: doctor(verdict("BadVoucher"), put(verdict="WrongTrees"), "offered"),
+        lambda: doctor(lambda part: part.get("expected") == "Signed", put(verdict="BadVoucher"), "offered"),
+        lambda: doctor(verdict("Overdrawn"), put(verdict="Signed"), "offered"),
+        signed_a_rival_with_a_sound_store,
     ],
-    "a_proven_lie_freezes_its_hub": [lambda: doctor(kind("Overdrawn"), replace(a("Silence")), every=True)],
-    "the_story_tested_what_it_is_for": [lambda: doctor(kind("Compensated"), put(paid=0), every=True)],
+    "a_thief_does_no_more_harm_than_is_allowed": [
+        lambda: doctor(kind("Fraud"), replace(a("Silence")), every=True),
+        lambda: doctor(lambda part: "withdrawn" in part and part["id"] == {"hub": 3, "index": 1}, add("withdrawn", -1)),
+        lambda: doctor(lambda part: part.get("hub") == 3 and "amount" in part, add("amount", -1)),
+    ],
+    "a_leader_that_cannot_work_is_replaced": [lambda: doctor(having("deposed"), put(deposed=False), "reigned")],
+    "the_story_tested_what_it_is_for": [lambda: doctor(kind("Presented"), put(short=0), every=True)],
 }
-FLOODS = {
-    "a_demand_is_turned_away_only_by_paid_ones": [
-        lambda: doctor(kind("Demanded"), put(**a("Transferred")), every=True)
+UPKEEP = {
+    "pairs_stay_within_allowances_and_the_hubs_limit": [
+        lambda: doctor(having("opening_pairs"), add("opening_pairs", -1), "started"),
+        lambda: doctor(having("max_pairs"), add("max_pairs", -1), "started", every=True),
     ],
-    "each_transaction_does_what_the_rules_say": [
-        lambda: doctor(kind("TooSoon"), add("start", -1), every=True),
-        lambda: doctor(kind("QueueFull"), put(**a("Expired")), every=True),  # grace for no reason
+    "refusals_are_true": [
+        lambda: doctor(kind("AllowanceUsed"), add("allowance")),
+        lambda: doctor(kind("AllowanceUsed"), replace(a("HubFull")), every=True),
+        lambda: doctor(kind("Retired"), put(successor=None)),
     ],
-    "the_ledgers_books_match_its_blocks": [lambda: doctor(having("finalized"), add("finalized", -1), every=True)],
-    "the_story_tested_what_it_is_for": [lambda: doctor(kind("TooSoon"), put(**a("NotHub")), every=True)],
+    "a_drained_hub_has_every_receipt_in_a_root": [lambda: doctor(kind("Receipted"), add("epoch", 1000), every=True)],
+    "no_root_lands_without_a_quorum": [lambda: doctor(having("began"), add("began", -15), "quorum was away")],
+    "roots_keep_coming_while_a_quorum_is_up": [lambda: doctor(having("at"), add("at", 1000), "calm ended")],
+    "no_leader_is_deposed_for_its_validators_faults": [
+        lambda: doctor(lambda part: part.get("replica") == 1 and "retirement" in part, put(leader=7), every=True)
+    ],
+    "validators_change_only_as_announced": [
+        lambda: doctor(having("pending_replacement"), put(pending_replacement=None)),
+        lambda: doctor(having("replacements"), lambda info: info["validators"].pop(), every=True),
+    ],
+    "a_damaged_checkpoint_is_kept_until_it_is_replaced": [lambda: doctor(having("kept"), put(kept=False), "damaged")],
+    "the_story_tested_what_it_is_for": [lambda: without("quorum was away")],
 }
 
 
 def doctored():
-    return {"faults": FAULTS, "exits": EXITS, "floods": FLOODS}[genuine()[0]["story"]]
+    return {"faults": FAULTS, "exits": EXITS, "upkeep": UPKEEP}[genuine()[0]["story"]]
 
 
 def objects(case):
@@ -227,11 +288,12 @@ def objects(case):
 
 class Doctored(unittest.TestCase):
     def test_every_check_is_tried(self):
-        self.assertEqual({check.__name__ for check in checker.CHECKS}, {*FAULTS, *EXITS, *FLOODS})
+        self.assertEqual({check.__name__ for check in checker.CHECKS}, {*FAULTS, *EXITS, *UPKEEP})
 
     def test_every_check_objects_to_a_doctored_record(self):
         cases = [(check, n) for check in checker.CHECKS for n in range(len(doctored().get(check.__name__, ())))]
-        some_payment()  # worked out once, before the workers fork
+        some_payment()  # worked out once, before the workers fork, as are the verdicts on signatures
+        list(checker.hub.only_genuine_vouchers_are_receipted(Model(genuine())))
         with ProcessPoolExecutor(4, multiprocessing.get_context("fork")) as workers:
             missed = [case for case, caught in zip(cases, workers.map(objects, cases)) if not caught]
         self.assertEqual(missed, [])

@@ -2,13 +2,12 @@
 
 import json
 import re
-import tempfile
 import unittest
 from pathlib import Path
 
 import protocol as p
 import protocol_ledger as pl
-from archive import Archive, Leaves
+import zip215
 from borsh import a
 
 DOCS = Path(__file__).parents[2] / "docs"
@@ -30,6 +29,19 @@ class Payments(unittest.TestCase):
         self.assertEqual(p.voucher_message(LEDGER, self.voucher).hex(), PAYMENTS["voucher_message"])
         self.assertEqual(p.Voucher.encode(self.voucher).hex(), PAYMENTS["voucher"]["bytes"])
 
+    def test_odd_signatures(self):
+        signer, message = p.OddKey(bytes.fromhex(PAYMENTS["signer"]["seed"])), p.voucher_message(LEDGER, self.voucher)
+        listed = PAYMENTS["odd_vouchers"]
+        valid = [decode(p.Voucher, text)["signature"] for text in listed["valid"]]
+        invalid = [decode(p.Voucher, text)["signature"] for text in listed["invalid"].values()]
+        ours = [signer.sign(message) for _ in range(zip215.KINDS)]
+        self.assertEqual((len(set(ours)), ours[0], ours[8:]), (len(valid), valid[0], valid[8:]))
+        for signature in valid + ours:
+            self.assertTrue(p.signed_by(signer.public, message, signature))
+            self.assertFalse(p.signed_by(signer.public, b"another message", signature))
+        for signature in invalid + signer.nearly_sign(message):
+            self.assertFalse(p.signed_by(signer.public, message, signature))
+
     def test_a_receipt_proves_its_statement_and_no_other(self):
         receipt = decode(p.Receipt, PAYMENTS["receipt"]["bytes"])
         self.assertEqual(receipt["statement"], GROUP[2])
@@ -39,7 +51,7 @@ class Payments(unittest.TestCase):
         submission = {"voucher": self.voucher, "attempt": GROUP[1]["attempt"], "price": 100}
         provider = a("Provider", provider=7)
         for name, request in {
-            "hello as provider 7": a("Hello", version=1, ledger=LEDGER, hub=2, party=provider),
+            "hello as provider 7": a("Hello", version=p.VERSION, ledger=LEDGER, hub=2, party=provider),
             "submit the voucher, attempt 1001, price 100": a("Submit", submissions=[submission]),
             "ask 4: balance of account 5": a("Ask", id=4, query=a("Balance", index=5)),
         }.items():
@@ -80,18 +92,21 @@ class Trees(unittest.TestCase):
 class Ledger(unittest.TestCase):
     listed = re.findall(r"^([a-z ]+):\n((?:  [0-9a-f]+\n)+)", (DOCS / "protocol-ledger.md").read_text(), re.M)
     vectors = {name: bytes.fromhex(text) for name, text in listed}
-    keys = [p.Key(bytes([n]) * 32) for n in range(11)]
+    keys = [p.Key(bytes([n]) * 32) for n in range(21)]
     id = vectors["ledger id"].hex()
 
     def test_genesis(self):
         public = [key.public for key in self.keys]
-        accounts = [{"owner": key, "signer": key, "deposit": 100} for key in public[5:7]]
+        accounts = [{"owner": key, "signer": key, "deposit": 100, "pairs": 3} for key in public[5:7]]
+        admission = dict(key=public[0], owner=public[12], addresses=["hub:7000"], validators=public[13:17])
         genesis = {
             "salt": 7,
-            "terms": {**pl.DEFAULT_TERMS, "finality": 2, "root_gap": 0, "bond": 50},
+            "admin": public[11],
+            "terms": dict(zip(pl.DEFAULT_TERMS, (6, 40, 4, 1, 0, 7, 5, 3))),
             "balances": [{"key": public[9], "amount": 1000}],
-            "providers": public[2:5],
-            "hubs": [{"key": public[0], "addresses": ["hub0:7000"], "bond": 50, "accounts": accounts}],
+            "providers": [{"key": public[n], "payee": public[n + 16]} for n in (2, 3, 4)],
+            "validators": [{"key": public[n], "address": f"v{n}:1", "proof_address": f"v{n}:2"} for n in range(13, 18)],
+            "hubs": [{"admission": {**admission, "quorum": 3, "max_pairs": 100}, "accounts": accounts}],
         }
         self.assertEqual(pl.genesis_file(genesis), self.vectors["genesis"])
         self.assertEqual(pl.ledger_id(genesis), self.id)
@@ -104,6 +119,9 @@ class Ledger(unittest.TestCase):
 
     def test_a_claim_and_its_outcome(self):
         root, claim = (pl.Transaction.decode(self.vectors[name])["body"]["action"] for name in ("root", "claim"))
+        signers = [self.keys[n] for n in (0, 13, 14, 15)]
+        attestations = [pl.attest(key, pl.root_message(root["root"])) for key in signers]
+        self.assertCountEqual([root["hub"], *root["validators"]], attestations)
         leaf = p.PROVIDERS.open(root["root"]["providers"], 2, claim["rows"][0]["proof"])
         self.assertEqual(leaf, {"pairs": p.PAIRS.root({1: {"total": 5}})})
         outcome = pl.Reply.decode(self.vectors["found outcome of claim"])["finding"]["value"]["outcome"]
@@ -111,35 +129,34 @@ class Ledger(unittest.TestCase):
         self.assertEqual(outcome, a("Ok", value=a("Claimed", provider=2, paid=5, bad_rows=bad_rows)))
 
     def test_messages(self):
-        self.assertEqual(pl.Request.decode(self.vectors["hello"]), a("Hello", version=1, ledger=self.id))
+        self.assertEqual(pl.Request.decode(self.vectors["hello"]), a("Hello", version=pl.VERSION, ledger=self.id))
         self.assertEqual(pl.Request.decode(self.vectors["ask feed"])["query"]["start"], {"height": 1, "offset": 0})
         feed, hub, provider = (
             pl.Reply.decode(self.vectors[f"found {name}"])["finding"]["value"] for name in ("feed", "hub", "provider")
         )
-        self.assertEqual([event["is"] for event in feed["events"]], ["RootPosted", "Deposited", "RootFinal"])
+        self.assertEqual([event["is"] for event in feed["events"]], ["Block", "RootPosted", "Deposited"])
         self.assertEqual((hub["deposited"], hub["pool"]), (225, 220))
         self.assertEqual(provider["paid"], [{"hub": 0, "amount": 5}])
 
 
-class Disputes(unittest.TestCase):
-    vectors = json.loads((DOCS / "vectors-disputes.json").read_text())
-    leaves = Leaves(dict(vectors["accounts"]), {7: dict(vectors["pairs of provider 7"])})
+class Exits(unittest.TestCase):
+    vectors = json.loads((DOCS / "vectors-exits.json").read_text())
+    root = decode(pl.Freeze, vectors["freeze"]["bytes"])["root"]
 
-    def test_the_archive(self):
-        with tempfile.TemporaryDirectory() as folder:
-            for name, text in self.vectors["archive"].items():
-                (path := Path(folder, name)).parent.mkdir(parents=True, exist_ok=True)
-                path.write_bytes(bytes.fromhex(text))
-            self.assertEqual(Archive(Path(folder, self.vectors["ledger"], "2")).leaves(3), self.leaves)
+    def action(self, name):
+        return decode(pl.Action, self.vectors["actions"][name])
 
-    def test_our_proofs_are_the_same(self):
-        names = "present the receipt", "refund account 5"
-        present, refund = (decode(pl.Action, self.vectors["winding up"][name]) for name in names)
-        self.assertEqual(
-            {"provider": present["proof"], "pair": present["rows"][0]["pair"]}, self.leaves.pair_proof(5, 7)
-        )
-        self.assertEqual(refund["proof"], self.leaves.account_proof(5))
+    def test_the_frozen_root_follows_from_its_leaves(self):
+        leaves = p.Leaves(dict(self.vectors["accounts"]), {7: dict(self.vectors["pairs of provider 7"])})
+        self.assertEqual({**self.root, **leaves.nodes()}, self.root)
 
-    def test_challenges(self):
-        kinds = {decode(pl.Action, text)["evidence"]["is"] for text in self.vectors["challenges"].values()}
-        self.assertEqual(kinds, {"Shorted", "Account", "AccountFell", "ProviderFell", "PairFell"})
+    def test_the_proofs_in_the_actions(self):
+        present, fraud = self.action("present the receipt"), self.action("prove fraud by the receipt")
+        self.assertEqual({"provider": present["proof"], "pair": present["rows"][0]["pair"]}, fraud["proof"])
+        self.assertEqual(p.open_pair(self.root, 5, 7, fraud["proof"]), 200)
+        leaf = p.ACCOUNTS.open(self.root["accounts"], 5, self.action("refund account 5")["proof"])
+        self.assertEqual(leaf, dict(self.vectors["accounts"])[5])
+
+    def test_closing_and_freezing(self):
+        self.assertEqual(self.action("close hub 2, with successor 3"), a("CloseHub", hub=2, successor=3))
+        self.assertEqual(self.action("freeze hub 2"), a("Freeze", hub=2))

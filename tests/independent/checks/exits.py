@@ -1,13 +1,11 @@
-"""The archive, and hubs that are lost, attacked or lying. None of these leans on the model of a payout."""
+"""Hubs that are lost, retired, attacked or robbed. None of these checks leans on the model of a payout."""
 
-import itertools
 import math
 from collections import Counter
 
 from checks import check
-from checks.hub import genuine
-from protocol import ACCOUNTS, PAIRS, PROVIDERS, by_key, climb
-from protocol_disputes import LISTED_PER_PAGE, PAGE_KEYS, Demand
+from checks.ledger import last_word
+from zip215 import KINDS
 
 
 def freezes(h):
@@ -15,31 +13,14 @@ def freezes(h):
 
 
 @check
-def a_posted_root_is_in_the_archive(h):
-    """It is read as soon as its block is, and a frozen root once more. Its leaves must give the root."""
-    yield from (f"root {key} was never looked for" for key in h.roots.keys() - {*map(root_of, h.events["archived"])})
-    for event in h.events["archived"]:
-        root = h.roots[root_of(event)]["root"]
-        nodes = {side: root[side] for side in ("accounts", "providers")}
-        if (event.get("root"), event.get("rebuilt"), event.get("listed")) != (root, nodes, root["providers"]):
-            yield f"the ledger has {root}, and the archive {event}"
-
-
-def root_of(event):
-    return event["hub"], event["epoch"]
-
-
-@check
 def a_lost_hub_is_frozen_and_owes_nothing(h):
-    """Nothing is short, and a silent hub has its bond back. `everyone_is_paid_exactly_once` does the sums."""
-    balances = {query["key"]: balance for _, query, balance in h.ledger_findings("Balance")}
+    """No presented receipt is paid short. `everyone_is_paid_exactly_once` does the sums."""
     for hub, doom in h.doomed.items():
-        cause, bond = ("Unanswered", 0) if doom["alive"] else ("Silence", h.genesis["hubs"][hub]["bond"])
-        if (found := (freezes(h).get(hub, {}).get("cause"), balances.get(h.hub_keys[hub]))) != ({"is": cause}, bond):
-            yield f"hub {hub} should be frozen for {cause} and get {bond} back, and not {found}"
-    for call, query, recovered in h.ledger_findings("Recovered"):
-        if query["hub"] in h.doomed and (recovered["short"] or recovered["compensated"]):
-            yield call
+        if (cause := freezes(h).get(hub, {}).get("cause")) != {"is": doom["cause"]}:
+            yield f"hub {hub} should be frozen for {doom['cause']}, and not for {cause}"
+    for _, entry, _ in h.replay[1]:
+        if entry["outcome"].get("value", {}).get("short") and h.body_of(entry)["action"]["hub"] in h.doomed:
+            yield entry
 
 
 @check
@@ -60,55 +41,50 @@ def an_honest_hub_that_is_up_is_never_frozen(h):
             yield f"hub {hub} was frozen in block {height}"
 
 
-def page_is_true(tree, leaves, start, opening):
-    shown = by_key(opening["leaves"])
-    in_page = [{key: leaf for key, leaf in each.items() if 0 <= key - start < PAGE_KEYS} for each in (shown, leaves)]
-    return in_page[0] == in_page[1] and climb(tree.root(shown), start, opening["steps"]) == tree.root(leaves)
-
-
-def answer_is_true(h, demand, page, answer):
-    subject, leaves = demand["subject"], h.leaves(h.roots[demand["hub"], demand["epoch"]]["root"])
-    if not answer or answer["is"] != subject["is"]:
-        return False
-    if subject["is"] == "Listing":
-        account = {"hub": demand["hub"], "index": subject["account"]}
-        listed = h.listing(demand)[page * LISTED_PER_PAGE :][:LISTED_PER_PAGE]
-        return len(answer["rows"]) == len(listed) and all(
-            (row["provider"], row["proof"]) == (provider, leaves.pair_proof(account["index"], provider))
-            and row["signed"] >= total
-            and genuine(h, dict(account=account, provider=provider, total=row["signed"], signature=row["voucher"]))
-            for row, (provider, total) in zip(answer["rows"], listed)
-        )
-    tree, under = {
-        "Accounts": (ACCOUNTS, leaves.accounts),
-        "Providers": (PROVIDERS, leaves.providers),
-        "Pairs": (PAIRS, leaves.pairs.get(subject.get("provider"), {})),
-    }[subject["is"]]
-    return page_is_true(tree, under, subject["start"], answer["opening"])
-
-
 @check
-def every_demand_is_answered_with_the_truth(h):
-    """The truth is what follows from the receipts. Missing answers come first: without them, it may not add up."""
-    answered = {Demand.encode(effect["demand"]) for effect in h.effects("Answered")}
-    for effect in h.effects("Demanded"):
-        real = effect["demand"]["hub"] < len(h.hub_keys)
-        if real and effect["demand"]["hub"] not in h.doomed and Demand.encode(effect["demand"]) not in answered:
-            yield f"never answered: {effect}"
-    for call, query, answer in h.ledger_findings("Answer"):
-        if not answer_is_true(h, query["demand"], query["page"], answer):
+def a_drained_hub_has_every_receipt_in_a_root(h):
+    """Only a closed hub drains. Once it says `Drained`, the ledger has a root for all that it ever receipts."""
+    for call, _, found in h.hub_findings("Drain"):
+        hub = h.books_at(call.answered).hubs[call.hub]
+        epochs = (each.statement["epoch"] for each in h.payments if each.statement["account"]["hub"] == call.hub)
+        if not hub.closed or (found["status"]["retirement"]["is"] == "Drained" and max(epochs) > len(hub.roots)):
             yield call
 
 
 @check
-def a_proven_lie_freezes_its_hub(h):
-    for event in h.events["lied"]:
-        if (freeze := freezes(h).get(event["hub"], {})).get("cause") != {"is": event["cause"]}:
-            yield f"{event} led to {freeze}"
+def a_thief_does_no_more_harm_than_is_allowed(h):
+    """Its short root freezes the hub. A payer loses at most what it signed, and a provider nothing in a root."""
+    for robbery in h.events["robbed"]:
+        hub = robbery["hub"]
+        if (freeze := freezes(h).get(hub, {})).get("cause") != {"is": "Fraud"}:
+            yield f"{robbery} led to {freeze}"
+        for _, account in last_word(h, "Account"):
+            lost = account["deposited"] - account["withdrawn"]
+            if account["id"]["hub"] == hub and not 0 <= lost <= robbery["signed"][account["id"]["index"]]:
+                yield f"{robbery} left {account}"
+        paid = {
+            it["id"]: row["amount"] for _, it in last_word(h, "Provider") for row in it["paid"] if row["hub"] == hub
+        }
+        if paid != dict(enumerate(robbery["rooted"])):
+            yield f"{robbery} paid providers {paid}"
 
 
-def situations(h):
-    """Whether each thing that the story is there to test came about."""
+def failures(h):
+    return {entry["outcome"].get("error", {}).get("is") for _, entry, _ in h.replay[1]}
+
+
+def refusals(h):
+    return {call.reply["refusal"]["is"] for call in h.answers("Refused")}
+
+
+def fault_situations(h):
+    dealt = {event["kind"] for event in h.events["fault"] if event["group"] == "validators"}
+    yield "every fault of a validator", len(dealt) == 6
+    yield "a stranger who was denied a pair's proof", any(it.reply and "error" in it.reply for it in h.proof_asks)
+    yield "a transaction that could not pay", any(h.rejections("CannotPayFee"))
+
+
+def exit_situations(h):
     for hub, freeze in freezes(h).items():
         if hub not in h.doomed or not freeze["root"]:
             continue
@@ -117,33 +93,36 @@ def situations(h):
         spent = {index: sum(pair.totals[-1] for pair in h.pairs_of(hub, index)) for index in now}
         paid = {index: h.books[freeze["height"]].accounts[hub, index]["withdrawn"] for index in now}
         late = [it for it in h.payments if it.statement["account"]["hub"] == hub and it.offered > h.frozen_since(hub)]
-        yield "receipts in no final root", any(spent[index] > leaf["spent"] for index, leaf in leaves.items())
+        epoch = freeze["root"]["epoch"]
+        split = ([0 < pair.in_epoch(epoch) < pair.totals[-1] for pair in h.pairs_of(hub, index)] for index in now)
+        yield "receipts in no root", any(spent[index] > leaf["spent"] for index, leaf in leaves.items())
         yield "a top-up spent, but in no root", any(spent[index] > leaf["deposited"] for index, leaf in leaves.items())
         yield "an account that spent, but is in no root", any(spent[index] for index in now.keys() - leaves.keys())
         yield "a withdrawal in no root", any(now[index].released > leaf["released"] for index, leaf in leaves.items())
         yield "a withdrawal not collected", any(leaf["released"] > paid[index] for index, leaf in leaves.items())
-        yield "a root that the freeze made void", (hub, freeze["root"]["epoch"] + 1) in h.roots
         yield "a receipt after the freeze", bool(late)
+        yield "each kind of signature both in a root and presented", any(sum(pairs) == KINDS for pairs in split)
     refused = {call.hub for call in h.answers("Refused") if call.reply["refusal"]["is"] == "Frozen"}
     yield "each lost hub said that it was frozen", refused == h.doomed.keys()
-    yield "every kind of answer", len({it["demand"]["subject"]["is"] for it in h.effects("Answered")}) == 4
-    yield "a share of a bond", any(effect["paid"] for effect in h.effects("Compensated"))
+    yield "a thief's receipt that was paid short", any(effect["short"] for effect in h.effects("Presented"))
+    yield "every kind of false certificate", {"NoQuorum", "RepeatedSigner", "BadAttestation", "NotHub"} <= failures(h)
+    yield "a false fraud proof", "NoFraud" in failures(h)
 
 
-def flood_situations(h):
-    books, failures = h.books[-1], [entry["outcome"].get("error", {}) for _, entry, _ in h.replay[1]]
-    gaps = {books.terms["root_gap"] * times for times in (1, 4)}
-    apart = {new - old for hub in books.hubs for (_, old), (_, new) in itertools.pairwise(hub.roots)}
-    yield "a root that came too soon", any(failure.get("is") == "TooSoon" for failure in failures)
-    yield "a root just far enough from the last, both held and not", gaps <= apart
-    yield "a demand turned away", bool(h.turned_away)
-    yield "a deadline for each of five stretches", len({*books.stretches.values()}) >= 5
-    yield "a demand after grace", books.graces and [*books.stretches.values()][-1] == 1
+def upkeep_situations(h):
+    hubs = [info for _, _, info in h.ledger_findings("Hub")]
+    yield "every refusal of a full or retired hub", {"AllowanceUsed", "HubFull", "Retired"} <= refusals(h)
+    yield "a deposit at a closed hub", "Closed" in failures(h)
+    yield "a quorum away in five ways", len(h.events["quorum was away"]) == 5
+    yield "a validator replaced", any(info["replacements"] and not info["pending_replacement"] for info in hubs)
+    yield "a provider's key replaced", bool(h.effects("ProviderKeyReplaced"))
 
 
 @check
 def the_story_tested_what_it_is_for(h):
     seen = Counter()
-    for what, happened in situations(h) if h.doomed else flood_situations(h) if h.story == "floods" else ():
+    for what, happened in {"faults": fault_situations, "exits": exit_situations, "upkeep": upkeep_situations}[h.story](
+        h
+    ):
         seen[what] += happened
     return (f"there was never {what}" for what, count in seen.items() if not count)

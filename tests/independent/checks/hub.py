@@ -1,13 +1,12 @@
 """What a hub said: its receipts, refusals, roots and answers to queries."""
 
-import itertools
 import math
 from collections import Counter, defaultdict
 
 from books import account_of
 from checks import check
 from history import pair_of
-from protocol import ACCOUNTS, PROVIDERS, open_pair, root_id, run_is_signed, signed_by, voucher_message
+from protocol import ACCOUNTS, PROVIDERS, root_id, run_is_signed, signed_by, voucher_message
 
 
 def genuine(h, voucher):
@@ -107,6 +106,22 @@ def a_connection_keeps_its_order(h):
 # Refusals and deposits
 
 
+def closed_door_is_true(h, call):
+    """For the refusals of a voucher that would raise its total, but for a drain or a limit on pairs."""
+    (hub, index, _), refusal = pair_of(call.request["voucher"]), call.reply["refusal"]
+    before = h.pairs[pair_of(call.request["voucher"])].at_least(call.sent)
+    if refusal["is"] == "Retired":
+        drains = (it for it in h.hub_asks if it.request["query"]["is"] == "Drain" and it.hub == hub)
+        drained = any(it.sent < call.answered and it.connection["party"]["is"] == "Operator" for it in drains)
+        successor = h.books_at(call.answered).hubs[hub].closed == {"successor": refusal["successor"]}
+        return drained and successor and before < call.request["voucher"]["total"]
+    held = [key for key, pair in h.pairs.items() if key[0] == hub and pair.at_most(call.answered)]
+    if refusal["is"] == "HubFull":
+        return not before and len(held) >= h.books[-1].hubs[hub].max_pairs
+    allowed = refusal["allowance"] in [limit.pairs for limit in h.limits_during(hub, index, call)]
+    return not before and allowed and sum(key[1] == index for key in held) >= refusal["allowance"]
+
+
 def refusal_is_true(h, call):
     voucher, price, refusal = call.request["voucher"], call.request["price"], call.reply["refusal"]
     hub, index, provider = pair_of(voucher)
@@ -123,6 +138,8 @@ def refusal_is_true(h, call):
     if kind == "UnknownProvider":
         registered = next((books.height for books in h.books if provider < len(books.providers)), math.inf)
         return call.sent <= h.known_to_hub(hub, registered)
+    if kind in ("Retired", "HubFull", "AllowanceUsed"):
+        return closed_door_is_true(h, call)
     if kind == "OverLimit":
         spents = (
             limit.deposited - limit.released - refusal["available"] for limit in h.limits_during(hub, index, call)
@@ -156,6 +173,18 @@ def no_payer_spends_more_than_its_deposit(h):
         for index, leaf in h.leaves(posted["root"]).accounts.items():
             if leaf["spent"] + leaf["released"] > leaf["deposited"]:
                 yield f"account {index} is {leaf} in {posted}"
+
+
+@check
+def pairs_stay_within_allowances_and_the_hubs_limit(h):
+    held = Counter()  # by hub, and by account
+    for payment in h.payments:
+        if payment.statement["previous"] == 0:
+            hub, _ = account = account_of(payment.statement["account"])
+            held.update([hub, account])
+            allowance = max((each.pairs for each in h.limits[account] if each.possible < payment.heard), default=0)
+            if held[account] > allowance or held[hub] > h.books[-1].hubs[hub].max_pairs:
+                yield f"{payment.statement} made pair {held[account]} of {allowance}, and the hub's pair {held[hub]}"
 
 
 # Roots
@@ -215,37 +244,28 @@ def reads_reflect_every_earlier_receipt(h):
                 yield call
 
 
-@check
-def proofs_hold_against_the_ledgers_roots(h):
-    for call, query, found in itertools.chain(*map(h.hub_findings, ("AccountProof", "ProviderProof", "PairProof"))):
-        posted = h.roots.get((call.hub, found.get("root", query)["epoch"]))
-        try:
-            if not posted or found.get("root", posted["root"]) != posted["root"]:
-                raise ValueError("the ledger has no such root")
-            if query["is"] == "AccountProof":
-                ACCOUNTS.open(posted["root"]["accounts"], query["index"], found["proof"])
-            elif query["is"] == "ProviderProof":
-                PROVIDERS.open(posted["root"]["providers"], query["provider"], found["proof"])
-            else:
-                open_pair(posted["root"], query["index"], query["provider"], found["proof"])
-        except ValueError as error:
-            yield f"{error}: {call}"
+def keys_of(h, hub, party):
+    books = h.books[-1]
+    if party["is"] == "Operator":
+        return books.hubs[hub].key, books.hubs[hub].owner
+    if party["is"] == "Provider":
+        return [key for each in h.books for key in each.providers[party["provider"] :][:1]]
+    return [books.accounts[hub, party["index"]][name] for name in ("owner", "signer")]
 
 
 @check
 def only_its_parties_read_a_pair(h):
+    """And only its operator drains a hub."""
     for call in h.hellos:
-        party, books = call.request["party"], h.books[-1]
+        party = call.request["party"]
         if call.reply == {"is": "Welcome"} and party["is"] != "Anyone":
-            account = books.accounts.get((call.hub, party.get("index")), {})
-            keys = [account.get("owner"), account.get("signer")] if account else [books.providers[party["provider"]]]
-            if call.connection["key"] not in keys:
+            if call.connection["key"] not in keys_of(h, call.hub, party):
                 yield call
     for call in h.hub_asks:
         query, party = call.request["query"], call.connection["party"]
         payer = party == {"is": "Payer", "index": query.get("index")}
         provider = party == {"is": "Provider", "provider": query.get("provider")}
-        allowed = {"Balance": payer, "Pair": payer or provider, "PairProof": provider}.get(query["is"], True)
+        rights = {"Balance": payer, "Pair": payer or provider, "Drain": party["is"] == "Operator"}
         result = call.reply["result"] if call.reply else {}
-        if result.get("error") == {"is": "NotYours"} if allowed else "value" in result:
+        if result.get("error") == {"is": "NotYours"} if rights.get(query["is"], True) else "value" in result:
             yield call

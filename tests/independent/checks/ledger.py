@@ -2,13 +2,13 @@
 
 import bisect
 import itertools
+import math
 from collections import Counter
 
 from books import account_of
 from checks import check
 from protocol import signed_by
-from protocol_disputes import Demand
-from protocol_ledger import transaction_message
+from protocol_ledger import ROOTS_KEPT, transaction_message
 
 BLOCK_MS, BLOCK_TRANSACTIONS = 2000, 6000
 
@@ -24,6 +24,19 @@ def blocks_are_slow_and_small(h):
 
 
 @check
+def roots_do_not_queue_behind_strangers(h):
+    """A live hub's go first in a block, and the listener that they come through admits nobody else."""
+    for header, entries in h.blocks:
+        live = [hub.key for hub in h.books[header["height"] - 1].hubs if not hub.freeze]
+        from_hubs = [entry["sender"] in live and entry["id"] not in h.transactions for entry in entries]
+        if from_hubs != sorted(from_hubs, reverse=True):
+            yield f"a root is behind another transaction in block {header['height']}"
+    for call in h.ledger_calls:
+        if call.connection["address"] in h.admitted_addresses and call.reply and call.reply["is"] != "Goodbye":
+            yield call
+
+
+@check
 def the_ledger_never_changes_its_story(h):
     for call, query, block in h.ledger_findings("Block"):
         for header, entries in h.blocks[query["height"] - 1 : query["height"]]:
@@ -31,6 +44,9 @@ def the_ledger_never_changes_its_story(h):
                 yield f"block {query['height']} read differently at {call.answered}"
     for call, query, posted in h.ledger_findings("Root"):
         first = h.roots.get((query["hub"], query["epoch"]))
+        newest = len(h.books[: call.reply["height"] + 1][-1].hubs[query["hub"]].roots)
+        if not posted and query["epoch"] <= newest - ROOTS_KEPT:
+            continue
         if not posted or (posted["root"], posted["posted"]) != (first["root"], first["posted"]):
             yield call
     heard = sorted((call.answered, call.reply.get("height", 0)) for call in h.ledger_calls if call.reply)
@@ -69,21 +85,37 @@ def a_queued_transaction_is_executed_exactly_once(h):
 
 
 @check
-def a_demand_is_turned_away_only_by_paid_ones(h):
-    return (call for call, _, block in h.turned_away if not block)
+def a_transaction_that_cannot_pay_its_fee_is_dropped(h):
+    """The load's senders have either plenty or nothing. `money_is_conserved` shows that all the others paid.
+
+    A replica may not have applied the block that funded a sender, unless this connection has already shown it.
+    """
+    funded = {key: books.height for books in reversed(h.books) for key, amount in books.balances.items() if amount > 0}
+    broke = {"is": "Err", "error": {"is": "CannotPayFee", "balance": 0, "fee": h.genesis["terms"]["fee"]}}
+    for call in itertools.chain(*h.transactions.values()):
+        since = funded.get(call.request["transaction"]["body"]["sender"], math.inf)
+        if call.reply and (call.shown >= since if call.reply["result"] == broke else since == math.inf):
+            yield call
+
+
+def is_as_expected(h, height, entry, expected):
+    said, due = entry["outcome"].get("error", {}), expected.get("error", {})
+    if "balance" in said and {**said, "balance": due.get("balance")} == due:
+        return h.could_be_balance(said["balance"], due["balance"], entry["sender"], height, h.made(height) + 0.1)
+    return entry["outcome"] == expected
 
 
 @check
 def each_transaction_does_what_the_rules_say(h):
     for height, entry, expected in h.replay[1]:
-        if entry["outcome"] != expected:
-            yield f"block {height} has {entry}, and the rules give {expected}"
+        if not is_as_expected(h, height, entry, expected):
+            yield f"block {height} has {entry}, and the rules give {expected} for {h.body_of(entry)['action']['is']}"
     for header, entries in h.blocks:
         frozen = [hub.key for hub in h.books[header["height"]].hubs if hub.freeze]
         for entry in entries:
             too_late = entry["sender"] in frozen and entry["outcome"].get("error") == {"is": "Frozen"}
             if not h.body_of(entry) and not too_late:
-                yield f"block {header['height']} has {entry}, which is neither ours nor a hub's good root or answer"
+                yield f"block {header['height']} has {entry}, which is neither ours nor a hub's good root"
 
 
 @check
@@ -92,27 +124,24 @@ def the_ledgers_books_match_its_blocks(h):
         found = (each for each in h.ledger_findings(kind) if each[0].reply["height"] < len(h.books))
         return ((call, query, value, h.books[call.reply["height"]]) for call, query, value in found)
 
-    for call, query, balance, books in findings("Balance"):
-        if balance != books.balances[query["key"]]:
+    for call, query, said, books in findings("Balance"):
+        balance = books.balances[query["key"]]
+        if said != balance and not h.could_be_balance(said, balance, query["key"], books.height, call.answered):
             yield call
     for call, query, account, books in findings("Account"):
         if account != books.accounts.get(account_of(query["account"])):
             yield call
     for call, _, hub, books in findings("Hub"):
-        own, final = books.hubs[hub["id"]], hub["newest_final"]
-        newest_final = (len(own.finalized), own.finalized[-1]) if own.finalized else None
-        said = hub["pool"], hub["frozen"], final and (final["root"]["epoch"], final["finalized"])
-        if said != (own.pool, own.freeze and own.freeze["height"], newest_final):
+        own = books.hubs[hub["id"]]
+        newest = dict(zip(("root", "posted"), own.roots[-1])) if own.roots else None
+        said = hub["pool"], hub["frozen"], hub["closed"], hub["addresses"], hub["newest"]
+        if said != (own.pool, own.freeze and own.freeze["height"], own.closed, own.addresses, newest):
             yield call
     for call, query, freeze, books in findings("Freeze"):
         if freeze != books.hubs[query["hub"]].freeze:
             yield call
-    for call, query, info, books in findings("Demand"):
-        if info != books.demands.get(Demand.encode(query["demand"])):
-            yield call
     for call, query, recovered, books in findings("Recovered"):
-        whose = query["provider"], query["hub"]
-        if [*recovered.values()] != [books.recovered[whose], books.short[whose], books.compensated[whose]]:
+        if recovered != books.recovered[query["provider"], query["hub"]]:
             yield call
 
 
@@ -131,7 +160,7 @@ def everyone_is_paid_exactly_once(h):
     for _, provider in last_word(h, "Provider"):
         paid.update({(provider["id"], each["hub"]): each["amount"] for each in provider["paid"]})
     for query, recovered in last_word(h, "Recovered"):
-        paid[query["provider"], query["hub"]] += recovered["paid"]
+        paid[query["provider"], query["hub"]] += recovered
     paid = Counter({(provider, hub): amount for (provider, hub), amount in paid.items() if hub < len(h.hub_keys)})
     if paid != earned:
         yield f"by (provider, hub), {dict(paid - earned)} was overpaid and {dict(earned - paid)} is still owed"
@@ -143,11 +172,11 @@ def everyone_is_paid_exactly_once(h):
 
 @check
 def money_is_conserved(h):
-    """At the end every pool is empty, and balances, bonds and burned fees add up to what genesis made."""
-    made = sum(each["amount"] for each in h.genesis["balances"]) + sum(hub["bond"] for hub in h.genesis["hubs"])
+    """At the end every pool is empty, and the balances and the burned fees add up to what genesis made."""
+    made, terms = sum(each["amount"] for each in h.genesis["balances"]), h.genesis["terms"]
+    registrations = sum(len(h.effects(it)) for it in ("AccountOpened", "ProviderRegistered", "ProviderKeyReplaced"))
     held = sum(balance for _, balance in last_word(h, "Balance"))
-    held += sum(hub["bond"] for _, hubs in last_word(h, "Hubs") for hub in hubs)
-    held += sum(effect["fee"] for effect in h.effects("Demanded"))
+    held += terms["fee"] * sum(len(entries) for _, entries in h.blocks) + terms["registration_fee"] * registrations
     pools = [hub["pool"] for _, hubs in last_word(h, "Hubs") for hub in hubs]
     if held != made or any(pools):
         yield f"genesis made {made}; {held} is accounted for, and pools {pools}"

@@ -35,6 +35,11 @@ def outages(h, hub):
             yield since, healed.get(fault["fault"], math.inf)
 
 
+def uncovered(start, end, spans):
+    """How much of the time from `start` to `end` lies in none of these spans."""
+    return end - start - sum(max(0, min(end, until) - max(start, since)) for since, until in spans)
+
+
 def signs_of_life(h, hub):
     """When each new receipt of this hub was first heard of, or each new block for None."""
     if hub is not None:
@@ -52,8 +57,7 @@ def waits(h):
     lost = {hub: lease_lasts_until(h, hub, it["at"]) if it["alive"] else it["at"] for hub, it in h.doomed.items()}
 
     def wait(hub, start, end):
-        end = max(start, min(end, lost.get(hub, end)))
-        return end - start - sum(max(0, min(end, until) - max(start, since)) for since, until in excused[hub])
+        return uncovered(start, max(start, min(end, lost.get(hub, end))), excused[hub])
 
     for hub in excused:
         what = "a new block" if hub is None else f"a new receipt of hub {hub}"
@@ -67,6 +71,16 @@ def waits(h):
 @check
 def service_is_back_within_ten_seconds(h):
     return (f"waited {seconds:.1f} s for {what}" for seconds, what in waits(h) if not seconds <= LONGEST_GAP_S)
+
+
+@check
+def a_leader_that_cannot_work_is_replaced(h):
+    return (event for event in h.events["reigned"] if not event["deposed"])
+
+
+@check
+def a_damaged_checkpoint_is_kept_until_it_is_replaced(h):
+    return (event for event in h.events["damaged"] if not event["kept"])
 
 
 @check

@@ -28,6 +28,7 @@ const IN_FORCE: &str = "in-force.json";
 
 /// A connection is named by the address that was called, on both of its sides.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
 pub(super) struct Conditions {
     /// Nothing gets through these, either way, and nobody is told.
     pub silent: Vec<String>,
