@@ -3,18 +3,31 @@
 //! A voucher names a provider but not a site. Without a binding, any site could name a real
 //! provider in its 402, relay the agent's payment there, and be served as that agent.
 
-use std::{fmt, net::SocketAddr, str::FromStr};
+use std::{
+    collections::HashMap,
+    fmt,
+    net::SocketAddr,
+    str::FromStr,
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use hyper::Uri;
 use meterline_protocol::{
     Domain, LedgerId, PublicKey, Refusal, SecretKey, Signature, Voucher, encode,
 };
+use meterline_verify::{Check, Key, Verifier};
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use crate::{
     failure::Failure,
     x402::{Payload, WirePayload},
 };
+
+/// Each signer's table takes 6 KiB.
+const MAX_KNOWN_SIGNERS: usize = 8192;
+const KNOWN_SIGNERS_LIFETIME: Duration = Duration::from_secs(60);
 
 /// The signer's statement that it sent this voucher to this origin.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -97,28 +110,73 @@ impl fmt::Display for Origin {
     }
 }
 
-/// Checks that one key signed both the voucher and a binding to one of `origins`.
-///
-/// The hub accepts only vouchers by the account's signer. So once a payment has a receipt, that key
-/// is known to be the signer's, even if the ledger could not be asked.
-pub(crate) fn verify(
-    payload: &WirePayload,
+/// Checks payments' bindings for one server.
+pub(crate) struct BindingChecker {
     ledger: LedgerId,
-    origins: &[Origin],
-) -> Result<Payload, Failure> {
-    let binding = payload.binding.as_ref().ok_or(Failure::NoBinding)?;
-    if !origins.iter().any(|origin| origin.0 == binding.origin) {
-        // The message goes into a header, so the sender must not choose its length.
-        return Err(Failure::WrongOrigin(binding.origin.chars().take(100).collect()));
+    origins: Vec<Origin>,
+    known: Mutex<KnownSigners>,
+}
+
+/// Signers that have paid, each with the table that makes checking its signatures fast.
+struct KnownSigners {
+    keys: HashMap<PublicKey, Arc<Key>>,
+    since: Instant,
+}
+
+impl BindingChecker {
+    pub fn new(ledger: LedgerId, origins: Vec<Origin>) -> Self {
+        let known = KnownSigners { keys: HashMap::new(), since: Instant::now() };
+        Self { ledger, origins, known: Mutex::new(known) }
     }
-    let voucher = Voucher::from(payload.voucher);
-    if !voucher.is_signed_by(&binding.key, ledger) {
-        return Err(Refusal::BadSignature.into());
+
+    /// Checks that one key signed both the voucher and a binding to one of our origins.
+    ///
+    /// The hub accepts only vouchers by the account's signer. So once a payment has a receipt, that
+    /// key is known to be the signer's, even if the ledger could not be asked.
+    pub fn verify(&self, payload: &WirePayload) -> Result<Payload, Failure> {
+        let binding = payload.binding.as_ref().ok_or(Failure::NoBinding)?;
+        if !self.origins.iter().any(|origin| origin.0 == binding.origin) {
+            // The message goes into a header, so the sender must not choose its length.
+            return Err(Failure::WrongOrigin(binding.origin.chars().take(100).collect()));
+        }
+        let voucher = Voucher::from(payload.voucher);
+        let Voucher { account, provider, total, .. } = voucher;
+        let signed = [
+            (&Voucher::message(self.ledger, account, provider, total)[..], &voucher.signature),
+            (&message(self.ledger, &voucher, &binding.origin), &binding.signature),
+        ];
+        let known = self.known.lock().keys.get(&binding.key).cloned();
+        let mut is_valid = Vec::new();
+        if let Some(key) = &known {
+            let checks =
+                signed.map(|(message, signature)| Check { key, message, signature: &signature.0 });
+            Verifier::new().verify(&checks, &mut is_valid);
+        } else {
+            is_valid.extend(
+                signed.map(|(message, signature)| binding.key.verifies(message, signature)),
+            );
+        }
+        if !is_valid[0] {
+            return Err(Refusal::BadSignature.into());
+        }
+        if !is_valid[1] {
+            return Err(Failure::BadBinding);
+        }
+        Ok(Payload { voucher: payload.voucher, step: payload.step, signer: binding.key })
     }
-    if !binding.key.verifies(&message(ledger, &voucher, &binding.origin), &binding.signature) {
-        return Err(Failure::BadBinding);
+
+    /// Notes a signer that has paid. A table is dear to build, so strangers get none, and a full cache
+    /// is emptied now and then instead of replacing an entry for each payment.
+    pub fn remember(&self, signer: PublicKey) {
+        let mut known = self.known.lock();
+        if known.keys.len() >= MAX_KNOWN_SIGNERS {
+            if known.since.elapsed() < KNOWN_SIGNERS_LIFETIME {
+                return;
+            }
+            *known = KnownSigners { keys: HashMap::new(), since: Instant::now() };
+        }
+        known.keys.entry(signer).or_insert_with(|| Key::registered(&signer.0).into());
     }
-    Ok(Payload { voucher: payload.voucher, step: payload.step, signer: binding.key })
 }
 
 #[cfg(test)]
@@ -165,10 +223,15 @@ mod tests {
             (Some(bind(&signer, &earlier, ours)), Err("meterline_bad_binding")),
             (Some(bind(&stranger, &voucher, ours)), Err("meterline_bad_signature")),
         ];
+        let [fresh, familiar] =
+            [(); 2].map(|()| BindingChecker::new(ledger, vec![ours.parse().unwrap()]));
+        familiar.remember(signer.public());
+        familiar.remember(stranger.public());
         for (binding, expected) in cases {
             let payload = WirePayload { voucher: voucher.into(), step: Text(Amount(1)), binding };
-            let verified = verify(&payload, ledger, &[ours.parse().unwrap()]);
-            assert_eq!(verified.map(|it| it.signer).map_err(|it| it.code()), expected);
+            for verified in [fresh.verify(&payload), familiar.verify(&payload)] {
+                assert_eq!(verified.map(|it| it.signer).map_err(|it| it.code()), expected);
+            }
         }
     }
 }

@@ -10,7 +10,8 @@ use serde_json::json;
 use tokio::net::TcpListener;
 
 use crate::{
-    Origin, Till, binding,
+    Origin, Till,
+    binding::BindingChecker,
     failure::Failure,
     http::{self, Request, Response},
     till::Item,
@@ -24,8 +25,7 @@ pub struct Facilitator {
     till: Till,
     /// What its sales are recorded as. The middleware does not say which route was bought.
     item: Item,
-    /// Where agents reach the provider's service.
-    origins: Vec<Origin>,
+    bindings: BindingChecker,
 }
 
 #[derive(Deserialize)]
@@ -36,8 +36,10 @@ struct Call {
 }
 
 impl Facilitator {
+    /// `origins` are where agents reach the provider's service.
     pub fn new(till: Till, origins: Vec<Origin>) -> Self {
-        Self { till, item: Item::new("facilitator", None), origins }
+        let bindings = BindingChecker::new(till.ledger(), origins);
+        Self { till, item: Item::new("facilitator", None), bindings }
     }
 
     pub async fn serve(self, on: TcpListener, shutdown: impl Future<Output = ()>) -> Result<()> {
@@ -85,7 +87,7 @@ impl Facilitator {
         let terms = Requirements::new(self.till.ledger(), self.till.provider(), price, None);
         terms.check(&call.payment_requirements)?;
         terms.check(&payment.accepted)?;
-        let payload = binding::verify(&payment.payload, self.till.ledger(), &self.origins)?;
+        let payload = self.bindings.verify(&payment.payload)?;
         Ok((payload, price))
     }
 
@@ -96,6 +98,7 @@ impl Facilitator {
         };
         match self.till.buy(payload, price).await {
             Ok((mut funds, sale)) => {
+                self.bindings.remember(payload.signer);
                 funds.charge(price, &self.item);
                 drop(funds);
                 // The work follows our answer, so a crash must not give its price back.

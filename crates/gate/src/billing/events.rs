@@ -6,14 +6,14 @@
 
 use std::borrow::Cow;
 
-use bytes::BytesMut;
-
 /// The longest event. The last one of an answer may repeat all of it.
 const MAX_EVENT_BYTES: usize = 4 << 20;
 
 #[derive(Default)]
 pub struct Splitter {
-    buffer: BytesMut,
+    buffer: Vec<u8>,
+    /// Where the next event starts in the buffer.
+    start: usize,
     /// How much of the buffer is known to hold no end of an event.
     searched: usize,
     /// Whether the last byte was a CR, so that an LF which comes next is part of the same line end.
@@ -26,6 +26,9 @@ pub struct EventTooLong;
 impl Splitter {
     /// Adds bytes. The caller must take all complete events before it adds more.
     pub fn push(&mut self, mut bytes: &[u8]) -> Result<(), EventTooLong> {
+        self.buffer.drain(..self.start);
+        self.searched -= self.start;
+        self.start = 0;
         if self.buffer.len() > MAX_EVENT_BYTES {
             return Err(EventTooLong);
         }
@@ -47,14 +50,14 @@ impl Splitter {
     }
 
     /// The next complete event, with the blank line that ends it.
-    pub fn next(&mut self) -> Option<BytesMut> {
+    pub fn next(&mut self) -> Option<&[u8]> {
         while let Some(offset) = memchr::memchr(b'\n', &self.buffer[self.searched..]) {
             let at = self.searched + offset;
-            if at == 0 || self.buffer[at - 1] == b'\n' {
-                self.searched = 0;
-                return Some(self.buffer.split_to(at + 1));
-            }
             self.searched = at + 1;
+            if at == self.start || self.buffer[at - 1] == b'\n' {
+                let start = std::mem::replace(&mut self.start, at + 1);
+                return Some(&self.buffer[start..=at]);
+            }
         }
         self.searched = self.buffer.len();
         None
@@ -62,7 +65,7 @@ impl Splitter {
 
     /// Completes the last event, for a server that ends its stream without a blank line.
     pub fn end(&mut self) {
-        if !self.buffer.is_empty() {
+        if self.start < self.buffer.len() {
             let missing = if self.buffer.ends_with(b"\n") { "\n" } else { "\n\n" };
             self.buffer.extend_from_slice(missing.as_bytes());
         }
@@ -106,9 +109,13 @@ mod tests {
                 let mut events = Vec::new();
                 for piece in sent.as_bytes().chunks(piece_size) {
                     splitter.push(piece).unwrap();
-                    events.extend(std::iter::from_fn(|| splitter.next()));
+                    events.extend(std::iter::from_fn(|| splitter.next().map(<[u8]>::to_vec)));
                 }
-                assert_eq!(events, EVENTS.map(|(event, _)| event), "{line_end:?} {piece_size}");
+                assert_eq!(
+                    events,
+                    EVENTS.map(|(event, _)| event.as_bytes()),
+                    "{line_end:?} {piece_size}"
+                );
             }
         }
         for (event, expected) in EVENTS {
@@ -121,7 +128,7 @@ mod tests {
         let mut splitter = Splitter::default();
         splitter.push(b"data: a").unwrap();
         splitter.end();
-        assert_eq!(splitter.next().unwrap(), "data: a\n\n");
+        assert_eq!(splitter.next().unwrap(), b"data: a\n\n");
         let pushed = (0..100).take_while(|_| splitter.push(&[b'a'; 1 << 20]).is_ok()).count();
         assert_eq!(pushed, 5);
     }

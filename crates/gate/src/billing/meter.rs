@@ -97,11 +97,14 @@ impl Meter {
         if self.splitter.push(bytes).is_err() {
             return self.fail("it sent an event of more than 4 MiB");
         }
+        // The events borrow from the splitter, so it is set aside while the rest of the meter changes.
+        let mut splitter = std::mem::take(&mut self.splitter);
         while self.end.is_none()
-            && let Some(event) = self.splitter.next()
+            && let Some(event) = splitter.next()
         {
             self.receive_event(event, now);
         }
+        self.splitter = splitter;
     }
 
     /// Notes that the server ended its response in good order.
@@ -241,22 +244,22 @@ impl Meter {
         self.held.front().filter(|_| self.held.len() > self.awaiting_count)
     }
 
-    fn receive_event(&mut self, bytes: BytesMut, now: Duration) {
-        let data = events::data(&bytes);
+    fn receive_event(&mut self, bytes: &[u8], now: Duration) {
+        let data = events::data(bytes);
         if data.is_empty() {
             // A keep-alive is free. Only the gateway may write notes.
             if !bytes.starts_with(NOTE_PREFIX.as_bytes()) && self.held.is_empty() {
-                self.hold(&[&bytes], Some(self.released.cover), self.released.arrived);
+                self.hold(&[bytes], Some(self.released.cover), self.released.arrived);
             }
             return;
         }
         if *data == *b"[DONE]" {
-            return self.finish(bytes.freeze());
+            return self.finish(bytes);
         }
         let Some(event) = Event::parse(&data) else {
             // What cannot be read may well be output, so it is not free.
             self.received_text += data.len() as u64;
-            return self.hold(&[&bytes], self.cover_by_time(now), now);
+            return self.hold(&[bytes], self.cover_by_time(now), now);
         };
         let text = event.text_bytes();
         self.received_text += text;
@@ -270,9 +273,9 @@ impl Meter {
         };
         match event.kind() {
             EventKind::Error => self.fail("it sent an error"),
-            EventKind::Last => self.finish(bytes.freeze()),
+            EventKind::Last => self.finish(bytes),
             EventKind::OnlyUsage if !self.call.wants_usage => self.hold(&[], cover, now),
-            _ => self.hold_without_counts(&bytes, &data, &event, cover, now),
+            _ => self.hold_without_counts(bytes, &data, &event, cover, now),
         }
         if self.is_counted && self.is_abandoned && cover.is_some() {
             self.fail("it was stopped");
@@ -356,14 +359,14 @@ impl Meter {
     }
 
     /// Ends the stream at its last event, which may repeat the whole answer and so is paid for too.
-    fn finish(&mut self, last: Bytes) {
+    fn finish(&mut self, last: &[u8]) {
         let Some(report) = self.report.filter(|report| report.text == self.received_text) else {
             return self.fail("it did not report its usage");
         };
         let price = self.call.model.price(report.usage);
         self.cover_held_events(price);
         self.hold(&[], Some(price), report.arrived);
-        self.end = Some(End::Done(last));
+        self.end = Some(End::Done(Bytes::copy_from_slice(last)));
     }
 }
 

@@ -9,7 +9,7 @@ use serde_json::{Value, json};
 use super::money::{Money, Rate};
 use crate::x402::Text;
 
-const TOKENS_PER_RATE: u128 = 1_000_000;
+const TOKENS_PER_RATE: u64 = 1_000_000;
 
 /// Four counts of tokens that do not overlap.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -96,7 +96,11 @@ impl Model {
         for (rate, count) in self.rates().into_iter().zip(counts) {
             sum = sum.saturating_add(u128::from(rate) * u128::from(count));
         }
-        let units = u64::try_from(sum.div_ceil(TOKENS_PER_RATE)).unwrap_or(u64::MAX);
+        // This runs for every token, and dividing 128 bits is slow.
+        let units = match u64::try_from(sum) {
+            Ok(sum) => sum.div_ceil(TOKENS_PER_RATE),
+            Err(_) => sum.div_ceil(TOKENS_PER_RATE.into()).try_into().unwrap_or(u64::MAX),
+        };
         Amount(units.saturating_add(self.fee.0.0))
     }
 

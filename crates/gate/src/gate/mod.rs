@@ -40,7 +40,8 @@ use self::{
     upstream::Upstream,
 };
 use crate::{
-    Origin, Till, Vitals, binding,
+    Origin, Till, Vitals,
+    binding::BindingChecker,
     failure::Failure,
     http::{self, Request, Response},
     till::{Funds, Sale},
@@ -56,6 +57,7 @@ const PARSERS: usize = 2;
 pub struct Gate {
     config: Config,
     routes: Routes,
+    bindings: BindingChecker,
     till: Till,
     upstream: Upstream,
     calls: Calls,
@@ -108,6 +110,7 @@ impl Gate {
             Till::open(client, key, &config.folder, claim_every, config.cap, &sharing).await?;
         Ok(Self {
             routes,
+            bindings: BindingChecker::new(till.ledger(), config.origins.clone()),
             till,
             upstream,
             calls: Calls::new(config.instance.as_deref()),
@@ -198,7 +201,8 @@ impl Gate {
             response
         };
         let payment = Payment::from_header(header).map_err(|failure| refuse(failure, None))?;
-        let payload = self.verify(&payment).map_err(|failure| refuse(failure, None))?;
+        let payload =
+            self.bindings.verify(&payment.payload).map_err(|failure| refuse(failure, None))?;
         let bought =
             async { self.till.buy(payload, offer.check(&self.till, &payment.accepted)?).await };
         let (funds, sale) = bought.await.map_err(|failure| refuse(failure, Some(payload)))?;
@@ -216,7 +220,10 @@ impl Gate {
         }
         let missing = || Failure::Malformed("there is no PAYMENT-SIGNATURE header".into());
         let header = request.headers().get(x402::SIGNATURE).ok_or_else(missing);
-        let payload = match header.and_then(Payment::from_header).and_then(|it| self.verify(&it)) {
+        let payload = match header
+            .and_then(Payment::from_header)
+            .and_then(|it| self.bindings.verify(&it.payload))
+        {
             Ok(payload) => payload,
             Err(failure) => return self.refuse(&failure, None),
         };
@@ -238,11 +245,8 @@ impl Gate {
         self.with_settlement(served, paid)
     }
 
-    fn verify(&self, payment: &Payment) -> Result<Payload, Failure> {
-        binding::verify(&payment.payload, self.till.ledger(), &self.config.origins)
-    }
-
     fn paid(&self, sale: Sale, payload: &Payload, request: &Extensions) -> Paid {
+        self.bindings.remember(payload.signer);
         let connection = request.get().expect("the server gives every request its connection");
         Paid { sale, connection: self.fairness.protect(connection, payload.signer) }
     }

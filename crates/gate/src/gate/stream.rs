@@ -199,7 +199,10 @@ impl Stream {
             self.funds.draw(self.asked);
         }
         let waker = self.waker.clone();
-        self.advance(&mut Context::from_waker(&waker));
+        // A stream that is flowing is left to its connection, which reads more at a time.
+        if self.is_paused || self.last_read.elapsed() >= TICK {
+            self.advance(&mut Context::from_waker(&waker));
+        }
 
         let silence = self.last_read.elapsed();
         let seconds = payment_timeout.as_secs();
