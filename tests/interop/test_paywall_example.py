@@ -3,7 +3,6 @@
 import os
 import subprocess
 import sys
-from pathlib import Path
 
 from processes import PATIENCE_S, reserve_port, until
 from world import HERE, PROGRAM, World
@@ -24,7 +23,8 @@ def test_the_paywall_example_charges_for_a_search_and_a_stream(tmp_path):
         gate.prints(r"counter +\$0\.25 +\$0\.25 +\$0\.25 +\$1\.00")
         until(lambda: world.http.get(f"{gate.url}/health").is_success, "the API")
 
-        env = {**os.environ, "PATH": f"{Path(PROGRAM).parent}:{os.environ['PATH']}"}
+        (tmp_path / "meterline").symlink_to(PROGRAM)
+        env = {**os.environ, "PATH": f"{tmp_path}:{os.environ['PATH']}"}
         command = [sys.executable, PAYWALL / "pay.py", gate.url]
         output = subprocess.check_output(command, cwd=tmp_path, env=env, timeout=PATIENCE_S, text=True)
         assert "'asked': '/search?q=tea'" in output
