@@ -21,6 +21,25 @@ would fail every transaction that carried it, and nothing could replace it.
 
 A sender with a slow link would hold a validator's one slot. So it gives up below 100,000 pairs a second, and that limit halves at each try.
 
+## Reading the vouchers
+
+Vouchers are read from the live pair table, 512 in each turn on the state machine's thread, and at most 100 MB/s leave for each validator.
+At first each slice was its own round trip between two threads. Fifty million pairs are 98,000 such trips, so half a millisecond for each would
+take 49 s of the 90 allowed. A frame's eight slices are now asked for together.
+
+That change rests on this arithmetic, and not on a measurement. We tried to compare the two with seals of 5 million pairs, but the machine had
+32 cores and a load average of 80 to 120. Sending took 21 and 47 s with one slice at a time, and 22 to 50 s and 24 s with eight.
+The certifier and the validators' workers run at a low priority, so on such a machine they get a few percent of a core each.
+
+| Run, with four validators on the same busy machine | Load average | From the seal to a block | Intake |
+|---|---|---|---|
+| 200,000 vouchers a second over 2.4 million pairs, 10 s epochs | 56 to 73 | 7.3, 13.2, 4.0 and 4.1 s | Nothing unserved |
+| The same, while the machine's disk nearly filled | 72 to 260 | 41 s, and the next root missed the benchmark's deadline of 140 s | Nothing unserved |
+| 250,000 a second, 10 million new pairs in one epoch, data in memory | 55 to 85 | 69 s | At least 243,000 receipts in every second after the seal |
+
+We kept no logs of the second run, so starvation is our guess and not a finding. None of these says whether a headline root lands within 10 s
+on a machine of its own.
+
 ## Giving way
 
 The design let a leader give way to a replica "that has sealed when the leader has not, or that reaches the ledger and a quorum".
@@ -57,3 +76,14 @@ supervisor would restart it in a loop.
 
 Draining is a command in the log, so every replica stops at the same voucher, and a restart cannot undo it. A retry still gets its receipt. The
 hub goes on sealing afterwards, since withdrawals need roots and silence would let a stranger freeze it first.
+
+## What the simulator found
+
+- **A drain could outlive its query.** An operator asked too early, a failover swallowed the answer, and the proposal was applied seconds later,
+  just after the owner had closed the hub. Intake stopped with nobody asking. Now a query that finds the hub open proposes nothing.
+- **With every store lost and one validator down, roots waited 13 s more.** Each validator asked its peers in turn, for up to 9 s, before it would take
+  the hub's leaves. It now takes them once its peers have been silent for 3 s.
+- **One of our own checks was wrong.** It gave every voucher 2.5 s while validators failed, but the library holds an early voucher for 3 s by design.
+  It now gives 1 s, and adds the hold only for priced vouchers.
+- **A planted bug went unnoticed.** A validator that never refills itself passed the dead hub's story, because the hub came back after its freeze and refilled it.
+  The story now keeps that hub from the validators.
