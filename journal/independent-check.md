@@ -342,10 +342,22 @@ A firewall or a NAT that all replicas share would behave alike. Two cures were c
 | Cure | |
 |---|---|
 | A budget that successes refill, as in gRPC | It is empty after a peer's pause, and refills only once calls succeed, which is when hedges are no longer needed. Not built |
-| A token bucket for each peer: 32 at once, then 4 a second | Chosen, since it bounds the extra connections whatever the cause |
+| A token bucket for each peer: at first 32 at once, then 4 a second | Chosen, since it bounds the extra connections whatever the cause |
 
-With the bucket and the same seeds, the first story's relay held under 800 descriptors, and the black hole troubled no other group. The machine was less loaded by then (50 to 90), so that is no controlled comparison.
-`a_silent_peer_gets_only_the_budget_of_extra_attempts` pins the bound.
+With the bucket and the same seeds, the first story's relay held under 800 descriptors, and the black hole troubled no other group. But the machine was less loaded by then.
+So the first story's cluster was started idle, and its relay was stopped for 170 ms of every 200, for 5 s. It holds about 450 descriptors at rest.
+
+| Program | Runs | The relay's descriptors at the peak | Time until all groups served again |
+|---|---|---|---|
+| No budget | 3 | 19,674 to 20,000, its limit | not within 15 s |
+| 32 at once, then 4 a second | 5 | 3,055 to 4,233 | 0.9 to 2.7 s |
+| The same, and none for 0.5 s after a late answer | 2 | 3,514 and 3,784 | 2.5 and 2.6 s |
+| 8 at once, then 4 a second (kept) | 2 | 2,303 and 2,694 | 1.6 and 2.2 s |
+| No hedging at all | 2 | 489 | 0.1 s |
+
+So the budget ends the storm, and `a_silent_peer_gets_only_the_budget_of_extra_attempts` pins it. With a burst of 8, the simulation's gray story passed 96 seeds of 96, with half of all connections dead 18 times.
+**But hedging still makes congestion worse.** Pausing after a late answer did not help, probably because the first wave of hedges comes before any late answer does.
+An idea that was not tried is to hedge only while another connection to that peer answers promptly, which tells a dead path from a slow one.
 
 **A ledger replica can say `CannotPayFee` to a sender that has just been funded,** if the client saw that block at another replica. Nothing is lost, and to confirm each such
 rejection with the leader would let junk cost the ledger a round trip. So the protocol document now says so. The new check had demanded more than any document promised.
@@ -358,6 +370,7 @@ It now requires the rejection to be true as of a block that the same connection 
 - Hub 2 was frozen at once, and its last receipts were presented 50 s later, when the window had closed. The old story froze it late enough, and the new one does again.
 - An account was opened between "load began" and the first voucher, and that counted as 7 s of an outage. It is now opened before.
 - The check that roots go first counted the failed post of a frozen hub, which has no class of its own.
+- The fault that damages a checkpoint came before a young group had written one. It now waits for the file.
 
 ### The runs
 
@@ -372,5 +385,14 @@ Debug builds, on a machine that others kept at a load average of 50 to 190.
 | | exits | 20699119 | 2.8 s | all kept: 18,011 submissions, 60 faults |
 | | upkeep | 4044018199 | 4.0 s | `CannotPayFee`; all kept by the corrected check |
 | With hung disks too | all three | 3758719480, 2191289089, 1580492592 | 2.4, 2.7 and 4.0 s | all kept, in 150 s: 122,677 submissions, 127 faults |
+| fefd509 | exits | 769839448 | 3.0 s | all kept |
+| | upkeep | 2464917624 | 3.5 s | broke off for want of a checkpoint; all kept once the fault waited |
+| | faults | 2056373686 | **13.3 s** | **the 10 s were broken;** every answer was right |
+| A burst of 8 | faults | 2056373686 | | void: two paused nodes died of SIGHUP when the shell that had started the run ended |
+| | faults | 2056373686 | 3.6 s | all kept, with the recorder kept waiting for 13 s in all |
 
 The third story's 4.0 s was its own start: it registered a provider before it began to pay. It no longer does.
+
+**The 13.3 s.** The load average was about 100, and a simulation had just been started on 12 cores. The recorder was kept waiting for 29 s in all, against 2 and 8 s in that story's runs that had passed.
+The ledger made no block for 6 s, and hub 1 lost its leader, before any fault had been dealt. So the machine was starved. But by the table above, hedges probably lengthened it, which is why the burst was then cut to 8.
+No limit was changed. That seed then passed, but with less starvation, so one pass does not show that this is cured.

@@ -215,6 +215,9 @@ class Nemesis:
     async def damage_checkpoint(self, victims):
         """The victim starts cut off from its peers, so it has no other copy, and it must keep the damaged file."""
         (node,) = victims
+        async with asyncio.timeout(HEALING_S):
+            while not (node.data / "checkpoint").exists():  # a young group has none yet
+                await asyncio.sleep(0.25)
         await self.crash(victims)
         self.cut(victims)
         damaged = await asyncio.to_thread(self.damage, node.data / "checkpoint")

@@ -30,8 +30,8 @@ pub struct HedgeBudget {
 }
 
 impl HedgeBudget {
-    /// Enough to replace all the links to a peer at once, when half of all connections are dead.
-    const BURST: u32 = 32;
+    /// Enough for one call to make all its attempts. A burst of 32 still swamped a slow path.
+    const BURST: u32 = MOST_ATTEMPTS as u32;
     /// The bucket gains one token in this time.
     const INTERVAL: Duration = Duration::from_millis(250);
 
@@ -175,6 +175,6 @@ mod tests {
         }
         let first_attempts = SECONDS * (1 + 6);
         let extra = made.get() - first_attempts;
-        assert!((32 + 3 * SECONDS..=32 + 4 * SECONDS).contains(&extra), "{extra}");
+        assert!((8 + 3 * SECONDS..=8 + 4 * SECONDS).contains(&extra), "{extra}");
     }
 }
