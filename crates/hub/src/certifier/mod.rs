@@ -22,7 +22,7 @@ use meterline_escrow::{Command, Head, Sealed};
 use meterline_protocol::{
     Epoch, PublicKey, Root,
     hub::{ValidatorState, ValidatorStatus},
-    ledger::ValidatorInfo,
+    ledger::{MAX_VALIDATORS, ValidatorInfo},
     validator::Refusal,
 };
 use parking_lot::Mutex;
@@ -58,19 +58,26 @@ impl ValidatorStates {
 }
 
 pub async fn run(hub: Arc<Hub>) {
+    // The last place is for the incoming validator of a replacement.
+    join_all((0..=MAX_VALIDATORS).map(|place| serve_place(&hub, place))).await;
+}
+
+/// Deals with whichever validator is at this place in the hub's list.
+///
+/// A validator can change its own address in every block. That must restart only its own task,
+/// because otherwise no offer that takes longer than a block would ever reach the others.
+async fn serve_place(hub: &Hub, place: usize) -> Infallible {
+    let listed = |head: &Head| head.terms.signers().nth(place).cloned();
+    let turn = turn(hub.config.replica.id.0.into(), hub.replica_count(), place);
     loop {
-        let validators: Vec<_> = hub.view.head.borrow().terms.signers().cloned().collect();
-        hub.validators.0.lock().clear();
-        let changed = hub.when(|head| head.terms.signers().ne(&validators).then_some(()));
-        let tasks = validators.iter().enumerate().map(|(place, info)| {
-            let turn = turn(hub.config.replica.id.0.into(), hub.replica_count(), place);
-            Certifier::new(&hub, info, TURN * turn as u32).run()
-        });
+        let validator = hub.when(listed).await;
+        let changed = hub.when(|head| (listed(head).as_ref() != Some(&validator)).then_some(()));
         tokio::select! {
             biased;
             () = changed => {}
-            _ = join_all(tasks), if !validators.is_empty() => {}
+            never = Certifier::new(hub, &validator, TURN * turn as u32).run() => match never {},
         }
+        hub.validators.0.lock().remove(&validator.key);
     }
 }
 
