@@ -67,7 +67,8 @@ impl PeerProgress {
 
 /// Refills from the other validators whenever the newest root is missing. It never returns.
 pub(crate) async fn from_peers(node: &Node, hub: &ServedHub) {
-    // A peer is asked first for as long as it helps. Starting at random spreads the load.
+    // A peer is asked first for as long as it brings this validator up to date. Starting at random
+    // spreads the load.
     let mut favourite = usize::from(node.host.system.random() as u8);
     loop {
         hub.wait_until(|state| state.needs_refill()).await;
@@ -78,6 +79,10 @@ pub(crate) async fn from_peers(node: &Node, hub: &ServedHub) {
             never = keep_asking(node, hub, &mut favourite) => match never {},
         }
         *hub.peer_progress.lock() = PeerProgress::Idle;
+        // A lying peer could give one old root at a time, more slowly than new ones land.
+        if hub.state.borrow().needs_refill() {
+            favourite += 1;
+        }
     }
 }
 

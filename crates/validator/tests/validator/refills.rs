@@ -5,7 +5,7 @@ use std::{fs, path::PathBuf};
 use meterline_host::{Net, Tls, frame};
 use meterline_protocol::{
     AccountIndex, Amount, ProviderId, Root,
-    validator::{Leaves, MAX_FRAME, PairTotals, Refusal, Reply, Request},
+    validator::{HEARTBEAT, Leaves, MAX_FRAME, PairTotals, Refusal, Reply, Request, Stage},
 };
 
 use crate::{
@@ -139,7 +139,7 @@ async fn a_validator_that_signs_nothing_keeps_up_from_the_changes_alone() {
     assert!(fleet.validators[1].vitals().hubs[0].counters.bytes_received < 2 * whole);
 }
 
-/// A refill's frames for a first root, with one total raised by `error`.
+/// A refill's frames for the changes of one root, with one total raised by `error`.
 fn leaves_of(offer: &crate::world::Offer, error: u64) -> [Leaves; 2] {
     let mut pairs: Vec<(ProviderId, AccountIndex, Amount)> =
         offer.pairs.iter().map(|pair| (pair.provider, pair.account, pair.total)).collect();
@@ -186,4 +186,54 @@ async fn the_hub_refills_a_validator_whose_peer_lies() {
     }
     assert_proves(validator, &offer.root).await;
     lying.abort();
+}
+
+/// A peer that gave only true leaves, but of one old root at a time, could otherwise keep a
+/// validator behind for as long as it liked, and so make every quorum depend on itself.
+#[tokio::test]
+async fn a_peer_that_refills_one_old_root_at_a_time_is_not_asked_again() {
+    let mut fleet = Fleet::new(3);
+    fleet.start(2).await;
+    let mut offers = Vec::new();
+    for _ in 0..5 {
+        let offer = fleet.seal(HUB);
+        fleet.validators[2].offer(offer.root, &offer.frames(16)).await.unwrap();
+        fleet.ledger.post(offer.root);
+        fleet.validators[2].until_it_holds(&offer.root).await;
+        offers.push(offer);
+    }
+
+    // The honest peer is away until the liar has been asked, so the liar is the first to help.
+    fleet.validators[2].kill().await;
+    let liar = &fleet.validators[1];
+    let mut listener = Tls::default().listen(&liar.info.address, &liar.key).await.unwrap();
+    fleet.start(0).await;
+    let mut first = listener.accept().await.secure().await.unwrap().0;
+    let heartbeats = async {
+        loop {
+            frame::send(&mut first, &Reply::Working(Stage::Checking)).await.unwrap();
+            tokio::time::sleep(HEARTBEAT).await;
+        }
+    };
+    tokio::select! {
+        () = fleet.start(2) => {}
+        () = heartbeats => {}
+    }
+
+    let trickle = async {
+        let mut stream = first;
+        for offer in &offers {
+            let leaves = leaves_of(offer, 0).map(Reply::Leaves);
+            for reply in leaves.iter().chain([&Reply::RefillEnd(offer.root)]) {
+                frame::send(&mut stream, reply).await.unwrap();
+            }
+            stream = listener.accept().await.secure().await.unwrap().0;
+        }
+    };
+    tokio::select! {
+        refilled = fleet.validators[0].until_it_holds(&offers[4].root) => {
+            assert_eq!(refilled.counters.refills, 2);
+        }
+        () = trickle => panic!("the liar was asked for every root"),
+    }
 }
