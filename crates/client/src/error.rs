@@ -15,7 +15,8 @@ pub enum Error {
     #[error("the provider's earnings go to {0}: register a new hot key to have another payee")]
     WrongPayee(PublicKey),
     #[error(
-        "at most {most} can be deposited, so that the owner keeps money for fees: deposit less"
+        "at most {most} can be deposited, so that the owner keeps money for fees: deposit less, \
+         or transfer money to the owner's key first"
     )]
     FeeReserve { most: Amount },
     #[error("hub {hub}: {trouble}")]

@@ -13,7 +13,7 @@ use crate::{Client, Error, ledger};
 /// The result of moving a deposit to another hub.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Moved {
-    /// What the old hub's pool paid the owner.
+    /// What the old hub's pool paid the owner during the move, whoever sent that payout.
     pub recovered: Amount,
     /// The owner's account at the new hub, which has the same signer.
     pub account: AccountId,
@@ -97,9 +97,13 @@ impl Client {
         let opened = self.account(account).await?.opened;
         let freeze = self.freeze(key, account.hub).await?;
         self.ledger().reach(freeze.closes).await?;
+        let hub = self.hub(account.hub).await?;
+        // Someone else has sent every refund, and the validators no longer serve proofs.
+        if hub.pool == Amount::ZERO {
+            return Ok(Amount::ZERO);
+        }
         let mut proof = Proof::default();
         if freeze.root.is_some_and(|root| opened <= root.seen) {
-            let hub = self.hub(account.hub).await?;
             proof = self.account_leaves(&hub, &[account.index]).await?.items.remove(0).proof;
         }
         match self.ledger().execute(key, Action::Refund { account, proof }).await? {
@@ -126,12 +130,14 @@ impl Client {
         if to == account.hub || target.closed.is_some() || target.frozen.is_some() {
             return Err(ledger::Error::Failed(Failure::BadSuccessor).into());
         }
-        let recovered = match self.withdraw(owner, account, Amount::MAX).await {
+        match self.withdraw(owner, account, Amount::MAX).await {
             Err(Error::Frozen(_) | Error::Ledger(ledger::Error::Failed(Failure::Frozen))) => {
                 self.refund(owner, account).await?
             }
             withdrawn => withdrawn?,
         };
+        // Anyone may send the payout, so our own transaction need not be the one that paid.
+        let recovered = self.account(account).await?.withdrawn - old.withdrawn;
         self.redeposit(owner, &old, to, recovered).await
     }
 

@@ -51,21 +51,22 @@ impl Client {
         self.ledger().reach(freeze.closes).await?;
         let hub = self.hub(hub).await?;
         let mut paid = WoundUp::default();
-        if hub.pool == Amount::ZERO {
-            return Ok(paid);
-        }
+        // Once the pool is empty the validators serve no more proofs, so each round looks first.
+        let is_empty = async || Ok::<_, Error>(self.hub(hub.id).await?.pool == Amount::ZERO);
         if hub.newest.is_some() {
             let providers = self.ledger().status().await?.providers;
             let providers = Vec::from_iter((0..providers).map(ProviderId));
             for round in providers.chunks(MAX_PROOFS * CONCURRENT_BATCHES) {
+                if is_empty().await? {
+                    break;
+                }
                 let batches = round.chunks(MAX_PROOFS).map(|it| self.claim_for(key, &hub, it));
                 paid.claimed += try_join_all(batches).await?.into_iter().sum();
             }
         }
-        // Claims alone may have emptied the pool, and then the validators serve no more proofs.
         let accounts = Vec::from_iter((0..hub.accounts).map(AccountIndex));
         for round in accounts.chunks(MAX_PROOFS * CONCURRENT_BATCHES) {
-            if self.hub(hub.id).await?.pool == Amount::ZERO {
+            if is_empty().await? {
                 break;
             }
             let batches = round.chunks(MAX_PROOFS).map(|it| self.refund_for(key, &hub, it));

@@ -239,7 +239,10 @@ impl Keeper {
     }
 
     /// Takes a receipt that came another way, as from a payer who took its voucher to the hub.
-    /// It is counted against the cap like any other, so serve on it only if this succeeds.
+    /// It is counted against the cap like any other, so do not serve on it if this fails.
+    ///
+    /// Success does not mean that the receipt is new. A payer can bring the same one again, which
+    /// succeeds and is counted once. So the caller must itself serve each step only once.
     pub async fn add(&self, voucher: Voucher, receipt: &Receipt) -> Result<(), Error> {
         let ledger = self.client().ledger();
         let said = receipt.statement;

@@ -247,7 +247,23 @@ impl Move {
             Some(freeze) => eprintln!("Waiting for the refund, after block {}...", freeze.closes),
             None => eprintln!("Waiting for a root of hub {} that releases the deposit...", hub.id),
         }
-        let Moved { recovered, account, deposited } = client.move_account(&owner, old, to).await?;
+        let outage = async {
+            match client.outage(hub.id).await {
+                // The move then goes on by a refund.
+                Error::Frozen(_) => std::future::pending().await,
+                why => why,
+            }
+        };
+        let Moved { recovered, account, deposited } = tokio::select! {
+            moved = client.move_account(&owner, old, to) => moved?,
+            why = outage => bail!("{why}\nRun `move` again once the hub is back, or is frozen"),
+        };
+        if recovered == Amount::ZERO {
+            eprintln!(
+                "Account {old} was empty. If someone else had sent its refund, that money is on \
+                 the owner's key: put it in the new account with `deposit`."
+            );
+        }
         Ok(Report::new(
             format!(
                 "Took {} out of account {old}, and deposited {} in account {account}. It has the \

@@ -2,6 +2,7 @@
 
 use std::{fs, path::Path, process::Stdio};
 
+use meterline_cluster::{Launch, Plan};
 use meterline_host::keyfile;
 use meterline_protocol::{HubId, encode};
 use serde_json::{Value, json};
@@ -9,7 +10,7 @@ use tokio::time::timeout;
 
 use crate::{
     program::{Running, meterline, said},
-    rig::{EVER, HUB, Rig, account},
+    rig::{EVER, HUB, PROGRAM, Rig, account},
 };
 
 /// Runs the program as provider 0 or payer 0, whose keys are `shop` and `agent`.
@@ -90,13 +91,15 @@ async fn receipts_and_proofs_are_verified_with_everything_stopped() {
 
 #[tokio::test]
 async fn waiting_for_a_dead_hub_ends_with_advice() {
-    let rig = Rig::start(1).await;
+    let rig = Rig::start_with(Plan::local(2, 1).unwrap(), Launch::new(PROGRAM)).await;
     let terminal = Terminal::at(&rig);
     rig.fleet.members(HUB).for_each(|node| node.kill());
-    let (claim, withdraw) = tokio::join!(
+    let (claim, withdraw, moved) = tokio::join!(
         terminal.run("claim --wait --key shop", 1),
-        terminal.run("withdraw --key agent", 1)
+        terminal.run("withdraw --key agent", 1),
+        terminal.run("move --to 1 --key agent", 1)
     );
+    assert!(moved.contains("hub 0 is down"), "{moved}");
     assert!(claim.contains("hub 0 is down"), "{claim}");
     assert!(withdraw.contains("hub 0"), "{withdraw}");
 }
