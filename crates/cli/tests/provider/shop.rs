@@ -61,36 +61,46 @@ pub async fn until(what: &str, condition: impl AsyncFn() -> bool) {
 
 impl Shop {
     pub async fn start(terms: Terms) -> Self {
-        Self::start_with(terms, true).await
+        Self::start_with(|plan| plan.terms = terms).await
+    }
+
+    /// `adjust` may change the plan, which already has the provider and the payers' accounts.
+    pub async fn start_with(adjust: impl FnOnce(&mut Plan)) -> Self {
+        Self::launch(adjust, true).await
     }
 
     /// The hub never runs, and a thief has its hot key.
     pub async fn with_a_thief(terms: Terms) -> (Self, Thief) {
-        let shop = Self::start_with(terms, false).await;
-        let folder = shop.fleet.layout().folder_of(NodeId { group: Group::Hub(HUB), replica: 0 });
-        let key = keyfile::read(&folder.join("hub.key")).unwrap();
+        let shop = Self::launch(|plan| plan.terms = terms, false).await;
+        let key = shop.key_of(NodeId { group: Group::Hub(HUB), replica: 0 });
         let mut thief = Thief::new(shop.fleet.ledger(), Arc::new(Tls::default()), HUB, key);
         thief.catch_up().await.unwrap();
         (shop, thief)
     }
 
-    async fn start_with(terms: Terms, runs_hub: bool) -> Self {
+    async fn launch(adjust: impl FnOnce(&mut Plan), runs_hub: bool) -> Self {
         let folder = tempfile::tempdir().unwrap();
         let key = keyfile::generate();
         let payee = keyfile::generate();
         let payers = Vec::from_iter((0..PAYERS).map(|_| keyfile::generate()));
         let opened = |owner| GenesisAccount { owner, signer: owner, deposit: DEPOSIT, pairs: 1 };
         let mut plan = Plan::local(2, 1).unwrap();
-        plan.terms = terms;
         plan.epoch_ms = 500;
         plan.providers = vec![GenesisProvider { key: key.public(), payee: payee.public() }];
         plan.balances = vec![(key.public(), Amount(1_000_000))];
         plan.hubs[0].accounts = payers.iter().map(SecretKey::public).map(opened).collect();
+        adjust(&mut plan);
         keyfile::write(&folder.path().join("shop.key"), &key).unwrap();
         let mut layout = plan.write(folder.path()).await.unwrap();
         layout.nodes.retain(|node| runs_hub || node.group != Group::Hub(HUB));
         let fleet = Fleet::start(layout, Launch::new(PROGRAM)).await.unwrap();
         Self { fleet, key, payers, payee, folder }
+    }
+
+    /// A hub's hot key, or a validator's key.
+    pub fn key_of(&self, node: NodeId) -> SecretKey {
+        let file = self.fleet.layout().folder_of(node).join(format!("{}.key", node.group.kind()));
+        keyfile::read(&file).unwrap()
     }
 
     pub fn provider(&self) -> Provider {

@@ -1,0 +1,158 @@
+//! A flood of junk transactions on the ledger's public listener.
+
+use std::sync::{
+    Arc,
+    atomic::{AtomicU64, Ordering},
+};
+
+use meterline_client::{
+    Network,
+    ledger::{self, Ledger, Remote},
+};
+use meterline_cluster::Group;
+use meterline_host::{Net, Os, Tls, frame, keyfile};
+use meterline_protocol::{
+    Amount, Attestation, Certificate, Epoch, Group as SignedGroup, Height, LedgerId, Proof,
+    ProviderId, Receipt, Root, SecretKey, Statement, VERSION, Voucher, encode,
+    ledger::{
+        Action, Effect, MAX_LIFETIME, MAX_ROWS, PresentedRow, Transaction,
+        wire::{Goodbye, MAX_REPLY, Reply, Request},
+    },
+};
+use tokio::task::JoinSet;
+
+use crate::{
+    WEALTH,
+    shop::{HUB, Shop, account, until},
+};
+
+/// Each connection gets a turn at intake, so a hub that shared their intake would wait for all.
+const CONNECTIONS: usize = 800;
+const ROOTS: u32 = 5;
+/// A root must be in a block within 10 s of its seal.
+const MAX_LAG_BLOCKS: u64 = 5;
+
+/// The transaction that costs the ledger most to check: 129 valid signatures, which prove nothing.
+fn costliest_junk(ledger: LedgerId, key: &SecretKey) -> Action {
+    let voucher = Voucher::sign(key, ledger, account(0), ProviderId(0), Amount(1));
+    let statement = Statement {
+        ledger,
+        account: voucher.account,
+        provider: voucher.provider,
+        previous: Amount::ZERO,
+        total: voucher.total,
+        epoch: Epoch(1),
+        attempt: 1.into(),
+    };
+    let row = PresentedRow {
+        receipt: Receipt {
+            statement,
+            proof: SignedGroup::sign(&[statement.hash()], key).prove(0..1),
+        },
+        signer: key.public(),
+        voucher: voucher.signature,
+        pair: Proof::default(),
+        account: Proof::default(),
+    };
+    Action::Present {
+        hub: HUB,
+        hub_key: key.public(),
+        provider: voucher.provider,
+        proof: Proof::default(),
+        rows: vec![row; MAX_ROWS],
+    }
+}
+
+/// A root that the stranger has signed alone, in the hope of taking the hub's place in the queue.
+fn false_root(root: Root, key: &SecretKey) -> Action {
+    let hub = Attestation::sign(key, &root.message());
+    Action::PostRoot { root: Box::new(root), certificate: Certificate { hub, validators: vec![] } }
+}
+
+/// Sends `action` again and again on one connection, and counts the ledger's answers.
+async fn send_for_ever(
+    network: Network,
+    sender: SecretKey,
+    action: Action,
+    answers: Arc<AtomicU64>,
+) -> Result<(), frame::Error> {
+    let mut stream = Tls::default().dial(&network.addresses[0], network.key, None).await?;
+    frame::send(&mut stream, &Request::Hello { version: VERSION, ledger: network.ledger }).await?;
+    let mut frames = frame::Reader::new(MAX_REPLY);
+    let Reply::Welcome { height } = frames.next(&mut stream).await? else { return Ok(()) };
+    let expires = Height(height.0 + MAX_LIFETIME);
+    loop {
+        let nonce = meterline_host::System::random(&Os);
+        let transaction =
+            Transaction::sign(&sender, network.ledger, expires, nonce, action.clone());
+        frame::send(&mut stream, &Request::Submit { id: 0, transaction: encode(&transaction) })
+            .await?;
+        while !matches!(frames.next(&mut stream).await?, Reply::Submitted { .. }) {}
+        answers.fetch_add(1, Ordering::Relaxed);
+    }
+}
+
+#[tokio::test]
+#[ignore = "tests/attacks/run plays it"]
+async fn a_flood_of_junk_transactions_does_not_delay_roots() {
+    let stranger = keyfile::generate();
+    let shop = Shop::start_with(|plan| {
+        plan.ledger.truncate(1);
+        plan.balances.push((stranger.public(), WEALTH));
+    })
+    .await;
+    let network = shop.fleet.network();
+    let root = shop.fleet.client().settled(HUB).await.unwrap();
+    assert_is_not_admitted(&shop, &stranger).await;
+
+    let costliest = costliest_junk(network.ledger, &stranger);
+    let others = [
+        (stranger.clone(), false_root(Root { epoch: root.epoch.next(), ..root }, &stranger)),
+        (stranger.clone(), Action::Freeze { hub: HUB }),
+        // This sender cannot pay the fee.
+        (keyfile::generate(), costliest.clone()),
+    ];
+    let others = others.into_iter().cycle().take(CONNECTIONS / 10);
+    let junk = others.chain(std::iter::repeat((stranger.clone(), costliest)));
+    let answers = Arc::new(AtomicU64::new(0));
+    let mut flood = JoinSet::new();
+    for (sender, action) in junk.take(CONNECTIONS) {
+        flood.spawn(send_for_ever(network.clone(), sender, action, answers.clone()));
+    }
+    until("the flood", async || answers.load(Ordering::Relaxed) >= CONNECTIONS as u64).await;
+
+    let first = shop.hub().await.newest_epoch().next();
+    let last = Epoch(first.0 + ROOTS - 1);
+    until("roots", async || shop.hub().await.newest_epoch() >= last).await;
+    let ended = std::iter::from_fn(|| flood.try_join_next()).count();
+    assert!(ended < CONNECTIONS / 10, "{ended} of the flood's connections ended early");
+    flood.abort_all();
+
+    let mut lags = Vec::new();
+    let mut junk_in_blocks = 0;
+    for epoch in (first.0..=last.0).map(Epoch) {
+        let posted = shop.fleet.ledger().root(HUB, epoch).await.unwrap().unwrap();
+        lags.push(posted.posted.0 - posted.root.seen.0);
+        let entries = shop.fleet.ledger().block(posted.posted).await.unwrap().unwrap().entries;
+        assert_eq!(entries[0].outcome, Ok(Effect::RootPosted { hub: HUB, epoch }));
+        let mut junk = entries.iter().filter(|entry| entry.sender == stranger.public());
+        junk_in_blocks += junk.clone().count();
+        assert!(junk.all(|entry| entry.outcome.is_err()));
+    }
+    assert!(junk_in_blocks > 0, "the flood did not reach the blocks");
+    // A busy machine can make any one root late, but a flood that worked would delay every one.
+    let is_prompt = lags.iter().any(|lag| *lag == 1);
+    assert!(is_prompt && lags.iter().all(|lag| *lag <= MAX_LAG_BLOCKS), "{lags:?}");
+    assert_eq!(shop.hub().await.frozen, None);
+}
+
+/// The stranger cannot take its flood to the listener that hubs use.
+async fn assert_is_not_admitted(shop: &Shop, stranger: &SecretKey) {
+    let hub = shop.fleet.members(Group::Hub(HUB)).next().unwrap();
+    let config: toml::Table = std::fs::read_to_string(&hub.config).unwrap().parse().unwrap();
+    let admitted: Network = config["network"].clone().try_into().unwrap();
+    let net = Arc::new(Tls::default());
+    let patience = std::time::Duration::from_secs(30);
+    let remote = Remote::connect_admitted(net, Arc::new(Os), &admitted, stranger, patience);
+    assert_eq!(remote.hub(HUB).await, Err(ledger::Error::Goodbye(Goodbye::NotAdmitted)));
+}
