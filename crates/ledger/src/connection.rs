@@ -23,6 +23,7 @@ use tokio::{
 
 use crate::{
     intake::Intake,
+    listener::ConnectionsByKey,
     machine::{Mock, Verdict, View},
 };
 
@@ -52,6 +53,7 @@ pub struct Node {
     pub replica: Replica<Mock>,
     pub view: View,
     pub intake: Intake,
+    pub by_key: ConnectionsByKey,
 }
 
 /// A request that is ready to be answered.
@@ -117,14 +119,27 @@ impl Node {
         ear: &mut Ear<impl AsyncRead + Unpin>,
         mouth: &mut Mouth<impl AsyncWrite + Unpin>,
     ) -> Result<Infallible, End> {
-        if self.audience == Audience::Admitted {
-            if !key.is_some_and(|key| self.view.chain().book().is_admitted(&key)) {
-                // A replica that is not serving may not have heard of the admission yet.
-                let serving = self.replica.status().borrow().serving;
-                return Err(if serving { Goodbye::NotAdmitted } else { Goodbye::Elsewhere }.into());
-            }
-            ear.activity.send_modify(|activity| activity.key = key);
+        if self.audience == Audience::Anyone {
+            return self.answer_requests(ear, mouth).await;
         }
+        let Some(key) = key.filter(|key| self.view.chain().book().is_admitted(key)) else {
+            // A replica that is not serving may not have heard of the admission yet.
+            let serving = self.replica.status().borrow().serving;
+            return Err(if serving { Goodbye::NotAdmitted } else { Goodbye::Elsewhere }.into());
+        };
+        ear.activity.send_modify(|activity| activity.key = Some(key));
+        tokio::select! {
+            biased;
+            _ = self.by_key.add(key) => Err(End(None)),
+            ended = self.answer_requests(ear, mouth) => ended,
+        }
+    }
+
+    async fn answer_requests(
+        &self,
+        ear: &mut Ear<impl AsyncRead + Unpin>,
+        mouth: &mut Mouth<impl AsyncWrite + Unpin>,
+    ) -> Result<Infallible, End> {
         timeout(PATIENCE, self.greet(ear)).await.map_err(|_| End(None))??;
         frame::put(&mut mouth.bytes, &Reply::Welcome { height: self.view.height() });
         let (requests, mut waiting) = mpsc::channel(READ_AHEAD);

@@ -85,6 +85,7 @@ pub async fn run_with(
             replica: replica.clone(),
             view: view.clone(),
             intake,
+            by_key: Default::default(),
         })
     };
     let public = node(Audience::Anyone, host.system.cores().clamp(1, MAX_INTAKE_THREADS));

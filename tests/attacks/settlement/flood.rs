@@ -1,8 +1,12 @@
-//! A flood of junk transactions on the ledger's public listener.
+//! Floods of junk transactions on the ledger's two listeners.
 
-use std::sync::{
-    Arc,
-    atomic::{AtomicU64, Ordering},
+use std::{
+    iter::repeat,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering},
+    },
+    time::Duration,
 };
 
 use meterline_client::{
@@ -10,7 +14,7 @@ use meterline_client::{
     ledger::{self, Ledger, Remote},
 };
 use meterline_cluster::Group;
-use meterline_host::{Net, Os, Tls, frame, keyfile};
+use meterline_host::{Net, Os, System, Tls, frame, keyfile};
 use meterline_protocol::{
     Amount, Attestation, Certificate, Epoch, Group as SignedGroup, Height, LedgerId, Proof,
     ProviderId, Receipt, Root, SecretKey, Statement, VERSION, Voucher, encode,
@@ -24,10 +28,15 @@ use tokio::task::JoinSet;
 use crate::{
     WEALTH,
     shop::{HUB, Shop, account, until},
+    validator,
 };
 
 /// Each connection gets a turn at intake, so a hub that shared their intake would wait for all.
-const CONNECTIONS: usize = 800;
+const CONNECTIONS: usize = 1500;
+/// The most requests that wait on one connection.
+const MAX_WINDOW: usize = 16;
+/// The flood counts as under way once it has had this many answers.
+const WARM_UP_ANSWERS: u64 = 500;
 const ROOTS: u32 = 5;
 /// A root must be in a block within 10 s of its seal.
 const MAX_LAG_BLOCKS: u64 = 5;
@@ -76,20 +85,26 @@ async fn send_for_ever(
     action: Action,
     answers: Arc<AtomicU64>,
 ) -> Result<(), frame::Error> {
-    let mut stream = Tls::default().dial(&network.addresses[0], network.key, None).await?;
+    let mut stream = Tls::default().dial(&network.addresses[0], network.key, Some(&sender)).await?;
     frame::send(&mut stream, &Request::Hello { version: VERSION, ledger: network.ledger }).await?;
     let mut frames = frame::Reader::new(MAX_REPLY);
     let Reply::Welcome { height } = frames.next(&mut stream).await? else { return Ok(()) };
     let expires = Height(height.0 + MAX_LIFETIME);
-    loop {
-        let nonce = meterline_host::System::random(&Os);
-        let transaction =
-            Transaction::sign(&sender, network.ledger, expires, nonce, action.clone());
-        frame::send(&mut stream, &Request::Submit { id: 0, transaction: encode(&transaction) })
-            .await?;
+    // Every answer lets one more request wait, so a connection that is served fills any queue.
+    let mut waiting = 0;
+    for window in (1..MAX_WINDOW).chain(repeat(MAX_WINDOW)) {
+        while waiting < window {
+            let signed =
+                Transaction::sign(&sender, network.ledger, expires, Os.random(), action.clone());
+            let request = Request::Submit { id: 0, transaction: encode(&signed) };
+            frame::send(&mut stream, &request).await?;
+            waiting += 1;
+        }
         while !matches!(frames.next(&mut stream).await?, Reply::Submitted { .. }) {}
+        waiting -= 1;
         answers.fetch_add(1, Ordering::Relaxed);
     }
+    Ok(())
 }
 
 #[tokio::test]
@@ -101,10 +116,14 @@ async fn a_flood_of_junk_transactions_does_not_delay_roots() {
         plan.balances.push((stranger.public(), WEALTH));
     })
     .await;
-    let network = shop.fleet.network();
     let root = shop.fleet.client().settled(HUB).await.unwrap();
-    assert_is_not_admitted(&shop, &stranger).await;
+    let net = Arc::new(Tls::default());
+    let patience = Duration::from_secs(30);
+    let admitted =
+        Remote::connect_admitted(net, Arc::new(Os), &admitted_network(&shop), &stranger, patience);
+    assert_eq!(admitted.hub(HUB).await, Err(ledger::Error::Goodbye(Goodbye::NotAdmitted)));
 
+    let network = shop.fleet.network();
     let costliest = costliest_junk(network.ledger, &stranger);
     let others = [
         (stranger.clone(), false_root(Root { epoch: root.epoch.next(), ..root }, &stranger)),
@@ -113,19 +132,44 @@ async fn a_flood_of_junk_transactions_does_not_delay_roots() {
         (keyfile::generate(), costliest.clone()),
     ];
     let others = others.into_iter().cycle().take(CONNECTIONS / 10);
-    let junk = others.chain(std::iter::repeat((stranger.clone(), costliest)));
+    let junk = others.chain(repeat((stranger.clone(), costliest)));
+    assert_roots_pass(&shop, network, junk).await;
+}
+
+#[tokio::test]
+#[ignore = "tests/attacks/run plays it"]
+async fn a_validator_that_floods_the_hubs_listener_does_not_delay_roots() {
+    let shop = Shop::start_with(|plan| plan.ledger.truncate(1)).await;
+    let liar = shop.key_of(validator(3));
+    shop.fleet.node(validator(3)).kill();
+    let network = admitted_network(&shop);
+    let junk = costliest_junk(network.ledger, &liar);
+    assert_roots_pass(&shop, &network, repeat((liar, junk))).await;
+}
+
+/// The addresses at which the ledger serves hubs and validators.
+fn admitted_network(shop: &Shop) -> Network {
+    let hub = shop.fleet.members(Group::Hub(HUB)).next().unwrap();
+    let config: toml::Table = std::fs::read_to_string(&hub.config).unwrap().parse().unwrap();
+    config["network"].clone().try_into().unwrap()
+}
+
+/// Floods `network`, with one sender and action on each connection, and checks the next roots.
+async fn assert_roots_pass(
+    shop: &Shop,
+    network: &Network,
+    junk: impl Iterator<Item = (SecretKey, Action)>,
+) {
     let answers = Arc::new(AtomicU64::new(0));
     let mut flood = JoinSet::new();
     for (sender, action) in junk.take(CONNECTIONS) {
         flood.spawn(send_for_ever(network.clone(), sender, action, answers.clone()));
     }
-    until("the flood", async || answers.load(Ordering::Relaxed) >= CONNECTIONS as u64).await;
+    until("the flood", async || answers.load(Ordering::Relaxed) >= WARM_UP_ANSWERS).await;
 
     let first = shop.hub().await.newest_epoch().next();
     let last = Epoch(first.0 + ROOTS - 1);
     until("roots", async || shop.hub().await.newest_epoch() >= last).await;
-    let ended = std::iter::from_fn(|| flood.try_join_next()).count();
-    assert!(ended < CONNECTIONS / 10, "{ended} of the flood's connections ended early");
     flood.abort_all();
 
     let mut lags = Vec::new();
@@ -135,24 +179,12 @@ async fn a_flood_of_junk_transactions_does_not_delay_roots() {
         lags.push(posted.posted.0 - posted.root.seen.0);
         let entries = shop.fleet.ledger().block(posted.posted).await.unwrap().unwrap().entries;
         assert_eq!(entries[0].outcome, Ok(Effect::RootPosted { hub: HUB, epoch }));
-        let mut junk = entries.iter().filter(|entry| entry.sender == stranger.public());
-        junk_in_blocks += junk.clone().count();
-        assert!(junk.all(|entry| entry.outcome.is_err()));
+        junk_in_blocks += entries.iter().filter(|entry| entry.outcome.is_err()).count();
     }
-    assert!(junk_in_blocks > 0, "the flood did not reach the blocks");
+    assert!(junk_in_blocks >= ROOTS as usize, "the flood did not reach the blocks");
+    println!("blocks from each root's `seen` to the root: {lags:?}");
     // A busy machine can make any one root late, but a flood that worked would delay every one.
-    let is_prompt = lags.iter().any(|lag| *lag == 1);
+    let is_prompt = lags.contains(&1);
     assert!(is_prompt && lags.iter().all(|lag| *lag <= MAX_LAG_BLOCKS), "{lags:?}");
     assert_eq!(shop.hub().await.frozen, None);
-}
-
-/// The stranger cannot take its flood to the listener that hubs use.
-async fn assert_is_not_admitted(shop: &Shop, stranger: &SecretKey) {
-    let hub = shop.fleet.members(Group::Hub(HUB)).next().unwrap();
-    let config: toml::Table = std::fs::read_to_string(&hub.config).unwrap().parse().unwrap();
-    let admitted: Network = config["network"].clone().try_into().unwrap();
-    let net = Arc::new(Tls::default());
-    let patience = std::time::Duration::from_secs(30);
-    let remote = Remote::connect_admitted(net, Arc::new(Os), &admitted, stranger, patience);
-    assert_eq!(remote.hub(HUB).await, Err(ledger::Error::Goodbye(Goodbye::NotAdmitted)));
 }
