@@ -6,7 +6,7 @@ groups:
       - alert: GroupNotServing
         expr: |
           max by (group) (up{job="meterline"})
-            unless on (group) (max by (group) (meterline_serving) == 1)
+            unless on (group) (max by (group) (meterline_serving or meterline_validator_healthy) == 1)
         for: 30s
         labels: { severity: page }
         annotations:
@@ -70,7 +70,7 @@ groups:
         annotations:
           summary: "{{ $labels.group }} holds {{ $value | humanizePercentage }} of its limit on pairs. Admit a successor, and close it."
 
-      # At one root in 10 s, 25,000 roots last nearly three days.
+      # At one root in 30 s, 25,000 roots last over eight days.
       - alert: HubLowOnFees
         expr: |
           min by (group) (meterline_hub_fee_balance / meterline_hub_root_fee) < 25000
