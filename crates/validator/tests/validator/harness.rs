@@ -14,7 +14,11 @@ use meterline_protocol::{
 };
 use meterline_validator::{Config, HubVitals, LedgerReader, Store, Vitals, run_with_ledger, store};
 use tempfile::TempDir;
-use tokio::{net::TcpSocket, sync::watch, task::JoinHandle};
+use tokio::{
+    net::{TcpSocket, TcpStream},
+    sync::watch,
+    task::JoinHandle,
+};
 
 use crate::world::{Chain, LEDGER, posted};
 
@@ -179,6 +183,10 @@ impl Validator {
         let task = self.task.take().unwrap();
         task.abort();
         let _ = task.await;
+        // The listeners' threads do not hold the folder, so they can outlast its lock.
+        for address in [&self.info.address, &self.info.proof_address] {
+            eventually("the port is free", async || TcpStream::connect(address).await.err()).await;
+        }
         eventually("the folder is free", async || Host::os(self.folder.path()).ok()).await;
     }
 
