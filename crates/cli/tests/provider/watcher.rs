@@ -68,6 +68,13 @@ async fn exit_pays_a_provider_exactly_and_only_once() {
         tokio::join!(refund(0), refund(1)),
         (Ok(DEPOSIT - Amount(7)), Ok(DEPOSIT - Amount(10)))
     );
+    for refunded in [DEPOSIT - Amount(10), Amount::ZERO] {
+        let exit: Value =
+            serde_json::from_str(&shop.run("exit --account 0/2 --json").await).unwrap();
+        assert_eq!(exit["payer"], json!({ "account": "0/2", "refunded": refunded }));
+    }
+    let owner = shop.payers[2].public();
+    assert_eq!(shop.fleet.ledger().balance(owner).await, Ok(DEPOSIT - Amount(10)));
 }
 
 #[tokio::test]

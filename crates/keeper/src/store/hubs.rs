@@ -136,3 +136,22 @@ pub fn takings_of<'a>(
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use meterline_protocol::{LedgerId, ProviderId};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn an_age_runs_from_when_something_was_first_due_across_restarts() {
+        let folder = tempfile::tempdir().unwrap();
+        let file = folder.path().join("store");
+        let steps =
+            [(true, 10, 10), (true, 20, 10), (false, 30, 10), (true, 40, 40), (true, 50, 40)];
+        for (is_due, now_ms, since_ms) in steps {
+            let store = Store::open(&file, LedgerId::default(), ProviderId(0), true).unwrap();
+            assert_eq!(store.note_due(is_due, now_ms).await.unwrap(), since_ms);
+        }
+    }
+}
