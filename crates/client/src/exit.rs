@@ -99,7 +99,7 @@ impl Client {
         self.ledger().reach(freeze.closes).await?;
         let hub = self.hub(account.hub).await?;
         // Someone else has sent every refund, and the validators no longer serve proofs.
-        if hub.pool == Amount::ZERO {
+        if hub.has_paid_out() {
             return Ok(Amount::ZERO);
         }
         let mut proof = Proof::default();

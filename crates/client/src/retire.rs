@@ -52,7 +52,7 @@ impl Client {
         let hub = self.hub(hub).await?;
         let mut paid = WoundUp::default();
         // Once the pool is empty the validators serve no more proofs, so each round looks first.
-        let is_empty = async || Ok::<_, Error>(self.hub(hub.id).await?.pool == Amount::ZERO);
+        let is_empty = async || Ok::<_, Error>(self.hub(hub.id).await?.has_paid_out());
         if hub.newest.is_some() {
             let providers = self.ledger().status().await?.providers;
             let providers = Vec::from_iter((0..providers).map(ProviderId));

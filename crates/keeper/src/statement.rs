@@ -62,7 +62,7 @@ impl Keeper {
         claimed: Amount,
         takings: &Takings,
     ) -> Result<Earned, Error> {
-        let earned = self.earned(info).await;
+        let earned = self.earned(info, claimed).await;
         let trouble = match &earned {
             Err(error) => Some(error.to_string()),
             Ok((epoch, earned)) if *earned < takings.due(*epoch) && info.frozen.is_none() => {
@@ -83,9 +83,14 @@ impl Keeper {
         })
     }
 
-    async fn earned(&self, info: &HubInfo) -> Result<(Epoch, Amount), meterline_client::Error> {
-        if info.newest.is_none() {
-            return Ok((Epoch(0), Amount::ZERO));
+    async fn earned(
+        &self,
+        info: &HubInfo,
+        claimed: Amount,
+    ) -> Result<(Epoch, Amount), meterline_client::Error> {
+        // A hub that has paid out has no leaves any more, and all that they showed was claimed.
+        if info.newest.is_none() || info.has_paid_out() {
+            return Ok((info.newest_epoch(), claimed));
         }
         let (root, proven) = self.provider().leaf(info).await?;
         Ok((root.epoch, proven.leaf.map_or(Amount::ZERO, |leaf| leaf.earned())))
@@ -100,10 +105,13 @@ pub async fn of_payer(
     let info = client.hub(account.id.hub).await?;
     let leaf = async {
         if info.newest.is_none() {
-            return Ok(AccountLeaf::default());
+            return Ok(Some(AccountLeaf::default()));
+        }
+        if info.has_paid_out() {
+            return Ok(None);
         }
         let proven = client.account_leaves(&info, &[account.id.index]).await?;
-        Ok(proven.items[0].leaf.unwrap_or_default())
+        Ok(Some(proven.items[0].leaf.unwrap_or_default()))
     };
     let live = info.frozen.is_none();
     let now = async {
@@ -114,13 +122,14 @@ pub async fn of_payer(
     };
     let (now, sealed) = tokio::join!(now, leaf);
     let trouble = now.as_ref().err().or(sealed.as_ref().err());
-    let released = sealed.as_ref().ok().filter(|_| live).map(|leaf| leaf.released);
+    let leaf = sealed.as_ref().ok().copied().flatten();
+    let released = leaf.filter(|_| live).map(|leaf| leaf.released);
     Ok(Spent {
         hub: info.id,
         deposited: account.deposited,
         trouble: trouble.map(ToString::to_string),
         receipted: now.ok().flatten(),
-        sealed: sealed.ok().map(|leaf| leaf.spent),
+        sealed: leaf.map(|leaf| leaf.spent),
         claimable: released.map(|released| released.saturating_sub(account.withdrawn)),
         paid: account.withdrawn,
     })

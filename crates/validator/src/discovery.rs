@@ -24,7 +24,7 @@ pub(crate) async fn run(node: &Arc<Node>) -> Infallible {
         for info in retry("list the ledger's hubs", || node.ledger.hubs()).await {
             if let Some(served) = node.hub(info.id) {
                 served.info.send_replace(info);
-            } else if hub::has_paid_out(&info) {
+            } else if info.has_paid_out() {
                 if !node.config.read_only && cleared.insert(info.id) {
                     let storage = Storage::new(node, info.id);
                     clearing.spawn(async move { storage.clear().await });

@@ -3,7 +3,7 @@
 use std::{convert::Infallible, mem, sync::Arc, time::Duration};
 
 use meterline_protocol::{
-    Amount, Height, HubId, PublicKey,
+    Height, HubId, PublicKey,
     ledger::{HubInfo, ValidatorInfo},
     validator::{Refusal, Reply, Request, Stage},
 };
@@ -48,11 +48,6 @@ pub(crate) struct ServedHub {
 /// The hub's validators, and the one that is about to replace one of them.
 pub(crate) fn validators(info: &HubInfo) -> impl Iterator<Item = &ValidatorInfo> {
     info.validators.iter().chain(info.pending_replacement.as_ref().map(|pending| &pending.new))
-}
-
-/// Whether the hub is frozen and its pool is empty, so that nobody needs a proof ever again.
-pub(crate) fn has_paid_out(info: &HubInfo) -> bool {
-    info.frozen.is_some() && info.pool == Amount::ZERO
 }
 
 impl ServedHub {
@@ -170,7 +165,7 @@ async fn until_released(node: &Node, hub: &ServedHub) {
         } else if newest_when_replaced.is_none() {
             newest_when_replaced = Some(newest);
         }
-        has_paid_out(info) || newest_when_replaced.is_some_and(|then| newest > then)
+        info.has_paid_out() || newest_when_replaced.is_some_and(|then| newest > then)
     };
     let _ = hub.info.subscribe().wait_for(is_released).await;
 }

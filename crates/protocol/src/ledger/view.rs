@@ -35,6 +35,11 @@ pub struct HubInfo {
 }
 
 impl HubInfo {
+    /// Whether the hub is frozen and its pool is empty. Its validators then delete its leaves.
+    pub fn has_paid_out(&self) -> bool {
+        self.frozen.is_some() && self.pool == Amount::ZERO
+    }
+
     /// The epoch of its newest root, or 0 if it has posted none.
     pub fn newest_epoch(&self) -> Epoch {
         self.newest.map_or(Epoch(0), |newest| newest.root.epoch)
