@@ -39,7 +39,7 @@ impl Display {
             seconds.tick().await;
             let answered = progress.answered.load(Relaxed);
             let line = format!(
-                "{} connections, {} answers, {} a second, {} waiting",
+                "{} senders, {} answers, {} a second, {} waiting",
                 HumanCount(progress.connected.load(Relaxed)),
                 HumanCount(answered),
                 HumanCount(answered - before),

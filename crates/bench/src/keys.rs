@@ -1,6 +1,6 @@
 //! The keys of a run's payers and providers.
 
-use meterline_protocol::{AccountId, SecretKey};
+use meterline_protocol::{AccountId, ProviderId, SecretKey};
 use rayon::prelude::*;
 
 use crate::{seed::Seed, sign::Secret, workload::Workload};
@@ -14,13 +14,17 @@ pub struct Keys {
 
 impl Keys {
     pub fn new(workload: &Workload, seed: Seed) -> Self {
-        let providers = (0..workload.senders()).into_par_iter();
+        let providers = (0..workload.all_providers()).into_par_iter();
         let providers = providers.map(|id| seed.key("provider", &[id])).collect();
         let signers = |hub| {
             let accounts = (0..workload.payers() as u32).into_par_iter();
             accounts.map(|index| Secret::new(seed.bytes("signer", &[hub, index]))).collect()
         };
         Self { seed, providers, signers: (0..workload.hubs.into()).map(signers).collect() }
+    }
+
+    pub fn provider(&self, id: ProviderId) -> &SecretKey {
+        &self.providers[id.0 as usize]
     }
 
     pub fn signer(&self, account: AccountId) -> &Secret {

@@ -17,6 +17,7 @@ mod keys;
 mod limit;
 mod load;
 mod machine;
+mod noise;
 mod observe;
 mod plan;
 mod report;
@@ -24,6 +25,7 @@ mod run;
 mod seed;
 mod settle;
 mod sign;
+mod sizing;
 mod tally;
 mod time;
 mod traffic;
@@ -31,6 +33,7 @@ mod workload;
 
 use std::{
     fs::File,
+    num::NonZeroUsize,
     path::{Path, PathBuf},
 };
 
@@ -67,7 +70,13 @@ pub struct Options {
     /// How many threads generate the load. By default, one for each core that the hubs leave, and
     /// under a heavy load one more beside each replica.
     #[arg(long)]
-    pub threads: Option<std::num::NonZeroUsize>,
+    pub threads: Option<NonZeroUsize>,
+    /// How many processes generate the load. By default, as few as their sockets allow.
+    #[arg(long, value_name = "N")]
+    pub generators: Option<NonZeroUsize>,
+    /// How many relays there are, which may be 0. By default, as many as the documents recommend.
+    #[arg(long, value_name = "N")]
+    pub relays: Option<usize>,
 }
 
 /// Prints the report, and says whether every promise held. Starts runtimes of its own, so it

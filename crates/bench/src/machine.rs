@@ -3,10 +3,10 @@
 //! Most of this is read from Linux's `/proc`. Elsewhere the report says that it is unknown.
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::BTreeMap,
     convert::Infallible,
     fs::read_to_string,
-    ops::{Range, RangeInclusive},
+    ops::Range,
     path::{Path, PathBuf},
 };
 
@@ -17,7 +17,7 @@ use serde::Serialize;
 use tokio::time::sleep_until;
 
 use crate::{
-    time::{Clock, MILLISECOND, Micros, SECOND, seconds},
+    time::{Clock, MILLISECOND, Micros},
     workload::Workload,
 };
 
@@ -30,9 +30,11 @@ const GUEST_SHARE: f64 = 0.5;
 /// Up to there, such guests are later than the threads that they would relieve.
 const RATE_A_CORE: f64 = 110_000.0;
 const CONNECTIONS_A_CORE: f64 = 750.0;
+/// With more cores of its own than this, the generator has no guests whatever its load.
+const FEW_CORES: usize = 8;
 
 /// Where one of the generator's threads runs.
-#[derive(Clone)]
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub struct Seat {
     /// Empty for anywhere.
     pub cores: Vec<usize>,
@@ -69,7 +71,7 @@ impl Cores {
         let pinning = match rest.len() {
             0 => format!("{each} cores a replica; none left for the generator alone"),
             left => format!(
-                "{each} cores a replica; {left} for the generator, and any other threads on the replicas'; the ledger, validators and claimants on any"
+                "{each} cores a replica, shared with any relays; {left} for the generator, and any other threads on the replicas'; the ledger, validators and claimants on any"
             ),
         };
         Self {
@@ -92,14 +94,29 @@ impl Cores {
         let a_hub = (rate / RATE_A_CORE).max(f64::from(workload.connections) / CONNECTIONS_A_CORE);
         match self.rest.len() {
             0 => self.count.div_ceil(4),
+            own if own > FEW_CORES => own.min(16),
             own if a_hub * f64::from(workload.hubs) <= own as f64 => own.min(16),
             own => (own + self.replicas.len()).min(16),
         }
     }
 
+    /// How many threads each of so many `relays` should have. Together they get half as many as
+    /// the replicas have cores, or a quarter of the machine if those are not pinned.
+    pub fn relay_threads(&self, relays: usize) -> usize {
+        let pinned = self.replicas.concat().len();
+        let together = if pinned > 0 { pinned.div_ceil(2) } else { self.count.div_ceil(4) };
+        together.div_ceil(relays.max(1))
+    }
+
+    /// The seats of so many `threads`, for each of the `generators`. Each gets at least one.
+    pub fn seats(&self, threads: usize, generators: usize) -> Vec<Vec<Seat>> {
+        let threads = |first| (first..threads.max(generators)).step_by(generators);
+        (0..generators).map(|it| threads(it).map(|thread| self.seat(thread)).collect()).collect()
+    }
+
     /// A packet costs it as much as it costs the hub, so eight cores cannot fully load twenty-four.
     /// Threads beyond its own cores each share a replica's, which can only count against the hub.
-    pub fn seat(&self, thread: usize) -> Seat {
+    fn seat(&self, thread: usize) -> Seat {
         match thread.checked_sub(self.rest.len()) {
             Some(extra) if !self.rest.is_empty() => {
                 let cores = self.replicas[extra % self.replicas.len()].clone();
@@ -201,28 +218,15 @@ impl Meter {
     }
 }
 
-/// The processor time that a virtual machine's host had kept from it, at some times of a run.
-pub struct Stolen(BTreeMap<Micros, f64>);
-
-impl Stolen {
-    /// Looks each second, and when the `measured` time starts and ends.
-    pub async fn follow(clock: Clock, measured: Range<Micros>) -> Self {
-        let seconds = (0..measured.end).step_by(SECOND as usize);
-        let times: BTreeSet<_> = seconds.chain([measured.start, measured.end]).collect();
-        let mut stolen = BTreeMap::new();
-        for at in times {
-            sleep_until(clock.instant(at)).await;
-            stolen.extend(cores::stolen().map(|(so_far, _)| (at, so_far.as_secs_f64())));
-        }
-        Self(stolen)
-    }
-
-    /// On average, between the first and the last look in that `span`.
-    pub fn cores(&self, span: RangeInclusive<Micros>) -> Option<f64> {
-        let mut looks = self.0.range(span);
-        let ((start, before), (end, after)) = (looks.next()?, looks.next_back()?);
-        Some((after - before) / seconds(end - start))
-    }
+/// How many TCP sockets this process has open.
+pub fn own_sockets() -> Option<usize> {
+    let is_tcp = |descriptor: &PathBuf| {
+        let mut protocol = [0; 32];
+        let found = rustix::fs::getxattr(descriptor, "system.sockprotoname", &mut protocol);
+        found.is_ok() && protocol.starts_with(b"TCP")
+    };
+    let descriptors = std::fs::read_dir("/proc/self/fd").ok()?;
+    Some(descriptors.filter_map(|entry| Some(entry.ok()?.path())).filter(is_tcp).count())
 }
 
 fn cpu_s(pid: u32) -> Option<f64> {

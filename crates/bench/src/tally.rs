@@ -36,7 +36,7 @@ pub struct Percentiles {
 pub struct Waits(Histogram<u64>);
 
 impl Waits {
-    fn new(digits: u8) -> Self {
+    pub fn new(digits: u8) -> Self {
         Self(Histogram::new(digits).expect("a histogram can be this precise"))
     }
 
@@ -44,7 +44,7 @@ impl Waits {
         self.0.record(wait.max(0) as u64).expect("the histogram grows to fit");
     }
 
-    fn merge(&mut self, other: &Self) {
+    pub fn merge(&mut self, other: &Self) {
         self.0.add(&other.0).expect("the histogram grows to fit");
     }
 
@@ -91,24 +91,33 @@ pub struct StreamTally {
     pub unfunded: u64,
     pub shed: u64,
     pub bad: u64,
+    /// Good vouchers that named their price.
+    pub priced: u64,
     pub waits: Waits,
 }
 
 impl StreamTally {
     fn new() -> Self {
-        Self { receipts: 0, due: 0, unfunded: 0, shed: 0, bad: 0, waits: Waits::new(3) }
+        Self { receipts: 0, due: 0, unfunded: 0, shed: 0, bad: 0, priced: 0, waits: Waits::new(3) }
     }
 
     pub fn unserved(&self) -> u64 {
         self.due - self.waits.count()
     }
 
-    pub fn merge(&mut self, other: &Self) {
+    fn sum<'a>(tallies: impl Iterator<Item = &'a Self>) -> Self {
+        let mut sum = Self::new();
+        tallies.for_each(|tally| sum.merge(tally));
+        sum
+    }
+
+    fn merge(&mut self, other: &Self) {
         self.receipts += other.receipts;
         self.due += other.due;
         self.unfunded += other.unfunded;
         self.shed += other.shed;
         self.bad += other.bad;
+        self.priced += other.priced;
         self.waits.merge(&other.waits);
     }
 }
@@ -145,7 +154,8 @@ pub struct Place {
 #[derive(BorshSerialize, BorshDeserialize)]
 pub struct Tally {
     pub measured: Range<Micros>,
-    pub streams: Vec<StreamTally>,
+    /// By hub, then by stream.
+    streams: Vec<Vec<StreamTally>>,
     pub seconds: Vec<Second>,
     /// How long after its planned time each voucher was handed to its connection.
     pub lateness: Waits,
@@ -161,7 +171,7 @@ impl Tally {
         let second = Second { receipts: 0, due: 0, waits: Waits::new(2) };
         let slots = vec![Slot::default(); (measured.end / SLOT) as usize + 1];
         Self {
-            streams: vec![StreamTally::new(); workload.streams.len()],
+            streams: vec![vec![StreamTally::new(); workload.streams.len()]; workload.hubs.into()],
             seconds: vec![second; (measured.end / SECOND) as usize + 1],
             lateness: Waits::new(3),
             slots: vec![slots; workload.hubs.into()],
@@ -171,30 +181,30 @@ impl Tally {
         }
     }
 
-    /// The stream's counts, if `time` is measured.
-    pub fn stream(&mut self, stream: usize, time: Micros) -> Option<&mut StreamTally> {
-        self.measured.contains(&time).then(|| &mut self.streams[stream])
+    /// The counts of that hub and stream, if the planned time is measured.
+    pub fn counts(&mut self, Place { hub, stream, planned }: Place) -> Option<&mut StreamTally> {
+        self.measured.contains(&planned).then(|| &mut self.streams[hub][stream])
     }
 
-    pub fn due(&mut self, Place { hub, stream, planned }: Place) {
+    pub fn due(&mut self, place @ Place { hub, planned, .. }: Place) {
         self.slots[hub][(planned / SLOT) as usize].due += 1;
         self.seconds[(planned / SECOND) as usize].due += 1;
-        if let Some(stream) = self.stream(stream, planned) {
+        if let Some(stream) = self.counts(place) {
             stream.due += 1;
         }
     }
 
     /// It was rightly refused as over the limit, so it was not due after all.
-    pub fn unfunded(&mut self, Place { hub, stream, planned }: Place) {
+    pub fn unfunded(&mut self, place @ Place { hub, planned, .. }: Place) {
         self.slots[hub][(planned / SLOT) as usize].due -= 1;
         self.seconds[(planned / SECOND) as usize].due -= 1;
-        if let Some(stream) = self.stream(stream, planned) {
+        if let Some(stream) = self.counts(place) {
             stream.due -= 1;
             stream.unfunded += 1;
         }
     }
 
-    pub fn served(&mut self, Place { hub, stream, planned }: Place, now: Micros) {
+    pub fn served(&mut self, place @ Place { hub, planned, .. }: Place, now: Micros) {
         let (wait, slot) = (now - planned, &mut self.slots[hub][(planned / SLOT) as usize]);
         slot.served += 1;
         slot.timely += u32::from(wait <= SECOND);
@@ -203,10 +213,10 @@ impl Tally {
         if let Some(second) = self.seconds.get_mut((now / SECOND) as usize) {
             second.receipts += 1;
         }
-        if let Some(stream) = self.stream(stream, now) {
+        if let Some(stream) = self.counts(Place { planned: now, ..place }) {
             stream.receipts += 1;
         }
-        if let Some(stream) = self.stream(stream, planned) {
+        if let Some(stream) = self.counts(place) {
             stream.waits.record(wait);
         }
         // In the warm-up too, so that the queue has grown to its size before anything is measured.
@@ -225,7 +235,8 @@ impl Tally {
     }
 
     pub fn merge(&mut self, other: Self) {
-        self.streams.iter_mut().zip(&other.streams).for_each(|(ours, theirs)| ours.merge(theirs));
+        let streams = self.streams.iter_mut().flatten().zip(other.streams.iter().flatten());
+        streams.for_each(|(ours, theirs)| ours.merge(theirs));
         for (ours, theirs) in self.seconds.iter_mut().zip(&other.seconds) {
             ours.receipts += theirs.receipts;
             ours.due += theirs.due;
@@ -242,11 +253,17 @@ impl Tally {
         self.unfiled.extend(other.unfiled);
     }
 
-    /// All streams together.
+    /// All hubs and streams together.
     pub fn total(&self) -> StreamTally {
-        let mut total = StreamTally::new();
-        self.streams.iter().for_each(|stream| total.merge(stream));
-        total
+        StreamTally::sum(self.streams.iter().flatten())
+    }
+
+    pub fn of_hub(&self, hub: usize) -> StreamTally {
+        StreamTally::sum(self.streams[hub].iter())
+    }
+
+    pub fn of_stream(&self, stream: usize) -> StreamTally {
+        StreamTally::sum(self.streams.iter().map(|at_hub| &at_hub[stream]))
     }
 
     /// The waits of vouchers planned during `seals`, and how many of them were served.

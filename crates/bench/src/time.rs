@@ -55,6 +55,11 @@ impl Clock {
         Self { zero: if zero_unix > unix { now + apart } else { now - apart }, zero_unix }
     }
 
+    /// The Unix time at which it starts.
+    pub fn zero_unix(&self) -> Micros {
+        self.zero_unix
+    }
+
     pub fn now(&self) -> Micros {
         self.zero.elapsed().as_micros() as Micros
     }

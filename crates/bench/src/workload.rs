@@ -3,6 +3,7 @@
 use std::{collections::BTreeSet, path::Path};
 
 use anyhow::{Context, Result, ensure};
+use borsh::{BorshDeserialize, BorshSerialize};
 use serde::Deserialize;
 
 use crate::faults::Fault;
@@ -10,8 +11,10 @@ use crate::faults::Fault;
 /// A day. It keeps every time, in microseconds, far from overflowing.
 const MAX_SECONDS: f64 = 86_400.0;
 
-/// Counts and rates are per hub, except `providers`. Times count from the end of the warm-up.
+/// Counts and rates are per hub, except `providers` and `connections`. Times count from the end of
+/// the warm-up.
 #[derive(Clone, Debug, Deserialize)]
+#[derive(BorshSerialize, BorshDeserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Workload {
     pub name: String,
@@ -28,12 +31,15 @@ pub struct Workload {
     #[serde(rename = "stream")]
     pub streams: Vec<Stream>,
     pub claims: Option<Claims>,
+    /// A generator is not told of them.
     #[serde(default, rename = "fault")]
+    #[borsh(skip)]
     pub faults: Vec<Fault>,
 }
 
 /// Some payers, and how they pay.
 #[derive(Clone, Debug, Deserialize)]
+#[derive(BorshSerialize, BorshDeserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Stream {
     pub name: String,
@@ -56,6 +62,8 @@ pub struct Stream {
     #[serde(default)]
     pub forged: f64,
     #[serde(default)]
+    pub priced: bool,
+    #[serde(default)]
     pub stop_and_wait: bool,
     pub own_connections: Option<u32>,
     pub start_s: Option<f64>,
@@ -64,6 +72,7 @@ pub struct Stream {
 }
 
 #[derive(Clone, Copy, Debug, Deserialize)]
+#[derive(BorshSerialize, BorshDeserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Burst {
     pub every_s: f64,
@@ -73,6 +82,7 @@ pub struct Burst {
 
 /// Claims made during the run. Whatever is left is claimed after it.
 #[derive(Clone, Copy, Debug, Default, Deserialize)]
+#[derive(BorshSerialize, BorshDeserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Claims {
     pub share: f64,
@@ -111,6 +121,11 @@ impl Workload {
         ensure!(self.hubs > 0, "hubs must be at least 1");
         ensure!(self.replicas > 0, "replicas must be at least 1");
         ensure!(self.providers > 0, "providers must be at least 1");
+        let sets = self.streams.len() as u64 + 1;
+        ensure!(
+            u64::from(self.providers) * sets <= u32::MAX.into(),
+            "there are too many providers"
+        );
         ensure!(self.connections > 0, "connections must be at least 1");
         ensure!(self.cores != Some(0), "cores must be at least 1, or left out");
         within("epoch_s", self.epoch_s, 0.001, MAX_SECONDS)?;

@@ -11,10 +11,15 @@ fn bench(file: &str, more: &[&str]) -> Output {
 }
 
 fn settles_exactly(file: &str) -> Value {
+    settles_exactly_with(file, &[])
+}
+
+fn settles_exactly_with(file: &str, options: &[&str]) -> Value {
     let folder = tempfile::tempdir().unwrap();
     let json = folder.path().join("report.json");
     let paths = [&json, folder.path()].map(|path| path.to_str().unwrap());
-    let Output { status, stdout, stderr } = bench(file, &["--json", paths[0], "--data", paths[1]]);
+    let options = [&["--json", paths[0], "--data", paths[1]], options].concat();
+    let Output { status, stdout, stderr } = bench(file, &options);
     let said = String::from_utf8([stderr, stdout].concat()).unwrap();
     assert!(status.success(), "{said}");
     let report: Value = serde_json::from_slice(&std::fs::read(json).unwrap()).unwrap();
@@ -36,6 +41,28 @@ fn the_smoke_workload_keeps_every_promise() {
 #[test]
 fn so_does_one_with_the_formats_other_keys() {
     assert!(settles_exactly("corners.toml")["leaves_max"].as_u64() > Some(900));
+}
+
+#[test]
+fn priced_senders_in_several_processes_have_sockets_of_their_own() {
+    // There are 24 shared senders and 2 dedicated ones, and two hubs.
+    for (relays, sockets) in [(0, 52), (2, 26)] {
+        let options = ["--generators", "3", "--relays", &relays.to_string()];
+        let report = settles_exactly_with("priced.toml", &options);
+        let shape = &report["shape"];
+        assert_eq!((&shape["senders"], &shape["relays"]), (&26.into(), &relays.into()), "{shape}");
+        assert!((0.8..0.95).contains(&shape["priced_share"].as_f64().unwrap()), "{shape}");
+        assert!(report["streams"]["short"]["unfunded"].as_u64() > Some(0));
+        for hub in 0..2 {
+            assert!(report["hubs"][hub]["receipts_per_s"].as_f64() > Some(0.0));
+        }
+        assert!(report["machine"]["sync_ms"]["max"].is_f64());
+        if cfg!(target_os = "linux") {
+            assert_eq!(shape["client_sockets"], sockets);
+            assert!(report["processes"]["generator-2"]["rss_gib"].as_f64() > Some(0.0));
+            assert!(report["disk_bytes_per_receipt"].is_f64());
+        }
+    }
 }
 
 #[test]
@@ -81,6 +108,13 @@ mod faults {
     #[test]
     fn every_action_on_the_validators() {
         survives("validators", 10);
+    }
+
+    #[test]
+    fn every_action_on_the_relays() {
+        let report = super::settles_exactly_with("faults/relays.toml", &["--relays", "3"]);
+        assert_eq!(report["faults"].as_array().unwrap().len(), 15);
+        assert!(report["reconnections"].as_u64() > Some(0), "no sender felt a fault");
     }
 
     #[test]

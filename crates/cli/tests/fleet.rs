@@ -13,7 +13,8 @@ use serde_json::Value;
 const WORKLOAD: &str = "name = 'apart'\nhubs = 2\nreplicas = 1\nproviders = 20\nconnections = 6\n\
     epoch_s = 2\nwarmup_s = 1\nduration_s = 5\nclaims = { share = 1.0 }\n\
     [[stream]]\nname = 'crowd'\nrate = 500\npayers = 30\npayer_skew = 0.8\nforged = 0.01\n\
-    providers_per_payer = 4\nprovider_skew = 1.0\namount = [1, 9]\nfunded = 0.9\nwithdraw = 0.1\n";
+    providers_per_payer = 4\nprovider_skew = 1.0\namount = [1, 9]\nfunded = 0.9\nwithdraw = 0.1\n\
+    priced = true\n";
 
 fn meterline(folder: &Path, line: &str) -> Command {
     let mut command = Command::new(env!("CARGO_BIN_EXE_meterline"));
@@ -68,11 +69,15 @@ fn fleet_file(plan: &Plan, hubs: usize, more: &str) -> String {
 fn the_parts_of_a_run_merge_into_one_report_only_if_all_are_there() {
     let folder = tempfile::tempdir().unwrap();
     let folder = folder.path();
-    fs::write(folder.join("f"), fleet_file(&Plan::local(2, 1).unwrap(), 2, "")).unwrap();
+    let mut plan = Plan::local(2, 1).unwrap();
+    plan.add_local_relays(1).unwrap();
+    let relays = format!("relays = [{{ address = '{}' }}]", plan.relays[0].address);
+    fs::write(folder.join("f"), fleet_file(&plan, 2, &relays)).unwrap();
     fs::write(folder.join("w"), WORKLOAD).unwrap();
     let script = "w --fleet f --seed 7";
     // Three of the four validators are a quorum.
-    let nodes = "ledger-0 ledger-1 ledger-2 validator-0 validator-1 validator-3 hub0-0 hub1-0";
+    let nodes =
+        "ledger-0 ledger-1 ledger-2 validator-0 validator-1 validator-3 hub0-0 hub1-0 relay-0";
     let _nodes = Vec::from_iter(nodes.split(' ').map(|node| {
         run(folder, &format!("bench-part lay-out {script} --node {node} --into .")).unwrap();
         start(folder, node)
@@ -80,9 +85,9 @@ fn the_parts_of_a_run_merge_into_one_report_only_if_all_are_there() {
     let date = SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_secs() + 25;
     let parts = [
         "settle --out s",
-        "generate --hub 0 --share 0 --of 2 --threads 1 --out a",
-        "generate --hub 0 --share 1 --of 2 --threads 1 --out b",
-        "generate --hub 1 --threads 2 --out c",
+        "generate --share 0 --of 3 --threads 1 --out a",
+        "generate --share 1 --of 3 --threads 1 --out b",
+        "generate --share 2 --of 3 --threads 2 --out c",
     ];
     std::thread::scope(|scope| {
         for part in parts {
@@ -96,9 +101,14 @@ fn the_parts_of_a_run_merge_into_one_report_only_if_all_are_there() {
     assert_eq!((&report["unserved"], &report["receipted"]), (&0.into(), &report["paid"]));
     assert!(report["paid"].as_u64() > Some(0) && report["roots_recomputed"].as_u64() > Some(3));
     assert_eq!(report["hubs"].as_array().unwrap().len(), 2);
+    assert_eq!((&report["shape"]["senders"], &report["shape"]["relays"]), (&6.into(), &1.into()));
+    if cfg!(target_os = "linux") {
+        let network = &report["machines"]["generator-1"]["network"];
+        assert!(network["interfaces"]["lo"]["packets_in_per_s"].as_f64() > Some(0.0), "{network}");
+    }
     for (more, why) in [
-        ("--parts s a c", "hub 0 is missing"),
-        ("--parts s a b", "hub 1 is missing"),
+        ("--parts s a c", "a generator's file is missing"),
+        ("--parts s", "a generator's file is missing"),
         ("--parts a b c", "settle` is missing"),
         ("--parts s a a b c", "given twice"),
         ("--parts s a b w", "not written by this version"),

@@ -85,15 +85,20 @@ impl Client {
     /// A client that has its own connections to hubs and relays, and learns by itself which of them
     /// are alive. It shares this one's connection to the ledger, and its cache of checked signatures.
     pub fn independent(&self) -> Self {
-        self.with_relay_seed(self.system.random())
+        self.with_relay_pool(RelayPool::new(self.system.random()))
     }
 
-    /// As [`Self::independent`]. Clients with the same `seed` prefer the same relays.
-    pub fn with_relay_seed(&self, seed: u64) -> Self {
+    /// As [`Self::independent`], but it tries the relay at this `place` in a hub's list first. The
+    /// place is taken modulo the number of relays. Its second choice is still a random one.
+    pub fn preferring_relay(&self, place: usize) -> Self {
+        self.with_relay_pool(RelayPool::new(self.system.random()).preferring(place))
+    }
+
+    fn with_relay_pool(&self, relay_pool: RelayPool) -> Self {
         Self {
             connections: Arc::default(),
             routes: Arc::default(),
-            relay_pool: Arc::new(RelayPool::new(seed)),
+            relay_pool: Arc::new(relay_pool),
             ..self.clone()
         }
     }

@@ -8,7 +8,11 @@ use meterline_protocol::{
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::{Client, Error, Identity, PATIENCE, Trouble, lobby::Answer, way::Way};
+use crate::{
+    Client, Error, Identity, PATIENCE, Trouble,
+    lobby::Answer,
+    way::{LinkCounts, Way},
+};
 
 /// The longest between two looks at a link that has no connection.
 const MAX_CONNECT_BACKOFF: Duration = Duration::from_millis(20);
@@ -101,6 +105,14 @@ impl Courier {
 
     pub fn has_strayed(&self, hub: HubId, since: Instant) -> bool {
         self.ways.lock().get(&hub).is_some_and(|way| way.has_strayed(since))
+    }
+
+    pub fn link_counts(&self) -> LinkCounts {
+        let mut counts = LinkCounts::default();
+        for way in self.ways.lock().values() {
+            counts += way.counts();
+        }
+        counts
     }
 
     pub async fn connect(&self, hub: HubId) -> Result<(), Error> {

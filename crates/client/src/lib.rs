@@ -69,6 +69,7 @@ pub use provider::{Claim, Earnings, Exit, ExitProof, Inclusion, Provider};
 pub use retire::WoundUp;
 pub use route::Route;
 pub use trouble::Trouble;
+pub use way::LinkCounts;
 
 /// How long a hub is waited for. A failover may take 10 s.
 const PATIENCE: std::time::Duration = std::time::Duration::from_secs(15);

@@ -40,6 +40,11 @@ impl Trouble {
         }
     }
 
+    /// Whether the other side did what no correct replica or relay ever does.
+    pub fn is_misconduct(&self) -> bool {
+        matches!(self, Self::BadReceipt(_) | Self::Nonsense(_))
+    }
+
     pub(crate) fn nonsense(what: &str) -> Self {
         Self::Nonsense(what.into())
     }

@@ -1,6 +1,6 @@
 //! A courier's way to one hub: a link, and a lobby in which early vouchers wait (R5).
 
-use std::{future::pending, sync::Arc};
+use std::{future::pending, ops::AddAssign, sync::Arc};
 
 use meterline_protocol::{Refusal, Submission};
 use parking_lot::Mutex;
@@ -29,6 +29,26 @@ struct Shared {
     news: Notify,
     /// When the link last lost sight of a submission that it had sent, or perhaps had.
     strayed: Mutex<Option<Instant>>,
+    counts: Mutex<LinkCounts>,
+}
+
+/// What has gone wrong on a provider's links. The links have dealt with all of it themselves.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct LinkCounts {
+    /// Connections that failed, or could not be made.
+    pub failures: u64,
+    /// Those of the failures that were [misconduct](Trouble::is_misconduct).
+    pub misconduct: u64,
+    /// How often a hub asked for fewer vouchers.
+    pub slow_downs: u64,
+}
+
+impl AddAssign for LinkCounts {
+    fn add_assign(&mut self, other: Self) {
+        self.failures += other.failures;
+        self.misconduct += other.misconduct;
+        self.slow_downs += other.slow_downs;
+    }
 }
 
 enum Waiter {
@@ -65,6 +85,10 @@ impl Way {
     /// The replica that the link is connected to, or why there is none.
     pub fn connection(&self) -> Result<usize, Trouble> {
         self.link.connection()
+    }
+
+    pub fn counts(&self) -> LinkCounts {
+        *self.shared.counts.lock()
     }
 
     pub fn has_strayed(&self, since: Instant) -> bool {
@@ -105,6 +129,16 @@ impl Sink for Arc<Shared> {
                 self.news.notify_one();
             }
         }
+    }
+
+    fn trouble(&mut self, trouble: &Trouble) {
+        let mut counts = self.counts.lock();
+        counts.failures += 1;
+        counts.misconduct += u64::from(trouble.is_misconduct());
+    }
+
+    fn slow_down(&mut self) {
+        self.counts.lock().slow_downs += 1;
     }
 
     fn wants(&self, waiter: &Waiter) -> bool {

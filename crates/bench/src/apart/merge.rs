@@ -20,7 +20,9 @@ use crate::{
     check::{self, Findings, Promise},
     load::Harvest,
     machine::{self, Meter},
-    report::{self, Evidence, Machine, Report, Shape, Struck},
+    noise::Noise,
+    plan::Scene,
+    report::{Evidence, Machine, PartMachine, Report, Struck},
     time::{Clock, Micros, SECOND, micros, seconds},
 };
 
@@ -30,30 +32,22 @@ struct Gathered {
     loads: BTreeMap<Share, Harvest>,
     settlement: Settlement,
     meter: Meter,
-    machines: BTreeMap<String, String>,
+    machines: BTreeMap<String, PartMachine>,
     /// The first hub replica's.
     machine: Machine,
+    noise: Option<Noise>,
 }
 
 pub fn merge(setting: &Setting, parts: &[PathBuf], faults: Option<&Path>) -> Result<Report> {
     let Setting { workload, seed, scale, .. } = setting;
-    let Gathered { start, loads, settlement, meter, machines, machine } = gather(setting, parts)?;
+    let Gathered { start, loads, settlement, meter, machines, machine, noise } =
+        gather(setting, parts)?;
     let faults = read_faults(setting, faults, start)?;
-    let mut hubs = Vec::new();
-    for hub in 0..workload.hubs {
-        let shares: Vec<_> = loads.iter().filter(|(share, _)| share.hub == hub).collect();
-        let is_whole = shares.iter().all(|(share, _)| usize::from(share.of) == shares.len());
-        let totals = shares.iter().map(|(_, harvest)| harvest.tally.total());
-        let total = totals.filter(|_| is_whole).reduce(|mut total, other| {
-            total.merge(&other);
-            total
-        });
-        let total = total.with_context(|| format!("a generator's file of hub {hub} is missing"))?;
-        hubs.push(report::stream(workload, &total));
-    }
-    let mut harvest = loads.into_values().reduce(Harvest::merge).expect("there is a hub");
+    let is_whole = loads.keys().all(|share| usize::from(share.of) == loads.len());
+    let harvest = loads.into_values().reduce(Harvest::merge).filter(|_| is_whole);
+    let mut harvest = harvest.context("a generator's file is missing")?;
     let findings = audit(setting, &mut harvest, &settlement);
-    let mut report = Report::new(Evidence {
+    let report = Report::new(Evidence {
         workload,
         seed: seed.0,
         scale: *scale,
@@ -64,21 +58,22 @@ pub fn merge(setting: &Setting, parts: &[PathBuf], faults: Option<&Path>) -> Res
         seals: settlement.seals,
         blocks: &settlement.blocks,
         faults,
-        shape: Shape { validators: setting.plan.validators.len() },
+        validators: setting.plan.validators.len(),
+        relays: setting.plan.relays.len(),
+        noise,
         meter,
         machine: Machine { verifier: settlement.verifier, ..machine },
     });
-    let watched = report.processes.keys().filter(|name| name.starts_with("hub")).count();
-    if watched < usize::from(workload.hubs) * usize::from(workload.replicas) {
-        (report.cpu_us_per_receipt, report.rss_gib_max) = (None, None);
-    }
-    Ok(Report { hubs, machines, ..report })
+    Ok(Report { machines, ..report })
 }
 
 fn audit(setting: &Setting, harvest: &mut Harvest, settlement: &Settlement) -> Findings {
     let records = take(&mut harvest.records);
     let trouble = match (&settlement.settled, harvest.unanswered) {
-        (Ok((chain, _)), 0) => return check::audit(&setting.payers(), records, chain),
+        (Ok((chain, _)), 0) => {
+            let scene = Scene::new(setting.workload.clone(), setting.seed);
+            return check::audit(&scene.payers, records, chain);
+        }
         (Err(trouble), 0) => trouble.clone(),
         // No root could be held against receipts that are missing.
         (_, count) => format!("{count} vouchers never had an answer"),
@@ -95,22 +90,30 @@ fn gather(setting: &Setting, parts: &[PathBuf]) -> Result<Gathered> {
     let (first_start, mut meter) = (parts[0].start, Meter::default());
     let pinning = "none, on separate machines".into();
     let mut machine = Machine { pinning, optimised: !cfg!(debug_assertions), ..Machine::default() };
-    for Notes { digest, start, name, usage, processor, cores, seen } in parts {
+    let mut hub_noise = None;
+    let measured = setting.workload.measured();
+    for Notes { digest, start, name, usage, processor, cores, noise, seen } in parts {
         ensure!(
             (digest, start) == (setting.digest, first_start),
             "{name} had another workload, fleet file, seed, scale or start"
         );
         ensure!(meter.0.insert(name.clone(), usage).is_none(), "{name} is given twice");
-        let described = format!("{}, {cores} cores", processor.as_deref().unwrap_or("unknown"));
+        let described = PartMachine {
+            processor: processor.clone(),
+            cores,
+            stolen_cores: noise.stolen_cores(measured.start..=measured.end),
+            sync_ms: noise.syncs.as_ref().map(|syncs| syncs.percentiles(0)),
+            network: noise.network.clone(),
+        };
         match seen {
-            Seen::Load { share, threads, harvest } => {
-                machine.generator_threads += threads;
+            Seen::Load { share, harvest } => {
                 loads.insert(share, harvest);
             }
             Seen::Ledger(seen) => settlement = Some(seen),
             Seen::Node { file_system } if machine.cores == 0 && name.starts_with("hub") => {
                 let real_disk = file_system.as_deref().map(|kind| !machine::is_memory(kind));
                 machine = Machine { processor, cores, file_system, real_disk, ..machine };
+                hub_noise = Some(noise);
             }
             Seen::Node { .. } => {}
         }
@@ -118,7 +121,7 @@ fn gather(setting: &Setting, parts: &[PathBuf]) -> Result<Gathered> {
     }
     let settlement = settlement.context("the file of `bench-part settle` is missing")?;
     let start = Micros::from(first_start) * SECOND;
-    Ok(Gathered { start, loads, settlement, meter, machines, machine })
+    Ok(Gathered { start, loads, settlement, meter, machines, machine, noise: hub_noise })
 }
 
 #[derive(Deserialize)]

@@ -2,7 +2,7 @@
 //!
 //! Its parts never talk to each other. All that they must agree on follows from the workload, the
 //! fleet file, the seed and the date of the start. Each is a command that leaves a file, and
-//! [`merge`] holds those files against each other just as a run on one machine does its threads.
+//! [`merge`] holds those files against each other just as a run on one machine does its generators.
 
 mod merge;
 mod notes;
@@ -11,21 +11,13 @@ mod play;
 use std::{
     num::NonZeroUsize,
     path::{Path, PathBuf},
-    sync::Arc,
 };
 
 use anyhow::{Context, Result, ensure};
 use meterline_cluster::{Founding, NodeId, Plan};
-use meterline_protocol::{Hash, HubId, SecretKey, encode};
-use rayon::prelude::*;
+use meterline_protocol::{Hash, SecretKey, encode};
 
-use crate::{
-    keys::Keys,
-    plan::{HubPlan, Payer},
-    run::launch,
-    seed::Seed,
-    workload::Workload,
-};
+use crate::{load, plan::Scene, run::launch, seed::Seed, workload::Workload};
 
 #[derive(Debug, clap::Subcommand)]
 pub enum Part {
@@ -33,14 +25,14 @@ pub enum Part {
     LayOut {
         #[command(flatten)]
         script: Script,
-        /// Like ledger-2, validator-3 or hub0-1. May be repeated
+        /// Like ledger-2, validator-3, relay-0 or hub0-1. May be repeated
         #[arg(long, required = true)]
         node: Vec<NodeId>,
         /// Where their folders go
         #[arg(long, value_name = "FOLDER")]
         into: PathBuf,
     },
-    /// Send one hub's load, or a share of it, and check its answers
+    /// Play a share of the senders, to all hubs, and check their answers
     Generate {
         #[command(flatten)]
         cue: Cue,
@@ -50,17 +42,23 @@ pub enum Part {
         #[arg(long)]
         threads: Option<NonZeroUsize>,
     },
+    /// As `generate`, in a process that `meterline bench` has started and talks to
+    #[command(hide = true)]
+    GenerateForParent,
     /// Claim and withdraw at all hubs, and record the ledger. Once for a run
     Settle {
         #[command(flatten)]
         cue: Cue,
     },
-    /// Note what a node on this machine uses. Optional
+    /// Note what a node and its machine use. Optional
     Watch {
         #[command(flatten)]
         cue: Cue,
         #[arg(long)]
         node: NodeId,
+        /// The folder that `lay-out` wrote for it
+        #[arg(long, value_name = "FOLDER")]
+        folder: PathBuf,
         /// A file that holds the id of its process, and is rewritten if it is restarted
         #[arg(long, value_name = "FILE")]
         pid_file: PathBuf,
@@ -112,12 +110,10 @@ pub struct Cue {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, clap::Args)]
 #[derive(borsh::BorshSerialize, borsh::BorshDeserialize)]
 pub struct Share {
-    #[arg(long)]
-    hub: u16,
-    /// Which of that hub's generators this is, from 0
+    /// Which generator this is, from 0
     #[arg(long, default_value_t = 0)]
     share: u16,
-    /// How many generators that hub has
+    /// How many generators the run has
     #[arg(long, default_value_t = 1)]
     of: u16,
 }
@@ -130,14 +126,18 @@ impl Part {
         let runtime = runtime.thread_name("settle").enable_all().build()?;
         let played = match self {
             Self::LayOut { script, node, into } => {
-                runtime.block_on(World::new(script.read()?)?.founding.write(&into, &node))
+                let setting = script.read()?;
+                let founding =
+                    setting.founding(&Scene::new(setting.workload.clone(), setting.seed))?;
+                runtime.block_on(founding.write(&into, &node))
             }
             Self::Generate { cue, share, threads } => {
                 runtime.block_on(play::generate(&cue, share, threads))
             }
+            Self::GenerateForParent => runtime.block_on(load::play_for_parent()),
             Self::Settle { cue } => runtime.block_on(play::settle(&cue)),
-            Self::Watch { cue, node, pid_file } => {
-                runtime.block_on(play::watch(&cue, node, &pid_file))
+            Self::Watch { cue, node, folder, pid_file } => {
+                runtime.block_on(play::watch(&cue, node, &folder, &pid_file))
             }
             Self::Merge { script, parts, faults, json } => {
                 let json = json.as_deref().map(crate::create).transpose()?;
@@ -183,28 +183,10 @@ impl Script {
 }
 
 impl Setting {
-    /// By hub.
-    fn payers(&self) -> Vec<Arc<[Payer]>> {
-        let of_hub = |hub| HubPlan::new(&self.workload, self.seed, HubId(hub)).payers.into();
-        (0..self.workload.hubs).into_par_iter().map(of_hub).collect()
-    }
-}
-
-/// The whole fleet, as every machine works it out for itself.
-struct World {
-    setting: Setting,
-    keys: Keys,
-    payers: Vec<Arc<[Payer]>>,
-    founding: Founding,
-}
-
-impl World {
-    fn new(setting: Setting) -> Result<Self> {
-        let Setting { workload, plan, seed, .. } = &setting;
-        let (keys, payers) = (Keys::new(workload, *seed), setting.payers());
-        let plan = launch::populate(plan.clone(), workload, &keys, &payers);
-        let founding = plan.with_keys(|name| SecretKey::from_seed(seed.bytes(name, &[])))?;
-        Ok(Self { setting, keys, payers, founding })
+    /// The whole fleet, as every machine works it out for itself.
+    fn founding(&self, scene: &Scene) -> Result<Founding> {
+        let plan = launch::populate(self.plan.clone(), scene);
+        plan.with_keys(|name| SecretKey::from_seed(self.seed.bytes(name, &[])))
     }
 }
 

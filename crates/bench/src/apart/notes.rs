@@ -12,9 +12,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use meterline_protocol::{Hash, ledger::Block};
 
 use super::Share;
-use crate::{check::Chain, load::Harvest, machine::Usage, observe::Seals};
+use crate::{check::Chain, load::Harvest, machine::Usage, noise::Noise, observe::Seals};
 
-const MAGIC: [u8; 16] = *b"meterline part 1";
+const MAGIC: [u8; 16] = *b"meterline part 2";
 
 #[derive(BorshSerialize, BorshDeserialize)]
 pub struct Notes {
@@ -26,13 +26,14 @@ pub struct Notes {
     pub usage: Usage,
     pub processor: Option<String>,
     pub cores: usize,
+    pub noise: Noise,
     pub seen: Seen,
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
 #[expect(clippy::large_enum_variant, reason = "there is one for each machine")]
 pub enum Seen {
-    Load { share: Share, threads: usize, harvest: Harvest },
+    Load { share: Share, harvest: Harvest },
     Ledger(Settlement),
     Node { file_system: Option<String> },
 }

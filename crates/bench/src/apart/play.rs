@@ -4,10 +4,10 @@ use std::{mem::take, num::NonZeroUsize, path::Path, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, bail, ensure};
 use futures_util::future::join_all;
-use meterline_client::{Network, Route};
-use meterline_cluster::NodeId;
+use meterline_client::Route;
+use meterline_cluster::{Founding, Group, NodeId};
 use meterline_host::{Os, System, Tls};
-use meterline_protocol::{Epoch, HubId, ledger::GenesisHub};
+use meterline_protocol::{Epoch, HubId, hub::Status, ledger::GenesisHub};
 use parking_lot::Mutex;
 use tokio::{
     select,
@@ -16,67 +16,32 @@ use tokio::{
 };
 
 use super::{
-    Cue, Setting, Share, World,
+    Cue, Setting, Share,
     notes::{Notes, Seen, Settlement},
 };
 use crate::{
     display::Display,
-    load::{self, Load, News, Progress, Scene},
-    machine::{self, Meter},
+    load::{Load, Manner, News, Progress},
+    machine::{self, Meter, Seat},
+    noise::Noise,
     observe::{Observer, Seals, watch_seals},
-    plan::HubPlan,
+    plan::{self, Scene},
     run::PATIENCE,
     settle::Settler,
-    sign::Signer,
     time::{Clock, Micros, SECOND},
 };
 
 /// A hub that serves and gives no receipt for this long has had the last of its load.
 const QUIET: Duration = Duration::from_secs(3);
 
-/// What a generator and the settler both need.
-struct Stage {
-    setting: Setting,
-    network: Network,
-    scene: Arc<Scene>,
-    news: watch::Sender<News>,
-    /// By hub.
-    seals: Vec<Mutex<Seals>>,
-    display: Display,
-}
-
-impl Stage {
-    fn new(setting: Setting) -> Result<Self> {
-        let display = Display::new(true);
-        display.stage("planning the traffic");
-        let World { setting, keys, payers, founding } = World::new(setting)?;
-        let (network, news) = (founding.network, watch::Sender::new(News::new(&setting.workload)));
-        let route = |(hub, GenesisHub { admission, .. })| {
-            let net = Arc::new(Tls::default());
-            Route::new(
-                net,
-                Arc::new(Os),
-                network.ledger,
-                HubId(hub),
-                admission.key,
-                admission.addresses,
-            )
-        };
-        let window = setting.plan.hub_tuning.get("tuning").and_then(|it| it.get("window"));
-        let scene = Arc::new(Scene {
-            workload: setting.workload.clone(),
-            keys,
-            signer: Signer::new(setting.seed, network.ledger),
-            payers,
-            routes: (0..).zip(founding.genesis.hubs).map(route).collect(),
-            news: news.subscribe(),
-            drain: PATIENCE,
-            window: window.and_then(|window| window.as_integer()?.try_into().ok()),
-            progress: Progress::default(),
-        });
-        let seals = scene.routes.iter().map(|_| Mutex::default()).collect();
-        Ok(Self { setting, network, scene, news, seals, display })
-    }
+/// Routes straight to each hub's replicas, for watching them.
+fn routes(founding: &Founding) -> Vec<Arc<Route>> {
+    let route = |(hub, GenesisHub { admission, .. }): (_, &GenesisHub)| {
+        let (net, ledger) = (Arc::new(Tls::default()), founding.network.ledger);
+        let addresses = admission.addresses.clone();
+        Route::new(net, Arc::new(Os), ledger, HubId(hub), admission.key, addresses)
+    };
+    (0..).zip(&founding.genesis.hubs).map(route).collect()
 }
 
 impl Cue {
@@ -84,47 +49,84 @@ impl Cue {
         Clock::starting_at(Micros::from(self.start) * SECOND)
     }
 
-    /// Does a part's `work` while it meters a process, and writes down both.
+    /// Does a part's `work` while it meters a process and its machine, and writes all of it down.
     async fn note(
         &self,
         setting: &Setting,
-        (name, pid): (String, impl Fn() -> Option<u32>),
+        subject: Subject<'_>,
         work: impl Future<Output = Result<Seen>>,
     ) -> Result<()> {
+        let Subject { name, pid, disk } = subject;
         let (file, meter) = (crate::create(&self.out)?, Mutex::default());
         let process = || pid().map(|pid| (name.clone(), pid)).into_iter().collect();
         let measured = setting.workload.measured();
-        let seen = select! {
-            seen = work => seen?,
-            never = Meter::follow(&meter, self.clock(), measured, process) => match never {},
+        let noise = async { Ok(Noise::follow(self.clock(), measured.clone(), disk).await) };
+        let (seen, noise) = select! {
+            noted = async { tokio::try_join!(work, noise) } => noted?,
+            never = Meter::follow(&meter, self.clock(), measured.clone(), process) => match never {},
         };
-        let usage = meter.lock().0.remove(&name).unwrap_or_default();
-        let (processor, cores) = (machine::processor(), Os.cores());
-        Notes { digest: setting.digest, start: self.start, name, usage, processor, cores, seen }
-            .write(file)
+        let notes = Notes {
+            digest: setting.digest,
+            start: self.start,
+            usage: meter.lock().0.remove(&name).unwrap_or_default(),
+            name,
+            processor: machine::processor(),
+            cores: Os.cores(),
+            noise,
+            seen,
+        };
+        notes.write(file)
+    }
+}
+
+/// The process that a part meters.
+struct Subject<'a> {
+    name: String,
+    pid: &'a dyn Fn() -> Option<u32>,
+    /// A folder whose disk is to be probed.
+    disk: Option<&'a Path>,
+}
+
+impl Subject<'_> {
+    fn this_process(name: String) -> Self {
+        Self { name, pid: &|| Some(std::process::id()), disk: None }
     }
 }
 
 pub async fn generate(cue: &Cue, share: Share, threads: Option<NonZeroUsize>) -> Result<()> {
     let (setting, clock) = (cue.script.read()?, cue.clock());
-    ensure!(share.hub < setting.workload.hubs, "the workload has no hub {}", share.hub);
+    let workload = &setting.workload;
     ensure!(share.share < share.of, "--share must be below --of");
-    let Stage { setting, scene, news, seals, display, .. } = &Stage::new(setting)?;
-    let (workload, route) = (&setting.workload, &scene.routes[usize::from(share.hub)]);
-    let lines = HubPlan::new(workload, setting.seed, HubId(share.hub)).lines;
-    let lines = load::deal(lines, (0..share.of).map(|_| 1.0)).into_iter().nth(share.share.into());
-    let lines = lines.context("there are more generators than connections")?;
-    let threads = threads.map_or(Os.cores().max(2) - 1, usize::from);
+    let display = Display::new(true);
+    display.stage("planning the traffic");
+    let own = plan::Share { index: share.share.into(), weights: vec![1.0; share.of.into()] };
+    let (scene, senders) = Scene::with_senders(workload.clone(), setting.seed, &own);
+    let founding = setting.founding(&scene)?;
+    let routes = routes(&founding);
+    let window = setting.plan.hub_tuning.get("tuning").and_then(|it| it.get("window"));
+    let manner = Manner {
+        share: own,
+        seats: vec![Seat::ANYWHERE; threads.map_or(Os.cores().max(2) - 1, usize::from)],
+        drain_s: PATIENCE.as_secs_f64(),
+        window: window.and_then(|window| window.as_integer()?.try_into().ok()),
+    };
+    let news = watch::Sender::new(News::new(workload));
+    let progress = Arc::<Progress>::default();
+
     let prepare = async {
-        display.stage("waiting for the hub to open its accounts");
-        let mut hub = Observer::new(route);
-        hub.until(|status| status.serving && u64::from(status.accounts) == workload.payers()).await;
+        display.stage("waiting for the hubs to open their accounts");
+        for route in &routes {
+            let is_open = |it: &Status| it.serving && u64::from(it.accounts) == workload.payers();
+            Observer::new(route).until(is_open).await;
+        }
         display.stage("connecting, and making any resident pairs");
-        let mut load = Load::start(scene, lines, vec![machine::Seat::ANYWHERE; threads]);
-        load.ready().await?;
+        let network = &founding.network;
+        let load =
+            Load::prepare(scene, senders, network, manner, news.subscribe(), progress.clone());
+        let load = load.await?;
         if workload.resident_pairs > 0 {
             display.stage("sealing the resident pairs");
-            hub.next_root().await;
+            join_all(routes.iter().map(async |route| Observer::new(route).next_root().await)).await;
         }
         anyhow::Ok(load)
     };
@@ -136,26 +138,34 @@ pub async fn generate(cue: &Cue, share: Share, threads: Option<NonZeroUsize>) ->
         display.stage("waiting for the start");
         sleep_until(clock.instant(0)).await;
         display.stage("sending");
-        news.send_modify(|news| news.clock = Some(clock));
+        news.send_modify(|news| news.start = Some(clock.zero_unix()));
+        let seals = Vec::from_iter(routes.iter().map(|_| Mutex::<Seals>::default()));
         select! {
-            harvest = load.finish() => Ok(Seen::Load { share, threads, harvest: harvest? }),
-            never = watch_seals([route].into_iter(), seals, news, clock) => match never {},
+            harvest = load.finish() => Ok(Seen::Load { share, harvest: harvest? }),
+            never = watch_seals(routes.iter(), &seals, &news, clock) => match never {},
         }
     };
-    let name = format!("generator{}-{}", share.hub, share.share);
+    let subject = Subject::this_process(format!("generator-{}", share.share));
     select! {
-        noted = cue.note(setting, (name, || Some(std::process::id())), work) => noted,
-        never = display.follow(&scene.progress) => match never {},
+        noted = cue.note(&setting, subject, work) => noted,
+        never = display.follow(&progress) => match never {},
     }
 }
 
 pub async fn settle(cue: &Cue) -> Result<()> {
-    let Stage { setting, network, scene, news, seals, display } = &Stage::new(cue.script.read()?)?;
-    let (settler, clock, workload) =
-        (Settler::new(scene.clone(), network), cue.clock(), &setting.workload);
+    let (setting, clock) = (&cue.script.read()?, cue.clock());
+    let workload = &setting.workload;
+    let display = &Display::new(true);
+    display.stage("planning the traffic");
+    let scene = Scene::new(workload.clone(), setting.seed);
+    let founding = setting.founding(&scene)?;
+    let settler = Settler::new(scene, &founding.network, routes(&founding));
+    let routes = &settler.routes;
+    let news = &watch::Sender::new(News::new(workload));
+    let seals = &Vec::from_iter(routes.iter().map(|_| Mutex::<Seals>::default()));
     let last_epochs = async {
         sleep_until(clock.instant(workload.measured().end)).await;
-        let epochs = timeout(2 * PATIENCE, join_all(scene.routes.iter().map(last_epoch))).await;
+        let epochs = timeout(2 * PATIENCE, join_all(routes.iter().map(last_epoch))).await;
         epochs.context("a hub did not come to rest after the run")
     };
     let settle = async {
@@ -164,13 +174,12 @@ pub async fn settle(cue: &Cue) -> Result<()> {
         display.stage("following the run");
         select! {
             settled = settler.settle(clock, setting.seed, news, last_epochs, display) => settled,
-            never = watch_seals(scene.routes.iter(), seals, news, clock) => match never {},
+            never = watch_seals(routes.iter(), seals, news, clock) => match never {},
         }
     };
     let work = async {
-        let verifier = timeout(PATIENCE, async {
-            Observer::new(&scene.routes[0]).until(|_| true).await.verifier
-        });
+        let verifier =
+            timeout(PATIENCE, async { Observer::new(&routes[0]).until(|_| true).await.verifier });
         let verifier = verifier.await.context("hub 0 does not answer: is the fleet running?")?;
         let settled = select! {
             settled = settle => settled,
@@ -184,7 +193,7 @@ pub async fn settle(cue: &Cue) -> Result<()> {
             settled: settled.map_err(|error| format!("{error:#}")),
         }))
     };
-    cue.note(setting, ("settler".into(), || Some(std::process::id())), work).await
+    cue.note(setting, Subject::this_process("settler".into()), work).await
 }
 
 /// The settler cannot ask the generators, so it waits for the hub to come to rest. If a receipt
@@ -202,16 +211,16 @@ async fn last_epoch(route: &Arc<Route>) -> Epoch {
     }
 }
 
-pub async fn watch(cue: &Cue, node: NodeId, pid_file: &Path) -> Result<()> {
+pub async fn watch(cue: &Cue, node: NodeId, folder: &Path, pid_file: &Path) -> Result<()> {
     let (setting, clock) = (cue.script.read()?, cue.clock());
     let pid = || std::fs::read_to_string(pid_file).ok()?.trim().parse::<u32>().ok();
     let work = async {
         sleep_until(clock.instant(0)).await;
-        let pid = pid().with_context(|| format!("{} holds no process id", pid_file.display()))?;
-        // A node works in its own folder.
-        let file_system = machine::file_system(format!("/proc/{pid}/cwd").as_ref());
+        pid().with_context(|| format!("{} holds no process id", pid_file.display()))?;
+        let file_system = machine::file_system(folder);
         sleep_until(clock.instant(setting.workload.measured().end + SECOND)).await;
         Ok(Seen::Node { file_system })
     };
-    cue.note(&setting, (node.to_string(), pid), work).await
+    let disk = matches!(node.group, Group::Hub(_)).then_some(folder);
+    cue.note(&setting, Subject { name: node.to_string(), pid: &pid, disk }, work).await
 }

@@ -19,6 +19,8 @@ pub enum Promise {
     EpochsOnlyRise,
     /// A replayed or lower voucher gets the original statement or a refusal (R4).
     ReplaysBuyNothing,
+    /// A priced voucher counts only as a step of exactly its price, and is then `Paid` (R5).
+    StepsMatchPrices,
     /// R1.
     ForgeriesAreRefused,
     /// A payer's receipts never add up to more than its deposit, less what was released.

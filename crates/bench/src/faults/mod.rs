@@ -22,7 +22,7 @@ pub use self::{
     layer::{faulty_host, lose_unsynced},
     spec::{Action, Fault, Scope, Target},
 };
-use crate::run::PATIENCE;
+use crate::{run::PATIENCE, sizing, workload::Workload};
 
 /// Whether the nodes must be started with `meterline faulty-node`, on a [`faulty_host`].
 pub fn need_layer(faults: &[Fault]) -> bool {
@@ -51,19 +51,22 @@ pub struct Injector<'a> {
     /// Each with its place in the workload, once for each group that it strikes.
     faults: Vec<(usize, Fault, Group)>,
     victims: Vec<Victim<'a>>,
+    /// How many relays it takes to hold all the senders.
+    relays_needed: usize,
     random: Mutex<StdRng>,
 }
 
 impl<'a> Injector<'a> {
     /// Call it just before the warm-up, since it copies the disks that may be rewound.
-    pub async fn prepare(fleet: &'a Fleet, faults: &[Fault], seed: u64) -> Result<Self> {
+    pub async fn prepare(fleet: &'a Fleet, workload: &Workload, seed: u64) -> Result<Self> {
         let groups = |fault: &Fault| match fault.hub {
             Scope::Ledger => vec![Group::Ledger],
             Scope::Validators => vec![Group::Validators],
+            Scope::Relays => vec![Group::Relays],
             Scope::Hub(hub) => vec![Group::Hub(HubId(hub))],
             Scope::AllHubs => hubs(fleet).map(Group::Hub).collect(),
         };
-        let faults = faults.iter().enumerate().flat_map(|(number, fault)| {
+        let faults = workload.faults.iter().enumerate().flat_map(|(number, fault)| {
             groups(fault).into_iter().map(move |group| (number, *fault, group))
         });
         let faults: Vec<_> = faults.collect();
@@ -71,12 +74,14 @@ impl<'a> Injector<'a> {
         let victims = victims.collect::<Result<Vec<_>>>()?;
         for victim in &victims {
             let mut on_it = faults.iter().filter(|(.., group)| *group == victim.node.id.group);
-            if on_it.any(|(_, fault, _)| fault.action == Action::Rewind) {
+            if victim.has_disk() && on_it.any(|(_, fault, _)| fault.action == Action::Rewind) {
                 victim.back_up().await?;
                 fleet.ready().await?;
             }
         }
-        Ok(Self { fleet, faults, victims, random: Mutex::new(StdRng::seed_from_u64(seed)) })
+        let relays_needed = sizing::relays_needed(workload.connections);
+        let random = Mutex::new(StdRng::seed_from_u64(seed));
+        Ok(Self { fleet, faults, victims, relays_needed, random })
     }
 
     /// Deals out every fault at its time after `start`, and returns once all are undone and
@@ -130,12 +135,17 @@ impl<'a> Injector<'a> {
     async fn choose(&self, group: Group, target: Target) -> Result<Vec<&Victim<'a>>> {
         let mut members: Vec<_> =
             self.victims.iter().filter(|it| it.node.id.group == group).collect();
-        if group == Group::Validators && target != Target::All {
-            // A quorum is two thirds, so a third may fail with no loss of service.
-            let count = if target == Target::Minority { members.len() / 3 } else { 1 };
+        if matches!(group, Group::Validators | Group::Relays) && target != Target::All {
+            let count = match (target, group) {
+                // A quorum is two thirds, so a third may fail with no loss of service.
+                (Target::Minority, Group::Validators) => members.len() / 3,
+                (Target::Minority, _) => members.len().saturating_sub(self.relays_needed),
+                _ => 1,
+            };
             members.shuffle(&mut *self.random.lock());
             members.sort_by_key(|member| member.is_held());
-            return Ok(members[..count].to_vec());
+            members.truncate(count);
+            return Ok(members);
         }
         let ranks = match target {
             Target::All => return Ok(members),

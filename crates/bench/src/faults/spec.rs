@@ -23,6 +23,9 @@ pub enum Scope {
     Ledger,
     /// They have no leader. A follower is any one, and a minority is all but a quorum.
     Validators,
+    /// They have no leader either. A minority is all that can be spared. If there are none, a
+    /// fault on them does nothing.
+    Relays,
 }
 
 impl TryFrom<toml::Value> for Scope {
@@ -35,8 +38,9 @@ impl TryFrom<toml::Value> for Scope {
             (_, Some("all")) => Ok(Self::AllHubs),
             (_, Some("ledger")) => Ok(Self::Ledger),
             (_, Some("validators")) => Ok(Self::Validators),
+            (_, Some("relays")) => Ok(Self::Relays),
             _ => Err(format!(
-                r#"{value} names no hub: write an index, "all", "ledger" or "validators""#
+                r#"{value} names no hub: write an index, "all", "ledger", "validators" or "relays""#
             )),
         }
     }
@@ -63,7 +67,7 @@ pub enum Action {
     PowerLoss,
     /// SIGSTOP.
     Pause,
-    /// Cut off from its fellow replicas. Clients still reach it.
+    /// Cut off from its fellow replicas, or a relay from the hubs. Clients still reach it.
     Isolate,
     /// Cut off from the ledger.
     CutLedger,
@@ -116,8 +120,8 @@ impl Fault {
             format!("hub must be below {hubs}, the number of hubs")
         } else if hub == Scope::Ledger && action == Action::CutLedger {
             r#"the ledger cannot be cut off from itself: use "isolate" or "cut-clients""#.into()
-        } else if hub == Scope::Validators && target == Target::Leader {
-            r#"validators have no leader: use "follower", "minority" or "all""#.into()
+        } else if matches!(hub, Scope::Validators | Scope::Relays) && target == Target::Leader {
+            r#"validators and relays have no leader: use "follower", "minority" or "all""#.into()
         } else if alone && matches!(target, Target::Follower | Target::Minority) {
             "a hub of one replica has no follower and no minority: raise replicas".into()
         } else {
@@ -139,6 +143,8 @@ mod tests {
             ("9", r#""ledger""#, "minority", "wipe", None),
             ("9", r#""validators""#, "follower", "rewind", None),
             ("9", r#""validators""#, "leader", "kill", Some("have no leader")),
+            ("9", r#""relays""#, "minority", "isolate", None),
+            ("9", r#""relays""#, "leader", "kill", Some("have no leader")),
             ("11", "0", "leader", "kill", Some("at_s must be")),
             ("nan", "0", "leader", "kill", Some("at_s must be")),
             ("1", "2", "leader", "kill", Some("hub must be below 2")),

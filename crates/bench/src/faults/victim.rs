@@ -9,7 +9,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use meterline_cluster::{Fleet, Node};
+use meterline_cluster::{Fleet, Group, Node};
 use parking_lot::Mutex;
 use rand::{RngExt, rngs::StdRng};
 use rustix::process::{Pid, WaitId, WaitIdOptions, waitid};
@@ -30,7 +30,7 @@ const FLIPS_PER_FILE: usize = 3;
 
 pub struct Victim<'a> {
     pub node: &'a Node,
-    /// Where it and its fellows take each other's calls.
+    /// Where it and its fellows take each other's calls. For a relay, where the hubs take its calls.
     peers: Vec<String>,
     /// Where it takes clients.
     clients: String,
@@ -58,6 +58,8 @@ impl<'a> Victim<'a> {
         if let Some(replica) = config.get("replica") {
             let replica: meterline_replica::Config = replica.clone().try_into()?;
             peers.extend(replica.members.into_iter().map(|member| member.address));
+        } else if node.id.group == Group::Relays {
+            peers.extend(fleet.layout().hubs.iter().flat_map(|(_, addresses)| addresses.clone()));
         } else {
             // A validator's peers are the hubs and the other validators, and its clients ask for proofs.
             peers.extend(fleet.layout().validators.iter().map(|it| it.address.clone()));
@@ -72,6 +74,10 @@ impl<'a> Victim<'a> {
             state: Mutex::default(),
             disk: tokio::sync::Mutex::default(),
         })
+    }
+
+    pub fn has_disk(&self) -> bool {
+        self.node.id.group != Group::Relays
     }
 
     pub fn is_held(&self) -> bool {
@@ -165,6 +171,9 @@ impl<'a> Victim<'a> {
 
     /// Does what remains of an action once it has a hold.
     pub async fn suffer(&self, action: Action, mut random: StdRng) -> Result<()> {
+        if !self.has_disk() {
+            return self.confirm().await;
+        }
         let _disk = self.disk.lock().await;
         let data = self.node.data.clone();
         let tamper = move || match action {

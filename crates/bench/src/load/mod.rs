@@ -1,12 +1,16 @@
 //! The load generator: open loop, on threads that share nothing they write.
 //!
-//! A pair belongs to one provider, so to one connection, so to one *shard*: a thread that signs,
-//! sends, checks and counts for its own connections. Shards' results add up, so they can as
-//! well be on different machines.
+//! A pair belongs to one sender, and a sender to one *shard*: a thread that signs, sends, checks
+//! and counts for its own senders. A *generator* is a process of such threads, which plays one
+//! [`Share`] of the senders. Generators' results add up, so it makes no
+//! difference whether they are [children](Generators) of one benchmark or on separate machines.
 
 mod alarm;
+mod generators;
+mod outlet;
 mod shard;
 mod thread;
+mod wallet;
 
 use std::{
     ops::Range,
@@ -19,45 +23,60 @@ use std::{
 
 use anyhow::{Context, Result};
 use borsh::{BorshDeserialize, BorshSerialize};
-use meterline_client::Route;
-use meterline_protocol::{Amount, Epoch};
+use futures_util::future::try_join_all;
+use meterline_client::{Client, Network};
+use meterline_protocol::{Amount, Epoch, HubId, ledger::HubInfo};
 use tokio::sync::{oneshot, watch};
 
+pub use self::generators::{Generators, Script, play_for_parent};
 use crate::{
     check::Record,
-    keys::Keys,
-    machine::Seat,
-    plan::{Line, Payer},
+    machine::{self, Seat},
+    plan::{self, Scene, Sender, Share},
     sign::Signer,
     tally::Tally,
-    time::{Clock, Micros},
+    time::Micros,
     workload::Workload,
 };
 
-/// What all shards read.
-pub struct Scene {
-    pub workload: Workload,
-    pub keys: Keys,
-    pub signer: Signer,
-    /// By hub.
-    pub payers: Vec<Arc<[Payer]>>,
-    pub routes: Vec<Arc<Route>>,
-    pub news: watch::Receiver<News>,
+/// How one generator plays its senders.
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub struct Manner {
+    pub share: Share,
+    /// Where each of its threads runs.
+    pub seats: Vec<Seat>,
     /// How long answers are awaited after the last voucher is planned.
-    pub drain: Duration,
+    pub drain_s: f64,
     /// The hubs' window, if the fleet file sets it.
     pub window: Option<usize>,
-    pub progress: Progress,
 }
 
-/// What shards cannot see for themselves, by hub.
-#[derive(Clone)]
+/// What all shards of a generator read.
+struct Shared {
+    scene: Arc<Scene>,
+    signer: Signer,
+    /// The view of the ledger, and the cache of checked signatures. Senders share nothing else.
+    client: Client,
+    hubs: Vec<HubInfo>,
+    manner: Manner,
+    news: watch::Receiver<News>,
+    progress: Arc<Progress>,
+}
+
+impl Shared {
+    fn drain(&self) -> Duration {
+        Duration::from_secs_f64(self.manner.drain_s)
+    }
+}
+
+/// What shards cannot see for themselves.
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub struct News {
-    /// Set when the warm-up begins.
-    pub clock: Option<Clock>,
-    /// From each seal to its root being ready.
+    /// The Unix time at which the warm-up began, once it has.
+    pub start: Option<Micros>,
+    /// By hub: from each seal to its root being ready.
     pub seals: Vec<Vec<Range<Micros>>>,
-    /// By stream: its top-ups reach the hub at no time outside these.
+    /// By hub and stream: its top-ups reach the hub at no time outside these.
     pub top_ups: Vec<Vec<Range<Micros>>>,
 }
 
@@ -66,7 +85,7 @@ impl News {
         let starts = workload.streams.iter().map(|stream| stream.top_up_s);
         let top_ups = starts.map(|at| at.map_or(Micros::MAX, |at| workload.time(at))..Micros::MAX);
         let hubs = workload.hubs.into();
-        Self { clock: None, seals: vec![Vec::new(); hubs], top_ups: vec![top_ups.collect(); hubs] }
+        Self { start: None, seals: vec![Vec::new(); hubs], top_ups: vec![top_ups.collect(); hubs] }
     }
 }
 
@@ -87,6 +106,10 @@ impl Progress {
     pub fn waiting(&self) -> u64 {
         self.sent.load(Relaxed).saturating_sub(self.answered.load(Relaxed))
     }
+
+    fn counters(&self) -> [&AtomicU64; 3] {
+        [&self.connected, &self.sent, &self.answered]
+    }
 }
 
 /// What some shards saw.
@@ -102,6 +125,10 @@ pub struct Harvest {
     /// How often a connection failed, and how often one was told to slow down.
     pub reconnections: u64,
     pub slow_downs: u64,
+    pub threads: usize,
+    pub senders: usize,
+    /// The sockets that the senders held once all had connected, if the system can tell.
+    pub sockets: Option<usize>,
 }
 
 impl Harvest {
@@ -113,30 +140,48 @@ impl Harvest {
         self.unanswered += other.unanswered;
         self.reconnections += other.reconnections;
         self.slow_downs += other.slow_downs;
+        self.threads += other.threads;
+        self.senders += other.senders;
+        self.sockets = self.sockets.zip(other.sockets).map(|(ours, theirs)| ours + theirs);
         self
     }
 }
 
-/// The running shards. Dropping it stops them.
+/// One generator's running shards. Dropping it stops them.
 pub struct Load {
-    ready: Vec<oneshot::Receiver<()>>,
     harvests: Vec<oneshot::Receiver<Result<Harvest>>>,
+    sockets: Option<usize>,
 }
 
 impl Load {
-    /// The shards connect, make the resident pairs, and wait for [`News::clock`].
-    pub fn start(scene: &Arc<Scene>, lines: Vec<Line>, seats: Vec<Seat>) -> Self {
-        let hands = deal(lines, seats.iter().map(|seat| seat.share));
-        let start = |(lines, seat): (_, Seat)| thread::spawn(scene.clone(), lines, seat.cores);
-        let (ready, harvests) = hands.into_iter().zip(seats).map(start).unzip();
-        Self { ready, harvests }
-    }
+    /// Returns once the `senders` have connected and made their resident pairs. They then wait for
+    /// [`News::start`].
+    pub async fn prepare(
+        scene: Arc<Scene>,
+        senders: Vec<Sender>,
+        network: &Network,
+        manner: Manner,
+        news: watch::Receiver<News>,
+        progress: Arc<Progress>,
+    ) -> Result<Self> {
+        let client = crate::settle::connect(&scene, network);
+        let hubs = try_join_all((0..scene.workload.hubs).map(|hub| client.hub(HubId(hub)))).await?;
+        let signer = Signer::new(scene.seed, network.ledger);
+        let shared = Arc::new(Shared { scene, signer, client, hubs, manner, news, progress });
 
-    pub async fn ready(&mut self) -> Result<()> {
-        for ready in self.ready.drain(..) {
-            ready.await.context("a thread of the generator could not start")?;
+        let seats = &shared.manner.seats;
+        let weights = Vec::from_iter(seats.iter().map(|seat| seat.share));
+        let mut by_thread = Vec::from_iter(seats.iter().map(|_| Vec::new()));
+        for (thread, sender) in plan::assign(&senders, &weights).into_iter().zip(senders) {
+            by_thread[thread].push(sender);
         }
-        Ok(())
+
+        let sockets_before = machine::own_sockets();
+        let spawn = |(senders, seat): (_, &Seat)| thread::spawn(&shared, senders, seat);
+        let (ready, harvests): (Vec<_>, _) = by_thread.into_iter().zip(seats).map(spawn).unzip();
+        try_join_all(ready).await.context("a thread of the generator could not start")?;
+        let sockets = machine::own_sockets().zip(sockets_before);
+        Ok(Self { harvests, sockets: sockets.map(|(now, before)| now.saturating_sub(before)) })
     }
 
     pub async fn finish(self) -> Result<Harvest> {
@@ -144,22 +189,7 @@ impl Load {
         for harvest in self.harvests {
             harvests.push(harvest.await??);
         }
-        harvests.into_iter().reduce(Harvest::merge).context("there is no connection")
+        let harvest = harvests.into_iter().reduce(Harvest::merge).context("there is no thread")?;
+        Ok(Harvest { sockets: self.sockets, ..harvest })
     }
-}
-
-/// Deals the lines out in proportion to `shares`. A busy line batches, so its vouchers
-/// cost less each: the shape of that curve matters here, and its exact figures do not.
-pub fn deal(mut lines: Vec<Line>, shares: impl Iterator<Item = f64>) -> Vec<Vec<Line>> {
-    let cost = |line: &Line| 1.0 + line.rate() + 10.0 * line.rate().min(1_000.0);
-    lines.sort_by(|a, b| cost(b).total_cmp(&cost(a)));
-    let mut hands: Vec<_> =
-        shares.take(lines.len()).map(|share| (0.0, share, Vec::new())).collect();
-    for line in lines {
-        let lightest = hands.iter_mut().min_by(|a, b| f64::total_cmp(&a.0, &b.0));
-        let (work, share, hand) = lightest.expect("there is a thread");
-        *work += cost(&line) / *share;
-        hand.push(line);
-    }
-    hands.into_iter().map(|(.., hand)| hand).collect()
 }

@@ -1,29 +1,42 @@
 //! A shard's life: connect, make the resident pairs, keep the pace, wait for the last answers.
 
 use std::{
+    convert::Infallible,
+    future::poll_fn,
     sync::{Arc, atomic::Ordering::Relaxed},
+    task::Poll,
     time::Duration,
 };
 
 use anyhow::Result;
+use futures_util::{
+    StreamExt,
+    stream::{self, FuturesUnordered},
+};
 use meterline_client::{
-    Identity, Trouble,
-    link::{Limits, Link, Sent, Sink, Verified},
+    Trouble,
+    link::{Sent, Sink, Verified},
 };
 use meterline_host::Priority;
-use meterline_protocol::{Refusal, hub::Party};
+use meterline_protocol::Refusal;
 use parking_lot::Mutex;
 use tokio::{
     sync::oneshot,
+    task::coop::unconstrained,
     time::{Instant, sleep},
 };
 
 use super::{
-    Harvest, Scene,
+    Harvest, Shared,
     alarm::Alarm,
+    outlet::{Call, Outlet},
     shard::{Shard, Token},
 };
-use crate::{plan::Line, time::Micros};
+use crate::{
+    machine::Seat,
+    plan::Sender,
+    time::{Clock, Micros},
+};
 
 /// Vouchers that fall due within one tick go out together, half a tick late on average.
 const TICK: Micros = 200;
@@ -31,26 +44,31 @@ const TICK: Micros = 200;
 const BEAT: Duration = Duration::from_micros(500);
 /// After so many vouchers in one round, more are due by the next beat.
 const BUSY: usize = 16;
-/// How many handshakes a shard has under way. Thousands at once would time each other out.
+/// How many of a shard's senders connect at a time. Thousands at once would time each other out.
 const HANDSHAKES: usize = 16;
 /// How many resident pairs a shard has on their way.
 const RESIDENT_WINDOW: u64 = 16_384;
 const POLL: Duration = Duration::from_millis(1);
 
 pub fn spawn(
-    scene: Arc<Scene>,
-    lines: Vec<Line>,
-    cores: Vec<usize>,
+    shared: &Arc<Shared>,
+    senders: Vec<Sender>,
+    seat: &Seat,
 ) -> (oneshot::Receiver<()>, oneshot::Receiver<Result<Harvest>>) {
     let ((ready, is_ready), (mut done, is_done)) = (oneshot::channel(), oneshot::channel());
+    let shared = shared.clone();
+    let cores = seat.cores.clone();
     let thread = move || {
         if !cores.is_empty() {
             meterline_host::cores::pin(&cores).expect("these cores were allowed");
         }
         let harvest = meterline_host::thread::run(Priority::Coalesced(BEAT), async {
-            let shard = Arc::new(Mutex::new(Shard::new(scene.clone())));
+            let shard = Arc::new(Mutex::new(Shard::new(shared.clone())));
             let ran = tokio::select! {
-                ran = run(&scene, &shard, lines, ready) => ran,
+                // In this order, the calls that `run` has prepared are made in the same poll.
+                biased;
+                ran = run(&shared, &shard, senders, ready) => ran,
+                never = make_calls(&shard) => match never {},
                 () = done.closed() => Ok(()),
             };
             // This also drops the links, whose sinks hold the shard.
@@ -64,19 +82,19 @@ pub fn spawn(
 }
 
 async fn run(
-    scene: &Scene,
+    shared: &Shared,
     shard: &Arc<Mutex<Shard>>,
-    lines: Vec<Line>,
+    senders: Vec<Sender>,
     ready: oneshot::Sender<()>,
 ) -> Result<()> {
     let mut alarm = Alarm::new()?;
-    connect(scene, shard, lines).await;
+    connect(shared, shard, senders).await?;
     while shard.lock().make_residents(RESIDENT_WINDOW) {
         sleep(POLL).await;
     }
     let _ = ready.send(());
-    let clock = scene.news.clone().wait_for(|news| news.clock.is_some()).await?.clock;
-    let clock = clock.expect("the clock was waited for");
+    let start = shared.news.clone().wait_for(|news| news.start.is_some()).await?.start;
+    let clock = Clock::starting_at(start.expect("the start was waited for"));
     shard.lock().begin(clock);
     loop {
         let (sent, Some(due)) = shard.lock().send_due() else { break };
@@ -88,49 +106,50 @@ async fn run(
         alarm.sleep(Duration::from_micros(wait.max(0) as u64)).await?;
     }
     // A shard that is done early stays, since closing its connections would disturb the others.
-    let end = clock.instant(scene.workload.measured().end);
-    while (shard.lock().is_waiting() || Instant::now() < end) && Instant::now() < end + scene.drain
+    let end = clock.instant(shared.scene.workload.measured().end);
+    while (shard.lock().is_waiting() || Instant::now() < end)
+        && Instant::now() < end + shared.drain()
     {
         sleep(POLL).await;
     }
     Ok(())
 }
 
-async fn connect(scene: &Scene, shard: &Arc<Mutex<Shard>>, lines: Vec<Line>) {
-    let mut opening = Vec::new();
-    let mut lines = lines.into_iter().peekable();
-    while lines.peek().is_some() || !opening.is_empty() {
-        for line in lines.by_ref().take(HANDSHAKES - opening.len()) {
-            let route = scene.routes[usize::from(line.hub.0)].clone();
-            let key = scene.keys.providers[line.sender.0 as usize].clone();
-            let identity = Identity::new(Party::Provider(line.sender), key);
-            let mut providers = std::collections::BTreeSet::new();
-            for pair in line.sources.iter().flat_map(|source| &source.pairs) {
-                let key = &scene.keys.providers[pair.provider.0 as usize];
-                if providers.insert(pair.provider) {
-                    identity.add_provider(route.ledger(), pair.provider, key);
-                }
-            }
-            let link = Link::open(route, identity, limits(scene, &line), Inbox(shard.clone()));
-            opening.push((link, line));
-        }
-        sleep(POLL).await;
-        for (link, line) in opening.extract_if(.., |(link, _)| link.connection().is_ok()) {
-            shard.lock().adopt(link, line);
-            scene.progress.connected.fetch_add(1, Relaxed);
-        }
+async fn connect(shared: &Shared, shard: &Arc<Mutex<Shard>>, senders: Vec<Sender>) -> Result<()> {
+    let open = async |sender: Sender| {
+        let outlet = Outlet::open(shared, &sender, Inbox(shard.clone())).await?;
+        anyhow::Ok((outlet, sender))
+    };
+    let mut opening = stream::iter(senders).map(open).buffer_unordered(HANDSHAKES);
+    while let Some(opened) = opening.next().await {
+        let (outlet, sender) = opened?;
+        shard.lock().adopt(outlet, sender.sources);
+        shared.progress.connected.fetch_add(1, Relaxed);
     }
+    Ok(())
 }
 
-/// A stream's own connection is one client, and sheds what the library would. A shared one
-/// stands for many, so it has room for what they would queue through the longest outage promised.
-fn limits(scene: &Scene, line: &Line) -> Limits {
-    let Limits { window, queue } = Limits::default();
-    let rate = if line.sender.0 < scene.workload.providers { line.rate() as usize } else { 0 };
-    Limits { window: scene.window.unwrap_or(window).max(rate / 20), queue: queue.max(rate * 12) }
+/// Makes the calls that the shard has prepared, and hands it their outcomes.
+///
+/// `FuturesUnordered` polls in the order of waking, so the checker sees answers in the order in
+/// which they arrived. Tokio's cooperative budget would upset that order, so it is turned off.
+async fn make_calls(shard: &Mutex<Shard>) -> Infallible {
+    let mut calls = FuturesUnordered::new();
+    let poll = poll_fn(|cx| {
+        let mut shard = shard.lock();
+        loop {
+            calls.extend(shard.calls.drain(..).map(Call::make));
+            match calls.poll_next_unpin(cx) {
+                Poll::Ready(Some(returned)) => shard.finish_call(returned),
+                Poll::Ready(None) | Poll::Pending => return Poll::Pending,
+            }
+        }
+    });
+    unconstrained(poll).await
 }
 
 /// The lock is never contended: a shard's links run on its own thread.
+#[derive(Clone)]
 struct Inbox(Arc<Mutex<Shard>>);
 
 impl Sink for Inbox {

@@ -1,17 +1,25 @@
-//! Who pays whom, on which connection, and how much each payer must deposit for it.
+//! Who pays whom, through which sender, and how much each payer must deposit for it.
 //!
 //! Each payer draws a sequence of distinct providers. It pays the first few all the time, a
 //! prefix is resident, and those after both are its new pairs, each paid once.
 
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+mod senders;
+
+use std::sync::{
+    Arc,
+    atomic::{AtomicU64, Ordering::Relaxed},
+};
 
 use meterline_protocol::{AccountIndex, Amount, HubId, ProviderId};
 use rand::RngExt;
 use rand_distr::{Distribution, Poisson, weighted::WeightedAliasIndex};
 use rayon::prelude::*;
 
+use self::senders::{Outlet, least_loaded};
+pub use self::senders::{Providers, Roster, Sender, Share, assign};
 use crate::{
     check::Pair,
+    keys::Keys,
     seed::{Draws, Seed},
     time::{Micros, Tempo},
     traffic::{Kind, Traffic},
@@ -21,10 +29,61 @@ use crate::{
 /// How often a provider is drawn again before the next free one is taken instead.
 const REDRAWS: usize = 32;
 
-pub struct HubPlan {
+/// The parties of a run. Every process works out the same from the workload and the seed.
+pub struct Scene {
+    /// Already scaled.
+    pub workload: Workload,
+    pub seed: Seed,
+    pub keys: Keys,
+    /// By hub.
+    pub payers: Vec<Arc<[Payer]>>,
+}
+
+impl Scene {
+    pub fn new(workload: Workload, seed: Seed) -> Arc<Self> {
+        let roster = Roster::new(&workload, seed);
+        let is_played = vec![false; roster.senders.len()];
+        Self::plan(workload, seed, roster, &is_played).0
+    }
+
+    /// Also returns the senders of one generator's `share`, with all that they will send.
+    pub fn with_senders(workload: Workload, seed: Seed, share: &Share) -> (Arc<Self>, Vec<Sender>) {
+        let roster = Roster::new(&workload, seed);
+        let generators = assign(&roster.senders, &share.weights);
+        let is_played = Vec::from_iter(generators.iter().map(|it| *it == share.index));
+        Self::plan(workload, seed, roster, &is_played)
+    }
+
+    fn plan(
+        workload: Workload,
+        seed: Seed,
+        roster: Roster,
+        is_played: &[bool],
+    ) -> (Arc<Self>, Vec<Sender>) {
+        let at_hub = |hub| {
+            let HubPlan { payers, mut sources } =
+                HubPlan::new(&workload, seed, &roster, HubId(hub));
+            // The other generators' pairs are dropped at once, since a whole fleet's may not fit.
+            sources.retain(|(sender, _)| is_played[*sender]);
+            (Arc::from(payers), sources)
+        };
+        let (payers, sources): (_, Vec<_>) = (0..workload.hubs).into_par_iter().map(at_hub).unzip();
+        let mut senders = roster.senders;
+        for (sender, source) in sources.into_iter().flatten() {
+            senders[sender].sources.push(source);
+        }
+        let keys = Keys::new(&workload, seed);
+        let scene = Self { workload, seed, keys, payers };
+        let played = senders.into_iter().zip(is_played).filter(|(_, is_played)| **is_played);
+        (Arc::new(scene), played.map(|(sender, _)| sender).collect())
+    }
+}
+
+struct HubPlan {
     /// By account index: the first stream's payers, then the second's.
-    pub payers: Vec<Payer>,
-    pub lines: Vec<Line>,
+    payers: Vec<Payer>,
+    /// Each with its sender's place in the roster.
+    sources: Vec<(usize, Source)>,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -40,17 +99,9 @@ pub struct Payer {
     pub withdraws_at: Option<Micros>,
 }
 
-/// One connection, and all that is sent on it. No pair is on two, so lines share nothing.
-pub struct Line {
-    pub hub: HubId,
-    /// Whom it authenticates as. A stream's own connections are providers that earn nothing,
-    /// so that what the hub holds against them is not held against the crowd.
-    pub sender: ProviderId,
-    pub sources: Vec<Source>,
-}
-
-/// One stream's share of one connection.
+/// What one sender sends of one stream to one hub. No pair is in two sources.
 pub struct Source {
+    pub hub: HubId,
     pub stream: usize,
     /// The regular pairs, then the merely resident, then the new. A resident pair starts out
     /// with a signed total.
@@ -58,39 +109,14 @@ pub struct Source {
     pub traffic: Traffic,
 }
 
-impl Line {
-    /// Vouchers a second, bursts aside.
-    pub fn rate(&self) -> f64 {
-        self.sources.iter().map(|source| source.traffic.rate()).sum()
-    }
-}
-
-impl Workload {
-    /// The providers that the ledger must know: the workload's, then one for each own connection.
-    pub(crate) fn senders(&self) -> u32 {
-        self.providers + self.streams.iter().filter_map(|s| s.own_connections).sum::<u32>()
-    }
-}
-
 impl HubPlan {
-    pub fn new(workload: &Workload, seed: Seed, hub: HubId) -> Self {
-        let line = |sender| Line { hub, sender: ProviderId(sender), sources: Vec::new() };
-        let shared = (0..workload.connections).map(|index| index % workload.providers);
-        let mut lines: Vec<_> =
-            shared.chain(workload.providers..workload.senders()).map(line).collect();
+    fn new(workload: &Workload, seed: Seed, roster: &Roster, hub: HubId) -> Self {
         let resident = resident_pairs(workload);
-        let (mut first_payer, mut first_own) = (0, workload.connections as usize);
-        for (index, stream) in workload.streams.iter().enumerate() {
-            let caster = Caster::new(workload, seed, hub, index, first_payer);
-            let lines = match stream.own_connections {
-                None => &mut lines[..workload.connections as usize],
-                Some(own) => &mut lines[first_own..][..own as usize],
-            };
-            caster.cast(&resident[first_payer as usize..][..stream.payers as usize], lines);
-            first_payer += stream.payers;
-            first_own += stream.own_connections.unwrap_or(0) as usize;
+        let mut sources = Vec::new();
+        for stream in 0..workload.streams.len() {
+            sources.extend(Caster::new(workload, seed, hub, stream).cast(&resident, roster));
         }
-        Self { payers: payers(workload, seed, hub, &lines), lines }
+        Self { payers: payers(workload, seed, hub, &sources), sources }
     }
 }
 
@@ -118,9 +144,9 @@ fn resident_pairs(workload: &Workload) -> Vec<u32> {
 }
 
 /// Runs the traffic dry, to learn what each payer will try to spend.
-fn payers(workload: &Workload, seed: Seed, hub: HubId, lines: &[Line]) -> Vec<Payer> {
+fn payers(workload: &Workload, seed: Seed, hub: HubId, sources: &[(usize, Source)]) -> Vec<Payer> {
     let sums: Vec<[AtomicU64; 3]> = (0..workload.payers()).map(|_| Default::default()).collect();
-    lines.par_iter().flat_map(|line| &line.sources).for_each(|source| {
+    sources.par_iter().for_each(|(_, source)| {
         let mut spent = vec![0; source.pairs.len()];
         for arrival in source.traffic.clone().filter(|arrival| arrival.kind == Kind::Good) {
             spent[arrival.pair as usize] += arrival.amount.0;
@@ -152,20 +178,21 @@ fn payers(workload: &Workload, seed: Seed, hub: HubId, lines: &[Line]) -> Vec<Pa
 /// Gives one stream's payers their providers.
 struct Caster<'a> {
     seed: Seed,
-    hub: u32,
+    hub: HubId,
     index: usize,
     stream: &'a Stream,
     first_payer: u32,
+    outlet: Outlet,
     tempo: Tempo,
     providers: u32,
     popularity: WeightedAliasIndex<f64>,
 }
 
-/// One payer's providers.
+/// One payer's providers, by their rank within the stream's set.
 struct Part {
     /// Each with its resident total, or zero.
-    known: Vec<(ProviderId, Amount)>,
-    new: Vec<(Micros, ProviderId)>,
+    known: Vec<(u32, Amount)>,
+    new: Vec<(Micros, u32)>,
     /// Of the vouchers to each of its regular providers.
     rate: f64,
 }
@@ -180,44 +207,81 @@ struct Draft {
 }
 
 impl<'a> Caster<'a> {
-    fn new(workload: &'a Workload, seed: Seed, hub: HubId, index: usize, first_payer: u32) -> Self {
-        let (stream, providers) = (&workload.streams[index], workload.providers);
-        let popularity = WeightedAliasIndex::new(zipf(providers, stream.provider_skew));
-        let popularity = popularity.expect("some provider has a share");
-        let (hub, tempo) = (hub.0.into(), Tempo::new(workload, stream));
-        Self { seed, hub, index, stream, first_payer, tempo, providers, popularity }
+    fn new(workload: &'a Workload, seed: Seed, hub: HubId, index: usize) -> Self {
+        let stream = &workload.streams[index];
+        let popularity = WeightedAliasIndex::new(zipf(workload.providers, stream.provider_skew));
+        Self {
+            seed,
+            hub,
+            index,
+            stream,
+            first_payer: workload.streams[..index].iter().map(|earlier| earlier.payers).sum(),
+            outlet: workload.outlet(index),
+            tempo: Tempo::new(workload, stream),
+            providers: workload.providers,
+            popularity: popularity.expect("some provider has a share"),
+        }
     }
 
-    fn cast(&self, resident: &[u32], lines: &mut [Line]) {
+    /// Each payer's providers. `resident` gives an account's number of resident pairs.
+    fn parts(&self, resident: impl Fn(u32) -> u32 + Sync) -> Vec<Part> {
         let shares = zipf(self.stream.payers, self.stream.payer_skew);
         let accounts = self.first_payer..self.first_payer + self.stream.payers;
-        let parts = (accounts.clone(), shares, resident).into_par_iter();
-        let parts: Vec<_> = parts.map(|(at, share, &has)| self.part(at, share, has)).collect();
-        let mut drafts = vec![Draft::default(); lines.len()];
-        for (account, part) in accounts.map(AccountIndex).zip(parts) {
-            for (place, (provider, total)) in part.known.into_iter().enumerate() {
-                let draft = &mut drafts[provider.0 as usize % lines.len()];
-                if place < self.stream.providers_per_payer as usize {
-                    draft.regular.push(Pair::new(account, provider, total));
-                    draft.rates.push(part.rate);
-                } else {
-                    draft.resident.push(Pair::new(account, provider, total));
-                }
+        let payers = (accounts, shares).into_par_iter();
+        payers.map(|(account, share)| self.part(account, share, resident(account))).collect()
+    }
+
+    /// Adds to the rate of each connection what this stream sends on it during a burst.
+    fn add_peak_rates(&self, rates: &mut [f64]) {
+        let factor = self.stream.burst.map_or(1.0, |burst| burst.factor.max(1.0));
+        // A payer's regular providers are the same however many resident pairs it has.
+        for part in self.parts(|_| 0) {
+            for (rank, _) in part.known {
+                rates[self.outlet.connection(rank)] += factor * part.rate;
             }
-            for (at, provider) in part.new {
-                let pair = Pair::new(account, provider, Amount::ZERO);
-                drafts[provider.0 as usize % lines.len()].new.push((at, pair));
+            for (_, rank) in part.new {
+                rates[self.outlet.connection(rank)] += factor / self.tempo.length();
             }
         }
-        lines.par_iter_mut().zip(drafts).enumerate().for_each(|(place, (line, draft))| {
-            let source = self.source(place as u32, draft);
-            line.sources.extend(Some(source).filter(|source| !source.pairs.is_empty()));
-        });
+    }
+
+    /// `resident` is by account. Returns each source with its sender.
+    fn cast(&self, resident: &[u32], roster: &Roster) -> Vec<(usize, Source)> {
+        let parts = self.parts(|account| resident[account as usize]);
+        let mut drafts = vec![Draft::default(); roster.senders.len()];
+        let mut loads = vec![0.0; roster.senders.len()];
+        // Among the instances of a sender, a pair goes to the one that has the least so far.
+        let mut sender_of = |rank: u32, rate: f64| {
+            let instances = roster.instances[self.outlet.connection(rank)].clone();
+            let sender = least_loaded(&loads, instances);
+            loads[sender] += rate;
+            sender
+        };
+        for (account, part) in (self.first_payer..).map(AccountIndex).zip(parts) {
+            let first_provider = self.outlet.first_provider;
+            let pair = |rank, total| Pair::new(account, ProviderId(first_provider + rank), total);
+            for (place, (rank, total)) in part.known.into_iter().enumerate() {
+                if place < self.stream.providers_per_payer as usize {
+                    let draft = &mut drafts[sender_of(rank, part.rate)];
+                    draft.regular.push(pair(rank, total));
+                    draft.rates.push(part.rate);
+                } else {
+                    drafts[sender_of(rank, 0.0)].resident.push(pair(rank, total));
+                }
+            }
+            for (at, rank) in part.new {
+                let draft = &mut drafts[sender_of(rank, 1.0 / self.tempo.length())];
+                draft.new.push((at, pair(rank, Amount::ZERO)));
+            }
+        }
+        let sources = drafts.into_par_iter().enumerate();
+        let sources = sources.map(|(sender, draft)| (sender, self.source(sender, draft)));
+        sources.filter(|(_, source)| !source.pairs.is_empty()).collect()
     }
 
     fn part(&self, account: u32, share: f64, resident: u32) -> Part {
         let (stream, length) = (self.stream, self.tempo.length());
-        let draws = &mut self.seed.draws("providers", &[self.hub, account]);
+        let draws = &mut self.seed.draws("providers", &[self.hub.0.into(), account]);
         let mut taken = vec![false; self.providers as usize];
         let known = resident.max(stream.providers_per_payer);
         let known_pair = |place| {
@@ -240,24 +304,25 @@ impl<'a> Caster<'a> {
         Part { known: known_pairs, new, rate: rate / f64::from(stream.providers_per_payer) }
     }
 
-    fn distinct(&self, taken: &mut [bool], draws: &mut Draws) -> ProviderId {
+    fn distinct(&self, taken: &mut [bool], draws: &mut Draws) -> u32 {
         let drawn = draws.sample_iter(&self.popularity).take(REDRAWS).find(|&drawn| !taken[drawn]);
         let free = drawn.or_else(|| taken.iter().position(|taken| !taken));
         let provider = free.expect("a payer has no more pairs than there are providers");
         taken[provider] = true;
-        ProviderId(provider as u32)
+        provider as u32
     }
 
-    fn source(&self, line: u32, draft: Draft) -> Source {
+    fn source(&self, sender: usize, draft: Draft) -> Source {
         let Draft { regular: mut pairs, rates, resident, mut new } = draft;
         pairs.reserve_exact(resident.len() + new.len());
         pairs.extend(resident);
         new.sort_by_key(|(at, _)| *at);
         let times = new.iter().map(|(at, _)| *at).zip(pairs.len() as u32..).collect();
         pairs.extend(new.into_iter().map(|(_, pair)| pair));
-        let draws = self.seed.draws("traffic", &[self.hub, self.index as u32, line]);
+        let draws =
+            self.seed.draws("traffic", &[self.hub.0.into(), self.index as u32, sender as u32]);
         let traffic = Traffic::new(self.stream, self.tempo.clone(), rates, times, draws);
-        Source { stream: self.index, pairs, traffic }
+        Source { hub: self.hub, stream: self.index, pairs, traffic }
     }
 }
 

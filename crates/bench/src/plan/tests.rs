@@ -3,17 +3,31 @@ use std::collections::BTreeSet;
 use super::*;
 use crate::{traffic::Arrival, workload::tests::plain_with};
 
-fn plan(top: &str, stream: &str) -> HubPlan {
-    HubPlan::new(&plain_with(top, stream).unwrap(), Seed(1), HubId(0))
+struct Plan {
+    payers: Arc<[Payer]>,
+    senders: Vec<Sender>,
 }
 
-fn pairs(plan: &HubPlan) -> impl Iterator<Item = &Pair> {
-    plan.lines.iter().flat_map(|line| &line.sources).flat_map(|source| &source.pairs)
+fn share(top: &str, stream: &str, index: usize, of: usize) -> Plan {
+    let share = Share { index, weights: vec![1.0; of] };
+    let (scene, senders) = Scene::with_senders(plain_with(top, stream).unwrap(), Seed(1), &share);
+    Plan { payers: scene.payers[0].clone(), senders }
 }
 
-fn arrivals(plan: &HubPlan) -> Vec<(Arrival, Pair)> {
-    let sources = plan.lines.iter().flat_map(|line| &line.sources);
-    sources.flat_map(|s| s.traffic.clone().map(|a| (a, s.pairs[a.pair as usize]))).collect()
+fn plan(top: &str, stream: &str) -> Plan {
+    share(top, stream, 0, 1)
+}
+
+fn sources(plan: &Plan) -> impl Iterator<Item = &Source> {
+    plan.senders.iter().flat_map(|sender| &sender.sources)
+}
+
+fn pairs(plan: &Plan) -> impl Iterator<Item = &Pair> {
+    sources(plan).flat_map(|source| &source.pairs)
+}
+
+fn arrivals(plan: &Plan) -> Vec<(Arrival, Pair)> {
+    sources(plan).flat_map(|s| s.traffic.clone().map(|a| (a, s.pairs[a.pair as usize]))).collect()
 }
 
 #[test]
@@ -51,8 +65,8 @@ fn every_pair_is_distinct_and_on_its_providers_connection() {
     let distinct: BTreeSet<_> = pairs(&plan).map(|pair| (pair.account, pair.provider)).collect();
     assert_eq!(distinct.len(), pairs(&plan).count());
     assert!(distinct.len() > 700);
-    for (index, line) in plan.lines.iter().enumerate() {
-        assert!(line.sources[0].pairs.iter().all(|pair| pair.provider.0 as usize % 7 == index));
+    for (index, sender) in plan.senders.iter().enumerate() {
+        assert!(sender.sources[0].pairs.iter().all(|pair| pair.provider.0 as usize % 7 == index));
     }
 }
 
@@ -66,17 +80,53 @@ fn resident_pairs_are_the_regular_ones_as_far_as_they_reach() {
 }
 
 #[test]
-fn own_connections_speak_for_providers_of_their_own() {
+fn own_connections_pay_and_prove_a_second_set_of_providers() {
     let plan = plan("", "own_connections = 2");
-    let busy = plan.lines.iter().filter(|line| line.rate() > 0.0);
-    assert_eq!(busy.map(|line| line.sender.0).collect::<Vec<_>>(), [50, 51]);
+    let (shared, dedicated) = plan.senders.split_at(7);
+    assert!(shared.iter().all(|sender| sender.sources.is_empty()));
+    for (first, sender) in (50..).zip(dedicated) {
+        let proved = Vec::from_iter(sender.providers.iter());
+        assert_eq!(proved, Vec::from_iter((first..100).step_by(2).map(ProviderId)));
+        for Pair { provider, .. } in &sender.sources[0].pairs {
+            assert_eq!(proved[sender.providers.place_of(*provider)], *provider);
+        }
+    }
+}
+
+#[test]
+fn a_sender_is_split_into_as_few_instances_as_stay_under_100_000_a_second() {
+    let burst = "rate = 60_000\nburst = { every_s = 0.05, for_s = 0.01, factor = 2 }";
+    for (hubs, stream, instances) in
+        [(1, "rate = 99_000", 1), (1, "rate = 250_000", 3), (3, "rate = 60_000", 2), (1, burst, 2)]
+    {
+        let top = format!("hubs = {hubs}\nconnections = 1\nwarmup_s = 0\nduration_s = 0.1");
+        let plan = plan(&top, stream);
+        assert_eq!(plan.senders.len(), instances, "{hubs} hubs, {stream}");
+        for sender in &plan.senders {
+            let rate: f64 = sender.sources.iter().map(|source| source.traffic.rate()).sum();
+            assert!(rate < 100_000.0, "{hubs} hubs, {stream}: {rate}");
+        }
+    }
+}
+
+#[test]
+fn the_shares_of_several_generators_make_up_the_whole_run() {
+    let sent = |plan: Plan| {
+        let arrivals = arrivals(&plan).into_iter();
+        arrivals.map(|(arrival, pair)| (arrival.at, arrival.amount, pair.account, pair.provider))
+    };
+    let mut whole = Vec::from_iter(sent(plan("hubs = 2", "")));
+    let mut shared = Vec::from_iter((0..3).flat_map(|it| sent(share("hubs = 2", "", it, 3))));
+    whole.sort();
+    shared.sort();
+    assert!(whole == shared);
 }
 
 #[test]
 fn a_deposit_covers_its_share_and_a_top_up_the_rest() {
     let plan = plan("", "funded = 0.5\ntop_up_s = 3\nforged = 0.1");
     let arrivals = arrivals(&plan);
-    for (account, payer) in (0..).zip(&plan.payers) {
+    for (account, payer) in (0..).zip(plan.payers.iter()) {
         let own = arrivals.iter().filter(|(a, p)| a.kind == Kind::Good && p.account.0 == account);
         let needs: Amount = own.map(|(arrival, _)| arrival.amount).sum();
         assert_eq!((payer.deposit, payer.deposit + payer.top_up), (Amount(needs.0 / 2), needs));

@@ -1,6 +1,8 @@
 //! What a run found. Its keys are described in `workloads/README.md`.
 
+mod costs;
 mod faults;
+mod seconds;
 mod text;
 
 use std::{collections::BTreeMap, path::Path, time::Duration};
@@ -12,13 +14,15 @@ use meterline_protocol::{
 use serde::Serialize;
 
 pub use self::faults::{FaultReport, Struck};
+use self::seconds::{SecondReport, median_p99};
 use crate::{
     check::{Findings, Violation},
     load::Harvest,
     machine::{self, Cores, Meter, Usage},
+    noise::{NetworkLoad, Noise},
     observe::Seals,
-    tally::{Percentiles, StreamTally, Tally},
-    time::{Clock, Micros, SECOND, seconds},
+    tally::{Percentiles, StreamTally},
+    time::{Clock, Micros, seconds},
     workload::Workload,
 };
 
@@ -39,7 +43,10 @@ pub struct Evidence<'a> {
     /// `None` if the run was not settled.
     pub final_claims: Option<Duration>,
     pub faults: Vec<Struck>,
-    pub shape: Shape,
+    pub validators: usize,
+    pub relays: usize,
+    /// On separate machines, that of the first hub replica to be watched.
+    pub noise: Option<Noise>,
     pub meter: Meter,
     pub machine: Machine,
 }
@@ -55,7 +62,10 @@ pub struct Report {
     pub receipts_per_s: f64,
     pub unserved: u64,
     pub wait_ms: Percentiles,
+    /// The p99 of the median second, which a few bad seconds do not move. `None` is endless.
+    pub median_p99_ms: Option<f64>,
     pub streams: BTreeMap<String, StreamReport>,
+    pub hubs: Vec<StreamReport>,
     pub sealing_wait_ms: Percentiles,
     pub sealing_receipts: u64,
     pub leaves_max: u64,
@@ -66,6 +76,7 @@ pub struct Report {
     pub outage_s_max: Option<f64>,
     pub cpu_us_per_receipt: Option<f64>,
     pub rss_gib_max: Option<f64>,
+    pub disk_bytes_per_receipt: Option<f64>,
     pub final_claims_s: Option<f64>,
     pub receipted: Amount,
     pub paid: Amount,
@@ -74,11 +85,9 @@ pub struct Report {
     pub shape: Shape,
     pub machine: Machine,
     pub processes: BTreeMap<String, Usage>,
-    /// On separate machines: each hub's own figures, and what each part of the run was on.
-    #[serde(skip_serializing_if = "Vec::is_empty")]
-    pub hubs: Vec<StreamReport>,
+    /// On separate machines: what each part of the run was on.
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
-    pub machines: BTreeMap<String, String>,
+    pub machines: BTreeMap<String, PartMachine>,
     pub duration_s: f64,
     /// Every run that `--find-limit` made. The last is this one.
     pub search: Vec<Try>,
@@ -89,9 +98,27 @@ pub struct Report {
 }
 
 /// What really ran.
-#[derive(Clone, Copy, Serialize)]
+#[derive(Serialize)]
 pub struct Shape {
+    pub senders: usize,
+    /// What the operating system counted in the generators, once every sender had connected.
+    pub client_sockets: Option<usize>,
+    /// Of the good vouchers.
+    pub priced_share: f64,
+    pub relays: usize,
     pub validators: usize,
+    /// `None` if the program was built outside its repository.
+    pub commit: Option<&'static str>,
+}
+
+/// The machine of one part of a run on separate machines.
+#[derive(Serialize)]
+pub struct PartMachine {
+    pub processor: Option<String>,
+    pub cores: usize,
+    pub stolen_cores: Option<f64>,
+    pub sync_ms: Option<Percentiles>,
+    pub network: Option<NetworkLoad>,
 }
 
 #[derive(Serialize)]
@@ -118,6 +145,8 @@ pub struct Machine {
     pub optimised: bool,
     /// By the host of a virtual machine, on average. Even half a core shows in the waits.
     pub stolen_cores: Option<f64>,
+    /// Of a probe that syncs 4 KiB every few milliseconds, beside the replicas' files.
+    pub sync_ms: Option<Percentiles>,
     pub generator_threads: usize,
     /// From a voucher's planned time until it was handed to its connection. Part of every wait.
     pub generator_late_ms: Option<Percentiles>,
@@ -156,19 +185,8 @@ pub struct BlockReport {
     pub to_hubs_s: Option<f64>,
 }
 
-#[derive(Serialize)]
-pub struct SecondReport {
-    pub at_s: f64,
-    pub receipts: u64,
-    /// Of the vouchers planned in this second.
-    pub unserved: u64,
-    pub wait_ms: Percentiles,
-    /// A host takes cores in spells of a few seconds, which the whole run's average hides.
-    pub stolen_cores: Option<f64>,
-}
-
 impl Machine {
-    pub fn new(cores: &Cores, generator_threads: usize, folder: &Path, verifier: String) -> Self {
+    pub fn new(cores: &Cores, folder: &Path, verifier: String) -> Self {
         let file_system = machine::file_system(folder);
         Self {
             processor: machine::processor(),
@@ -178,9 +196,7 @@ impl Machine {
             file_system,
             verifier,
             optimised: !cfg!(debug_assertions),
-            stolen_cores: None,
-            generator_threads,
-            generator_late_ms: None,
+            ..Self::default()
         }
     }
 }
@@ -190,17 +206,29 @@ impl Report {
         evidence.check_failovers();
         let (seals, faults) = (evidence.seal_reports(), evidence.fault_reports());
         let blocks = evidence.block_reports();
-        let Evidence { workload, mut harvest, findings, meter, machine, .. } = evidence;
+        let shape = evidence.shape();
+        let costs = evidence.costs();
+        let seconds = evidence.series();
+        let Evidence { workload, mut harvest, findings, meter, machine, noise, .. } = evidence;
         let sealing = evidence.seals.iter().map(|seals| seals.epochs.values().cloned().collect());
         let (sealing_wait_ms, sealing_receipts) =
             harvest.tally.sealing(&sealing.collect::<Vec<_>>());
         let (tally, total) = (&harvest.tally, harvest.tally.total());
         let StreamReport { receipts_per_s, unserved, wait_ms, .. } = stream(workload, &total);
-        let streams = workload.streams.iter().zip(&tally.streams);
-        let hubs =
-            || meter.0.iter().filter(|(name, _)| name.starts_with("hub")).map(|(_, used)| used);
-        let cpu_s =
-            hubs().map(|used| used.cpu_s).reduce(|a, b| a + b).filter(|_| total.receipts > 0);
+        let streams = workload.streams.iter().enumerate();
+        let streams =
+            streams.map(|(at, it)| (it.name.clone(), stream(workload, &tally.of_stream(at))));
+        let hubs = (0..workload.hubs).map(|hub| stream(workload, &tally.of_hub(hub.into())));
+        let measured = workload.measured();
+        let machine = Machine {
+            stolen_cores: noise
+                .as_ref()
+                .and_then(|it| it.stolen_cores(measured.start..=measured.end)),
+            sync_ms: noise.and_then(|noise| noise.syncs).map(|syncs| syncs.percentiles(0)),
+            generator_threads: harvest.threads,
+            generator_late_ms: Some(tally.lateness.percentiles(0)),
+            ..machine
+        };
         let mut outages = faults.iter().flat_map(|fault| fault.outage_s);
         Self {
             name: workload.name.clone(),
@@ -211,7 +239,9 @@ impl Report {
             receipts_per_s,
             unserved,
             wait_ms,
-            streams: streams.map(|(s, tally)| (s.name.clone(), stream(workload, tally))).collect(),
+            median_p99_ms: median_p99(&seconds),
+            streams: streams.collect(),
+            hubs: hubs.collect(),
             sealing_wait_ms,
             sealing_receipts,
             leaves_max: findings.leaves_max,
@@ -220,24 +250,24 @@ impl Report {
             root_blocks_max: seals.iter().filter_map(|seal| seal.blocks).max(),
             block_to_hubs_s_max: blocks.iter().filter_map(|block| block.to_hubs_s).reduce(f64::max),
             outage_s_max: outages.try_fold(0.0, |most, outage| Some(outage?.max(most))),
-            cpu_us_per_receipt: cpu_s.map(|cpu_s| cpu_s * 1e6 / total.receipts as f64),
-            rss_gib_max: hubs().map(|used| used.rss_gib).reduce(f64::max),
+            cpu_us_per_receipt: costs.cpu_us_per_receipt,
+            rss_gib_max: costs.rss_gib_max,
+            disk_bytes_per_receipt: costs.disk_bytes_per_receipt,
             final_claims_s: evidence.final_claims.map(|took| took.as_secs_f64()),
             receipted: harvest.receipted,
             paid: findings.paid,
             reconnections: harvest.reconnections,
             slow_downs: harvest.slow_downs,
-            shape: evidence.shape,
-            machine: Machine { generator_late_ms: Some(tally.lateness.percentiles(0)), ..machine },
+            shape,
+            machine,
             processes: meter.0,
-            hubs: Vec::new(),
             machines: BTreeMap::new(),
             duration_s: workload.duration_s,
             search: Vec::new(),
             faults,
             seals,
             blocks,
-            seconds: series(workload, tally),
+            seconds,
         }
     }
 
@@ -253,25 +283,26 @@ impl Report {
     }
 }
 
-pub fn stream(workload: &Workload, tally: &StreamTally) -> StreamReport {
+fn stream(workload: &Workload, tally: &StreamTally) -> StreamReport {
     let (&StreamTally { shed, unfunded, bad, .. }, unserved) = (tally, tally.unserved());
     let receipts_per_s = tally.receipts as f64 / workload.duration_s;
     let wait_ms = tally.waits.percentiles(unserved);
     StreamReport { receipts_per_s, unserved, wait_ms, shed, unfunded, bad }
 }
 
-fn series(workload: &Workload, tally: &Tally) -> Vec<SecondReport> {
-    let starts = (0..workload.measured().end).step_by(SECOND as usize);
-    let seconds = starts.zip(&tally.seconds).map(|(start, second)| {
-        let unserved = second.due - second.waits.count();
-        let (at_s, wait_ms) =
-            (seconds(start) - workload.warmup_s, second.waits.percentiles(unserved));
-        SecondReport { at_s, receipts: second.receipts, unserved, wait_ms, stolen_cores: None }
-    });
-    seconds.collect()
-}
-
 impl Evidence<'_> {
+    fn shape(&self) -> Shape {
+        let total = self.harvest.tally.total();
+        Shape {
+            senders: self.harvest.senders,
+            client_sockets: self.harvest.sockets,
+            priced_share: total.priced as f64 / (total.due + total.unfunded).max(1) as f64,
+            relays: self.relays,
+            validators: self.validators,
+            commit: option_env!("METERLINE_COMMIT"),
+        }
+    }
+
     fn since_warmup(&self, time: Micros) -> f64 {
         seconds(time - self.workload.measured().start)
     }

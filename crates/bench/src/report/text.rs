@@ -5,11 +5,11 @@ use std::fmt::{Display, Formatter, Result};
 
 use indicatif::HumanCount;
 
-use super::{Report, Try};
+use super::{Report, Shape, Try};
 use crate::tally::Percentiles;
 
 /// More processes than this are left to the JSON.
-const MAX_PROCESSES: usize = 16;
+const MAX_PROCESSES: usize = 24;
 
 /// A figure that may be missing, and the word for that.
 struct Figure(Option<f64>, &'static str);
@@ -57,6 +57,20 @@ impl Display for Try {
     }
 }
 
+impl Display for Shape {
+    fn fmt(&self, f: &mut Formatter<'_>) -> Result {
+        let Self { senders, relays, validators, .. } = self;
+        let sockets = self.client_sockets.map_or("unknown".into(), |count| count.to_string());
+        write!(
+            f,
+            "{senders} senders on {sockets} sockets, {:.0}% priced",
+            self.priced_share * 1e2
+        )?;
+        let commit = self.commit.unwrap_or("unknown");
+        write!(f, "; {relays} relays, {validators} validators; commit {commit}")
+    }
+}
+
 impl Display for Report {
     fn fmt(&self, f: &mut Formatter<'_>) -> Result {
         for violation in &self.violations {
@@ -74,7 +88,9 @@ impl Display for Report {
         }
         self.search.iter().try_for_each(|tried| writeln!(f, "{tried}"))?;
         writeln!(f, "\n{} at scale {:.3}, seed {}", self.name, self.scale, self.seed)?;
+        writeln!(f, "{}", self.shape)?;
         self.write_machine(f)?;
+        self.write_parts(f)?;
         self.write_waits(f)?;
         self.write_figures(f)
     }
@@ -102,6 +118,23 @@ impl Report {
         Ok(())
     }
 
+    /// On separate machines, each one's noise and its busiest network interface.
+    fn write_parts(&self, f: &mut Formatter<'_>) -> Result {
+        for (part, machine) in &self.machines {
+            write!(f, "{part:14} stolen cores {}", known(machine.stolen_cores))?;
+            if let Some(network) = &machine.network {
+                write!(f, "  resent/s {:.0}", network.resent_per_s)?;
+                let interfaces = network.interfaces.iter();
+                if let Some((name, it)) = interfaces.max_by_key(|it| it.1.packets_in_per_s as u64) {
+                    let (received, sent) = (it.packets_in_per_s, it.packets_out_per_s);
+                    write!(f, "  packets/s on {name}: {received:.0} in, {sent:.0} out")?;
+                }
+            }
+            writeln!(f)?;
+        }
+        Ok(())
+    }
+
     fn write_waits(&self, f: &mut Formatter<'_>) -> Result {
         let count = |count: u64| HumanCount(count).to_string();
         writeln!(f, "\n{:14} receipts/s  unserved   p50 ms      p99    p99.9      max", "")?;
@@ -117,6 +150,10 @@ impl Report {
         }
         if self.sealing_receipts > 0 {
             writeln!(f, "{:35}{}", "while sealing", self.sealing_wait_ms)?;
+        }
+        writeln!(f, "{:44}{:>9}", "the median second", wait(self.median_p99_ms))?;
+        if let Some(syncs) = self.machine.sync_ms {
+            writeln!(f, "{:35}{syncs}", "a probe's syncs")?;
         }
         let late = self.machine.generator_late_ms;
         late.map_or(Ok(()), |late| writeln!(f, "{:35}{late}", "generator's own lateness"))
@@ -136,7 +173,8 @@ impl Report {
             "outage_s_max {outage}  reconnections {reconnections}  slow_downs {slow_downs}"
         )?;
         let (cpu, rss) = (known(self.cpu_us_per_receipt), known(self.rss_gib_max));
-        writeln!(f, "cpu_us_per_receipt {cpu}  rss_gib_max {rss}")?;
+        let disk = known(self.disk_bytes_per_receipt);
+        writeln!(f, "cpu_us_per_receipt {cpu}  rss_gib_max {rss}  disk_bytes_per_receipt {disk}")?;
         let validators = self.processes.iter().filter(|(name, _)| name.starts_with("validator"));
         if let Some((name, used)) = validators.max_by(|a, b| a.1.cpu_s.total_cmp(&b.1.cpu_s)) {
             let written_mb = used.written_bytes as f64 / 1e6;

@@ -1,6 +1,6 @@
 //! Starts the fleet that a workload asks for, with its payers and providers in the genesis.
 
-use std::{path::Path, sync::Arc};
+use std::path::Path;
 
 use anyhow::Result;
 use meterline_cluster::{Fleet, Group, Launch, Plan};
@@ -10,13 +10,19 @@ use meterline_protocol::{
 };
 use rayon::prelude::*;
 
-use crate::{faults, keys::Keys, machine::Cores, plan::Payer, workload::Workload};
+use crate::{
+    faults,
+    machine::Cores,
+    plan::{Payer, Scene},
+    workload::Workload,
+};
 
 /// What a provider's key, and the key of an owner who will send a transaction, get for fees.
 pub const FEE_MONEY: Amount = Amount(100_000_000);
 
-/// `payers` are by hub. Each account's allowance is exactly the pairs that its payer will use.
-pub fn populate(mut plan: Plan, workload: &Workload, keys: &Keys, payers: &[Arc<[Payer]>]) -> Plan {
+/// Each account's allowance is exactly the pairs that its payer will use.
+pub fn populate(mut plan: Plan, scene: &Scene) -> Plan {
+    let Scene { workload, keys, payers, .. } = scene;
     plan.epoch_ms = (workload.epoch_s * 1e3).round() as u64;
     // A hub must not run out of lease, or look dead, merely because its epochs are long.
     let times = (workload.epoch_s / 600.0).ceil() as u32;
@@ -50,6 +56,15 @@ pub fn populate(mut plan: Plan, workload: &Workload, keys: &Keys, payers: &[Arc<
     plan
 }
 
+/// A fleet on loopback, with nobody in it.
+pub fn local_plan(workload: &Workload, relays: usize, cores: &Cores) -> Result<Plan> {
+    let mut plan = Plan::local(workload.hubs, workload.replicas)?;
+    plan.add_local_relays(relays)?;
+    let threads = cores.relay_threads(relays) as i64;
+    plan.relay_tuning.insert("threads".into(), threads.into());
+    Ok(plan)
+}
+
 pub async fn start(workload: &Workload, plan: Plan, cores: &Cores, folder: &Path) -> Result<Fleet> {
     let hubs = (0..workload.hubs).map(|hub| Group::Hub(HubId(hub)));
     let hubs = hubs.flat_map(|hub| hub.nodes(workload.replicas.into()));
@@ -58,6 +73,10 @@ pub async fn start(workload: &Workload, plan: Plan, cores: &Cores, folder: &Path
         launch.leading_args.push("faulty-node".into());
     }
     launch.cores.extend(hubs.zip(cores.replicas.iter().cloned()));
+    if !cores.replicas.is_empty() {
+        let relays = Group::Relays.nodes(plan.relays.len());
+        launch.cores.extend(relays.map(|relay| (relay, cores.replicas.concat())));
+    }
     // The ledger and the validators stand in for other machines, so their bursts should not take
     // turns from the generator.
     launch.others_give_way = cores.has_leftovers();

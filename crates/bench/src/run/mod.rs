@@ -5,11 +5,9 @@ mod stages;
 
 use std::{path::Path, sync::Arc, time::Duration};
 
-use anyhow::{Context, Result, bail, ensure};
-use meterline_cluster::Plan;
+use anyhow::{Context, Result, bail};
 use meterline_host::{Os, System};
 use meterline_protocol::HubId;
-use rayon::prelude::*;
 use tempfile::TempDir;
 use tokio::{
     select,
@@ -21,14 +19,13 @@ use self::stages::Run;
 use crate::{
     Options,
     display::Display,
-    keys::Keys,
-    load::{Load, News, Progress, Scene},
+    load::{Generators, News, Progress, Script},
     machine::{self, Cores},
-    plan::{HubPlan, Line, Payer},
+    plan::Scene,
     report::Report,
     seed::Seed,
     settle::Settler,
-    sign::Signer,
+    sizing,
     workload::Workload,
 };
 
@@ -57,6 +54,8 @@ struct Setting<'a> {
     depth: Depth,
     cores: Cores,
     threads: usize,
+    generators: usize,
+    relays: usize,
     folder: &'a Path,
     display: Display,
 }
@@ -69,13 +68,11 @@ pub fn run(
     depth: Depth,
 ) -> Result<Report> {
     let workload = workload.scaled(scale)?;
-    let lines =
-        u64::from(workload.connections) + u64::from(workload.senders() - workload.providers);
-    let (sockets, limit) = (u64::from(workload.hubs) * (lines + 4) + 100, Os.descriptors() as u64);
-    ensure!(
-        sockets <= limit,
-        "this takes {sockets} descriptors and ulimit -n is {limit}: raise it"
-    );
+    let relays = options.relays.unwrap_or(sizing::recommended_relays(workload.connections));
+    let sockets_a_sender = if relays > 0 { 1 } else { usize::from(workload.hubs) };
+    let sockets = workload.connections as usize * sockets_a_sender;
+    let generators = sizing::generators(sockets, Os.descriptors());
+    let generators = options.generators.map_or(generators, usize::from);
     let (folder, cores) = (make_folder(options)?, Cores::share_out(&workload));
     let threads = options.threads.map_or(cores.threads(&workload), usize::from);
     // Claimants stand in for other machines, as the ledger does, and give way to the load likewise.
@@ -89,7 +86,18 @@ pub fn run(
         .enable_all()
         .build()?;
     let (folder, display) = (folder.path(), Display::new(depth == Depth::Full));
-    let setting = Setting { workload, seed, scale, depth, cores, threads, folder, display };
+    let setting = Setting {
+        workload,
+        seed,
+        scale,
+        depth,
+        cores,
+        threads,
+        generators,
+        relays,
+        folder,
+        display,
+    };
     runtime.block_on(async {
         let (mut interrupt, mut terminate) =
             (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
@@ -116,36 +124,28 @@ impl Setting<'_> {
     async fn run(&self) -> Result<Report> {
         let Self { workload, seed, depth, cores, display, .. } = self;
         display.stage("planning the traffic");
-        let plans = (0..workload.hubs).into_par_iter().map(|hub| {
-            let HubPlan { payers, lines } = HubPlan::new(workload, *seed, HubId(hub));
-            (Arc::<[Payer]>::from(payers), lines)
-        });
-        let (payers, lines): (Vec<_>, Vec<Vec<Line>>) = plans.unzip();
-        let keys = Keys::new(workload, *seed);
-        let plan = Plan::local(workload.hubs, workload.replicas)?;
-        let plan = launch::populate(plan, workload, &keys, &payers);
-        display.stage("starting the ledger, the validators and the hubs");
+        let scene = Scene::new(workload.clone(), *seed);
+        let plan = launch::populate(launch::local_plan(workload, self.relays, cores)?, &scene);
+
+        display.stage("starting the fleet");
         let fleet = launch::start(workload, plan, cores, self.folder).await?;
-        let (network, news) = (fleet.network(), watch::Sender::new(News::new(workload)));
-        let scene = Arc::new(Scene {
-            workload: workload.clone(),
-            keys,
-            signer: Signer::new(*seed, network.ledger),
-            payers,
-            routes: (0..workload.hubs).map(|hub| fleet.route(HubId(hub))).collect(),
-            news: news.subscribe(),
+        let script = Script {
+            workload,
+            seed: *seed,
+            network_file: &fleet.layout().network_file(),
             drain: if *depth == Depth::Full { PATIENCE } else { Duration::from_secs(1) },
-            window: None,
-            progress: Progress::default(),
-        });
-        let settler = Settler::new(scene.clone(), network);
-        let lines = lines.into_iter().flatten().collect();
-        let seats = (0..self.threads).map(|thread| cores.seat(thread)).collect();
-        let load = Load::start(&scene, lines, seats);
-        let run = Run::new(self, &fleet, &scene, &settler, news);
+        };
+        let news = watch::Sender::new(News::new(workload));
+        let progress = Arc::<Progress>::default();
+        let seats = cores.seats(self.threads, self.generators);
+        let generators = Generators::start(&script, seats, &news, &progress)?;
+
+        let routes = (0..workload.hubs).map(|hub| fleet.route(HubId(hub))).collect();
+        let settler = Settler::new(scene, fleet.network(), routes);
+        let run = Run::new(self, &fleet, &settler, news, &progress);
         select! {
-            report = run.run(load) => report,
-            never = display.follow(&scene.progress) => match never {},
+            report = run.run(generators) => report,
+            never = display.follow(&progress) => match never {},
             Err(error) = settler.follow() => Err(error.context("cannot follow the ledger")),
         }
     }

@@ -10,7 +10,7 @@ use std::{
 
 use anyhow::{Error, Result, anyhow};
 use futures_util::future::{FutureExt, join_all, maybe_done};
-use meterline_cluster::Fleet;
+use meterline_cluster::{Fleet, Group};
 use parking_lot::Mutex;
 use tokio::{
     select,
@@ -23,20 +23,21 @@ use super::{Depth, PATIENCE, Setting};
 use crate::{
     check::{self, Chain, Findings, Promise},
     faults::{Injector, Span},
-    load::{Harvest, Load, News, Scene},
-    machine::{Meter, Stolen},
+    load::{Generators, Harvest, News, Progress},
+    machine::Meter,
+    noise::Noise,
     observe::{Observer, Seals, watch_seals},
-    report::{Evidence, Machine, Report, Shape, Struck},
+    report::{Evidence, Machine, Report, Struck},
     settle::Settler,
-    time::{Clock, SECOND},
+    time::Clock,
 };
 
 pub struct Run<'a> {
     setting: &'a Setting<'a>,
     fleet: &'a Fleet,
-    scene: &'a Scene,
     settler: &'a Settler,
     news: watch::Sender<News>,
+    progress: &'a Progress,
     /// By hub.
     seals: Vec<Mutex<Seals>>,
     meter: Mutex<Meter>,
@@ -54,41 +55,37 @@ impl<'a> Run<'a> {
     pub fn new(
         setting: &'a Setting<'a>,
         fleet: &'a Fleet,
-        scene: &'a Scene,
         settler: &'a Settler,
         news: watch::Sender<News>,
+        progress: &'a Progress,
     ) -> Self {
-        let seals = scene.routes.iter().map(|_| Mutex::default()).collect();
-        Self { setting, fleet, scene, settler, news, seals, meter: Mutex::default() }
+        let seals = settler.routes.iter().map(|_| Mutex::default()).collect();
+        Self { setting, fleet, settler, news, progress, seals, meter: Mutex::default() }
     }
 
-    pub async fn run(&self, mut load: Load) -> Result<Report> {
-        let verifier = Observer::new(&self.scene.routes[0]).until(|_| true).await.verifier;
+    pub async fn run(&self, mut load: Generators) -> Result<Report> {
+        let verifier = Observer::new(&self.settler.routes[0]).until(|_| true).await.verifier;
         let injector = select! {
             prepared = self.prepare(&mut load) => prepared?,
             error = self.stall() => return Err(error),
         };
         let clock = Clock::start();
-        self.news.send_modify(|news| news.clock = Some(clock));
+        self.news.send_modify(|news| news.start = Some(clock.zero_unix()));
         let measured = self.setting.workload.measured();
-        let stolen = Stolen::follow(clock, measured.clone());
+        let noise = Noise::follow(clock, measured, Some(self.setting.folder));
+        let generators = load.pids();
         let loaded =
-            async { try_join!(self.load_and_settle(load, &injector, clock), stolen.map(Ok)) };
-        let (outcome, stolen) = select! {
+            async { try_join!(self.load_and_settle(load, &injector, clock), noise.map(Ok)) };
+        let (outcome, noise) = select! {
             loaded = loaded => loaded?,
-            never = watch_seals(self.scene.routes.iter(), &self.seals, &self.news, clock) => match never {},
-            never = self.measure(clock) => match never {},
+            never = watch_seals(self.settler.routes.iter(), &self.seals, &self.news, clock) => match never {},
+            never = self.measure(clock, &generators) => match never {},
         };
-        let mut report = self.audit(outcome, clock, verifier);
-        report.machine.stolen_cores = stolen.cores(measured.start..=measured.end);
-        for (second, start) in report.seconds.iter_mut().zip((0..).step_by(SECOND as usize)) {
-            second.stolen_cores = stolen.cores(start..=start + SECOND);
-        }
-        Ok(report)
+        Ok(self.audit(outcome, noise, clock, verifier))
     }
 
     /// Ends as an epoch begins, with the resident pairs in an earlier root.
-    async fn prepare(&self, load: &mut Load) -> Result<Injector<'a>> {
+    async fn prepare(&self, load: &mut Generators) -> Result<Injector<'a>> {
         let Setting { workload, seed, depth, display, .. } = self.setting;
         let has_residents = workload.resident_pairs > 0;
         display.stage(if has_residents { "making the resident pairs" } else { "connecting" });
@@ -97,7 +94,7 @@ impl<'a> Run<'a> {
             display.stage("sealing the resident pairs");
             join_all(self.observers().map(|mut hub| async move { hub.next_root().await })).await;
         }
-        let injector = Injector::prepare(self.fleet, &workload.faults, seed.0).await?;
+        let injector = Injector::prepare(self.fleet, workload, seed.0).await?;
         if *depth == Depth::Full {
             display.stage("waiting for an epoch to begin");
             join_all(self.observers().map(|mut hub| async move { hub.next_seal().await })).await;
@@ -113,7 +110,7 @@ impl<'a> Run<'a> {
             if let Err(crash) = self.fleet.crashed() {
                 return crash;
             }
-            if replace(&mut done, self.scene.progress.done()) != done {
+            if replace(&mut done, self.progress.done()) != done {
                 since = Instant::now();
             }
         }
@@ -123,7 +120,7 @@ impl<'a> Run<'a> {
     /// Whatever goes wrong on the ledger, the load runs to its end, so that there is a report.
     async fn load_and_settle(
         &self,
-        load: Load,
+        mut load: Generators,
         injector: &Injector<'_>,
         clock: Clock,
     ) -> Result<Outcome> {
@@ -134,7 +131,7 @@ impl<'a> Run<'a> {
         let mut settling = pin!(maybe_done(settling));
         let start = clock.instant(self.setting.workload.measured().start);
         let (harvest, faults) = select! {
-            loaded = async { try_join!(self.load(load, clock), injector.run(start)) } => loaded?,
+            loaded = async { try_join!(self.load(&mut load, clock), injector.run(start)) } => loaded?,
             never = async { settling.as_mut().await; pending::<Infallible>().await } => match never {},
         };
         let settled = match (self.setting.depth, harvest.unanswered) {
@@ -150,7 +147,7 @@ impl<'a> Run<'a> {
         Ok(Outcome { harvest, faults, settled })
     }
 
-    async fn load(&self, load: Load, clock: Clock) -> Result<Harvest> {
+    async fn load(&self, load: &mut Generators, clock: Clock) -> Result<Harvest> {
         let Setting { workload, display, .. } = self.setting;
         display.stage("warming up");
         sleep_until(clock.instant(workload.measured().start)).await;
@@ -159,14 +156,14 @@ impl<'a> Run<'a> {
         load.finish().await
     }
 
-    fn audit(&self, outcome: Outcome, clock: Clock, verifier: String) -> Report {
-        let Setting { workload, seed, scale, cores, threads, folder, display, .. } = self.setting;
+    fn audit(&self, outcome: Outcome, noise: Noise, clock: Clock, verifier: String) -> Report {
+        let Setting { workload, seed, scale, cores, folder, display, .. } = self.setting;
         let Outcome { mut harvest, faults, settled } = outcome;
         display.stage("recomputing every root");
         let records = take(&mut harvest.records);
         let (mut findings, final_claims) = match &settled {
             Ok(Some((chain, took))) => {
-                (check::audit(&self.scene.payers, records, chain), Some(*took))
+                (check::audit(&self.settler.scene.payers, records, chain), Some(*took))
             }
             _ => (Findings::unsettled(records), None),
         };
@@ -184,23 +181,27 @@ impl<'a> Run<'a> {
             blocks: &self.settler.followed.borrow().blocks,
             final_claims,
             faults: faults.iter().map(|span| Struck::new(span, clock)).collect(),
-            shape: Shape { validators: self.fleet.layout().validators.len() },
+            validators: self.fleet.members(Group::Validators).count(),
+            relays: self.fleet.members(Group::Relays).count(),
+            noise: Some(noise),
             meter: take(&mut self.meter.lock()),
-            machine: Machine::new(cores, *threads, folder, verifier),
+            machine: Machine::new(cores, folder, verifier),
         })
     }
 
     /// Looks at every process, and in particular when the measured time starts and ends.
-    async fn measure(&self, clock: Clock) -> Infallible {
+    async fn measure(&self, clock: Clock, generators: &[u32]) -> Infallible {
         let processes = || {
             let nodes = self.fleet.nodes().iter();
             let nodes = nodes.filter_map(|node| Some((node.id.to_string(), node.pid()?)));
-            nodes.chain([("generator".into(), std::process::id())]).collect()
+            let generators =
+                (0..).zip(generators).map(|(at, pid)| (format!("generator-{at}"), *pid));
+            nodes.chain(generators).chain([("settler".into(), std::process::id())]).collect()
         };
         Meter::follow(&self.meter, clock, self.setting.workload.measured(), processes).await
     }
 
     fn observers(&self) -> impl Iterator<Item = Observer> {
-        self.scene.routes.iter().map(Observer::new)
+        self.settler.routes.iter().map(Observer::new)
     }
 }

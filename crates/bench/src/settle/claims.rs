@@ -16,7 +16,7 @@ use tokio::{select, sync::watch, task::JoinSet, time::timeout};
 
 use super::{Followed, PATIENCE, Settler, connect, proofs};
 use crate::{
-    load::Scene,
+    plan::Scene,
     seed::{Draws, Seed},
 };
 
@@ -52,8 +52,8 @@ struct Party {
 impl Claimants {
     /// All the providers, in as many groups as it takes to outrun the ledger.
     pub fn groups(settler: &Settler, seed: Seed) -> Vec<Self> {
-        let Settler { scene, followed, .. } = settler;
-        let (routes, providers) = (&scene.routes, scene.workload.providers);
+        let Settler { scene, routes, followed, .. } = settler;
+        let providers = scene.workload.all_providers();
         let groups = (providers as usize * routes.len()).div_ceil(PROOFS_A_GROUP);
         let group = |group: usize| Self {
             scene: scene.clone(),
@@ -178,7 +178,7 @@ impl Claimants {
         for action in
             std::iter::repeat_n(Action::Claim { provider, rows }, 1 + usize::from(repeated))
         {
-            let (ledger, key) = (ledger.clone(), scene.keys.providers[provider.0 as usize].clone());
+            let (ledger, key) = (ledger.clone(), scene.keys.provider(provider).clone());
             let waiting = party.waiting.clone();
             self.sent.spawn(async move {
                 Ok(ledger.submit(&key, action).await.map(|_| drop(waiting))?)

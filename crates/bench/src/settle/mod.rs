@@ -10,7 +10,7 @@ use futures_util::{
     future::{try_join, try_join_all},
     stream,
 };
-use meterline_client::{Client, MAX_PROOFS, Network, Proven, ledger::Remote};
+use meterline_client::{Client, MAX_PROOFS, Network, Proven, Route, ledger::Remote};
 use meterline_host::{Os, Tls};
 use meterline_protocol::{
     AccountId, AccountIndex, Amount, Epoch, Height, HubId, PublicKey, Root,
@@ -27,9 +27,9 @@ use self::claims::Claimants;
 use crate::{
     check::Chain,
     display::Display,
-    load::{News, Scene},
+    load::News,
     observe::Observer,
-    plan::Payer,
+    plan::{Payer, Scene},
     run::{self, launch::FEE_MONEY},
     seed::Seed,
     time::Clock,
@@ -57,13 +57,16 @@ impl Followed {
 }
 
 pub struct Settler {
-    scene: Arc<Scene>,
+    pub scene: Arc<Scene>,
+    /// By hub, straight to its replicas.
+    pub routes: Vec<Arc<Route>>,
     network: Network,
     client: Client,
     pub followed: watch::Sender<Followed>,
 }
 
-fn connect(scene: &Scene, network: &Network) -> Client {
+/// A client that outwaits any fault of the run.
+pub fn connect(scene: &Scene, network: &Network) -> Client {
     let outage = Duration::from_secs_f64(scene.workload.duration_s) + run::PATIENCE;
     let net = Arc::new(Tls::default());
     let ledger = Remote::with_patience(net.clone(), Arc::new(Os), network, outage);
@@ -88,9 +91,9 @@ where
 }
 
 impl Settler {
-    pub fn new(scene: Arc<Scene>, network: &Network) -> Self {
+    pub fn new(scene: Arc<Scene>, network: &Network, routes: Vec<Arc<Route>>) -> Self {
         let client = connect(&scene, network);
-        Self { scene, network: network.clone(), client, followed: watch::Sender::default() }
+        Self { scene, routes, network: network.clone(), client, followed: watch::Sender::default() }
     }
 
     /// Runs beside the load. `epochs` comes when that has ended: each hub's last with a receipt.
@@ -212,7 +215,7 @@ impl Settler {
         let heights: Vec<_> = deposits.buffer_unordered(IN_FLIGHT).try_collect().await?;
         let height = heights.into_iter().max().unwrap_or_default();
         let hub = usize::from(hub.0);
-        let mut observer = Observer::new(&self.scene.routes[hub]);
+        let mut observer = Observer::new(&self.routes[hub]);
         let deadline = clock.instant(workload.measured().end.max(clock.now())) + 2 * PATIENCE;
         let applied = timeout_at(deadline, observer.until(|status| status.next_block > height));
         applied.await.with_context(|| format!("hub {hub} never applied block {height}"))?;

@@ -17,7 +17,7 @@ pub use self::{
     recover::{Exit, ExitProof},
     settle::{Claim, Earnings, Inclusion},
 };
-use crate::{Client, Error, Identity, Outcome, Reason, courier::Courier, ledger};
+use crate::{Client, Error, Identity, LinkCounts, Outcome, Reason, courier::Courier, ledger};
 
 /// Takes vouchers from the payers of every hub. Clones share one link to each hub. Instances
 /// share nothing and need not: the hub decides which of them a voucher has paid (R5).
@@ -134,6 +134,11 @@ impl Provider {
     pub fn is_unreachable(&self, hub: HubId) -> bool {
         let link = self.courier.link_state(hub);
         link.has_failed && !link.is_connected
+    }
+
+    /// What has gone wrong so far on the links to all hubs, which clones and siblings share.
+    pub fn link_counts(&self) -> LinkCounts {
+        self.courier.link_counts()
     }
 
     /// Whether a copy of something submitted `since` then may still be on its way to `hub`, by a

@@ -41,12 +41,18 @@ type Ends = (PublicKey, Option<PublicKey>);
 /// One client's connections to relays. The routes to all hubs share it.
 pub(crate) struct RelayPool {
     seed: u64,
+    /// The place, in a hub's list, of a relay that comes first whatever the seed.
+    preferred: Option<usize>,
     connections: Mutex<BTreeMap<Ends, Weak<Multiplexer>>>,
 }
 
 impl RelayPool {
     pub fn new(seed: u64) -> Self {
-        Self { seed, connections: Mutex::default() }
+        Self { seed, preferred: None, connections: Mutex::default() }
+    }
+
+    pub fn preferring(self, place: usize) -> Self {
+        Self { preferred: Some(place), ..self }
     }
 
     /// Orders relays by rendezvous hashing. So this client prefers the same relay for every hub, and
@@ -54,6 +60,9 @@ impl RelayPool {
     pub fn rank(&self, relays: &[RelayInfo]) -> Vec<RelayInfo> {
         let mut ranked = relays.to_vec();
         ranked.sort_by_cached_key(|relay| Hash::of(&[&self.seed.to_le_bytes(), &relay.key.0]).0);
+        if let Some(place) = self.preferred.and_then(|place| place.checked_rem(relays.len())) {
+            ranked.sort_by_key(|relay| *relay != relays[place]);
+        }
         ranked
     }
 

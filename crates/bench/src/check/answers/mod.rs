@@ -5,6 +5,7 @@
 //! order that they were decided, except that a retry may bring an old statement late.
 
 use std::{
+    cmp::Ordering,
     collections::{BTreeMap, BTreeSet},
     ops::Range,
     sync::Arc,
@@ -58,6 +59,12 @@ pub struct Sent<'a> {
     pub forged: bool,
     /// A connection failed while it was out, so the hub may have decided it more than once.
     pub resent: bool,
+    /// Whether the client library told its provider to serve, if it went through a provider's call.
+    pub is_paid: Option<bool>,
+    /// The pair's receipted total when it was sent, if it may have reached the hub ahead of its
+    /// predecessor. The library holds such a voucher, and may pass on its refusal after later
+    /// receipts, so only this total is sure to be older than the refusal.
+    pub receipted_before: Option<Amount>,
     /// It was at the hub at no time outside these.
     pub planned: Micros,
     pub answered: Micros,
@@ -161,7 +168,11 @@ impl Checker {
             Err(Refusal::BadSignature) if sent.forged => Ok(Verdict::Nothing),
             _ if sent.forged => Err((Promise::ForgeriesAreRefused, "it is forged")),
             Ok(statement) if statement.attempt == sent.submission.attempt => {
-                self.rise(pair, sent, &statement).map(|()| Verdict::New)
+                let risen = self.rise(pair, sent, &statement);
+                risen.and_then(|()| paid_its_price(sent, &statement)).map(|()| Verdict::New)
+            }
+            Ok(_) if sent.is_paid == Some(true) => {
+                Err((Promise::ReplaysBuyNothing, "another attempt's receipt counts as payment"))
             }
             Ok(statement) => original(pair, &statement).map(|()| Verdict::Nothing),
             Err(refusal) => self.refusal(pair, sent, refusal),
@@ -265,9 +276,29 @@ impl Checker {
 
     fn refusal(&mut self, pair: &Pair, sent: Sent<'_>, why: Refusal) -> Result<Verdict, Wrong> {
         let asked = sent.submission.voucher.total;
+        let price = sent.submission.price;
+        let receipted = sent.receipted_before.unwrap_or(pair.total);
+        // How the step from the hub's `total` compares with the price, if there is such a step.
+        let step = |total: Amount| {
+            let is_possible = total < asked && total <= pair.signed;
+            price.filter(|_| is_possible).map(|price| (asked - total).cmp(&price))
+        };
         match why {
-            Refusal::Superseded { total } if total < pair.total => {
+            Refusal::Superseded { total }
+            | Refusal::Early { total }
+            | Refusal::Underpaid { total }
+                if total < receipted =>
+            {
                 Err((Promise::TotalsOnlyRise, "the hub's total is below a receipt"))
+            }
+            Refusal::Underpaid { total } if step(total) == Some(Ordering::Less) => {
+                Ok(Verdict::Nothing)
+            }
+            Refusal::Early { total } if step(total) == Some(Ordering::Greater) => {
+                if sent.resent {
+                    self.doubtful.insert((pair.key(), asked));
+                }
+                Ok(Verdict::Nothing)
             }
             Refusal::Superseded { total } if (asked..=pair.signed).contains(&total) => {
                 if asked > pair.total || self.gaps.contains_key(&pair.key()) {
@@ -275,7 +306,12 @@ impl Checker {
                 }
                 Ok(Verdict::Nothing)
             }
-            Refusal::OverLimit { available } if asked.saturating_sub(pair.total) <= available => {
+            Refusal::OverLimit { .. } if price.is_some_and(|price| asked < receipted + price) => {
+                Err((Promise::RefusalsAreJustified, "it is not a step of its price"))
+            }
+            Refusal::OverLimit { available }
+                if price.unwrap_or(asked.saturating_sub(pair.total)) <= available =>
+            {
                 Err((Promise::RefusalsAreJustified, "it fits into what is left"))
             }
             Refusal::OverLimit { available } => self.over_limit(pair, sent, available),
@@ -306,14 +342,24 @@ impl Checker {
     }
 }
 
+/// The statement of this very attempt, which is known to rise.
+fn paid_its_price(sent: Sent<'_>, statement: &Statement) -> Result<(), Wrong> {
+    let rise = statement.total - statement.previous;
+    if sent.submission.price.is_some_and(|price| price != rise) {
+        return Err((Promise::StepsMatchPrices, "the total rose by another amount than the price"));
+    }
+    if sent.is_paid == Some(false) {
+        return Err((Promise::StepsMatchPrices, "the payer was charged, and the call was refused"));
+    }
+    Ok(())
+}
+
 /// Another attempt's statement. If it is news, that attempt's own answer will add it to the chain.
 fn original(pair: &Pair, statement: &Statement) -> Result<(), Wrong> {
     let is_original = match statement.total.cmp(&pair.total) {
-        std::cmp::Ordering::Less => statement.epoch <= pair.epoch,
-        std::cmp::Ordering::Equal => {
-            (statement.epoch, digest(statement)) == (pair.epoch, pair.digest)
-        }
-        std::cmp::Ordering::Greater => statement.previous >= pair.total,
+        Ordering::Less => statement.epoch <= pair.epoch,
+        Ordering::Equal => (statement.epoch, digest(statement)) == (pair.epoch, pair.digest),
+        Ordering::Greater => statement.previous >= pair.total,
     };
     is_original
         .then_some(())

@@ -27,8 +27,17 @@ const SHORT: Payer = Payer {
     withdraws_at: None,
 };
 
-/// Step n sends one voucher at time 10 n, and has its answer 5 later.
 fn play(payer: Payer, resent: bool, steps: &[(u64, Got)]) -> Record {
+    play_priced(payer, None, steps, |sent| sent.resent = resent)
+}
+
+/// Step n sends one voucher at time 10 n, and has its answer 5 later.
+fn play_priced(
+    payer: Payer,
+    price: Option<Amount>,
+    steps: &[(u64, Got)],
+    adjust: impl Fn(&mut Sent<'_>),
+) -> Record {
     let mut checker = Checker::new([payer].into(), std::iter::once(46..49).collect());
     let mut pair = Pair::new(AccountIndex(0), ProviderId(0), Amount(100));
     for (step, &(total, got)) in (0..).zip(steps) {
@@ -51,9 +60,18 @@ fn play(payer: Payer, resent: bool, steps: &[(u64, Got)]) -> Record {
             Over(left) => Err(Refusal::OverLimit { available: Amount(left) }),
             No(refusal) => Err(refusal),
         };
-        let submission = &Submission { voucher, attempt: step.into(), price: None };
+        let submission = &Submission { voucher, attempt: step.into(), price };
         let (planned, forged) = (10 * step as Micros, total == FORGED);
-        let sent = Sent { submission, forged, resent, planned, answered: planned + 5 };
+        let mut sent = Sent {
+            submission,
+            forged,
+            resent: false,
+            is_paid: None,
+            receipted_before: None,
+            planned,
+            answered: planned + 5,
+        };
+        adjust(&mut sent);
         checker.judge(&mut pair, sent, answer);
     }
     checker.close(&pair);
@@ -108,6 +126,45 @@ fn each_wrong_answer_breaks_its_promise() {
     ];
     for (case, (steps, promise)) in cases.into_iter().enumerate() {
         assert_eq!(broken(play(SHORT, false, steps)), [promise], "case {case}");
+    }
+}
+
+#[test]
+fn answers_to_vouchers_with_a_price_of_ten_are_judged_by_that_price() {
+    type Adjust = fn(&mut Sent<'_>);
+    let early = |total| No(Refusal::Early { total: Amount(total) });
+    let underpaid = |total| No(Refusal::Underpaid { total: Amount(total) });
+    let plain: Adjust = |_| {};
+    let paid: Adjust = |sent| sent.is_paid = Some(true);
+    let refused: Adjust = |sent| sent.is_paid = Some(false);
+    let held: Adjust = |sent| sent.receipted_before = Some(Amount::ZERO);
+    let resent: Adjust = |sent| sent.resent = true;
+    let unseen = [FIRST, (30, early(10)), (20, Rise(10, 2)), (40, Rise(30, 2))];
+    let cases: [(&str, &[_], Adjust, &[Promise]); 18] = [
+        ("exact steps", &[FIRST, (20, Rise(10, 2))], paid, &[]),
+        ("rightly early", &[FIRST, (30, early(10))], plain, &[]),
+        ("rightly underpaid", &[FIRST, (15, underpaid(10))], plain, &[]),
+        ("rightly over the limit", &[FIRST, (20, Over(9))], plain, &[]),
+        ("a held refusal that is passed on late", &[FIRST, (30, early(0))], held, &[]),
+        ("an early copy is accepted unseen", &unseen, resent, &[]),
+        ("accepted unseen with no copy", &unseen, plain, &[TotalsOnlyRise]),
+        ("too large a step", &[FIRST, (21, Rise(10, 2))], plain, &[StepsMatchPrices]),
+        ("too small a step", &[FIRST, (19, Rise(10, 2))], plain, &[StepsMatchPrices]),
+        ("charged and refused", &[FIRST], refused, &[StepsMatchPrices]),
+        ("a replay is paid", &[FIRST, (10, Old(0, 0, 2))], paid, &[ReplaysBuyNothing]),
+        ("not early", &[FIRST, (20, early(10))], plain, &[RefusalsAreJustified]),
+        ("early by a lost receipt", &[FIRST, (20, early(0))], plain, &[TotalsOnlyRise]),
+        ("not underpaid", &[FIRST, (20, underpaid(10))], plain, &[RefusalsAreJustified]),
+        ("underpaid by a lost receipt", &[FIRST, (12, underpaid(5))], plain, &[TotalsOnlyRise]),
+        ("a total never signed", &[(105, underpaid(101))], plain, &[RefusalsAreJustified]),
+        ("the price fits", &[FIRST, (30, Over(10))], plain, &[RefusalsAreJustified]),
+        ("over the limit but no step", &[FIRST, (15, Over(0))], plain, &[RefusalsAreJustified]),
+    ];
+    for (name, steps, adjust, expected) in cases {
+        assert_eq!(broken(play_priced(SHORT, Some(Amount(10)), steps, adjust)), expected, "{name}");
+    }
+    for unpriced in [early(0), underpaid(0)] {
+        assert_eq!(broken(play(SHORT, false, &[(10, unpriced)])), [RefusalsAreJustified]);
     }
 }
 
