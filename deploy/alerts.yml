@@ -129,3 +129,17 @@ groups:
         labels: { severity: page }
         annotations:
           summary: "{{ $labels.instance }} refused a root of hub {{ $labels.hub }}. The hub is damaged or restored, or its hot key is stolen."
+
+      - alert: RelayUnhealthy
+        expr: meterline_relay_healthy == 0
+        for: 2m
+        labels: { severity: ticket }
+        annotations:
+          summary: "Relay {{ $labels.instance }} serves nobody, so its providers have moved to the others. Its /readyz says why."
+
+      - alert: RelayFillingUp
+        expr: meterline_relay_connections / meterline_relay_connection_limit > 0.8
+        for: 10m
+        labels: { severity: ticket }
+        annotations:
+          summary: "Relay {{ $labels.instance }} has little room for the providers of one that fails. Add relays."

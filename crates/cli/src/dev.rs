@@ -36,6 +36,9 @@ pub struct Args {
     /// Replicas of each hub: 1, 3 or 5
     #[arg(long, default_value_t = 3)]
     replicas: u8,
+    /// How many relays. Providers use them if there are any
+    #[arg(long, default_value_t = 0)]
+    relays: u8,
     /// How often each hub seals a root
     #[arg(long, default_value_t = 2000, value_parser = clap::value_parser!(u64).range(100..=60_000))]
     epoch_ms: u64,
@@ -87,6 +90,7 @@ async fn keep_running(args: &Args) -> Result<()> {
 async fn lay_out(args: &Args) -> Result<Layout> {
     let [payer, provider, payee, spare] = [(); 4].map(|()| keyfile::generate());
     let mut plan = Plan::local(args.hubs, args.replicas)?;
+    plan.add_local_relays(args.relays.into())?;
     plan.epoch_ms = args.epoch_ms;
     plan.balances =
         vec![(payer.public(), BALANCE), (spare.public(), BALANCE), (provider.public(), FEE_MONEY)];

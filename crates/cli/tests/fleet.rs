@@ -131,12 +131,14 @@ fn no_folder_holds_another_groups_secret() {
     });
     let files: Vec<_> = files.collect();
     let keys = files.iter().filter(|(_, _, path)| path.extension() == Some("key".as_ref()));
-    assert_eq!(keys.clone().count(), 2 * 9 + 4);
+    assert_eq!(keys.clone().count(), 2 * 9 + 4 + 2);
     for (node, secret, path) in keys {
         let secret = secret.trim_ascii();
         let holders = files.iter().filter(|file| file.1.windows(64).any(|part| part == secret));
         let group = &node[..node.len() - 1];
-        let expected = match path.ends_with("replica.key") || path.ends_with("validator.key") {
+        let is_own =
+            ["replica.key", "validator.key", "relay.key"].iter().any(|name| path.ends_with(name));
+        let expected = match is_own {
             true => vec![node.to_string()],
             false => (0..3).map(|replica| format!("{group}{replica}")).collect(),
         };

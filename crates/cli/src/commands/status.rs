@@ -8,7 +8,7 @@ use std::{
 
 use anyhow::Result;
 use futures_util::future::join_all;
-use meterline_client::{Client, Identity, Inquirer, Network, Route, ledger};
+use meterline_client::{Client, Identity, Inquirer, Network, Route, Trouble, ledger};
 use meterline_host::{Tls, keyfile};
 use meterline_protocol::{
     Amount,
@@ -124,6 +124,9 @@ async fn of_network(client: &Client, network: &Network) -> Result<Report> {
         if hub.frozen.is_none() || hub.pool > Amount::ZERO {
             json["validator_status"] = validators(&mut text, client, &hub).await.into();
         }
+        if hub.frozen.is_none() && !hub.relays.is_empty() {
+            json["relay_status"] = relays(&mut text, client, &hub).await.into();
+        }
         hubs.push(json);
     }
     let json = json!({ "ledger": { "id": network.ledger, "replicas": replicas }, "hubs": hubs });
@@ -161,6 +164,26 @@ async fn validators(text: &mut String, client: &Client, hub: &HubInfo) -> Vec<Va
     if let Some(PendingReplacement { old, new, due }) = &hub.pending_replacement {
         let new = new.key;
         *text += &format!("  incoming {new:.8}… replaces {old:.8}… with a root from block {due}\n");
+    }
+    rows
+}
+
+/// A fleet may have hundreds of relays, so the text has a count, and a row only for each that fails.
+async fn relays(text: &mut String, client: &Client, hub: &HubInfo) -> Vec<Value> {
+    let check = async |relay| {
+        let answer = timeout(ANSWER, client.check_relay(relay, hub.id)).await;
+        answer.unwrap_or(Err(Trouble::Silent))
+    };
+    let answers = join_all(hub.relays.iter().map(check)).await;
+    let serving = answers.iter().filter(|answer| answer.is_ok()).count();
+    *text += &format!("  {serving} of {} relays reach it\n", answers.len());
+    let mut rows = Vec::new();
+    for (relay, answer) in hub.relays.iter().zip(answers) {
+        let problem = answer.err().map(|trouble| trouble.to_string());
+        if let Some(problem) = &problem {
+            *text += &format!("  relay {}: {problem}\n", relay.address);
+        }
+        rows.push(json!({ "address": relay.address, "error": problem }));
     }
     rows
 }
