@@ -17,13 +17,14 @@ pub const LEASE_TICKS: u32 = 7;
 /// so its newest acknowledged heartbeat can be two round trips old, and the lease must exceed that.
 #[derive(Clone, Copy, Debug)]
 pub struct Timeouts {
+    heartbeat: Duration,
     tick: Duration,
 }
 
 impl Timeouts {
     pub fn new(tuning: &Tuning, round_trip: Duration) -> Self {
         let tick = tuning.heartbeats(1) + round_trip / 3;
-        Self { tick: tick.min(tuning.heartbeats(LONGEST_TICK)) }
+        Self { heartbeat: tuning.heartbeats(1), tick: tick.min(tuning.heartbeats(LONGEST_TICK)) }
     }
 
     pub fn ticks(self, count: u32) -> Duration {
@@ -37,6 +38,12 @@ impl Timeouts {
     /// How long a peer may leave a link without an answer before we dial it again.
     pub fn link(self) -> Duration {
         self.ticks(20)
+    }
+
+    /// A state machine that is this far behind the commit index is failing. Applying is local work, so
+    /// only a part of this follows the round trip: the time in which a follower gets the entries.
+    pub fn apply_lag(self) -> Duration {
+        self.lease() + self.heartbeat * 13
     }
 
     /// How long a peer's report, or its answer to a probe, counts as current.

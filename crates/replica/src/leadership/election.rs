@@ -60,13 +60,16 @@ async fn keep_time(node: &Node, raft: &Raft, backoff: u32) {
         let (is_leader, heard_at) = last_contact(raft);
         let lease = if node.log.leader().is_some() { timeouts.lease() } else { Duration::ZERO };
         let lease_end = heard_at.map_or(waiting_since, |at| at + lease).max(waiting_since);
+        // A replica that would only have to hand over again lets the others stand first.
+        let backoff = if node.health.lock().is_electable { backoff } else { LONGEST_BACKOFF };
         let due = match is_leader {
-            true => lease_end.max(waiting_since + lease),
+            // Silence costs an election, so a leader allows itself a second lease.
+            true => lease_end.max(waiting_since + lease) + lease,
             false => lease_end + election_wait(timeouts, draw) * backoff,
         };
         let now = Instant::now();
         if now < due {
-            sleep(timeouts.lease().min(due - now)).await;
+            sleep(timeouts.ticks(ELECTION_TICKS).min(due - now)).await;
         } else if is_leader {
             // Followers that still hear a leader without a quorum would refuse to elect another.
             fall_silent(node).await;

@@ -1,6 +1,6 @@
 //! A replica's check of itself at the duties that every leader has. This module does no I/O.
 //!
-//! All limits are in ticks (see [`Timeouts`]), so they stretch with the round-trip time.
+//! Most limits are in ticks (see [`Timeouts`]), so they stretch with the round-trip time.
 
 use std::time::Duration;
 
@@ -9,9 +9,6 @@ use tokio::time::Instant;
 use super::duty::{Condition, Duty, DutySet};
 use crate::timeouts::Timeouts;
 
-/// A machine that is this far behind the commit index is failing, and its replica stops serving.
-/// One that is only busy slows its own intake before that.
-const APPLY_FAILING_TICKS: u32 = 20;
 const APPLY_ABLE_TICKS: u32 = 5;
 /// Longer than it takes to notice a dead link and dial a new one, which cures most stalls.
 const COMMIT_FAILING_TICKS: u32 = 30;
@@ -121,7 +118,7 @@ impl SelfCheck {
         let apply = Condition::of_delay(
             seen.apply_lag,
             timeouts.ticks(APPLY_ABLE_TICKS),
-            timeouts.ticks(APPLY_FAILING_TICKS),
+            timeouts.apply_lag(),
         );
 
         let mut conditions = vec![

@@ -16,8 +16,8 @@ use tokio::time::{Instant, sleep_until};
 
 /// With half of all connections dead, one hedged request in 256 finds none that works.
 const MOST_ATTEMPTS: usize = 8;
-/// A link gets this many rounds of attempts to find all its streams. Then it takes those it has.
-const ROUNDS: usize = 3;
+/// A link makes no new attempts after this many rounds.
+const MOST_ROUNDS: usize = 3;
 
 /// A token bucket that limits the extra attempts to one peer, like gRPC's retry throttling.
 ///
@@ -70,9 +70,9 @@ pub async fn first_of<F: Future>(
     }
 }
 
-/// Opens up to `wanted` streams, and at least one. After every `delay` it tries again for those that
-/// are missing, if the budget allows. A refusal fails the whole link, since it comes from the peer
-/// and not from a path.
+/// Opens up to `wanted` streams, and at least one. After every `delay` it makes a burst of attempts
+/// for those that are missing, if the budget allows, and after the first burst it takes what it has.
+/// A refusal fails the whole link, since it comes from the peer and not from a path.
 pub async fn up_to<S, F: Future<Output = io::Result<S>>>(
     wanted: usize,
     delay: Duration,
@@ -82,8 +82,10 @@ pub async fn up_to<S, F: Future<Output = io::Result<S>>>(
     let mut streams = Vec::new();
     let mut opening = FuturesUnordered::new();
     for round in 1.. {
-        for _ in streams.len()..wanted {
-            if round == 1 || (round <= ROUNDS && budget.take()) {
+        let missing = wanted - streams.len();
+        let attempts = if round == 1 { wanted } else { (2 * missing).max(MOST_ATTEMPTS / 2) };
+        for _ in 0..attempts {
+            if round == 1 || (round <= MOST_ROUNDS && budget.take()) {
                 opening.push(open());
             }
         }
@@ -95,7 +97,7 @@ pub async fn up_to<S, F: Future<Output = io::Result<S>>>(
                 () = sleep_until(round_end) => break,
             }
         }
-        if streams.len() == wanted || (round >= ROUNDS && !streams.is_empty()) {
+        if streams.len() == wanted || (round > 1 && !streams.is_empty()) {
             break;
         }
     }
@@ -147,8 +149,8 @@ mod tests {
     async fn a_link_takes_the_streams_that_open() {
         let cases: [(_, &[_], &[_], _); 4] = [
             ("no trouble", &[1, 2, 3], &[0, 1, 2], 3),
-            ("the dead are replaced", &[1, 0, 0, 1, 0, 1], &[0, 3, 5], 101),
-            ("one is enough", &[0, 1], &[1], 150),
+            ("the dead are replaced", &[1, 0, 0, 1, 0, 2], &[0, 3, 5], 52),
+            ("one is enough", &[0, 1], &[1], 100),
             ("a slow peer", &[220], &[0], 250),
         ];
         for (case, paths, expected, took_ms) in cases {
