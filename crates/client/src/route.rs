@@ -359,7 +359,11 @@ impl Search {
             self.route.refresh_addresses();
         }
         let mut ring = (self.next..self.next + count).map(|replica| replica % count);
-        let replica = ring.find(|&replica| !self.route.is_shunned(replica)).unwrap_or(self.next);
+        // A replica that was silent may have recovered. If the others have refused us twice each, it
+        // gets its turn again, or we would ask only those that do not serve until it is forgiven.
+        let tries_all = self.failures as usize >= 2 * count;
+        let is_worth_trying = |replica: &usize| tries_all || !self.route.is_shunned(*replica);
+        let replica = ring.find(is_worth_trying).unwrap_or(self.next);
         let within = GREETING * (1 << self.silences.min(2));
         // A replica that others hear from is waited for longer. That makes sense while it works
         // through a queue of handshakes. If it answers none, our path to it may be dead.

@@ -222,6 +222,22 @@ async fn a_handshake_on_a_dead_path_is_not_excused_by_traffic_on_other_paths() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn replicas_that_were_silent_are_tried_again_if_the_last_does_not_serve() {
+    let mut rig = Rig::new(Limits::default()).await;
+    let not_serving = (rig.home + 1) % 3;
+    rig.hub.0.lock().moods = [Mood::Frozen; 3];
+    rig.hub.set(not_serving, Mood::NotServing);
+    rig.submit(0..1);
+    sleep(Duration::from_secs(3)).await;
+
+    let began = Instant::now();
+    rig.hub.0.lock().moods = [Mood::Well; 3];
+    rig.hub.set(not_serving, Mood::NotServing);
+    rig.expect(0..1).await;
+    assert!(began.elapsed() < Duration::from_secs(5), "{:?}", began.elapsed());
+}
+
+#[tokio::test(start_paused = true)]
 async fn others_pass_a_payer_that_is_held_back_and_its_own_keep_their_order() {
     for afterwards in [Mood::Rationing, Mood::Well, Mood::Dead, Mood::Frozen] {
         let mut rig = Rig::new(Limits { window: 20, queue: 200 }).await;
