@@ -80,8 +80,32 @@ timeout of 1 s. A link that opened with fewer streams keeps that many until it i
 - **A client waited 9.3 s under `half-flows`,** with only ten connections. We took the cause to be a handshake on a dead path, which is excused for 8 s while other
   connections hear from the same replica. Our first fix tried another replica after 2 s, and the test of 1,500 links caught it making 48
   needless handshakes. It now does so only if the replica has answered no handshake in those 2 s.
+- **Hedging without a limit made a storm of connections** on a congested path, which outlived its cause. The independent check found that. Extra attempts now come out of a token bucket.
+- **Four of 600 seeds at 200 ms apart** kept an early voucher waiting for 10.2 to 14.5 s. A link waited three rounds for its missing streams, a new leader fell silent
+  before its first acknowledgements came, and a sick replica won the next election. We changed all three, and shortened the limit on apply lag at a distance.
+- **A client marked both healthy replicas as silent** during an election, and then asked only the sick one for 10 s. That was one seed in 2,298. It now tries all of them again after two rounds.
 - **Our own mistake in the simulator.** Tiny thresholds, drawn between replicas 200 ms apart, left room for five commands a second, which is less than the load.
   Two of the first 100 seeds failed while no fault was on the hub. Distant runs now keep the usual thresholds.
 
 ## Measured
 
+All of this ran on one machine of 32 cores, whose load was between 20 and 190 from other work, so the times are noisy. These are all our runs of `gray.toml`,
+at 100,000 vouchers a second. The aim is no outage over 5 s, or 10 s for the restart. Each figure is the worse of the fault's start and its end, in seconds.
+
+| Run | Deaf | MTU hole | Half of the flows | Hung disk | Kill | Restart | Longest wait | Unserved |
+|---|---|---|---|---|---|---|---|---|
+| The first version | 0.1 | 1.9 | 1.9 | 0 | 4.8 | 7.0 | 5.4 | 0 |
+| With validators, at a load of up to 160 | 16.3 | 3.2 | 14.2 | 0 | 14.2 | 4.0 | 4.8 | 0 |
+| The same, at a higher priority than the other work, as are the rest | 0.1 | 0.5 | 2.4 | 0 | 0 | 2.3 | 3.3 | 0 |
+| With the token bucket and the quicker links. The machine's disk filled, and stopped the ledger | 0.1 | 0.9 | 18.4 | 0 | 0 | 3.4 | 5.9 | 0 |
+| The same program again | 0.3 | 0.7 | 1.3 | 0 | 0 | 2.3 | 3.4 | 0 |
+
+**Two of the five runs missed the aim,** though none broke the promise of 10 s. An outage lasts until the last late tenth of a second, so one hiccup long after a fault counts in full.
+In the second run those hiccups were under 2 s, and no leader changed during them. In the fourth, vouchers waited up to 5.9 s, beginning 11 s into `half-flows`. We kept no logs of it, and do not know
+whether the machine or the hub caused that.
+
+**Flapping.** The lead did not move once in `overload.toml`, where 11 million vouchers were shed. Nor did it move in 30 s with the whole ledger paused, in 30 s with all validators dead, or in 8 s with all three disks hung.
+In that last case `meterline status` showed all three replicas as not serving.
+
+**Seeds.** Before the last fix to the client, 2,298 seeds ran: 918 of `gray`, 1,253 of `faults` and 127 of the other stories. Only the one above failed, and it passes now.
+At 200 ms apart there is little to spare: the library may hold an early voucher for over 4 s, and a failover can then take 5.
