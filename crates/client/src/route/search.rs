@@ -69,7 +69,10 @@ impl Search {
             self.route.refresh(Duration::ZERO);
         }
         candidates.rotate_left(self.next % count);
-        let is_usable = |endpoint: &&usize| !self.route.is_shunned(**endpoint);
+        // An endpoint that was silent may have recovered. If the others have refused us twice each, it
+        // gets its turn again, or we would ask only those that do not serve until it is forgiven.
+        let tries_all = self.failures as usize >= 2 * count;
+        let is_usable = |endpoint: &&usize| tries_all || !self.route.is_shunned(**endpoint);
         let endpoint = *candidates.iter().find(is_usable).unwrap_or(&candidates[0]);
         let within = HANDSHAKE_TIMEOUT * (1 << self.silences.min(2));
         // An endpoint that others hear from is waited for longer. That makes sense while it works
