@@ -149,7 +149,8 @@ impl Courier {
         if let Some(way) = self.ways.lock().get(&hub) {
             return Ok(way.clone());
         }
-        let route = self.client.route(hub).await?;
+        // Boxed, or the state of this rare lookup would be part of every call.
+        let route = Box::pin(self.client.route(hub)).await?;
         let open = || Arc::new(Way::open(route, self.identity.clone()));
         Ok(self.ways.lock().entry(hub).or_insert_with(open).clone())
     }

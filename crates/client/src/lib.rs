@@ -37,6 +37,7 @@
 
 mod client;
 mod courier;
+mod dead_ends;
 mod error;
 mod exit;
 mod identity;

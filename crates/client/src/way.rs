@@ -12,6 +12,7 @@ use tokio::{
 
 use crate::{
     Identity, Route, Trouble,
+    dead_ends::DeadEnds,
     link::{Limits, Link, Sent, Sink, Verified},
     lobby::{Answer, Lobby, Ticket},
 };
@@ -30,6 +31,7 @@ struct Shared {
     /// When the link last lost sight of a submission that it had sent, or perhaps had.
     strayed: Mutex<Option<Instant>>,
     counts: Mutex<LinkCounts>,
+    dead_ends: Mutex<DeadEnds>,
 }
 
 /// What has gone wrong on a provider's links. The links have dealt with all of it themselves.
@@ -52,8 +54,14 @@ impl AddAssign for LinkCounts {
 }
 
 enum Waiter {
-    Caller(oneshot::Sender<Answer>),
+    Caller(oneshot::Sender<FirstAnswer>),
     Lobby(Ticket),
+}
+
+enum FirstAnswer {
+    Final(Answer),
+    /// The voucher is early, and its predecessor may yet arrive.
+    Hold(Refusal),
 }
 
 impl Way {
@@ -71,8 +79,10 @@ impl Way {
     ) -> Result<Answer, Trouble> {
         let (caller, answer) = oneshot::channel();
         self.link.submit(submission, Waiter::Caller(caller)).map_err(|_| Trouble::Backlog)?;
-        let answer = answer.await.map_err(|_| Trouble::Silent)?;
-        let Err(early @ Refusal::Early { .. }) = answer else { return Ok(answer) };
+        let early = match answer.await.map_err(|_| Trouble::Silent)? {
+            FirstAnswer::Final(answer) => return Ok(answer),
+            FirstAnswer::Hold(early) => early,
+        };
         let answer = self.shared.lobby.lock().enter(submission, early, Instant::now(), last_try);
         self.shared.news.notify_one();
         answer.await.map_err(|_| Trouble::Silent)
@@ -114,6 +124,16 @@ async fn keep_resending(link: Arc<Link<Waiter>>, shared: Arc<Shared>) {
     }
 }
 
+impl Shared {
+    fn classify(&self, submission: &Submission, answer: Answer) -> FirstAnswer {
+        let Err(refusal) = answer else { return FirstAnswer::Final(answer) };
+        if self.dead_ends.lock().is_worth_holding(submission, refusal, Instant::now()) {
+            return FirstAnswer::Hold(refusal);
+        }
+        FirstAnswer::Final(answer)
+    }
+}
+
 impl Sink for Arc<Shared> {
     type Token = Waiter;
 
@@ -123,7 +143,7 @@ impl Sink for Arc<Shared> {
         }
         let answer = outcome.map(|verified| verified.receipt());
         match sent.token {
-            Waiter::Caller(caller) => drop(caller.send(answer)),
+            Waiter::Caller(caller) => drop(caller.send(self.classify(&sent.submission, answer))),
             Waiter::Lobby(ticket) => {
                 self.lobby.lock().hear(ticket, answer, Instant::now());
                 self.news.notify_one();

@@ -1,6 +1,7 @@
 //! Threads, the date and randomness.
 
 use std::{
+    cell::RefCell,
     pin::Pin,
     time::{Duration, SystemTime, UNIX_EPOCH},
 };
@@ -78,7 +79,15 @@ impl System for Os {
     }
 
     fn random(&self) -> u64 {
-        u64::from_le_bytes(random_bytes())
+        // Every voucher draws an attempt id, and one call of the generator costs as much for 8
+        // bytes as for hundreds.
+        thread_local!(static UNUSED: RefCell<Vec<[u8; 8]>> = RefCell::default());
+        UNUSED.with_borrow_mut(|unused| {
+            if unused.is_empty() {
+                unused.extend(random_bytes::<512>().as_chunks().0);
+            }
+            u64::from_le_bytes(unused.pop().expect("it has just been filled"))
+        })
     }
 }
 
