@@ -1,0 +1,51 @@
+# Relays
+
+## The problem
+
+The brief has 40,000 providers that share nothing, so each hub would hold 40,000 connections. Our benchmark had put five providers on each connection, and hid what that costs.
+A review then ran `47f7921` at the true shape on separate machines. With no fault, its p99 went from 2.5 s to endless, and up to two million vouchers were unserved in 40 s.
+At a fifth of the rate, losing a leader cost 19 s, because two replicas could not hold 40,000 sockets. The hub's machines ran out of packets, at about 55,000 a second each way, long before they ran out of CPU.
+
+The decision to build relays was handed to us, with a throw-away trial that had served all 40,000 at a p99 of 42 ms. So was the decision not to build QUIC or a transport over datagrams. This entry has what we decided ourselves.
+
+## One connection for all hubs: channels beneath the link
+
+| Option | For | Against |
+|---|---|---|
+| A new link that carries vouchers for all hubs, as in the trial | One task for each provider | It needs its own window for each hub, its own failover, and a second way to reach a hub when the relays fail. The present link's handling of faults is well tested, and would be written twice |
+| A general multiplexer, such as yamux | It exists | Its flow control sends frames of its own, and packets are what we lack. It also cannot tell a link when the next packet leaves |
+| **Channels that look like connections to a hub** | Links, inquirers and the hub's protocol stay as they are. Each hub's link fails over by itself, so a dead hub holds up no other | Two more task wake-ups for each exchange |
+
+We built only the last. A link delays small frames when its answers are late, and that would not merge frames for different hubs. So the multiplexer wakes the waiting links just before it writes, and their frames join that packet.
+
+**A provider falls back to the hub's replicas** after three relays have failed it. The 10 s are promised whenever a majority of the hub runs, and we did not want relays to weaken that. The price is that the loss of all relays brings back the collapse, which is still better than no service.
+
+## Who sends a voucher again after a failover
+
+| Option | |
+|---|---|
+| The relay never does, and answers "again" | The relay could then hide nothing. But every provider would send everything again at each backoff, for as long as the election lasts |
+| **The relay does, and says so** | Providers see only a pause. Each frame of answers has a `resent` flag, which the library treats as if it had sent the vouchers twice itself. So a gateway keeps a refusal in doubt, as it must |
+
+The hub's own "again" is passed on, and not retried at the relay. A link sends nothing past a voucher that was put off, so one provider's new account would otherwise pause thousands of others.
+
+## When a relay has no room
+
+A relay cannot stop reading a connection, since the provider's other hubs would wait too. Our first thought was to answer "again" to whatever found the queue full. But the pair's next voucher is already on its way,
+may find room, and then overtakes the first. Closing the channel would keep the order, and would turn an overload into a storm of reconnections. So the relay uses go-back-N: it puts off everything on that channel until the provider says `Resume`.
+
+## Where relays are listed
+
+On the ledger, by each hub's owner. Clients and hubs already read a hub's keys and addresses there, so nobody needs a new file, and a stolen relay key is withdrawn in one block.
+The cost is that each of 40 hubs repeats a list of up to 256 relays, so a page of hubs now holds 16 and not 128. A list in `network.toml` would have had to reach 40,000 providers by hand.
+
+Each client ranks the relays by rendezvous hashing with a random seed. It then prefers the same relay for every hub, and adding a relay moves only its share of the clients.
+
+## Only a voucher's provider may submit it
+
+Before, any registered party could submit any voucher that it had seen, and the payer then paid for nothing. Now the connection must have proved the provider's key. A server that sells for several providers proves one by TLS, and the others by signed delegations.
+
+- **A delegation names the connection's key, and no nonce.** It is therefore signed once, and not again at each reconnection. It cannot be withdrawn except by replacing the hot key, but the library makes one only when the same process holds both keys.
+- **It is sent just before that provider's first voucher,** and not in the hello. A sender with 10,000 providers would otherwise cost the hub 0.4 s of signature checks at each reconnection.
+- **A voucher for another provider ends the connection, and gets no refusal.** The library never sends one, and a refusal would have had to travel through the fair queue to stay in order.
+- **Payers can no longer submit.** `Payer::deliver` is gone, and `meterline pay` only signs unless it is given the provider's key.
