@@ -11,7 +11,7 @@ pub fn relays_needed(senders: u32) -> usize {
     senders.div_ceil(SENDERS_A_RELAY) as usize
 }
 
-/// What `docs/sizing.md` recommends: none for a small deployment, and otherwise one to spare.
+/// What the documents recommend: none for a small deployment, and otherwise one to spare.
 pub fn recommended_relays(senders: u32) -> usize {
     if senders <= MAX_DIRECT { 0 } else { MIN_RELAYS.max(relays_needed(senders) + 1) }
 }

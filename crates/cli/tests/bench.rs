@@ -137,6 +137,10 @@ mod faults {
 
     #[test]
     fn faults_on_top_of_faults() {
-        survives("overlap", 17);
+        let report = super::settles_exactly("faults/overlap.toml");
+        let rows = report["faults"].as_array().unwrap();
+        // Four of the faults strike both hubs, and their rows name each.
+        let groups = rows.iter().flat_map(|row| row["what"].as_str().unwrap().split(", "));
+        assert_eq!((rows.len(), groups.count()), (13, 17));
     }
 }
