@@ -46,5 +46,6 @@ class Attacker:
         yield a("Freeze", hub=hub)
         yield a("CloseHub", hub=hub, successor=None)
         yield a("SetHubAddresses", hub=hub, addresses=["thief:1"])
+        yield a("SetHubRelays", hub=hub, relays=[])
         yield a("Present", hub=hub, hub_key=self.hub.key, provider=pair[1], proof=None, rows=[])
         yield a("Refund", account={"hub": hub, "index": pair[0]}, proof=None)

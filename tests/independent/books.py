@@ -36,6 +36,7 @@ class Hub:
     key: str
     owner: str
     addresses: list
+    relays: list
     validators: list  # as admitted
     quorum: int
     max_pairs: int
@@ -132,6 +133,12 @@ class Books:
         require(sender == self.admin, "NotAdmin")
         self.hubs.append(Hub(**admission, admitted=self.height))
         return a("HubAdmitted", hub=len(self.hubs) - 1)
+
+    def SetHubRelays(self, sender, hub, relays):
+        own = self.owned(hub, sender)
+        require(all(relay["key"] not in (own.key, own.owner, *own.validators) for relay in relays), "RepeatedKey")
+        own.relays = relays
+        return a("HubRelaysSet", hub=hub)
 
     def SetHubAddresses(self, sender, hub, addresses):
         self.owned(hub, sender).addresses = addresses

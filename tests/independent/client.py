@@ -113,28 +113,42 @@ async def hear(connection):
 class HubLink:
     """One party's connection to a hub, for one call at a time. It moves on when a replica fails it."""
 
-    def __init__(self, group, party, key, replica):
+    def __init__(self, group, party, key, replica, provider_keys=None):
         self.group, self.party, self.key, self.replica = group, party, key, replica
+        self.provider_keys = provider_keys  # of the providers whose vouchers it may carry too
         self.connection = None
+        self.next_number = 0  # of a submission on this connection
+        self.delegated = set()
 
     async def submit(self, submissions, per_frame=512):
         """Sends them all without waiting, and returns their verdicts."""
-        verdicts = []
-        while unanswered := submissions[len(verdicts) :]:
+        verdicts = [None] * len(submissions)
+        while places := [place for place, verdict in enumerate(verdicts) if not verdict]:
             try:
                 connection = await self.connect()
-                for first in range(0, len(unanswered), per_frame):
-                    connection.send(a("Submit", submissions=unanswered[first : first + per_frame]))
-                while len(verdicts) < len(submissions):
+                awaited = dict(enumerate(places, self.next_number))
+                self.send([submissions[place] for place in places], per_frame)
+                while awaited:
                     reply = await hear(connection)
-                    self.group.keep(submissions[len(verdicts) :], reply)
-                    for answer in reply["answers"]:
+                    answered = [awaited.pop(reply["first"] + offset) for offset in range(len(reply["answers"]))]
+                    self.group.keep([submissions[place] for place in answered], reply)
+                    for place, answer in zip(answered, reply["answers"]):
                         if answer["is"] == "Again":
                             raise ConnectionResetError("Again")
-                        verdicts.append(answer)
+                        verdicts[place] = answer
             except LOST:
                 await self.move_on()
         return verdicts
+
+    def send(self, submissions, per_frame):
+        providers = {submission["voucher"]["provider"] for submission in submissions}
+        for provider in sorted(providers - self.delegated - {self.party["provider"]}):
+            delegation = protocol.delegate(self.provider_keys[provider], self.group.ledger, provider, self.key.public)
+            self.connection.send(a("Delegate", delegations=[delegation]))
+            self.delegated.add(provider)
+        for first in range(0, len(submissions), per_frame):
+            self.connection.send(a("Submit", submissions=submissions[first : first + per_frame]))
+        self.next_number += len(submissions)
 
     async def ask(self, query):
         """The finding, or None if it is denied."""
@@ -166,6 +180,8 @@ class HubLink:
         if self.connection:
             self.connection.close()
         self.connection = None
+        self.next_number = 0
+        self.delegated.clear()
 
 
 class LedgerLink:

@@ -113,6 +113,7 @@ class Cluster:
             "key": self.keys[1 + hub].public,
             "owner": self.owners[hub].public,
             "addresses": self.new_addresses(replicas),
+            "relays": [],
             "validators": [self.validators[number].key for number in validators],
             "quorum": QUORUM,
             "max_pairs": max_pairs,

@@ -28,6 +28,7 @@ class Call:
     shown: int = 0  # the newest block that a ledger's connection had shown by then
     reply: dict | None = None
     answered: float = math.inf
+    resent: bool = False  # whether a relay said that it sent the submission more than once
 
     @property
     def hub(self):
@@ -104,13 +105,14 @@ class History:
         self.hub_keys = [hub["admission"]["key"] for hub in self.genesis["hubs"]]
         self.doomed = {event["hub"]: event for event in self.events["doomed"]}  # the hubs that were meant to be lost
         self.hellos, self.submissions, self.hub_asks, self.ledger_calls = [], [], [], []
-        self.proof_asks = []
+        self.proof_asks, self.delegations = [], []
         self.runs = []  # (the calls that one Answers frame receipted, its proof)
         self.match_replies(events)
 
     def match_replies(self, events):
         connections, waiting, numbers = {}, defaultdict(deque), itertools.count()
         shown = Counter()
+        submitted = defaultdict(list)  # on each connection, by number
         for event in events:
             if event["event"] == "opened":
                 hub = int(event["group"].removeprefix("hub")) if event["group"].startswith("hub") else None
@@ -122,21 +124,33 @@ class History:
                 for request in message.get("submissions", [message]):
                     call = Call(connection, request, event["at"], next(numbers), shown[event["connection"]])
                     self.file(call, message)
-                    slot = "Submit" if "submissions" in message else message.get("id", "Hello")
-                    waiting[event["connection"], slot].append(call)
+                    if "submissions" in message:
+                        submitted[event["connection"]].append(call)
+                    elif message["is"] != "Delegate":
+                        waiting[event["connection"], message.get("id", "Hello")].append(call)
+            elif event["event"] == "received" and event["message"]["is"] == "Answers":
+                self.match_answers(event, submitted[event["connection"]])
             elif event["event"] == "received":
                 message = event["message"]
                 shown[event["connection"]] = max(shown[event["connection"]], message.get("height", 0))
-                slot = {"Answers": "Submit", "Welcome": "Hello", "Goodbye": "Hello"}.get(
-                    message["is"], message.get("id")
-                )
-                queue, answered = waiting[event["connection"], slot], []
-                for reply in message.get("answers", [message]):
-                    if queue or slot not in (None, "Hello"):  # a reply to nothing raises, and fails the run
-                        answered.append(call := queue.popleft())
-                        call.reply, call.answered = reply, event["at"]
-                if run := [call for call in answered if call.reply["is"] == "Receipted"]:
-                    self.runs.append((run, message["proof"]))
+                slot = "Hello" if message["is"] in ("Welcome", "Goodbye") else message.get("id")
+                queue = waiting[event["connection"], slot]
+                if queue or slot not in (None, "Hello"):  # a reply to nothing raises, and fails the run
+                    call = queue.popleft()
+                    call.reply, call.answered = message, event["at"]
+
+    def match_answers(self, event, submitted):
+        """An answer to nothing raises, and fails the run. So does a second answer."""
+        message, run = event["message"], []
+        for number, answer in enumerate(message["answers"], message["first"]):
+            call = submitted[number]
+            if call.reply:
+                raise ValueError(f"{call}, and then {answer}")
+            call.reply, call.answered, call.resent = answer, event["at"], message["resent"]
+            if answer["is"] == "Receipted":
+                run.append(call)
+        if run:
+            self.runs.append((run, message["proof"]))
 
     def match_proof(self, connection, event, waiting, number):
         """Only a request for proofs has a query. The thief's exchanges are summed up in "offered" events."""
@@ -151,7 +165,8 @@ class History:
         if call.hub is None:
             self.ledger_calls.append(call)
         else:
-            {"Hello": self.hellos, "Submit": self.submissions, "Ask": self.hub_asks}[message["is"]].append(call)
+            lists = dict(Hello=self.hellos, Submit=self.submissions, Ask=self.hub_asks, Delegate=self.delegations)
+            lists[message["is"]].append(call)
         if message["is"] == "Hello":
             call.connection["party"] = message.get("party")
 

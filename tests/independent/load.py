@@ -9,7 +9,7 @@ import protocol_ledger
 from borsh import a
 from client import LOST, SILENCE_S, Group, HubLink, LedgerLink, hear
 from connection import Connection
-from protocol import Key, OddKey, sign_voucher, voucher_message
+from protocol import Key, OddKey, delegate, sign_voucher, voucher_message
 from protocol_ledger import attest, root_message
 
 PROVIDERS = 9
@@ -67,7 +67,7 @@ class Load:
     def link(self, hub, provider=None, replica=None):
         provider = self.rng.randrange(PROVIDERS) if provider is None else provider
         replica = self.rng.randrange(len(hub.addresses)) if replica is None else replica
-        return HubLink(hub, a("Provider", provider=provider), self.providers[provider], replica)
+        return HubLink(hub, a("Provider", provider=provider), self.providers[provider], replica, self.providers)
 
     def hand_over(self, voucher, price=None):
         return {"voucher": voucher, "attempt": self.rng.randbytes(8).hex(), "price": price}
@@ -99,7 +99,7 @@ class Load:
 
     async def pay_once(self, payer, provider, total):
         """Pays, as soon as the hub has read the block that makes it possible."""
-        with contextlib.closing(self.link(payer.hub)) as link:
+        with contextlib.closing(self.link(payer.hub, provider)) as link:
             submission = self.offer(payer, provider, total)
             while (await self.pay(payer, link, [submission]))[0]["is"] != "Receipted":
                 await asyncio.sleep(0.3)
@@ -222,7 +222,6 @@ class Load:
                 sign_voucher(payer.signer, self.rng.randbytes(8).hex(), account, provider, higher),
                 sign_voucher(payer.signer, ledger, elsewhere, provider, higher),
                 sign_voucher(payer.signer, ledger, {**account, "index": 1 << 31}, provider, higher),
-                sign_voucher(payer.signer, ledger, account, 1 << 31, 1),
                 sign_voucher(payer.signer, ledger, account, provider, self.rng.randint(0, payer.totals[provider])),
                 sign_voucher(payer.signer, ledger, account, provider, (1 << 64) - 1),
             ]
@@ -231,6 +230,25 @@ class Load:
             vouchers.append({**unsigned, "signature": self.rng.choice(nearly_valid)})
             mispriced = [self.offer(payer, provider, higher, price) for price in (49, 51)]
             await self.pay(payer, link, self.rng.sample([old, *mispriced, *map(self.hand_over, vouchers)], 8))
+
+    async def eavesdropper(self, payer):
+        """A provider that has seen vouchers for others, and submits them with no delegation or a false one."""
+        hub, ours = payer.hub, self.providers[0]
+        async for _ in self.rounds(0.5):
+            victim = self.rng.choice([PROVIDERS - 1, PROVIDERS - 1, 1 << 31])
+            theirs = self.providers[PROVIDERS - 1]
+            false_delegations = [
+                delegate(ours, hub.ledger, victim, ours.public),
+                delegate(theirs, hub.ledger, victim, self.providers[1].public),
+                delegate(theirs, self.rng.randbytes(8).hex(), victim, ours.public),
+            ]
+            own = self.offer(payer, 0, 0)
+            with contextlib.suppress(*LOST), contextlib.closing(self.link(hub, 0)) as link:
+                connection = await link.connect()
+                self.record.write("eavesdropping", connection=connection.id)
+                connection.send(a("Delegate", delegations=self.rng.sample(false_delegations, self.rng.randrange(2))))
+                connection.send(a("Submit", submissions=[own, self.offer(payer, victim, 1), own]))
+                await hear(connection)
 
     async def spendthrift(self, payer):
         """Runs into its deposit from every provider at once, at times racing its own withdrawal, and tops up."""
@@ -296,9 +314,9 @@ class Load:
                 await asyncio.sleep(0.1)
 
     async def intruder(self, payer):
-        """Tries to speak for a payer, a provider, an operator and a hub, and to use the ledger without paying."""
+        """Tries to speak for a payer, a provider, an operator, a relay and a hub, and to use the ledger without paying."""
         stranger, hub = self.stranger(), payer.hub
-        parties = [a("Payer", index=payer.account["index"]), a("Provider", provider=0), a("Operator")]
+        parties = [a("Payer", index=payer.account["index"]), a("Provider", provider=0), a("Operator"), a("Relay")]
         async for _ in self.rounds(1):
             key = self.rng.choice([stranger, None])
             await knock(hub.connect(self.rng.randrange(len(hub.addresses)), key), hub.hello(self.rng.choice(parties)))
@@ -352,7 +370,7 @@ class Load:
             cast += [self.streamer(whale, provider, 10, 0.1 * provider) for provider in range(2, PROVIDERS)]
             cast += [self.twins(trader, 0), self.twins(trader, 1), self.cheat(trader, 2)]
             cast += [*map(self.spendthrift, poor), *map(self.inquirer, [whale, trader, poor[0]])]
-            cast += [self.newcomer(whale.hub), self.intruder(trader), self.proof_reader(whale)]
+            cast += [self.newcomer(whale.hub), self.intruder(trader), self.eavesdropper(trader), self.proof_reader(whale)]
         return cast + [self.claimant(provider) for provider in range(0, PROVIDERS, 2)]
 
     async def resolve_doubts(self, hubs):

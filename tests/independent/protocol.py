@@ -4,6 +4,7 @@ import functools
 import hashlib
 import itertools
 from dataclasses import dataclass
+from types import SimpleNamespace
 
 from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
@@ -11,7 +12,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey,
 import zip215
 from borsh import Bool, Choice, List, Option, Result, String, Struct, Type, fixed, u8, u16, u32, u64
 
-VERSION = 2
+VERSION = 3
 Hash, PublicKey, Signature, LedgerId, AttemptId = fixed(32), fixed(32), fixed(64), fixed(8), fixed(8)
 AccountId = Struct(hub=u16, index=u32)
 
@@ -87,6 +88,14 @@ def voucher_message(ledger, voucher):
 def sign_voucher(key, ledger, account, provider, total):
     voucher = {"account": account, "provider": provider, "total": total}
     return {**voucher, "signature": key.sign(voucher_message(ledger, voucher))}
+
+
+def delegation_message(ledger, provider, to):
+    return b"\x04MLd1" + LedgerId.encode(ledger) + u32.encode(provider) + PublicKey.encode(to)
+
+
+def delegate(key, ledger, provider, to):
+    return {"provider": provider, "signature": key.sign(delegation_message(ledger, provider, to))}
 
 
 def statement_of(ledger, voucher, answer):
@@ -241,12 +250,15 @@ class Leaves:
 
 # Talking to a hub
 
-Party = Choice(Anyone={}, Provider={"provider": u32}, Payer={"index": u32}, Operator={})
+Party = Choice(Anyone={}, Provider={"provider": u32}, Payer={"index": u32}, Operator={}, Relay={})
 Query = Choice(Status={}, Balance={"index": u32}, Pair={"index": u32, "provider": u32}, Traffic={}, Drain={})
 Request = Choice(
     Hello={"version": u16, "ledger": LedgerId, "hub": u16, "party": Party},
     Submit={"submissions": List(Submission)},
     Ask={"id": u32, "query": Query},
+    Delegate={"delegations": List(Struct(provider=u32, signature=Signature))},
+    Ping={},
+    Resume={},
 )
 
 Goodbye = Choice(
@@ -257,6 +269,7 @@ Goodbye = Choice(
     WrongKey={},
     Malformed={"why": String},
     Crowded={},
+    NotYours={"provider": u32},
 )
 Refusal = Choice(
     WrongHub={"this": u16},
@@ -294,8 +307,15 @@ Denied = Choice(Again={}, NotYours={}, UnknownAccount={}, NotClosed={}, Frozen={
 Reply = Choice(
     Welcome={},
     Goodbye={"why": Goodbye},
-    Answers={"answers": List(Answer), "proof": Option(GroupProof)},
+    Answers={"first": u32, "resent": Bool, "answers": List(Answer), "proof": Option(GroupProof)},
     Found={"id": u32, "result": Result(Finding, Denied)},
     SlowDown={},
     HoldBack={"index": u32, "ms": u16},
+    Pong={},
+)
+
+# Talking to a relay
+
+RELAY = SimpleNamespace(
+    Request=Struct(channel=u32, message=Option(Request)), Reply=Struct(channel=u32, message=Option(Reply))
 )

@@ -7,7 +7,7 @@ from protocol import (
     ACCOUNTS, PAIRS, PROVIDERS, AccountId, H, Hash, LedgerId, PairProof, PublicKey, Receipt, Root, Signature, root_id,
 )  # fmt: skip
 
-VERSION = 2
+VERSION = 3
 ROOTS_KEPT = 256
 
 Terms = Struct(
@@ -19,9 +19,11 @@ DEFAULT_TERMS = dict(
     fee=1000, registration_fee=100_000, opening_pairs=1000, pair_price=100,
 )  # fmt: skip
 ValidatorInfo = Struct(key=PublicKey, address=String, proof_address=String)
+Relays = List(Struct(key=PublicKey, address=String))
 Admission = Struct(
-    key=PublicKey, owner=PublicKey, addresses=List(String), validators=List(PublicKey), quorum=u8, max_pairs=u32
-)
+    key=PublicKey, owner=PublicKey, addresses=List(String), relays=Relays,
+    validators=List(PublicKey), quorum=u8, max_pairs=u32,
+)  # fmt: skip
 GenesisAccount = Struct(owner=PublicKey, signer=PublicKey, deposit=u64, pairs=u32)
 Genesis = Struct(
     salt=u64,
@@ -65,6 +67,7 @@ Action = Choice(
     ProveFraud={"hub_key": PublicKey, "receipt": Receipt, "epoch": u32, "proof": PairProof},
     Present={"hub": u16, "hub_key": PublicKey, "provider": u32, "proof": PROVIDERS.Proof, "rows": List(PresentedRow)},
     Refund={"account": AccountId, "proof": ACCOUNTS.Proof},
+    SetHubRelays={"hub": u16, "relays": Relays},
 )
 Body = Struct(ledger=LedgerId, sender=PublicKey, expires=u64, nonce=u64, action=Action)
 Transaction = Struct(body=Body, signature=Signature)
@@ -121,6 +124,7 @@ Effect = Choice(
     Frozen={"hub": u16, "cause": Cause},
     Presented={"provider": u32, "paid": u64, "short": u64, "bad_rows": BadRows},
     Refunded={"account": AccountId, "paid": u64},
+    HubRelaysSet={"hub": u16},
 )
 Failure = Choice(
     InsufficientFunds={"balance": u64, "needed": u64}, ZeroAmount={}, WeakKey={}, UnknownHub={}, UnknownProvider={},
@@ -131,7 +135,7 @@ Failure = Choice(
     RepeatedSigner={"key": PublicKey}, NoQuorum={"signed": u8, "quorum": u8}, WrongEpoch={"expected": u32},
     WrongPrevious={}, WrongSeen={"least": u64}, NotValidator={}, StaleReplacement={"earlier": u32},
     ReplacementPending={"due": u64}, ApprovalExpired={}, Row={"row": BadRow}, NotSilent={"start": u64}, NoFraud={},
-    NotFrozen={}, WindowClosed={"closes": u64}, WindowOpen={"closes": u64},
+    NotFrozen={}, WindowClosed={"closes": u64}, WindowOpen={"closes": u64}, BadRelays={},
 )  # fmt: skip
 Rejection = Choice(
     TooLarge={}, Malformed={}, WrongLedger={"this": LedgerId}, BadSignature={}, WeakKey={},
@@ -144,7 +148,8 @@ Header = Struct(height=u64, unix_ms=u64, transactions=u32, bytes=u64)
 Entry = Struct(id=Hash, sender=PublicKey, outcome=Outcome)
 PostedRoot = Struct(root=Root, posted=u64)
 HubInfo = Struct(
-    id=u16, key=PublicKey, owner=PublicKey, addresses=List(String), validators=List(ValidatorInfo), quorum=u8,
+    id=u16, key=PublicKey, owner=PublicKey, addresses=List(String), relays=Relays,
+    validators=List(ValidatorInfo), quorum=u8,
     replacements=u32, pending_replacement=Option(Struct(old=PublicKey, new=ValidatorInfo, due=u64)),
     max_pairs=u32, admitted=u64, deposited=u64, pool=u64, accounts=u32,
     newest=Option(PostedRoot), closed=Option(Struct(successor=Option(u16))), frozen=Option(u64),

@@ -57,13 +57,21 @@ class Payments(unittest.TestCase):
         }.items():
             self.assertEqual(p.Request.encode(request).hex(), PAYMENTS["messages"][name], name)
 
+    def test_a_delegation_and_an_envelope(self):
+        delegation = p.delegate(p.Key(bytes.fromhex(PAYMENTS["signer"]["seed"])), LEDGER, 7, HUB_KEY)
+        listed = PAYMENTS["messages"]["delegate: provider 7, whose hot key is the signer's here, to the hub's key"]
+        self.assertEqual(p.Request.encode(a("Delegate", delegations=[delegation])).hex(), listed)
+        envelope = p.RELAY.Request.encode({"channel": 2, "message": a("Ping")})
+        self.assertEqual(envelope.hex(), PAYMENTS["messages"]["to a relay: ping on channel 2"])
+
     def test_replies(self):
         found = decode(p.Reply, PAYMENTS["messages"]["found 4: not yours"])
         self.assertEqual(found, a("Found", id=4, result=a("Err", error=a("NotYours"))))
         held = decode(p.Reply, PAYMENTS["messages"]["hold back account 5 for 40 ms"])
         self.assertEqual(held, a("HoldBack", index=5, ms=40))
-        name = "answers: statement 1, over limit with 9 left, again, statement 2"
+        name = "answers from 6: statement 1, over limit with 9 left, again, statement 2"
         reply = decode(p.Reply, PAYMENTS["messages"][name])
+        self.assertEqual((reply["first"], reply["resent"]), (6, False))
         first, refused, again, second = reply["answers"]
         self.assertEqual([refused, again], [a("Refused", refusal=a("OverLimit", available=9)), a("Again")])
         run = [p.statement_of(LEDGER, GROUP[1], first), p.statement_of(LEDGER, GROUP[2], second)]
@@ -98,7 +106,7 @@ class Ledger(unittest.TestCase):
     def test_genesis(self):
         public = [key.public for key in self.keys]
         accounts = [{"owner": key, "signer": key, "deposit": 100, "pairs": 3} for key in public[5:7]]
-        admission = dict(key=public[0], owner=public[12], addresses=["hub:7000"], validators=public[13:17])
+        admission = dict(key=public[0], owner=public[12], addresses=["hub:7000"], relays=[], validators=public[13:17])
         genesis = {
             "salt": 7,
             "admin": public[11],

@@ -74,7 +74,7 @@ class Thief:
         load, owner = self.load, self.load.key()
         load.other_keys.append(owner)
         keys = [each.key for each in self.validators]
-        admission = dict(key=self.key.public, owner=owner.public, addresses=["nowhere:1"], validators=keys)
+        admission = dict(key=self.key.public, owner=owner.public, addresses=["nowhere:1"], relays=[], validators=keys)
         admit = a("AdmitHub", admission={**admission, "quorum": 3, "max_pairs": MAX_PAIRS})
         executed, *_ = await asyncio.gather(
             load.ledger.execute(load.bank, admit),

@@ -1,12 +1,13 @@
 """What a hub said: its receipts, refusals, roots and answers to queries."""
 
+import functools
 import math
 from collections import Counter, defaultdict
 
 from books import account_of
 from checks import check
 from history import pair_of
-from protocol import ACCOUNTS, PROVIDERS, root_id, run_is_signed, signed_by, voucher_message
+from protocol import ACCOUNTS, PROVIDERS, delegation_message, root_id, run_is_signed, signed_by, voucher_message
 
 
 def genuine(h, voucher):
@@ -248,9 +249,31 @@ def keys_of(h, hub, party):
     books = h.books[-1]
     if party["is"] == "Operator":
         return books.hubs[hub].key, books.hubs[hub].owner
+    if party["is"] == "Relay":
+        return [relay["key"] for each in h.books for it in each.hubs[hub:][:1] for relay in it.relays]
     if party["is"] == "Provider":
         return [key for each in h.books for key in each.providers[party["provider"] :][:1]]
     return [books.accounts[hub, party["index"]][name] for name in ("owner", "signer")]
+
+
+@check
+def only_its_provider_submits_a_voucher(h):
+    """A voucher gets an answer only on a connection that has proved its provider's key, or a delegation by it."""
+    delegations = defaultdict(list)
+    for call in h.delegations:
+        for each in call.request["delegations"]:
+            delegations[call.connection["connection"], each["provider"]].append(each["signature"])
+
+    @functools.cache
+    def has_proved(connection, ours, provider):
+        keys = set(keys_of(h, None, {"is": "Provider", "provider": provider}))
+        message = delegation_message(h.ledger, provider, ours)
+        return ours in keys or any(signed_by(key, message, it) for key in keys for it in delegations[connection, provider])
+
+    for call in h.submissions:
+        connection, provider = call.connection, call.request["voucher"]["provider"]
+        if call.reply and not (connection["key"] and has_proved(connection["connection"], connection["key"], provider)):
+            yield call
 
 
 @check

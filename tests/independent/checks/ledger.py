@@ -134,8 +134,8 @@ def the_ledgers_books_match_its_blocks(h):
     for call, _, hub, books in findings("Hub"):
         own = books.hubs[hub["id"]]
         newest = dict(zip(("root", "posted"), own.roots[-1])) if own.roots else None
-        said = hub["pool"], hub["frozen"], hub["closed"], hub["addresses"], hub["newest"]
-        if said != (own.pool, own.freeze and own.freeze["height"], own.closed, own.addresses, newest):
+        said = hub["pool"], hub["frozen"], hub["closed"], hub["addresses"], hub["relays"], hub["newest"]
+        if said != (own.pool, own.freeze and own.freeze["height"], own.closed, own.addresses, own.relays, newest):
             yield call
     for call, query, freeze, books in findings("Freeze"):
         if freeze != books.hubs[query["hub"]].freeze:

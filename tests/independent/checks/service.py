@@ -63,7 +63,10 @@ def waits(h):
         what = "a new block" if hub is None else f"a new receipt of hub {hub}"
         for start, end in itertools.pairwise([began, *(t for t in signs_of_life(h, hub) if began < t < ended), ended]):
             yield wait(hub, start, end), f"{what}, from {start}"
+    eavesdroppers = {event["connection"] for event in h.events["eavesdropping"]}  # who are owed no verdict
     for offer, calls in h.offers.items():
+        if calls[0].connection["connection"] in eavesdroppers:
+            continue
         verdicts = (call.answered for call in calls if call.reply and call.reply["is"] != "Again")
         yield wait(calls[0].hub, calls[0].sent, min(verdicts, default=math.inf)), f"a verdict on {offer}"
 
