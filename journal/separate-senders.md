@@ -67,3 +67,6 @@ not materially cheaper.** It uses more than the hub's three replicas (1.8 cores)
 One run of `market-failover.toml` at a tenth of its rate (seed 2692095500) broke the promise of 10 s. Killing a relay cost 16.9 s, and 13,938 vouchers waited over 10 s. None was unserved, and all was paid.
 The machine had a load average of 150, and the generator itself ran up to 2 s late. There were 12,738 reconnections in the whole run, for some 11,400 senders that had to move, so handshakes were not being repeated.
 All those senders are in one generator, whose four threads then make every handshake. That may be the cause, but we have not shown it.
+
+To look for the cause, we killed a relay in a 20 s run with the same seed and rate, at a load average of about 60. It cost 0.3 s, and no wait was over 1.3 s. That fits a starved machine,
+but it does not clear the first run, in which the kill also came after two faults on the leader.
