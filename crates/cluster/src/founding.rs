@@ -2,7 +2,13 @@
 //!
 //! A node's folder holds its own key and its group's, and no other secret.
 
-use std::{collections::BTreeMap, fs, mem::take, net::SocketAddr, path::Path};
+use std::{
+    collections::BTreeMap,
+    fs,
+    mem::take,
+    net::{IpAddr, SocketAddr},
+    path::Path,
+};
 
 use anyhow::{Context, Result, ensure};
 use meterline_client::Network;
@@ -194,8 +200,8 @@ impl Plan {
         let mut config = toml! {
             folder = DATA
             key_file = "validator.key"
-            listen = (self.bound(&site.hubs)?)
-            proofs_listen = (self.bound(&site.proofs)?)
+            listen = (bound(self.listen_private, &site.hubs)?)
+            proofs_listen = (bound(self.listen, &site.proofs)?)
             network = (self.admitted_network(network)?)
         };
         if let Some(store) = &site.store {
@@ -247,13 +253,13 @@ impl Plan {
         };
         let mut config = toml! {
             folder = DATA
-            listen = (self.bound(&site.clients)?)
+            listen = (bound(self.listen, &site.clients)?)
             key_file = (key_file.as_str())
             replica_key_file = "replica.key"
 
             [replica]
             id = replica
-            listen = (self.bound(&site.peers)?)
+            listen = (bound(self.listen_private, &site.peers)?)
             members = (replicas.members.iter().map(member).collect::<Vec<Table>>())
         };
         if let Group::Hub(HubId(hub)) = replicas.group {
@@ -265,7 +271,7 @@ impl Plan {
             merge(&mut config, &self.hub_tuning);
         } else {
             config.extend(toml! {
-                admitted_listen = (self.bound(&self.ledger[usize::from(replica)].admitted)?)
+                admitted_listen = (bound(self.listen_private, &self.ledger[usize::from(replica)].admitted)?)
                 genesis_file = GENESIS
             });
             merge(&mut config, &self.ledger_tuning);
@@ -279,11 +285,12 @@ impl Plan {
         let addresses = self.ledger.iter().map(|site| site.admitted.clone()).collect();
         Ok(Table::try_from(Network { addresses, proof_sources: Vec::new(), ..*network })?)
     }
+}
 
-    fn bound(&self, address: &str) -> Result<String> {
-        let Some(host) = self.listen else { return Ok(address.into()) };
-        Ok(SocketAddr::new(host, port(address)?).to_string())
-    }
+/// What a node binds to in order to be reached at `address`.
+fn bound(host: Option<IpAddr>, address: &str) -> Result<String> {
+    let Some(host) = host else { return Ok(address.into()) };
+    Ok(SocketAddr::new(host, port(address)?).to_string())
 }
 
 impl Founding {

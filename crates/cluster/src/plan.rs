@@ -39,8 +39,10 @@ pub struct Plan {
     pub admin: Option<PublicKey>,
     #[serde(rename = "hub")]
     pub hubs: Vec<HubPlan>,
-    /// What nodes bind to, if not the hosts that others call them by.
+    /// What nodes bind their public ports to, if not the hosts that others call them by.
     pub listen: Option<IpAddr>,
+    /// The same for their private ports. `listen` never applies to those.
+    pub listen_private: Option<IpAddr>,
     pub epoch_ms: u64,
     /// What genesis gives the admin key, each validator, and each hub's hot key and owner key, so
     /// that they can pay fees.
@@ -205,6 +207,7 @@ impl Plan {
             admin: None,
             hubs: Vec::new(),
             listen: None,
+            listen_private: None,
             epoch_ms: 2000,
             fee_money: default_fee_money(),
             terms: Terms::default(),

@@ -45,12 +45,14 @@ pub async fn send(
 pub struct Reader {
     buffer: BytesMut,
     limit: usize,
+    /// The largest capacity that the buffer has had. Its allocation never shrinks.
+    allocated: usize,
 }
 
 impl Reader {
     /// Frames longer than `limit` are an error.
     pub fn new(limit: usize) -> Self {
-        Self { buffer: BytesMut::new(), limit }
+        Self { buffer: BytesMut::new(), limit, allocated: 0 }
     }
 
     /// The next message. Cancel-safe.
@@ -71,10 +73,20 @@ impl Reader {
         &mut self,
         from: &mut (impl AsyncRead + Unpin),
     ) -> Result<Bytes, Error> {
+        self.next_bytes_charged(from, drop).await
+    }
+
+    /// As [`Self::next_bytes`]. Before each read, it tells `charge` how large its buffer is.
+    pub async fn next_bytes_charged(
+        &mut self,
+        from: &mut (impl AsyncRead + Unpin),
+        mut charge: impl FnMut(usize),
+    ) -> Result<Bytes, Error> {
         loop {
             if let Some(end) = self.frame_end()? {
                 return Ok(self.buffer.split_to(end).freeze().slice(4..));
             }
+            charge(self.make_room());
             self.fill(from).await?;
         }
     }
@@ -89,13 +101,20 @@ impl Reader {
 
     /// Reads once. Call it only when [`Self::buffered`] has nothing. Cancel-safe.
     pub async fn fill(&mut self, from: &mut (impl AsyncRead + Unpin)) -> Result<(), Error> {
-        if self.buffer.capacity() - self.buffer.len() < READ_ROOM / 2 {
-            self.buffer.reserve(self.buffer.len().max(READ_ROOM));
-        }
+        self.make_room();
         match from.read_buf(&mut self.buffer).await? {
             0 => Err(Error::Closed),
             _ => Ok(()),
         }
+    }
+
+    /// Prepares the buffer for the next read, and returns how many bytes it occupies.
+    pub fn make_room(&mut self) -> usize {
+        if self.buffer.capacity() - self.buffer.len() < READ_ROOM / 2 {
+            self.buffer.reserve(self.buffer.len().max(READ_ROOM));
+            self.allocated = self.allocated.max(self.buffer.capacity());
+        }
+        self.allocated
     }
 
     fn frame_end(&self) -> Result<Option<usize>, Error> {

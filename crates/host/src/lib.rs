@@ -14,6 +14,7 @@ mod probe;
 mod system;
 pub mod thread;
 mod tls;
+pub mod turn;
 
 use std::{io, path::Path, sync::Arc};
 

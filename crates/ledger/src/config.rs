@@ -1,6 +1,6 @@
 //! One replica's TOML file. The limits of R10 are not in it, since nothing may lift them.
 
-use std::{fs, io, num::NonZeroUsize, path::PathBuf};
+use std::{fs, io, path::PathBuf};
 
 use meterline_host::keyfile;
 use meterline_protocol::{SecretKey, ledger::Genesis};
@@ -24,9 +24,8 @@ pub struct Config {
     pub key_file: PathBuf,
     /// The file of [`Identity::replica_key`].
     pub replica_key_file: PathBuf,
-    /// One more takes the place of the connection that has been quiet for longest.
-    #[serde(default = "Config::default_max_connections")]
-    pub max_connections: NonZeroUsize,
+    #[serde(default)]
+    pub listener: meterline_listener::Settings,
     pub replica: meterline_replica::Config,
 }
 
@@ -39,10 +38,6 @@ pub struct Identity {
 }
 
 impl Config {
-    pub const fn default_max_connections() -> NonZeroUsize {
-        NonZeroUsize::new(4096).expect("it is not zero")
-    }
-
     pub(crate) fn read_files(&self) -> Result<(Identity, Genesis), Error> {
         let (key, replica_key) =
             (keyfile::read(&self.key_file)?, keyfile::read(&self.replica_key_file)?);

@@ -7,6 +7,7 @@ use std::{convert::Infallible, io, sync::Arc, time::Duration};
 
 use futures_util::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
 use meterline_host::{Incoming, Stream, frame};
+use meterline_listener::{Buffer, Caller, Class, Frames, Place};
 use meterline_protocol::{
     Height, LedgerId, PublicKey, VERSION,
     ledger::{
@@ -17,13 +18,12 @@ use meterline_protocol::{
 use meterline_replica::{Replica, ReplicaId};
 use tokio::{
     io::{AsyncRead, AsyncWrite, AsyncWriteExt},
-    sync::{mpsc, watch},
-    time::{Instant, MissedTickBehavior, interval, timeout},
+    sync::mpsc,
+    time::{MissedTickBehavior, interval, timeout},
 };
 
 use crate::{
     intake::Intake,
-    listener::ConnectionsByKey,
     machine::{Mock, Verdict, View},
 };
 
@@ -36,6 +36,13 @@ const HEARTBEAT: Duration = Duration::from_millis(500);
 const READ_AHEAD: usize = 16;
 /// Replies that are ready together are written together, up to about this many bytes.
 const BATCH: usize = 16 << 10;
+
+/// Connections take turns at intake, so an admitted key may hold only a few. Otherwise one lying
+/// validator, or one stolen hot key, could make every hub's root wait behind thousands of its own.
+/// This is enough for each replica of a hub of five, with room for connections that it has abandoned.
+const MAX_CONNECTIONS_PER_KEY: usize = 16;
+/// About how much memory a request takes while it waits for its answer.
+const UNANSWERED_BYTES: usize = 512;
 
 /// Whom a listener serves.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -53,7 +60,6 @@ pub struct Node {
     pub replica: Replica<Mock>,
     pub view: View,
     pub intake: Intake,
-    pub by_key: ConnectionsByKey,
 }
 
 /// A request that is ready to be answered.
@@ -81,26 +87,15 @@ impl From<frame::Error> for End {
     }
 }
 
-/// What a listener needs to know about a connection, in order to choose one to evict.
-#[derive(Clone, Copy)]
-pub struct Activity {
-    /// The admitted key that the caller has proved, on the listener that asks for one.
-    pub key: Option<PublicKey>,
-    /// When its newest request arrived.
-    pub heard: Instant,
-}
-
-/// Serves one connection to its end, and keeps `activity` up to date.
-pub async fn serve(
-    incoming: Box<dyn Incoming>,
-    node: Arc<Node>,
-    activity: watch::Sender<Activity>,
-) {
+/// Serves one connection to its end.
+pub async fn serve(incoming: Box<dyn Incoming>, node: Arc<Node>, place: Place) {
     let Ok(Ok((stream, key))) = timeout(PATIENCE, incoming.secure()).await else { return };
     let (from, to) = tokio::io::split::<Stream>(stream);
-    let mut ear = Ear { from, reader: frame::Reader::new(MAX_REQUEST), activity };
-    let mut mouth = Mouth { to, bytes: Vec::new(), written: 0 };
-    let Err(End(Some(last))) = node.converse(key, &mut ear, &mut mouth).await else { return };
+    let mut ear = Ear { from, frames: place.frames(MAX_REQUEST) };
+    let mut mouth = Mouth { to, bytes: Vec::new(), written: 0, buffer: place.buffer() };
+    let Err(End(Some(last))) = node.converse(key, &place, &mut ear, &mut mouth).await else {
+        return;
+    };
     frame::put(&mut mouth.bytes, &last);
     if mouth.flush().await.is_ok() {
         // Closing with unread input resets the connection, which could lose those words.
@@ -116,30 +111,19 @@ impl Node {
     async fn converse(
         &self,
         key: Option<PublicKey>,
+        place: &Place,
         ear: &mut Ear<impl AsyncRead + Unpin>,
         mouth: &mut Mouth<impl AsyncWrite + Unpin>,
     ) -> Result<Infallible, End> {
-        if self.audience == Audience::Anyone {
-            return self.answer_requests(ear, mouth).await;
+        if self.audience == Audience::Admitted {
+            let Some(key) = key.filter(|key| self.view.chain().book().is_admitted(key)) else {
+                // A replica that is not serving may not have heard of the admission yet.
+                let serving = self.replica.status().borrow().serving;
+                return Err(if serving { Goodbye::NotAdmitted } else { Goodbye::Elsewhere }.into());
+            };
+            place.identify(Class::Operator, Caller::Key(key));
+            place.limit_caller_to(MAX_CONNECTIONS_PER_KEY);
         }
-        let Some(key) = key.filter(|key| self.view.chain().book().is_admitted(key)) else {
-            // A replica that is not serving may not have heard of the admission yet.
-            let serving = self.replica.status().borrow().serving;
-            return Err(if serving { Goodbye::NotAdmitted } else { Goodbye::Elsewhere }.into());
-        };
-        ear.activity.send_modify(|activity| activity.key = Some(key));
-        tokio::select! {
-            biased;
-            _ = self.by_key.add(key) => Err(End(None)),
-            ended = self.answer_requests(ear, mouth) => ended,
-        }
-    }
-
-    async fn answer_requests(
-        &self,
-        ear: &mut Ear<impl AsyncRead + Unpin>,
-        mouth: &mut Mouth<impl AsyncWrite + Unpin>,
-    ) -> Result<Infallible, End> {
         timeout(PATIENCE, self.greet(ear)).await.map_err(|_| End(None))??;
         frame::put(&mut mouth.bytes, &Reply::Welcome { height: self.view.height() });
         let (requests, mut waiting) = mpsc::channel(READ_AHEAD);
@@ -148,7 +132,7 @@ impl Node {
             biased;
             _ = status.wait_for(|status| !status.serving) => Err(Goodbye::Elsewhere.into()),
             ended = self.listen(ear, requests) => ended,
-            ended = self.speak(mouth, &mut waiting) => ended,
+            ended = self.speak(mouth, &mut waiting, place.buffer()) => ended,
         }
     }
 
@@ -207,11 +191,13 @@ impl Node {
         &self,
         mouth: &mut Mouth<impl AsyncWrite + Unpin>,
         waiting: &mut mpsc::Receiver<BoxFuture<'static, Ready>>,
+        mut held: Buffer,
     ) -> Result<Infallible, End> {
         let (mut unanswered, mut tip) = (FuturesUnordered::new(), self.view.tip.clone());
         let mut heartbeat = interval(HEARTBEAT);
         heartbeat.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
+            held.set(unanswered.len() * UNANSWERED_BYTES);
             let room = unanswered.len() < MAX_UNANSWERED;
             let reply = tokio::select! {
                 biased;
@@ -272,15 +258,12 @@ async fn reach(mut view: View, height: Height) -> bool {
 
 struct Ear<R> {
     from: R,
-    reader: frame::Reader,
-    activity: watch::Sender<Activity>,
+    frames: Frames,
 }
 
 impl<R: AsyncRead + Unpin> Ear<R> {
     async fn next(&mut self) -> Result<Request, frame::Error> {
-        let request = self.reader.next(&mut self.from).await?;
-        self.activity.send_modify(|activity| activity.heard = Instant::now());
-        Ok(request)
+        self.frames.next(&mut self.from).await
     }
 }
 
@@ -288,11 +271,13 @@ struct Mouth<W> {
     to: W,
     bytes: Vec<u8>,
     written: usize,
+    buffer: Buffer,
 }
 
 impl<W: AsyncWrite + Unpin> Mouth<W> {
     /// Cancel-safe, so that last words never land in the middle of a frame.
     async fn flush(&mut self) -> Result<(), End> {
+        self.buffer.set(self.bytes.capacity());
         let write = async {
             while self.written < self.bytes.len() {
                 match self.to.write(&self.bytes[self.written..]).await? {
@@ -304,6 +289,7 @@ impl<W: AsyncWrite + Unpin> Mouth<W> {
         };
         timeout(PATIENCE, write).await.ok().and_then(Result::ok).ok_or(End(None))?;
         (self.bytes, self.written) = (Vec::new(), 0);
+        self.buffer.set(0);
         Ok(())
     }
 }

@@ -13,13 +13,13 @@
 mod config;
 mod connection;
 mod intake;
-mod listener;
 mod machine;
 mod pacer;
 
-use std::{io, num::NonZeroUsize, sync::Arc};
+use std::{io, sync::Arc};
 
 use meterline_host::{Host, Priority, Probe};
+use meterline_listener::{Class, Listener, Listening};
 use meterline_protocol::ledger::{BadGenesis, Genesis, Status};
 use meterline_replica::Replica;
 use meterline_settlement::Chain;
@@ -34,8 +34,6 @@ use crate::{
 
 /// The most threads that verify the public's transactions.
 const MAX_INTAKE_THREADS: usize = 4;
-/// The most connections of hubs and validators. It leaves room for every replica of every hub.
-const MAX_ADMITTED_CONNECTIONS: NonZeroUsize = NonZeroUsize::new(2048).expect("it is not zero");
 
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
@@ -51,7 +49,7 @@ pub enum Error {
 pub async fn run(
     host: Host,
     config: Config,
-    probe: Probe<Status>,
+    probe: Probe<Listening<Status>>,
     shutdown: impl Future<Output = ()>,
 ) -> Result<(), Error> {
     let (identity, genesis) = config.read_files()?;
@@ -64,14 +62,14 @@ pub async fn run_with(
     config: Config,
     identity: Identity,
     genesis: Genesis,
-    probe: Probe<Status>,
+    probe: Probe<Listening<Status>>,
     shutdown: impl Future<Output = ()>,
 ) -> Result<(), Error> {
     let (machine, view) = Mock::new(Chain::new(&genesis)?);
     drop(genesis);
     let (id, ledger) = (config.replica.id, view.chain().book().ledger());
-    let listener = host.net.listen(&config.listen, &identity.key).await?;
-    let admitted_listener = host.net.listen(&config.admitted_listen, &identity.key).await?;
+    let public_socket = host.net.listen(&config.listen, &identity.key).await?;
+    let admitted_socket = host.net.listen(&config.admitted_listen, &identity.key).await?;
     let replica =
         Replica::start(host.clone(), config.replica, identity.replica_key, machine).await?;
     tracing::info!(%ledger, listen = config.listen, "the ledger replica has started");
@@ -85,13 +83,22 @@ pub async fn run_with(
             replica: replica.clone(),
             view: view.clone(),
             intake,
-            by_key: Default::default(),
         })
     };
     let public = node(Audience::Anyone, host.system.cores().clamp(1, MAX_INTAKE_THREADS));
     let admitted = node(Audience::Admitted, 1);
     let probed = admitted.clone();
-    probe.attach(move || probed.status());
+    let descriptors = host.system.descriptors();
+    let public_listener = Listener::public(config.listener, descriptors);
+    let admitted_listener = Listener::private(config.listener, descriptors, Class::Anonymous);
+    let listeners = [public_listener.clone(), admitted_listener.clone()];
+    probe.attach(move || Listening {
+        node: probed.status(),
+        listeners: listeners.iter().map(Listener::report).collect(),
+    });
+    let serve =
+        |node: Arc<Node>| move |incoming, place| connection::serve(incoming, node.clone(), place);
+    let serve_public = public_listener.serve(public_socket, serve(public));
 
     // The public gets a thread of its own, so that a flood of it cannot delay the pacer either.
     let (running, stopped) = oneshot::channel::<()>();
@@ -99,14 +106,14 @@ pub async fn run_with(
         tokio::select! {
             biased;
             _ = stopped => {}
-            never = listener::run(listener, public, config.max_connections) => match never {},
+            never = serve_public => match never {},
         }
     });
     let result = tokio::select! {
         () = shutdown => Ok(()),
         error = replica.failed() => Err(error.into()),
         () = pacer::run(&replica, view, &*host.system) => Ok(()),
-        never = listener::run(admitted_listener, admitted, MAX_ADMITTED_CONNECTIONS) => match never {},
+        never = admitted_listener.serve(admitted_socket, serve(admitted)) => match never {},
     };
     drop(running);
     replica.stop().await;

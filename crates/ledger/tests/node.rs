@@ -73,7 +73,7 @@ impl Group {
             let (folder, listen, peer) = (folder.path().display(), &addresses[n], &peers[n]);
             let admitted = &admitted[n];
             let text = format!(
-                "folder = '{folder}/{n}'\n listen = '{listen}'\n max_connections = {max_connections}
+                "folder = '{folder}/{n}'\n listen = '{listen}'\n listener.connections = {max_connections}
                 admitted_listen = '{admitted}'
  genesis_file = ''\n key_file = ''\n replica_key_file = ''
                 [replica]\n id = {n}\n listen = '{peer}'\n members = [{members}]

@@ -7,6 +7,7 @@
 //! ```
 
 mod leaf;
+mod listener;
 mod metrics;
 mod node;
 mod page;

@@ -232,11 +232,24 @@ impl Sheet<'_> {
         label: &str,
         members: impl IntoIterator<Item = (impl AsRef<str>, impl EncodeMetric)>,
     ) -> fmt::Result {
+        let members = members.into_iter().map(|(value, metric)| ([value], metric));
+        self.table(name, help, [label], members)
+    }
+
+    /// As [`Self::family`], with several labels.
+    pub fn table<const LABELS: usize>(
+        &mut self,
+        name: &str,
+        help: &str,
+        labels: [&str; LABELS],
+        members: impl IntoIterator<Item = ([impl AsRef<str>; LABELS], impl EncodeMetric)>,
+    ) -> fmt::Result {
         let mut members = members.into_iter().peekable();
         let Some((_, first)) = members.peek() else { return Ok(()) };
         let mut family = self.0.encode_descriptor(name, help, None, first.metric_type())?;
-        for (value, metric) in members {
-            metric.encode(family.encode_family(&[(label, value.as_ref())])?)?;
+        for (values, metric) in members {
+            let pairs = Vec::from_iter(labels.into_iter().zip(values.iter().map(AsRef::as_ref)));
+            metric.encode(family.encode_family(&pairs)?)?;
         }
         Ok(())
     }

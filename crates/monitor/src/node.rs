@@ -9,7 +9,8 @@ use tokio::net::TcpListener;
 
 use crate::{Vitals, metrics};
 
-const CONNECTIONS: usize = 64;
+/// A full server closes its oldest connections, so silent sockets only delay a health check.
+const CONNECTIONS: usize = 256;
 const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
 /// Serves for as long as the process lives.

@@ -57,12 +57,7 @@ impl Vitals for ValidatorVitals {
             let counters = hubs().map(|(id, hub)| (id, ConstCounter::new(read(hub))));
             sheet.family(name, help, "hub", counters)?;
         }
-        let help = "Connections to the proof listener";
-        sheet.one(
-            "validator_proof_connections",
-            help,
-            &ConstCounter::new(self.proofs.connections),
-        )?;
+        crate::listener::measure(&self.listeners, sheet)?;
         let replies = [("answered", self.proofs.answered), ("denied", self.proofs.denied)];
         let replies = replies.map(|(outcome, count)| (outcome, ConstCounter::new(count)));
         sheet.family("validator_proof_replies", "The proof listener's replies", "outcome", replies)

@@ -164,7 +164,7 @@ impl Seat {
                 replica_key_file,
                 replica,
                 genesis_file: Default::default(),
-                max_connections: meterline_ledger::Config::default_max_connections(),
+                listener: Default::default(),
             };
             let keys =
                 meterline_ledger::Identity { key: scenario.ledger_key.clone(), replica_key: key };

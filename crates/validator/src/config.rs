@@ -31,6 +31,8 @@ pub struct Config {
     /// exit.
     #[serde(default)]
     pub read_only: bool,
+    #[serde(default)]
+    pub listener: meterline_listener::Settings,
     /// The ledger. Its `addresses` are those of its listener for admitted keys, or those of its
     /// public listener if `read_only` is set.
     pub network: Network,

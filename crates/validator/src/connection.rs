@@ -4,6 +4,7 @@ use std::{io, pin::pin, time::Duration};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use meterline_host::{Stream, frame};
+use meterline_listener::Buffer;
 use meterline_protocol::validator::{
     FalseRoot, HEARTBEAT, IDLE_TIMEOUT, MAX_FRAME, Refusal, Reply, Request, Stage,
 };
@@ -49,6 +50,8 @@ pub(crate) struct Connection {
 pub(crate) struct Reader {
     stream: ReadHalf<Stream>,
     frames: frame::Reader,
+    /// What its buffer is charged to, if the other side opened the connection.
+    buffer: Option<Buffer>,
     /// How many bytes of frames have been read since this was last reset.
     pub bytes: u64,
 }
@@ -58,7 +61,8 @@ pub(crate) struct Writer(WriteHalf<Stream>);
 impl Connection {
     pub fn new(stream: Stream) -> Self {
         let (stream, writer) = tokio::io::split(stream);
-        let reader = Reader { stream, frames: frame::Reader::new(MAX_FRAME), bytes: 0 };
+        let reader =
+            Reader { stream, frames: frame::Reader::new(MAX_FRAME), buffer: None, bytes: 0 };
         Self { reader, writer: Writer(writer) }
     }
 
@@ -74,6 +78,10 @@ impl Connection {
 }
 
 impl Reader {
+    pub fn charge_to(&mut self, buffer: Buffer) {
+        self.buffer = Some(buffer);
+    }
+
     /// Reads the first frame. The caller is still a stranger, so it gets no more memory than a
     /// [`Request::Hello`] takes, which is the same in every version of the protocol.
     pub async fn hello(&mut self) -> Result<Request, Failure> {
@@ -86,7 +94,13 @@ impl Reader {
     }
 
     pub async fn next<T: BorshDeserialize>(&mut self) -> Result<T, Failure> {
-        let read = timeout(IDLE_TIMEOUT, self.frames.next_bytes(&mut self.stream)).await;
+        let charge = |bytes| {
+            if let Some(buffer) = &mut self.buffer {
+                buffer.set(bytes);
+            }
+        };
+        let read =
+            timeout(IDLE_TIMEOUT, self.frames.next_bytes_charged(&mut self.stream, charge)).await;
         let malformed = |error: frame::Error| Refusal::Malformed(error.to_string()).into();
         let bytes = read.map_err(io::Error::from)?.map_err(|error| match error {
             frame::Error::Closed => Failure::Connection(io::ErrorKind::UnexpectedEof.into()),

@@ -1,17 +1,15 @@
 //! One hub that the validator serves, and the thread that does all the I/O for it.
 
-use std::{convert::Infallible, mem, sync::Arc, time::Duration};
+use std::{convert::Infallible, mem, sync::Arc};
 
+use meterline_listener::{Place, Runner};
 use meterline_protocol::{
     Height, HubId, PublicKey,
     ledger::{HubInfo, ValidatorInfo},
     validator::{Refusal, Reply, Request, Stage},
 };
 use meterline_validator_core::HubState;
-use tokio::{
-    sync::{Mutex, mpsc, watch},
-    task::JoinSet,
-};
+use tokio::sync::{Mutex, mpsc, watch};
 
 use crate::{
     HubCounters, Node,
@@ -19,14 +17,14 @@ use crate::{
     ledger::retry,
     offer,
     refill::{self, PeerProgress, RefillsGiven},
-    slots::Slots,
     storage::Storage,
 };
 
-/// The most connections for one hub: enough for seven replicas and seven validators, twice over.
-const MAX_CONNECTIONS: usize = 32;
+/// The most connections that may wait for a hub's thread: enough for seven replicas and seven
+/// validators, twice over.
+const MAX_WAITING: usize = 32;
 
-type Caller = (Connection, PublicKey);
+type Caller = (Connection, PublicKey, Place);
 
 pub(crate) struct ServedHub {
     pub id: HubId,
@@ -52,7 +50,7 @@ pub(crate) fn validators(info: &HubInfo) -> impl Iterator<Item = &ValidatorInfo>
 
 impl ServedHub {
     pub fn new(node: &Node, info: HubInfo) -> (Arc<Self>, mpsc::Receiver<Caller>) {
-        let (callers, connections) = mpsc::channel(MAX_CONNECTIONS);
+        let (callers, connections) = mpsc::channel(MAX_WAITING);
         let hub = Self {
             id: info.id,
             state: watch::Sender::new(HubState::new(node.ledger.id(), info.id, info.max_pairs)),
@@ -77,8 +75,8 @@ impl ServedHub {
     }
 
     /// Hands a connection to the hub's thread, or drops it if too many are waiting there.
-    pub fn take_connection(&self, connection: Connection, key: PublicKey) {
-        let _ = self.callers.try_send((connection, key));
+    pub fn take_connection(&self, connection: Connection, key: PublicKey, place: Place) {
+        let _ = self.callers.try_send((connection, key, place));
     }
 
     pub async fn until_loaded(&self) {
@@ -175,17 +173,10 @@ async fn accept(
     hub: &Arc<ServedHub>,
     mut connections: mpsc::Receiver<Caller>,
 ) -> Infallible {
-    let slots = Slots::new(MAX_CONNECTIONS, Duration::ZERO);
-    let mut tasks = JoinSet::new();
+    let mut runner = Runner::start();
     loop {
-        let (connection, key) = connections.recv().await.expect("the hub holds the sender");
-        let (slot, eviction) = slots.admit(Some(key)).await;
-        let conversation = converse(node.clone(), hub.clone(), connection, key);
-        while tasks.try_join_next().is_some() {}
-        tasks.spawn(eviction.interrupts(async move {
-            let _slot = slot;
-            conversation.await
-        }));
+        let (connection, key, place) = connections.recv().await.expect("the hub holds the sender");
+        runner.spawn(place, converse(node.clone(), hub.clone(), connection, key));
     }
 }
 

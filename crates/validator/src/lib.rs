@@ -22,7 +22,6 @@ mod peers;
 mod pool;
 mod proofs;
 mod refill;
-mod slots;
 mod storage;
 pub mod store;
 mod vitals;
@@ -30,6 +29,7 @@ mod vitals;
 use std::{collections::BTreeMap, io, sync::Arc};
 
 use meterline_host::{Host, Priority, Probe, keyfile};
+use meterline_listener::{Class, Listener};
 use meterline_protocol::{HubId, SecretKey};
 use parking_lot::RwLock;
 use tokio::sync::watch;
@@ -60,6 +60,8 @@ struct Node {
     workers: Arc<Pool>,
     hubs: RwLock<BTreeMap<HubId, Arc<ServedHub>>>,
     vitals: NodeVitals,
+    proof_listener: Listener,
+    peer_listener: Listener,
     /// Its sender is dropped when the validator stops.
     running: watch::Receiver<()>,
 }
@@ -103,13 +105,17 @@ pub async fn run_with_ledger(
     shutdown: impl Future<Output = ()>,
 ) -> Result<(), Error> {
     config.check().map_err(Error::Config)?;
-    let proof_listener = host.net.listen(&config.proofs_listen, &key).await?;
-    let peer_listener = match config.read_only {
+    let proof_socket = host.net.listen(&config.proofs_listen, &key).await?;
+    let peer_socket = match config.read_only {
         true => None,
         false => Some(host.net.listen(&config.listen, &key).await?),
     };
     let (_stop, running) = watch::channel(());
+    let descriptors = host.system.descriptors();
     let node = Arc::new(Node {
+        // Half of the descriptors stay free for hubs, validators and the store.
+        proof_listener: Listener::public(config.listener, descriptors / 2),
+        peer_listener: Listener::private(config.listener, descriptors, Class::Anonymous),
         workers: Arc::new(Pool::start(&host, "check", config.worker_threads(&host))),
         hubs: RwLock::default(),
         vitals: NodeVitals::default(),
@@ -123,9 +129,9 @@ pub async fn run_with_ledger(
     // The probe may outlive the node, and must not keep the node's folder locked.
     let probed = Arc::downgrade(&node);
     probe.attach(move || probed.upgrade().map(|node| Vitals::of(&node)).unwrap_or_default());
-    node.spawn("proofs", Priority::Foreground, proofs::serve(node.clone(), proof_listener));
-    if let Some(listener) = peer_listener {
-        node.spawn("peers", Priority::Foreground, peers::serve(node.clone(), listener));
+    node.spawn("proofs", Priority::Foreground, proofs::serve(node.clone(), proof_socket));
+    if let Some(socket) = peer_socket {
+        node.spawn("peers", Priority::Foreground, peers::serve(node.clone(), socket));
     }
     tokio::select! {
         biased;

@@ -1,48 +1,39 @@
 //! The listener for hubs and other validators. It authenticates each caller, and hands the
 //! connection to the thread of the hub that it names.
 
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 
 use meterline_host::{Incoming, Listener};
+use meterline_listener::{Caller, Class, Place};
 use meterline_protocol::{
     PublicKey, VERSION,
     validator::{IDLE_TIMEOUT, Refusal, Request},
 };
-use tokio::{task::JoinSet, time::timeout};
+use tokio::time::timeout;
 
 use crate::{
     Node,
     connection::{Connection, Failure},
     hub::ServedHub,
-    slots::Slots,
 };
 
-/// The most connections that have not yet been handed on.
-const MAX_HANDSHAKES: usize = 2048;
-/// Enough for a handshake across an ocean. It is short so that a flood of silent sockets drains at
-/// 8,192 a second, and a hub that waits behind a full accept queue is reached within 2 s.
-const MIN_LIFETIME: Duration = Duration::from_millis(250);
-
-pub(crate) async fn serve(node: Arc<Node>, mut listener: Box<dyn Listener>) {
-    let slots = Slots::new(MAX_HANDSHAKES.min(node.host.system.descriptors() / 4), MIN_LIFETIME);
-    let mut tasks = JoinSet::new();
-    loop {
-        let incoming = listener.accept().await;
-        let (slot, eviction) = slots.admit(None).await;
+pub(crate) async fn serve(node: Arc<Node>, socket: Box<dyn Listener>) {
+    let connection = |incoming, place| {
         let node = node.clone();
-        while tasks.try_join_next().is_some() {}
-        tasks.spawn(eviction.interrupts(async move {
-            let _slot = slot;
-            timeout(IDLE_TIMEOUT, greet(&node, incoming)).await
-        }));
-    }
+        async move { timeout(IDLE_TIMEOUT, greet(&node, incoming, place)).await }
+    };
+    match node.peer_listener.clone().serve(socket, connection).await {}
 }
 
-async fn greet(node: &Node, incoming: Box<dyn Incoming>) {
+async fn greet(node: &Node, incoming: Box<dyn Incoming>, place: Place) {
     let Ok((stream, key)) = incoming.secure().await else { return };
     let mut connection = Connection::new(stream);
     match authenticate(node, &mut connection, key).await {
-        Ok((hub, key)) => hub.take_connection(connection, key),
+        Ok((hub, key)) => {
+            place.identify(Class::Operator, Caller::Key(key));
+            connection.reader.charge_to(place.buffer());
+            hub.take_connection(connection, key, place);
+        }
         Err(Failure::Refused(refusal)) => connection.refuse(refusal).await,
         Err(Failure::Connection(_)) => {}
     }

@@ -17,6 +17,7 @@ pub struct Vitals {
     pub ledger_age: Option<Duration>,
     pub hubs: Vec<HubVitals>,
     pub proofs: ProofCounters,
+    pub listeners: Vec<meterline_listener::Report>,
 }
 
 #[derive(Clone, Debug)]
@@ -49,7 +50,6 @@ pub struct HubCounters {
 /// Counts since the validator started.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct ProofCounters {
-    pub connections: u64,
     pub answered: u64,
     pub denied: u64,
 }
@@ -67,6 +67,7 @@ impl Vitals {
             ledger_age: node.vitals.ledger_read_at.lock().map(|read_at| read_at.elapsed()),
             hubs: node.hubs.read().values().map(|hub| HubVitals::of(hub)).collect(),
             proofs: *node.vitals.proofs.lock(),
+            listeners: vec![node.proof_listener.report(), node.peer_listener.report()],
         }
     }
 

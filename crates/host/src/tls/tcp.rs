@@ -12,6 +12,8 @@ use tokio::{
     net::{TcpListener, TcpSocket, TcpStream},
 };
 
+use crate::turn;
+
 /// After a failover, thousands of clients arrive at once.
 const BACKLOG: u32 = 16_384;
 
@@ -60,7 +62,14 @@ impl AsyncRead for Tcp {
         cx: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.0).poll_read(cx, buffer)
+        if turn::is_over() {
+            cx.waker().wake_by_ref();
+            return Poll::Pending;
+        }
+        let room = buffer.remaining();
+        let read = Pin::new(&mut self.0).poll_read(cx, buffer);
+        turn::count_read(room - buffer.remaining());
+        read
     }
 }
 

@@ -230,6 +230,7 @@ async fn serve(host: Host, scenario: &Scenario, index: usize) -> anyhow::Result<
         proofs_listen: proof_address,
         threads: None,
         read_only: false,
+        listener: Default::default(),
     };
     let store = meterline_validator::store::on_disk(&host);
     let never = std::future::pending();

@@ -138,6 +138,7 @@ impl Validator {
             proofs_listen: proof_address.clone(),
             threads: Some(2),
             read_only: false,
+            listener: Default::default(),
             network: Network {
                 ledger: LEDGER,
                 key: key.public(),

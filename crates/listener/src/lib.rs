@@ -1,0 +1,300 @@
+//! The listener that hubs, relays, validators and the ledger all use. It keeps a node serving
+//! through overload and attack, by charging every cost to a caller.
+//!
+//! There are three resources: places for connections, the time that a connection's task runs, and
+//! the bytes that its buffers hold. Each [`Class`] of callers has a reserved share of all three,
+//! and may use whatever the other classes leave.
+//!
+//! ```text
+//! Listener::accept --> Place --> Runner::spawn --> the node's own code for a connection
+//!   (places.rs evicts)   ^        (schedule.rs gives turns)       |
+//!                        '------ identify, buffer ----------------'
+//! ```
+//!
+//! Time is read from `tokio::time`, so the simulator runs this code deterministically.
+
+mod class;
+mod place;
+mod places;
+mod rates;
+mod report;
+mod runner;
+mod schedule;
+
+use std::{
+    collections::BTreeMap,
+    convert::Infallible,
+    num::NonZeroUsize,
+    sync::{Arc, Weak, atomic::Ordering::Relaxed},
+};
+
+use meterline_host::Incoming;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::{
+    sync::Notify,
+    time::{Instant, timeout_at},
+};
+
+pub use self::{
+    class::{Caller, Class},
+    place::{Buffer, Frames, Place},
+    rates::{RATE_PERIOD, Rate},
+    report::{ClassReport, Listening, Reason, Report, Throttled},
+    runner::Runner,
+};
+use self::{
+    place::Signals,
+    places::{Evicted, Id, Places},
+};
+
+/// The descriptors that the public may never take. They are for the node's files, its own outgoing
+/// connections, its metrics and its private listener.
+const RESERVED_DESCRIPTORS: usize = 3000;
+const MAX_DEFAULT_CONNECTIONS: usize = 1 << 16;
+const MAX_PRIVATE_CONNECTIONS: usize = 2048;
+
+/// The `[listener]` table of a node's configuration.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Settings {
+    /// The most connections to the public port. By default, as `ulimit -n` allows, up to 65,536.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub connections: Option<NonZeroUsize>,
+    /// The most that the buffers and queues of one port's connections may hold together.
+    pub buffer_mib: NonZeroUsize,
+}
+
+impl Default for Settings {
+    fn default() -> Self {
+        Self { connections: None, buffer_mib: NonZeroUsize::new(512).expect("it is not zero") }
+    }
+}
+
+/// The places and bytes of one port. Clones share them.
+#[derive(Clone)]
+pub struct Listener(Arc<Shared>);
+
+struct Shared {
+    /// The class that pays for the time of connections that are still anonymous.
+    handshake_class: Class,
+    state: Mutex<State>,
+    place_freed: Notify,
+}
+
+struct State {
+    places: Places<Arc<Signals>>,
+    /// The count of references to each entry is the number of that caller's connections.
+    callers: BTreeMap<Caller, Weak<()>>,
+    report: Report,
+}
+
+impl Listener {
+    /// For a port that anyone can reach. `descriptors` is how many this process may have open.
+    pub fn public(settings: Settings, descriptors: usize) -> Self {
+        let spare = descriptors.saturating_sub(RESERVED_DESCRIPTORS).max(descriptors / 4);
+        let default = spare.min(MAX_DEFAULT_CONNECTIONS);
+        let connections = settings.connections.map_or(default, NonZeroUsize::get);
+        Self::new("public", connections, settings, Class::Anonymous)
+    }
+
+    /// For the port of the operator's own keys. `handshakes` is the class that pays for their time.
+    /// On a thread that also serves the public it should be [`Class::Operator`], so that they do
+    /// not queue with the public's handshakes.
+    pub fn private(settings: Settings, descriptors: usize, handshakes: Class) -> Self {
+        let connections = MAX_PRIVATE_CONNECTIONS.min(descriptors / 4);
+        Self::new("private", connections, settings, handshakes)
+    }
+
+    fn new(name: &'static str, connections: usize, settings: Settings, handshakes: Class) -> Self {
+        let report = Report {
+            name,
+            max_connections: connections.max(1),
+            max_bytes: settings.buffer_mib.get().saturating_mul(1 << 20),
+            ..Report::default()
+        };
+        let state = State { places: Places::default(), callers: BTreeMap::new(), report };
+        Self(Arc::new(Shared {
+            handshake_class: handshakes,
+            state: Mutex::new(state),
+            place_freed: Notify::new(),
+        }))
+    }
+
+    /// Accepts connections for ever, and runs each of them on this thread.
+    pub async fn serve<F: Future + Send + 'static>(
+        self,
+        mut socket: Box<dyn meterline_host::Listener>,
+        connection: impl Fn(Box<dyn Incoming>, Place) -> F,
+    ) -> Infallible {
+        let mut runner = Runner::start();
+        loop {
+            let (incoming, place) = self.accept(&mut *socket).await;
+            runner.spawn(place.clone(), connection(incoming, place));
+        }
+    }
+
+    /// Accepts one connection, for a node that hands it to the [`Runner`] of another thread.
+    pub async fn accept(
+        &self,
+        socket: &mut dyn meterline_host::Listener,
+    ) -> (Box<dyn Incoming>, Place) {
+        let incoming = socket.accept().await;
+        (incoming, self.take_place().await)
+    }
+
+    async fn take_place(&self) -> Place {
+        loop {
+            match self.try_take_place() {
+                Ok(place) => return place,
+                Err(retry_at) => drop(timeout_at(retry_at, self.0.place_freed.notified()).await),
+            }
+        }
+    }
+
+    fn try_take_place(&self) -> Result<Place, Instant> {
+        let now = Instant::now();
+        let mut state = self.0.state.lock();
+        if state.places.len() >= state.report.max_connections {
+            let was_used = |signals: &Arc<Signals>| signals.was_used.swap(false, Relaxed);
+            let evicted = state.places.evict_for_place(now, was_used)?;
+            state.report.classes[evicted.class as usize].evicted_for_places += 1;
+            state.close(evicted, Reason::Places);
+        }
+        state.report.accepted += 1;
+        let signals = Arc::<Signals>::default();
+        let id = state.places.open(now, signals.clone());
+        Ok(Place::new(self.clone(), id, signals))
+    }
+
+    fn set_bytes(&self, id: Id, bytes: usize) {
+        let mut state = self.0.state.lock();
+        state.places.set_bytes(id, bytes);
+        while state.places.bytes() > state.report.max_bytes {
+            let evicted = state.places.evict_for_bytes();
+            state.report.classes[evicted.class as usize].evicted_for_bytes += 1;
+            state.close(evicted, Reason::Bytes);
+        }
+    }
+
+    pub fn report(&self) -> Report {
+        let state = self.0.state.lock();
+        let mut report = state.report.clone();
+        for (class, totals) in Class::ALL.into_iter().zip(&mut report.classes) {
+            (totals.connections, totals.bytes) = state.places.held_by(class);
+        }
+        report
+    }
+}
+
+impl State {
+    fn close(&mut self, evicted: Evicted<Arc<Signals>>, reason: Reason) {
+        self.report.throttled.count(evicted.caller, reason);
+        evicted.handle.is_evicted.store(true, Relaxed);
+        evicted.handle.task.wake();
+    }
+
+    /// Counts one more connection of `caller`, until the result is given to [`Self::leave`].
+    fn join(&mut self, caller: Caller) -> Arc<()> {
+        let listed = self.callers.entry(caller).or_default();
+        let connections = listed.upgrade().unwrap_or_default();
+        *listed = Arc::downgrade(&connections);
+        connections
+    }
+
+    fn leave(&mut self, caller: Caller, connections: Arc<()>) {
+        if Arc::into_inner(connections).is_some() {
+            self.callers.remove(&caller);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::future::pending;
+
+    use meterline_protocol::ProviderId;
+    use tokio::{sync::oneshot, time::sleep};
+
+    use super::{places::MIN_AGE, *};
+
+    fn listener(connections: usize) -> Listener {
+        let buffer_mib = NonZeroUsize::MIN;
+        Listener::public(Settings { connections: NonZeroUsize::new(connections), buffer_mib }, 0)
+    }
+
+    /// Starts a connection that holds `bytes`. The receiver is closed when the connection ends.
+    fn hold(runner: &mut Runner, place: Place, bytes: usize) -> oneshot::Receiver<()> {
+        let (alive, ended) = oneshot::channel();
+        runner.spawn(place.clone(), async move {
+            let _alive = alive;
+            let mut buffer = place.buffer();
+            buffer.set(bytes);
+            pending::<()>().await
+        });
+        ended
+    }
+
+    fn has_ended(connection: &mut oneshot::Receiver<()>) -> bool {
+        connection.try_recv() == Err(oneshot::error::TryRecvError::Closed)
+    }
+
+    #[test]
+    fn the_default_number_of_places_follows_the_limit_on_descriptors() {
+        for (descriptors, places) in
+            [(1024, 256), (10_240, 7240), (20_000, 17_000), (65_536, 62_536), (usize::MAX, 65_536)]
+        {
+            let listener = Listener::public(Settings::default(), descriptors);
+            assert_eq!(listener.report().max_connections, places);
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_flood_of_strangers_evicts_only_strangers_and_none_too_soon() {
+        let listener = listener(4);
+        let mut runner = Runner::start();
+        let began = Instant::now();
+        let place = listener.take_place().await;
+        place.identify(Class::Registered, Caller::Provider(ProviderId(1)));
+        let mut provider = hold(&mut runner, place, 0);
+        let mut strangers = Vec::new();
+        for _ in 0..9 {
+            strangers.push(hold(&mut runner, listener.take_place().await, 0));
+        }
+        assert_eq!(began.elapsed(), 2 * MIN_AGE);
+        sleep(MIN_AGE).await;
+        assert!(!has_ended(&mut provider));
+        let ended = Vec::from_iter(strangers.iter_mut().map(has_ended));
+        assert_eq!(ended, [true, true, true, true, true, true, false, false, false]);
+        assert_eq!(listener.report().classes[Class::Anonymous as usize].evicted_for_places, 6);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn the_budget_of_bytes_closes_the_largest_holder() {
+        let listener = listener(10);
+        let mut runner = Runner::start();
+        let mut connections = Vec::new();
+        for kib in [256, 512, 128, 256] {
+            connections.push(hold(&mut runner, listener.take_place().await, kib << 10));
+        }
+        sleep(MIN_AGE).await;
+        let ended = Vec::from_iter(connections.iter_mut().map(has_ended));
+        assert_eq!(ended, [false, true, false, false]);
+        assert_eq!(listener.report().classes[Class::Anonymous as usize].bytes, 640 << 10);
+    }
+
+    #[tokio::test]
+    async fn a_callers_connections_are_counted_until_the_last_has_gone() {
+        let listener = listener(10);
+        let mut places = Vec::new();
+        for provider in [1, 1, 2] {
+            let place = listener.take_place().await;
+            place.identify(Class::Registered, Caller::Provider(ProviderId(provider)));
+            places.push(place);
+        }
+        assert_eq!(Vec::from_iter(places.iter().map(Place::connections)), [2, 2, 1]);
+        places.clear();
+        let state = listener.0.state.lock();
+        assert!(state.callers.is_empty() && state.places.len() == 0);
+    }
+}

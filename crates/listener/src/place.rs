@@ -1,0 +1,210 @@
+//! One connection's entry in its listener.
+
+use std::sync::{
+    Arc,
+    atomic::{AtomicBool, AtomicU32, AtomicUsize, Ordering::Relaxed},
+};
+
+use borsh::BorshDeserialize;
+use futures_util::task::AtomicWaker;
+use meterline_host::frame;
+use parking_lot::Mutex;
+use tokio::io::AsyncRead;
+
+use crate::{Caller, Class, Listener, Reason, places::Id};
+
+/// Bytes are charged in whole units of this size, rounded down. So the small buffers of an ordinary
+/// connection never touch the listener's lock, and count as part of its place.
+const BYTE_UNIT: usize = 16 << 10;
+
+/// The part of a connection that the listener's table can reach from any thread.
+#[derive(Default)]
+pub(crate) struct Signals {
+    pub is_evicted: AtomicBool,
+    pub was_used: AtomicBool,
+    pub task: AtomicWaker,
+}
+
+/// A handle on one connection, by which its task says who is calling and what it holds for them.
+/// The place is freed when the last clone is dropped.
+#[derive(Clone)]
+pub struct Place(Arc<Inner>);
+
+struct Inner {
+    listener: Listener,
+    id: Id,
+    signals: Arc<Signals>,
+    identity: Mutex<Identity>,
+    weight: AtomicU32,
+    bytes: AtomicUsize,
+}
+
+struct Identity {
+    class: Class,
+    caller: Caller,
+    /// Each of the caller's connections holds one reference, and the listener holds a weak one.
+    connections: Arc<()>,
+}
+
+impl Place {
+    pub(crate) fn new(listener: Listener, id: Id, signals: Arc<Signals>) -> Self {
+        let identity = Identity {
+            class: Class::Anonymous,
+            caller: Caller::Anonymous,
+            connections: Arc::new(()),
+        };
+        Self(Arc::new(Inner {
+            listener,
+            id,
+            signals,
+            identity: Mutex::new(identity),
+            weight: AtomicU32::new(1),
+            bytes: AtomicUsize::new(0),
+        }))
+    }
+
+    /// Charges the connection to `caller` from now on. This is cheap if nothing has changed.
+    pub fn identify(&self, class: Class, caller: Caller) {
+        let mut identity = self.0.identity.lock();
+        if (identity.class, identity.caller) == (class, caller) {
+            return;
+        }
+        let mut state = self.0.listener.0.state.lock();
+        state.places.identify(self.0.id, class, caller);
+        if identity.caller != caller {
+            state.leave(identity.caller, std::mem::take(&mut identity.connections));
+            identity.connections = state.join(caller);
+        }
+        identity.class = class;
+        identity.caller = caller;
+    }
+
+    /// Callers in one class get time in proportion to their weights. The default is 1.
+    pub fn set_weight(&self, weight: u32) {
+        self.0.weight.store(weight.max(1), Relaxed);
+    }
+
+    /// Evicts the caller's oldest connections, until it has at most `most`.
+    pub fn limit_caller_to(&self, most: usize) {
+        let identity = self.0.identity.lock();
+        let mut state = self.0.listener.0.state.lock();
+        while let Some(evicted) = state.places.evict_beyond(identity.class, identity.caller, most) {
+            state.close(evicted, Reason::Places);
+        }
+    }
+
+    /// How many connections the caller has to this listener. It is 1 for an anonymous caller.
+    pub fn connections(&self) -> usize {
+        Arc::strong_count(&self.0.identity.lock().connections)
+    }
+
+    pub fn class(&self) -> Class {
+        self.0.identity.lock().class
+    }
+
+    /// Opens an account for one of the connection's buffers or queues.
+    pub fn buffer(&self) -> Buffer {
+        Buffer { place: self.clone(), bytes: 0 }
+    }
+
+    /// A reader of frames whose buffer is charged to this connection.
+    pub fn frames(&self, limit: usize) -> Frames {
+        Frames { reader: frame::Reader::new(limit), buffer: self.buffer() }
+    }
+
+    pub(crate) fn caller(&self) -> Caller {
+        self.0.identity.lock().caller
+    }
+
+    /// The class that pays for its time, and its weight there. A caller's weight is divided between
+    /// its connections, so opening more of them gains nothing.
+    pub(crate) fn time_share(&self) -> (Class, f64) {
+        let identity = self.0.identity.lock();
+        let class = match identity.class {
+            Class::Anonymous => self.0.listener.0.handshake_class,
+            class => class,
+        };
+        let connections = Arc::strong_count(&identity.connections);
+        (class, f64::from(self.0.weight.load(Relaxed)) / connections as f64)
+    }
+
+    pub(crate) fn signals(&self) -> &Signals {
+        &self.0.signals
+    }
+
+    pub(crate) fn listener(&self) -> &Listener {
+        &self.0.listener
+    }
+}
+
+impl Drop for Inner {
+    fn drop(&mut self) {
+        let identity = self.identity.get_mut();
+        let mut state = self.listener.0.state.lock();
+        state.places.close(self.id);
+        state.leave(identity.caller, std::mem::take(&mut identity.connections));
+        self.listener.0.place_freed.notify_one();
+    }
+}
+
+/// The bytes of one buffer or queue, which are charged until this is dropped.
+pub struct Buffer {
+    place: Place,
+    bytes: usize,
+}
+
+impl Buffer {
+    /// Says how much is allocated now. If the budget is then spent, some connection is evicted.
+    pub fn set(&mut self, bytes: usize) {
+        if bytes == self.bytes {
+            return;
+        }
+        let place = &self.place.0;
+        // Only the connection's own thread changes its buffers.
+        let before = place.bytes.load(Relaxed);
+        let after = before - self.bytes + bytes;
+        place.bytes.store(after, Relaxed);
+        self.bytes = bytes;
+        if before / BYTE_UNIT != after / BYTE_UNIT {
+            place.listener.set_bytes(place.id, after - after % BYTE_UNIT);
+        }
+    }
+}
+
+impl Drop for Buffer {
+    fn drop(&mut self) {
+        self.set(0);
+    }
+}
+
+/// See [`Place::frames`].
+pub struct Frames {
+    reader: frame::Reader,
+    buffer: Buffer,
+}
+
+impl Frames {
+    /// The next message. Cancel-safe.
+    pub async fn next<T: BorshDeserialize>(
+        &mut self,
+        from: &mut (impl AsyncRead + Unpin),
+    ) -> Result<T, frame::Error> {
+        loop {
+            if let Some(message) = self.buffered()? {
+                return Ok(message);
+            }
+            self.fill(from).await?;
+        }
+    }
+
+    /// The next message, if all of it has been read already.
+    pub fn buffered<T: BorshDeserialize>(&mut self) -> Result<Option<T>, frame::Error> {
+        self.reader.buffered()
+    }
+
+    /// Reads once. Call it only when [`Self::buffered`] has nothing. Cancel-safe.
+    pub async fn fill(&mut self, from: &mut (impl AsyncRead + Unpin)) -> Result<(), frame::Error> {
+        self.buffer.set(self.reader.make_room());
+        self.reader.fill(from).await
+    }
+}

@@ -1,0 +1,284 @@
+//! Decides which connection must close when places or bytes run out. This is a pure state machine.
+//!
+//! A full listener evicts instead of turning the newcomer away, since otherwise idle sockets would
+//! lock everyone out. The victim comes from the class that is furthest over its share. So a class
+//! can use whatever the others leave, and never loses a connection while it is within its share.
+
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+use tokio::time::Instant;
+
+use crate::{Caller, Class};
+
+/// No connection loses its place before it is this old, which is enough for a handshake across an
+/// ocean. Otherwise a burst of honest callers would evict each other half way through.
+pub const MIN_AGE: Duration = Duration::from_millis(400);
+/// How many of a caller's connections are examined in search of an idle one.
+const IDLE_SEARCH: usize = 16;
+
+pub type Id = u64;
+
+/// `T` is whatever closes a connection.
+pub struct Places<T> {
+    entries: BTreeMap<Id, Entry<T>>,
+    classes: [Members; 4],
+    /// The source of ids and of positions.
+    counter: u64,
+}
+
+struct Entry<T> {
+    class: Class,
+    caller: Caller,
+    opened: Instant,
+    /// Its place in its caller's order of eviction.
+    position: u64,
+    bytes: usize,
+    handle: T,
+}
+
+#[derive(Default)]
+struct Members {
+    connections: usize,
+    bytes: usize,
+    /// Each caller's connections, by position.
+    callers: BTreeMap<Caller, BTreeMap<u64, Id>>,
+    /// Callers by how many connections they have, and then by how long one has been unexamined.
+    by_connections: BTreeSet<(usize, Reverse<u64>, Caller)>,
+    /// The connections that hold any bytes.
+    by_bytes: BTreeSet<(usize, Reverse<Id>)>,
+}
+
+impl Members {
+    /// Changes one caller's connections, and keeps the index of callers in step.
+    fn edit(&mut self, caller: Caller, change: impl FnOnce(&mut BTreeMap<u64, Id>)) {
+        let rank = |theirs: &BTreeMap<u64, Id>| {
+            theirs.first_key_value().map(|(position, _)| (theirs.len(), Reverse(*position), caller))
+        };
+        let theirs = self.callers.entry(caller).or_default();
+        if let Some(old) = rank(theirs) {
+            self.by_connections.remove(&old);
+        }
+        change(theirs);
+        match rank(theirs) {
+            Some(new) => _ = self.by_connections.insert(new),
+            None => _ = self.callers.remove(&caller),
+        }
+    }
+}
+
+/// A connection that has lost its place.
+pub struct Evicted<T> {
+    pub class: Class,
+    pub caller: Caller,
+    pub handle: T,
+}
+
+impl<T> Default for Places<T> {
+    fn default() -> Self {
+        Self { entries: BTreeMap::new(), classes: Default::default(), counter: 0 }
+    }
+}
+
+impl<T> Places<T> {
+    pub fn len(&self) -> usize {
+        self.entries.len()
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.classes.iter().map(|members| members.bytes).sum()
+    }
+
+    /// How many connections a class has, and how many bytes they hold.
+    pub fn held_by(&self, class: Class) -> (usize, usize) {
+        let members = &self.classes[class as usize];
+        (members.connections, members.bytes)
+    }
+
+    /// Adds an anonymous connection.
+    pub fn open(&mut self, now: Instant, handle: T) -> Id {
+        self.counter += 1;
+        let id = self.counter;
+        let (class, caller) = (Class::Anonymous, Caller::Anonymous);
+        self.insert(id, Entry { class, caller, opened: now, position: id, bytes: 0, handle });
+        id
+    }
+
+    /// Like the other methods, this ignores a connection that has been evicted.
+    pub fn identify(&mut self, id: Id, class: Class, caller: Caller) {
+        if let Some(entry) = self.remove(id) {
+            self.insert(id, Entry { class, caller, ..entry });
+        }
+    }
+
+    pub fn set_bytes(&mut self, id: Id, bytes: usize) {
+        let Some(entry) = self.entries.get_mut(&id) else { return };
+        let members = &mut self.classes[entry.class as usize];
+        members.by_bytes.remove(&(entry.bytes, Reverse(id)));
+        members.bytes = members.bytes - entry.bytes + bytes;
+        entry.bytes = bytes;
+        if bytes > 0 {
+            members.by_bytes.insert((bytes, Reverse(id)));
+        }
+    }
+
+    pub fn close(&mut self, id: Id) {
+        self.remove(id);
+    }
+
+    /// Frees a place. It takes an idle connection from the caller that has the most, by the
+    /// second-chance algorithm: `was_used` says whether one was used since it was last asked about.
+    ///
+    /// If that connection is too young, this returns the time at which to try again.
+    pub fn evict_for_place(
+        &mut self,
+        now: Instant,
+        was_used: impl Fn(&T) -> bool,
+    ) -> Result<Evicted<T>, Instant> {
+        let class = self.furthest_over_share(|members| members.connections);
+        let members = &self.classes[class as usize];
+        let &(count, _, caller) = members.by_connections.last().expect("the listener is full");
+        let mut chances = count.min(IDLE_SEARCH);
+        loop {
+            let theirs = &self.classes[class as usize].callers[&caller];
+            let (_, &id) = theirs.first_key_value().expect("a listed caller has a connection");
+            let entry = &self.entries[&id];
+            if now < entry.opened + MIN_AGE {
+                return Err(entry.opened + MIN_AGE);
+            }
+            if chances == 0 || !was_used(&entry.handle) {
+                return Ok(self.evict(id));
+            }
+            chances -= 1;
+            self.counter += 1;
+            let entry = self.remove(id).expect("it was just found");
+            self.insert(id, Entry { position: self.counter, ..entry });
+        }
+    }
+
+    /// Frees the first place in a caller's order of eviction, if it has more than `most`.
+    pub fn evict_beyond(&mut self, class: Class, caller: Caller, most: usize) -> Option<Evicted<T>> {
+        let theirs = self.classes[class as usize].callers.get(&caller)?;
+        let (_, &id) = theirs.first_key_value().filter(|_| theirs.len() > most)?;
+        Some(self.evict(id))
+    }
+
+    /// Frees the bytes of the connection that holds the most. Some connection must hold bytes.
+    pub fn evict_for_bytes(&mut self) -> Evicted<T> {
+        let class = self.furthest_over_share(|members| members.bytes);
+        let largest = self.classes[class as usize].by_bytes.last();
+        let &(_, Reverse(id)) = largest.expect("the budget is spent");
+        self.evict(id)
+    }
+
+    /// A tie goes against the less trusted class.
+    fn furthest_over_share(&self, held: impl Fn(&Members) -> usize) -> Class {
+        let fullness = |class: &Class| held(&self.classes[*class as usize]) * 8 / class.eighths();
+        Class::ALL.into_iter().max_by_key(fullness).expect("there are classes")
+    }
+
+    fn evict(&mut self, id: Id) -> Evicted<T> {
+        let Entry { class, caller, handle, .. } = self.remove(id).expect("it was just found");
+        Evicted { class, caller, handle }
+    }
+
+    fn insert(&mut self, id: Id, entry: Entry<T>) {
+        let members = &mut self.classes[entry.class as usize];
+        members.connections += 1;
+        members.edit(entry.caller, |theirs| _ = theirs.insert(entry.position, id));
+        let bytes = entry.bytes;
+        self.entries.insert(id, Entry { bytes: 0, ..entry });
+        self.set_bytes(id, bytes);
+    }
+
+    fn remove(&mut self, id: Id) -> Option<Entry<T>> {
+        let entry = self.entries.remove(&id)?;
+        let members = &mut self.classes[entry.class as usize];
+        members.connections -= 1;
+        members.bytes -= entry.bytes;
+        members.by_bytes.remove(&(entry.bytes, Reverse(id)));
+        members.edit(entry.caller, |theirs| _ = theirs.remove(&entry.position));
+        Some(entry)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use meterline_protocol::ProviderId;
+
+    use super::*;
+    use crate::Class::*;
+
+    /// A class, a caller's number, and how many connections it has or how many bytes one holds.
+    type Holder = (Class, u32, usize);
+
+    fn add(places: &mut Places<usize>, now: Instant, class: Class, caller: u32) -> Id {
+        let id = places.open(now, places.len());
+        places.identify(id, class, Caller::Provider(ProviderId(caller)));
+        id
+    }
+
+    #[test]
+    fn a_place_is_taken_from_the_largest_caller_of_the_class_furthest_over_its_share() {
+        let cases: [(&[Holder], u32); 5] = [
+            (&[(Registered, 1, 2), (Registered, 2, 9), (Registered, 3, 5)], 2),
+            (&[(Registered, 1, 1), (Registered, 2, 1)], 1),
+            (&[(Established, 1, 11), (Registered, 2, 3), (Anonymous, 3, 2)], 2),
+            (&[(Established, 1, 13), (Registered, 2, 1), (Anonymous, 3, 2)], 1),
+            (&[(Operator, 1, 4), (Established, 2, 8), (Registered, 3, 2), (Anonymous, 4, 2)], 4),
+        ];
+        for (holders, victim) in cases {
+            let mut places = Places::default();
+            let now = Instant::now();
+            for &(class, caller, count) in holders {
+                for _ in 0..count {
+                    add(&mut places, now, class, caller);
+                }
+            }
+            let evicted = places.evict_for_place(now + MIN_AGE, |_| false).unwrap();
+            assert_eq!(evicted.caller, Caller::Provider(ProviderId(victim)), "{holders:?}");
+        }
+    }
+
+    #[test]
+    fn an_idle_connection_goes_before_a_used_one_and_none_goes_too_young() {
+        let cases: [(&[usize], usize); 3] = [(&[], 0), (&[0, 1], 2), (&[0, 1, 2], 0)];
+        for (used, victim) in cases {
+            let mut places = Places::default();
+            let now = Instant::now();
+            for _ in 0..3 {
+                add(&mut places, now, Registered, 1);
+            }
+            assert_eq!(places.evict_for_place(now, |_| false).err(), Some(now + MIN_AGE));
+            let evicted = places.evict_for_place(now + MIN_AGE, |it| used.contains(it)).unwrap();
+            assert_eq!(evicted.handle, victim);
+        }
+    }
+
+    #[test]
+    fn bytes_are_taken_from_the_largest_holder_of_the_class_furthest_over_its_share() {
+        let cases: [(&[Holder], u32); 3] = [
+            (&[(Registered, 1, 10), (Registered, 2, 30), (Anonymous, 3, 35)], 2),
+            (&[(Established, 1, 70), (Anonymous, 2, 20)], 2),
+            (&[(Established, 1, 90), (Anonymous, 2, 20), (Anonymous, 3, 0)], 1),
+        ];
+        for (holders, victim) in cases {
+            let mut places = Places::default();
+            let mut ids = Vec::new();
+            for &(class, caller, bytes) in holders {
+                let id = add(&mut places, Instant::now(), class, caller);
+                places.set_bytes(id, bytes);
+                ids.push(id);
+            }
+            assert_eq!(places.evict_for_bytes().caller, Caller::Provider(ProviderId(victim)));
+            for id in ids {
+                places.close(id);
+            }
+            assert_eq!((places.len(), places.bytes()), (0, 0));
+            assert!(places.classes.iter().all(|members| members.callers.is_empty()));
+        }
+    }
+}

@@ -1,0 +1,162 @@
+//! Runs connections on one thread, each in the turns that the [`Schedule`] gives it.
+
+use std::{
+    future::poll_fn,
+    pin::Pin,
+    sync::{Arc, atomic::Ordering::Relaxed},
+    task::{Context, Poll, Waker},
+    time::Duration,
+};
+
+use meterline_host::turn::with_read_limit;
+use parking_lot::Mutex;
+use tokio::{sync::Notify, task::JoinSet, time::Instant};
+
+use crate::{
+    Class, Place, Reason,
+    schedule::{Schedule, Usage},
+};
+
+/// How many bytes one turn may read from the socket. The most expensive bytes that we know of are
+/// TLS key updates, which take about 80 ns each.
+const fn turn_bytes(class: Class) -> usize {
+    match class {
+        Class::Operator => 256 << 10,
+        Class::Established => 16 << 10,
+        Class::Registered | Class::Anonymous => 4 << 10,
+    }
+}
+
+/// A connection adds its time to the listener's totals once it has gathered this much.
+const REPORTED_TIME: Duration = Duration::from_millis(1);
+/// Each wait of this long, in one turn or in several, counts once as being throttled.
+const THROTTLED_WAIT: Duration = Duration::from_millis(100);
+
+/// The connections of one thread, from any number of listeners. They end when it is dropped.
+pub struct Runner {
+    shared: Arc<Shared>,
+    tasks: JoinSet<()>,
+}
+
+#[derive(Default)]
+struct Shared {
+    /// Only this thread takes the lock. It is there because a host may only be given `Send` jobs.
+    schedule: Mutex<Schedule<Waker>>,
+    round_is_due: Notify,
+}
+
+impl Runner {
+    /// Call this on the thread that is to run the connections.
+    pub fn start() -> Self {
+        let shared = Arc::<Shared>::default();
+        let mut tasks = JoinSet::new();
+        tasks.spawn(start_rounds(shared.clone()));
+        Self { shared, tasks }
+    }
+
+    /// Runs `connection` until it ends or is evicted, and charges its time to `place`.
+    pub fn spawn<T>(&mut self, place: Place, connection: impl Future<Output = T> + Send + 'static) {
+        while self.tasks.try_join_next().is_some() {}
+        let (class, _) = place.time_share();
+        let mut meter = Meter {
+            shared: self.shared.clone(),
+            place,
+            usage: Usage::new(class),
+            waiting_since: None,
+            ran: Duration::ZERO,
+            waited: Duration::ZERO,
+            waited_since_throttled: Duration::ZERO,
+        };
+        let mut connection = Box::pin(connection);
+        self.tasks.spawn(poll_fn(move |context| meter.poll(connection.as_mut(), context)));
+    }
+}
+
+async fn start_rounds(shared: Arc<Shared>) {
+    loop {
+        if !shared.schedule.lock().has_waiting() {
+            shared.round_is_due.notified().await;
+        }
+        // This resumes after the thread's other tasks have run and its sockets have been polled.
+        tokio::task::yield_now().await;
+        let woken = shared.schedule.lock().next_round();
+        woken.into_iter().for_each(Waker::wake);
+    }
+}
+
+/// Times one connection's turns.
+struct Meter {
+    shared: Arc<Shared>,
+    place: Place,
+    usage: Usage,
+    waiting_since: Option<Instant>,
+    /// These two have not been reported to the listener yet.
+    ran: Duration,
+    waited: Duration,
+    waited_since_throttled: Duration,
+}
+
+impl Meter {
+    fn poll(&mut self, connection: Pin<&mut impl Future>, context: &mut Context<'_>) -> Poll<()> {
+        let signals = self.place.signals();
+        signals.task.register(context.waker());
+        if signals.is_evicted.load(Relaxed) {
+            return Poll::Ready(());
+        }
+        let waker = || context.waker().clone();
+        if !self.shared.schedule.lock().request_turn(&mut self.usage, waker) {
+            self.waiting_since.get_or_insert_with(Instant::now);
+            self.shared.round_is_due.notify_one();
+            return Poll::Pending;
+        }
+
+        let began = Instant::now();
+        let limit = turn_bytes(self.usage.class());
+        let (polled, bytes_read) = with_read_limit(limit, || connection.poll(context));
+        let took = began.elapsed();
+        if bytes_read > 0 {
+            signals.was_used.store(true, Relaxed);
+        }
+
+        let (class, weight) = self.place.time_share();
+        if self.shared.schedule.lock().charge(&mut self.usage, took.as_nanos() as u64, weight) {
+            self.shared.round_is_due.notify_one();
+        }
+        self.record(began, took);
+        if class != self.usage.class() {
+            self.report();
+            self.usage = Usage::new(class);
+        }
+        polled.map(drop)
+    }
+
+    fn record(&mut self, began: Instant, took: Duration) {
+        self.ran += took;
+        if let Some(since) = self.waiting_since.take() {
+            self.waited += began - since;
+            self.waited_since_throttled += began - since;
+        }
+        if self.waited_since_throttled >= THROTTLED_WAIT {
+            self.waited_since_throttled = Duration::ZERO;
+            let caller = self.place.caller();
+            self.place.listener().0.state.lock().report.throttled.count(caller, Reason::Time);
+        }
+        if self.ran + self.waited >= REPORTED_TIME {
+            self.report();
+        }
+    }
+
+    fn report(&mut self) {
+        let mut state = self.place.listener().0.state.lock();
+        let totals = &mut state.report.classes[self.usage.class() as usize];
+        totals.ran += std::mem::take(&mut self.ran);
+        totals.waited += std::mem::take(&mut self.waited);
+    }
+}
+
+impl Drop for Meter {
+    fn drop(&mut self) {
+        self.shared.schedule.lock().cancel(&mut self.usage);
+        self.report();
+    }
+}
