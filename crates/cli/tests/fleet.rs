@@ -52,7 +52,8 @@ fn list<T>(sites: &[T], fields: impl Fn(&T) -> String) -> String {
 }
 
 fn fleet_file(plan: &Plan, hubs: usize, more: &str) -> String {
-    let replica = |Site { clients, peers }: &_| format!("clients = '{clients}', peers = '{peers}'");
+    let replica =
+        |Site { clients, peers, .. }: &_| format!("clients = '{clients}', peers = '{peers}'");
     let hubs = plan.hubs[..hubs].iter();
     let hubs = hubs.map(|hub| format!("[[hub]]\nreplicas = {}\n", list(&hub.replicas, replica)));
     let ledger = list(&plan.ledger, |LedgerSite { clients, admitted, peers }| {

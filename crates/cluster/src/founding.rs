@@ -125,7 +125,9 @@ impl Plan {
         }
 
         let sites = self.ledger.iter().cloned();
-        let sites = sites.map(|site| Site { clients: site.clients, peers: site.peers }).collect();
+        let sites = sites
+            .map(|site| Site { clients: site.clients, private: None, peers: site.peers })
+            .collect();
         let ledger = ReplicaGroup::new(Group::Ledger, sites, &key);
         let ledger_key = ledger.key.public();
         groups.insert(Group::Ledger, ledger);
@@ -225,9 +227,16 @@ impl Plan {
         let mut config = toml! {
             folder = DATA
             key_file = "relay.key"
-            listen = (self.bound(&site.address)?)
+            listen = (bound(self.listen, &site.address)?)
             network = (Table::try_from(network)?)
         };
+        let mut private_addresses = Table::new();
+        for replica in self.hubs.iter().flat_map(|hub| &hub.replicas) {
+            if let Some(private) = &replica.private {
+                private_addresses.insert(replica.clients.clone(), private.as_str().into());
+            }
+        }
+        config.insert("private_addresses".into(), private_addresses.into());
         merge(&mut config, &self.relay_tuning);
         write_synced(&folder.join(CONFIG), toml::to_string_pretty(&config)?.as_bytes())
     }
@@ -268,6 +277,9 @@ impl Plan {
                 epoch_ms = (i64::try_from(self.epoch_ms)?)
                 network = (self.admitted_network(network)?)
             });
+            if let Some(private) = &site.private {
+                config.insert("private_listen".into(), bound(self.listen_private, private)?.into());
+            }
             merge(&mut config, &self.hub_tuning);
         } else {
             config.extend(toml! {

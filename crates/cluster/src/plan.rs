@@ -84,11 +84,13 @@ pub struct HubPlan {
     pub accounts: Vec<GenesisAccount>,
 }
 
-/// Where one replica is: two addresses of the form `host:port`.
+/// Where one replica is. Each address has the form `host:port`.
 #[derive(Clone, Debug, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Site {
     pub clients: String,
+    /// Where a hub's replica serves only its relays and its operator.
+    pub private: Option<String>,
     pub peers: String,
 }
 
@@ -155,7 +157,8 @@ impl Plan {
             "the quorum must be a majority of the {validators} validators"
         );
         let hubs = self.hubs.iter().flat_map(|hub| &hub.replicas);
-        let hubs = hubs.flat_map(|site| [&site.clients, &site.peers]);
+        let hubs =
+            hubs.flat_map(|site| [&site.clients, &site.peers].into_iter().chain(&site.private));
         let ledger = self.ledger.iter().flat_map(|it| [&it.clients, &it.admitted, &it.peers]);
         let validators = self.validators.iter().flat_map(|site| [&site.hubs, &site.proofs]);
         ensure!(self.relays.len() <= MAX_RELAYS, "list at most {MAX_RELAYS} relays");
@@ -182,6 +185,15 @@ impl Plan {
         Self::at(hubs, replicas, |_| {
             free.next().context("there are too few free ports on loopback")
         })
+    }
+
+    /// Gives each hub replica a private port on loopback.
+    pub fn add_local_private_ports(&mut self) -> Result<()> {
+        for site in self.hubs.iter_mut().flat_map(|hub| &mut hub.replicas) {
+            site.private =
+                Some(free_addresses().next().context("there is no free port on loopback")?);
+        }
+        Ok(())
     }
 
     /// Adds `count` relays on loopback. Where it can, it gives each an IP address of its own.
@@ -236,7 +248,8 @@ impl Plan {
             plan.validators.push(site);
         }
         for hub in (0..hubs).map(HubId) {
-            let site = |node| Ok(Site { clients: address(node)?, peers: address(node)? });
+            let site =
+                |node| Ok(Site { clients: address(node)?, private: None, peers: address(node)? });
             plan.hubs.push(HubPlan {
                 replicas: Group::Hub(hub)
                     .nodes(replicas.into())

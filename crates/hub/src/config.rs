@@ -9,9 +9,6 @@ use meterline_protocol::{HubId, SecretKey};
 use meterline_verify::Verifier;
 use serde::{Deserialize, Serialize};
 
-/// For a replica's files, its threads, its fellows, the ledger, the validators and its metrics.
-const OWN_DESCRIPTORS: usize = 952;
-
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Config {
@@ -20,6 +17,10 @@ pub struct Config {
     pub folder: PathBuf,
     /// Where it takes clients: `host:port`.
     pub listen: String,
+    /// Where it accepts only its relays and its operator, so that no flood of `listen` keeps them
+    /// out. Keep this address private.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub private_listen: Option<String>,
     /// The key that the ledger knows the hub by. All its replicas hold it.
     pub key_file: PathBuf,
     /// The key that its fellow replicas know this one by.
@@ -32,6 +33,11 @@ pub struct Config {
     /// Every replica decides by the leader's limits, whatever its own file says.
     #[serde(default)]
     pub limits: Limits,
+    #[serde(default)]
+    pub listener: meterline_listener::Settings,
+    /// Providers that count as established even if they have not been served lately.
+    #[serde(default)]
+    pub weights: Vec<meterline_listener::Weight>,
     #[serde(default)]
     pub tuning: Tuning,
 }
@@ -49,12 +55,6 @@ pub struct Tuning {
     /// How many of one connection's submissions may wait for their turn, before it is told to
     /// slow down.
     pub window: usize,
-    /// Of providers and payers, in all. By default, as `ulimit -n` allows, up to 65,536.
-    pub connections: Option<usize>,
-    /// Of any one provider or payer.
-    pub connections_per_party: usize,
-    /// Of those who speak for nobody, and again of those who have not said yet.
-    pub anonymous_connections: usize,
     /// How fast leaves are sent to each validator. A burst could delay the log on a shared link,
     /// and reading the vouchers takes time from the thread that decides new ones.
     pub validator_bytes_per_s: u64,
@@ -68,9 +68,6 @@ impl Default for Tuning {
             lent_batch: None,
             sealer_threads: None,
             window: 4096,
-            connections: None,
-            connections_per_party: 256,
-            anonymous_connections: 1024,
             validator_bytes_per_s: 100_000_000,
         }
     }
@@ -93,12 +90,6 @@ impl Tuning {
         self.lent_batch.unwrap_or(if Verifier::name() == "avx512-ifma" { 192 } else { 128 })
     }
 
-    /// Clients must never take the descriptor that the log needs for its next file.
-    pub(crate) fn connections(&self, descriptors: usize) -> usize {
-        let spare = descriptors.saturating_sub(OWN_DESCRIPTORS + 2 * self.anonymous_connections);
-        self.connections.unwrap_or(spare.max(descriptors / 4).min(1 << 16))
-    }
-
     pub(crate) fn sealer_threads(&self, host: &Host) -> usize {
         self.sealer_threads.unwrap_or((host.system.cores() / 4).clamp(1, 4))
     }
@@ -108,8 +99,6 @@ impl Config {
     pub(crate) fn check(&self) -> Result<(), String> {
         let (tuning, threads) =
             (&self.tuning, |count: Option<usize>| count.is_none_or(|n| (1..=256).contains(&n)));
-        let named = tuning.connections.unwrap_or(1);
-        let caps = [named, tuning.connections_per_party, tuning.anonymous_connections];
         let rules = [
             (self.epoch_ms > 0, "`epoch_ms` must be above 0"),
             ((64..=1 << 16).contains(&tuning.window), "`tuning.window` must be from 64 to 65536"),
@@ -121,10 +110,6 @@ impl Config {
             (threads(tuning.intake_threads), "`tuning.intake_threads` must be from 1 to 256"),
             (tuning.checker_threads <= Some(256), "`tuning.checker_threads` must be 256 at most"),
             (threads(tuning.sealer_threads), "`tuning.sealer_threads` must be from 1 to 256"),
-            (
-                caps.iter().all(|cap| (1..=1 << 24).contains(cap)),
-                "caps on connections must be from 1 to 2^24",
-            ),
         ];
         rules.iter().find(|(holds, _)| !holds).map_or(Ok(()), |(_, rule)| Err(rule.to_string()))
     }

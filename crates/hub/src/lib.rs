@@ -12,8 +12,8 @@
 mod certifier;
 mod config;
 mod directory;
-mod door;
 mod duties;
+mod hello;
 mod intake;
 mod machine;
 mod queries;
@@ -28,6 +28,7 @@ use std::{convert::Infallible, io, sync::Arc, time::Duration};
 use meterline_client::ledger::Remote;
 use meterline_escrow::{Command, Head};
 use meterline_host::{Host, Priority, Probe};
+use meterline_listener::Listening;
 use meterline_protocol::{
     Epoch, SecretKey, encode,
     hub::{Status, Traffic},
@@ -39,7 +40,6 @@ use tokio::sync::watch;
 pub use self::config::{Config, Keys, Tuning};
 use self::{
     certifier::ValidatorStates,
-    door::Door,
     duties::Fees,
     machine::{Machine, View},
     sealer::Roots,
@@ -75,7 +75,6 @@ struct Hub {
     validators: ValidatorStates,
     /// What this replica last read on the ledger about the hot key's money.
     fees: Mutex<Option<Fees>>,
-    door: Door,
     tally: Tally,
     surge: Arc<intake::Surge>,
     phase: watch::Sender<Phase>,
@@ -93,7 +92,7 @@ enum Phase {
 pub async fn run(
     host: Host,
     config: Config,
-    probe: Probe<(Status, Traffic)>,
+    probe: Probe<Listening<(Status, Traffic)>>,
     shutdown: impl Future<Output = ()>,
 ) -> Result<(), Error> {
     let keys = Keys::read(&config)?;
@@ -105,11 +104,11 @@ pub async fn run_with(
     host: Host,
     config: Config,
     keys: Keys,
-    probe: Probe<(Status, Traffic)>,
+    probe: Probe<Listening<(Status, Traffic)>>,
     shutdown: impl Future<Output = ()>,
 ) -> Result<(), Error> {
     config.check().map_err(Error::Config)?;
-    let listener = host.net.listen(&config.listen, &keys.hub).await?;
+    let ports = intake::Ports::open(&host, &config, &keys.hub).await?;
     let (machine, view, seals) = Machine::new(host.system.random());
     let replica =
         Replica::start(host.clone(), config.replica.clone(), keys.replica, machine).await?;
@@ -124,7 +123,6 @@ pub async fn run_with(
         roots: Roots::default(),
         validators: ValidatorStates::default(),
         fees: Mutex::default(),
-        door: Door::new(&config.tuning, host.system.descriptors()),
         tally: Tally::default(),
         surge: Arc::default(),
         phase: watch::Sender::new(Phase::Away),
@@ -135,7 +133,13 @@ pub async fn run_with(
         view,
     });
     let probed = hub.clone();
-    probe.attach(move || (queries::status(&probed), probed.tally.read()));
+    let listeners = ports.listeners();
+    probe.attach(move || Listening {
+        node: (queries::status(&probed), probed.tally.read()),
+        listeners: listeners.iter().map(|listener| listener.report()).collect(),
+    });
+    intake::start(&hub, ports);
+    let is_serving = || *hub.phase.borrow() == Phase::Serving;
     hub.spawn("sealer", Priority::Background, sealer::run(hub.clone(), seals));
     hub.spawn("certifier", Priority::Background, certifier::run(hub.clone()));
     // After a start, the intake threads' cores are idle until the log has been replayed.
@@ -153,7 +157,7 @@ pub async fn run_with(
         never = duties::run(&hub, &ledger) => match never {},
         never = hub.report_foreign_root() => match never {},
         never = hub.keep_phase() => match never {},
-        never = intake::run(&hub, listener) => match never {},
+        never = hub.view.rates.keep_current(&hub.config.weights, is_serving) => match never {},
     };
     hub.phase.send_replace(Phase::Stopped);
     hub.replica.stop().await;

@@ -8,8 +8,9 @@ use std::{
     },
 };
 
-use meterline_escrow::{Applied, Command, Escrow, Head, Restore, Verdicts};
-use meterline_protocol::{ProviderId, feed::Event};
+use meterline_escrow::{Applied, Checked, Command, Escrow, Head, Restore, Verdicts};
+use meterline_listener::Rates;
+use meterline_protocol::{ProviderId, feed::Event, hub::Answer};
 use tokio::sync::{mpsc, watch};
 
 use crate::{directory::Directory, sealer::Work};
@@ -23,6 +24,8 @@ pub struct View {
     /// Published after every command but vouchers, so its count of receipts is stale.
     pub head: watch::Sender<Head>,
     pub directory: Directory,
+    /// They are counted from the log, so every replica knows them, and a failover keeps them.
+    pub rates: Rates,
     pub pairs: AtomicU64,
     pub receipts: AtomicU64,
 }
@@ -40,6 +43,7 @@ impl Machine {
         let view = Arc::new(View {
             head: watch::Sender::default(),
             directory: Directory::default(),
+            rates: Rates::default(),
             pairs: AtomicU64::new(0),
             receipts: AtomicU64::new(0),
         });
@@ -59,7 +63,20 @@ impl Machine {
     fn publish_head(&self) {
         self.publish_counts();
         self.view.directory.catch_up(&self.escrow);
+        self.view.rates.grow_to(self.view.directory.provider_count() as usize);
         self.view.head.send_replace(self.escrow.head().clone());
+    }
+
+    /// Counts each voucher that raised a total towards its provider's rate.
+    fn count_served(&self, command: &Command, verdicts: &Verdicts) {
+        let Command::Vouchers(vouchers) = command else { return };
+        for (place, (voucher, answer)) in vouchers.iter().zip(&verdicts.answers).enumerate() {
+            if let (Checked::Signed(payment), Answer::Receipted(_)) = (voucher, answer)
+                && verdicts.repeats.binary_search(&place).is_err()
+            {
+                self.view.rates.count_served(payment.provider);
+            }
+        }
     }
 
     fn hand_over(&self, work: Work) {
@@ -82,6 +99,7 @@ impl meterline_replica::Machine for Machine {
         match self.escrow.apply(&command) {
             Applied::Answers(verdicts) => {
                 self.publish_counts();
+                self.count_served(&command, &verdicts);
                 return verdicts;
             }
             Applied::Sealed(sealed) => self.hand_over(Work::Seal(sealed)),

@@ -17,7 +17,6 @@ use tokio::sync::{mpsc, watch};
 
 use crate::{
     Config, Hub, Phase,
-    door::Door,
     machine::Machine,
     sealer::{Roots, Work},
 };
@@ -54,6 +53,9 @@ impl TestHub {
                 proof_sources: vec![],
             },
             limits: Default::default(),
+            private_listen: None,
+            listener: Default::default(),
+            weights: Vec::new(),
             tuning: Default::default(),
         };
         let idle = Machine::new(0).0;
@@ -64,7 +66,6 @@ impl TestHub {
             roots: Roots::default(),
             validators: Default::default(),
             fees: Default::default(),
-            door: Door::new(&config.tuning, host.system.descriptors()),
             tally: Default::default(),
             surge: Arc::default(),
             phase: watch::Sender::new(Phase::Away),

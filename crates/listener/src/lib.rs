@@ -39,7 +39,7 @@ use tokio::{
 pub use self::{
     class::{Caller, Class},
     place::{Buffer, Frames, Place},
-    rates::{RATE_PERIOD, Rate},
+    rates::{Rates, Weight},
     report::{ClassReport, Listening, Reason, Report, Throttled},
     runner::Runner,
 };
@@ -143,7 +143,8 @@ impl Listener {
         (incoming, self.take_place().await)
     }
 
-    async fn take_place(&self) -> Place {
+    /// Finds a place for one more connection. It waits only if the one to evict is very young.
+    pub async fn take_place(&self) -> Place {
         loop {
             match self.try_take_place() {
                 Ok(place) => return place,
@@ -167,16 +168,6 @@ impl Listener {
         Ok(Place::new(self.clone(), id, signals))
     }
 
-    fn set_bytes(&self, id: Id, bytes: usize) {
-        let mut state = self.0.state.lock();
-        state.places.set_bytes(id, bytes);
-        while state.places.bytes() > state.report.max_bytes {
-            let evicted = state.places.evict_for_bytes();
-            state.report.classes[evicted.class as usize].evicted_for_bytes += 1;
-            state.close(evicted, Reason::Bytes);
-        }
-    }
-
     pub fn report(&self) -> Report {
         let state = self.0.state.lock();
         let mut report = state.report.clone();
@@ -188,6 +179,15 @@ impl Listener {
 }
 
 impl State {
+    fn set_bytes(&mut self, id: Id, bytes: usize) {
+        self.places.set_bytes(id, bytes);
+        while self.places.bytes() > self.report.max_bytes {
+            let evicted = self.places.evict_for_bytes();
+            self.report.classes[evicted.class as usize].evicted_for_bytes += 1;
+            self.close(evicted, Reason::Bytes);
+        }
+    }
+
     fn close(&mut self, evicted: Evicted<Arc<Signals>>, reason: Reason) {
         self.report.throttled.count(evicted.caller, reason);
         evicted.handle.is_evicted.store(true, Relaxed);

@@ -8,10 +8,11 @@ use std::sync::{
 use borsh::BorshDeserialize;
 use futures_util::task::AtomicWaker;
 use meterline_host::frame;
+use meterline_protocol::ProviderId;
 use parking_lot::Mutex;
 use tokio::io::AsyncRead;
 
-use crate::{Caller, Class, Listener, Reason, places::Id};
+use crate::{Caller, Class, Listener, Rates, Reason, places::Id};
 
 /// Bytes are charged in whole units of this size, rounded down. So the small buffers of an ordinary
 /// connection never touch the listener's lock, and count as part of its place.
@@ -35,6 +36,7 @@ struct Inner {
     id: Id,
     signals: Arc<Signals>,
     identity: Mutex<Identity>,
+    /// Callers in one class get time in proportion to their weights.
     weight: AtomicU32,
     bytes: AtomicUsize,
 }
@@ -79,9 +81,12 @@ impl Place {
         identity.caller = caller;
     }
 
-    /// Callers in one class get time in proportion to their weights. The default is 1.
-    pub fn set_weight(&self, weight: u32) {
-        self.0.weight.store(weight.max(1), Relaxed);
+    /// As [`Self::identify`], for a provider. Its rate decides its class and its weight.
+    pub fn identify_provider(&self, provider: ProviderId, rates: &Rates) {
+        let rate = rates.per_second(provider);
+        let class = if rate > 0 { Class::Established } else { Class::Registered };
+        self.identify(class, Caller::Provider(provider));
+        self.0.weight.store(rate.max(1), Relaxed);
     }
 
     /// Evicts the caller's oldest connections, until it has at most `most`.
@@ -98,11 +103,7 @@ impl Place {
         Arc::strong_count(&self.0.identity.lock().connections)
     }
 
-    pub fn class(&self) -> Class {
-        self.0.identity.lock().class
-    }
-
-    /// Opens an account for one of the connection's buffers or queues.
+    /// Starts charging for one of the connection's buffers or queues.
     pub fn buffer(&self) -> Buffer {
         Buffer { place: self.clone(), bytes: 0 }
     }
@@ -160,13 +161,14 @@ impl Buffer {
             return;
         }
         let place = &self.place.0;
-        // Only the connection's own thread changes its buffers.
-        let before = place.bytes.load(Relaxed);
-        let after = before - self.bytes + bytes;
-        place.bytes.store(after, Relaxed);
+        let change = bytes.wrapping_sub(self.bytes);
+        let before = place.bytes.fetch_add(change, Relaxed);
+        let after = before.wrapping_add(change);
         self.bytes = bytes;
         if before / BYTE_UNIT != after / BYTE_UNIT {
-            place.listener.set_bytes(place.id, after - after % BYTE_UNIT);
+            // Another thread may change another of its buffers, so the sum is read under the lock.
+            let mut state = place.listener.0.state.lock();
+            state.set_bytes(place.id, place.bytes.load(Relaxed) / BYTE_UNIT * BYTE_UNIT);
         }
     }
 }

@@ -160,7 +160,12 @@ impl<T> Places<T> {
     }
 
     /// Frees the first place in a caller's order of eviction, if it has more than `most`.
-    pub fn evict_beyond(&mut self, class: Class, caller: Caller, most: usize) -> Option<Evicted<T>> {
+    pub fn evict_beyond(
+        &mut self,
+        class: Class,
+        caller: Caller,
+        most: usize,
+    ) -> Option<Evicted<T>> {
         let theirs = self.classes[class as usize].callers.get(&caller)?;
         let (_, &id) = theirs.first_key_value().filter(|_| theirs.len() > most)?;
         Some(self.evict(id))

@@ -28,11 +28,11 @@ impl Vitals for RelayVitals {
     }
 
     fn measure(&self, sheet: &mut Sheet) -> fmt::Result {
-        sheet.gauges(&[
-            ("relay_healthy", "1 if it can serve providers", self.problem().is_none().into()),
-            ("relay_connections", "Open connections", self.connections as f64),
-            ("relay_connection_limit", "The most that it accepts", self.max_connections as f64),
-        ])?;
+        sheet.gauges(&[(
+            "relay_healthy",
+            "1 if it can serve providers",
+            self.problem().is_none().into(),
+        )])?;
         let hubs = || self.hubs.iter().map(|hub| (hub.hub.to_string(), hub));
         for (name, help, read) in GAUGES {
             let gauges = hubs().map(|(id, hub)| (id, ConstGauge::new(read(hub))));

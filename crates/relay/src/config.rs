@@ -1,6 +1,6 @@
 //! A relay's settings. `docs/configuration.md` describes them.
 
-use std::path::PathBuf;
+use std::{collections::BTreeMap, path::PathBuf};
 
 use meterline_client::Network;
 use meterline_host::Host;
@@ -8,8 +8,6 @@ use serde::{Deserialize, Serialize};
 
 /// A machine runs out of packets before more threads than this run out of time.
 const MOST_DEFAULT_THREADS: usize = 4;
-/// Descriptors that providers may not take, so that the relay can always reach its hubs.
-const RESERVED_DESCRIPTORS: usize = 1024;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -23,6 +21,15 @@ pub struct Config {
     /// How many threads serve connections. By default there is one for every two cores.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub threads: Option<usize>,
+    /// For a hub replica's address on the ledger, the address of its private port. A replica that
+    /// is not listed here is reached at its public port.
+    #[serde(default)]
+    pub private_addresses: BTreeMap<String, String>,
+    #[serde(default)]
+    pub listener: meterline_listener::Settings,
+    /// Providers that count as established even if they have not been served lately.
+    #[serde(default)]
+    pub weights: Vec<meterline_listener::Weight>,
     /// The ledger, from which it learns its hubs and the providers' keys.
     pub network: Network,
 }
@@ -40,10 +47,5 @@ impl Config {
 
     pub(crate) fn threads(&self, host: &Host) -> usize {
         self.threads.unwrap_or((host.system.cores() / 2).clamp(1, MOST_DEFAULT_THREADS))
-    }
-
-    pub(crate) fn connections(&self, host: &Host) -> usize {
-        let descriptors = host.system.descriptors().min(1 << 20);
-        descriptors.saturating_sub(RESERVED_DESCRIPTORS).max(descriptors / 4)
     }
 }

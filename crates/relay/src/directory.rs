@@ -1,8 +1,9 @@
 //! Every provider's hot key, copied from the ledger's feed.
 
-use std::{convert::Infallible, time::Duration};
+use std::{convert::Infallible, sync::Arc, time::Duration};
 
 use meterline_client::{Client, Error};
+use meterline_listener::Rates;
 use meterline_protocol::{
     Height, HubId, ProviderId, PublicKey,
     feed::{Cursor, Event},
@@ -15,7 +16,11 @@ const FEED: HubId = HubId(0);
 const BACKOFF: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
-pub struct Directory(RwLock<Keys>);
+pub struct Directory {
+    keys: RwLock<Keys>,
+    /// They are counted from the receipts that this relay has passed on.
+    pub rates: Arc<Rates>,
+}
 
 #[derive(Default)]
 struct Keys {
@@ -34,11 +39,11 @@ impl Directory {
     /// Whether the relay has read the ledger within a hub's lease. If it has not, a key that it
     /// holds may have been stolen and replaced long ago.
     pub fn is_current(&self) -> bool {
-        self.0.read().are_current()
+        self.keys.read().are_current()
     }
 
     pub fn key(&self, provider: ProviderId) -> Option<PublicKey> {
-        let keys = self.0.read();
+        let keys = self.keys.read();
         keys.by_provider.get(provider.0 as usize).copied().filter(|_| keys.are_current())
     }
 
@@ -59,7 +64,7 @@ impl Directory {
         let lease = client.terms().await?.lease();
         let newest = client.ledger().reach(Height(0)).await?;
         let page = client.ledger().feed(FEED, from).await?.ok_or(Error::UnknownHub(FEED))?;
-        let mut keys = self.0.write();
+        let mut keys = self.keys.write();
         for event in page.events {
             match event {
                 Event::ProviderRegistered { key, .. } => keys.by_provider.push(key),
@@ -71,6 +76,7 @@ impl Directory {
                 _ => {}
             }
         }
+        self.rates.grow_to(keys.by_provider.len());
         if page.to.height > newest {
             keys.expires = Some(Instant::now() + lease);
         }

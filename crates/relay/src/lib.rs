@@ -14,6 +14,7 @@
 mod config;
 mod directory;
 mod outbox;
+mod private_net;
 mod session;
 mod upstream;
 mod vitals;
@@ -21,11 +22,12 @@ mod vitals;
 use std::{collections::BTreeMap, convert::Infallible, io, sync::Arc, time::Duration};
 
 use meterline_client::{Client, Identity, ledger::Remote};
-use meterline_host::{Host, Job, Listener, Priority, Probe, keyfile};
+use meterline_host::{Host, Job, Priority, Probe, keyfile};
+use meterline_listener::{Listener, Listening, Place, Runner};
 use meterline_protocol::{HubId, SecretKey, hub::Party, ledger::HubInfo};
 use parking_lot::RwLock;
 use tokio::{
-    sync::{Notify, Semaphore, mpsc},
+    sync::{Notify, mpsc},
     task::JoinSet,
     time::{sleep, timeout},
 };
@@ -34,7 +36,7 @@ pub use self::{
     config::Config,
     vitals::{HubVitals, Vitals},
 };
-use self::{directory::Directory, upstream::Upstream};
+use self::{directory::Directory, private_net::PrivateNet, upstream::Upstream};
 
 /// A busy thread polls its sockets once in this long, so that one wake-up serves many of them.
 const POLL_INTERVAL: Duration = Duration::from_micros(500);
@@ -59,18 +61,22 @@ struct Relay {
     hubs: RwLock<BTreeMap<HubId, Arc<Upstream>>>,
     /// Asks for the list of hubs to be read again.
     hub_is_missing: Notify,
-    /// There is one permit for each connection that the relay has room for.
-    places: Arc<Semaphore>,
 }
 
 /// The relay's threads. Each runs the tasks that it is sent, and ends when this is dropped.
-struct Workers(Vec<mpsc::UnboundedSender<Job>>);
+struct Workers(Vec<mpsc::UnboundedSender<Task>>);
+
+enum Task {
+    /// A provider's connection, which runs in the turns that the listener gives it.
+    Session(Place, Job),
+    Other(Job),
+}
 
 /// Runs a relay until `shutdown` resolves.
 pub async fn run(
     host: Host,
     config: Config,
-    probe: Probe<Vitals>,
+    probe: Probe<Listening<Vitals>>,
     shutdown: impl Future<Output = ()>,
 ) -> Result<(), Error> {
     let key = keyfile::read(&config.key_file)?;
@@ -82,31 +88,36 @@ pub async fn run_with(
     host: Host,
     config: Config,
     key: SecretKey,
-    probe: Probe<Vitals>,
+    probe: Probe<Listening<Vitals>>,
     shutdown: impl Future<Output = ()>,
 ) -> Result<(), Error> {
     config.check().map_err(Error::Config)?;
-    let listener = host.net.listen(&config.listen, &key).await?;
+    let socket = host.net.listen(&config.listen, &key).await?;
     let ledger = Remote::connect(host.net.clone(), host.system.clone(), &config.network);
-    let room = config.connections(&host);
-    tracing::info!("there is room for {room} connections");
+    let listener = Listener::public(config.listener, host.system.descriptors());
+    let net =
+        PrivateNet { net: host.net.clone(), private_addresses: config.private_addresses.clone() };
     let relay = Arc::new(Relay {
-        client: Client::new(host.net.clone(), host.system.clone(), Arc::new(ledger)),
+        client: Client::new(Arc::new(net), host.system.clone(), Arc::new(ledger)),
         identity: Identity::new(Party::Relay, key.clone()),
         directory: Directory::default(),
         hubs: RwLock::default(),
         hub_is_missing: Notify::new(),
-        places: Arc::new(Semaphore::new(room)),
     });
     let probed = relay.clone();
-    probe.attach(move || vitals::read(&probed, room));
+    let reported = listener.clone();
+    probe.attach(move || Listening {
+        node: vitals::read(&probed),
+        listeners: vec![reported.report()],
+    });
     let workers = Workers::start(&host, config.threads(&host));
     tokio::select! {
         biased;
         () = shutdown => {}
         never = relay.directory.follow(&relay.client) => match never {},
         never = follow_hubs(&relay, &key, &workers) => match never {},
-        never = accept(&relay, listener, &workers) => match never {},
+        never = relay.directory.rates.keep_current(&config.weights, || true) => match never {},
+        never = accept(&relay, &listener, socket, &workers) => match never {},
     }
     relay.hubs.write().clear();
     Ok(())
@@ -115,15 +126,15 @@ pub async fn run_with(
 /// Deals connections out to the threads in turn.
 async fn accept(
     relay: &Arc<Relay>,
-    mut listener: Box<dyn Listener>,
+    listener: &Listener,
+    mut socket: Box<dyn meterline_host::Listener>,
     workers: &Workers,
 ) -> Infallible {
     loop {
         for thread in 0..workers.count() {
-            let incoming = listener.accept().await;
-            // Closing the connection sends the provider to another relay at once.
-            let Ok(place) = relay.places.clone().try_acquire_owned() else { continue };
-            workers.spawn(thread, session::run(relay.clone(), thread, incoming, place));
+            let (incoming, place) = listener.accept(&mut *socket).await;
+            let session = session::run(relay.clone(), thread, incoming, place.clone());
+            workers.send(thread, Task::Session(place, Box::pin(session)));
         }
     }
 }
@@ -160,7 +171,14 @@ async fn update_hub(relay: &Relay, hub: &HubInfo, is_listed: bool, workers: &Wor
     let route = relay.client.route_to(hub);
     if present.is_none() {
         tracing::info!(hub = %hub.id, "relaying for a hub");
-        let upstream = Upstream::open(route, &relay.identity, hub.relays.len(), workers).await;
+        let upstream = Upstream::open(
+            route,
+            &relay.identity,
+            &relay.directory.rates,
+            hub.relays.len(),
+            workers,
+        )
+        .await;
         relay.hubs.write().insert(hub.id, Arc::new(upstream));
     }
 }
@@ -169,12 +187,16 @@ impl Workers {
     /// The queues need no bound of their own, since each job holds a connection's place or is a link.
     fn start(host: &Host, count: usize) -> Self {
         let start = |_| {
-            let (sender, mut jobs) = mpsc::unbounded_channel::<Job>();
+            let (sender, mut jobs) = mpsc::unbounded_channel();
             host.spawn("relay", Priority::Coalesced(POLL_INTERVAL), async move {
                 let mut tasks = JoinSet::new();
-                while let Some(job) = jobs.recv().await {
+                let mut runner = Runner::start();
+                while let Some(task) = jobs.recv().await {
                     while tasks.try_join_next().is_some() {}
-                    tasks.spawn(job);
+                    match task {
+                        Task::Session(place, job) => runner.spawn(place, job),
+                        Task::Other(job) => _ = tasks.spawn(job),
+                    }
                 }
             });
             sender
@@ -187,7 +209,11 @@ impl Workers {
     }
 
     fn spawn(&self, thread: usize, job: impl Future<Output = ()> + Send + 'static) {
+        self.send(thread, Task::Other(Box::pin(job)));
+    }
+
+    fn send(&self, thread: usize, task: Task) {
         // A thread ends only when its sender is dropped, so this cannot fail.
-        let _ = self.0[thread].send(Box::pin(job));
+        let _ = self.0[thread].send(task);
     }
 }

@@ -7,6 +7,7 @@
 use std::{collections::BTreeMap, mem::swap, time::Duration};
 
 use meterline_host::frame;
+use meterline_listener::Buffer;
 use meterline_protocol::{hub::Reply, relay::Envelope};
 use parking_lot::Mutex;
 use tokio::{
@@ -34,6 +35,8 @@ pub struct Outbox {
 #[derive(Default)]
 struct State {
     bytes: Vec<u8>,
+    /// What those bytes are charged to.
+    buffer: Option<Buffer>,
     /// When the bytes are to be written. It is `None` while there are none.
     due: Option<Due>,
     /// How many submissions of each read have no answer yet.
@@ -46,7 +49,20 @@ enum Due {
     At(Instant),
 }
 
+impl State {
+    fn charge(&mut self) {
+        if let Some(buffer) = &mut self.buffer {
+            buffer.set(self.bytes.len());
+        }
+    }
+}
+
 impl Outbox {
+    pub fn charged_to(buffer: Buffer) -> Self {
+        let state = State { buffer: Some(buffer), ..State::default() };
+        Self { state: Mutex::new(state), ..Self::default() }
+    }
+
     /// Has the answers to these submissions held until all of their read's are there.
     pub fn expect(&self, read: ReadNumber, submissions: usize) {
         let mut state = self.state.lock();
@@ -79,6 +95,7 @@ impl Outbox {
 
     fn queue(&self, state: &mut State, channel: u32, reply: &Reply, due: Due) {
         frame::put(&mut state.bytes, &Envelope { channel, message: Some(reply) });
+        state.charge();
         if state.due.is_none_or(|present| due < present) {
             state.due = Some(due);
             self.has_replies.notify_one();
@@ -102,6 +119,7 @@ impl Outbox {
         let mut state = self.state.lock();
         state.due = None;
         swap(&mut state.bytes, empty);
+        state.charge();
         self.has_room.notify_one();
     }
 

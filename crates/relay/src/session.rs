@@ -14,6 +14,7 @@ use std::{
 use futures_util::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
 use meterline_client::link::Link;
 use meterline_host::{Incoming, Stream, frame};
+use meterline_listener::{Buffer, Place, Rates};
 use meterline_protocol::{
     Delegation, ProvenProviders, ProviderId, PublicKey, Submission, VERSION,
     hub::{
@@ -24,7 +25,6 @@ use meterline_protocol::{
 };
 use tokio::{
     io::{AsyncWriteExt, ReadHalf, WriteHalf},
-    sync::OwnedSemaphorePermit,
     time::{Instant, sleep, sleep_until, timeout},
 };
 
@@ -45,6 +45,10 @@ const WRITE_TIMEOUT: Duration = Duration::from_secs(10);
 const KEPT_BUFFER: usize = 16 << 10;
 /// The most submissions that one channel may have unanswered. It is a link's widest window.
 const MAX_UNANSWERED: usize = 32_768;
+/// A link is one queue for all its providers. Once this many submissions wait there, it takes only
+/// what established providers send within their allowances, and a few from each other channel.
+const CONGESTED_BACKLOG: usize = 4096;
+const CONGESTED_WINDOW: usize = 4;
 /// The most hellos and queries that one connection may have under way.
 const MAX_PENDING: usize = MAX_CHANNELS;
 
@@ -102,6 +106,9 @@ enum Completion {
 struct Session {
     relay: Arc<Relay>,
     thread: usize,
+    place: Place,
+    /// The provider of its first hello, to which the connection is charged.
+    provider: Option<ProviderId>,
     outbox: Arc<Outbox>,
     key: Option<PublicKey>,
     /// It is `None` until a hello has proved a provider's key.
@@ -112,18 +119,16 @@ struct Session {
     read: ReadNumber,
 }
 
-pub async fn run(
-    relay: Arc<Relay>,
-    thread: usize,
-    incoming: Box<dyn Incoming>,
-    _place: OwnedSemaphorePermit,
-) {
+pub async fn run(relay: Arc<Relay>, thread: usize, incoming: Box<dyn Incoming>, place: Place) {
     let hello_deadline = Instant::now() + HELLO_TIMEOUT;
     let Ok(Ok((stream, key))) = timeout(HELLO_TIMEOUT, incoming.secure()).await else { return };
-    let outbox = Arc::<Outbox>::default();
+    let outbox = Arc::new(Outbox::charged_to(place.buffer()));
+    let unsent = place.buffer();
     let mut session = Session {
         relay,
         thread,
+        place,
+        provider: None,
         outbox: outbox.clone(),
         key,
         proven: None,
@@ -134,20 +139,26 @@ pub async fn run(
     let (input, output) = tokio::io::split(stream);
     tokio::select! {
         biased;
-        _ = write(&outbox, output) => {}
+        _ = write(&outbox, output, unsent) => {}
         _ = session.read(input, hello_deadline) => {}
     }
 }
 
-async fn write(outbox: &Outbox, mut output: WriteHalf<Stream>) -> io::Result<Infallible> {
+async fn write(
+    outbox: &Outbox,
+    mut output: WriteHalf<Stream>,
+    mut unsent: Buffer,
+) -> io::Result<Infallible> {
     let mut bytes = Vec::new();
     loop {
         outbox.take(&mut bytes).await;
+        unsent.set(bytes.len());
         let send = async {
             output.write_all(&bytes).await?;
             output.flush().await
         };
         timeout(WRITE_TIMEOUT, send).await??;
+        unsent.set(0);
         bytes.clear();
         bytes.shrink_to(KEPT_BUFFER);
     }
@@ -159,7 +170,7 @@ impl Session {
         mut input: ReadHalf<Stream>,
         hello_deadline: Instant,
     ) -> Result<(), frame::Error> {
-        let mut frames = frame::Reader::new(MAX_REQUEST);
+        let mut frames = self.place.frames(MAX_REQUEST);
         loop {
             while let Some(Envelope { channel, message }) = frames.buffered()? {
                 let checks_signatures = matches!(message, Some(Request::Delegate(_)));
@@ -171,6 +182,10 @@ impl Session {
                 }
             }
             self.read += 1;
+            // The provider may have become established since its hello, or ceased to be.
+            if let Some(provider) = self.provider {
+                self.place.identify_provider(provider, &self.relay.directory.rates);
+            }
             self.outbox.room().await;
             tokio::select! {
                 biased;
@@ -211,7 +226,7 @@ impl Session {
 
     fn conversation(&mut self, channel: u32) -> Result<&mut Conversation, Goodbye> {
         let conversation = self.channels.get_mut(&channel).and_then(Option::as_mut);
-        conversation.ok_or_else(|| malformed("wait for the welcome"))
+        conversation.ok_or_else(not_welcomed)
     }
 
     fn open(&mut self, channel: u32, hello: Hello) -> Result<(), Goodbye> {
@@ -237,6 +252,7 @@ impl Session {
                 if self.relay.directory.key(provider) == Some(key) =>
             {
                 self.proven.get_or_insert_with(|| ProvenProviders::new(ledger, key));
+                self.provider.get_or_insert(provider);
             }
             // Our copy of the key may lag, so it is left to the hub to say that a key is wrong.
             (Party::Provider(_), _) => return Err(Goodbye::UnknownParty),
@@ -323,7 +339,12 @@ impl Session {
         if self.channels.len() > 1 {
             self.outbox.expect(read, count);
         }
-        self.conversation(channel)?.submit(submissions, read);
+        let conversation = self.channels.get_mut(&channel).and_then(Option::as_mut);
+        conversation.ok_or_else(not_welcomed)?.submit(
+            submissions,
+            read,
+            &self.relay.directory.rates,
+        );
         Ok(())
     }
 
@@ -352,18 +373,25 @@ impl Session {
 impl Conversation {
     /// Hands submissions to the link, and answers "again" to those that find no room. It never
     /// waits for room, because the connection's other channels would wait too.
-    fn submit(&mut self, submissions: Vec<Submission>, read: ReadNumber) {
+    fn submit(&mut self, submissions: Vec<Submission>, read: ReadNumber, rates: &Rates) {
         let count = submissions.len();
         let first = self.next_number;
         self.next_number = first.wrapping_add(count as u32);
         let unanswered = self.channel.unanswered.fetch_add(count, Relaxed) + count;
         let mut taken = 0;
         if !self.awaits_resume && unanswered <= MAX_UNANSWERED {
+            let mut room = count;
+            if self.link.backlog() > CONGESTED_BACKLOG {
+                rates.note_overload();
+                let reserved = rates.spend(submissions.iter().map(|it| it.voucher.provider));
+                room = reserved.max(CONGESTED_WINDOW.saturating_sub(unanswered - count));
+            }
             let with_origin = |(submission, offset): (Submission, u32)| {
                 let number = first.wrapping_add(offset);
                 (submission, Origin { channel: self.channel.clone(), number, read })
             };
-            taken = self.link.submit_all(submissions.into_iter().zip(0..).map(with_origin));
+            taken =
+                self.link.submit_all(submissions.into_iter().zip(0..).take(room).map(with_origin));
         }
         if taken < count {
             self.awaits_resume = true;
@@ -373,6 +401,10 @@ impl Conversation {
             self.channel.answer(read, Answers { first, resent: false, answers, proof: None });
         }
     }
+}
+
+fn not_welcomed() -> Goodbye {
+    malformed("wait for the welcome")
 }
 
 fn malformed(rule: impl Into<String>) -> Goodbye {

@@ -17,6 +17,7 @@ use meterline_client::{
     Identity, Inquirer, Route, Trouble,
     link::{Limits, Link, Sent, Sink, Verified},
 };
+use meterline_listener::Rates;
 use meterline_protocol::{
     AccountIndex, Group, Refusal, Statement,
     hub::{Answer, Answers, Denied, Finding, Query, Reply, Step},
@@ -73,6 +74,7 @@ impl Upstream {
     pub async fn open(
         route: Arc<Route>,
         identity: &Identity,
+        rates: &Arc<Rates>,
         relays: usize,
         workers: &Workers,
     ) -> Self {
@@ -83,7 +85,7 @@ impl Upstream {
             let thread = (first_thread + index) % workers.count();
             let route = route.clone();
             let identity = identity.clone();
-            let sink = Splitter::new(counters.clone());
+            let sink = Splitter::new(counters.clone(), rates.clone());
             let limits = Limits { queue: MAX_QUEUE, ..Limits::default() };
             let (opened, link) = oneshot::channel();
             workers.spawn(thread, async move {
@@ -154,6 +156,7 @@ struct Splitter {
     /// The payers that the hub has asked to be held back, and until when.
     held: BTreeMap<AccountIndex, Instant>,
     counters: Arc<Counters>,
+    rates: Arc<Rates>,
 }
 
 /// The answers to consecutive submissions of one channel.
@@ -177,8 +180,8 @@ impl Run {
 }
 
 impl Splitter {
-    fn new(counters: Arc<Counters>) -> Self {
-        Self { runs: Vec::new(), held: BTreeMap::new(), counters }
+    fn new(counters: Arc<Counters>, rates: Arc<Rates>) -> Self {
+        Self { runs: Vec::new(), held: BTreeMap::new(), counters, rates }
     }
 
     fn add(&mut self, sent: Sent<Origin>, answer: Answer, place: Option<usize>) {
@@ -227,6 +230,7 @@ impl Sink for Splitter {
         match outcome {
             Ok(verified) => {
                 let Statement { previous, epoch, attempt, .. } = verified.statement;
+                self.rates.count_served(sent.submission.voucher.provider);
                 let answer = Answer::Receipted(Step { previous, epoch, attempt });
                 self.add(sent, answer, Some(verified.place()));
             }

@@ -10,8 +10,6 @@ use crate::Relay;
 pub struct Vitals {
     /// Whether it has read the providers' keys from the ledger lately.
     pub knows_providers: bool,
-    pub connections: usize,
-    pub max_connections: usize,
     pub hubs: Vec<HubVitals>,
 }
 
@@ -43,7 +41,7 @@ impl Vitals {
     }
 }
 
-pub(crate) fn read(relay: &Relay, max_connections: usize) -> Vitals {
+pub(crate) fn read(relay: &Relay) -> Vitals {
     let mut hubs = Vec::new();
     for (&hub, upstream) in relay.hubs.read().iter() {
         hubs.push(HubVitals {
@@ -56,10 +54,5 @@ pub(crate) fn read(relay: &Relay, max_connections: usize) -> Vitals {
             resent: upstream.counters.resent.load(Relaxed),
         });
     }
-    Vitals {
-        knows_providers: relay.directory.is_current(),
-        connections: max_connections - relay.places.available_permits(),
-        max_connections,
-        hubs,
-    }
+    Vitals { knows_providers: relay.directory.is_current(), hubs }
 }

@@ -183,6 +183,9 @@ impl Seat {
             host.net = Arc::new(BitFlips(host.net));
         }
         let mut config = meterline_hub::Config {
+            private_listen: None,
+            listener: Default::default(),
+            weights: Vec::new(),
             hub,
             folder,
             listen,

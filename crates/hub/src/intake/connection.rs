@@ -2,19 +2,22 @@
 
 use std::{convert::Infallible, io, sync::Arc, time::Duration};
 
-use meterline_host::{Incoming, Stream, frame};
+use meterline_host::{Stream, frame};
+use meterline_listener::Frames;
 use meterline_protocol::{
     Delegation, ProvenProviders, PublicKey, Submission,
     hub::{Goodbye, MAX_DELEGATIONS, MAX_REQUEST, MAX_SUBMISSIONS, Party, Reply, Request},
 };
 use tokio::{
     io::{AsyncWriteExt, ReadHalf, WriteHalf},
-    sync::OwnedSemaphorePermit,
     time::timeout,
 };
 
-use super::desk::{Client, Desk, Seat};
-use crate::{Hub, door, queries};
+use super::{
+    desk::{Client, Desk, Seat},
+    ports::Arrival,
+};
+use crate::{Hub, hello, queries};
 
 /// For the handshake and the hello together.
 const GREETING: Duration = Duration::from_secs(5);
@@ -25,22 +28,13 @@ const ANONYMOUS_IDLE: Duration = Duration::from_secs(60);
 /// A buffer that a burst has grown beyond this is not kept.
 const KEPT_BUFFER: usize = 16 << 10;
 
-pub async fn run(
-    hub: Arc<Hub>,
-    desk: Arc<Desk>,
-    incoming: Box<dyn Incoming>,
-    porch: OwnedSemaphorePermit,
-) {
-    let mut frames = frame::Reader::new(MAX_REQUEST);
-    let greeted = tokio::select! {
-        biased;
-        greeted = timeout(GREETING, Box::pin(greet(&hub, incoming, &mut frames))) => greeted,
-        () = hub.door.must_make_way() => return,
-    };
-    let Ok(Some((stream, pass, key))) = greeted else { return };
-    drop(porch);
-    let client = Client::new(pass);
-    let seat = door::may_submit(client.pass.party).then(|| desk.seat(&client));
+pub async fn run(hub: Arc<Hub>, desk: Arc<Desk>, arrival: Arrival) {
+    let place = arrival.place.clone();
+    let mut frames = place.frames(MAX_REQUEST);
+    let greeted = timeout(GREETING, Box::pin(greet(&hub, arrival, &mut frames))).await;
+    let Ok(Some((stream, party, key))) = greeted else { return };
+    let client = Client::new(party, place);
+    let seat = hello::may_submit(party).then(|| desk.seat(&client));
     match seat {
         Some(None) => client.dismiss(Goodbye::Elsewhere),
         _ => client.reply(&Reply::Welcome),
@@ -62,17 +56,19 @@ pub async fn run(
 
 async fn greet(
     hub: &Hub,
-    incoming: Box<dyn Incoming>,
-    frames: &mut frame::Reader,
-) -> Option<(Stream, door::Pass, Option<PublicKey>)> {
+    Arrival { port, incoming, place }: Arrival,
+    frames: &mut Frames,
+) -> Option<(Stream, Party, Option<PublicKey>)> {
     let (mut stream, key) = incoming.secure().await.ok()?;
     let admitted = match frames.next(&mut stream).await {
-        Ok(Request::Hello(hello)) => door::admit(hub, hello, key).await,
+        Ok(Request::Hello(hello)) => {
+            hello::admit(hub, port, &place, hello, key).await.map(|()| hello.party)
+        }
         Ok(_) => Err(malformed("the first request must be a hello")),
         Err(error) => Err(explain(error)?),
     };
     match admitted {
-        Ok(pass) => Some((stream, pass, key)),
+        Ok(party) => Some((stream, party, key)),
         Err(goodbye) => {
             frame::send(&mut stream, &Reply::Goodbye(goodbye)).await.ok()?;
             stream.shutdown().await.ok().and(None)
@@ -86,10 +82,10 @@ async fn read(
     client: &Client,
     key: Option<PublicKey>,
     seat: Option<Seat<'_>>,
-    mut frames: frame::Reader,
+    mut frames: Frames,
     mut input: ReadHalf<Stream>,
 ) -> Result<Infallible, Option<Goodbye>> {
-    let party = client.pass.party;
+    let party = client.party;
     // A relay has checked its providers' keys itself.
     let mut proven = match (party, key) {
         (Party::Provider(_), Some(key)) => {
@@ -106,14 +102,21 @@ async fn read(
             _ => frames.next(&mut input).await,
         };
         // The ledger can withdraw a provider's or a relay's key while it is connected, as after a theft.
-        if door::may_submit(party) && door::speaks_for(hub, key, party) != Some(true) {
+        if hello::may_submit(party) && hello::speaks_for(hub, key, party) != Some(true) {
             return Err(Some(Goodbye::WrongKey));
         }
         match request.map_err(explain)? {
             Request::Submit(submissions) => {
                 let seat = seat.as_ref().ok_or_else(not_a_provider)?;
                 check_submissions(hub, proven.as_ref(), &submissions)?;
-                if !seat.submit(submissions) {
+                // The provider may have become established since its hello, or ceased to be.
+                hello::identify(hub, &client.place, party, key);
+                let providers = submissions.iter().map(|it| it.voucher.provider);
+                let reserved = match party {
+                    Party::Relay => submissions.len(),
+                    _ => hub.view.rates.spend(providers),
+                };
+                if !seat.submit(submissions, reserved) {
                     client.reply(&Reply::SlowDown);
                     seat.room().await;
                 }
@@ -179,8 +182,10 @@ fn not_a_provider() -> Goodbye {
 
 async fn write(client: &Client, mut output: WriteHalf<Stream>) -> io::Result<()> {
     let mut bytes = Vec::new();
+    let mut unsent = client.place.buffer();
     loop {
         let last = client.take_replies(&mut bytes).await;
+        unsent.set(bytes.len());
         let send = async {
             output.write_all(&bytes).await?;
             if last { output.shutdown().await } else { output.flush().await }
@@ -189,6 +194,7 @@ async fn write(client: &Client, mut output: WriteHalf<Stream>) -> io::Result<()>
         if last {
             return Ok(());
         }
+        unsent.set(0);
         bytes.clear();
         bytes.shrink_to(KEPT_BUFFER);
     }

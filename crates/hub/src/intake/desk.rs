@@ -4,6 +4,10 @@
 //! a *backlog*, and goes behind all who have none. So one that floods only lengthens its own
 //! queue; and when that is full it is no longer read. All of this belongs to one thread. The
 //! locks are never contended, and are there because a host may only be given `Send` jobs.
+//!
+//! Turns alone would let a thousand free identities starve a large provider. So the submissions of
+//! relays, and of established providers within their allowances, are *reserved*. They have lines of
+//! their own, which get four fifths of the thread's vouchers while anyone else is waiting.
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -12,6 +16,7 @@ use std::{
 };
 
 use meterline_host::frame;
+use meterline_listener::{Buffer, Place};
 use meterline_protocol::{
     GroupProof, Submission,
     hub::{Answer, Answers, Goodbye, Party, Reply},
@@ -20,7 +25,6 @@ use parking_lot::Mutex;
 use tokio::{sync::Notify, time::Instant};
 
 use super::ration::Ration;
-use crate::door::Pass;
 
 /// The most that a party gets in one turn, split between its connections.
 const TURN: usize = 64;
@@ -33,6 +37,9 @@ const CROWDED_WINDOW: usize = 64;
 const CROWDED: usize = 32_768;
 /// Nor while it has left this many bytes of replies untaken.
 const UNSENT_BYTES: usize = 64 << 10;
+
+/// How many reserved submissions are taken for each other one, while both kinds wait.
+const RESERVED_RATIO: isize = 4;
 
 pub struct Desk {
     window: usize,
@@ -47,7 +54,11 @@ struct DeskState {
     seated: BTreeMap<u64, Arc<Client>>,
     seats_given: u64,
     /// Those with submissions waiting, by [`Line`], next turn first.
-    lines: [VecDeque<Arc<Client>>; 2],
+    lines: [VecDeque<Ticket>; 2],
+    /// The same, for clients that have reserved submissions.
+    reserved_lines: [VecDeque<Ticket>; 2],
+    /// While this is above zero, `lines` go before `reserved_lines` (deficit round robin).
+    owed_to_others: isize,
     waiting: usize,
     /// How many the thread is waiting for.
     wanted: usize,
@@ -59,9 +70,16 @@ pub enum Line {
     Backlog,
 }
 
+/// A client's place in a line.
+struct Ticket {
+    client: Arc<Client>,
+    number: u64,
+}
+
 /// One connection, as the desk knows it.
 pub struct Client {
-    pub pass: Pass,
+    pub party: Party,
+    pub place: Place,
     /// Between its payers, while it has not enough for all.
     pub ration: Mutex<Option<Box<Ration>>>,
     state: Mutex<ClientState>,
@@ -69,9 +87,14 @@ pub struct Client {
     has_room: Notify,
 }
 
-#[derive(Default)]
 struct ClientState {
     waiting: VecDeque<Submission>,
+    /// How many of those are reserved.
+    reserved: usize,
+    /// The number of its newest ticket. The older ones are void.
+    ticket: u64,
+    /// The memory of `waiting` and `replies`.
+    buffer: Buffer,
     backlog_since: Option<Instant>,
     /// The number of the next submission to be answered.
     next_answer: u32,
@@ -117,7 +140,8 @@ impl Desk {
     }
 
     pub fn is_empty(&self, line: Line) -> bool {
-        self.state.lock().lines[line as usize].is_empty()
+        let state = self.state.lock();
+        state.lines[line as usize].is_empty() && state.reserved_lines[line as usize].is_empty()
     }
 
     pub fn waiting(&self) -> usize {
@@ -143,9 +167,21 @@ impl Desk {
     ) -> Option<(Arc<Client>, usize)> {
         let mut state = self.state.lock();
         loop {
-            let client = state.lines[line as usize].pop_front()?;
+            let (Ticket { client, number }, contest) = state.next_ticket(line)?;
             let mut theirs = client.state.lock();
-            let count = theirs.waiting.len().min(client.turn());
+            if number != theirs.ticket {
+                continue;
+            }
+            let mut count = theirs.waiting.len().min(client.turn());
+            match contest {
+                Contest::None => {}
+                Contest::WonByReserved => {
+                    count = count.min(theirs.reserved);
+                    state.owed_to_others += count as isize;
+                }
+                Contest::WonByOthers => state.owed_to_others -= RESERVED_RATIO * count as isize,
+            }
+            theirs.reserved = theirs.reserved.saturating_sub(count);
             batch.extend(theirs.waiting.drain(..count));
             state.waiting -= count;
             let (left, half) = (theirs.waiting.len(), state.window(self.window) / 2);
@@ -154,9 +190,11 @@ impl Desk {
             }
             if theirs.waiting.is_empty() {
                 theirs.backlog_since = None;
+                theirs.waiting.shrink_to(TURN);
+                theirs.charge();
             } else {
                 theirs.backlog_since.get_or_insert_with(Instant::now);
-                state.lines[Line::Backlog as usize].push_back(client.clone());
+                state.enqueue(&client, &mut theirs, Line::Backlog);
             }
             drop(theirs);
             if count > 0 {
@@ -167,24 +205,29 @@ impl Desk {
 }
 
 impl Seat<'_> {
-    /// Queues submissions. Returns whether the client has room for more.
-    pub fn submit(&self, submissions: Vec<Submission>) -> bool {
+    /// Queues submissions, of which so many are `reserved`. Returns whether there is room for more.
+    pub fn submit(&self, submissions: Vec<Submission>, reserved: usize) -> bool {
         let (mut desk, mut theirs) = (self.desk.state.lock(), self.client.state.lock());
         if theirs.dismissed || submissions.is_empty() {
             return true;
         }
+        let becomes_reserved = theirs.reserved == 0 && reserved > 0;
+        theirs.reserved += reserved;
         if theirs.waiting.is_empty() {
-            let line = &mut desk.lines[Line::Fresh as usize];
-            if line.is_empty() {
+            if desk.enqueue(self.client, &mut theirs, Line::Fresh) {
                 self.desk.arrived.notify_one();
             }
-            line.push_back(self.client.clone());
+        } else if becomes_reserved {
+            // It must not wait behind a flood for the turn that it had been given before.
+            let line = if theirs.backlog_since.is_some() { Line::Backlog } else { Line::Fresh };
+            desk.enqueue(self.client, &mut theirs, line);
         }
         if (desk.waiting + 1..=desk.waiting + submissions.len()).contains(&desk.wanted) {
             self.desk.arrived.notify_one();
         }
         desk.waiting += submissions.len();
         theirs.waiting.extend(submissions);
+        theirs.charge();
         theirs.waiting.len() < desk.window(self.desk.window)
     }
 
@@ -200,7 +243,50 @@ impl Seat<'_> {
     }
 }
 
+/// Which kind of client got a turn that both kinds wanted.
+enum Contest {
+    None,
+    WonByReserved,
+    WonByOthers,
+}
+
+impl ClientState {
+    fn charge(&mut self) {
+        self.buffer
+            .set(self.waiting.capacity() * size_of::<Submission>() + self.replies.capacity());
+    }
+}
+
 impl DeskState {
+    /// Puts a client at the end of a line, and takes it out of any other. Returns whether it is first.
+    fn enqueue(&mut self, client: &Arc<Client>, theirs: &mut ClientState, line: Line) -> bool {
+        let lines = if theirs.reserved > 0 { &mut self.reserved_lines } else { &mut self.lines };
+        theirs.ticket += 1;
+        lines[line as usize].push_back(Ticket { client: client.clone(), number: theirs.ticket });
+        lines[line as usize].len() == 1
+    }
+
+    fn next_ticket(&mut self, line: Line) -> Option<(Ticket, Contest)> {
+        let others = &mut self.lines[line as usize];
+        if others.is_empty() {
+            return Some((self.reserved_lines[line as usize].pop_front()?, Contest::None));
+        }
+        if self.reserved_lines.iter().all(VecDeque::is_empty) {
+            return Some((others.pop_front()?, Contest::None));
+        }
+        if self.owed_to_others > 0 {
+            return Some((others.pop_front()?, Contest::WonByOthers));
+        }
+        // A reserved backlog competes even with others who have none. Otherwise many small frames
+        // would keep it waiting.
+        let [fresh, backlog] = &mut self.reserved_lines;
+        let ticket = match line {
+            Line::Fresh => fresh.pop_front().or_else(|| backlog.pop_front()),
+            Line::Backlog => backlog.pop_front().or_else(|| fresh.pop_front()),
+        };
+        Some((ticket?, Contest::WonByReserved))
+    }
+
     fn window(&self, usual: usize) -> usize {
         if self.waiting < CROWDED { usual } else { CROWDED_WINDOW }
     }
@@ -215,20 +301,31 @@ impl Drop for Seat<'_> {
 }
 
 impl Client {
-    pub fn new(pass: Pass) -> Arc<Self> {
+    pub fn new(party: Party, place: Place) -> Arc<Self> {
+        let state = ClientState {
+            waiting: VecDeque::new(),
+            reserved: 0,
+            ticket: 0,
+            buffer: place.buffer(),
+            backlog_since: None,
+            next_answer: 0,
+            replies: Vec::new(),
+            dismissed: false,
+        };
         Arc::new(Self {
-            pass,
+            party,
+            place,
             ration: Mutex::default(),
-            state: Mutex::default(),
+            state: Mutex::new(state),
             has_replies: Notify::new(),
             has_room: Notify::new(),
         })
     }
 
     fn turn(&self) -> usize {
-        match self.pass.party {
+        match self.party {
             Party::Relay => RELAY_TURN,
-            _ => TURN.div_ceil(self.pass.connections()),
+            _ => TURN.div_ceil(self.place.connections()),
         }
     }
 
@@ -249,6 +346,7 @@ impl Client {
         }
         state.dismissed = matches!(reply, Reply::Goodbye(_));
         frame::put(&mut state.replies, reply);
+        state.charge();
         self.has_replies.notify_one();
     }
 
@@ -267,6 +365,7 @@ impl Client {
                 let mut state = self.state.lock();
                 if !state.replies.is_empty() {
                     swap(&mut state.replies, empty);
+                    state.charge();
                     self.has_room.notify_waiters();
                     return state.dismissed;
                 }

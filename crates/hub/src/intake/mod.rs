@@ -17,37 +17,37 @@ mod checkers;
 mod connection;
 mod desk;
 mod gauge;
+mod ports;
 mod ration;
 mod usher;
 
-use std::{collections::VecDeque, convert::Infallible, sync::Arc, time::Duration};
+use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use futures_util::{StreamExt, stream::FuturesOrdered};
-use meterline_host::{Incoming, Listener, Priority};
+use meterline_host::Priority;
+use meterline_listener::Runner;
 use meterline_protocol::hub::Goodbye;
 use meterline_replica::MAX_IN_FLIGHT;
 use meterline_verify::Verifier;
-use tokio::{
-    sync::{OwnedSemaphorePermit, mpsc},
-    task::JoinSet,
-    time::Instant,
-};
+use tokio::{sync::mpsc, task::JoinSet, time::Instant};
 
-pub use self::gauge::Surge;
-use self::{batch::Batch, checkers::Checkers, desk::Desk, usher::Usher};
+use self::{batch::Batch, checkers::Checkers, desk::Desk, ports::Arrival, usher::Usher};
+pub use self::{gauge::Surge, ports::Ports};
 use crate::{Hub, Phase};
 
 /// A busy thread works once in this long. That is what makes batches, and small ones are dear:
 /// each costs a wake-up, a signature, and a check of that at the client.
 const BEAT: Duration = Duration::from_micros(500);
 
-type Arrival = (Box<dyn Incoming>, OwnedSemaphorePermit);
+/// A thread is overloaded once this many submissions have been left waiting for this long.
+const OVERLOAD_QUEUE: usize = 1024;
+const OVERLOAD_TIME: Duration = Duration::from_millis(200);
 
-/// Starts the intake threads, and deals connections out to them.
-pub async fn run(hub: &Arc<Hub>, mut listener: Box<dyn Listener>) -> Infallible {
+/// Starts the intake threads, and the threads that accept connections for them.
+pub fn start(hub: &Arc<Hub>, ports: Ports) {
     let checkers = Checkers::start(hub);
     let start = |_| {
-        let (thread, arrivals) = mpsc::channel(hub.config.tuning.anonymous_connections);
+        let (thread, arrivals) = mpsc::channel(ports::MAX_ARRIVALS);
         hub.spawn(
             "intake",
             Priority::Coalesced(BEAT),
@@ -56,20 +56,16 @@ pub async fn run(hub: &Arc<Hub>, mut listener: Box<dyn Listener>) -> Infallible 
         thread
     };
     let threads: Vec<_> = (0..hub.config.tuning.intake_threads(&hub.host)).map(start).collect();
-    loop {
-        for thread in &threads {
-            let place = hub.door.place_on_porch().await;
-            let _ = thread.send((listener.accept().await, place)).await;
-        }
-    }
+    ports.accept_for(hub, &threads);
 }
 
 async fn serve(hub: Arc<Hub>, checkers: Arc<Checkers>, mut arrivals: mpsc::Receiver<Arrival>) {
-    let (desk, mut tasks) = (Arc::new(Desk::new(hub.config.tuning.window)), JoinSet::new());
+    let desk = Arc::new(Desk::new(hub.config.tuning.window));
+    let mut tasks = JoinSet::new();
     tasks.spawn(work(hub.clone(), checkers, desk.clone()));
-    while let Some((incoming, place)) = arrivals.recv().await {
-        while tasks.try_join_next().is_some() {}
-        tasks.spawn(connection::run(hub.clone(), desk.clone(), incoming, place));
+    let mut runner = Runner::start();
+    while let Some(arrival) = arrivals.recv().await {
+        runner.spawn(arrival.place.clone(), connection::run(hub.clone(), desk.clone(), arrival));
     }
 }
 
@@ -93,6 +89,7 @@ async fn pump(hub: &Hub, checkers: &Checkers, desk: &Desk) {
     let (mut lane, mut verifier) = (hub.replica.lane(), Verifier::new());
     let (mut checking, mut in_flight) = (FuturesOrdered::new(), VecDeque::<Batch>::new());
     let mut usher = Usher::new(hub.surge.clone(), Instant::now());
+    let mut kept_up_at = Instant::now();
     loop {
         let ahead = checking.len() + in_flight.len();
         tokio::select! {
@@ -111,6 +108,11 @@ async fn pump(hub: &Hub, checkers: &Checkers, desk: &Desk) {
             () = desk.has_waiting(Batch::least(ahead), usher.gauge.has_spare()), if ahead < MAX_IN_FLIGHT => {
                 let batch = Batch::gather(desk, &mut usher.gauge);
                 let was_full = batch.is_full();
+                if desk.waiting() < OVERLOAD_QUEUE {
+                    kept_up_at = Instant::now();
+                } else if kept_up_at.elapsed() > OVERLOAD_TIME {
+                    hub.view.rates.note_overload();
+                }
                 checking.push_back(checkers.check(hub, batch, &mut verifier));
                 if was_full {
                     // Lets the sockets be read and written before the next batch is cut.

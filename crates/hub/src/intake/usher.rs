@@ -68,6 +68,7 @@ impl Usher {
 #[cfg(test)]
 mod tests {
     use meterline_host::frame;
+    use meterline_listener::Listener;
     use meterline_protocol::{
         Amount, ProviderId, Signature, Submission, Voucher,
         hub::{MAX_REPLY, Party},
@@ -77,7 +78,7 @@ mod tests {
         super::desk::{Desk, Line},
         *,
     };
-    use crate::{Tuning, door::Door};
+    use crate::Tuning;
 
     fn submissions(count: usize) -> Vec<Submission> {
         let (account, signature) = ("0/0".parse().unwrap(), Signature([0; 64]));
@@ -96,19 +97,19 @@ mod tests {
     async fn a_backlog_goes_behind_the_rest_and_only_its_sender_is_asked_to_hold_back() {
         let tuning = Tuning::default();
         let desk = Desk::new(tuning.window);
-        let door = Door::new(&tuning, 100_000);
-        let pass = |id| door.enter(Party::Provider(ProviderId(id)), &tuning).unwrap();
-        let [flooded, calm] = [0, 1].map(|id| Client::new(pass(id)));
+        let listener = Listener::public(Default::default(), 100_000);
+        let flooded = Client::new(Party::Provider(ProviderId(0)), listener.take_place().await);
+        let calm = Client::new(Party::Provider(ProviderId(1)), listener.take_place().await);
         let mut usher = Usher::new(Arc::default(), Instant::now());
         tokio::time::advance(Duration::from_secs(6)).await;
         desk.open();
         let seats = [&flooded, &calm].map(|client| desk.seat(client).unwrap());
         let turn = |line| desk.next_turn(line, &mut Vec::new()).unwrap();
-        seats[0].submit(submissions(1000));
+        seats[0].submit(submissions(1000), 0);
         turn(Line::Fresh);
         for _ in 0..1000 {
-            seats[0].submit(submissions(64));
-            seats[1].submit(submissions(10));
+            seats[0].submit(submissions(64), 0);
+            seats[1].submit(submissions(10), 0);
             for (line, whose) in [(Line::Fresh, &calm), (Line::Backlog, &flooded)] {
                 let (client, count) = turn(line);
                 assert!(Arc::ptr_eq(&client, whose));

@@ -1,0 +1,97 @@
+//! Decides on a connection's hello, and tells the listener whom to charge for the connection.
+
+use std::time::Duration;
+
+use meterline_listener::{Caller, Class, Place};
+use meterline_protocol::{
+    PublicKey, VERSION,
+    hub::{Goodbye, Hello, Party},
+};
+
+use crate::Hub;
+
+/// How long a hello is held at a replica that is not serving. During an election none is, and
+/// turning clients away at once would only have them shake hands with each in turn.
+const PATIENCE: Duration = Duration::from_millis(300);
+
+/// The port that a connection came to.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Port {
+    Public,
+    /// It serves only the hub's relays and its operator.
+    Private,
+}
+
+/// Decides on a hello from the holder of `key`.
+pub async fn admit(
+    hub: &Hub,
+    port: Port,
+    place: &Place,
+    hello: Hello,
+    key: Option<PublicKey>,
+) -> Result<(), Goodbye> {
+    let (ledger, id, party) = (hub.config.network.ledger, hub.config.hub, hello.party);
+    if hello.version != VERSION {
+        return Err(Goodbye::Version { speaks: VERSION });
+    }
+    if (hello.ledger, hello.hub) != (ledger, id) {
+        return Err(Goodbye::WrongHub { ledger, hub: id });
+    }
+    if port == Port::Private && !matches!(party, Party::Relay | Party::Operator) {
+        return Err(Goodbye::Malformed("this port is only for relays and the operator".into()));
+    }
+    // A known party must not be evicted as a stranger while it waits for an election.
+    if speaks_for(hub, key, party) == Some(true) {
+        identify(hub, place, party, key);
+    }
+    let needs_service = !matches!(party, Party::Anyone | Party::Operator);
+    if needs_service && !hub.serves_within(PATIENCE).await {
+        return Err(Goodbye::Elsewhere);
+    }
+    if speaks_for(hub, key, party) != Some(true) {
+        // Our copy may lag. After a read it has all that the hub knew when the hello came (R3).
+        hub.replica.read(|_| ()).await.map_err(|_| Goodbye::Elsewhere)?;
+    }
+    match speaks_for(hub, key, party) {
+        None => Err(Goodbye::UnknownParty),
+        Some(false) => Err(Goodbye::WrongKey),
+        Some(true) => {
+            identify(hub, place, party, key);
+            Ok(())
+        }
+    }
+}
+
+/// Puts a connection in the class of its party, which must have been proved.
+pub fn identify(hub: &Hub, place: &Place, party: Party, key: Option<PublicKey>) {
+    match (party, key) {
+        (Party::Provider(provider), _) => place.identify_provider(provider, &hub.view.rates),
+        (Party::Payer(account), _) => place.identify(Class::Registered, Caller::Payer(account)),
+        (Party::Relay | Party::Operator, Some(key)) => {
+            place.identify(Class::Operator, Caller::Key(key))
+        }
+        (Party::Anyone, _) | (_, None) => {}
+    }
+}
+
+pub fn may_submit(party: Party) -> bool {
+    matches!(party, Party::Provider(_) | Party::Relay)
+}
+
+/// Whether `key` speaks for `party`, or `None` if this replica does not know the party.
+pub fn speaks_for(hub: &Hub, key: Option<PublicKey>, party: Party) -> Option<bool> {
+    let directory = &hub.view.directory;
+    Some(match party {
+        Party::Anyone => true,
+        Party::Provider(provider) => key == Some(directory.provider_key(provider)?),
+        Party::Payer(index) => {
+            let keys = directory.account(index)?.keys;
+            key == Some(keys.owner) || key == Some(keys.signer)
+        }
+        Party::Relay => key.is_some_and(|key| hub.view.head.borrow().terms.relays.contains(&key)),
+        Party::Operator => {
+            let owner = hub.view.head.borrow().terms.owner;
+            key.is_some_and(|key| key == hub.key.public() || Some(key) == owner)
+        }
+    })
+}

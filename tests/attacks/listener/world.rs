@@ -1,0 +1,119 @@
+//! A hub of three replicas, a relay, four validators and the ledger, with the parties of the tests.
+
+use std::{env, fs};
+
+use meterline_cluster::{Fleet, Group, Launch, Node, Plan};
+use meterline_protocol::{
+    AccountId, AccountIndex, Amount, HubId, LedgerId, PublicKey, SecretKey,
+    ledger::{GenesisAccount, GenesisProvider},
+};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use tempfile::TempDir;
+use tokio::sync::{Mutex, MutexGuard};
+
+pub const HUB: Group = Group::Hub(HubId(0));
+/// There are this many providers and this many accounts. Provider `n` is paid by account `n`.
+const PARTIES: u32 = 2000;
+/// The parties from this one on are the attacker's.
+pub const FIRST_HOSTILE: u32 = 200;
+pub const BUFFER_MIB: u64 = 64;
+/// With this many descriptors, a node has about a thousand places, which a test can fill.
+const LIMIT_DESCRIPTORS: &str = r#"ulimit -n 4096 && exec "$0" "$@""#;
+
+pub struct World {
+    pub fleet: Fleet,
+    _folder: TempDir,
+    _turn: MutexGuard<'static, ()>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Kind {
+    Hub,
+    Relay,
+    Validator,
+    Ledger,
+}
+
+/// One node's public port.
+#[derive(Clone)]
+pub struct Target {
+    pub kind: Kind,
+    pub address: String,
+    pub key: PublicKey,
+    pub ledger: LedgerId,
+}
+
+fn key(kind: u8, party: u32) -> SecretKey {
+    let mut seed = [kind; 32];
+    seed[..4].copy_from_slice(&party.to_le_bytes());
+    SecretKey::from_seed(seed)
+}
+
+pub fn provider_key(party: u32) -> SecretKey {
+    key(1, party)
+}
+
+pub fn payer_key(party: u32) -> SecretKey {
+    key(2, party)
+}
+
+pub fn account(party: u32) -> AccountId {
+    AccountId { hub: HubId(0), index: AccountIndex(party) }
+}
+
+impl World {
+    pub async fn start() -> Self {
+        // Each test tries to use up the machine, so they take turns.
+        static TURNS: Mutex<()> = Mutex::const_new(());
+        let turn = TURNS.lock().await;
+        let most = getrlimit(Resource::Nofile).maximum;
+        setrlimit(Resource::Nofile, Rlimit { current: most, maximum: most }).unwrap();
+
+        let mut plan = Plan::local(1, 3).unwrap();
+        plan.add_local_relays(1).unwrap();
+        plan.add_local_private_ports().unwrap();
+        plan.hub_tuning = toml::toml! {
+            tuning = { intake_threads = 1, checker_threads = 0 }
+            listener = { buffer_mib = (BUFFER_MIB as i64) }
+        };
+        plan.relay_tuning = toml::toml! { threads = 1 };
+        for party in 0..PARTIES {
+            let key = provider_key(party).public();
+            plan.providers.push(GenesisProvider { key, payee: key });
+            let owner = payer_key(party).public();
+            let deposit = Amount(1 << 40);
+            plan.hubs[0].accounts.push(GenesisAccount { owner, signer: owner, deposit, pairs: 10 });
+        }
+
+        let program = env::var("METERLINE").unwrap_or(env!("CARGO_BIN_EXE_meterline").into());
+        let mut launch = Launch::new("sh");
+        launch.leading_args = vec!["-c".into(), LIMIT_DESCRIPTORS.into(), program];
+        let folder = tempfile::tempdir().unwrap();
+        let fleet = Fleet::start(plan.write(folder.path()).await.unwrap(), launch).await.unwrap();
+        Self { fleet, _folder: folder, _turn: turn }
+    }
+
+    pub fn targets(&self, kinds: &[Kind]) -> Vec<Target> {
+        let layout = self.fleet.layout();
+        let ledger = layout.network.ledger;
+        let target =
+            |kind, address: &String, key| Target { kind, address: address.clone(), key, ledger };
+        let (hub_key, replicas) = &layout.hubs[0];
+        let mut targets = Vec::from_iter(replicas.iter().map(|it| target(Kind::Hub, it, *hub_key)));
+        targets.extend(layout.relays.iter().map(|it| target(Kind::Relay, &it.address, it.key)));
+        for validator in &layout.validators {
+            targets.push(target(Kind::Validator, &validator.proof_address, validator.key));
+        }
+        for address in &layout.network.addresses {
+            targets.push(target(Kind::Ledger, address, layout.network.key));
+        }
+        targets.retain(|target| kinds.contains(&target.kind));
+        targets
+    }
+}
+
+pub fn resident_mib(node: &Node) -> u64 {
+    let status = fs::read_to_string(format!("/proc/{}/status", node.pid().unwrap())).unwrap();
+    let kib = status.lines().find_map(|line| line.strip_prefix("VmRSS:")).unwrap();
+    kib.trim().trim_end_matches(" kB").parse::<u64>().unwrap() >> 10
+}
