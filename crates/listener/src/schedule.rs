@@ -21,6 +21,8 @@ const ACTIVE_ROUNDS: u64 = 256;
 const MIN_TURN_NS: u64 = 2_000;
 /// The most that a turn costs. A longer one means that the kernel gave the core to someone else.
 const MAX_TURN_NS: u64 = 5_000_000;
+/// Weights are kept in fixed point, and this stands for 1.
+const WEIGHT_UNIT: u64 = 1 << 16;
 
 /// `T` is whatever wakes a waiting connection.
 pub struct Schedule<T> {
@@ -34,10 +36,12 @@ struct Queue<T> {
     /// The credit that the class was given for the current round.
     quantum_ns: i64,
     last_active_round: Option<u64>,
-    /// The time that a connection which always wanted to run would have had so far.
+    /// The time that a connection of weight 1, which always wanted to run, would have had so far.
     virtual_ns: u64,
     /// Each entry also holds the cost of that connection's last turn.
     waiting: BTreeMap<Ticket, (T, u64)>,
+    /// The sum of the weights of all connections that hold a ticket.
+    ticket_weight: u64,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -52,13 +56,15 @@ pub struct Usage {
     /// The virtual time at which its last turn ended.
     finish_ns: u64,
     last_cost_ns: u64,
+    /// In units of [`WEIGHT_UNIT`].
+    weight: u64,
     /// It keeps its ticket, and so its place in the order, until it has run.
     ticket: Option<Ticket>,
 }
 
 impl Usage {
     pub fn new(class: Class) -> Self {
-        Self { class, finish_ns: 0, last_cost_ns: MIN_TURN_NS, ticket: None }
+        Self { class, finish_ns: 0, last_cost_ns: MIN_TURN_NS, weight: WEIGHT_UNIT, ticket: None }
     }
 
     pub fn class(&self) -> Class {
@@ -74,6 +80,7 @@ impl<T> Default for Schedule<T> {
             last_active_round: None,
             virtual_ns: 0,
             waiting: BTreeMap::new(),
+            ticket_weight: 0,
         };
         Self { queues: Class::ALL.map(queue), round: 0, tickets_issued: 0 }
     }
@@ -93,7 +100,10 @@ impl<T> Schedule<T> {
             return true;
         }
         let start_ns = usage.finish_ns.max(queue.virtual_ns);
-        self.tickets_issued += 1;
+        if usage.ticket.is_none() {
+            self.tickets_issued += 1;
+            queue.ticket_weight += usage.weight;
+        }
         let ticket = *usage.ticket.get_or_insert(Ticket { start_ns, number: self.tickets_issued });
         queue.waiting.insert(ticket, (waker(), usage.last_cost_ns));
         false
@@ -106,12 +116,15 @@ impl<T> Schedule<T> {
         let queue = &mut self.queues[usage.class as usize];
         queue.credit_ns -= cost_ns as i64;
         usage.last_cost_ns = cost_ns;
+        let old_weight = usage.weight;
+        usage.weight = ((weight * WEIGHT_UNIT as f64) as u64).max(1);
         // A turn for which nobody had to wait is not held against the connection later.
         if let Some(ticket) = usage.ticket.take() {
-            usage.finish_ns = ticket.start_ns + (cost_ns as f64 / weight) as u64;
+            usage.finish_ns = ticket.start_ns + cost_ns * WEIGHT_UNIT / usage.weight;
             // Virtual time must advance even if every turn goes to a new connection. Otherwise a
             // stream of new connections would keep all others from their second turn.
-            let fair_part_ns = cost_ns.div_ceil(queue.waiting.len() as u64 + 1);
+            let fair_part_ns = (cost_ns * WEIGHT_UNIT).div_ceil(queue.ticket_weight);
+            queue.ticket_weight -= old_weight;
             queue.virtual_ns = ticket.start_ns.max(queue.virtual_ns + fair_part_ns);
         }
         // Starting a round early spares a class that is within its share from ever queueing.
@@ -151,7 +164,9 @@ impl<T> Schedule<T> {
     /// Forgets a connection that has ended.
     pub fn cancel(&mut self, usage: &mut Usage) {
         if let Some(ticket) = usage.ticket.take() {
-            self.queues[usage.class as usize].waiting.remove(&ticket);
+            let queue = &mut self.queues[usage.class as usize];
+            queue.waiting.remove(&ticket);
+            queue.ticket_weight -= usage.weight;
         }
     }
 }

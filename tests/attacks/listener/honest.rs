@@ -23,8 +23,8 @@ const LARGEST_RATE: u32 = 500;
 const NEWCOMER_INTERVAL: Duration = Duration::from_millis(500);
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 
-/// How long each call of each kind took, or `None` if it failed or broke the promise.
-type Record = BTreeMap<String, Vec<Option<Duration>>>;
+/// How long each call of each kind took, or why it failed.
+type Record = BTreeMap<String, Vec<Result<Duration, String>>>;
 
 pub struct Honest {
     record: Arc<Mutex<Record>>,
@@ -54,7 +54,7 @@ impl Honest {
                 {
                     sleep(RETRY_INTERVAL).await;
                 }
-                true
+                Ok(())
             }
         });
 
@@ -64,11 +64,11 @@ impl Honest {
             let client = Client::connect(&network);
             async move {
                 let newest = async || Some(client.hub(HubId(0)).await.ok()?.newest_epoch());
-                let Some(first) = newest().await else { return false };
+                let first = newest().await.ok_or("the ledger did not answer")?;
                 while newest().await <= Some(first) {
                     sleep(RETRY_INTERVAL).await;
                 }
-                true
+                Ok(())
             }
         });
         honest
@@ -87,7 +87,12 @@ impl Honest {
         let pay = move |provider: Provider, payer: &SecretKey, total: u32| {
             let id = provider.id();
             let voucher = Voucher::sign(payer, ledger_id, account(id.0), id, Amount(total.into()));
-            async move { matches!(provider.accept(voucher, None).await, Outcome::Paid(_)) }
+            async move {
+                match provider.accept(voucher, None).await {
+                    Outcome::Paid(_) => Ok(()),
+                    failure => Err(format!("{failure:?}")),
+                }
+            }
         };
         for rank in 0..PROVIDERS {
             let provider = connect(first_party + rank);
@@ -103,7 +108,7 @@ impl Honest {
     }
 
     /// Begins a `call` after every `gap`. Its time counts from when it was due.
-    fn repeat<F: Future<Output = bool> + Send + 'static>(
+    fn repeat<F: Future<Output = Result<(), String>> + Send + 'static>(
         &mut self,
         name: String,
         gap: Duration,
@@ -120,7 +125,10 @@ impl Honest {
                     due = ticks.tick() => due,
                 };
                 let call = timeout(PROMISE.saturating_sub(due.elapsed()), call(turn));
-                calls.spawn(async move { (call.await == Ok(true)).then(|| due.elapsed()) });
+                calls.spawn(async move {
+                    call.await.map_err(|_| format!("call {turn} timed out"))??;
+                    Ok(due.elapsed())
+                });
             }
             let times = calls.join_all().await;
             record.lock().entry(name).or_default().extend(times);
@@ -139,8 +147,8 @@ impl Honest {
             let summary = format!("{name}: {} of {} served in 10 s", times.len(), calls.len());
             let median = times.get(times.len() / 2);
             println!("{summary}; median {median:.0?}, slowest {:.1?}", times.last());
-            if times.len() < calls.len() {
-                failures.push(summary);
+            if let Some(Err(first)) = calls.iter().find(|call| call.is_err()) {
+                failures.push(format!("{summary}; the first failure: {first}"));
             }
         }
         failures
