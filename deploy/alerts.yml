@@ -138,7 +138,7 @@ groups:
           summary: "Relay {{ $labels.instance }} serves nobody, so its providers have moved to the others. Its /readyz says why."
 
       - alert: RelayFillingUp
-        expr: meterline_relay_connections / meterline_relay_connection_limit > 0.8
+        expr: sum without (class) (meterline_listener_connections{port="public"}) / sum without (class) (meterline_listener_reserved_connections{port="public"}) > 0.8 and ignoring (port) meterline_relay_healthy
         for: 10m
         labels: { severity: ticket }
         annotations:

@@ -132,7 +132,7 @@ impl<T> Places<T> {
     /// Frees a place. It takes an idle connection from the caller that has the most, by the
     /// second-chance algorithm: `was_used` says whether one was used since it was last asked about.
     ///
-    /// If that connection is too young, this returns the time at which to try again.
+    /// If the first in line is too young, this returns the time at which to try again.
     pub fn evict_for_place(
         &mut self,
         now: Instant,
@@ -141,22 +141,24 @@ impl<T> Places<T> {
         let class = self.furthest_over_share(|members| members.connections);
         let members = &self.classes[class as usize];
         let &(count, _, caller) = members.by_connections.last().expect("the listener is full");
-        let mut chances = count.min(IDLE_SEARCH);
-        loop {
+        let mut first_spared = None;
+        for _ in 0..count.min(IDLE_SEARCH) {
             let theirs = &self.classes[class as usize].callers[&caller];
             let (_, &id) = theirs.first_key_value().expect("a listed caller has a connection");
             let entry = &self.entries[&id];
-            if now < entry.opened + MIN_AGE {
-                return Err(entry.opened + MIN_AGE);
+            let old_enough_at = entry.opened + MIN_AGE;
+            if now < old_enough_at {
+                return first_spared.map(|id| self.evict(id)).ok_or(old_enough_at);
             }
-            if chances == 0 || !was_used(&entry.handle) {
+            if !was_used(&entry.handle) {
                 return Ok(self.evict(id));
             }
-            chances -= 1;
+            first_spared.get_or_insert(id);
             self.counter += 1;
             let entry = self.remove(id).expect("it was just found");
             self.insert(id, Entry { position: self.counter, ..entry });
         }
+        Ok(self.evict(first_spared.expect("a listed caller has a connection")))
     }
 
     /// Frees the first place in a caller's order of eviction, if it has more than `most`.
