@@ -125,7 +125,7 @@ impl<T> Schedule<T> {
             // stream of new connections would keep all others from their second turn.
             let fair_part_ns = (cost_ns * WEIGHT_UNIT).div_ceil(queue.ticket_weight);
             queue.ticket_weight -= old_weight;
-            queue.virtual_ns = ticket.start_ns.max(queue.virtual_ns + fair_part_ns);
+            queue.virtual_ns += fair_part_ns;
         }
         // Starting a round early spares a class that is within its share from ever queueing.
         queue.credit_ns < queue.quantum_ns / 2

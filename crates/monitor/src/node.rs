@@ -33,3 +33,32 @@ fn answer(path: &str, vitals: Option<impl Vitals>) -> Response {
         _ => say(StatusCode::NOT_FOUND, "ask for /metrics, /healthz or /readyz"),
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use tokio::{
+        io::{AsyncReadExt, AsyncWriteExt},
+        net::TcpStream,
+        time::timeout,
+    };
+
+    use super::*;
+
+    #[tokio::test]
+    async fn silent_sockets_do_not_block_a_health_check() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let address = listener.local_addr().unwrap();
+        tokio::spawn(expose(listener, Probe::<meterline_validator::Vitals>::default()));
+        let mut silent = Vec::new();
+        for _ in 0..CONNECTIONS + 64 {
+            silent.push(TcpStream::connect(address).await.unwrap());
+        }
+        let mut check = TcpStream::connect(address).await.unwrap();
+        check.write_all(b"GET /healthz HTTP/1.0\r\n\r\n").await.unwrap();
+        let mut page = String::new();
+        timeout(Duration::from_secs(10), check.read_to_string(&mut page)).await.unwrap().unwrap();
+        assert!(page.ends_with("alive\n"), "{page}");
+    }
+}

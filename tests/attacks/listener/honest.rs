@@ -36,8 +36,8 @@ impl Honest {
     pub async fn start(world: &World) -> Self {
         let mut honest =
             Self { record: Arc::default(), stop: watch::Sender::new(()), streams: JoinSet::new() };
-        honest.pay_by_way_of(world, Kind::Hub, Kind::Relay, 0);
-        honest.pay_by_way_of(world, Kind::Relay, Kind::Hub, 100);
+        honest.pay_by_way_of(world, Kind::Hub, Kind::Relay, 0).await;
+        honest.pay_by_way_of(world, Kind::Relay, Kind::Hub, 100).await;
 
         let client = world.fleet.client().clone();
         let hub = client.hub(HubId(0)).await.unwrap();
@@ -75,7 +75,7 @@ impl Honest {
     }
 
     /// Starts providers that can reach only `way`, so that an attack on it cannot be dodged.
-    fn pay_by_way_of(&mut self, world: &World, way: Kind, not: Kind, first_party: u32) {
+    async fn pay_by_way_of(&mut self, world: &World, way: Kind, not: Kind, first_party: u32) {
         let net =
             Arc::new(Without(world.targets(&[not]).into_iter().map(|it| it.address).collect()));
         let ledger = world.fleet.ledger();
@@ -96,6 +96,8 @@ impl Honest {
         };
         for rank in 0..PROVIDERS {
             let provider = connect(first_party + rank);
+            // Calls that wait together for the hub to be looked up may change their order.
+            provider.connect(HubId(0)).await.unwrap();
             let payer = payer_key(first_party + rank);
             let gap = Duration::from_secs(1) * (rank + 1) / LARGEST_RATE;
             let call = move |turn| pay(provider.clone(), &payer, turn + 1);

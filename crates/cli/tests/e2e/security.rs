@@ -219,6 +219,50 @@ async fn strangers_who_take_every_anonymous_place_do_not_stop_a_claim() {
 }
 
 #[tokio::test]
+async fn a_fleet_that_listens_everywhere_keeps_its_private_ports_on_their_own_hosts() {
+    let mut plan = Plan::local(1, 1).unwrap();
+    plan.add_local_private_ports().unwrap();
+    plan.listen = Some([0, 0, 0, 0].into());
+    let folder = tempfile::tempdir().unwrap();
+    let layout = plan.write(folder.path()).await.unwrap();
+    for &node in &layout.nodes {
+        let config = fs::read_to_string(layout.folder_of(node).join("node.toml")).unwrap();
+        let public = if node.group.kind() == "validator" { "proofs_listen" } else { "listen" };
+        let table: toml::Table = config.parse().unwrap();
+        assert!(table[public].as_str().unwrap().starts_with("0.0.0.0:"), "{config}");
+        assert_eq!(config.matches("0.0.0.0").count(), 1, "{config}");
+    }
+}
+
+#[tokio::test]
+async fn a_relay_uses_the_private_port_of_a_hub_and_a_provider_may_not() {
+    let mut plan = Plan::local(1, 1).unwrap();
+    plan.add_local_relays(1).unwrap();
+    plan.add_local_private_ports().unwrap();
+    let private = plan.hubs[0].replicas[0].private.clone().unwrap();
+    let rig = Rig::start_with(plan, Launch::new(PROGRAM)).await;
+    let layout = rig.fleet.layout();
+
+    let stream = Tls::default().dial(&private, layout.hubs[0].0, Some(&rig.providers[0])).await;
+    let hello = Request::Hello(rig.hello(Party::Provider(ProviderId(0))));
+    let reply: Reply = Raw::new(stream.unwrap()).call(&hello).await;
+    assert!(matches!(reply, Reply::Goodbye(Goodbye::Malformed(_))), "{reply:?}");
+
+    // The hub comes back with its public port somewhere else, so only the private one is left.
+    let payer = rig.payer(0).await;
+    let voucher = payer.pay(ProviderId(0), PRICE).await.unwrap();
+    let replica = rig.fleet.members(HUB).next().unwrap();
+    replica.stop().await.unwrap();
+    let mut config = config_of(replica);
+    config["listen"] = "127.0.0.1:0".into();
+    fs::write(&replica.config, config.to_string()).unwrap();
+    replica.start().unwrap();
+    let provider = rig.provider(0).with_patience(EVER);
+    let outcome = provider.accept(voucher, Some(PRICE)).await;
+    assert!(matches!(outcome, meterline_client::Outcome::Paid(_)), "{outcome:?}");
+}
+
+#[tokio::test]
 async fn keys_are_private_and_never_logged() {
     let mut launch = Launch::new("env");
     launch.leading_args = vec!["RUST_LOG=trace".into(), PROGRAM.into()];

@@ -37,6 +37,9 @@ const CROWDED_WINDOW: usize = 64;
 const CROWDED: usize = 32_768;
 /// Nor while it has left this many bytes of replies untaken.
 const UNSENT_BYTES: usize = 64 << 10;
+/// The turn of a client with nothing reserved, while the desk is crowded. A newcomer waits for one
+/// turn of everyone in its line, and there may be thousands.
+const CROWDED_TURN: usize = 8;
 
 /// How many reserved submissions are taken for each other one, while both kinds wait.
 const RESERVED_RATIO: isize = 4;
@@ -173,6 +176,9 @@ impl Desk {
                 continue;
             }
             let mut count = theirs.waiting.len().min(client.turn());
+            if theirs.reserved == 0 && state.waiting >= CROWDED {
+                count = count.min(CROWDED_TURN);
+            }
             match contest {
                 Contest::None => {}
                 Contest::WonByReserved => {
