@@ -1,9 +1,16 @@
 """Sites that try to take more than they earn from an agent, or to act as it. tests/interop has more of their lies."""
 
+import asyncio
+
+import httpx
 import openai
 import pytest
+import requests
+from x402 import x402Client, x402ClientSync
+from x402.http.clients import x402_httpx_transport
 
-from meterline import Wallet, paying_client
+from meterline import Wallet, async_paying_client, paying_client
+from meterline.x402 import ANY_LEDGER, ClientScheme
 from parties import Gateway, Payer
 from receipts import decode, encode
 from world import HERE, PRICE, Account
@@ -22,6 +29,33 @@ def wallet(account):
 def test_one_get_cannot_take_the_budget(site, wallet):
     response = paying_client(wallet).get(f"{site}/impostor?price=4999000")
     assert (response.json()["error"]["code"], wallet.spent) == ("over_ceiling", 0)
+
+
+def get_with_requests(wallet, url):
+    scheme = ClientScheme(wallet)
+    session = requests.Session()
+    session.mount("http://", scheme.adapter(x402ClientSync().register(ANY_LEDGER, scheme)))
+    return session.get(url)
+
+
+def get_with_httpx(wallet, url):
+    scheme = ClientScheme(wallet)
+    transport = x402_httpx_transport(x402Client().register(ANY_LEDGER, scheme), scheme.transport())
+    return asyncio.run(httpx.AsyncClient(transport=transport).get(url, follow_redirects=True))
+
+
+def get_blocking(wallet, url):
+    return paying_client(wallet).get(url, follow_redirects=True)
+
+
+def get_async(wallet, url):
+    return asyncio.run(async_paying_client(wallet).get(url, follow_redirects=True))
+
+
+@pytest.mark.parametrize("get", [get_with_requests, get_with_httpx, get_blocking, get_async])
+def test_one_get_cannot_take_the_budget_by_redirects(site, wallet, get):
+    response = get(wallet, f"{site}/carousel?price=400000")
+    assert (wallet.spent, response.json()["error"]["code"]) == (800_000, "over_ceiling")
 
 
 @pytest.mark.parametrize("trick, code", [("endless", "overcharged"), ("wrong-sum", "false_bill")])

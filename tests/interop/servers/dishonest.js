@@ -83,6 +83,11 @@ const tricks = {
   "long-output": (call) => answer(call, { ...TRUE_BILL, usage: { ...USAGE, output: 1001 } }),
   "long-input": (call) => answer(call, { ...TRUE_BILL, usage: { ...USAGE, cached: 1000 } }),
   "no-bill": (call) => answer(call, undefined),
+  // Takes the payment, and sends the client on to an address that asks for another.
+  carousel: ({ response, query }) => {
+    response.setHeader("location", `?${query}`);
+    accept(response, { status: 307 }).end();
+  },
   relay,
   bounce: redirect,
 };

@@ -5,7 +5,7 @@ it. Each flow is a generator that yields a `Send` for every HTTP request, and is
 """
 
 import logging
-from collections.abc import Generator, Mapping
+from collections.abc import Generator, Iterable, Mapping
 from dataclasses import dataclass, field, replace
 from typing import TypeVar
 
@@ -68,16 +68,28 @@ Flow = Generator[Send, Reply, Result]
 
 
 class Call:
-    """`approved` is the terms that a stock x402 client chose. The call then pays those at once, and no others."""
+    """`approved` is the terms that a stock x402 client chose. The call then pays those at once, and no others.
+
+    `earlier` is what was signed for the requests that redirected to this one. They all share one ceiling.
+    """
 
     def __init__(
-        self, wallet: Wallet, offers: OfferCache, route: Route, url: str, body: bytes, approved: Terms | None = None
+        self,
+        wallet: Wallet,
+        offers: OfferCache,
+        route: Route,
+        url: str,
+        body: bytes,
+        approved: Terms | None = None,
+        earlier: Iterable[Step] = (),
     ) -> None:
         self.origin = route[1]
         #: Whether the response is a model's event stream, which has notes from the gateway and ends with the bill.
         self.is_metered_stream = False
         #: Why the wallet stopped paying. A stream reports it in place of the gateway's bare `payment_declined`.
         self.declined: PaymentError | None = None
+        #: All that counts towards the ceiling.
+        self.signed = list(earlier)
         self._wallet = wallet
         self._offers = offers
         self._route = route
@@ -87,7 +99,6 @@ class Call:
         #: What the call starts with. It is None until the route has named a price for this request.
         self._terms: Terms | None = None
         self._quote: Quote | None = None
-        self._signed: list[Step] = []
         #: The sum of the steps that the provider has accepted for this call.
         self._paid = 0
         #: The credit that its first payment counted on.
@@ -172,8 +183,8 @@ class Call:
             reply, settlement = yield from self._pay(Send())
 
         # The instance had less credit than we counted on. The step is now credit there, so we go back to that one.
-        if settlement and _code(settlement) == "meterline_short" and self._signed[-1].credit > 0:
-            whole_price = self._signed[-1].terms.price
+        if settlement and _code(settlement) == "meterline_short" and self.signed[-1].credit > 0:
+            whole_price = self.signed[-1].terms.price
             reply, settlement = yield from self._pay(Send(settlement.again), whole_price)
 
         if settlement and settlement.error:
@@ -245,8 +256,8 @@ class Call:
             raise PaymentError("not_approved", f"the wallet's approve callback failed: {error!r}") from error
         if not is_approved:
             raise PaymentError("not_approved", f"a payment of {proposal.amount} to {self.origin} was not approved")
-        step = self._wallet.sign(self._terms, self.origin, amount, self._signed)
-        self._signed.append(step)
+        step = self._wallet.sign(self._terms, self.origin, amount, self.signed)
+        self.signed.append(step)
         return step
 
     def _close(self, step: Step, settlement: Settlement | None, was_resent: bool = False) -> None:

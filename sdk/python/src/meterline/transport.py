@@ -18,7 +18,7 @@ from .call import Call, Flow, Reply, Send
 from .messages import Need, PaymentError, Terms
 from .offers import OfferCache
 from .stream import StreamReader, error_event
-from .wallet import Wallet
+from .wallet import Step, Wallet
 
 #: A server may wait 25 s for a hub's failover, and a model far longer for its first token.
 TIMEOUT = httpx2.Timeout(600, connect=5)
@@ -27,6 +27,8 @@ LIMITS = httpx2.Limits(max_connections=None, max_keepalive_connections=100)
 #: The most that is read of a 402's body, which holds the price table.
 MAX_OFFER_BYTES = 4 << 20
 _PAYMENT_TIMEOUT = httpx2.Timeout(30, connect=5)
+#: The key under which a request carries `signed_before`.
+SIGNED_BEFORE = "meterline.signed_before"
 
 
 def paying_client(wallet: Wallet) -> httpx2.Client:
@@ -37,6 +39,16 @@ def paying_client(wallet: Wallet) -> httpx2.Client:
 def async_paying_client(wallet: Wallet) -> httpx2.AsyncClient:
     """The same for `AsyncOpenAI` and `AsyncAnthropic`. It needs asyncio."""
     return httpx2.AsyncClient(transport=AsyncPayingTransport(wallet), timeout=TIMEOUT)
+
+
+def signed_before(request: httpx2.Request) -> list[Step]:
+    """What was signed for the requests that redirected to this one.
+
+    A client follows redirects above its transport, so each looks like a new call, and a site could take a ceiling
+    for each. But the client copies a request's extensions into the next, and so they all share this list.
+    """
+    steps: list[Step] = request.extensions.setdefault(SIGNED_BEFORE, [])
+    return steps
 
 
 class _Transport:
@@ -51,7 +63,13 @@ class _Transport:
 
     def _begin(self, request: httpx2.Request, approved: Terms | None) -> Call:
         route = (request.method, _origin(request), request.url.path)
-        return Call(self._wallet, self._offers, route, str(request.url), request.content, approved)
+        return Call(
+            self._wallet, self._offers, route, str(request.url), request.content, approved, signed_before(request)
+        )
+
+    def _end(self, request: httpx2.Request, call: Call, response: httpx2.Response) -> None:
+        # No redirect follows a success. If the caller then sends the same request again, that is a new call.
+        signed_before(request)[:] = [] if response.is_success else call.signed
 
     def _build(self, request: httpx2.Request, send: Send) -> Any:
         url = _origin(request) + send.path if send.path else request.url
@@ -93,6 +111,7 @@ class PayingTransport(_Transport, httpx2.BaseTransport):
             response = self.run(call.start(), request)
         except PaymentError as error:
             response = self._refusal(error)
+        self._end(request, call, response)
         if call.is_metered_stream:
             response = self._with_body(response, _Stream(self, call, request, response))
         return response
@@ -198,6 +217,7 @@ class AsyncPayingTransport(_Transport, httpx2.AsyncBaseTransport):
             response = await self.run(call.start(), request)
         except PaymentError as error:
             response = self._refusal(error)
+        self._end(request, call, response)
         if call.is_metered_stream:
             response = self._with_body(response, self._stream(call, request, response))
         return response

@@ -6,7 +6,7 @@ import httpx
 
 from .call import Call
 from .messages import approved_terms
-from .transport import LIMITS, AsyncPayingTransport, AsyncStream
+from .transport import LIMITS, AsyncPayingTransport, AsyncStream, signed_before
 from .wallet import Wallet
 
 
@@ -22,6 +22,8 @@ class SigningTransport(httpx.AsyncBaseTransport):
     async def handle_async_request(self, request: Any) -> Any:
         approved = approved_terms(request.headers.get("payment-signature"))
         if not approved:
+            # The client pays with a copy of this request, so the list that they share must be made now.
+            signed_before(request)
             return await self._inner.handle_async_request(request)
         del request.headers["payment-signature"]
         return await self._paying.pay_for(request, approved)

@@ -15,7 +15,7 @@ from x402.http.clients.requests import x402HTTPAdapter
 
 from .messages import approved_terms
 from .offers import OfferCache
-from .transport import PayingTransport
+from .transport import SIGNED_BEFORE, PayingTransport
 from .wallet import Wallet
 
 
@@ -26,12 +26,15 @@ class _SigningAdapter(HTTPAdapter):
     offers: OfferCache
 
     def send(self, request: Any, **options: Any) -> requests.Response:  # type: ignore[override]
+        # The hooks are the one object that a request shares with its copies, and with the redirects that follow it.
+        signed_before = request.hooks.setdefault(SIGNED_BEFORE, [])
         approved = approved_terms(request.headers.get("payment-signature"))
         if not approved:
             return super().send(request, **options)
         del request.headers["payment-signature"]
         network = _Network(partial(super().send, **options))
         converted = httpx2.Request(request.method, request.url, headers=dict(request.headers), content=request.body)
+        converted.extensions[SIGNED_BEFORE] = signed_before
         paid = PayingTransport(self.wallet, network, self.offers).pay_for(converted, approved)
         raw = urllib3.HTTPResponse(headers=dict(paid.headers), status=paid.status_code)
         response = self.build_response(request, raw)
