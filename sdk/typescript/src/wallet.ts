@@ -71,7 +71,9 @@ class Pair {
   spent = 0n;
   /** Until the first word of where the pair stands. */
   fresh = true;
-  /** Steps up to this total were guesses below an earlier run's total, and so cannot be spent. */
+  /** The totals that were signed while it was fresh. */
+  readonly guesses = new Set<bigint>();
+  /** An earlier run had signed up to this total, so guesses count towards a ceiling only above it. */
   voidUpTo = 0n;
   /** Unanswered, in the order signed. */
   open: Step[] = [];
@@ -104,11 +106,11 @@ class Pair {
   adopt(total: bigint): void {
     // An earlier run had signed past all that this one has, so ours cost nothing. This is granted
     // once only, or a provider could renew two agents' budgets with each other's vouchers.
-    if (this.fresh && total > this.highest) {
-      this.spent = 0n;
-      this.voidUpTo = this.highest;
-    }
+    if (this.fresh && total > this.highest) this.spent = 0n;
+    // A total that we did not guess is an earlier run's. One that we did may be our own voucher, sent back.
+    if (this.fresh && !this.guesses.has(total)) this.voidUpTo = min(total, this.highest);
     this.fresh = false;
+    this.guesses.clear();
     this.settled = max(this.settled, total);
     this.highest = max(this.highest, total);
   }
@@ -201,6 +203,7 @@ export class Wallet {
     const binding = this.#signer.bind(terms.ledger, terms.provider, total, origin);
     const step = { terms, origin, voucher, binding, start, amount: total - start, credit, believed: pair.settled };
     pair.open.push(step);
+    if (pair.fresh) pair.guesses.add(total);
     pair.highest += rise;
     pair.spent += rise;
     this.#spent += rise;
@@ -258,9 +261,10 @@ export class Wallet {
     const ranges = new Map([[pairKey(terms), [range]]]);
     for (const step of earlier) {
       const key = pairKey(step.terms);
-      if (step.voucher.total <= this.#pairs.get(key)!.voidUpTo) continue;
+      const { voidUpTo } = this.#pairs.get(key)!;
+      if (step.voucher.total <= voidUpTo) continue;
       if (!ranges.has(key)) ranges.set(key, []);
-      ranges.get(key)!.push([step.start, step.voucher.total]);
+      ranges.get(key)!.push([max(step.start, voidUpTo), step.voucher.total]);
     }
     const signed = [...ranges.values()].reduce((sum, ofPair) => sum + lengthOfUnion(ofPair), 0n);
     if (signed > this.perCall) {

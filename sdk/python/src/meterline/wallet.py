@@ -85,7 +85,9 @@ class _Pair:
     spent: int = 0
     #: Until the first word of where the pair stands.
     fresh: bool = True
-    #: Steps up to this total were guesses below an earlier run's total, and so cannot be spent.
+    #: The totals that were signed while it was fresh.
+    guesses: set[int] = field(default_factory=set)
+    #: An earlier run had signed up to this total, so guesses count towards a ceiling only above it.
     void_up_to: int = 0
     #: Unanswered, in the order signed.
     open: list[Step] = field(default_factory=list)
@@ -117,8 +119,11 @@ class _Pair:
         # once only, or a provider could renew two agents' budgets with each other's vouchers.
         if self.fresh and total > self.highest:
             self.spent = 0
-            self.void_up_to = self.highest
+        # A total that we did not guess is an earlier run's. One that we did may be our own voucher, sent back.
+        if self.fresh and total not in self.guesses:
+            self.void_up_to = min(total, self.highest)
         self.fresh = False
+        self.guesses.clear()
         self.settled = max(self.settled, total)
         self.highest = max(self.highest, total)
 
@@ -194,6 +199,8 @@ class Wallet:
             voucher = self._signer.sign(terms.ledger, terms.provider, total)
             binding = self._signer.bind(terms.ledger, terms.provider, total, origin)
             pair.open.append(Step(terms, origin, voucher, binding, start, credit, pair.settled))
+            if pair.fresh:
+                pair.guesses.add(total)
             pair.highest += rise
             pair.spent += rise
             self._spent += rise
@@ -249,8 +256,9 @@ class Wallet:
         ranges = {(terms.network, terms.provider): [(start, total)]}
         for step in earlier:
             key = (step.terms.network, step.terms.provider)
-            if step.voucher.total > self._pairs[key].void_up_to:
-                ranges.setdefault(key, []).append((step.start, step.voucher.total))
+            void_up_to = self._pairs[key].void_up_to
+            if step.voucher.total > void_up_to:
+                ranges.setdefault(key, []).append((max(step.start, void_up_to), step.voucher.total))
         signed = sum(map(_length_of_union, ranges.values()))
         if signed > self.per_call:
             message = f"this call would take {signed} in all, and the wallet's ceiling on one call is {self.per_call}"
