@@ -18,19 +18,18 @@ def check_raises(way, result, code):
     # The Vercel AI SDK keeps only the message of an error in Anthropic's format.
     reason = MESSAGES[code] if way.startswith("vercel messages") else code
     assert reason in f"{result.error} {result.reported}", (way, result)
-    # The Vercel AI SDK takes a failure before any output for a refused request. Whatever the server, its `textStream`
-    # reports those only to `onError`. Once there has been output it must raise, as all others always must.
-    is_refusal = way.startswith("vercel") and way.endswith("stream") and result.text == ""
-    assert result.error or is_refusal, f"{way} took {result.text!r} for a whole answer"
+    assert result.error, f"{way} took {result.text!r} for a whole answer"
 
 
 @pytest.mark.parametrize(
     "script, limits, code",
     [
         pytest.param("crash=40", {}, "upstream_failed", id="the server crashes"),
+        pytest.param("crash=0", {}, "upstream_failed", id="the server crashes before any output"),
         pytest.param("quit=40", {}, "upstream_failed", id="the server ends its body early"),
         pytest.param("cut=2000", {}, "stream_broken", id="the connection to the gateway is cut"),
         pytest.param("drop=2000", {}, "stream_broken", id="a proxy ends the body early"),
+        pytest.param("", {"per_call": 5000}, "over_ceiling", id="the wallet stops paying at the start"),
         pytest.param("", {"per_call": 12_000}, "over_ceiling", id="the wallet stops paying"),
     ],
 )
@@ -41,7 +40,7 @@ def test_an_early_end_raises(providers, streamer, account, script, limits, code)
         [result] = streamer.call(provider.call(way, f"batch=8 {script}"))
         check_raises(way, result, code)
         assert numbered(MAX_OUTPUT).startswith(result.text)
-        if way.endswith("stream") and script.startswith(("crash", "quit")):
+        if way.endswith("stream") and script in ("crash=40", "quit=40"):
             assert result.error and result.text
 
 
@@ -60,8 +59,10 @@ def test_a_stream_that_lacks_its_bill_raises(world, streamer, account):
 
 def test_an_answer_that_breaks_off_before_anything_is_released_raises_and_is_free(providers, streamer, account):
     provider = providers["stand-in"]
-    # The frameworks would retry such a failure for minutes.
-    names = [way for way in ways(streamer.name, ["whole"]) if way.startswith(("openai", "anthropic"))]
+    names = ways(streamer.name, ["whole"])
+    if streamer.name.endswith("typescript"):
+        # LangChain's TypeScript package would retry such a failure for minutes.
+        names = [way for way in names if not way.startswith("langchain")]
     for way, result in zip(names, streamer.call(*(provider.call(way, "crash=1") for way in names)), strict=True):
         check_raises(way, result, "upstream_failed")
     assert provider.books(account)[0] == 0

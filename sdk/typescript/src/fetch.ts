@@ -4,12 +4,13 @@
 // would take an exception for a network error, and retry. A stream that ends early gives an error event and then fails
 // its next read, because some clients ignore the one and some the other.
 
-import { setTimeout as sleep } from "node:timers/promises";
+import { setImmediate, setTimeout as sleep } from "node:timers/promises";
 
 import { Call, namesTerms, type Payer, type Reply, type Send } from "./call.js";
 import { type Need, PaymentError } from "./messages.js";
 import { OfferCache } from "./offers.js";
 import { errorEvent, StreamReader } from "./stream.js";
+import { ReadAhead } from "./vercel.js";
 import type { Wallet } from "./wallet.js";
 
 export type Fetch = typeof fetch;
@@ -51,7 +52,7 @@ export async function payFor(
 
   // A payment does not take the caller's signal. Cut off, it would leave a gap for the pair's other calls to wait at.
   const payments = new Sender(payer.inner, url, () => ({ ...init, signal: AbortSignal.timeout(PAYMENT_TIMEOUT_MS) }));
-  return meteredResponse(sender.response!, call, payments, signal);
+  return meteredResponse(sender.response!, call, payments, new ReadAhead(headers), signal);
 }
 
 /** Makes a call's requests one after another, and keeps the last response. */
@@ -114,7 +115,13 @@ async function readOffer(response: Response): Promise<string> {
 }
 
 /** The model's stream without the gateway's notes. It pays on the side, so that reading goes on meanwhile. */
-function meteredResponse(response: Response, call: Call, payments: Sender, signal?: AbortSignal): Response {
+function meteredResponse(
+  response: Response,
+  call: Call,
+  payments: Sender,
+  readAhead: ReadAhead,
+  signal?: AbortSignal,
+): Response {
   const source = (response.body ?? new Blob([]).stream()).getReader();
   const reader = new StreamReader(call);
   let payment: Promise<void> | undefined;
@@ -138,6 +145,7 @@ function meteredResponse(response: Response, call: Call, payments: Sender, signa
       if (chunk.done) return reader.finish();
       for (const event of reader.feed(decoder.decode(chunk.value, { stream: true }))) {
         if (typeof event === "string") {
+          readAhead.note(event);
           yield event;
           continue;
         }
@@ -158,7 +166,9 @@ function meteredResponse(response: Response, call: Call, payments: Sender, signa
       yield* events();
     } catch (error) {
       await close();
-      if (error instanceof PaymentError) yield errorEvent(error);
+      if (error instanceof PaymentError) yield* [...readAhead.end(), errorEvent(error)];
+      // A failure would overtake the events that are still in the client's chain of streams.
+      await setImmediate();
       throw error;
     }
     await close();
