@@ -42,6 +42,7 @@ def test_a_stream_ends_at_the_last_paid_token(world, streamer, account, tag, lim
     charged = world.charged(account)
     assert result.text == numbered(charged) and result.error.startswith(code)
     assert 100 <= charged == sum(paid(streamer)) <= min([399, *limits.values()])
+    assert world.work(tag)["calls"] == 1
 
 
 @pytest.mark.deposit(99)

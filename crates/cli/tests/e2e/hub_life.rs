@@ -76,6 +76,31 @@ async fn a_hub_is_retired_and_its_payers_move_before_or_after_the_freeze() {
 }
 
 #[tokio::test]
+async fn a_payer_exits_a_dead_hub_exactly_once_and_deposits_at_another() {
+    let mut plan = Plan::local(2, 1).unwrap();
+    plan.terms = Terms { lease_s: 20, silence: 14, backlog: 2, presentation: 12, ..plan.terms };
+    let rig = Rig::start_with(plan, Launch::new(PROGRAM)).await;
+    let terminal = Terminal::at(&rig);
+    terminal.accept(&rig, 7).await;
+    rig.client().settled(HubId(0)).await.unwrap();
+    let header = "role,hub,deposited,receipted,sealed,claimable,paid";
+    let statement = terminal.run("statement --csv --key agent", 0).await;
+    assert_eq!(statement, format!("{header}\npayer,0,{},7,7,0,0\n", DEPOSIT.0));
+    assert!(terminal.run("exit --key agent", 1).await.contains("is posting roots"));
+
+    rig.fleet.members(HUB).for_each(|node| node.kill());
+    let rest = DEPOSIT - Amount(7);
+    for refunded in [rest, Amount::ZERO] {
+        assert_eq!(terminal.json("exit --key agent").await["payer"]["refunded"], json!(refunded));
+    }
+    let statement = terminal.run("statement --csv --key agent", 0).await;
+    assert_eq!(statement, format!("{header}\npayer,0,{},,7,,{}\n", DEPOSIT.0, rest.0));
+
+    assert!(terminal.run("deposit 5 --key agent", 1).await.contains("frozen"));
+    assert_eq!(terminal.json("deposit 5 --hub 1 --key agent").await["available"], 5);
+}
+
+#[tokio::test]
 async fn running_clients_follow_a_hub_to_new_addresses() {
     let rig = Rig::start(1).await;
     let payer = rig.payer(0).await;

@@ -224,7 +224,8 @@ async fn leaders_killed_mid_stream_lose_no_token_and_charge_none_twice() {
     let shop = shop(3).await;
     let (gates, hub) = (["a", "b"].map(|name| shop.gate(name, "")), Group::Hub(HubId(0)));
     let (terms, agents) = (shop.model_terms(&gates[0]).await, [0, 1].map(|it| shop.agent(it)));
-    let paced = || Prompt { gap_us: 500, ..prompt(TOKENS) };
+    // The server does not wait for its readers, so output piles up at the gates during a failover.
+    let paced = || Prompt { gap_us: 500, lockstep: None, ..prompt(TOKENS) };
     let open = |n: usize| agents[n % 2].chat(&gates[n / 2 % 2].url, &terms, paced());
     let mut readers = join_all((0..12).map(open)).await;
 

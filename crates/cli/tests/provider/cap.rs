@@ -5,7 +5,10 @@ use meterline_client::{Error as ClientError, Outcome, Provider, Reason};
 use meterline_cluster::Group;
 use meterline_host::{Os, System, keyfile};
 use meterline_keeper::{Error, Keeper, Policy, Sharing, store::Purpose};
-use meterline_protocol::{Amount, Epoch, ProviderId, Submission, ledger::Terms};
+use meterline_protocol::{
+    Amount, Epoch, ProviderId, Submission,
+    ledger::{Action, Terms},
+};
 
 use crate::shop::{HUB, Shop, until};
 
@@ -85,6 +88,36 @@ async fn a_thief_takes_one_cap_however_it_repeats_and_dates_its_receipts() {
     }
     assert_eq!(served, 100 + PRICE);
     assert_eq!(keeper.exposure()[0].amount, Amount(100));
+}
+
+#[tokio::test]
+async fn a_payment_must_fit_to_the_unit_at_a_plausible_epoch_of_a_live_hub() {
+    let (shop, thief) = Shop::with_a_thief(Terms::default()).await;
+    let keeper = shop.keeper(capped(100));
+    let keep = async |total, epoch| {
+        let voucher = shop.sign(0, total);
+        keeper.keep(voucher, &thief.false_receipt(voucher, Epoch(epoch)), Purpose::Work).await
+    };
+    let objection = async |price: Option<u64>| {
+        let submission = keeper.provider().attempt(shop.sign(1, 50), price.map(Amount));
+        keeper.objection(&submission).await.unwrap()
+    };
+    let over = |room| Some(Reason::OverCap { room: Amount(room) });
+    keep(90, 4).await.unwrap();
+    assert_eq!((objection(Some(10)).await, objection(Some(11)).await), (None, over(10)));
+    assert!(matches!(keep(11, 1).await, Err(Error::Client(ClientError::AtCap(_)))));
+    keep(9, 1).await.unwrap();
+    assert_eq!(objection(None).await, None);
+    keep(1, 1).await.unwrap();
+    assert_eq!(objection(None).await, over(0));
+
+    // With a higher cap there is room again, so only the freeze is in the way.
+    let owner = keyfile::read(&shop.fleet.layout().owner_key_file(HUB)).unwrap();
+    shop.fleet.ledger().execute(&owner, Action::Freeze { hub: HUB }).await.unwrap();
+    let keeper = shop.keeper(capped(1000));
+    let voucher = shop.sign(1, PRICE);
+    let kept = keeper.keep(voucher, &thief.false_receipt(voucher, Epoch(1)), Purpose::Work).await;
+    assert!(matches!(kept, Err(Error::Client(ClientError::Frozen(_)))), "{kept:?}");
 }
 
 #[tokio::test]

@@ -112,6 +112,24 @@ async fn a_repeated_receipt_counts_again_unless_its_attempt_is_a_retry() {
     }
 }
 
+#[tokio::test]
+async fn the_highest_receipt_is_kept_in_any_order_and_no_step_overflows_the_count() {
+    let folder = tempfile::tempdir().unwrap();
+    let store = open(folder.path()).unwrap();
+    let payers = payers(&store, 1);
+    let highest = play(&store, &payers, 3).await;
+    play(&store, &payers, 2).await;
+    assert_eq!(contents(&store).await.unwrap().receipts, highest);
+
+    let (voucher, mut receipt) = highest[0].clone();
+    receipt.statement.previous = Amount::ZERO;
+    receipt.statement.total = Amount::MAX;
+    let limit = Amount::MAX;
+    let deposit = Deposit { voucher, receipt, purpose: Purpose::Work, rooted: Epoch(0), limit };
+    let verdict = store.deposit(deposit).await.unwrap();
+    assert_eq!((verdict.is_taken, verdict.used), (false, STEP + STEP));
+}
+
 /// Writes the files of a store whose process was killed.
 fn lay_out(files: &[Vec<u8>; 3]) -> tempfile::TempDir {
     let folder = tempfile::tempdir().unwrap();
@@ -159,6 +177,8 @@ async fn a_flipped_bit_is_harmless_or_is_reported_and_the_files_are_kept() {
                 Err(error) => {
                     assert!(matches!(error, Error::Damaged { .. }), "{name} at {place}: {error}");
                     assert!(read_files(folder.path()) == damaged, "{name} at {place} was changed");
+                    let again = async { contents(&open(folder.path())?).await };
+                    assert!(again.await.is_err(), "{name} at {place} was reported only once");
                     reported += 1;
                 }
             }
