@@ -102,7 +102,11 @@ impl FacilitatorArgs {
             "give --count-listen to one instance, and only --count-address to the others",
         )?;
         let key = self.key.read()?;
-        let till = Till::open(client, key, &self.folder, claim_every, self.cap, &sharing).await?;
+        // No setting of a facilitator says that it is the only one.
+        let may_have_peers = true;
+        let till =
+            Till::open(client, key, &self.folder, claim_every, self.cap, &sharing, may_have_peers)
+                .await?;
         let vitals = till.vitals();
         probe.attach(move || vitals.clone());
         let shutdown = ready(&listener)?;

@@ -99,6 +99,11 @@ pub struct HubRecord {
     checked_log_end: u64,
     /// The hub is frozen and has paid all that it ever will, so it needs no more attention.
     pub is_retired: bool,
+    /// What the root of a frozen hub pays beyond all that was taken there. It is fixed when the
+    /// hub is retired, since the count is then dropped.
+    pub final_surplus: Amount,
+    /// The attempts that were given credit out of that surplus, by their ids.
+    pub recovered: BTreeMap<[u8; 8], Amount>,
 }
 
 impl HubRecord {
@@ -106,6 +111,25 @@ impl HubRecord {
     pub fn needs_receipt(&self, epoch: Epoch, log_id: u64) -> bool {
         let is_checked = epoch <= self.checked_epoch && log_id < self.checked_log_end;
         !is_checked && !self.is_retired
+    }
+
+    /// What the newest root pays beyond all that this store and its members can have taken.
+    /// A member cannot tell, so for it this is zero.
+    pub fn surplus(&self, takings: &Takings) -> Amount {
+        match self {
+            Self { is_retired: true, .. } => self.final_surplus,
+            Self { is_member: true, .. } => Amount::ZERO,
+            _ => self.count.earned().saturating_sub(takings.used()),
+        }
+    }
+
+    /// Sets `step` of the surplus aside for an attempt, if that much is left. It can be repeated.
+    pub fn recover(&mut self, takings: &Takings, attempt: [u8; 8], step: Amount) -> bool {
+        let left = self.surplus(takings).saturating_sub(sum(self.recovered.values().copied()));
+        if step <= left {
+            self.recovered.insert(attempt, step);
+        }
+        self.recovered.contains_key(&attempt)
     }
 
     /// Notes that a root was found to hold the receipts that it should.

@@ -219,6 +219,12 @@ impl Hubs {
         Ok(self.learn(self.provider.client().hub(id).await?))
     }
 
+    /// Our leaf in the hub's newest root.
+    pub async fn earnings(&self, hub: &Hub) -> Result<Earnings, Error> {
+        self.read_leaf(hub).await?;
+        Ok(hub.standing.lock().earnings.unwrap_or_default())
+    }
+
     /// Reads our leaf in the newest root, unless the store has it or the hub is retired.
     async fn read_leaf(&self, hub: &Hub) -> Result<(), Error> {
         if !hub.standing.lock().is_behind() {

@@ -282,6 +282,13 @@ impl Keeper {
         Ok(None)
     }
 
+    /// Has the hub looked up on the ledger soon, because it says that it is frozen.
+    pub async fn expect_news(&self, hub: HubId) {
+        if let Ok(hub) = self.hubs.get(hub).await {
+            hub.standing.lock().want_news();
+        }
+    }
+
     /// The last step of taking a payment: counts a verified receipt against the cap, and saves it.
     ///
     /// An [`Error::Client`] means that nothing was taken, and says why you must not serve yet.

@@ -120,6 +120,16 @@ def test_connections_that_are_held_open_keep_no_payer_out(world, start_gateway, 
         assert read_stream(stream, honest.top_up).text == numbered(20), "the oldest connection of all was safe"
 
 
+def test_a_payer_that_abandons_its_calls_cannot_take_the_places_of_all_calls(world, start_gateway, stand_in, account):
+    """An answer that waits for its money keeps its place for a minute, and needs no connection for that."""
+    gateway = start_gateway(stand_in, settings="max_connections = 64", model="prepay_percent = 0")
+    hog = Payer(gateway, world.open_accounts([1_000_000])[0])
+    hauls = [hog.call(ask(""), on_need=lambda need: None) for _ in range(100)]
+    assert Payer(gateway, account).call(ask("", max_tokens=10)).status == 200
+    assert [haul.status for haul in hauls] == [402] * 32 + [503] * 68
+    assert all(haul.charged == 0 for haul in hauls[32:])
+
+
 def test_stalled_uploads_neither_fill_the_memory_nor_keep_large_prompts_out(start_gateway, stand_in, account):
     gateway = start_gateway(stand_in)
     size = 4_000_000

@@ -1,20 +1,24 @@
 //! However a payment or a request ends, its step is work or credit, and never both for a whole answer.
 
-use std::mem::replace;
+use std::{mem::replace, time::Duration};
 
 use futures_util::future::join_all;
+use meterline_client::keyfile;
+use meterline_cluster::Group;
 use meterline_gate::x402::{self, Payment};
+use meterline_protocol::{HubId, ledger::Action};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value::Null;
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::TcpStream,
     task::spawn_blocking,
+    time::{sleep, timeout},
 };
 
 use crate::{
     PROGRAM, shop,
-    world::{PRICE, Server, Shop},
+    world::{EVER, PRICE, Server, Shop},
 };
 
 #[tokio::test]
@@ -52,6 +56,46 @@ async fn a_copy_that_lands_after_its_payment_was_refused_is_work_or_credit() {
     assert_eq!(pay(&work, 0, 3).await.reason(), "meterline_replay");
     assert_eq!(agents[1].buy(&work, &terms, 1, &Null).await.status(), 200);
     assert_eq!(shop.api.calls(), 6 + served);
+}
+
+#[tokio::test]
+async fn a_payment_that_is_undecided_when_its_hub_freezes_is_credit_if_the_root_pays_for_it() {
+    let (shop, relay) = Shop::relayed(PROGRAM.into()).await;
+    let gate = shop.gate("a", "");
+    let terms = shop.terms(PRICE);
+    let [honest, replayer] = [0, 1].map(|payer| shop.agent(payer));
+    let work = format!("{}/work", gate.url);
+    for _ in 0..3 {
+        assert_eq!(replayer.buy(&work, &terms, PRICE, &Null).await.status(), 200);
+    }
+
+    // The root will hold the first two vouchers, but the second has bought work already.
+    relay.mute();
+    let payments = [
+        honest.payment(&terms, PRICE, PRICE),
+        replayer.payment(&terms, 3 * PRICE, 2 * PRICE),
+        shop.agent(2).payment(&terms, 5 * PRICE, 1),
+    ];
+    let _requests = join_all(payments.iter().map(|it| begin(&gate, "/work", it, "\r\n"))).await;
+    shop.await_metric(&gate, "till_undecided", 3).await;
+    let newest = async || shop.fleet.client().hub(HubId(0)).await.unwrap().newest;
+    let rooted = async {
+        while newest().await.is_none_or(|it| it.root.providers.sum < 4 * PRICE) {
+            sleep(Duration::from_millis(100)).await;
+        }
+    };
+    timeout(EVER, rooted).await.unwrap();
+    drop(gate);
+    shop.fleet.members(Group::Hub(HubId(0))).for_each(|node| node.kill());
+    let owner = keyfile::read(&shop.fleet.layout().owner_key_file(HubId(0))).unwrap();
+    shop.fleet.ledger().execute(&owner, Action::Freeze { hub: HubId(0) }).await.unwrap();
+
+    // The second start shows that the credit is in the store, and is given only once.
+    for _ in 0..2 {
+        let gate = shop.gate("a", "");
+        shop.await_metric(&gate, "till_undecided", 0).await;
+        assert_eq!(shop.metric(&gate, "till_owed").await, PRICE as f64);
+    }
 }
 
 #[tokio::test]

@@ -78,6 +78,12 @@ impl Provider {
         }
     }
 
+    /// What `account` has paid us in all, by the hub's newest root.
+    pub async fn pair_total(&self, hub: &HubInfo, account: AccountIndex) -> Result<Amount, Error> {
+        let mut pairs = self.client.pair_leaves(hub, self.id, &self.key, &[account]).await?;
+        Ok(pairs.items.remove(0).total)
+    }
+
     /// Fetches what presenting these accounts' receipts would need, under the hub's newest root.
     pub async fn exit_proofs(
         &self,

@@ -3,9 +3,8 @@
 use std::sync::Arc;
 
 use meterline_protocol::Amount;
-use tokio::sync::OwnedSemaphorePermit;
 
-use super::Gate;
+use super::{Gate, fairness::Place};
 use crate::{
     billing::{Call, Outcome},
     till::{Funds, Item},
@@ -20,19 +19,19 @@ pub struct CallFunds {
     item: Item,
     /// What checkpoints have charged so far. It is no longer part of `funds`.
     charged: Amount,
-    /// A call can outlive its connection, so the limit on connections does not bound calls.
-    _slot: OwnedSemaphorePermit,
+    /// Its place among the calls under way.
+    place: Option<Place>,
 }
 
 impl CallFunds {
-    pub fn new(
-        gate: Arc<Gate>,
-        call: Call,
-        funds: Funds,
-        item: Item,
-        slot: OwnedSemaphorePermit,
-    ) -> Self {
-        Self { gate, call, funds, item, charged: Amount::ZERO, _slot: slot }
+    pub fn new(gate: Arc<Gate>, call: Call, funds: Funds, item: Item) -> Self {
+        let place = gate.open_calls.take(funds.signer());
+        Self { gate, call, funds, item, charged: Amount::ZERO, place }
+    }
+
+    /// Whether the call may run. If not, the gateway or this payer has too many under way.
+    pub fn has_place(&self) -> bool {
+        self.place.is_some()
     }
 
     /// All that the call has been given.

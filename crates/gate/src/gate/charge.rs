@@ -78,6 +78,8 @@ impl Gate {
             Ok(taken) => taken,
             Err(refusal) => return refusal,
         };
+        // A payer that hangs up pays the true cost, so the API's answer is awaited without the payer.
+        let place = price.cost_header.as_ref().and_then(|_| self.open_calls.take(funds.signer()));
         let charge = Charge {
             funds,
             item: Item::new(path, None),
@@ -86,15 +88,10 @@ impl Gate {
             is_uploaded: Arc::default(),
         };
         let forward = charge.forward(Request::from_parts(head, body), price.cost_header.clone());
-        // A payer that hangs up pays the true cost, so the API's answer is awaited without the payer.
-        let slot = price
-            .cost_header
-            .as_ref()
-            .and_then(|_| self.call_slots.clone().try_acquire_owned().ok());
-        let served = match slot {
-            Some(slot) => {
+        let served = match place {
+            Some(place) => {
                 detached(async move {
-                    let _slot = slot;
+                    let _place = place;
                     forward.await
                 })
                 .await

@@ -32,7 +32,7 @@ use tokio::{
 pub use self::config::Config;
 use self::{
     calls::{Calls, Message},
-    fairness::{Fairness, PaidConnection},
+    fairness::{Place, Places},
     memory::MemoryBudget,
     offer::Offer,
     routes::{Price, Routes},
@@ -43,7 +43,7 @@ use crate::{
     Origin, Till, Vitals,
     binding::BindingChecker,
     failure::Failure,
-    http::{self, Request, Response},
+    http::{self, Connection, Protection, Request, Response},
     till::{Funds, Sale},
     vitals::GateFigures,
     x402::{self, Bill, Need, Payload, Payment},
@@ -61,8 +61,10 @@ pub struct Gate {
     till: Till,
     upstream: Upstream,
     calls: Calls,
-    fairness: Fairness,
-    call_slots: Arc<Semaphore>,
+    /// The connections that are safe from eviction, because they carry paid work.
+    protected_connections: Places,
+    /// A call can outlive its connection, so the limit on connections does not bound calls.
+    open_calls: Places,
     parser_slots: Arc<Semaphore>,
     unpaid_requests: MemoryBudget,
     unpaid_answers: MemoryBudget,
@@ -73,7 +75,7 @@ pub struct Gate {
 /// A payment that has its receipt, and the connection that it came on.
 struct Paid {
     sale: Sale,
-    connection: Option<PaidConnection>,
+    connection: Option<(Protection, Place)>,
 }
 
 /// The response to a payment that was taken, and what its settlement should say of the money.
@@ -106,16 +108,25 @@ impl Gate {
         let client = Client::connect(&Network::read(&config.network_file)?);
         let claim_every = Duration::from_secs(config.claim_every_s.get().into());
         let sharing = config.sharing()?;
-        let till =
-            Till::open(client, key, &config.folder, claim_every, config.cap, &sharing).await?;
+        let may_have_peers = config.instance.is_some();
+        let till = Till::open(
+            client,
+            key,
+            &config.folder,
+            claim_every,
+            config.cap,
+            &sharing,
+            may_have_peers,
+        )
+        .await?;
         Ok(Self {
             routes,
             bindings: BindingChecker::new(till.ledger(), config.origins.clone()),
             till,
             upstream,
             calls: Calls::new(config.instance.as_deref()),
-            fairness: Fairness::new(config.max_connections.get()),
-            call_slots: Arc::new(Semaphore::new(config.max_connections.get())),
+            protected_connections: Places::new(config.max_connections.get()),
+            open_calls: Places::new(config.max_connections.get()),
             parser_slots: Arc::new(Semaphore::new(PARSERS)),
             unpaid_requests: MemoryBudget::new(UNPAID_BYTES.max(config.max_prompt_bytes.get())),
             unpaid_answers: MemoryBudget::new(UNPAID_BYTES),
@@ -247,8 +258,11 @@ impl Gate {
 
     fn paid(&self, sale: Sale, payload: &Payload, request: &Extensions) -> Paid {
         self.bindings.remember(payload.signer);
-        let connection = request.get().expect("the server gives every request its connection");
-        Paid { sale, connection: self.fairness.protect(connection, payload.signer) }
+        let connection: &Connection = request.get().expect("the server gives every request one");
+        // Even a connection that gets no place is now evicted after all that have never paid.
+        let protection = connection.protect();
+        let place = self.protected_connections.take(payload.signer);
+        Paid { sale, connection: place.map(|place| (protection, place)) }
     }
 
     fn with_settlement(&self, served: Served, paid: Paid) -> Response {

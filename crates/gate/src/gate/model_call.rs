@@ -79,14 +79,12 @@ impl Gate {
         *request.uri_mut() = path.parse().expect("a route's path was checked at the start");
         *request.headers_mut() = headers_for_server(&head, &call)?;
 
-        let slot = self.call_slots.clone().try_acquire_owned();
-        let slot = slot.map_err(|_| busy("too many calls are under way"))?;
         let (funds, paid) =
             self.take_first_payment(&head, &Offer::Call(endpoint, call.quote)).await?;
         let payer = funds.account();
         let item = Item::new(path, Some(&call.model.name));
         Ok(Admitted {
-            funds: CallFunds::new(self.clone(), call, funds, item, slot),
+            funds: CallFunds::new(self.clone(), call, funds, item),
             paid,
             payer,
             request,
@@ -147,6 +145,9 @@ fn headers_for_server(head: &request::Parts, call: &Call) -> Result<HeaderMap, B
 
 /// Sends a call to the model server, and makes the payer's response from its answer.
 async fn run(funds: CallFunds, request: hyper::Request<http::Body>, payer: AccountId) -> Served {
+    if !funds.has_place() {
+        return give_for_free(funds, busy("too many calls are under way")).await;
+    }
     let gate = funds.gate.clone();
     let began = Instant::now();
     let (mut head, body) = match gate.upstream.call(request, Some(payer)).await {

@@ -244,6 +244,13 @@ impl Attempt {
         Funds::new(self.book.clone(), self.open.submission.voucher.account, self.open.signer, step)
     }
 
+    /// Ends an attempt that has no receipt, but that a frozen root pays for. Its price is credit.
+    pub fn recovered(self) {
+        self.book.store.append(Change::Recovered(self.open.submission.attempt));
+        let step = self.open.submission.price.expect("every attempt has a price");
+        drop(self.paid(step));
+    }
+
     pub fn refused(mut self) {
         self.close_unpaid();
     }

@@ -31,12 +31,20 @@ pub struct Decider {
     pub keeper: Keeper,
     pub book: Book,
     pub figures: Arc<Figures>,
+    /// Whether the keeper's count covers all of the provider's instances.
+    counts_all_instances: bool,
     waiting: Mutex<BTreeMap<HubId, Arc<Semaphore>>>,
 }
 
 impl Decider {
-    pub fn new(keeper: Keeper, book: Book) -> Self {
-        Self { keeper, book, figures: Arc::default(), waiting: Mutex::default() }
+    pub fn new(keeper: Keeper, book: Book, counts_all_instances: bool) -> Self {
+        Self {
+            keeper,
+            book,
+            figures: Arc::default(),
+            counts_all_instances,
+            waiting: Mutex::default(),
+        }
     }
 
     /// Decides a payment that a request carries. It is written down only once it can be sent, so
@@ -80,10 +88,17 @@ impl Decider {
             && let Ok(Some(reason)) = self.keeper.objection(&submission).await
             && reason.is_final()
         {
-            attempt.refused();
-            return Ok(Err(reason));
+            return self.close_unreceipted(attempt, reason).await;
         }
         match self.keeper.provider().submit(submission).await {
+            // The hub may have accepted an earlier copy. The attempt stays open until we have read
+            // of the freeze on the ledger, and the frozen root then decides it.
+            Outcome::Refused(Reason::Hub(Refusal::Frozen))
+                if !is_first || self.may_have_strayed(&attempt) =>
+            {
+                self.keeper.expect_news(submission.voucher.account.hub).await;
+                Err(Failure::Pending(ClientError::Frozen(submission.voucher.account.hub).into()))
+            }
             Outcome::Paid(receipt) => {
                 // Once the store has the receipt, the book must hear of it, even if the request ends.
                 let credited = tokio::spawn(self.clone().credit(attempt, receipt));
@@ -109,6 +124,26 @@ impl Decider {
             }
             Outcome::Unknown { why, .. } => Err(Failure::Pending(why.into())),
         }
+    }
+
+    /// Ends an attempt that was sent, and that its hub will never answer. If the hub accepted it
+    /// before it froze, the frozen root pays us for it, and so the payer gets credit.
+    async fn close_unreceipted(
+        &self,
+        attempt: Attempt,
+        reason: Reason,
+    ) -> Result<Decision, Failure> {
+        let submission = attempt.submission();
+        let is_paid = self.counts_all_instances
+            && reason == Reason::Hub(Refusal::Frozen)
+            && self.keeper.recover(&submission).await.map_err(|_| Failure::Busy)?;
+        if is_paid && attempt.confirm_signer() {
+            self.figures.received.inc_by(submission.price.unwrap_or_default().0);
+            attempt.recovered();
+        } else {
+            attempt.refused();
+        }
+        Ok(Err(reason))
     }
 
     async fn credit(

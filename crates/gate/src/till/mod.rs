@@ -59,7 +59,8 @@ pub(crate) struct Sale {
 }
 
 impl Till {
-    /// Registers `key` as a provider, unless it is one already.
+    /// `key` must be registered as a provider. `may_have_peers` says whether other instances may
+    /// be taking payments with the same key.
     pub async fn open(
         client: Client,
         key: SecretKey,
@@ -67,6 +68,7 @@ impl Till {
         claim_every: Duration,
         cap: Option<Amount>,
         sharing: &Sharing,
+        may_have_peers: bool,
     ) -> Result<Self> {
         let about = || format!("folder {}", folder.display());
         let _lock = lock(folder).with_context(about)?;
@@ -81,10 +83,15 @@ impl Till {
         let file = own.join("provider.receipts");
         let keeper = Keeper::open_shared(provider, &file, policy, sharing, &key).await?;
         let book = Book::open(keeper.store().clone()).await?;
+        let counts_all_instances = match sharing {
+            Sharing::Alone => !may_have_peers,
+            Sharing::Hold(_) => true,
+            Sharing::Join(_) => false,
+        };
         Ok(Self {
             lookup: Lookup::new(client.clone(), identity),
             client,
-            decider: Decider::new(keeper, book).into(),
+            decider: Decider::new(keeper, book, counts_all_instances).into(),
             closed: AtomicBool::new(false),
             _lock,
         })
@@ -295,7 +302,9 @@ impl Till {
     /// A doubt's payer was told no, so it is submitted again only once that can take nothing.
     async fn look_into(&self, attempt: Attempt) {
         let Voucher { account, provider, total, .. } = attempt.submission().voucher;
-        if attempt.is_doubt() {
+        let objection = self.decider.keeper.objection(&attempt.submission()).await;
+        let is_frozen = matches!(objection, Ok(Some(Reason::Hub(Refusal::Frozen))));
+        if attempt.is_doubt() && !is_frozen {
             let newest = self.lookup.newest(account, provider).await.flatten();
             if newest.is_none_or(|newest| newest.total < total) {
                 return;

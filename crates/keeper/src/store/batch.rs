@@ -17,6 +17,8 @@ pub enum Change {
     Doubted { attempt: AttemptId, number: u64 },
     /// The attempt ended with no payment.
     Refused(AttemptId),
+    /// The attempt got no receipt, but a frozen root pays for it. Its price becomes credit.
+    Recovered(AttemptId),
     /// The account's payments become this key's credit. It precedes the account's first credit.
     Signer(AccountId, PublicKey),
     /// The account's signer spent credit. A negative amount corrects an earlier, provisional sale.
@@ -40,6 +42,7 @@ pub struct Batch {
     pub attempts: Vec<Attempt>,
     pub doubts: Vec<(AttemptId, u64)>,
     pub runs: Vec<Run>,
+    pub recoveries: Vec<AttemptId>,
     pub refusals: Vec<AttemptId>,
     pub sales: BTreeMap<(Day, Item), Vec<(AccountId, Totals)>>,
 }
@@ -50,6 +53,7 @@ impl Batch {
             Change::Attempted(attempt) => self.attempts.push(attempt),
             Change::Doubted { attempt, number } => self.doubts.push((attempt, number)),
             Change::Refused(attempt) => self.refusals.push(attempt),
+            Change::Recovered(attempt) => self.recoveries.push(attempt),
             Change::Signer(account, key) => self.signers.push((account, key)),
             Change::Sold { day, item, account, totals } => {
                 self.sales.entry((day, item)).or_default().push((account, totals));

@@ -12,7 +12,7 @@ use super::{
 };
 use crate::{
     Error,
-    exposure::{HubRecord, Takings},
+    exposure::{Earnings, HubRecord, Takings},
 };
 
 /// What the store holds about one hub, as of one commit.
@@ -24,12 +24,18 @@ pub(crate) struct HubView {
 }
 
 impl HubView {
-    /// Drops all that is known of a hub that has paid everything, except for our takings there.
-    pub fn retire(&mut self) {
+    /// Drops all that is known of a hub that has paid everything, except for our takings there
+    /// and the surplus, which an attempt that is still open may need. `last` is our leaf in its root.
+    pub fn retire(&mut self, last: Earnings) {
+        self.record.count.note_root(last, &self.takings);
+        let final_surplus = self.record.surplus(&self.takings);
+        let recovered = std::mem::take(&mut self.record.recovered);
         let total = self.takings.total;
         self.takings = Takings { total, checked: total, ..Takings::default() };
         self.record = HubRecord::default();
         self.record.is_retired = true;
+        self.record.final_surplus = final_surplus;
+        self.record.recovered = recovered;
     }
 }
 

@@ -132,6 +132,9 @@ impl Replay {
         for run in &batch.runs {
             self.apply_run(run, batch.day, log_id)?;
         }
+        for attempt in batch.recoveries {
+            self.credit(attempt, batch.day)?;
+        }
         for attempt in batch.refusals {
             self.state.accounts.close(attempt)?;
         }
@@ -151,11 +154,7 @@ impl Replay {
             let (voucher, previous, attempt) = match *payment {
                 Payment::Kept { voucher, previous, attempt } => (voucher, previous, attempt),
                 Payment::Credited(attempt) => {
-                    let submission = self.state.accounts.close(attempt)?.submission;
-                    let voucher = submission.voucher;
-                    let step = submission.price?;
-                    *self.credit_changes.entry(voucher.account).or_default() += step.0 as i64;
-                    self.state.days.entry(day).or_default().receive(voucher.account.hub, step);
+                    let (voucher, step) = self.credit(attempt, day)?;
                     (voucher, voucher.total.checked_sub(step)?, attempt)
                 }
             };
@@ -176,6 +175,16 @@ impl Replay {
             }
         }
         Some(())
+    }
+
+    /// Closes an attempt, and gives its payer credit. Returns its voucher and its step.
+    fn credit(&mut self, attempt: AttemptId, day: Day) -> Option<(Voucher, Amount)> {
+        let submission = self.state.accounts.close(attempt)?.submission;
+        let voucher = submission.voucher;
+        let step = submission.price?;
+        *self.credit_changes.entry(voucher.account).or_default() += step.0 as i64;
+        self.state.days.entry(day).or_default().receive(voucher.account.hub, step);
+        Some((voucher, step))
     }
 
     fn keep(&mut self, kept: Kept) {

@@ -1,4 +1,4 @@
-//! The network in front of a hub's replica, which can be made to deliver late.
+//! The network in front of a hub's replica, which can be made to deliver late, or to lose answers.
 
 use std::{fs, future::pending, io, path::Path, sync::Arc};
 
@@ -9,9 +9,12 @@ use tokio::{
     sync::watch,
 };
 
-/// For each connection so far, whether what its client sends may pass.
 #[derive(Clone, Default)]
-pub struct Relay(Arc<Mutex<Vec<watch::Sender<bool>>>>);
+pub struct Relay {
+    /// For each connection so far, whether what its client sends may pass.
+    valves: Arc<Mutex<Vec<watch::Sender<bool>>>>,
+    is_muted: watch::Sender<bool>,
+}
 
 impl Relay {
     /// Takes `address` from the replica of this `config`, which has not started yet.
@@ -22,12 +25,13 @@ impl Relay {
         fs::write(config, fs::read_to_string(config).unwrap().replacen(address, &inner, 1))
             .unwrap();
         let relay = Self::default();
-        let valves = relay.0.clone();
+        let valves = relay.valves.clone();
+        let is_muted = relay.is_muted.subscribe();
         tokio::spawn(async move {
             while let Ok((client, _)) = listener.accept().await {
                 let (valve, open) = watch::channel(true);
                 valves.lock().push(valve);
-                tokio::spawn(pass(client, inner.clone(), open));
+                tokio::spawn(pass(client, inner.clone(), open, is_muted.clone()));
             }
         });
         relay
@@ -35,19 +39,35 @@ impl Relay {
 
     /// Keeps back what is sent from now on, over the connections that there are now.
     pub fn delay(&self) {
-        self.0.lock().iter().for_each(|valve| _ = valve.send(false));
+        self.valves.lock().iter().for_each(|valve| _ = valve.send(false));
+    }
+
+    /// Keeps back all that the replica sends from now on, over any connection.
+    pub fn mute(&self) {
+        self.is_muted.send_replace(true);
     }
 
     pub fn deliver(&self) {
-        self.0.lock().iter().for_each(|valve| _ = valve.send(true));
+        self.valves.lock().iter().for_each(|valve| _ = valve.send(true));
     }
 }
 
 /// The replica is never told that a client has gone.
-async fn pass(client: TcpStream, to: String, mut open: watch::Receiver<bool>) -> io::Result<()> {
+async fn pass(
+    client: TcpStream,
+    to: String,
+    mut open: watch::Receiver<bool>,
+    mut is_muted: watch::Receiver<bool>,
+) -> io::Result<()> {
     let (mut answers, mut replica) = TcpStream::connect(to).await?.into_split();
     let ((mut requests, mut client), mut bytes) = (client.into_split(), [0; 4096]);
-    tokio::spawn(async move { copy(&mut answers, &mut client).await });
+    tokio::spawn(async move {
+        tokio::select! {
+            biased;
+            true = async { is_muted.wait_for(|is_muted| *is_muted).await.is_ok() } => pending().await,
+            _ = copy(&mut answers, &mut client) => {}
+        }
+    });
     while let Ok(count @ 1..) = requests.read(&mut bytes).await {
         let _ = open.wait_for(|open| *open).await;
         replica.write_all(&bytes[..count]).await?;
