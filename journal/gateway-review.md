@@ -9,6 +9,9 @@ one list of what was signed, which travels in the one object that each client co
 unpaid shut all model routes to everyone. Connections already had a fair share for each signer, so calls now use the same rule. The place is taken after the receipt, because before it
 the signer has proved nothing. A call that gets no place is therefore paid, and that payment is credit.
 
+**An answer that was too long to hold was free.** One request for 60,000 embeddings kept llama.cpp busy for 24 s, passed the gateway's 64 MiB, and was refunded in full, so it could be repeated for ever.
+It is now charged an estimate of about its first payment, which is what any other unreleased work costs. Its status is 413, because stock clients retry a 5xx.
+
 **A payment that was undecided at a freeze was lost,** although the frozen root paid the provider for it. The options were:
 
 | Option | Verdict |

@@ -185,3 +185,11 @@ def test_making_the_server_fail_after_its_answer_still_pays_for_the_text(start_g
     assert (haul.text, haul.bill["basis"]) == (numbered(1000), "estimated")
     assert haul.bill["usage"]["output"] == len(haul.text.encode()) // 4
     assert haul.charged == price(haul.bill["usage"])
+
+
+def test_an_answer_that_is_too_long_to_hold_is_not_free(start_gateway, stand_in, account):
+    """A payer can ask for one, with many embeddings or many `top_logprobs`, and the server does all the work."""
+    payer = Payer(start_gateway(stand_in), account)
+    haul = payer.call(ask("pad=65"))
+    assert (haul.status, haul.text, haul.bill["basis"]) == (413, "", "estimated")
+    assert 0.99 * payer.total <= haul.charged <= payer.total

@@ -15,6 +15,7 @@
 //   reasoning=N    first use up this many tokens of output, and show nothing of them
 //   hold=N         wait for /release after this many tokens of text
 //   crash=N        cut the connection after this many tokens of text
+//   pad=N          end an answer that is not streamed with this many MiB of spaces
 //   quit=N         end the body cleanly after this many tokens of text, without the format's last events
 
 import { createServer } from "node:http";
@@ -65,7 +66,7 @@ async function generate(format, request, response) {
   if (!request.stream) {
     const body = JSON.stringify(format.whole(tokens.join(""), usage(tokens.length)));
     response.writeHead(200, { "content-type": "application/json" });
-    if (script.crash === undefined) return response.end(body);
+    if (script.crash === undefined) return response.end(body + " ".repeat((script.pad ?? 0) << 20));
     return response.write(body.slice(0, body.length / 2), () => response.socket.end());
   }
 

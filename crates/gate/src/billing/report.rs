@@ -6,7 +6,7 @@ use meterline_protocol::Amount;
 use serde::{Deserialize, Serialize, de::IgnoredAny};
 use serde_json::value::RawValue;
 
-use super::{Format, Model, Usage, json::TextBytes};
+use super::{BYTES_PER_TOKEN, Call, Format, Model, Usage, json::TextBytes};
 
 /// Where the usage on a bill comes from.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -35,6 +35,17 @@ impl Outcome {
 
     pub(crate) fn cost(&self, model: &Model) -> Amount {
         if self.basis == Basis::None { Amount::ZERO } else { model.price(self.usage) }
+    }
+}
+
+impl Call {
+    /// An estimate for work whose report cannot be read: about what the first payment was for.
+    pub(crate) fn prepaid_outcome(&self) -> Outcome {
+        let share = |tokens: u64| tokens.saturating_mul(self.model.prepay_percent) / 100;
+        let bound = self.quote.input_bound;
+        let input = (self.body_bytes / BYTES_PER_TOKEN).max(share(bound)).min(bound);
+        let usage = Usage { input, output: share(self.quote.output_bound), ..Usage::default() };
+        Outcome { basis: Basis::Estimated, usage }
     }
 }
 

@@ -164,8 +164,11 @@ async fn run(funds: CallFunds, request: hyper::Request<http::Body>, payer: Accou
         return Response::from_parts(head, stream::start(funds, body, began)).into();
     }
     let Some(body) = read_answer(body, gate.upstream.patience).await else {
-        return fail(funds, StatusCode::BAD_GATEWAY, "its answer broke off, or was too long").await;
+        return fail(funds, StatusCode::BAD_GATEWAY, "its answer broke off").await;
     };
+    if body.len() > MAX_ANSWER_BYTES {
+        return refuse_long_answer(funds).await;
+    }
     if head.status.is_client_error() {
         return give_for_free(funds, Response::from_parts(head, http::full(body))).await;
     }
@@ -197,15 +200,25 @@ fn is_plain_event_stream(headers: &HeaderMap) -> bool {
         && text(header::CONTENT_ENCODING).is_none_or(|encoding| encoding == "identity")
 }
 
+/// Returns `None` if the answer breaks off. It stops reading once the answer is too long.
 async fn read_answer(mut body: Answer, silence_timeout: Duration) -> Option<Bytes> {
     let mut answer = BytesMut::new();
     while let Some(frame) = timeout(silence_timeout, body.frame()).await.ok()? {
         answer.extend_from_slice(&frame.ok()?.into_data().unwrap_or_default());
         if answer.len() > MAX_ANSWER_BYTES {
-            return None;
+            break;
         }
     }
     Some(answer.freeze())
+}
+
+/// The server has done all the work, and the payer chose how long the answer would be. If this were
+/// free, a payer could keep the server busy for nothing.
+async fn refuse_long_answer(funds: CallFunds) -> Served {
+    let message = format!("the answer is longer than {} MiB: ask for less", MAX_ANSWER_BYTES >> 20);
+    let response = http::error(StatusCode::PAYLOAD_TOO_LARGE, "answer_too_long", &message);
+    let outcome = funds.call.prepaid_outcome();
+    Served { response, bill: Some(funds.close(outcome).await), due: None }
 }
 
 async fn fail(funds: CallFunds, status: StatusCode, why: &str) -> Served {

@@ -145,9 +145,23 @@ pub fn takings_of<'a>(
 
 #[cfg(test)]
 mod tests {
-    use meterline_protocol::{LedgerId, ProviderId};
+    use meterline_protocol::{Amount, Epoch, LedgerId, ProviderId};
 
     use super::*;
+
+    #[test]
+    fn a_retired_hub_keeps_what_is_left_of_its_surplus() {
+        let mut view =
+            HubView { takings: Takings::default(), record: HubRecord::default(), log_end: 0 };
+        view.record.count.note_root(Earnings::default(), &view.takings);
+        view.takings.try_add(Epoch(1), Amount(30), Amount::MAX);
+        let last = Earnings { epoch: Epoch(1), earned: Amount(40) };
+        view.record.count.note_root(last, &view.takings);
+        assert!(view.record.recover(&view.takings, [1; 8], Amount(6)));
+        view.retire(last);
+        assert!(!view.record.recover(&view.takings, [2; 8], Amount(5)));
+        assert!(view.record.recover(&view.takings, [3; 8], Amount(4)));
+    }
 
     #[tokio::test]
     async fn an_age_runs_from_when_something_was_first_due_across_restarts() {
