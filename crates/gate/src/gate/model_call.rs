@@ -79,14 +79,12 @@ impl Gate {
         *request.uri_mut() = path.parse().expect("a route's path was checked at the start");
         *request.headers_mut() = headers_for_server(&head, &call)?;
 
-        let slot = self.call_slots.clone().try_acquire_owned();
-        let slot = slot.map_err(|_| busy("too many calls are under way"))?;
         let (funds, paid) =
             self.take_first_payment(&head, &Offer::Call(endpoint, call.quote)).await?;
         let payer = funds.account();
         let item = Item::new(path, Some(&call.model.name));
         Ok(Admitted {
-            funds: CallFunds::new(self.clone(), call, funds, item, slot),
+            funds: CallFunds::new(self.clone(), call, funds, item),
             paid,
             payer,
             request,
@@ -147,6 +145,9 @@ fn headers_for_server(head: &request::Parts, call: &Call) -> Result<HeaderMap, B
 
 /// Sends a call to the model server, and makes the payer's response from its answer.
 async fn run(funds: CallFunds, request: hyper::Request<http::Body>, payer: AccountId) -> Served {
+    if !funds.has_place() {
+        return give_for_free(funds, busy("too many calls are under way")).await;
+    }
     let gate = funds.gate.clone();
     let began = Instant::now();
     let (mut head, body) = match gate.upstream.call(request, Some(payer)).await {
@@ -163,8 +164,11 @@ async fn run(funds: CallFunds, request: hyper::Request<http::Body>, payer: Accou
         return Response::from_parts(head, stream::start(funds, body, began)).into();
     }
     let Some(body) = read_answer(body, gate.upstream.patience).await else {
-        return fail(funds, StatusCode::BAD_GATEWAY, "its answer broke off, or was too long").await;
+        return fail(funds, StatusCode::BAD_GATEWAY, "its answer broke off").await;
     };
+    if body.len() > MAX_ANSWER_BYTES {
+        return refuse_long_answer(funds).await;
+    }
     if head.status.is_client_error() {
         return give_for_free(funds, Response::from_parts(head, http::full(body))).await;
     }
@@ -196,15 +200,25 @@ fn is_plain_event_stream(headers: &HeaderMap) -> bool {
         && text(header::CONTENT_ENCODING).is_none_or(|encoding| encoding == "identity")
 }
 
+/// Returns `None` if the answer breaks off. It stops reading once the answer is too long.
 async fn read_answer(mut body: Answer, silence_timeout: Duration) -> Option<Bytes> {
     let mut answer = BytesMut::new();
     while let Some(frame) = timeout(silence_timeout, body.frame()).await.ok()? {
         answer.extend_from_slice(&frame.ok()?.into_data().unwrap_or_default());
         if answer.len() > MAX_ANSWER_BYTES {
-            return None;
+            break;
         }
     }
     Some(answer.freeze())
+}
+
+/// The server has done all the work, and the payer chose how long the answer would be. If this were
+/// free, a payer could keep the server busy for nothing.
+async fn refuse_long_answer(funds: CallFunds) -> Served {
+    let message = format!("the answer is longer than {} MiB: ask for less", MAX_ANSWER_BYTES >> 20);
+    let response = http::error(StatusCode::PAYLOAD_TOO_LARGE, "answer_too_long", &message);
+    let outcome = funds.call.prepaid_outcome();
+    Served { response, bill: Some(funds.close(outcome).await), due: None }
 }
 
 async fn fail(funds: CallFunds, status: StatusCode, why: &str) -> Served {

@@ -12,7 +12,7 @@ use super::{
 };
 use crate::{
     Error,
-    exposure::{HubRecord, Takings},
+    exposure::{Earnings, HubRecord, Takings},
 };
 
 /// What the store holds about one hub, as of one commit.
@@ -24,12 +24,18 @@ pub(crate) struct HubView {
 }
 
 impl HubView {
-    /// Drops all that is known of a hub that has paid everything, except for our takings there.
-    pub fn retire(&mut self) {
+    /// Drops all that is known of a hub that has paid everything, except for our takings there
+    /// and the surplus, which an attempt that is still open may need. `last` is our leaf in its root.
+    pub fn retire(&mut self, last: Earnings) {
+        self.record.count.note_root(last, &self.takings);
+        let final_surplus = self.record.surplus(&self.takings);
+        let recovered = std::mem::take(&mut self.record.recovered);
         let total = self.takings.total;
         self.takings = Takings { total, checked: total, ..Takings::default() };
         self.record = HubRecord::default();
         self.record.is_retired = true;
+        self.record.final_surplus = final_surplus;
+        self.record.recovered = recovered;
     }
 }
 
@@ -139,9 +145,23 @@ pub fn takings_of<'a>(
 
 #[cfg(test)]
 mod tests {
-    use meterline_protocol::{LedgerId, ProviderId};
+    use meterline_protocol::{Amount, Epoch, LedgerId, ProviderId};
 
     use super::*;
+
+    #[test]
+    fn a_retired_hub_keeps_what_is_left_of_its_surplus() {
+        let mut view =
+            HubView { takings: Takings::default(), record: HubRecord::default(), log_end: 0 };
+        view.record.count.note_root(Earnings::default(), &view.takings);
+        view.takings.try_add(Epoch(1), Amount(30), Amount::MAX);
+        let last = Earnings { epoch: Epoch(1), earned: Amount(40) };
+        view.record.count.note_root(last, &view.takings);
+        assert!(view.record.recover(&view.takings, [1; 8], Amount(6)));
+        view.retire(last);
+        assert!(!view.record.recover(&view.takings, [2; 8], Amount(5)));
+        assert!(view.record.recover(&view.takings, [3; 8], Amount(4)));
+    }
 
     #[tokio::test]
     async fn an_age_runs_from_when_something_was_first_due_across_restarts() {
