@@ -158,7 +158,8 @@ impl Listener {
         let mut state = self.0.state.lock();
         if state.places.len() >= state.report.max_connections {
             let was_used = |signals: &Arc<Signals>| signals.was_used.swap(false, Relaxed);
-            let evicted = state.places.evict_for_place(now, was_used)?;
+            let is_silent = |signals: &Arc<Signals>| signals.is_silent.load(Relaxed);
+            let evicted = state.places.evict_for_place(now, was_used, is_silent)?;
             state.report.classes[evicted.class as usize].evicted_for_places += 1;
             state.close(evicted, Reason::Places);
         }
@@ -216,7 +217,10 @@ mod tests {
     use meterline_protocol::ProviderId;
     use tokio::{sync::oneshot, time::sleep};
 
-    use super::{places::MIN_AGE, *};
+    use super::{
+        places::{MIN_AGE, MIN_SILENT_AGE},
+        *,
+    };
 
     fn listener(connections: usize) -> Listener {
         let buffer_mib = NonZeroUsize::MIN;
@@ -250,7 +254,7 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    async fn a_flood_of_strangers_evicts_only_strangers_and_none_too_soon() {
+    async fn a_flood_of_silent_strangers_evicts_only_strangers_and_none_too_soon() {
         let listener = listener(4);
         let mut runner = Runner::start();
         let began = Instant::now();
@@ -261,7 +265,7 @@ mod tests {
         for _ in 0..9 {
             strangers.push(hold(&mut runner, listener.take_place().await, 0));
         }
-        assert_eq!(began.elapsed(), 2 * MIN_AGE);
+        assert_eq!(began.elapsed(), 2 * MIN_SILENT_AGE);
         sleep(MIN_AGE).await;
         assert!(!has_ended(&mut provider));
         let ended = Vec::from_iter(strangers.iter_mut().map(has_ended));

@@ -23,6 +23,8 @@ const BYTE_UNIT: usize = 16 << 10;
 pub(crate) struct Signals {
     pub is_evicted: AtomicBool,
     pub was_used: AtomicBool,
+    /// It has looked for bytes and never found any, and is not waiting for a turn to look again.
+    pub is_silent: AtomicBool,
     pub task: AtomicWaker,
 }
 

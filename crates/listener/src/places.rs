@@ -17,6 +17,9 @@ use crate::{Caller, Class};
 /// No connection loses its place before it is this old, which is enough for a handshake across an
 /// ocean. Otherwise a burst of honest callers would evict each other half way through.
 pub const MIN_AGE: Duration = Duration::from_millis(400);
+/// A connection that has sent nothing at all may go this soon. An honest caller sends its first
+/// bytes together with the end of the TCP handshake, however far away it is.
+pub const MIN_SILENT_AGE: Duration = Duration::from_millis(50);
 /// How many of a caller's connections are examined in search of an idle one.
 const IDLE_SEARCH: usize = 16;
 
@@ -132,11 +135,13 @@ impl<T> Places<T> {
     /// Frees a place. It takes an idle connection from the caller that has the most, by the
     /// second-chance algorithm: `was_used` says whether one was used since it was last asked about.
     ///
-    /// If the first in line is too young, this returns the time at which to try again.
+    /// If the first in line is too young, this returns the time at which to try again. That is
+    /// soon, because it may meanwhile turn out to be silent, or move to another class.
     pub fn evict_for_place(
         &mut self,
         now: Instant,
         was_used: impl Fn(&T) -> bool,
+        is_silent: impl Fn(&T) -> bool,
     ) -> Result<Evicted<T>, Instant> {
         let class = self.furthest_over_share(|members| members.connections);
         let members = &self.classes[class as usize];
@@ -146,9 +151,12 @@ impl<T> Places<T> {
             let theirs = &self.classes[class as usize].callers[&caller];
             let (_, &id) = theirs.first_key_value().expect("a listed caller has a connection");
             let entry = &self.entries[&id];
-            let old_enough_at = entry.opened + MIN_AGE;
+            let min_age = if is_silent(&entry.handle) { MIN_SILENT_AGE } else { MIN_AGE };
+            let old_enough_at = entry.opened + min_age;
             if now < old_enough_at {
-                return first_spared.map(|id| self.evict(id)).ok_or(old_enough_at);
+                return first_spared
+                    .map(|id| self.evict(id))
+                    .ok_or(old_enough_at.min(now + MIN_SILENT_AGE));
             }
             if !was_used(&entry.handle) {
                 return Ok(self.evict(id));
@@ -245,7 +253,7 @@ mod tests {
                     add(&mut places, now, class, caller);
                 }
             }
-            let evicted = places.evict_for_place(now + MIN_AGE, |_| false).unwrap();
+            let evicted = places.evict_for_place(now + MIN_AGE, |_| false, |_| false).unwrap();
             assert_eq!(evicted.caller, Caller::Provider(ProviderId(victim)), "{holders:?}");
         }
     }
@@ -259,8 +267,10 @@ mod tests {
             for _ in 0..3 {
                 add(&mut places, now, Registered, 1);
             }
-            assert_eq!(places.evict_for_place(now, |_| false).err(), Some(now + MIN_AGE));
-            let evicted = places.evict_for_place(now + MIN_AGE, |it| used.contains(it)).unwrap();
+            assert!(places.evict_for_place(now + MIN_AGE / 2, |_| false, |_| false).is_err());
+            assert!(places.evict_for_place(now + MIN_SILENT_AGE / 2, |_| false, |_| true).is_err());
+            let evicted =
+                places.evict_for_place(now + MIN_AGE, |it| used.contains(it), |_| false).unwrap();
             assert_eq!(evicted.handle, victim);
         }
     }

@@ -62,6 +62,7 @@ impl Runner {
             shared: self.shared.clone(),
             place,
             usage: Usage::new(class),
+            has_read: false,
             waiting_since: None,
             ran: Duration::ZERO,
             waited: Duration::ZERO,
@@ -89,6 +90,7 @@ struct Meter {
     shared: Arc<Shared>,
     place: Place,
     usage: Usage,
+    has_read: bool,
     waiting_since: Option<Instant>,
     /// These two have not been reported to the listener yet.
     ran: Duration,
@@ -103,6 +105,7 @@ impl Meter {
         if signals.is_evicted.load(Relaxed) {
             return Poll::Ready(());
         }
+        signals.is_silent.store(false, Relaxed);
         let waker = || context.waker().clone();
         if !self.shared.schedule.lock().request_turn(&mut self.usage, waker) {
             self.waiting_since.get_or_insert_with(Instant::now);
@@ -116,7 +119,9 @@ impl Meter {
         let took = began.elapsed();
         if bytes_read > 0 {
             signals.was_used.store(true, Relaxed);
+            self.has_read = true;
         }
+        signals.is_silent.store(!self.has_read, Relaxed);
 
         let (class, weight) = self.place.time_share();
         if self.shared.schedule.lock().charge(&mut self.usage, took.as_nanos() as u64, weight) {
