@@ -60,11 +60,14 @@ We did not compare whole benchmarks before and after.
 - **Four scenarios at once, beside the simulator, at a load average of 170, failed.** Newcomers and new roots missed the 10 s, and every call's median was near 1 s.
   The listener divides a thread's time, and cannot help a thread that gets little. The scenarios take turns.
 - **On two cores, 3 of 33 new roots took over 10 s** while all seven proof and ledger ports were flooded and the ledger lost its leader. The proof thread had a higher priority
-  than the threads that check roots, so a flood of proofs could hold up certification. It now has the same priority.
-  In three runs on two cores after that, the slowest root took 2.1, 2.6 and 8.8 s. The 8.8 s is not explained, so this may not have been the only cause.
+  than the threads that check roots, so a flood of proofs could hold up certification. We tried giving it the same priority.
+  In three runs on two cores, the slowest root then took 2.1, 2.6 and 8.8 s. But in a run beside the simulator's tests, 2 of 33 proofs and 13 of 34 roots missed the 10 s.
+  No proof had missed it at the higher priority, and a late proof can cost money, so we took the change back. The late roots are not explained.
+  In that same run of the suite, 13 of 86 newcomers missed the 10 s in another scenario.
 
 ## What is left
 
+- **The suite is not yet reliable on a machine that is short of CPU.** What fails there is new connections and new roots. The table above is from runs that passed.
 - Every new connection is anonymous until its handshake ends, and so are all clients of the ledger's public port.
 - A provider that delegates to one connection shares that connection's turns with the others on it.
 - A relay cannot tell a repeated receipt from a new one, so repeats count towards a rate there.

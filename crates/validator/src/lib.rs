@@ -129,8 +129,7 @@ pub async fn run_with_ledger(
     // The probe may outlive the node, and must not keep the node's folder locked.
     let probed = Arc::downgrade(&node);
     probe.attach(move || probed.upgrade().map(|node| Vitals::of(&node)).unwrap_or_default());
-    // A stranger can keep this thread busy, so it must not outrank those that check roots.
-    node.spawn("proofs", Priority::Background, proofs::serve(node.clone(), proof_socket));
+    node.spawn("proofs", Priority::Foreground, proofs::serve(node.clone(), proof_socket));
     if let Some(socket) = peer_socket {
         node.spawn("peers", Priority::Foreground, peers::serve(node.clone(), socket));
     }
