@@ -67,7 +67,8 @@ We did not compare whole benchmarks before and after.
 
 ## What is left
 
-- **The suite is not yet reliable on a machine that is short of CPU.** What fails there is new connections and new roots. The table above is from runs that passed.
+- **The suite is not yet reliable on a machine that is short of CPU.** What usually fails there is new connections and new roots. The table above is from runs that passed.
+  In the last run, at a load average of 60 to 105, established providers behind the relay also lost 1,032 of 26,836 vouchers to the flood of forgeries. The cause is not known.
 - Every new connection is anonymous until its handshake ends, and so are all clients of the ledger's public port.
 - A provider that delegates to one connection shares that connection's turns with the others on it.
 - A relay cannot tell a repeated receipt from a new one, so repeats count towards a rate there.
