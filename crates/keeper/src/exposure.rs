@@ -9,7 +9,7 @@
 //! allowances without asking. What is granted and what is given back are running totals too, so a
 //! lost, repeated or late message does no harm.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use meterline_protocol::{Amount, Epoch};
@@ -99,11 +99,11 @@ pub struct HubRecord {
     checked_log_end: u64,
     /// The hub is frozen and has paid all that it ever will, so it needs no more attention.
     pub is_retired: bool,
-    /// What the root of a frozen hub pays beyond all that was taken there. It is fixed when the
+    /// What the root of a frozen hub pays beyond all that was taken there. It is saved when the
     /// hub is retired, since the count is then dropped.
     pub final_surplus: Amount,
     /// The attempts that were given credit out of that surplus, by their ids.
-    pub recovered: BTreeMap<[u8; 8], Amount>,
+    pub recovered: BTreeSet<[u8; 8]>,
 }
 
 impl HubRecord {
@@ -123,13 +123,15 @@ impl HubRecord {
         }
     }
 
-    /// Sets `step` of the surplus aside for an attempt, if that much is left. It can be repeated.
-    pub fn recover(&mut self, takings: &Takings, attempt: [u8; 8], step: Amount) -> bool {
-        let left = self.surplus(takings).saturating_sub(sum(self.recovered.values().copied()));
-        if step <= left {
-            self.recovered.insert(attempt, step);
+    /// Takes `step` for an attempt, if the surplus covers it. It can be repeated.
+    ///
+    /// The step joins the takings, so that the same earnings cannot also make room under the cap.
+    pub fn recover(&mut self, takings: &mut Takings, attempt: [u8; 8], step: Amount) -> bool {
+        if step <= self.surplus(takings) && self.recovered.insert(attempt) {
+            takings.total += step;
+            self.final_surplus = self.final_surplus.saturating_sub(step);
         }
-        self.recovered.contains_key(&attempt)
+        self.recovered.contains(&attempt)
     }
 
     /// Notes that a root was found to hold the receipts that it should.
@@ -185,7 +187,8 @@ pub struct Count {
     previous: Option<Earnings>,
     /// What the provider had earned before this count began. It is set by the first root read.
     base: Option<Amount>,
-    /// The root that set the base, if the base had to assume that it held our receipts.
+    /// The root that set the base, if the base had to assume that it held our receipts. That
+    /// happens only to a former member that starts a count of its own.
     assumed: Option<Epoch>,
     /// The takings of all instances over time, by our own clock, oldest first.
     samples: VecDeque<Sample>,
@@ -258,9 +261,15 @@ impl Count {
     }
 
     /// The allowance of the store that holds the count. `cap` is `None` for the default.
+    ///
+    /// There is no room until a root has been read. That root could not show whether it pays for
+    /// what we took before reading it, so a dishonest hub would keep that much besides the cap.
     pub fn allowance(&self, own: &Takings, cap: Option<Amount>) -> Allowance {
         let cap = cap.unwrap_or_else(|| self.default_cap());
-        let limit = self.earned().min(MAX_LIMIT) + cap.min(MAX_LIMIT);
+        let limit = match self.base {
+            Some(_) => self.earned().min(MAX_LIMIT) + cap.min(MAX_LIMIT),
+            None => Amount::ZERO,
+        };
         Allowance {
             limit: limit.min(MAX_LIMIT),
             spare: Amount::ZERO,

@@ -54,7 +54,7 @@ impl Keeper {
         }
         let recover = move |view: &mut HubView| {
             view.record.count.note_root(last, &view.takings);
-            view.record.recover(&view.takings, attempt.0, step)
+            view.record.recover(&mut view.takings, attempt.0, step)
         };
         self.store().update_hub(hub.id, recover).await
     }

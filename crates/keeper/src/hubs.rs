@@ -25,7 +25,7 @@ use crate::{
 
 /// The longest that a payment waits for our leaf, or for a lookup that it can do without.
 const PAYMENT_TIMEOUT: Duration = Duration::from_secs(1);
-/// The longest that the background waits for either.
+/// The longest that the background waits for either, and that a payment waits for a store's first leaf.
 const LOOKUP_TIMEOUT: Duration = Duration::from_secs(20);
 
 /// Who counts the exposure.
@@ -88,12 +88,22 @@ impl Hubs {
         if !hub.standing.lock().is_counted {
             let _turn = hub.counting.lock().await;
             if !hub.standing.lock().is_counted {
-                // Without our leaf the count starts at a later root, so payments can go on.
-                let _ = timeout(PAYMENT_TIMEOUT, self.read_leaf(&hub)).await;
+                let is_essential = self.needs_first_leaf(id).await?;
+                let limit = if is_essential { LOOKUP_TIMEOUT } else { PAYMENT_TIMEOUT };
+                let _ = timeout(limit, self.read_leaf(&hub)).await;
                 outlast_holder(self.recount(&hub, Amount::ZERO).await)?;
             }
         }
         Ok(hub)
+    }
+
+    /// Whether this store counts for itself and has never read a root of the hub. It then has no
+    /// room there. Once it has read one, payments can go on without the newest.
+    async fn needs_first_leaf(&self, id: HubId) -> Result<bool, Error> {
+        if matches!(self.role, Role::Member(_)) {
+            return Ok(false);
+        }
+        self.store.update_hub(id, |view| view.record.count.newest.is_none()).await
     }
 
     /// Whether the hub could have reached `epoch`. It asks the ledger before it says no.

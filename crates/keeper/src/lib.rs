@@ -292,11 +292,26 @@ impl Keeper {
     /// The last step of taking a payment: counts a verified receipt against the cap, and saves it.
     ///
     /// An [`Error::Client`] means that nothing was taken, and says why you must not serve yet.
+    ///
+    /// At a frozen hub it takes only the receipt of an open attempt, as [`Purpose::Credit`]. That
+    /// attempt was sent before we knew of the freeze, so its receipt is as good as one that came a
+    /// moment earlier: the frozen root holds it or the watcher presents it, and the cap applies.
     pub async fn keep(
         &self,
         voucher: Voucher,
         receipt: &Receipt,
         purpose: Purpose,
+    ) -> Result<(), Error> {
+        self.take(voucher, receipt, purpose, purpose == Purpose::Credit).await
+    }
+
+    /// `was_awaited` says that the receipt answers a voucher that we sent to a hub not known frozen.
+    async fn take(
+        &self,
+        voucher: Voucher,
+        receipt: &Receipt,
+        purpose: Purpose,
+        was_awaited: bool,
     ) -> Result<(), Error> {
         let said = receipt.statement;
         let hub = self.hubs.get(said.account.hub).await?;
@@ -304,19 +319,20 @@ impl Keeper {
             return Err(ClientError::Implausible { hub: hub.id, epoch: said.epoch }.into());
         }
         loop {
-            let (is_frozen, deposit) = {
+            let (is_too_late, deposit) = {
                 let standing = hub.standing.lock();
                 let is_frozen = standing.info.frozen.is_some();
-                let limit = if is_frozen { Amount::ZERO } else { standing.allowance.limit };
+                let is_too_late = standing.is_retired || (is_frozen && !was_awaited);
+                let limit = if is_too_late { Amount::ZERO } else { standing.allowance.limit };
                 let rooted = standing.rooted();
-                (is_frozen, Deposit { voucher, receipt: receipt.clone(), purpose, rooted, limit })
+                (is_too_late, Deposit { voucher, receipt: receipt.clone(), purpose, rooted, limit })
             };
             let verdict = self.store().deposit(deposit).await?;
             hub.standing.lock().note_used(verdict.used);
             if verdict.is_taken || purpose == Purpose::Evidence {
                 return Ok(());
             }
-            if is_frozen {
+            if is_too_late {
                 return Err(ClientError::Frozen(hub.id).into());
             }
             if !self.hubs.make_room(&hub, said.total.saturating_sub(said.previous)).await? {
@@ -343,7 +359,7 @@ impl Keeper {
         }
         let outcome = self.provider().submit(submission).await;
         match &outcome {
-            Outcome::Paid(receipt) => self.keep(submission.voucher, receipt, purpose).await?,
+            Outcome::Paid(receipt) => self.take(submission.voucher, receipt, purpose, true).await?,
             // Whoever got this receipt first may not have kept it.
             Outcome::Refused(Reason::Replay(receipt)) => {
                 self.keep(submission.voucher, receipt, Purpose::Evidence).await?;

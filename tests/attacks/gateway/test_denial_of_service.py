@@ -124,11 +124,11 @@ def test_a_payer_that_abandons_its_calls_cannot_take_the_places_of_all_calls(wor
     """An answer that waits for its money keeps its place for a minute, and needs no connection for that."""
     gateway = start_gateway(stand_in, settings="max_connections = 64", model="prepay_percent = 0")
     hog = Payer(gateway, world.open_accounts([1_000_000])[0])
-    hauls = [hog.call(ask(""), on_need=lambda need: None) for _ in range(64)]
+    hauls = [hog.call(ask(""), on_need=lambda need: None) for _ in range(100)]
     honest = Payer(gateway, account)
     assert honest.offer(ask("")).status_code == 402
     assert honest.call(ask("", max_tokens=10), on_need=honest.top_up).status == 200
-    assert [haul.status for haul in hauls] == [402] * 32 + [503] * 32
+    assert [haul.status for haul in hauls] == [402] * 32 + [503] * 68
     assert all(haul.charged == 0 for haul in hauls[32:])
 
 

@@ -61,7 +61,7 @@ async fn a_copy_that_lands_after_its_payment_was_refused_is_work_or_credit() {
 #[tokio::test]
 async fn a_payment_that_is_undecided_when_its_hub_freezes_is_credit_if_the_root_pays_for_it() {
     let (shop, relay) = Shop::relayed(PROGRAM.into()).await;
-    let gate = shop.gate("a", "");
+    let gate = shop.gate("a", "counts_all_payments = true");
     let terms = shop.terms(PRICE);
     let [honest, replayer] = [0, 1].map(|payer| shop.agent(payer));
     let work = format!("{}/work", gate.url);
@@ -78,9 +78,45 @@ async fn a_payment_that_is_undecided_when_its_hub_freezes_is_credit_if_the_root_
     ];
     let _requests = join_all(payments.iter().map(|it| begin(&gate, "/work", it, "\r\n"))).await;
     shop.await_metric(&gate, "till_undecided", 3).await;
+    drop_and_freeze(&shop, gate, 4 * PRICE).await;
+
+    // The second start shows that the credit is in the store, and is given only once.
+    for _ in 0..2 {
+        let gate = shop.gate("a", "counts_all_payments = true");
+        shop.await_metric(&gate, "till_undecided", 0).await;
+        assert_eq!(shop.metric(&gate, "till_owed").await, PRICE as f64);
+    }
+}
+
+#[tokio::test]
+async fn by_default_a_freeze_gives_no_credit_for_a_voucher_that_bought_work_at_another_gateway() {
+    let (shop, relay) = Shop::relayed(PROGRAM.into()).await;
+    let gate = shop.gate("a", "");
+    let other = shop.gate("b", "");
+    let terms = shop.terms(PRICE);
+    let replayer = shop.agent(0);
+    // The first gateway takes the step before, so to it the replay looks like the pair's next step.
+    for server in [&gate, &other] {
+        let work = format!("{}/work", server.url);
+        assert_eq!(replayer.buy(&work, &terms, PRICE, &Null).await.status(), 200);
+    }
+
+    relay.mute();
+    let replay = replayer.payment(&terms, 2 * PRICE, PRICE);
+    let _request = begin(&gate, "/work", &replay, "\r\n").await;
+    shop.await_metric(&gate, "till_undecided", 1).await;
+    drop_and_freeze(&shop, gate, 2 * PRICE).await;
+
+    let gate = shop.gate("a", "");
+    shop.await_metric(&gate, "till_undecided", 0).await;
+    assert_eq!(shop.metric(&gate, "till_owed").await, 0.0);
+}
+
+/// Waits until a root pays `earned`. Then it kills the gateway and the hub, and freezes the hub.
+async fn drop_and_freeze(shop: &Shop, gate: Server, earned: u64) {
     let newest = async || shop.fleet.client().hub(HubId(0)).await.unwrap().newest;
     let rooted = async {
-        while newest().await.is_none_or(|it| it.root.providers.sum < 4 * PRICE) {
+        while newest().await.is_none_or(|it| it.root.providers.sum < earned) {
             sleep(Duration::from_millis(100)).await;
         }
     };
@@ -89,13 +125,6 @@ async fn a_payment_that_is_undecided_when_its_hub_freezes_is_credit_if_the_root_
     shop.fleet.members(Group::Hub(HubId(0))).for_each(|node| node.kill());
     let owner = keyfile::read(&shop.fleet.layout().owner_key_file(HubId(0))).unwrap();
     shop.fleet.ledger().execute(&owner, Action::Freeze { hub: HubId(0) }).await.unwrap();
-
-    // The second start shows that the credit is in the store, and is given only once.
-    for _ in 0..2 {
-        let gate = shop.gate("a", "");
-        shop.await_metric(&gate, "till_undecided", 0).await;
-        assert_eq!(shop.metric(&gate, "till_owed").await, PRICE as f64);
-    }
 }
 
 #[tokio::test]

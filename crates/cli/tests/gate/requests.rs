@@ -127,7 +127,8 @@ async fn the_api_can_name_a_lower_cost_and_a_redirect_to_a_priced_route_is_free(
 #[tokio::test]
 async fn large_bodies_pass_both_ways_and_only_a_sound_connection_is_used_again() {
     let shop = shop(1).await;
-    let (gate, agent, terms) = (shop.gate("a", ""), shop.agent(0), shop.terms(PRICE));
+    let gate = shop.gate("a", "upstream_drains_bodies = true");
+    let (agent, terms) = (shop.agent(0), shop.terms(PRICE));
     let large = json!("x".repeat(1 << 20));
     let echo = large.to_string();
     for path in ["1", "2", "last", "3", "cut", "4", "5", "6"] {

@@ -1,12 +1,17 @@
 //! The cap on a provider's exposure at one hub (S5).
 
+use std::time::Duration;
+
 use futures_util::future::join_all;
 use meterline_client::{Error as ClientError, Outcome, Provider, Reason};
 use meterline_cluster::Group;
 use meterline_host::{Os, System, keyfile};
-use meterline_keeper::{Error, Keeper, Policy, Sharing, store::Purpose};
+use meterline_keeper::{
+    Error, Keeper, Policy, Sharing,
+    store::{Attempt, Change, Purpose},
+};
 use meterline_protocol::{
-    Amount, Epoch, ProviderId, Submission,
+    Amount, Epoch, ProviderId, Statement, Submission,
     ledger::{Action, Terms},
 };
 
@@ -88,6 +93,71 @@ async fn a_thief_takes_one_cap_however_it_repeats_and_dates_its_receipts() {
     }
     assert_eq!(served, 100 + PRICE);
     assert_eq!(keeper.exposure()[0].amount, Amount(100));
+}
+
+#[tokio::test]
+async fn a_thief_takes_one_cap_from_a_new_store_that_cannot_read_a_root_at_first() {
+    let (shop, mut thief) = Shop::with_a_thief(Terms::default()).await;
+    // This payment was served before the store began, and its root is on the ledger.
+    let voucher = shop.sign(0, PRICE);
+    let receipt = thief.receipt(voucher);
+    thief.post().await.unwrap();
+    shop.kill(Group::Validators);
+
+    let keeper = shop.keeper(capped(100));
+    let repeat_receipt = async || {
+        let mut served = 0;
+        while keeper.keep(voucher, &receipt, Purpose::Work).await.is_ok() {
+            served += PRICE;
+        }
+        served
+    };
+    let served_blind = repeat_receipt().await;
+    shop.restart(Group::Validators);
+    until("room", async || keeper.exposure()[0].room > Amount::ZERO).await;
+    assert_eq!(served_blind + repeat_receipt().await, 100);
+}
+
+#[tokio::test]
+async fn a_receipt_that_arrives_after_the_news_of_a_freeze_is_credit_and_is_paid() {
+    let (shop, mut thief) = Shop::with_a_thief(Terms::default()).await;
+    let keeper = shop.keeper(Policy { age: Duration::ZERO, ..capped(PRICE + 1) });
+    let watcher = keeper.clone();
+    tokio::spawn(async move { watcher.watch().await });
+
+    // The frozen root will hold the first payment, and the second must be presented.
+    let mut in_flight = Vec::new();
+    for payer in 0..3 {
+        let voucher = shop.sign(payer, PRICE);
+        let submission = keeper.provider().attempt(voucher, Some(Amount(PRICE)));
+        let statement = thief.receipt(voucher).statement;
+        let receipt = thief.sign(Statement { attempt: submission.attempt, ..statement });
+        assert_eq!(keeper.objection(&submission).await.unwrap(), None);
+        if payer == 0 {
+            thief.post().await.unwrap();
+        }
+        in_flight.push((submission, receipt));
+    }
+    let owner = keyfile::read(&shop.fleet.layout().owner_key_file(HUB)).unwrap();
+    shop.fleet.ledger().execute(&owner, Action::Freeze { hub: HUB }).await.unwrap();
+    keeper.expect_news(HUB).await;
+    let has_news = async || {
+        let exposure = keeper.exposure()[0];
+        exposure.is_frozen && exposure.room == Amount(2 * PRICE + 1)
+    };
+    until("the news of the freeze and its root", has_news).await;
+
+    // The third does not fit, because the cap holds after a freeze as it did before.
+    let mut taken = Vec::new();
+    for (payer, (submission, receipt)) in shop.payers.iter().zip(in_flight) {
+        keeper.store().append(Change::Signer(submission.voucher.account, payer.public()));
+        keeper.store().append(Change::Attempted(Attempt { submission, signer: None }));
+        taken.push(keeper.keep(submission.voucher, &receipt, Purpose::Credit).await.is_ok());
+    }
+    assert_eq!(taken, [true, true, false]);
+    let credit = keeper.store().accounts().await.unwrap().credit;
+    assert_eq!(Vec::from_iter(credit.into_values()), [Amount(PRICE); 2]);
+    shop.await_earnings(2 * PRICE).await;
 }
 
 #[tokio::test]

@@ -130,7 +130,7 @@ impl Charge {
         let payer = self.funds.account();
         let most = self.funds.amount();
         let request = request.map(|body| self.upload(body));
-        let mut answer = gate.upstream.call(request, Some(payer)).await;
+        let mut answer = gate.upstream.pass_on(request, Some(payer)).await;
         let cost = match &mut answer {
             Ok(answer) => {
                 let named = cost_header.as_ref().and_then(|name| answer.headers_mut().remove(name));

@@ -18,6 +18,7 @@ use hyper::{
     Request, Response, Uri,
     body::{Frame, Incoming, SizeHint},
     client::conn::http1::{Builder, Connection, SendRequest},
+    header::{CONNECTION, HeaderValue},
 };
 use hyper_rustls::{HttpsConnector, MaybeHttpsStream};
 use hyper_util::{client::legacy::connect::HttpConnector, rt::TokioIo};
@@ -53,15 +54,25 @@ pub struct Answer {
     loan: Loan,
 }
 
-/// Gives a line back, if it can take another request.
-struct Loan(Option<Line>, Idle);
+/// Gives a line back, if it may and can take another request.
+struct Loan(Option<Line>, Idle, Reuse);
+
+/// Whether another request may follow this one on its connection.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Reuse {
+    Allowed,
+    Forbidden,
+}
 
 impl Lines {
     pub fn new(connector: HttpsConnector<HttpConnector>, origin: Uri) -> Self {
         Self { connector, origin, idle: Idle::default() }
     }
 
-    pub async fn send(&self, mut request: Request<Body>) -> Result<Response<Answer>> {
+    pub async fn send(&self, mut request: Request<Body>, reuse: Reuse) -> Result<Response<Answer>> {
+        if reuse == Reuse::Forbidden {
+            request.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
+        }
         loop {
             let (mut line, used) = match self.reuse() {
                 Some(line) => (line, true),
@@ -70,7 +81,7 @@ impl Lines {
             let mut head = pin!(line.sender.try_send_request(request));
             match poll_fn(|context| line.drive(context, |it| head.as_mut().poll(it))).await {
                 Ok(response) => {
-                    let loan = Loan(Some(line), self.idle.clone());
+                    let loan = Loan(Some(line), self.idle.clone(), reuse);
                     return Ok(response.map(|body| Answer { body, loan }));
                 }
                 // It comes back only if none of it was sent.
@@ -151,6 +162,9 @@ impl hyper::body::Body for Answer {
 
 impl Drop for Loan {
     fn drop(&mut self) {
+        if self.2 == Reuse::Forbidden {
+            return;
+        }
         let Some(line) = self.0.take_if(Line::is_ready) else { return };
         let mut idle = self.1.lock();
         while idle.len() >= MOST_IDLE || idle.front().is_some_and(|it| it.1.elapsed() >= IDLE) {

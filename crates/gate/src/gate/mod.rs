@@ -108,7 +108,6 @@ impl Gate {
         let client = Client::connect(&Network::read(&config.network_file)?);
         let claim_every = Duration::from_secs(config.claim_every_s.get().into());
         let sharing = config.sharing()?;
-        let may_have_peers = config.instance.is_some();
         let till = Till::open(
             client,
             key,
@@ -116,7 +115,7 @@ impl Gate {
             claim_every,
             config.cap,
             &sharing,
-            may_have_peers,
+            config.counts_all_payments,
         )
         .await?;
         Ok(Self {
@@ -181,7 +180,7 @@ impl Gate {
             Err(why) => return http::error(StatusCode::BAD_REQUEST, "ambiguous_path", why),
         };
         match &route.price {
-            Price::Free => match self.upstream.call(request.map(http::boxed), None).await {
+            Price::Free => match self.upstream.pass_on(request.map(http::boxed), None).await {
                 Ok(response) => response.map(http::boxed),
                 Err(silence) => silence.into(),
             },

@@ -5,6 +5,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use hyper::{
     HeaderMap, StatusCode, Uri, Version,
+    body::Body as _,
     header::{self, HeaderName, HeaderValue},
 };
 use hyper_rustls::HttpsConnectorBuilder;
@@ -16,7 +17,7 @@ use tokio::time::timeout;
 
 use super::{
     Config,
-    lines::{Answer, Lines},
+    lines::{Answer, Lines, Reuse},
 };
 use crate::{
     http::{self, Body, Response},
@@ -31,6 +32,7 @@ pub struct Upstream {
     /// What goes before every path, with no slash at its end.
     base: String,
     headers: HeaderMap,
+    drains_bodies: bool,
     silences: Counter,
     pub patience: Duration,
 }
@@ -72,6 +74,7 @@ impl Upstream {
             base: uri.path().trim_end_matches('/').into(),
             lines: Lines::new(connector, uri),
             headers,
+            drains_bodies: config.upstream_drains_bodies,
             silences,
             patience: Duration::from_secs(config.upstream_timeout_s.get().into()),
         })
@@ -83,10 +86,34 @@ impl Upstream {
         url.path().strip_prefix(&self.base).filter(|_| is_own)
     }
 
+    /// Sends a request whose body the gateway wrote.
     pub async fn call(
+        &self,
+        request: hyper::Request<Body>,
+        payer: Option<AccountId>,
+    ) -> Result<hyper::Response<Answer>, Silence> {
+        self.send(request, payer, Reuse::Allowed).await
+    }
+
+    /// Sends a request as its client wrote it. By default, one with a body ends its connection.
+    ///
+    /// That prevents request smuggling. An API that answers without reading a body may read it as
+    /// the next request, which would then run unpaid, and with any `meterline-payer` that it names.
+    pub async fn pass_on(
+        &self,
+        request: hyper::Request<Body>,
+        payer: Option<AccountId>,
+    ) -> Result<hyper::Response<Answer>, Silence> {
+        let is_safe = self.drains_bodies || request.body().is_end_stream();
+        let reuse = if is_safe { Reuse::Allowed } else { Reuse::Forbidden };
+        self.send(request, payer, reuse).await
+    }
+
+    async fn send(
         &self,
         mut request: hyper::Request<Body>,
         payer: Option<AccountId>,
+        reuse: Reuse,
     ) -> Result<hyper::Response<Answer>, Silence> {
         let target = super::target(request.uri());
         let uri = format!("{}{target}", self.base).parse();
@@ -105,7 +132,7 @@ impl Upstream {
             self.silences.inc();
             Silence(status)
         };
-        let mut response = (timeout(self.patience, self.lines.send(request)).await)
+        let mut response = (timeout(self.patience, self.lines.send(request, reuse)).await)
             .map_err(|late| silence(StatusCode::GATEWAY_TIMEOUT, late.into()))?
             .map_err(|error| silence(StatusCode::BAD_GATEWAY, error))?;
         strip_hop(response.headers_mut());

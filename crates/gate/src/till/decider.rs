@@ -31,18 +31,19 @@ pub struct Decider {
     pub keeper: Keeper,
     pub book: Book,
     pub figures: Arc<Figures>,
-    /// Whether the keeper's count covers all of the provider's instances.
-    counts_all_instances: bool,
+    /// Whether the provider has said that the keeper's count covers every payment to its key. It is
+    /// never assumed, because another store's earnings would then be given away as credit.
+    counts_all_payments: bool,
     waiting: Mutex<BTreeMap<HubId, Arc<Semaphore>>>,
 }
 
 impl Decider {
-    pub fn new(keeper: Keeper, book: Book, counts_all_instances: bool) -> Self {
+    pub fn new(keeper: Keeper, book: Book, counts_all_payments: bool) -> Self {
         Self {
             keeper,
             book,
             figures: Arc::default(),
-            counts_all_instances,
+            counts_all_payments,
             waiting: Mutex::default(),
         }
     }
@@ -134,7 +135,7 @@ impl Decider {
         reason: Reason,
     ) -> Result<Decision, Failure> {
         let submission = attempt.submission();
-        let is_paid = self.counts_all_instances
+        let is_paid = self.counts_all_payments
             && reason == Reason::Hub(Refusal::Frozen)
             && self.keeper.recover(&submission).await.map_err(|_| Failure::Busy)?;
         if is_paid && attempt.confirm_signer() {

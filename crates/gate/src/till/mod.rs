@@ -59,8 +59,8 @@ pub(crate) struct Sale {
 }
 
 impl Till {
-    /// `key` must be registered as a provider. `may_have_peers` says whether other instances may
-    /// be taking payments with the same key.
+    /// `key` must be registered as a provider. `counts_all_payments` is the provider's word that
+    /// this store, with the members of its count, takes every payment to that key.
     pub async fn open(
         client: Client,
         key: SecretKey,
@@ -68,7 +68,7 @@ impl Till {
         claim_every: Duration,
         cap: Option<Amount>,
         sharing: &Sharing,
-        may_have_peers: bool,
+        counts_all_payments: bool,
     ) -> Result<Self> {
         let about = || format!("folder {}", folder.display());
         let _lock = lock(folder).with_context(about)?;
@@ -83,15 +83,10 @@ impl Till {
         let file = own.join("provider.receipts");
         let keeper = Keeper::open_shared(provider, &file, policy, sharing, &key).await?;
         let book = Book::open(keeper.store().clone()).await?;
-        let counts_all_instances = match sharing {
-            Sharing::Alone => !may_have_peers,
-            Sharing::Hold(_) => true,
-            Sharing::Join(_) => false,
-        };
         Ok(Self {
             lookup: Lookup::new(client.clone(), identity),
             client,
-            decider: Decider::new(keeper, book, counts_all_instances).into(),
+            decider: Decider::new(keeper, book, counts_all_payments).into(),
             closed: AtomicBool::new(false),
             _lock,
         })

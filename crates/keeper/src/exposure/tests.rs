@@ -43,9 +43,20 @@ fn only_earnings_on_the_ledger_make_room() {
 }
 
 #[test]
-fn a_count_that_starts_late_has_its_first_root_compared() {
+fn a_new_count_has_no_room_for_anyone_until_it_has_read_a_root() {
     let mut store = Alone::default();
-    assert!(store.take(6, 100, CAP) && !store.take(6, 1, CAP));
+    assert!(!store.take(6, 1, CAP));
+    let report = Report { instance: 1, takings: Takings::default(), need: Some(Amount(1)) };
+    let grant = store.count.grant(&report, &mut store.own, CAP, Epoch(5));
+    assert_eq!((grant.allowance.limit, grant.allowance.spare), (Amount::ZERO, Amount::ZERO));
+    store.read(6, 7000);
+    assert!(store.take(7, 100, CAP) && !store.take(7, 1, CAP));
+}
+
+#[test]
+fn a_former_member_that_starts_its_own_count_has_its_first_root_compared() {
+    let mut store = Alone::default();
+    assert!(store.own.try_add(Epoch(6), Amount(100), Amount(100)));
     assert_eq!(store.read(6, 7100), RootCheck::Suspect(Epoch(6)));
     assert!(store.take(7, 100, CAP) && !store.take(7, 1, CAP));
 }
@@ -209,6 +220,13 @@ fn attempts_at_a_frozen_hub_get_no_more_than_its_root_pays_beyond_all_takings() 
     for (attempt, step, is_paid) in
         [(1, 11, false), (2, 7, true), (2, 7, true), (3, 4, false), (4, 3, true)]
     {
-        assert_eq!(record.recover(&store.own, [attempt; 8], Amount(step)), is_paid, "{attempt}");
+        assert_eq!(
+            record.recover(&mut store.own, [attempt; 8], Amount(step)),
+            is_paid,
+            "{attempt}"
+        );
     }
+    store.count = record.count;
+    assert!(!store.take(2, 101, CAP), "what was given as credit makes no room");
+    assert!(store.take(2, 100, CAP));
 }

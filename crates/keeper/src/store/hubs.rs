@@ -157,10 +157,10 @@ mod tests {
         view.takings.try_add(Epoch(1), Amount(30), Amount::MAX);
         let last = Earnings { epoch: Epoch(1), earned: Amount(40) };
         view.record.count.note_root(last, &view.takings);
-        assert!(view.record.recover(&view.takings, [1; 8], Amount(6)));
+        assert!(view.record.recover(&mut view.takings, [1; 8], Amount(6)));
         view.retire(last);
-        assert!(!view.record.recover(&view.takings, [2; 8], Amount(5)));
-        assert!(view.record.recover(&view.takings, [3; 8], Amount(4)));
+        assert!(!view.record.recover(&mut view.takings, [2; 8], Amount(5)));
+        assert!(view.record.recover(&mut view.takings, [3; 8], Amount(4)));
     }
 
     #[tokio::test]

@@ -1,0 +1,54 @@
+"""Requests that are hidden in the body of another, for an API that does not read that body."""
+
+import queue
+import threading
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+
+import pytest
+
+from parties import Payer
+from processes import PATIENCE_S
+
+SMUGGLED = b"GET /work?smuggled HTTP/1.1\r\nhost: api\r\nmeterline-payer: 0/0\r\n\r\n"
+
+
+@pytest.fixture
+def careless():
+    """Python's own server, with keep-alive. It reads no body, and reports each connection's paths at its end."""
+
+    class Handler(BaseHTTPRequestHandler):
+        protocol_version = "HTTP/1.1"
+
+        def handle(self):
+            self.paths = []
+            try:
+                super().handle()
+            finally:
+                server.connections.put(self.paths)
+
+        def do_GET(self):
+            self.paths.append(self.path)
+            self.send_response(400 if "refuse" in self.path else 200)
+            self.send_header("content-length", "0")
+            self.end_headers()
+
+        def do_POST(self):
+            self.do_GET()
+
+    server = ThreadingHTTPServer(("127.0.0.1", 0), Handler)
+    server.connections = queue.Queue()
+    threading.Thread(target=server.serve_forever, daemon=True).start()
+    yield server
+    server.shutdown()
+
+
+@pytest.mark.parametrize("method, path", [("GET", "/free"), ("POST", "/free"), ("POST", "/work?refuse")])
+def test_a_body_that_the_api_does_not_read_is_not_run_as_a_request(start_gateway, careless, account, method, path):
+    """A paid route is as good as a free one for this, because a request that the API refuses is refunded."""
+    gateway = start_gateway(f"http://127.0.0.1:{careless.server_port}")
+    payer = Payer(gateway, account)
+    headers = {} if path == "/free" else payer.pay(gateway.terms, int(gateway.terms["amount"]))
+    response = payer.http.request(method, gateway.url + path, content=SMUGGLED, headers=headers)
+    assert response.status_code == (200 if path == "/free" else 400)
+    gateway.crash()
+    assert careless.connections.get(timeout=PATIENCE_S) == [path]
