@@ -16,9 +16,7 @@ def payment(world, account, url):
     return world.payment(account, origin, world.terms(url), total=PRICE, step=PRICE)
 
 
-def test_an_agent_pays_and_goes_on_after_losing_its_state(
-    world, agent, account, urls, tag
-):
+def test_an_agent_pays_and_goes_on_after_losing_its_state(world, agent, account, urls, tag):
     for _ in range(2):
         assert agent.get(urls[0])[0].served
     assert world.charged(account) == agent.spent == 2 * PRICE
@@ -35,17 +33,12 @@ def test_one_payment_sent_10_times_at_once_is_served_once(world, account, urls, 
     with ThreadPoolExecutor(10) as threads:
         responses = list(threads.map(world.get, urls * 5, headers * 5))
 
-    outcomes = sorted(
-        (it.status_code, decode(it.headers["payment-response"]).get("errorReason"))
-        for it in responses
-    )
+    outcomes = sorted((it.status_code, decode(it.headers["payment-response"]).get("errorReason")) for it in responses)
     assert outcomes == [(200, None)] + [(402, "meterline_replay")] * 9
     assert (world.charged(account), world.work(tag)["calls"]) == (PRICE, 1)
 
 
-def test_20_parallel_calls_through_two_instances_cost_20_times_the_price(
-    world, agent, account, urls, tag
-):
+def test_20_parallel_calls_through_two_instances_cost_20_times_the_price(world, agent, account, urls, tag):
     # No call is answered until all 20 are at work together, so they take the time of one, on any machine.
     results = agent.get(*[f"{url}&together=20" for url in urls * 10])
 
@@ -56,35 +49,19 @@ def test_20_parallel_calls_through_two_instances_cost_20_times_the_price(
     # And by the clock, for whoever runs this with -s.
     for count in (1, 20):
         began = time.monotonic()
-        assert all(
-            result.served
-            for result in agent.get(*[f"{url}&ms=100" for url in urls * 10][:count])
-        )
-        print(
-            f"{agent.name}: {count} of 100 ms took {(time.monotonic() - began) * 1000:.0f} ms",
-            end="; ",
-        )
+        assert all(result.served for result in agent.get(*[f"{url}&ms=100" for url in urls * 10][:count]))
+        print(f"{agent.name}: {count} of 100 ms took {(time.monotonic() - began) * 1000:.0f} ms", end="; ")
     assert world.charged(account) == agent.spent == 41 * PRICE
 
 
-def test_20_parallel_calls_are_exact_just_after_the_state_was_lost(
-    world, agent, account, tag
-):
+def test_20_parallel_calls_are_exact_just_after_the_state_was_lost(world, agent, account, tag):
     # The worst case: the old total lies among the new wallet's first guesses, and matches none of them.
-    paid = world.run(
-        "pay",
-        700,
-        "--to=0",
-        "--key",
-        account.key,
-        "--provider-key",
-        world.provider_keys[0],
-    )["receipt"]["statement"]
+    paid = world.run("pay", 700, "--to=0", "--key", account.key, "--provider-key", world.provider_keys[0])["receipt"][
+        "statement"
+    ]
     world.receipts.statements.add((account.id, 0, paid["previous"], paid["total"]))
     world.bypassed[0] += 700
-    results = agent.get(
-        *[f"{gate}/work?tag={tag}" for gate in world.servers["gate"] * 10]
-    )
+    results = agent.get(*[f"{gate}/work?tag={tag}" for gate in world.servers["gate"] * 10])
 
     assert [result for result in results if not result.served] == []
     assert (world.charged(account), world.work(tag)["calls"]) == (700 + 20 * PRICE, 20)
@@ -100,22 +77,13 @@ def test_an_empty_deposit_is_a_clear_error(world, agent, account, urls, tag):
 
 
 def test_a_spent_budget_is_a_clear_error(world, agent, account, tag):
-    gate, express, fastapi = (
-        f"{world.servers[kind][0]}/work?tag={tag}"
-        for kind in ("gate", "express", "fastapi")
-    )
+    gate, express, fastapi = (f"{world.servers[kind][0]}/work?tag={tag}" for kind in ("gate", "express", "fastapi"))
     agent.begin(account, budget=3 * PRICE, per_provider=2 * PRICE)
 
     assert agent.get(express)[0].served and agent.get(fastapi)[0].served
-    assert (
-        "budget_spent" in (complaint := agent.get(express)[0].complaint)
-        and "for provider 1" in complaint
-    )
+    assert "budget_spent" in (complaint := agent.get(express)[0].complaint) and "for provider 1" in complaint
     assert agent.get(gate)[0].served
-    assert (
-        "budget_spent" in (complaint := agent.get(gate)[0].complaint)
-        and "total budget" in complaint
-    )
+    assert "budget_spent" in (complaint := agent.get(gate)[0].complaint) and "total budget" in complaint
     assert not any(exchange["paid"] for exchange in agent.exchanges)
     assert (world.charged(account), world.work(tag)["calls"]) == (3 * PRICE, 3)
 
@@ -125,16 +93,7 @@ def test_a_malformed_header_is_a_clear_error(world, account, urls, tag):
     voucher = good["payload"]["voucher"]
 
     def spoilt(step=str(PRICE), **changes):
-        return encode(
-            {
-                **good,
-                "payload": {
-                    **good["payload"],
-                    "voucher": {**voucher, **changes},
-                    "step": step,
-                },
-            }
-        )
+        return encode({**good, "payload": {**good["payload"], "voucher": {**voucher, **changes}, "step": step}})
 
     stranger = Account("0/999999", account.key)
     unbound = {"voucher": voucher, "step": str(PRICE)}
@@ -154,24 +113,15 @@ def test_a_malformed_header_is_a_clear_error(world, account, urls, tag):
         response = world.get(urls[0], header)
         settlement = decode(response.headers["payment-response"])
         assert response.status_code in (400, 402)
-        assert (settlement["errorReason"], bool(settlement["errorMessage"])) == (
-            reason,
-            True,
-        ), decode(header)
+        assert (settlement["errorReason"], bool(settlement["errorMessage"])) == (reason, True), decode(header)
 
     # A stock middleware never shows these to us. It asks for payment, as if there were no header.
     for header in ["%%%", base64.b64encode(b"not json").decode(), encode(good)[:-40]]:
         response = world.get(urls[0], header)
         if urls[0].startswith(world.gate):
-            assert (response.status_code, response.json()["error"]["code"]) == (
-                400,
-                "invalid_payload",
-            )
+            assert (response.status_code, response.json()["error"]["code"]) == (400, "invalid_payload")
         else:
-            assert (
-                response.status_code == 402
-                and decode(response.headers["payment-required"])["accepts"]
-            )
+            assert response.status_code == 402 and decode(response.headers["payment-required"])["accepts"]
 
     assert (world.charged(account), world.work(tag)["calls"]) == (0, 0)
 
@@ -194,25 +144,15 @@ def test_a_known_route_is_paid_on_the_first_request(streamer, urls):
 
 def test_the_callbacks_see_each_payment_and_can_refuse_one(world, agent, account, tag):
     url = f"{world.gate}/work?tag={tag}"
-    assert (
-        "not_approved"
-        in agent.begin(account, approve_up_to=PRICE - 1).get(url)[0].complaint
-    )
+    assert "not_approved" in agent.begin(account, approve_up_to=PRICE - 1).get(url)[0].complaint
     assert (agent.payments, agent.spent, world.charged(account)) == ([], 0, 0)
 
     [result] = agent.begin(account, approve_up_to=PRICE).get(url)
     [paid] = agent.payments
-    assert (paid["url"], paid["provider"], paid["amount"], paid["status"]) == (
-        url,
-        0,
-        PRICE,
-        "paid",
-    )
+    assert (paid["url"], paid["provider"], paid["amount"], paid["status"]) == (url, 0, PRICE, "paid")
     assert paid["receipt"] == decode(result.settlement)["extra"]["receipt"]
 
     # A new wallet's first voucher repeats that total, and is refused.
     assert agent.begin(account).get(url)[0].served
-    outcomes = [
-        (payment["status"], payment.get("reason")) for payment in agent.payments
-    ]
+    outcomes = [(payment["status"], payment.get("reason")) for payment in agent.payments]
     assert outcomes == [("refused", "meterline_replay"), ("paid", None)]
