@@ -42,4 +42,4 @@ That costs one connection to the API for each such request, which we have not me
 
 - The ceiling over redirects held in all four Python transports: across origins, with 303, with a free hop between paid ones, and with no settlement header.
 - One payer cannot take every place for a call, but several signers can. Five took all 64, for 8 first payments each beyond the first payer's. By arithmetic, the default of 8,192 takes 513.
-- An answer that is too long is charged, and the stock OpenAI client does not retry it. But answers count against no memory budget while they are being read: 16 such calls at once took the gateway to 680 MB.
+- An answer that is too long is charged, and the stock OpenAI client does not retry it. But answers count against no memory budget while they are being read: 16 such calls at once took the gateway to 680 MB. Large answers are now read four at a time.

@@ -49,6 +49,8 @@ use crate::{
     x402::{self, Bill, Need, Payload, Payment},
 };
 
+/// How many large answers are read at once. Each may take 64 MiB.
+const LARGE_ANSWERS: usize = 4;
 /// The memory for large requests that are not paid for yet, and the same again for such answers.
 const UNPAID_BYTES: usize = 256 << 20;
 /// How many large requests are parsed at once. Parsed JSON can take 16 times its size.
@@ -68,6 +70,8 @@ pub struct Gate {
     parser_slots: Arc<Semaphore>,
     unpaid_requests: MemoryBudget,
     unpaid_answers: MemoryBudget,
+    /// One permit for each large answer that may be read from the model server at once.
+    large_answer_slots: Semaphore,
     turns: Turns,
     figures: Arc<GateFigures>,
 }
@@ -129,6 +133,7 @@ impl Gate {
             parser_slots: Arc::new(Semaphore::new(PARSERS)),
             unpaid_requests: MemoryBudget::new(UNPAID_BYTES.max(config.max_prompt_bytes.get())),
             unpaid_answers: MemoryBudget::new(UNPAID_BYTES),
+            large_answer_slots: Semaphore::new(LARGE_ANSWERS),
             turns: Turns::start(),
             figures,
             config,

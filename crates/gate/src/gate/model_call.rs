@@ -6,19 +6,21 @@ use bytes::{Bytes, BytesMut};
 use http_body_util::BodyExt;
 use hyper::{
     HeaderMap, Method, StatusCode,
-    body::Incoming,
+    body::{Body, Incoming},
     header::{self, HeaderValue},
     http::{request, response},
 };
 use meterline_protocol::{AccountId, Amount};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::{
+    sync::Semaphore,
+    time::{Instant, sleep, timeout},
+};
 
 use super::{
     Gate, Paid, Served,
     call_funds::CallFunds,
     calls::{ANSWERS, Inbox, Message},
     detached,
-    lines::Answer,
     memory::{Reservation, SMALL_BODY},
     offer::Offer,
     stream,
@@ -163,7 +165,8 @@ async fn run(funds: CallFunds, request: hyper::Request<http::Body>, payer: Accou
         head.headers.insert("x-accel-buffering", HeaderValue::from_static("no"));
         return Response::from_parts(head, stream::start(funds, body, began)).into();
     }
-    let Some(body) = read_answer(body, gate.upstream.patience).await else {
+    let Some(body) = read_answer(body, gate.upstream.patience, &gate.large_answer_slots).await
+    else {
         return fail(funds, StatusCode::BAD_GATEWAY, "its answer broke off").await;
     };
     if body.len() > MAX_ANSWER_BYTES {
@@ -201,10 +204,21 @@ fn is_plain_event_stream(headers: &HeaderMap) -> bool {
 }
 
 /// Returns `None` if the answer breaks off. It stops reading once the answer is too long.
-async fn read_answer(mut body: Answer, silence_timeout: Duration) -> Option<Bytes> {
+///
+/// A payer chooses how long its answers are, so large ones take turns in `slots`, which bounds their
+/// memory. The server has the whole answer ready by then, and so a turn is short.
+async fn read_answer(
+    mut body: impl Body<Data = Bytes> + Unpin,
+    silence_timeout: Duration,
+    slots: &Semaphore,
+) -> Option<Bytes> {
     let mut answer = BytesMut::new();
+    let mut slot = None;
     while let Some(frame) = timeout(silence_timeout, body.frame()).await.ok()? {
         answer.extend_from_slice(&frame.ok()?.into_data().unwrap_or_default());
+        if answer.len() > SMALL_BODY && slot.is_none() {
+            slot = Some(slots.acquire().await.ok()?);
+        }
         if answer.len() > MAX_ANSWER_BYTES {
             break;
         }
@@ -281,5 +295,24 @@ impl HeldAnswer {
             let _ = reply.send(payment_due(&inbox, missing));
         }
         self.funds.close(self.outcome).await;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures_util::FutureExt;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_large_answer_waits_for_a_slot_and_a_small_one_does_not() {
+        for (size, free_slots, is_read) in
+            [(SMALL_BODY, 0, true), (SMALL_BODY + 1, 0, false), (SMALL_BODY + 1, 1, true)]
+        {
+            let slots = Semaphore::new(free_slots);
+            let read = read_answer(http::full(vec![0; size]), Duration::from_secs(1), &slots);
+            assert_eq!(read.now_or_never().flatten().is_some(), is_read, "{size}");
+            assert_eq!(slots.available_permits(), free_slots);
+        }
     }
 }
