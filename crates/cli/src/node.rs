@@ -43,29 +43,24 @@ pub enum Command {
 #[derive(Subcommand)]
 pub enum Validator {
     /// Run the validator. On an empty store it fetches every hub's leaves by itself
-    Run {
-        /// The validator's configuration. Paths in it are relative to it
-        file: PathBuf,
-        /// Exit at once when standard input closes, so as not to outlive the parent
-        #[arg(long)]
-        tethered: bool,
-        #[command(flatten)]
-        http: serve::Exposure,
-    },
+    Run(RunArgs),
 }
 
 #[derive(Subcommand)]
 pub enum Relay {
     /// Run the relay. It serves every hub that lists its key on the ledger
-    Run {
-        /// The relay's configuration. Paths in it are relative to it
-        file: PathBuf,
-        /// Exit at once when standard input closes, so as not to outlive the parent
-        #[arg(long)]
-        tethered: bool,
-        #[command(flatten)]
-        http: serve::Exposure,
-    },
+    Run(RunArgs),
+}
+
+#[derive(clap::Args)]
+pub struct RunArgs {
+    /// The node's configuration. Paths in it are relative to it
+    file: PathBuf,
+    /// Exit at once when standard input closes, so as not to outlive the parent
+    #[arg(long)]
+    tethered: bool,
+    #[command(flatten)]
+    http: serve::Exposure,
 }
 
 /// A node under the benchmark's fault layer.
@@ -131,7 +126,7 @@ impl Command {
 
 impl Validator {
     pub async fn run(self, open: Open) -> Result<()> {
-        let Self::Run { file, tethered, http } = self;
+        let Self::Run(RunArgs { file, tethered, http }) = self;
         let config: meterline_validator::Config = enter(&file, tethered)?;
         let probe = http.open().await?;
         let host = open(&config.folder)?;
@@ -141,7 +136,7 @@ impl Validator {
 
 impl Relay {
     pub async fn run(self, open: Open) -> Result<()> {
-        let Self::Run { file, tethered, http } = self;
+        let Self::Run(RunArgs { file, tethered, http }) = self;
         let config: meterline_relay::Config = enter(&file, tethered)?;
         let probe = http.open().await?;
         let host = open(&config.folder)?;
