@@ -49,3 +49,28 @@ Before, any registered party could submit any voucher that it had seen, and the 
 - **It is sent just before that provider's first voucher,** and not in the hello. A sender with 10,000 providers would otherwise cost the hub 0.4 s of signature checks at each reconnection.
 - **A voucher for another provider ends the connection, and gets no refusal.** The library never sends one, and a refusal would have had to travel through the fair queue to stay in order.
 - **Payers can no longer submit.** `Payer::deliver` is gone, and `meterline pay` only signs unless it is given the provider's key.
+
+## What the simulation found
+
+The first 138 seeds with faulty relays had 27 failures. None was a wrong answer. All were waits that were too long.
+
+**A relay that had lost its hub kept its providers.** It answered their pings, so each waited 5 s, and then went to the next relay. That one might be cut off as well, and not know it until it was used. Waits reached 21 s.
+
+| Option | |
+|---|---|
+| Providers leave a relay sooner | They cannot tell a cut from an election or an overload, so all of them would move in every slow failover. Not built |
+| The relay closes the channel | It needs no new message. But while a hub is dead, every provider would then dial every relay and replica in turn, every few seconds. Not built |
+| **The relay answers a ping with `CutOff`** | The provider searches with the backoff that it already had, and stays if it finds nothing better. The relay says this only after failures that span 0.75 s, with no replica saying that it is not serving yet. So an election does not count |
+
+A provider that two relays have kept waiting now tries the replicas before a third. With both rules, 1 of 220 seeds failed. There, a hub's `HoldBack` made a link hurry home every second to the relay that it had just left,
+which had an MTU black hole and so welcomed it. A link that has escaped now stays away for at least 10 s.
+
+**One failure was the test's.** A relay's queue could be as short as one voucher. Go-back-N then carries one voucher for each round trip, which is less than the load, and answers took 1.0 to 12 s with nothing else wrong.
+The shortest queue is now 8, and it is still full thousands of times in a run of 60 seeds. The limits were not changed.
+
+**On real processes,** a provider whose only relay had been replaced was still at the replicas a minute later. It looked the list up only once its copy was 60 s old. Now the first failed visit to a relay causes a lookup.
+
+**Found by reading, and each now has a test.**
+
+- A relay checked the key of each voucher's provider, but not the key of the connection. A thief with a replaced key kept its open channels, and could go on submitting for the providers that had delegated to that key.
+- `fleet set-relays` named folders by their place in the list. A new relay that took a removed one's place took its key too, which may be the stolen one.

@@ -312,6 +312,7 @@ Reply = Choice(
     SlowDown={},
     HoldBack={"index": u32, "ms": u16},
     Pong={},
+    CutOff={},
 )
 
 # Talking to a relay

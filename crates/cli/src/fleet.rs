@@ -190,6 +190,13 @@ async fn set_relays(
         if !key_file.exists() {
             plan.write_relay(node, &keyfile::generate(), network, folder)?;
         }
+        // The folder may be that of a relay which was taken off the list because its key was stolen.
+        ensure!(
+            plan.is_folder_of_relay(node, folder)?,
+            "{} holds another relay's key: give a new folder for the relay at {}",
+            key_file.display(),
+            site.address
+        );
         let key = keyfile::read(&key_file)?.public();
         relays.push(RelayInfo { key, address: site.address.clone() });
         new_nodes.push(node);

@@ -223,6 +223,7 @@ impl Plan {
         let site = &self.relays[usize::from(node.replica)];
         let folder = parent.join(node.to_string());
         fs::create_dir_all(folder.join(DATA))?;
+        write_synced(&folder.join(RELAY_ADDRESS), site.address.as_bytes())?;
         keyfile::write(&folder.join("relay.key"), key)?;
         let mut config = toml! {
             folder = DATA
@@ -239,6 +240,13 @@ impl Plan {
         config.insert("private_addresses".into(), private_addresses.into());
         merge(&mut config, &self.relay_tuning);
         write_synced(&folder.join(CONFIG), toml::to_string_pretty(&config)?.as_bytes())
+    }
+
+    /// Whether the folder of this name was made for the relay that the plan now has in that place.
+    pub fn is_folder_of_relay(&self, node: NodeId, parent: &Path) -> Result<bool> {
+        let file = parent.join(node.to_string()).join(RELAY_ADDRESS);
+        let address = fs::read_to_string(&file).with_context(|| file.display().to_string())?;
+        Ok(address == self.relays[usize::from(node.replica)].address)
     }
 
     async fn write_replica(
@@ -298,6 +306,9 @@ impl Plan {
         Ok(Table::try_from(Network { addresses, proof_sources: Vec::new(), ..*network })?)
     }
 }
+
+/// The file that says which public address a relay's folder was made for.
+const RELAY_ADDRESS: &str = "address";
 
 /// What a node binds to in order to be reached at `address`.
 fn bound(host: Option<IpAddr>, address: &str) -> Result<String> {

@@ -82,6 +82,9 @@ pub enum Reply {
         ms: u16,
     },
     Pong,
+    /// A relay's answer to a ping while it cannot reach the hub. It keeps trying, and it keeps the
+    /// submissions, but the client should look for another way meanwhile.
+    CutOff,
 }
 
 /// The answers to a run of submissions with consecutive numbers.

@@ -22,7 +22,7 @@ mod vitals;
 use std::{collections::BTreeMap, convert::Infallible, io, sync::Arc, time::Duration};
 
 use meterline_client::{Client, Identity, ledger::Remote};
-use meterline_host::{Host, Job, Priority, Probe, keyfile};
+use meterline_host::{Host, Job, Priority, Probe, System, keyfile};
 use meterline_listener::{Listener, Listening, Place, Runner};
 use meterline_protocol::{HubId, SecretKey, hub::Party, ledger::HubInfo};
 use parking_lot::RwLock;
@@ -55,6 +55,7 @@ pub enum Error {
 /// What all of a relay's threads share.
 struct Relay {
     client: Client,
+    system: Arc<dyn System>,
     identity: Identity,
     directory: Directory,
     /// The hubs that list this relay on the ledger.
@@ -99,6 +100,7 @@ pub async fn run_with(
         PrivateNet { net: host.net.clone(), private_addresses: config.private_addresses.clone() };
     let relay = Arc::new(Relay {
         client: Client::new(Arc::new(net), host.system.clone(), Arc::new(ledger)),
+        system: host.system.clone(),
         identity: Identity::new(Party::Relay, key.clone()),
         directory: Directory::default(),
         hubs: RwLock::default(),
@@ -171,14 +173,7 @@ async fn update_hub(relay: &Relay, hub: &HubInfo, is_listed: bool, workers: &Wor
     let route = relay.client.route_to(hub);
     if present.is_none() {
         tracing::info!(hub = %hub.id, "relaying for a hub");
-        let upstream = Upstream::open(
-            route,
-            &relay.identity,
-            &relay.directory.rates,
-            hub.relays.len(),
-            workers,
-        )
-        .await;
+        let upstream = Upstream::open(route, relay, hub.relays.len(), workers).await;
         relay.hubs.write().insert(hub.id, Arc::new(upstream));
     }
 }

@@ -13,7 +13,7 @@ use std::{
 
 use futures_util::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
 use meterline_client::link::Link;
-use meterline_host::{Incoming, Stream, frame};
+use meterline_host::{Incoming, Stream, frame, note_rare};
 use meterline_listener::{Buffer, Place, Rates};
 use meterline_protocol::{
     Delegation, ProvenProviders, ProviderId, PublicKey, Submission, VERSION,
@@ -210,11 +210,14 @@ impl Session {
             Request::Hello(hello) => self.open(channel, hello),
             // The request was on its way when we closed the channel.
             _ if !self.channels.contains_key(&channel) => Ok(()),
+            // The hub is left to say that a key is wrong, since our copy may only have expired.
+            _ if self.has_lost_its_key() => Err(Goodbye::UnknownParty),
             Request::Submit(submissions) => self.submit(channel, submissions),
             Request::Delegate(delegations) => self.delegate(&delegations),
             Request::Ask { id, query } => self.ask(channel, id, query),
             Request::Ping => {
-                self.outbox.reply(channel, &Reply::Pong);
+                let is_cut_off = self.conversation(channel).is_ok_and(|it| it.link.is_cut_off());
+                self.outbox.reply(channel, if is_cut_off { &Reply::CutOff } else { &Reply::Pong });
                 Ok(())
             }
             Request::Resume => {
@@ -222,6 +225,11 @@ impl Session {
                 Ok(())
             }
         }
+    }
+
+    /// Whether the key that this connection has proved is no longer known to be its provider's (S9).
+    fn has_lost_its_key(&self) -> bool {
+        self.provider.is_some_and(|provider| self.relay.directory.key(provider) != self.key)
     }
 
     fn conversation(&mut self, channel: u32) -> Result<&mut Conversation, Goodbye> {
@@ -394,6 +402,7 @@ impl Conversation {
                 self.link.submit_all(submissions.into_iter().zip(0..).take(room).map(with_origin));
         }
         if taken < count {
+            note_rare("relay-full");
             self.awaits_resume = true;
             self.upstream.counters.again.fetch_add((count - taken) as u64, Relaxed);
             let first = first.wrapping_add(taken as u32);

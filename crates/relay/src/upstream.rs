@@ -14,7 +14,7 @@ use std::{
 };
 
 use meterline_client::{
-    Identity, Inquirer, Route, Trouble,
+    Inquirer, Route, Trouble,
     link::{Limits, Link, Sent, Sink, Verified},
 };
 use meterline_listener::Rates;
@@ -27,7 +27,7 @@ use tokio::{
     time::{Instant, timeout},
 };
 
-use crate::{Workers, outbox::ReadNumber, session::Channel};
+use crate::{Relay, Workers, outbox::ReadNumber, session::Channel};
 
 /// All of a hub's relays together open at least this many links to it. That is two for each intake
 /// thread of three 8-core replicas, which spreads the load well enough and keeps the frames large.
@@ -71,22 +71,18 @@ pub struct Counters {
 
 impl Upstream {
     /// Opens this relay's share of the links to a hub that lists `relays` relays.
-    pub async fn open(
-        route: Arc<Route>,
-        identity: &Identity,
-        rates: &Arc<Rates>,
-        relays: usize,
-        workers: &Workers,
-    ) -> Self {
+    pub async fn open(route: Arc<Route>, relay: &Relay, relays: usize, workers: &Workers) -> Self {
         let counters = Arc::<Counters>::default();
         let first_thread = usize::from(route.hub().0);
+        // A simulation's queue holds at least a short burst, or its light load would be an overload.
+        let queue = 8 * relay.system.threshold(MAX_QUEUE / 8);
+        let limits = Limits { queue, ..Limits::default() };
         let mut links = Vec::new();
         for index in 0..LINKS_TO_A_HUB.div_ceil(relays).min(MAX_LINKS) {
             let thread = (first_thread + index) % workers.count();
             let route = route.clone();
-            let identity = identity.clone();
-            let sink = Splitter::new(counters.clone(), rates.clone());
-            let limits = Limits { queue: MAX_QUEUE, ..Limits::default() };
+            let identity = relay.identity.clone();
+            let sink = Splitter::new(counters.clone(), relay.directory.rates.clone());
             let (opened, link) = oneshot::channel();
             workers.spawn(thread, async move {
                 let _ = opened.send(Link::open(route, identity, limits, sink));
@@ -94,7 +90,7 @@ impl Upstream {
             links.push((thread, Arc::new(link.await.expect("the thread outlives its caller"))));
         }
         let (questions, queue) = mpsc::channel(MAX_QUEUED_QUERIES);
-        let inquirer = Inquirer::new(route, identity.clone());
+        let inquirer = Inquirer::new(route, relay.identity.clone());
         workers.spawn(first_thread % workers.count(), keep_asking(inquirer, queue));
         Self { links, next_link: AtomicUsize::new(0), questions, counters }
     }

@@ -12,6 +12,7 @@
 
 mod hold;
 mod pace;
+mod reach;
 mod task;
 mod watch;
 mod window;
@@ -22,7 +23,7 @@ use meterline_protocol::{AccountIndex, Group, Receipt, Refusal, Statement, Submi
 use parking_lot::{Mutex, MutexGuard};
 use tokio::{task::JoinHandle, time::Instant};
 
-use self::hold::Holds;
+use self::{hold::Holds, reach::Reach};
 use crate::{Identity, Route, Trouble, route::Search};
 
 /// Where a link delivers. It is called on the link's task, and may submit more.
@@ -126,9 +127,16 @@ struct Shared<T> {
     waker: Option<Waker>,
     endpoint: Option<usize>,
     trouble: Option<Trouble>,
+    reach: Reach,
 }
 
 impl<T> Shared<T> {
+    /// The hub has answered one submission of each of these `payers`.
+    fn answered(&mut self, payers: impl Iterator<Item = AccountIndex>) {
+        self.holds.answered(payers);
+        self.reach = Reach::default();
+    }
+
     fn push(&mut self, submission: Submission, token: T, limit: usize) -> Result<(), Full<T>> {
         if self.queue.len() + self.holds.waiting() >= limit {
             return Err(Full(token));
@@ -163,8 +171,8 @@ impl<T: Send + 'static> Link<T> {
         limits: Limits,
         sink: impl Sink<Token = T>,
     ) -> Self {
-        let (queue, holds) = Default::default();
-        let shared = Shared { queue, holds, waker: None, endpoint: None, trouble: None };
+        let (queue, holds, reach) = Default::default();
+        let shared = Shared { queue, holds, waker: None, endpoint: None, trouble: None, reach };
         let shared = Arc::new(Mutex::new(shared));
         let task = task::Task::new(Search::new(route, identity), shared.clone(), limits, sink);
         Self { shared, limits, task: tokio::spawn(task.run()) }
@@ -204,6 +212,11 @@ impl<T: Send + 'static> Link<T> {
     pub fn connection(&self) -> Result<usize, Trouble> {
         let shared = self.shared.lock();
         shared.endpoint.ok_or_else(|| shared.trouble.clone().unwrap_or(Trouble::Silent))
+    }
+
+    /// Whether it has tried for a while to reach any replica, and has had no answer since.
+    pub fn is_cut_off(&self) -> bool {
+        self.shared.lock().reach.is_cut_off()
     }
 
     /// What went wrong last, unless something has been answered since.

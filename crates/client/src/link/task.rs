@@ -83,6 +83,7 @@ impl<S: Sink> Task<S> {
             self.sink.trouble(&trouble);
             {
                 let mut shared = self.shared.lock();
+                shared.reach.failed(&trouble, Instant::now());
                 shared.endpoint = None;
                 shared.trouble = Some(trouble);
             }
@@ -139,6 +140,7 @@ impl<S: Sink> Task<S> {
             if let Some(Poll::Ready(other)) = talk.escape.as_mut().map(|e| e.as_mut().poll(cx)) {
                 tracing::debug!(endpoint = talk.connection.endpoint, "leaving a slow endpoint");
                 self.sink.trouble(&Trouble::Silent);
+                self.search.escaped();
                 return Poll::Ready(Ok(other));
             }
             let _ = talk.poll_write(cx)?;
@@ -156,7 +158,7 @@ impl<S: Sink> Task<S> {
         while let Some(reply) = talk.connection.reader.buffered()? {
             match reply {
                 Reply::Answers(frame) => {
-                    self.shared.lock().holds.answered(self.window.payers_of(&frame));
+                    self.shared.lock().answered(self.window.payers_of(&frame));
                     self.window.answer(&self.search.route, &frame, &mut self.sink)?;
                     talk.watch.answered();
                     talk.escape = None;
@@ -182,6 +184,7 @@ impl<S: Sink> Task<S> {
                     let out = || self.window.payers().filter(|payer| *payer == account).count();
                     holds.pause(account, out, length, queue, Instant::now());
                 }
+                Reply::CutOff => talk.watch.cut_off(),
                 Reply::Found { .. } | Reply::Pong => {}
                 Reply::Goodbye(goodbye) => return Poll::Ready(Err(goodbye.into())),
                 Reply::Welcome => return Poll::Ready(Err(Trouble::nonsense("a second welcome"))),

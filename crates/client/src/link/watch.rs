@@ -54,6 +54,11 @@ impl Watch {
         self.slowed = true;
     }
 
+    /// A relay has said that it cannot reach the hub, so there is no point in waiting longer.
+    pub fn cut_off(&mut self) {
+        self.unanswered = STUCK;
+    }
+
     pub fn answered(&mut self) {
         (self.unanswered, self.slowed) = (0, false);
     }
@@ -95,7 +100,7 @@ mod tests {
     fn how_long_a_replica_is_waited_for() {
         /// Acts before each tick, and gives the pulse and whether the replica is shunned.
         type Replica = fn(&mut Watch, u64) -> (u64, bool);
-        let cases: [(&str, Replica, Option<u64>); 8] = [
+        let cases: [(&str, Replica, Option<u64>); 9] = [
             ("frozen", |_, _| (0, false), Some(4)),
             ("frozen, with others' last news late", |_, tick| (tick.min(2), false), Some(4)),
             ("frozen, as another link found", |_, _| (0, true), Some(2)),
@@ -103,6 +108,7 @@ mod tests {
             ("answering other links, and then frozen", |_, tick| (tick.min(6), false), Some(8)),
             ("slowing us down", |watch, _| (watch.slowed(), (0, false)).1, Some(10)),
             ("answering only probes", |watch, _| (watch.heard(), (0, false)).1, Some(25)),
+            ("a relay that is cut off", |watch, _| (watch.cut_off(), (0, false)).1, Some(1)),
             ("answering", |watch, _| (watch.heard(), watch.answered(), (0, true)).2, None),
         ];
         for (name, replica, expected) in cases {

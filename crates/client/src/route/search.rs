@@ -36,12 +36,22 @@ pub(crate) struct Search {
     next: usize,
     failures: u32,
     silences: u32,
+    /// Whether it has escaped from an endpoint since its last answer.
+    has_escaped: bool,
 }
 
 impl Search {
     pub fn new(route: Arc<Route>, identity: Identity) -> Self {
         let home_replica = route.next_home_replica();
-        Self { route, identity, home_replica, next: 0, failures: 0, silences: 0 }
+        Self {
+            route,
+            identity,
+            home_replica,
+            next: 0,
+            failures: 0,
+            silences: 0,
+            has_escaped: false,
+        }
     }
 
     /// The relays that this client may use, best first. Only providers use relays.
@@ -96,7 +106,13 @@ impl Search {
     /// that ends a run of failures.
     pub fn served(&mut self) -> bool {
         self.silences = 0;
+        self.has_escaped = false;
         std::mem::take(&mut self.failures) > 0
+    }
+
+    /// The client has left an endpoint that kept it waiting, for one that [`Self::escape`] found.
+    pub fn escaped(&mut self) {
+        self.has_escaped = true;
     }
 
     pub fn failed(&mut self, endpoint: usize, trouble: &Trouble) {
@@ -127,6 +143,10 @@ impl Search {
             let count = candidates.len();
             let place = candidates.iter().position(|&candidate| candidate == from);
             candidates.rotate_left(place.map_or(0, |place| place + 1));
+            // A relay shows that it is stuck only once it is tried. After two, the rest are likely to be.
+            if self.has_escaped {
+                candidates.sort_by_key(|&endpoint| self.route.is_relay(endpoint));
+            }
             for endpoint in candidates {
                 if self.route.is_shunned(endpoint) && visits.is_empty() {
                     continue;
@@ -155,6 +175,12 @@ impl Search {
         key: PublicKey,
         overloaded: Arc<Notify>,
     ) -> Connection {
+        // A relay that has just kept this client waiting would welcome it, and keep it waiting again.
+        if self.has_escaped && self.relays().next().is_some() {
+            sleep(RETURN_INTERVAL / 2).await;
+        }
+        // A relay may be away because it was replaced, so the first failed visit causes a lookup.
+        let mut max_age = Duration::ZERO;
         loop {
             if timeout(self.route.jitter(RETURN_INTERVAL), overloaded.notified()).await.is_ok() {
                 sleep(self.route.jitter(OVERLOADED_RETURN_DELAY)).await;
@@ -166,7 +192,8 @@ impl Search {
                     return connection;
                 }
                 if self.route.is_relay(endpoint) {
-                    self.route.refresh(RETURN_INTERVAL * 3);
+                    self.route.refresh(max_age);
+                    max_age = RETURN_INTERVAL * 3;
                 }
             }
             self.route.refresh(self.route.jitter(ROUTINE_LOOKUP_INTERVAL * 2));
