@@ -2,12 +2,16 @@
 
 use std::{
     fs,
+    io::{Read, Write},
+    net::TcpStream,
     path::Path,
     process::{Child, Command, Stdio},
-    time::{SystemTime, UNIX_EPOCH},
+    time::{Duration, Instant, SystemTime, UNIX_EPOCH},
 };
 
+use meterline_client::{Client, Network, Outcome, Payer, Provider};
 use meterline_cluster::{LedgerSite, Plan, Site, ValidatorSite};
+use meterline_protocol::{Amount, HubId};
 use serde_json::Value;
 
 const WORKLOAD: &str = "name = 'apart'\nhubs = 2\nreplicas = 1\nproviders = 20\nconnections = 6\n\
@@ -204,4 +208,57 @@ fn a_hub_joins_a_running_fleet_and_takes_a_payment() {
     ask("deposit 90 --hub 1 --key payer").unwrap();
     ask("pay 7 --to 0 --key payer --provider-key provider").unwrap();
     assert!(ask("status --key payer").unwrap().contains("account   1/0"));
+}
+
+#[tokio::test]
+async fn relays_come_and_go_and_a_running_provider_follows() {
+    let folder = tempfile::tempdir().unwrap();
+    let folder = folder.path();
+    let [payer, provider] = [(); 2].map(|()| meterline_host::keyfile::generate());
+    let mut plan = Plan::local(1, 1).unwrap();
+    plan.add_local_relays(3).unwrap();
+    let balances = [&payer, &provider].map(|key| format!("['{}', 500_000]", key.public()));
+    let write_file = |relay: usize| {
+        let relays = format!("relays = [{{ address = '{}' }}]", plan.relays[relay].address);
+        let more = format!("balances = [{}]\n{relays}", balances.join(", "));
+        fs::write(folder.join("f"), fleet_file(&plan, 1, &more)).unwrap();
+    };
+    write_file(0);
+    let nodes = run(folder, "fleet write f .").unwrap();
+    let _nodes: Vec<_> = nodes.lines().map(|node| start(folder, &node[2..])).collect();
+    let client = Client::connect(&Network::read(folder.join("network.toml")).unwrap());
+    let provider = Provider::register(&client, provider, payer.public()).await.unwrap();
+    let payer = Payer::open(&client, payer, HubId(0), Amount(100_000)).await.unwrap();
+    let buy = async || {
+        let voucher = payer.pay(provider.id(), Amount(1)).await.unwrap();
+        assert!(matches!(provider.accept(voucher, Some(Amount(1))).await, Outcome::Paid(_)));
+    };
+    buy().await;
+
+    let set_relays = |into: &str| {
+        let owner = "--hub 0 --key cold-keys/hub0-owner.key";
+        run(folder, &format!("fleet set-relays f {into} {owner} --network network.toml"))
+    };
+    write_file(1);
+    // The old relay's key may be stolen, so the new one must not inherit it.
+    assert!(set_relays(".").unwrap_err().contains("another relay's"));
+    assert_eq!(set_relays("more").unwrap(), "more/relay-0\n");
+    let http = &plan.relays[2].address;
+    let mut relay = meterline(folder, &format!("relay run more/relay-0/node.toml --http {http}"));
+    let _relay = Running(relay.stderr(Stdio::null()).spawn().unwrap());
+    let has_relayed = || {
+        let mut page = String::new();
+        let mut stream = TcpStream::connect(http).ok()?;
+        stream.write_all(b"GET /metrics HTTP/1.0\r\n\r\n").ok()?;
+        stream.read_to_string(&mut page).ok()?;
+        page.lines()
+            .find(|line| line.starts_with("meterline_relay_receipted"))
+            .map(|it| !it.ends_with(" 0"))
+    };
+    let began = Instant::now();
+    while has_relayed() != Some(true) {
+        assert!(began.elapsed() < Duration::from_secs(60), "the provider has not moved");
+        buy().await;
+        tokio::time::sleep(Duration::from_millis(100)).await;
+    }
 }

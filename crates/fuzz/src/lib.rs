@@ -69,6 +69,11 @@ pub fn decoder<T: BorshSerialize + BorshDeserialize>(mut then: impl FnMut(T)) {
 }
 
 impl Dice {
+    /// Dice for a part of the case that must own them.
+    pub fn fork(&mut self) -> Self {
+        Self(ChaCha8Rng::seed_from_u64(self.0.random()))
+    }
+
     pub fn below(&mut self, end: usize) -> usize {
         self.0.random_range(0..end)
     }

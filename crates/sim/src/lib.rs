@@ -1,4 +1,4 @@
-//! A whole fleet in one thread: the real hub, ledger, validator and client code, on a simulated network,
+//! A whole fleet in one thread: the real hub, ledger, validator, relay and client code, on a simulated network,
 //! disks and clocks. One seed picks the fleet, the load and the faults, and repeats exactly.
 //!
 //! ```text
@@ -14,6 +14,7 @@ mod load;
 mod nemesis;
 mod rare;
 mod record;
+mod relays;
 mod scenario;
 mod validators;
 mod world;
@@ -27,6 +28,7 @@ use self::{
     fleet::Fleet,
     nemesis::{Lookout, Nemesis},
     record::{Closing, Shared},
+    relays::Relays,
     scenario::Scenario,
     validators::Validators,
     world::{Exit, Image, MachineId, Millis, World},
@@ -53,7 +55,7 @@ pub struct Report {
 
 /// Runs one seed. A node that panics takes the caller with it.
 pub fn simulate(story: Story, seed: u64) -> Report {
-    let mut run = Run::new(story, Dice::new(seed));
+    let mut run = Run::new(story, seed);
     let violation = run.play().and_then(|closing| closing.map_or(Ok(()), |it| run.judge(it))).err();
     let (record, fingerprint) = (run.record.lock(), run.world.network.lock().fingerprint());
     // A lost receipt often shows first as a hub that is stuck, but it is the better explanation.
@@ -61,6 +63,7 @@ pub fn simulate(story: Story, seed: u64) -> Report {
     let mut counts = record.counts();
     counts.extend(run.nemesis.dealt.iter().map(|(harm, &count)| (format!("{harm:?}"), count)));
     counts.extend(run.validators.dealt.clone());
+    counts.extend(run.relays.dealt.clone());
     Report { violation, fingerprint, counts }
 }
 
@@ -72,6 +75,7 @@ struct Run {
     world: World,
     fleet: Fleet,
     validators: Validators,
+    relays: Relays,
     /// The disks that the hub will be restored from.
     backup: Option<Vec<(MachineId, Image)>>,
     nemesis: Nemesis,
@@ -81,8 +85,11 @@ struct Run {
 }
 
 impl Run {
-    fn new(story: Story, mut dice: Dice) -> Self {
-        let (scenario, record) = (Arc::new(Scenario::draw(story, &mut dice)), Shared::default());
+    fn new(story: Story, seed: u64) -> Self {
+        let mut dice = Dice::new(seed);
+        // The relays have dice of their own, so that they change nothing in a seed that has none.
+        let scenario = Arc::new(Scenario::draw(story, &mut dice, &mut Dice::new(!seed)));
+        let record = Shared::default();
         let settings = scenario.settings;
         tracing::info!("{settings:?}");
         let mut world = World::new(dice.fork(), settings.tick);
@@ -110,7 +117,19 @@ impl Run {
             Exit::Done
         });
         let nemesis = Nemesis::new(settings, dice.fork(), lookout.clone(), clients);
-        Self { scenario, world, fleet, validators, backup: None, nemesis, lookout, record, ending }
+        let relays = Relays::new(&mut world, &scenario, &record, clients);
+        Self {
+            scenario,
+            world,
+            fleet,
+            validators,
+            relays,
+            backup: None,
+            nemesis,
+            lookout,
+            record,
+            ending,
+        }
     }
 
     /// Steps the world until the clients have settled.
@@ -125,6 +144,7 @@ impl Run {
             self.back_up_or_restore();
             self.fleet.restart(&mut self.world);
             self.validators.act(&mut self.world, &self.fleet);
+            self.relays.act(&mut self.world, &self.fleet);
             self.record.lock().now.ms = self.world.now() + settings.tick;
             for (machine, exit) in self.world.step() {
                 if self.validators.runs_on(machine) {

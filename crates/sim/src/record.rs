@@ -27,6 +27,8 @@ pub struct Moment {
 pub struct Record {
     pub now: Moment,
     pub exchanges: Vec<Exchange>,
+    /// What providers and relays wrote to hubs.
+    pub transmissions: BTreeMap<SubmissionId, Transmissions>,
     /// What hubs said, when asked for a pair's newest statement.
     pub readings: Vec<Statement>,
     pub transactions: Vec<(Transaction, Executed)>,
@@ -42,11 +44,28 @@ pub struct Record {
     tallies: BTreeMap<String, u64>,
 }
 
+/// What all copies of a submission have in common: its pair, its total and its attempt.
+pub type SubmissionId = (Pair, Amount, [u8; 8]);
+
+pub fn identify(submission: &Submission) -> SubmissionId {
+    let voucher = &submission.voucher;
+    ((voucher.account, voucher.provider), voucher.total, submission.attempt.0)
+}
+
+/// How often one submission was written to a hub, and when that first happened.
+#[derive(Clone, Copy, Debug)]
+pub struct Transmissions {
+    pub first: Moment,
+    pub copies: usize,
+}
+
 /// One submission, and what became of it.
 #[derive(Clone, Copy, Debug)]
 pub struct Exchange {
     pub submission: Submission,
     pub forged: bool,
+    /// Which of its provider's bare links carried it, unless the library did.
+    pub link: Option<usize>,
     pub sent: Moment,
     /// The pair's highest total that any client had a receipt for by then.
     pub floor: Amount,
@@ -124,11 +143,17 @@ impl Record {
     }
 
     /// Returns the exchange's number.
-    pub fn sent(&mut self, submission: Submission, forged: bool) -> usize {
+    pub fn sent(&mut self, submission: Submission, forged: bool, link: Option<usize>) -> usize {
         let pair = (submission.voucher.account, submission.voucher.provider);
         let (floor, sent) = (self.floor(pair), self.tick());
-        self.exchanges.push(Exchange { submission, forged, sent, floor, answer: None });
+        self.exchanges.push(Exchange { submission, forged, link, sent, floor, answer: None });
         self.exchanges.len() - 1
+    }
+
+    pub fn transmitted(&mut self, submission: &Submission) {
+        let first = self.tick();
+        let entry = self.transmissions.entry(identify(submission));
+        entry.or_insert(Transmissions { first, copies: 0 }).copies += 1;
     }
 
     /// An overdraft is caught here and now, since a hub would not survive sealing one.

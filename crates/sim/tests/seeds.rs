@@ -70,6 +70,15 @@ fn one_faulty_validator_is_not_felt_and_two_delay_only_roots() {
 }
 
 #[test]
+fn a_dead_hub_holds_up_no_other_and_a_relays_fault_costs_less_than_ten_seconds() {
+    let harms = "RelayKilled RelayPowerLoss RelayPaused RelayCutFromHubs RelayCutFromLedger \
+                 RelayCutFromProviders RelayDeaf RelayReset RelayUnlisted RelayFirewall \
+                 RelayMtuHole RelayHalfFlows RelayHungCalls RelayStallThread";
+    let events = "SentByRelay SentDirectly HubRelaysSet IntruderDenied HoldBack relay-full";
+    run("relays", "60", &format!("{harms} {events}"));
+}
+
+#[test]
 fn a_retired_hub_pays_every_receipt_from_its_last_root() {
     run("retire", "24", "DrainRefused Retired Drained Moved Claimed Refunded");
 }

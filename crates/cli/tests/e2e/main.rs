@@ -6,6 +6,7 @@ mod hub_life;
 mod lies;
 mod paying;
 mod program;
+mod relay_attacks;
 mod relays;
 mod restarts;
 mod rig;

@@ -18,7 +18,7 @@ use meterline_protocol::{
 
 use crate::rig::{DEPOSIT, EVER, HUB, PRICE, PROGRAM, Raw, Rig, account, buy, framed};
 
-async fn rig_with_relays(hubs: u16, replicas: u8, relays: usize) -> Rig {
+pub async fn rig_with_relays(hubs: u16, replicas: u8, relays: usize) -> Rig {
     let mut plan = Plan::local(hubs, replicas).unwrap();
     plan.add_local_relays(relays).unwrap();
     Rig::start_with(plan, Launch::new(PROGRAM)).await
@@ -105,13 +105,13 @@ async fn a_provider_outlasts_a_failover_and_the_loss_of_every_relay() {
 }
 
 /// A raw conversation with hub 0, either straight or on channel 0 of a relay.
-struct Conversation {
-    raw: Raw,
-    is_relayed: bool,
+pub struct Conversation {
+    pub raw: Raw,
+    pub is_relayed: bool,
 }
 
 impl Conversation {
-    async fn call(&mut self, requests: &[Request]) -> Reply {
+    pub async fn call(&mut self, requests: &[Request]) -> Reply {
         for request in requests {
             let enveloped = framed(&Envelope { channel: 0, message: Some(request) });
             self.raw.write(&if self.is_relayed { enveloped } else { framed(request) }).await;

@@ -23,7 +23,17 @@ use crate::{
 
 #[tokio::test]
 async fn a_copy_that_lands_after_its_payment_was_refused_is_work_or_credit() {
-    let (shop, relay) = Shop::relayed(PROGRAM.into()).await;
+    land_a_late_copy(0).await;
+}
+
+/// The gate's own connection never fails here, so only the relay can tell it of the copy.
+#[tokio::test]
+async fn a_relays_copy_that_lands_after_its_payment_was_refused_is_work_or_credit() {
+    land_a_late_copy(1).await;
+}
+
+async fn land_a_late_copy(relays: usize) {
+    let (shop, proxy) = Shop::behind_proxy(PROGRAM.into(), relays).await;
     let (gate, other, terms) = (shop.gate("a", ""), shop.gate("b", ""), shop.terms(PRICE));
     let (work, elsewhere) = (format!("{}/work", gate.url), format!("{}/work", other.url));
     let agents = [0, 1].map(|payer| shop.agent(payer));
@@ -38,13 +48,13 @@ async fn a_copy_that_lands_after_its_payment_was_refused_is_work_or_credit() {
     assert_eq!(both(&work, 1).await, [""; 2]);
 
     // The gate sends these again over a new connection, where they wait at the gap in vain.
-    relay.delay();
+    proxy.delay();
     assert_eq!(both(&work, 3).await, ["meterline_early"; 2]);
     assert_eq!(both(&elsewhere, 2).await, [""; 2]);
     drop(gate);
     let gate = shop.gate("a", "");
     let work = format!("{}/work", gate.url);
-    relay.deliver();
+    proxy.deliver();
     shop.assert_earned(6 * PRICE).await;
     assert_eq!(both(&elsewhere, 3).await, ["meterline_replay"; 2]);
 
@@ -60,7 +70,7 @@ async fn a_copy_that_lands_after_its_payment_was_refused_is_work_or_credit() {
 
 #[tokio::test]
 async fn a_payment_that_is_undecided_when_its_hub_freezes_is_credit_if_the_root_pays_for_it() {
-    let (shop, relay) = Shop::relayed(PROGRAM.into()).await;
+    let (shop, proxy) = Shop::behind_proxy(PROGRAM.into(), 0).await;
     let gate = shop.gate("a", "counts_all_payments = true");
     let terms = shop.terms(PRICE);
     let [honest, replayer] = [0, 1].map(|payer| shop.agent(payer));
@@ -70,7 +80,7 @@ async fn a_payment_that_is_undecided_when_its_hub_freezes_is_credit_if_the_root_
     }
 
     // The root will hold the first two vouchers, but the second has bought work already.
-    relay.mute();
+    proxy.mute();
     let payments = [
         honest.payment(&terms, PRICE, PRICE),
         replayer.payment(&terms, 3 * PRICE, 2 * PRICE),

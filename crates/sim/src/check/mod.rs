@@ -9,11 +9,13 @@ mod ledger;
 mod refusals;
 mod roots;
 mod timing;
+mod transmissions;
 mod validators;
 
 use std::collections::BTreeMap;
 
 use self::chain::Chain;
+pub use self::timing::FOUNDING;
 use crate::{
     record::{Closing, Pair, Record},
     scenario::Scenario,
@@ -40,6 +42,7 @@ pub fn receipts(record: &Record) -> Verdict {
 
 /// Finds the first broken promise of a run that has settled.
 pub fn everything(scenario: &Scenario, record: &Record, closing: &Closing) -> Verdict {
+    transmissions::check(record)?;
     let chains = chain::build(record, closing)?;
     chain::check_ends(&chains, closing)?;
     let funds = funds::Funds::read(scenario, closing);

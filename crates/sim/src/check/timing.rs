@@ -8,7 +8,8 @@ use meterline_protocol::{
 use super::{Verdict, require};
 use crate::{
     nemesis::{MAX_DATE_ERROR_MS, MAX_DRIFT_PER_MILLE},
-    record::{Closing, Record},
+    record::{Closing, Exchange, Record},
+    relays::DEAD_HUB,
     scenario::Scenario,
     world::{DAWN_UNIX_MS, Millis},
 };
@@ -19,6 +20,20 @@ const OUTAGE: Millis = 10_000;
 const RENEWAL: Millis = 10_000;
 /// A new hub serves once its first root is in a block.
 pub const FOUNDING: Millis = 6_000;
+/// If no fault is on a voucher's path, its answer comes far sooner than any timeout.
+const ANSWER_WITHIN: Millis = 1000;
+/// The library holds a priced voucher for this long if the one before it never arrives, and then
+/// sends it once more (R5).
+const EARLY_HOLD: Millis = 3000;
+
+/// Checks that an exchange has not felt a fault elsewhere.
+pub fn check_prompt(exchange: &Exchange) -> Verdict {
+    let hold = exchange.submission.price.map_or(0, |_| EARLY_HOLD + ANSWER_WITHIN);
+    let due = exchange.sent.ms.max(FOUNDING) + hold + ANSWER_WITHIN;
+    let in_time = exchange.answer.is_some_and(|answer| answer.at.ms <= due);
+    require!(in_time, "outage: {exchange:?} was due by {due} ms");
+    Ok(())
+}
 
 pub fn check(scenario: &Scenario, record: &Record, closing: &Closing) -> Verdict {
     let settings = &scenario.settings;
@@ -29,7 +44,16 @@ pub fn check(scenario: &Scenario, record: &Record, closing: &Closing) -> Verdict
     let drift = record.now.ms * MAX_DRIFT_PER_MILLE / 1000;
     let skew = MAX_DATE_ERROR_MS + drift;
     for exchange in &record.exchanges {
-        let due = exchange.sent.ms.max(healthy_from) + patience;
+        let mut due = exchange.sent.ms.max(healthy_from) + patience;
+        if settings.only_relays_fail && exchange.sent.ms < DEAD_HUB.end {
+            match exchange.pair().0.hub {
+                // Payers that are held back wait for reasons of their own.
+                HubId(0) if settings.busy => {}
+                HubId(0) if DEAD_HUB.contains(&exchange.sent.ms) => check_prompt(exchange)?,
+                HubId(0) => {}
+                _ => due = DEAD_HUB.end + patience,
+            }
+        }
         let answer = exchange.answer.filter(|answer| answer.at.ms <= due);
         let answer = answer.ok_or_else(|| format!("outage: {exchange:?} was due by {due} ms"))?;
         if let Ok(statement) = answer.outcome

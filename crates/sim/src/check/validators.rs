@@ -5,18 +5,16 @@ use meterline_protocol::{
     ledger::{BLOCK_INTERVAL, Effect},
 };
 
-use super::{Verdict, require, timing::FOUNDING};
+use super::{
+    Verdict, require,
+    timing::{FOUNDING, check_prompt},
+};
 use crate::{
     record::{Closing, Record},
     scenario::Scenario,
     world::{DAWN_UNIX_MS, Millis},
 };
 
-/// Validators are never on a voucher's path, so an answer comes far sooner than any timeout for one.
-const ANSWER_WITHIN: Millis = 1000;
-/// The library holds a priced voucher for this long if the one before it never arrives, and then
-/// sends it once more (R5).
-const EARLY_HOLD: Millis = 3000;
 /// After an outage: the hub's backoff and its next poll, a refill, and a block.
 const CATCH_UP: Millis = 12_000;
 
@@ -24,12 +22,7 @@ pub fn check(scenario: &Scenario, record: &Record, closing: &Closing) -> Verdict
     if !scenario.settings.only_validators_fail {
         return Ok(());
     }
-    for exchange in &record.exchanges {
-        let hold = exchange.submission.price.map_or(0, |_| EARLY_HOLD + ANSWER_WITHIN);
-        let due = exchange.sent.ms.max(FOUNDING) + hold + ANSWER_WITHIN;
-        let in_time = exchange.answer.is_some_and(|answer| answer.at.ms <= due);
-        require!(in_time, "outage: {exchange:?} was due by {due} ms");
-    }
+    record.exchanges.iter().try_for_each(check_prompt)?;
     for (hub, leaders) in &record.leaders {
         require!(leaders.len() == 1, "deposed: hub {hub} was led by replicas {leaders:?}");
     }

@@ -5,11 +5,13 @@ mod committee;
 pub mod ending;
 mod meddler;
 mod payer;
+mod relays;
 mod till;
+mod wiretap;
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use futures_util::future::{try_join_all, try_join3};
+use futures_util::future::{try_join_all, try_join4};
 use meterline_client::{Client, Error, Route, ledger::Remote};
 use meterline_host::{Host, Net};
 use meterline_protocol::{
@@ -18,7 +20,7 @@ use meterline_protocol::{
 };
 use tokio::time::sleep;
 
-use self::{meddler::Meddler, payer::Payer, till::Till};
+use self::{meddler::Meddler, payer::Payer, till::Till, wiretap::Wiretap};
 use crate::{
     dice::Dice,
     record::{Closing, Pair, Shared},
@@ -51,33 +53,64 @@ pub async fn run(host: Host, scenario: Arc<Scenario>, record: Shared) -> Result<
     let payer = |keys| Payer::new(&market, keys, dice.fork()).run();
     let payers = try_join_all(market.scenario.payers.iter().map(payer));
     let claims = try_join_all(market.providers().map(|id| market.keep_claiming(id, dice.fork())));
+    let listing = relays::keep_listing(&market);
     let (accounts, ..) = tokio::select! {
-        traded = try_join3(payers, claims, committee::replace(&market)) => traded?,
+        traded = try_join4(payers, claims, committee::replace(&market), listing) => traded?,
+        intruded = relays::keep_intruding(&market, dice.fork()) => match intruded? {},
         watched = market.watch_blocks() => match watched? {},
     };
     closing::settle(&market, &accounts).await
 }
 
+/// The network as a provider or a relay has it. The report counts its submissions under `tally`.
+pub fn net_to_hubs(
+    host: &Host,
+    scenario: &Scenario,
+    record: &Shared,
+    tally: &'static str,
+) -> Arc<dyn Net> {
+    let net = Arc::new(Wiretap { net: host.net.clone(), record: record.clone(), tally });
+    if !scenario.settings.busy {
+        return net;
+    }
+    Arc::new(Meddler { net, dice: Dice::new(host.system.random()).into(), record: record.clone() })
+}
+
 impl Market {
     async fn open(host: Host, scenario: Arc<Scenario>, record: Shared) -> Result<Self> {
-        let mut net = host.net.clone();
-        let system = host.system;
         let network = scenario.network();
-        let ledger = Remote::with_patience(net.clone(), system.clone(), &network, Duration::MAX);
-        if scenario.settings.busy {
-            let dice = Dice::new(system.random()).into();
-            net = Arc::new(Meddler { net, dice, record: record.clone() });
-        }
+        let system = host.system.clone();
+        let ledger =
+            Remote::with_patience(host.net.clone(), system.clone(), &network, Duration::MAX);
+        let net = net_to_hubs(&host, &scenario, &record, "SentDirectly");
         let client = Client::new(net, system, Arc::new(ledger));
-        let (mut routes, mut tills) = (BTreeMap::new(), BTreeMap::new());
-        for hub in scenario.settings.hub_ids() {
-            let route = client.route(hub).await?;
-            for (id, key) in (0..).map(ProviderId).zip(&scenario.providers) {
-                tills.insert((hub, id), Till::all(&client, &route, id, key, &record));
-            }
-            routes.insert(hub, route);
+        let (routes, tills) = Default::default();
+        let mut market = Self { scenario, record, client, net: host.net, routes, tills };
+        let mut clients = [(); 3].map(|()| market.client.clone());
+        if !market.scenario.relay_script.keys.is_empty() {
+            relays::await_start(&market).await;
+            // Each instance chooses a relay of its own, and uses it for every hub.
+            clients = clients.map(|client| client.independent());
         }
-        Ok(Self { scenario, record, client, net: host.net, routes, tills })
+        for hub in market.scenario.settings.hub_ids() {
+            market.routes.insert(hub, market.client.route(hub).await?);
+            market.open_tills(hub, &clients).await?;
+        }
+        Ok(market)
+    }
+
+    async fn open_tills(&mut self, hub: HubId, clients: &[Client; 3]) -> Result<()> {
+        let scenario = &self.scenario;
+        for provider in (0..).map(ProviderId).zip(&scenario.providers) {
+            let tills = match self.tills.get(&(hub, ProviderId(0))) {
+                Some(first) if scenario.relay_script.has_siblings => {
+                    first.iter().map(|till| till.sibling(scenario.ledger, provider)).collect()
+                }
+                _ => Till::all(clients, hub, provider, &self.record).await?,
+            };
+            self.tills.insert((hub, provider.0), tills);
+        }
+        Ok(())
     }
 
     fn is_open(&self) -> bool {

@@ -12,7 +12,7 @@ use meterline_protocol::{
 };
 use tokio::time::sleep;
 
-use super::{Market, PATIENCE, Result, closing::withdraw};
+use super::{Market, PATIENCE, Result, Till, closing::withdraw};
 use crate::{dice::Dice, scenario};
 
 pub struct Payer<'a> {
@@ -91,9 +91,11 @@ impl<'a> Payer<'a> {
         let exchanges = moves.into_iter().map(|(submission, forged)| {
             let tills = &market.tills[&(account.hub, submission.voucher.provider)];
             till += usize::from(scattered);
-            let till = &tills[till % tills.len()];
+            let place = till % tills.len();
+            let till = &tills[place];
+            let link = matches!(till, Till::Link(_)).then_some(place);
             async move {
-                let number = market.record.lock().sent(submission, forged);
+                let number = market.record.lock().sent(submission, forged, link);
                 let (resent, outcome) = till.submit(submission, number).await;
                 market.record.lock().answered(number, resent, outcome);
                 (submission.voucher.provider, outcome)

@@ -3,13 +3,13 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use meterline_client::{
-    Client, Identity, Outcome, Provider, Reason, Route, Trouble,
+    Client, Error, Identity, Outcome, Provider, Reason, Trouble,
     link::{Limits, Link, Sent, Sink, Verified},
 };
 use meterline_protocol::{
-    AccountId, ProviderId, Refusal, SecretKey, Statement, Submission, hub::Party,
+    AccountId, HubId, LedgerId, ProviderId, Refusal, SecretKey, Statement, Submission, hub::Party,
 };
-use tokio::sync::oneshot;
+use tokio::{sync::oneshot, time::Instant};
 
 use crate::record::Shared;
 
@@ -21,7 +21,7 @@ type Token = (usize, oneshot::Sender<Told>);
 
 pub enum Till {
     /// A bare link, which says exactly what it sent.
-    Link(Link<Token>),
+    Link(Arc<(Link<Token>, Identity)>),
     /// What applications use. It holds early vouchers back and tries them again.
     Library(Box<Provider>),
 }
@@ -55,18 +55,34 @@ impl Sink for Tell {
 }
 
 impl Till {
-    pub fn all(
-        client: &Client,
-        route: &Arc<Route>,
-        id: ProviderId,
-        key: &SecretKey,
+    /// A provider's instances at one hub. Each uses one of the `clients`.
+    pub async fn all(
+        clients: &[Client; 3],
+        hub: HubId,
+        (id, key): (ProviderId, &SecretKey),
         record: &Shared,
-    ) -> Vec<Self> {
-        let identity = Identity::new(Party::Provider(id), key.clone());
-        let tell = || Tell { record: record.clone(), delivered: BTreeMap::new() };
-        let link =
-            || Self::Link(Link::open(route.clone(), identity.clone(), Limits::default(), tell()));
-        vec![link(), link(), Self::Library(Provider::new(client, id, key.clone()).into())]
+    ) -> Result<Vec<Self>, Error> {
+        let mut tills = Vec::new();
+        for client in &clients[..2] {
+            let identity = Identity::new(Party::Provider(id), key.clone());
+            let tell = Tell { record: record.clone(), delivered: BTreeMap::new() };
+            let link =
+                Link::open(client.route(hub).await?, identity.clone(), Limits::default(), tell);
+            tills.push(Self::Link(Arc::new((link, identity))));
+        }
+        tills.push(Self::Library(Provider::new(&clients[2], id, key.clone()).into()));
+        Ok(tills)
+    }
+
+    /// An instance of another provider that shares this one's link.
+    pub fn sibling(&self, ledger: LedgerId, (id, key): (ProviderId, &SecretKey)) -> Self {
+        match self {
+            Self::Link(link) => {
+                link.1.add_provider(ledger, id, key);
+                Self::Link(link.clone())
+            }
+            Self::Library(provider) => Self::Library(provider.sibling(id, key.clone()).into()),
+        }
     }
 
     /// Never gives up.
@@ -75,21 +91,29 @@ impl Till {
             Self::Link(link) => {
                 let (tell, told) = oneshot::channel();
                 assert!(
-                    link.submit(submission, (number, tell)).is_ok(),
+                    link.0.submit(submission, (number, tell)).is_ok(),
                     "a link queues more than we send"
                 );
                 told.await.expect("a link delivers all that it takes")
             }
-            Self::Library(provider) => loop {
-                match provider.submit(submission).await {
-                    Outcome::Paid(receipt) | Outcome::Refused(Reason::Replay(receipt)) => {
-                        return (true, Ok(receipt.statement));
+            Self::Library(provider) => {
+                let since = Instant::now();
+                // The library sends copies of an early voucher, and waits for all their answers.
+                let mut resent = submission.price.is_some();
+                let outcome = loop {
+                    match provider.submit(submission).await {
+                        Outcome::Paid(receipt) | Outcome::Refused(Reason::Replay(receipt)) => {
+                            break Ok(receipt.statement);
+                        }
+                        Outcome::Refused(Reason::Hub(refusal)) => break Err(refusal),
+                        Outcome::Refused(reason) => {
+                            panic!("a good voucher was turned away: {reason}")
+                        }
+                        Outcome::Unknown { .. } => resent = true,
                     }
-                    Outcome::Refused(Reason::Hub(refusal)) => return (true, Err(refusal)),
-                    Outcome::Refused(reason) => panic!("a good voucher was turned away: {reason}"),
-                    Outcome::Unknown { .. } => {}
-                }
-            },
+                };
+                (resent || provider.has_strayed(submission.voucher.account.hub, since), outcome)
+            }
         }
     }
 }

@@ -5,6 +5,7 @@ use meterline_protocol::HubId;
 use super::{amnesia, gray};
 use crate::{
     dice::Dice,
+    relays::DEAD_HUB,
     scenario::{Group, Settings},
     world::Millis,
 };
@@ -110,6 +111,12 @@ pub fn draw(settings: &Settings, dice: &mut Dice) -> Vec<Episode> {
     }
     if settings.only_validators_fail {
         return Vec::new();
+    }
+    if settings.only_relays_fail {
+        let harm = dice.pick(&[Kill, PowerLoss, Pause, HungDisk]);
+        let blow = |rank| Blow { after: 0, lasts: DEAD_HUB.end - DEAD_HUB.start, rank, harm };
+        let blows = (0..settings.hub_replicas).map(blow).collect();
+        return vec![Episode { at: DEAD_HUB.start, group: Group::Hub(HubId(1)), blows }];
     }
     // A leader that only its peers can hear must give way, or the hub is frozen as silent (S4).
     if settings.dies_at.is_some() && settings.gentle && dice.chance(0.4) {

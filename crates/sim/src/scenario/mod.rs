@@ -12,6 +12,7 @@ use meterline_replica::Tuning;
 pub use self::settings::Settings;
 use crate::{
     dice::Dice,
+    relays,
     validators::{self, Script},
 };
 
@@ -41,6 +42,8 @@ pub enum Story {
     Amnesia,
     /// Leaders turn sick and stay so, and replicas may be far apart. The 10 s must hold throughout.
     Gray,
+    /// One of two hubs is down for a while, and then only relays fail. The 10 s must hold throughout.
+    Relays,
 }
 
 /// A set of replicas.
@@ -93,6 +96,7 @@ pub struct Scenario {
     /// The four validators' keys, and the spare's.
     pub validator_keys: Vec<SecretKey>,
     pub validator_script: Script,
+    pub relay_script: relays::Script,
     /// The providers' hot keys, and the cold keys that their earnings go to.
     pub providers: Vec<SecretKey>,
     pub payees: Vec<PublicKey>,
@@ -102,7 +106,7 @@ pub struct Scenario {
 }
 
 impl Scenario {
-    pub fn draw(story: Story, dice: &mut Dice) -> Self {
+    pub fn draw(story: Story, dice: &mut Dice, relay_dice: &mut Dice) -> Self {
         let settings = Settings::of(story, dice);
         let providers: Vec<_> = (0..dice.roll(1..=4)).map(|_| dice.key()).collect();
         let hubs_with_payers = if settings.hub_ends() { 1 } else { settings.hubs };
@@ -118,6 +122,7 @@ impl Scenario {
             hub_owners: settings.hub_ids().map(|_| dice.key()).collect(),
             validator_keys: (0..=validators::SPARE).map(|_| dice.key()).collect(),
             validator_script: Script::draw(&settings, &mut dice.fork()),
+            relay_script: relays::Script::draw(&settings, relay_dice),
             payees: providers.iter().map(|_| dice.key().public()).collect(),
             providers,
             stranger: dice.key(),
@@ -150,7 +155,7 @@ impl Scenario {
             key: self.hub_keys[usize::from(hub.0)].public(),
             owner: self.hub_owners[usize::from(hub.0)].public(),
             addresses: self.settings.client_addresses(Group::Hub(hub)),
-            relays: Vec::new(),
+            relays: self.relay_script.infos(),
             validators: validators.map(SecretKey::public).collect(),
             quorum: validators::QUORUM,
             max_pairs: self.settings.max_pairs,

@@ -39,6 +39,7 @@ pub struct Settings {
     /// When its owner closes the hub, if it does.
     pub closes_at: Option<Millis>,
     pub only_validators_fail: bool,
+    pub only_relays_fail: bool,
     /// Each hub's limit on pairs, and the allowance that opening an account buys.
     pub max_pairs: u32,
     pub opening_pairs: u32,
@@ -57,6 +58,7 @@ impl Settings {
             Story::DeadHub => usual.with_a_death(dice),
             Story::Amnesia => usual.with_amnesia(dice),
             Story::Gray => usual.with_gray_faults(dice),
+            Story::Relays => usual.with_only_relays_failing(dice),
         }
     }
 
@@ -89,6 +91,7 @@ impl Settings {
             restored_at: None,
             closes_at: None,
             only_validators_fail: false,
+            only_relays_fail: false,
             max_pairs: dice.pick(&[6, 1000, 1000, 1000, 1000]),
             opening_pairs: dice.pick(&[1, 2, 1000]),
         }
@@ -150,6 +153,21 @@ impl Settings {
             ledger_replicas: 3,
             lease_s: 45,
             calm_at: 80_000,
+            ..self
+        }
+    }
+
+    fn with_only_relays_failing(self, dice: &mut Dice) -> Self {
+        Self {
+            only_relays_fail: true,
+            gentle: true,
+            busy: dice.chance(0.2),
+            weather: Weather { loss: 0.0, ..self.weather },
+            hubs: 2,
+            hub_replicas: dice.pick(&[1, 3]),
+            ledger_replicas: 1,
+            lease_s: 600,
+            calm_at: 75_000,
             ..self
         }
     }

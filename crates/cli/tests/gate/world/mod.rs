@@ -2,7 +2,7 @@
 
 pub mod agent;
 pub mod api;
-pub mod relay;
+pub mod proxy;
 
 use std::{
     fs,
@@ -27,7 +27,7 @@ use tokio::time::{sleep, timeout};
 use self::{
     agent::Agent,
     api::{Api, CHAT, Prompt},
-    relay::Relay,
+    proxy::Proxy,
 };
 
 /// Every server claims this origin, as the instances behind one load balancer do.
@@ -58,23 +58,33 @@ pub struct Server {
     pub process: Child,
 }
 
+fn plan_with_relays(replicas: u8, relays: usize) -> Plan {
+    let mut plan = Plan::local(1, replicas).unwrap();
+    plan.add_local_relays(relays).unwrap();
+    plan
+}
+
 impl Shop {
     pub async fn start(program: PathBuf, replicas: u8, payers: usize) -> Self {
-        Self::start_with(program, replicas, payers, async |_| ()).await.0
+        Self::start_with(program, Plan::local(1, replicas).unwrap(), payers, async |_| ()).await.0
     }
 
-    /// With a hub of one replica, which is reached through the relay.
-    pub async fn relayed(program: PathBuf) -> (Self, Relay) {
-        Self::start_with(program, 1, 4, async |layout| {
+    pub async fn with_relays(program: PathBuf, replicas: u8, relays: usize) -> Self {
+        Self::start_with(program, plan_with_relays(replicas, relays), 4, async |_| ()).await.0
+    }
+
+    /// With a hub of one replica, which is reached through the proxy.
+    pub async fn behind_proxy(program: PathBuf, relays: usize) -> (Self, Proxy) {
+        Self::start_with(program, plan_with_relays(1, relays), 4, async |layout| {
             let folder = layout.folder_of(NodeId { group: Group::Hub(HubId(0)), replica: 0 });
-            Relay::before(&folder.join("node.toml"), &layout.hubs[0].1[0]).await
+            Proxy::before(&folder.join("node.toml"), &layout.hubs[0].1[0]).await
         })
         .await
     }
 
     async fn start_with<T>(
         program: PathBuf,
-        replicas: u8,
+        mut plan: Plan,
         payers: usize,
         prepare: impl AsyncFnOnce(&Layout) -> T,
     ) -> (Self, T) {
@@ -82,7 +92,6 @@ impl Shop {
         let payers: Vec<_> = (0..payers).map(|_| keyfile::generate()).collect();
         let account =
             |owner| GenesisAccount { owner, signer: owner, deposit: Amount(DEPOSIT), pairs: 1 };
-        let mut plan = Plan::local(1, replicas).unwrap();
         plan.epoch_ms = 500;
         let payee = keyfile::generate().public();
         plan.providers = vec![GenesisProvider { key: provider.public(), payee }];

@@ -10,13 +10,13 @@ use tokio::{
 };
 
 #[derive(Clone, Default)]
-pub struct Relay {
+pub struct Proxy {
     /// For each connection so far, whether what its client sends may pass.
     valves: Arc<Mutex<Vec<watch::Sender<bool>>>>,
     is_muted: watch::Sender<bool>,
 }
 
-impl Relay {
+impl Proxy {
     /// Takes `address` from the replica of this `config`, which has not started yet.
     pub async fn before(config: &Path, address: &str) -> Self {
         let listener = TcpListener::bind(address).await.unwrap();
@@ -24,9 +24,9 @@ impl Relay {
         let inner = format!("{}:9999", listener.local_addr().unwrap().ip());
         fs::write(config, fs::read_to_string(config).unwrap().replacen(address, &inner, 1))
             .unwrap();
-        let relay = Self::default();
-        let valves = relay.valves.clone();
-        let is_muted = relay.is_muted.subscribe();
+        let proxy = Self::default();
+        let valves = proxy.valves.clone();
+        let is_muted = proxy.is_muted.subscribe();
         tokio::spawn(async move {
             while let Ok((client, _)) = listener.accept().await {
                 let (valve, open) = watch::channel(true);
@@ -34,7 +34,7 @@ impl Relay {
                 tokio::spawn(pass(client, inner.clone(), open, is_muted.clone()));
             }
         });
-        relay
+        proxy
     }
 
     /// Keeps back what is sent from now on, over the connections that there are now.
@@ -45,6 +45,11 @@ impl Relay {
     /// Keeps back all that the replica sends from now on, over any connection.
     pub fn mute(&self) {
         self.is_muted.send_replace(true);
+    }
+
+    /// How many connections have been made to the replica so far.
+    pub fn connections(&self) -> usize {
+        self.valves.lock().len()
     }
 
     pub fn deliver(&self) {

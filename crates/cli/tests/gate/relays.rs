@@ -1,0 +1,98 @@
+//! A gate that reaches its hub through relays. `endings.rs` has the voucher that a relay sends twice.
+
+use std::time::Duration;
+
+use futures_util::future::join_all;
+use meterline_cluster::Group;
+use meterline_protocol::HubId;
+use serde_json::Value::Null;
+use tokio::time::sleep;
+
+use crate::{
+    PROGRAM,
+    world::{PRICE, Shop},
+};
+
+const HUB: Group = Group::Hub(HubId(0));
+
+#[tokio::test]
+async fn a_gate_needs_no_connection_to_a_hub_for_payments_or_queries() {
+    let (shop, proxy) = Shop::behind_proxy(PROGRAM.into(), 1).await;
+    let terms = shop.terms(PRICE);
+    // An agent that has lost its total learns it from the hub's answer to the gate's query.
+    let trade = async |name, payer| {
+        let gate = shop.gate(name, "");
+        let work = format!("{}/work", gate.url);
+        let agent = shop.agent(payer);
+        for _ in 0..3 {
+            assert_eq!(agent.buy(&work, &terms, PRICE, &Null).await.status(), 200);
+        }
+        let stale = agent.send(&work, &agent.payment(&terms, PRICE + 1, PRICE), &Null).await;
+        assert!(stale.settlement().extra.voucher.is_some(), "{}", stale.reason());
+        gate
+    };
+    let _first = trade("a", 0).await;
+    // The relay has now made every connection that it needs.
+    let connections = proxy.connections();
+    let _second = trade("b", 1).await;
+    shop.assert_earned(6 * PRICE).await;
+    assert_eq!(proxy.connections(), connections);
+}
+
+#[tokio::test]
+async fn a_payment_whose_relay_died_after_passing_it_on_is_charged_once() {
+    let shop = Shop::with_relays(PROGRAM.into(), 1, 1).await;
+    let gate = shop.gate("a", "");
+    let (work, terms, agent) = (format!("{}/work", gate.url), shop.terms(PRICE), shop.agent(0));
+    assert_eq!(agent.buy(&work, &terms, PRICE, &Null).await.status(), 200);
+    let hub = shop.fleet.members(HUB).next().unwrap();
+    hub.pause().unwrap();
+    let (answer, ()) = tokio::join!(agent.buy(&work, &terms, PRICE, &Null), async {
+        sleep(Duration::from_millis(400)).await;
+        shop.fleet.members(Group::Relays).for_each(|relay| relay.kill());
+        hub.resume().unwrap();
+    });
+    assert_eq!((answer.status(), answer.credit()), (200, 0));
+    shop.assert_earned(2 * PRICE).await;
+    assert_eq!(shop.api.calls(), 2);
+}
+
+#[tokio::test]
+async fn every_request_is_charged_once_while_relays_and_a_leader_fail() {
+    let shop = Shop::with_relays(PROGRAM.into(), 3, 2).await;
+    let gates = [shop.gate("a", ""), shop.gate("b", "")];
+    let terms = shop.terms(PRICE);
+    let is_over = std::cell::Cell::new(false);
+    let keep_buying = async |payer: usize| {
+        let (agent, work) = (shop.agent(payer), format!("{}/work", gates[payer % 2].url));
+        let mut served = 0;
+        while !is_over.get() {
+            let answer = agent.buy(&work, &terms, PRICE, &Null).await;
+            assert_eq!(answer.status(), 200, "{}", answer.reason());
+            served += 1;
+        }
+        served
+    };
+    let faults = async {
+        let pause = async || sleep(Duration::from_secs(1)).await;
+        pause().await;
+        shop.fleet.leader(HUB).await.unwrap().kill();
+        pause().await;
+        for relay in shop.fleet.members(Group::Relays) {
+            relay.kill();
+            pause().await;
+            relay.start().unwrap();
+            pause().await;
+        }
+        for relay in shop.fleet.members(Group::Relays) {
+            relay.pause().unwrap();
+            pause().await;
+            relay.resume().unwrap();
+        }
+        is_over.set(true);
+    };
+    let (served, ()) = tokio::join!(join_all((0..4).map(keep_buying)), faults);
+    let served: u64 = served.into_iter().sum();
+    shop.assert_earned(served * PRICE).await;
+    assert_eq!(shop.api.calls(), served);
+}
