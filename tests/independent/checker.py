@@ -16,9 +16,11 @@ def summary(h):
     longest, what = max(service.waits(h))
     syncs = sorted(((event["seconds"], round(event["at"])) for event in h.events["slow sync"]), reverse=True)
     fullest = max((header["transactions"] for header, _ in h.blocks), default=0)
+    relayed = [call for call in h.submissions if call.reply and "relay" in call.connection]
     late = [event["seconds"] for event in h.events["late"]]
     return (
         f"{len(h.submissions)} submissions: {len(h.payments)} payments, {unknown} unknown, refused {dict(refusals)}\n"
+        f"{len(relayed)} were answered through a relay, which had sent {sum(call.resent for call in relayed)} twice\n"
         f"{len(h.hub_asks)} hub queries, {len(h.events['proved'])} proofs, {len(h.roots)} roots,"
         f" {len(h.transactions)} transactions in {len(h.blocks)} blocks (the fullest held {fullest})\n"
         f"{faults.total()} faults: {dict(faults)}\n"

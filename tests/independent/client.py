@@ -30,6 +30,7 @@ class Group:
     progress: int = 0  # rises with each new receipt or block, so that a fault can last until service is back
     epoch: int = 0  # of the hub's newest root that we have seen in a block
     validators: list = field(default_factory=list)  # those that should hold the hub's leaves
+    relays: list = field(default_factory=list)
     admitted_addresses: list = field(default_factory=list)  # of the ledger's listener for hubs and validators
     kept: dict = field(default_factory=lambda: defaultdict(dict))  # each receipt, by (index, provider) and by total
 
@@ -113,9 +114,11 @@ async def hear(connection):
 class HubLink:
     """One party's connection to a hub, for one call at a time. It moves on when a replica fails it."""
 
-    def __init__(self, group, party, key, replica, provider_keys=None):
+    def __init__(self, group, party, key, replica, provider_keys=None, relay=None):
         self.group, self.party, self.key, self.replica = group, party, key, replica
         self.provider_keys = provider_keys  # of the providers whose vouchers it may carry too
+        self.relay = relay  # which it prefers to the replicas
+        self.is_relayed = bool(relay)
         self.connection = None
         self.next_number = 0  # of a submission on this connection
         self.delegated = set()
@@ -166,14 +169,23 @@ class HubLink:
     async def connect(self):
         if not self.connection:
             async with asyncio.timeout(SILENCE_S):
-                self.connection = await self.group.connect(self.replica % len(self.group.addresses), self.key)
+                if self.is_relayed:
+                    self.connection = self.relay.open_channel(self.group, self.key)
+                else:
+                    self.connection = await self.group.connect(self.replica % len(self.group.addresses), self.key)
                 self.connection.send(self.group.hello(self.party))
                 await hear(self.connection)
         return self.connection
 
+    def return_to_relay(self):
+        if self.relay and not self.is_relayed:
+            self.close()
+            self.is_relayed = True
+
     async def move_on(self):
         self.close()
         self.replica += 1
+        self.is_relayed = False
         await asyncio.sleep(PAUSE_S)
 
     def close(self):

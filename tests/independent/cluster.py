@@ -1,4 +1,4 @@
-"""A real cluster, laid out by hand: a ledger of three replicas, some hubs, and their validators."""
+"""A real cluster, laid out by hand: a ledger of three replicas, some hubs, their validators and their relays."""
 
 import asyncio
 import itertools
@@ -10,7 +10,8 @@ import subprocess
 from client import Group, Validator
 from protocol import Key
 from protocol_ledger import DEFAULT_TERMS, genesis_file, ledger_id
-from relay import Relay
+from proxy import Proxy
+from relays import Relay
 
 LEDGER_REPLICAS, EPOCH_MS, QUORUM = 3, 1000, 3
 STRANGERS, FEE_MONEY = 8, 10**7
@@ -19,13 +20,13 @@ TUNING = {"segment_bytes": 1 << 17, "checkpoint_floor_bytes": 1 << 18}
 
 
 class Node:
-    """The folder and process of one replica or validator."""
+    """The folder and process of one replica, validator or relay."""
 
     def __init__(self, record, program, role, folder):
         self.record, self.program, self.role, self.folder = record, program, role, folder
         self.name, self.data, self.old_data = folder.name, folder / "data", folder / "old-data"
-        self.relays = {}  # its own way to each peer
-        self.ledger_relays = []  # and, in a hub, to each replica of the ledger
+        self.proxies = {}  # its own way to each peer
+        self.ledger_proxies = []  # and, in a hub, to each replica of the ledger
         self.process, self.ending = None, False
 
     def configure(self, config):
@@ -85,6 +86,11 @@ class Cluster:
             Validator(record, f"validator-{number}", key.public, *self.new_addresses(2))
             for number, key in enumerate(self.validator_keys)
         ]
+        self.relay_keys = self.new_keys(story.RELAYS)
+        self.relays = [
+            Relay(record, f"relay-{number}", key.public, next(self.addresses))
+            for number, key in enumerate(self.relay_keys)
+        ]
         self.funded = [*self.keys[1:], *self.owners, *self.strangers]
         admissions = [self.admission(number, **hub) for number, hub in enumerate(story.HUBS)]
         self.genesis = {
@@ -105,15 +111,16 @@ class Cluster:
         for hub, admission in enumerate(admissions):
             validators = [each for each in self.validators if each.key in admission["validators"]]
             group = Group(record, ledger.ledger, hub, admission["key"], admission["addresses"], validators=validators)
+            group.relays = self.relays
             self.groups.append(group)
-        self.nodes = {}  # by group name, or under "validators"
+        self.nodes = {}  # by group name, or under "validators" or "relays"
 
     def admission(self, hub, replicas, validators=range(4), max_pairs=10**6):
         return {
             "key": self.keys[1 + hub].public,
             "owner": self.owners[hub].public,
             "addresses": self.new_addresses(replicas),
-            "relays": [],
+            "relays": [relay.listing for relay in self.relays],
             "validators": [self.validators[number].key for number in validators],
             "quorum": QUORUM,
             "max_pairs": max_pairs,
@@ -129,6 +136,7 @@ class Cluster:
         for group, key in zip(self.groups, self.keys):
             self.found(group, key)
         self.nodes["validators"] = list(map(self.lay_out_validator, self.validators, self.validator_keys))
+        self.nodes["relays"] = list(map(self.lay_out_relay, self.relays, self.relay_keys))
         for node in itertools.chain(*self.nodes.values()):
             await node.start()
 
@@ -143,9 +151,9 @@ class Cluster:
             node = Node(self.record, self.program, role, self.folder / f"{group.name}-{replica}")
             self.nodes[group.name].append(node)
             node.folder.mkdir()
-            node.relays = {peer: Relay(address) for peer, (address, _) in enumerate(members)}
+            node.proxies = {peer: Proxy(address) for peer, (address, _) in enumerate(members)}
             peers = [
-                {"address": node.relays[peer].address, "key": each.public} for peer, (_, each) in enumerate(members)
+                {"address": node.proxies[peer].address, "key": each.public} for peer, (_, each) in enumerate(members)
             ]
             config = {
                 "folder": "data",
@@ -166,12 +174,29 @@ class Cluster:
     def settings_of(self, group, node, replica):
         if group.hub is None:
             return {"genesis_file": "genesis.bin", "admitted_listen": group.admitted_addresses[replica]}
-        node.ledger_relays = [Relay(address) for address in self.groups[0].admitted_addresses]
-        network = self.network([relay.address for relay in node.ledger_relays])
+        node.ledger_proxies = [Proxy(address) for address in self.groups[0].admitted_addresses]
+        network = self.network([proxy.address for proxy in node.ledger_proxies])
         return {"hub": group.hub, "epoch_ms": EPOCH_MS, "network": network}
 
     def network(self, addresses):
         return {"ledger": self.groups[0].ledger, "key": self.groups[0].key, "addresses": addresses}
+
+    def lay_out_relay(self, relay, key):
+        node = Node(self.record, self.program, "relay", self.folder / relay.name)
+        node.data.mkdir(parents=True)
+        write_key(node.folder / "relay.key", key)
+        node.proxies = {address: Proxy(address) for hub in self.groups[1:] for address in hub.addresses}
+        node.ledger_proxies = [Proxy(address) for address in self.groups[0].addresses]
+        config = {
+            "folder": "data",
+            "key_file": "relay.key",
+            "listen": relay.address,
+            "threads": 2,
+            "private_addresses": {json.dumps(address): proxy.address for address, proxy in node.proxies.items()},
+            "network": self.network([proxy.address for proxy in node.ledger_proxies]),
+        }
+        node.configure(config)
+        return node
 
     def lay_out_validator(self, validator, key):
         node = Node(self.record, self.program, "validator", self.folder / validator.name)

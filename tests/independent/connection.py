@@ -39,7 +39,7 @@ class Record:
 
 @functools.cache
 def tls_context(key):
-    """Speaks for `key`, if any. There is no authority to check; `Connection.open` pins the server."""
+    """Speaks for `key`, if any. There is no authority to check; `dial` pins the server."""
     context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
     context.minimum_version = ssl.TLSVersion.TLSv1_3
     context.check_hostname, context.verify_mode = False, ssl.CERT_NONE
@@ -54,6 +54,15 @@ def tls_context(key):
     return context
 
 
+async def dial(server, address, key):
+    host, port = address.rsplit(":", 1)
+    reader, writer = await asyncio.open_connection(host, port, ssl=tls_context(key))
+    certificate = x509.load_der_x509_certificate(writer.get_extra_info("ssl_object").getpeercert(True))
+    if certificate.public_key().public_bytes_raw().hex() != server.key:
+        raise ValueError(f"{address} does not hold the key of {server.name}")
+    return reader, writer
+
+
 class Connection:
     def __init__(self, record, wire, reader, writer):
         self.record, self.wire, self.reader, self.writer = record, wire, reader, writer
@@ -62,12 +71,7 @@ class Connection:
     @classmethod
     async def open(cls, record, wire, group, address, key):
         """`wire` has a `Request` and a `Reply`; `group` has a `name` and a public `key`."""
-        host, port = address.rsplit(":", 1)
-        reader, writer = await asyncio.open_connection(host, port, ssl=tls_context(key))
-        certificate = x509.load_der_x509_certificate(writer.get_extra_info("ssl_object").getpeercert(True))
-        if certificate.public_key().public_bytes_raw().hex() != group.key:
-            raise ValueError(f"{address} does not hold the key of {group.name}")
-        self = cls(record, wire, reader, writer)
+        self = cls(record, wire, *await dial(group, address, key))
         record.write("opened", connection=self.id, group=group.name, address=address, key=key and key.public)
         return self
 

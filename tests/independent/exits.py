@@ -21,6 +21,7 @@ from zip215 import KINDS
 # Hub 0 has two validators to itself, so that it alone can lose its quorum.
 HUBS = [dict(replicas=3, validators=range(2, 6)), dict(replicas=3), dict(replicas=1)]
 VALIDATORS = 6
+RELAYS = 1
 TERMS = dict(lease_s=48, silence=24, backlog=1, presentation=25)
 ALL_PROVIDERS = KINDS + 1
 FAULTS_S, PATIENCE_S = 20, 400

@@ -124,8 +124,8 @@ class Nemesis:
     def cut(self, nodes):
         """Parts these nodes from the rest of their group, or heals it if there are none. Clients reach them all."""
         for node in self.nodes:
-            for peer, relay in node.relays.items():
-                relay.keep(whole=(node in nodes) == (self.nodes[peer] in nodes))
+            for peer, proxy in node.proxies.items():
+                proxy.keep(whole=(node in nodes) == (self.nodes[peer] in nodes))
 
     # Faults of a minority
 
@@ -164,24 +164,24 @@ class Nemesis:
     async def shun(self, victims):
         """Nobody's calls reach the leader, though its own calls, and so its heartbeats, still get through."""
         for node in self.nodes:
-            for peer, relay in node.relays.items():
-                relay.keep(whole=self.nodes[peer] not in victims)
+            for peer, proxy in node.proxies.items():
+                proxy.keep(whole=self.nodes[peer] not in victims)
         await self.hold_while_leading(victims)
         self.cut([])
 
     async def black_hole(self, victims):
         """The leader's links lose every large packet, so its heartbeats get through and its log does not."""
         touching = [
-            relay
+            proxy
             for node in self.nodes
-            for peer, relay in node.relays.items()
+            for peer, proxy in node.proxies.items()
             if node in victims or self.nodes[peer] in victims
         ]
-        for relay in touching:
-            relay.narrow(True)
+        for proxy in touching:
+            proxy.narrow(True)
         await self.hold_while_leading(victims)
-        for relay in touching:
-            relay.narrow(False)
+        for proxy in touching:
+            proxy.narrow(False)
 
     async def hang_disk(self, _):
         """The leader's syncs never return. That takes `faulty-node`, so the group is restarted before and after."""
@@ -337,8 +337,8 @@ class ValidatorNemesis(Nemesis):
 
 def reach_ledger(nodes, whole):
     for node in nodes:
-        for relay in node.ledger_relays:
-            relay.keep(whole)
+        for proxy in node.ledger_proxies:
+            proxy.keep(whole)
 
 
 def impose(node, **conditions):

@@ -66,8 +66,9 @@ class Load:
 
     def link(self, hub, provider=None, replica=None):
         provider = self.rng.randrange(PROVIDERS) if provider is None else provider
+        relay = self.rng.choice([None, *hub.relays]) if replica is None else None
         replica = self.rng.randrange(len(hub.addresses)) if replica is None else replica
-        return HubLink(hub, a("Provider", provider=provider), self.providers[provider], replica, self.providers)
+        return HubLink(hub, a("Provider", provider=provider), self.providers[provider], replica, self.providers, relay)
 
     def hand_over(self, voucher, price=None):
         return {"voucher": voucher, "attempt": self.rng.randbytes(8).hex(), "price": price}
@@ -81,6 +82,8 @@ class Load:
         return [self.offer(payer, provider, total, price if priced else None) for total, price in zip(totals, prices)]
 
     async def pay(self, payer, link, submissions):
+        if self.rng.random() < 0.2:
+            link.return_to_relay()
         verdicts = await link.submit(submissions, per_frame=self.rng.choice([3, 20, 512]))
         for submission, verdict in zip(submissions, verdicts):
             provider, total = submission["voucher"]["provider"], submission["voucher"]["total"]
@@ -281,6 +284,8 @@ class Load:
             about = {"index": whose, "provider": self.rng.choice([provider, self.rng.randrange(PROVIDERS)])}
             query = self.rng.choice([a("Balance", index=whose), a("Pair", **about)])
             await self.rng.choice(links).ask(query)
+            if self.rng.random() < 0.1:
+                links[1].return_to_relay()
             if self.rng.random() < 0.1:
                 await self.ledger.ask(a("Account", account=payer.account))
                 await self.ledger.ask(a("Balance", key=self.rng.choice([self.providers, self.payees])[provider].public))

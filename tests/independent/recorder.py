@@ -15,6 +15,7 @@ from cluster import Cluster
 from connection import Record
 from faults import LEASE_S, Nemesis, ValidatorNemesis
 from load import Load
+from relays import RelayNemesis
 
 STAGE_S = 120  # for preparing, and for winding up
 
@@ -45,12 +46,15 @@ async def watch_self(record):
 
 
 async def faults(cluster, load, nemeses, validators, seconds):
-    """Every group suffers every fault and comes back, while one validator after another fails too."""
+    """Every group suffers every fault and comes back, while one validator or relay after another fails too."""
     cast = await asyncio.wait_for(load.prepare(), STAGE_S)
+    relays = RelayNemesis(random.Random(load.rng.random()), load, cluster.owners, cluster.relays, cluster.nodes["relays"])
+    await relays.whole()
     cluster.record.write("load began")
     async with asyncio.TaskGroup() as tasks:
         acting = [tasks.create_task(actor) for actor in cast]
         acting.append(tasks.create_task(validators.harry(enough := asyncio.Event())))
+        acting.append(tasks.create_task(relays.harry(enough, first=relays.minority_faults())))
         await asyncio.gather(*(nemesis.run(seconds) for nemesis in nemeses))
         cluster.record.write("load ended")
         load.stopping = True
@@ -61,7 +65,7 @@ async def faults(cluster, load, nemeses, validators, seconds):
 
 
 FAULTS = SimpleNamespace(
-    HUBS=[{"replicas": 3}, {"replicas": 5}], VALIDATORS=4, TERMS={"lease_s": LEASE_S}, story=faults
+    HUBS=[{"replicas": 3}, {"replicas": 5}], VALIDATORS=4, RELAYS=2, TERMS={"lease_s": LEASE_S}, story=faults
 )
 STORIES = {"faults": FAULTS, "exits": exits, "upkeep": upkeep}
 

@@ -155,7 +155,10 @@ FAULTS = {
     "retries_and_replays_are_told_apart": [
         lambda: doctor(kind("Refused"), put(**a("Receipted", previous=0, epoch=1, attempt="00" * 8)), every=True)
     ],
-    "a_connection_keeps_its_order": [lambda: doctor(kind("Superseded"), put(total=0), every=True)],
+    "a_connection_keeps_its_order": [
+        lambda: doctor(kind("Superseded"), put(total=0), every=True),
+        lambda: doctor(kind("Answers"), put(resent=True), every=True),
+    ],
     "refusals_are_true": [
         lambda: doctor(its_answer, superseded_by(0)),
         lambda: doctor(its_answer, put(**a("Refused", refusal=a("BadSignature")))),

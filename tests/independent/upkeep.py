@@ -13,6 +13,7 @@ from load import PROVIDERS, RICH
 from protocol_ledger import attest, consent_message, replacement_message
 from rescue import Rescue
 
+RELAYS = 1
 TERMS = dict(lease_s=48, silence=24, backlog=1, presentation=25, opening_pairs=PROVIDERS)
 FULL_AT, ALL_PROVIDERS = 20, 18
 HUBS = [dict(replicas=3), dict(replicas=3, max_pairs=FULL_AT)]

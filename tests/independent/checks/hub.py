@@ -87,17 +87,22 @@ def retries_and_replays_are_told_apart(h):
 
 @check
 def a_connection_keeps_its_order(h):
-    """No verdict shows a lower total than an earlier one, or the effect of a voucher that was sent later."""
+    """No verdict shows a lower total than an earlier one, or the effect of a voucher that was sent later.
+
+    A relay that sends vouchers twice may break the second rule, so it must then say that it did. A hub never says so.
+    """
     reached = Counter()
     for call in h.submissions:
         if not call.reply:
             continue
+        if call.resent and "relay" not in call.connection:
+            yield call
         pair = pair_of(call.request["voucher"])
         where, total = (call.connection["connection"], pair), call.reply.get("refusal", {}).get("total")
         if total is not None:
             offers = payment.offers if (payment := h.pairs[pair].by_total.get(total)) else []
             later = [offer.connection is call.connection and offer.number > call.number for offer in offers]
-            if total < reached[where] or (later and all(later)):
+            if total < reached[where] or (later and all(later) and not call.resent):
                 yield call
         elif call.reply["is"] == "Receipted":
             total = call.request["voucher"]["total"]

@@ -1,5 +1,5 @@
-"""TCP relays that can be cut. A cut holds bytes back in silence, as a lost network does.
-A narrowed relay is an MTU black hole: it passes small writes, and holds a stream back from its first large one.
+"""TCP proxies that can be cut. A cut holds bytes back in silence, as a lost network does.
+A narrowed proxy is an MTU black hole: it passes small writes, and holds a stream back from its first large one.
 
 They run in a process of their own. In the recorder's, every heartbeat would queue behind its clients'
 handshakes, so a failover would slow all the links of the majority, which no fault had asked for.
@@ -14,8 +14,8 @@ import sys
 MTU = 1400
 
 
-class Relay:
-    """The recorder's handle on one relay."""
+class Proxy:
+    """The recorder's handle on one proxy."""
 
     def __init__(self, target):
         self.address, self.is_whole = order("open", target), True
@@ -32,7 +32,7 @@ class Relay:
 
 @functools.cache
 def exchange():
-    """The relays' process. It ends when its input does, so it cannot outlive us."""
+    """The proxies' process. It ends when its input does, so it cannot outlive us."""
     return subprocess.Popen([sys.executable, __file__], stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
 
 
@@ -43,7 +43,7 @@ def order(verb, address):
 
 
 class Path:
-    """The state of one relay, in the relays' process."""
+    """The state of one proxy, in the proxies' process."""
 
     def __init__(self):
         self.whole, self.wide = asyncio.Event(), asyncio.Event()
@@ -55,7 +55,7 @@ class Path:
 
 
 async def obey():
-    paths = {}  # by the relay's address
+    paths = {}  # by the proxy's address
     while line := await asyncio.to_thread(sys.stdin.readline):
         verb, address = line.split()
         if verb == "open":
