@@ -70,6 +70,8 @@ The shortest queue is now 8, and it is still full thousands of times in a run of
 
 **On real processes,** a provider whose only relay had been replaced was still at the replicas a minute later. It looked the list up only once its copy was 60 s old. Now the first failed visit to a relay causes a lookup.
 
+**The independent check** (faults, seed 3905180057) read another provider's pair through a relay. The connection held that provider's delegation, which at a hub allows only submitting. A relay now has the hub's rule.
+
 **Found by reading, and each now has a test.**
 
 - A relay checked the key of each voucher's provider, but not the key of the connection. A thief with a replaced key kept its open channels, and could go on submitting for the providers that had delegated to that key.

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import copy
 import itertools
 from dataclasses import dataclass, field
 
@@ -236,7 +237,8 @@ class Load:
 
     async def eavesdropper(self, payer):
         """A provider that has seen vouchers for others, and submits them with no delegation or a false one."""
-        hub, ours = payer.hub, self.providers[0]
+        # A copy of the key has its own connections to relays, on which no other link sends a delegation.
+        hub, ours = payer.hub, copy.copy(self.providers[0])
         async for _ in self.rounds(0.5):
             victim = self.rng.choice([PROVIDERS - 1, PROVIDERS - 1, 1 << 31])
             theirs = self.providers[PROVIDERS - 1]
@@ -247,6 +249,7 @@ class Load:
             ]
             own = self.offer(payer, 0, 0)
             with contextlib.suppress(*LOST), contextlib.closing(self.link(hub, 0)) as link:
+                link.key = ours
                 connection = await link.connect()
                 self.record.write("eavesdropping", connection=connection.id)
                 connection.send(a("Delegate", delegations=self.rng.sample(false_delegations, self.rng.randrange(2))))

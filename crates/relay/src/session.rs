@@ -360,7 +360,8 @@ impl Session {
         let upstream = self.conversation(channel)?.upstream.clone();
         let is_allowed = match query {
             Query::Status | Query::Traffic => self.proven.is_some(),
-            Query::Pair { provider, .. } => self.check_provider(provider).is_ok(),
+            // As at a hub, a delegation lets a connection submit, and not read.
+            Query::Pair { provider, .. } => self.provider == Some(provider),
             Query::Balance { .. } | Query::Drain => false,
         };
         if !is_allowed {

@@ -136,6 +136,7 @@ async fn nobody_but_its_provider_can_submit_a_voucher() {
     };
     let read = Request::Ask { id: 0, query: Query::Pair { account: account(0).index, provider } };
     let not_yours = Reply::Goodbye(Goodbye::NotYours { provider });
+    let denied = Reply::Found { id: 0, result: Err(Denied::NotYours) };
     let hello = |party| Request::Hello(rig.hello(party));
     for group in [HUB, Group::Relays] {
         let is_relayed = group == Group::Relays;
@@ -144,7 +145,8 @@ async fn nobody_but_its_provider_can_submit_a_voucher() {
             (vec![submit.clone()], not_yours.clone()),
             (vec![delegate(thief, thief), submit.clone()], not_yours.clone()),
             (vec![delegate(victim, &rig.payers[0]), submit.clone()], not_yours.clone()),
-            (vec![read.clone()], Reply::Found { id: 0, result: Err(Denied::NotYours) }),
+            (vec![read.clone()], denied.clone()),
+            (vec![delegate(victim, thief), read.clone()], denied.clone()),
         ] {
             let mut conversation = dial(thief).await;
             let welcome = conversation.call(&[hello(Party::Provider(ProviderId(1)))]).await;
