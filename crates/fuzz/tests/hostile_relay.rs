@@ -150,7 +150,7 @@ impl Net for World {
 }
 
 enum Event {
-    Outcome(Submission, Result<Receipt, Refusal>),
+    Outcome(Submission, Result<Box<Receipt>, Refusal>),
     Misconduct,
 }
 
@@ -160,7 +160,7 @@ impl Sink for Events {
     type Token = ();
 
     fn deliver(&mut self, sent: Sent<()>, outcome: Result<Verified<'_>, Refusal>) {
-        let _ = self.0.send(Event::Outcome(sent.submission, outcome.map(|it| it.receipt())));
+        let _ = self.0.send(Event::Outcome(sent.submission, outcome.map(|it| it.receipt().into())));
     }
 
     fn trouble(&mut self, trouble: &Trouble) {
