@@ -68,7 +68,7 @@ which had an MTU black hole and so welcomed it. A link that has escaped now stay
 **One failure was the test's.** A relay's queue could be as short as one voucher. Go-back-N then carries one voucher for each round trip, which is less than the load, and answers took 1.0 to 12 s with nothing else wrong.
 The shortest queue is now 8, and it is still full thousands of times in a run of 60 seeds. The limits were not changed.
 
-**On real processes,** a provider whose only relay had been replaced was still at the replicas a minute later. It looked the list up only once its copy was 60 s old. Now the first failed visit to a relay causes a lookup.
+**On real processes,** a provider whose only relay had been replaced was still at the replicas a minute later. We first blamed the rule that a list is looked up only once our copy is 60 s old, and changed that for the first failed visit. The test still failed: the old relay's idle links had not been cut yet, so it welcomed each visit. A link that escapes now causes a lookup too.
 
 **The independent check** (faults, seed 3905180057) read another provider's pair through a relay. The connection held that provider's delegation, which at a hub allows only submitting. A relay now has the hub's rule.
 

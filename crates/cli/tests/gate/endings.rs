@@ -100,7 +100,7 @@ async fn a_payment_that_is_undecided_when_its_hub_freezes_is_credit_if_the_root_
 
 #[tokio::test]
 async fn by_default_a_freeze_gives_no_credit_for_a_voucher_that_bought_work_at_another_gateway() {
-    let (shop, relay) = Shop::relayed(PROGRAM.into()).await;
+    let (shop, proxy) = Shop::behind_proxy(PROGRAM.into(), 0).await;
     let gate = shop.gate("a", "");
     let other = shop.gate("b", "");
     let terms = shop.terms(PRICE);
@@ -111,7 +111,7 @@ async fn by_default_a_freeze_gives_no_credit_for_a_voucher_that_bought_work_at_a
         assert_eq!(replayer.buy(&work, &terms, PRICE, &Null).await.status(), 200);
     }
 
-    relay.mute();
+    proxy.mute();
     let replay = replayer.payment(&terms, 2 * PRICE, PRICE);
     let _request = begin(&gate, "/work", &replay, "\r\n").await;
     shop.await_metric(&gate, "till_undecided", 1).await;

@@ -176,8 +176,10 @@ impl Search {
         overloaded: Arc<Notify>,
     ) -> Connection {
         // A relay that has just kept this client waiting would welcome it, and keep it waiting again.
+        // It may also have been taken off the list, and not know that yet.
         if self.has_escaped && self.relays().next().is_some() {
-            sleep(RETURN_INTERVAL / 2).await;
+            sleep(self.route.jitter(RETURN_INTERVAL)).await;
+            self.route.refresh(Duration::ZERO);
         }
         // A relay may be away because it was replaced, so the first failed visit causes a lookup.
         let mut max_age = Duration::ZERO;
