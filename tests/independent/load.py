@@ -378,7 +378,12 @@ class Load:
             cast += [self.streamer(whale, provider, 10, 0.1 * provider) for provider in range(2, PROVIDERS)]
             cast += [self.twins(trader, 0), self.twins(trader, 1), self.cheat(trader, 2)]
             cast += [*map(self.spendthrift, poor), *map(self.inquirer, [whale, trader, poor[0]])]
-            cast += [self.newcomer(whale.hub), self.intruder(trader), self.eavesdropper(trader), self.proof_reader(whale)]
+            cast += [
+                self.newcomer(whale.hub),
+                self.intruder(trader),
+                self.eavesdropper(trader),
+                self.proof_reader(whale),
+            ]
         return cast + [self.claimant(provider) for provider in range(0, PROVIDERS, 2)]
 
     async def resolve_doubts(self, hubs):

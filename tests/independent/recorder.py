@@ -48,7 +48,9 @@ async def watch_self(record):
 async def faults(cluster, load, nemeses, validators, seconds):
     """Every group suffers every fault and comes back, while one validator or relay after another fails too."""
     cast = await asyncio.wait_for(load.prepare(), STAGE_S)
-    relays = RelayNemesis(random.Random(load.rng.random()), load, cluster.owners, cluster.relays, cluster.nodes["relays"])
+    relays = RelayNemesis(
+        random.Random(load.rng.random()), load, cluster.owners, cluster.relays, cluster.nodes["relays"]
+    )
     await relays.whole()
     cluster.record.write("load began")
     async with asyncio.TaskGroup() as tasks:

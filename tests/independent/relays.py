@@ -109,7 +109,9 @@ class RelayNemesis(Nemesis):
         return [self.kill, self.stop, self.pause, self.lose_ledger, self.lose_hubs, self.unlist]
 
     async def inflict(self, fault):
-        await self.inflict_on(self.rng.sample(self.nodes, self.rng.choice([1, len(self.nodes)])), fault, "relays", False)
+        await self.inflict_on(
+            self.rng.sample(self.nodes, self.rng.choice([1, len(self.nodes)])), fault, "relays", False
+        )
 
     async def whole(self):
         """Waits until each relay has reached the ledger, and a hub."""

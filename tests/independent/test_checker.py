@@ -197,7 +197,9 @@ FAULTS = {
     ],
     "only_its_provider_submits_a_voucher": [
         lambda: doctor(its_voucher, add("provider"), "sent"),
-        lambda: doctor(lambda part: {"provider", "signature"} == set(part), put(signature="11" * 64), "sent", every=True),
+        lambda: doctor(
+            lambda part: {"provider", "signature"} == set(part), put(signature="11" * 64), "sent", every=True
+        ),
     ],
     "blocks_are_slow_and_small": [
         lambda: doctor(lambda part: part.get("height") == 5 and "unix_ms" in part, add("unix_ms", -60_000), every=True)

@@ -81,7 +81,10 @@ def fault_situations(h):
     dealt = {event["kind"] for event in h.events["fault"] if event["group"] == "validators"}
     yield "every fault of a validator", len(dealt) == 6
     yield "a stranger who was denied a pair's proof", any(it.reply and "error" in it.reply for it in h.proof_asks)
-    yield "every fault of a relay", len({event["kind"] for event in h.events["fault"] if event["group"] == "relays"}) == 6
+    yield (
+        "every fault of a relay",
+        len({event["kind"] for event in h.events["fault"] if event["group"] == "relays"}) == 6,
+    )
     yield "a receipt through a relay", any("relay" in call.connection for call in h.answers("Receipted"))
     yield "a voucher that a relay sent twice", any(call.resent for call in h.submissions)
     yield "a pair that was read through a relay", any("relay" in call.connection for call, *_ in h.hub_findings("Pair"))

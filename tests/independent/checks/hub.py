@@ -273,7 +273,9 @@ def only_its_provider_submits_a_voucher(h):
     def has_proved(connection, ours, provider):
         keys = set(keys_of(h, None, {"is": "Provider", "provider": provider}))
         message = delegation_message(h.ledger, provider, ours)
-        return ours in keys or any(signed_by(key, message, it) for key in keys for it in delegations[connection, provider])
+        return ours in keys or any(
+            signed_by(key, message, it) for key in keys for it in delegations[connection, provider]
+        )
 
     for call in h.submissions:
         connection, provider = call.connection, call.request["voucher"]["provider"]
