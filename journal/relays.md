@@ -75,4 +75,6 @@ The shortest queue is now 8, and it is still full thousands of times in a run of
 **Found by reading, and each now has a test.**
 
 - A relay checked the key of each voucher's provider, but not the key of the connection. A thief with a replaced key kept its open channels, and could go on submitting for the providers that had delegated to that key.
+- One sibling with a wrong key stopped every provider on its link. The server closed the connection at its voucher, and the link sent that voucher first on the next one.
+  Its vouchers now come back as unknown, and it may try again after one block.
 - `fleet set-relays` named folders by their place in the list. A new relay that took a removed one's place took its key too, which may be the stolen one.

@@ -1,8 +1,8 @@
 //! A courier's way to one hub: a link, and a lobby in which early vouchers wait (R5).
 
-use std::{future::pending, ops::AddAssign, sync::Arc};
+use std::{collections::BTreeMap, future::pending, ops::AddAssign, sync::Arc};
 
-use meterline_protocol::{Refusal, Submission};
+use meterline_protocol::{ProviderId, Refusal, Submission, hub::Goodbye, ledger::BLOCK_INTERVAL};
 use parking_lot::Mutex;
 use tokio::{
     sync::{Notify, oneshot},
@@ -32,6 +32,9 @@ struct Shared {
     strayed: Mutex<Option<Instant>>,
     counts: Mutex<LinkCounts>,
     dead_ends: Mutex<DeadEnds>,
+    /// The siblings whose keys a server has just rejected, and when to try each again. Every try
+    /// costs the link its connection, so the other providers could otherwise never be served.
+    barred: Mutex<BTreeMap<ProviderId, Instant>>,
 }
 
 /// What has gone wrong on a provider's links. The links have dealt with all of it themselves.
@@ -54,7 +57,7 @@ impl AddAssign for LinkCounts {
 }
 
 enum Waiter {
-    Caller(oneshot::Sender<FirstAnswer>),
+    Caller(ProviderId, oneshot::Sender<FirstAnswer>),
     Lobby(Ticket),
 }
 
@@ -77,9 +80,15 @@ impl Way {
         submission: Submission,
         last_try: Instant,
     ) -> Result<Answer, Trouble> {
+        let provider = submission.voucher.provider;
+        while let Some(until) = self.shared.barred_until(provider) {
+            sleep_until(until).await;
+        }
         let (caller, answer) = oneshot::channel();
-        self.link.submit(submission, Waiter::Caller(caller)).map_err(|_| Trouble::Backlog)?;
-        let early = match answer.await.map_err(|_| Trouble::Silent)? {
+        let waiter = Waiter::Caller(provider, caller);
+        self.link.submit(submission, waiter).map_err(|_| Trouble::Backlog)?;
+        // The link drops a voucher whose caller is still waiting only if its provider is barred.
+        let early = match answer.await.map_err(|_| Goodbye::NotYours { provider })? {
             FirstAnswer::Final(answer) => return Ok(answer),
             FirstAnswer::Hold(early) => early,
         };
@@ -125,6 +134,10 @@ async fn keep_resending(link: Arc<Link<Waiter>>, shared: Arc<Shared>) {
 }
 
 impl Shared {
+    fn barred_until(&self, provider: ProviderId) -> Option<Instant> {
+        self.barred.lock().get(&provider).copied().filter(|until| Instant::now() < *until)
+    }
+
     fn classify(&self, submission: &Submission, answer: Answer) -> FirstAnswer {
         let Err(refusal) = answer else { return FirstAnswer::Final(answer) };
         if self.dead_ends.lock().is_worth_holding(submission, refusal, Instant::now()) {
@@ -143,7 +156,7 @@ impl Sink for Arc<Shared> {
         }
         let answer = outcome.map(|verified| verified.receipt());
         match sent.token {
-            Waiter::Caller(caller) => drop(caller.send(self.classify(&sent.submission, answer))),
+            Waiter::Caller(_, caller) => drop(caller.send(self.classify(&sent.submission, answer))),
             Waiter::Lobby(ticket) => {
                 self.lobby.lock().hear(ticket, answer, Instant::now());
                 self.news.notify_one();
@@ -152,6 +165,10 @@ impl Sink for Arc<Shared> {
     }
 
     fn trouble(&mut self, trouble: &Trouble) {
+        if let Trouble::Goodbye(Goodbye::NotYours { provider }) = trouble {
+            // The key may be a new one, which the server will read in the next block.
+            self.barred.lock().insert(*provider, Instant::now() + BLOCK_INTERVAL);
+        }
         let mut counts = self.counts.lock();
         counts.failures += 1;
         counts.misconduct += u64::from(trouble.is_misconduct());
@@ -163,7 +180,13 @@ impl Sink for Arc<Shared> {
 
     fn wants(&self, waiter: &Waiter) -> bool {
         *self.strayed.lock() = Some(Instant::now());
-        // The lobby's copies are few, and its lock may not be taken inside the link's.
-        !matches!(waiter, Waiter::Caller(caller) if caller.is_closed())
+        match waiter {
+            Waiter::Caller(provider, caller) => {
+                !caller.is_closed() && self.barred_until(*provider).is_none()
+            }
+            // The lobby's lock may not be taken inside the link's. It counts a copy that is dropped
+            // as unanswered, so the caller's outcome is unknown, as it should be.
+            Waiter::Lobby((_, provider, ..)) => self.barred_until(*provider).is_none(),
+        }
     }
 }

@@ -130,3 +130,28 @@ async fn hostile_envelopes_harm_neither_a_relay_nor_its_other_providers() {
     // None of the vouchers for provider 0 that the other provider sent has been taken.
     rig.assert_paid(Amount(PRICE.0 * scripts.len() as u64)).await;
 }
+
+#[tokio::test]
+async fn a_sibling_whose_key_is_wrong_holds_up_no_other() {
+    let rig = rig_with_relays(1, 1, 1).await;
+    let payer = rig.payer(1).await;
+    let provider = rig.provider(0).with_patience(Duration::from_secs(10));
+    let sibling = provider.sibling(ProviderId(1), keyfile::generate()).with_patience(EVER);
+    let keep_failing = async {
+        loop {
+            let outcome = sibling.accept(rig.sign(account(0), 1, 1), None).await;
+            assert!(matches!(outcome, Outcome::Unknown { .. }), "{outcome:?}");
+        }
+    };
+    let keep_buying = async {
+        for _ in 0..20 {
+            sleep(Duration::from_millis(200)).await;
+            buy(&payer, &provider).await;
+        }
+    };
+    tokio::select! {
+        biased;
+        () = keep_failing => {}
+        () = keep_buying => {}
+    }
+}

@@ -70,8 +70,8 @@ impl Provider {
     /// Another provider that shares this one's connections, for a server that sells for several.
     /// Whoever steals this provider's hot key and the delegation can then submit the other's vouchers.
     ///
-    /// A server closes the connection at a voucher whose provider's key has been replaced. So stop
-    /// using such a sibling at once, or make it anew with its new key. Until then it holds up the others.
+    /// A server closes the connection at a voucher whose provider's key has been replaced. Such a
+    /// sibling's outcomes are unknown, and its tries cost the others a reconnection every two seconds.
     pub fn sibling(&self, id: ProviderId, key: SecretKey) -> Self {
         self.courier.identity.add_provider(self.client.ledger().id(), id, &key);
         Self { id, key, paid_off: Arc::default(), ..self.clone() }
