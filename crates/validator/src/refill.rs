@@ -4,8 +4,15 @@
 //! Each refill ends at a root on the ledger, and is checked against it. If more roots have landed
 //! meanwhile, the next refill carries only their changes, so a long one need never start again.
 
-use std::{collections::BTreeMap, convert::Infallible, io, mem, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    convert::Infallible,
+    io, mem,
+    sync::Arc,
+    time::Duration,
+};
 
+use futures_util::{StreamExt, stream::FuturesUnordered};
 use meterline_protocol::{
     Epoch, PublicKey, Root, VERSION,
     ledger::ValidatorInfo,
@@ -14,7 +21,7 @@ use meterline_protocol::{
 use meterline_validator_core::{Export, Snapshot, TreeBuilder};
 use parking_lot::Mutex;
 use tokio::{
-    sync::oneshot,
+    sync::{Notify, oneshot},
     time::{Instant, sleep, timeout},
 };
 
@@ -32,8 +39,7 @@ const LEDGER_LAG: Duration = Duration::from_secs(2);
 /// The time first allowed for a refill, so that a lying peer cannot prolong one for ever. It doubles
 /// after each round of the peers in which one ran out of time.
 const FIRST_TIMEOUT: Duration = Duration::from_secs(60);
-/// The hub's leaves are welcome too once no peer has sent any for this long. Peers that are dead,
-/// empty or stalling can take over a minute to fail one after another.
+/// Once no peer has sent any leaves for this long, another peer is asked, and the hub's are welcome.
 const PEER_SILENCE: Duration = Duration::from_secs(3);
 const RETRY_DELAY: Duration = Duration::from_millis(500);
 
@@ -100,6 +106,9 @@ async fn keep_asking(node: &Node, hub: &ServedHub, favourite: &mut usize) -> Inf
 }
 
 /// Asks the peers one after another, until one has helped. Returns `None` if none has.
+///
+/// The requests are hedged: while no leaves arrive, the next peer is asked too. Otherwise a peer
+/// that only says that it is working would keep this validator empty for a minute.
 async fn ask_each_peer(
     node: &Node,
     hub: &ServedHub,
@@ -108,25 +117,47 @@ async fn ask_each_peer(
 ) -> Option<()> {
     let info = hub.info.borrow().clone();
     let peers: Vec<_> = hub::validators(&info).filter(|it| it.key != node.key.public()).collect();
-    let mut ran_out_of_time = false;
-    for _ in 0..peers.len() {
-        let peer = peers[*favourite % peers.len()];
-        match timeout(*allowed, fetch(node, hub, peer)).await {
-            Ok(Ok(())) => return Some(()),
-            Ok(Err(failure)) => {
-                tracing::info!("{} cannot refill hub {}: {failure}", peer.address, hub.id)
+    let limit = *allowed;
+    let leaves_came = Notify::new();
+    let ask = async |turn: usize| {
+        let peer = peers[turn % peers.len()];
+        (turn, peer, timeout(limit, fetch(node, hub, peer, &leaves_came)).await)
+    };
+    let mut turns = *favourite..*favourite + peers.len();
+    let mut failed = VecDeque::new();
+    let mut asking = FuturesUnordered::from_iter(turns.next().map(ask));
+    while !asking.is_empty() {
+        tokio::select! {
+            biased;
+            Some((turn, peer, fetched)) = asking.next() => match fetched {
+                Ok(Ok(())) => {
+                    *favourite = turn;
+                    return Some(());
+                }
+                Ok(Err(failure)) => {
+                    tracing::info!("{} cannot refill hub {}: {failure}", peer.address, hub.id);
+                    failed.push_back(turn);
+                }
+                Err(_) => *allowed = limit.saturating_mul(2),
+            },
+            () = leaves_came.notified() => continue,
+            () = sleep(PEER_SILENCE) => {
+                // A peer that has failed may be back before the silent one times out.
+                asking.extend(turns.next().or_else(|| failed.pop_front()).map(ask));
+                continue;
             }
-            Err(_) => ran_out_of_time = true,
         }
-        *favourite += 1;
-    }
-    if ran_out_of_time {
-        *allowed = allowed.saturating_mul(2);
+        asking.extend(turns.next().map(ask));
     }
     None
 }
 
-async fn fetch(node: &Node, hub: &ServedHub, peer: &ValidatorInfo) -> Result<(), Failure> {
+async fn fetch(
+    node: &Node,
+    hub: &ServedHub,
+    peer: &ValidatorInfo,
+    leaves_came: &Notify,
+) -> Result<(), Failure> {
     let dial = node.host.net.dial(&peer.address, peer.key, Some(&node.key));
     let stream = timeout(DIAL_TIMEOUT, dial).await.map_err(io::Error::from)??;
     let Connection { mut reader, mut writer } = Connection::new(stream);
@@ -142,6 +173,7 @@ async fn fetch(node: &Node, hub: &ServedHub, peer: &ValidatorInfo) -> Result<(),
             Reply::Working(_) => {}
             Reply::Leaves(leaves) => {
                 hub.peer_progress.lock().restart_clock();
+                leaves_came.notify_one();
                 refill.add(&leaves).await?;
             }
             Reply::RefillEnd(root) => return refill.finish(root).await,

@@ -1,10 +1,10 @@
 //! A validator gets back whatever it loses, with no operator.
 
-use std::{fs, path::PathBuf};
+use std::{fs, path::PathBuf, time::Duration};
 
 use meterline_host::{Net, Tls, frame};
 use meterline_protocol::{
-    AccountIndex, Amount, ProviderId, Root,
+    AccountIndex, Amount, Hash, ProviderId, Root,
     validator::{HEARTBEAT, Leaves, MAX_FRAME, PairTotals, Refusal, Reply, Request, Stage},
 };
 
@@ -27,6 +27,9 @@ enum Loss {
     Rewound,
     /// One bit is flipped in the first object.
     CheckpointDamaged,
+    /// The same, but the checksum is made to fit, so only the root shows that the leaves are false.
+    CheckpointForged,
+    ChangesForged,
     ChangesTruncated,
     ChangesMissing,
 }
@@ -38,6 +41,9 @@ const LOSSES: [Loss; 5] = [
     Loss::ChangesTruncated,
     Loss::ChangesMissing,
 ];
+
+/// Only a start finds these, since a running validator checks its store by the checksums alone.
+const FORGERIES: [Loss; 2] = [Loss::CheckpointForged, Loss::ChangesForged];
 
 impl Loss {
     /// The store must hold a checkpoint and the changes of at least two later epochs.
@@ -53,10 +59,20 @@ impl Loss {
                 files[0].1[500] ^= 1;
                 fs::write(&files[0].0, &files[0].1).unwrap();
             }
+            Self::CheckpointForged => forge(&files[0]),
+            Self::ChangesForged => forge(files.last().unwrap()),
             Self::ChangesTruncated => fs::write(&files[1].0, &files[1].1[..100]).unwrap(),
             Self::ChangesMissing => fs::remove_file(&files[1].0).unwrap(),
         }
     }
+}
+
+fn forge((file, bytes): &(PathBuf, Vec<u8>)) {
+    let mut body = bytes[..bytes.len() - size_of::<Hash>()].to_vec();
+    *body.last_mut().unwrap() ^= 1;
+    let name = file.file_name().unwrap().as_encoded_bytes();
+    let checksum = Hash::of(&[name, &body]);
+    fs::write(file, [&body[..], &checksum.0].concat()).unwrap();
 }
 
 /// Lands three roots, and returns the last, with validator 0's store as it was after the first.
@@ -69,7 +85,8 @@ async fn three_roots(fleet: &mut Fleet, signers: &[usize]) -> (Root, Backup) {
 
 #[tokio::test]
 async fn a_lost_store_is_refilled_by_a_peer_even_for_a_frozen_hub() {
-    for (loss, is_frozen) in LOSSES.into_iter().flat_map(|loss| [(loss, false), (loss, true)]) {
+    let losses = LOSSES.into_iter().chain(FORGERIES);
+    for (loss, is_frozen) in losses.flat_map(|loss| [(loss, false), (loss, true)]) {
         let mut fleet = Fleet::started(2).await;
         let (mut root, backup) = three_roots(&mut fleet, &[0, 1]).await;
         fleet.validators[0].kill().await;
@@ -236,4 +253,30 @@ async fn a_peer_that_refills_one_old_root_at_a_time_is_not_asked_again() {
         }
         () = trickle => panic!("the liar was asked for every root"),
     }
+}
+
+/// The simulation's dead-hub seed 877334634. A validator that stays empty counts as faulty, and if
+/// its peers lose their disks meanwhile, the last root is gone.
+#[tokio::test]
+async fn a_peer_that_only_says_it_is_working_does_not_hold_up_a_refill() {
+    let mut fleet = Fleet::new(3);
+    fleet.start(2).await;
+    let root = fleet.land(&[2]).await;
+
+    // The honest peer is away until the liar has been asked.
+    fleet.validators[2].kill().await;
+    let liar = &fleet.validators[1];
+    let mut listener = Tls::default().listen(&liar.info.address, &liar.key).await.unwrap();
+    fleet.start(0).await;
+    let mut stream = listener.accept().await.secure().await.unwrap().0;
+    let stalling = tokio::spawn(async move {
+        while frame::send(&mut stream, &Reply::Working(Stage::Checking)).await.is_ok() {
+            tokio::time::sleep(HEARTBEAT).await;
+        }
+    });
+    fleet.start(2).await;
+    // The liar's own request times out only after a minute.
+    let refilled = fleet.validators[0].until_it_holds(&root);
+    tokio::time::timeout(Duration::from_secs(30), refilled).await.expect("it waited for the liar");
+    stalling.abort();
 }
