@@ -25,7 +25,10 @@ pub fn check(scenario: &Scenario, record: &Record, closing: &Closing) -> Verdict
         return Ok(());
     }
     for exchange in &record.exchanges {
-        let hold = exchange.submission.price.map_or(0, |_| EARLY_HOLD + ANSWER_WITHIN);
+        // A voucher cannot be early if the total before it had been receipted when it was sent.
+        let may_be_early = |price| exchange.floor.0.saturating_add(price) < exchange.total().0;
+        let may_be_held = exchange.submission.price.is_some_and(|price| may_be_early(price.0));
+        let hold = if may_be_held { EARLY_HOLD + ANSWER_WITHIN } else { 0 };
         let due = exchange.sent.ms.max(FOUNDING) + hold + ANSWER_WITHIN;
         let in_time = exchange.answer.is_some_and(|answer| answer.at.ms <= due);
         require!(in_time, "outage: {exchange:?} was due by {due} ms");
