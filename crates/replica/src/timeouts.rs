@@ -68,6 +68,11 @@ impl RoundTrip {
     pub fn estimate(&self) -> Option<Duration> {
         self.0.iter().copied().min()
     }
+
+    /// The longest of the recent samples, which includes the time spent in queues.
+    pub fn slowest(&self) -> Option<Duration> {
+        self.0.iter().copied().max()
+    }
 }
 
 #[cfg(test)]

@@ -1,108 +1,90 @@
-//! Opens connections to a peer when some of the paths to it lose everything.
+//! Reaches a peer when some of the paths to it lose everything.
 //!
 //! A network with several paths picks one for each connection, by a hash of its ports. So a
-//! connection that is silent says little about the next one. Both functions here use **hedged
-//! requests**: an attempt that is late stays in flight, and another one joins it.
+//! connection that is silent says little about the next one, and we try several.
 //!
-//! A path that is merely congested also makes attempts late, and more attempts would make it
-//! worse. So all the extra attempts to one peer come out of a [`HedgeBudget`].
+//! A path that is merely congested makes every connection late, and new ones would make it worse.
+//! So a late attempt is never abandoned. It runs until it is answered or times out, and meanwhile
+//! it counts against a limit. On a slow path the limit is soon reached, and the connections that
+//! were opened are then reused.
 
-use std::{io, time::Duration};
+use std::{io, sync::Arc, time::Duration};
 
 use futures_util::{StreamExt, stream::FuturesUnordered};
 use meterline_host::note_rare;
-use parking_lot::Mutex;
-use tokio::time::{Instant, sleep_until};
+use tokio::{
+    sync::{OwnedSemaphorePermit, Semaphore},
+    time::{Instant, sleep, timeout_at},
+};
 
-/// With half of all connections dead, one hedged request in 256 finds none that works.
-const MOST_ATTEMPTS: usize = 8;
-/// A link makes no new attempts after this many rounds.
-const MOST_ROUNDS: usize = 3;
+/// How many connections are tried at once. With half of all paths dead, one such set in 256 has none
+/// that works.
+const PATHS: usize = 8;
 
-/// A token bucket that limits the extra attempts to one peer, like gRPC's retry throttling.
-///
-/// Without it, a moment of congestion made every call open eight connections, and those kept the
-/// path congested after its cause had gone.
-#[derive(Default)]
-pub struct HedgeBudget {
-    /// When the bucket will be full again, if nothing more is taken.
-    full_at: Mutex<Option<Instant>>,
-}
+/// Sends **hedged requests** to one peer: an attempt that is late stays in flight, and another one
+/// joins it. All calls to the peer share one limit on those extra attempts.
+#[derive(Clone)]
+pub struct Hedger(Arc<Semaphore>);
 
-impl HedgeBudget {
-    /// Enough for one call to make all its attempts. A burst of 32 still swamped a slow path.
-    const BURST: u32 = MOST_ATTEMPTS as u32;
-    /// The bucket gains one token in this time.
-    const INTERVAL: Duration = Duration::from_millis(250);
-
-    /// Takes a token, if there is one.
-    fn take(&self) -> bool {
-        let now = Instant::now();
-        let mut full_at = self.full_at.lock();
-        let after_taking = full_at.unwrap_or(now).max(now) + Self::INTERVAL;
-        let has_token = after_taking <= now + Self::INTERVAL * Self::BURST;
-        if has_token {
-            *full_at = Some(after_taking);
-        }
-        has_token
+impl Default for Hedger {
+    fn default() -> Self {
+        Self(Arc::new(Semaphore::new(PATHS)))
     }
 }
 
-/// Returns the outcome of whichever attempt ends first. A new one starts after every `delay`, if
-/// the budget allows.
-pub async fn first_of<F: Future>(
-    delay: Duration,
-    budget: &HedgeBudget,
-    attempt: impl Fn() -> F,
-) -> F::Output {
-    let mut attempts = FuturesUnordered::from_iter([attempt()]);
-    loop {
-        let hedge_at = Instant::now() + delay;
-        tokio::select! {
-            biased;
-            Some(outcome) = attempts.next() => return outcome,
-            () = sleep_until(hedge_at), if attempts.len() < MOST_ATTEMPTS => {}
-        }
-        if budget.take() {
-            note_rare("hedged-call");
-            attempts.push(attempt());
-        }
-    }
-}
-
-/// Opens up to `wanted` streams, and at least one. After every `delay` it makes a burst of attempts
-/// for those that are missing, if the budget allows, and after the first burst it takes what it has.
-/// A refusal fails the whole link, since it comes from the peer and not from a path.
-pub async fn up_to<S, F: Future<Output = io::Result<S>>>(
-    wanted: usize,
-    delay: Duration,
-    budget: &HedgeBudget,
-    open: impl Fn() -> F,
-) -> io::Result<Vec<S>> {
-    let mut streams = Vec::new();
-    let mut opening = FuturesUnordered::new();
-    for round in 1.. {
-        let missing = wanted - streams.len();
-        let attempts = if round == 1 { wanted } else { (2 * missing).max(MOST_ATTEMPTS / 2) };
-        for _ in 0..attempts {
-            if round == 1 || (round <= MOST_ROUNDS && budget.take()) {
-                opening.push(open());
-            }
-        }
-        let round_end = Instant::now() + delay;
-        while streams.len() < wanted {
+impl Hedger {
+    /// Returns the outcome of whichever attempt ends first. Another starts after every `delay`, if
+    /// the limit allows. The losers run on, so each attempt must have a timeout of its own.
+    pub async fn first_of<T, F>(&self, delay: Duration, attempt: impl Fn() -> F) -> io::Result<T>
+    where
+        T: Send + 'static,
+        F: Future<Output = io::Result<T>> + Send + 'static,
+    {
+        let start = |permit: Option<OwnedSemaphorePermit>| {
+            let attempt = attempt();
+            tokio::spawn(async move {
+                let _permit = permit;
+                attempt.await
+            })
+        };
+        let mut attempts = FuturesUnordered::from_iter([start(None)]);
+        loop {
+            let permission = async {
+                sleep(delay).await;
+                self.0.clone().acquire_owned().await.ok()
+            };
             tokio::select! {
                 biased;
-                Some(opened) = opening.next() => streams.push(opened?),
-                () = sleep_until(round_end) => break,
+                Some(outcome) = attempts.next() => return outcome?,
+                permit = permission, if attempts.len() < PATHS => {
+                    note_rare("hedged-call");
+                    attempts.push(start(permit));
+                }
             }
         }
-        if streams.len() == wanted || (round > 1 && !streams.is_empty()) {
-            break;
-        }
     }
-    if streams.len() < wanted {
-        note_rare("link-with-fewer-streams");
+}
+
+/// Opens up to `wanted` streams, and at least one. All attempts start together, and none is repeated.
+///
+/// The first handshake to finish shows how long one takes on this path now, and the others get as
+/// long again, or `grace` if that is more. A refusal fails the whole link, since it comes from the
+/// peer and not from a path.
+pub async fn up_to<S, F: Future<Output = io::Result<S>>>(
+    wanted: usize,
+    grace: Duration,
+    open: impl Fn() -> F,
+) -> io::Result<Vec<S>> {
+    let began = Instant::now();
+    let mut opening: FuturesUnordered<_> = (0..wanted.max(PATHS)).map(|_| open()).collect();
+    let mut streams = vec![opening.next().await.expect("several are opening")?];
+    let deadline = Instant::now() + began.elapsed().max(grace);
+    while streams.len() < wanted {
+        let Ok(Some(opened)) = timeout_at(deadline, opening.next()).await else {
+            note_rare("link-with-fewer-streams");
+            break;
+        };
+        streams.push(opened?);
     }
     Ok(streams)
 }
@@ -111,19 +93,22 @@ pub async fn up_to<S, F: Future<Output = io::Result<S>>>(
 mod tests {
     use std::{cell::Cell, future::pending};
 
-    use futures_util::future::join;
-    use tokio::time::{sleep, timeout};
+    use tokio::time::timeout;
 
     use super::*;
 
     const DELAY: Duration = Duration::from_millis(50);
+    const TIMEOUT: Duration = Duration::from_secs(1);
 
-    /// Attempt `n` takes `paths[n]` ms. One that is not listed, or is listed as 0, never ends.
+    /// Attempt `n` takes `paths[n]` ms. One that is not listed, or is listed as 0, times out.
     async fn connect(paths: &[u64], attempt: usize) -> io::Result<usize> {
-        match paths.get(attempt) {
-            None | Some(0) => pending().await,
-            Some(ms) => sleep(Duration::from_millis(*ms)).await,
-        }
+        let handshake = async {
+            match paths.get(attempt) {
+                None | Some(0) => pending().await,
+                Some(ms) => sleep(Duration::from_millis(*ms)).await,
+            }
+        };
+        timeout(TIMEOUT, handshake).await?;
         Ok(attempt)
     }
 
@@ -138,45 +123,40 @@ mod tests {
         for (case, paths, expected) in cases {
             let start = Instant::now();
             let made = Cell::new(0);
-            let budget = HedgeBudget::default();
-            let call = first_of(DELAY, &budget, || connect(paths, made.replace(made.get() + 1)));
-            let outcome = timeout(DELAY * 20, call).await.ok().map(Result::unwrap);
+            let attempt = || connect(paths, made.replace(made.get() + 1));
+            let outcome = Hedger::default().first_of(DELAY, attempt).await.ok();
             assert_eq!(outcome.map(|it| (it, start.elapsed().as_millis())), expected, "{case}");
         }
     }
 
     #[tokio::test(start_paused = true)]
     async fn a_link_takes_the_streams_that_open() {
-        let cases: [(_, &[_], &[_], _); 4] = [
+        let cases: [(_, &[_], &[_], _); 5] = [
             ("no trouble", &[1, 2, 3], &[0, 1, 2], 3),
-            ("the dead are replaced", &[1, 0, 0, 1, 0, 2], &[0, 3, 5], 52),
-            ("one is enough", &[0, 1], &[1], 100),
-            ("a slow peer", &[220], &[0], 250),
+            ("the dead are replaced", &[1, 0, 0, 2, 0, 3], &[0, 3, 5], 3),
+            ("one is enough", &[0, 1], &[1], 51),
+            ("a slow peer", &[220, 300, 400], &[0, 1, 2], 400),
+            ("a slow peer with dead paths", &[220], &[0], 440),
         ];
         for (case, paths, expected, took_ms) in cases {
             let start = Instant::now();
             let made = Cell::new(0);
-            let budget = HedgeBudget::default();
-            let link =
-                up_to(3, DELAY, &budget, || connect(paths, made.replace(made.get() + 1))).await;
+            let link = up_to(3, DELAY, || connect(paths, made.replace(made.get() + 1))).await;
             assert_eq!(link.unwrap(), expected, "{case}");
             assert_eq!(start.elapsed().as_millis(), took_ms, "{case}");
+            assert_eq!(made.get(), PATHS, "{case}");
         }
     }
 
     #[tokio::test(start_paused = true)]
-    async fn a_silent_peer_gets_only_the_budget_of_extra_attempts() {
-        const SECONDS: usize = 10;
-        let budget = HedgeBudget::default();
+    async fn all_calls_to_a_silent_peer_share_the_limit_on_extra_attempts() {
+        const CALLS: usize = 20;
+        let hedger = Hedger::default();
         let made = Cell::new(0);
-        let attempt = || connect(&[], made.replace(made.get() + 1));
-        for _ in 0..SECONDS {
-            let call = first_of(DELAY, &budget, attempt);
-            let link = up_to(6, DELAY, &budget, attempt);
-            assert!(timeout(Duration::from_secs(1), join(call, link)).await.is_err());
+        for _ in 0..CALLS {
+            let call = hedger.first_of(DELAY / 10, || connect(&[], made.replace(made.get() + 1)));
+            assert!(timeout(TIMEOUT / 25, call).await.is_err());
         }
-        let first_attempts = SECONDS * (1 + 6);
-        let extra = made.get() - first_attempts;
-        assert!((8 + 3 * SECONDS..=8 + 4 * SECONDS).contains(&extra), "{extra}");
+        assert_eq!(made.get(), CALLS + PATHS);
     }
 }

@@ -10,6 +10,8 @@ mod dial;
 mod link;
 pub mod message;
 pub mod server;
+#[cfg(test)]
+mod tests;
 mod throttle;
 mod transfer;
 
@@ -33,15 +35,13 @@ pub use self::{
     link::Link,
     message::{Call, Purpose, Reply, Report},
 };
-use self::{dial::HedgeBudget, message::Hello, throttle::Throttle};
+use self::{dial::Hedger, message::Hello, throttle::Throttle};
 use crate::{
     Config, ReplicaId,
     error::invalid,
     timeouts::{RoundTrip, Timeouts},
 };
 
-/// Idle links kept for calls to one peer. Each carries one call at a time.
-const IDLE_LINKS: usize = 6;
 /// One for TCP, and one for TLS 1.3.
 const HANDSHAKE_ROUND_TRIPS: u32 = 2;
 
@@ -51,12 +51,13 @@ pub struct Peers {
     system: Arc<dyn System>,
     config: Arc<Config>,
     key: SecretKey,
-    idle: Mutex<BTreeMap<ReplicaId, Vec<Link>>>,
+    /// Links for calls, and since when each has been idle. A link carries one call at a time.
+    idle: Mutex<BTreeMap<ReplicaId, Vec<(Instant, Link)>>>,
     /// The last index of the latest checkpoint sent to each. It needs the log from there on.
     checkpoints_sent: Mutex<BTreeMap<ReplicaId, u64>>,
     pub throttle: Mutex<Throttle>,
     round_trips: Mutex<BTreeMap<ReplicaId, RoundTrip>>,
-    hedge_budgets: Mutex<BTreeMap<ReplicaId, Arc<HedgeBudget>>>,
+    hedgers: BTreeMap<ReplicaId, Hedger>,
     /// Raft sends nothing while this is alive.
     silence: Mutex<Weak<()>>,
 }
@@ -66,13 +67,13 @@ impl Peers {
         let (net, system) = (host.net.clone(), host.system.clone());
         Self {
             throttle: Mutex::new(Throttle::new(&config.tuning)),
+            hedgers: config.others().map(|peer| (peer, Hedger::default())).collect(),
             net,
             system,
             config,
             key,
             idle: Mutex::default(),
             round_trips: Mutex::default(),
-            hedge_budgets: Mutex::default(),
             silence: Mutex::default(),
             checkpoints_sent: Mutex::default(),
         }
@@ -83,14 +84,11 @@ impl Peers {
         Timeouts::new(&self.config.tuning, farthest.unwrap_or_default())
     }
 
-    /// How long a call or a handshake may take before a second attempt joins it.
+    /// How long a call or a handshake may take before it counts as late. A dead path gives no
+    /// answer and a congested one gives slow answers, so only congestion lengthens this.
     fn hedge_delay(&self, peer: ReplicaId) -> Duration {
-        let round_trip = self.round_trips.lock().get(&peer).and_then(RoundTrip::estimate);
+        let round_trip = self.round_trips.lock().get(&peer).and_then(RoundTrip::slowest);
         self.config.tuning.heartbeats(1) + round_trip.unwrap_or_default() * HANDSHAKE_ROUND_TRIPS
-    }
-
-    fn hedge_budget(&self, peer: ReplicaId) -> Arc<HedgeBudget> {
-        self.hedge_budgets.lock().entry(peer).or_default().clone()
     }
 
     /// Keeps Raft from sending anything until the result is dropped.
@@ -111,10 +109,9 @@ impl Peers {
     /// Opens a link for bulk data, of as many streams as will open.
     pub async fn dial(&self, peer: ReplicaId, purpose: Purpose) -> io::Result<Link> {
         let wanted = usize::from(self.config.tuning.streams);
-        let delay = self.hedge_delay(peer);
-        let budget = self.hedge_budget(peer);
+        let grace = self.hedge_delay(peer);
         let opened = async {
-            let streams = dial::up_to(wanted, delay, &budget, || self.connect(peer)).await?;
+            let streams = dial::up_to(wanted, grace, || self.connect(peer)).await?;
             self.greet(streams, purpose).await
         };
         within(self.timeouts().link(), opened).await
@@ -147,21 +144,35 @@ impl Peers {
     }
 
     /// Every call is safe to repeat, so one whose reply is late is also sent on another link.
-    pub async fn call(&self, peer: ReplicaId, call: &Call) -> io::Result<Reply> {
-        let attempt = || async {
-            let idle = self.idle.lock().entry(peer).or_default().pop();
-            // The peer may have restarted since the link was last used.
-            if let Some(link) = idle
-                && let Ok(reply) = self.call_on(link, peer, call).await
-            {
-                return Ok(reply);
-            }
-            let link = self.greet(vec![self.connect(peer).await?], Purpose::Calls).await?;
-            self.call_on(link, peer, call).await
+    pub async fn call(self: &Arc<Self>, peer: ReplicaId, call: &Call) -> io::Result<Reply> {
+        let limit = self.timeouts().link();
+        let attempt = || {
+            let peers = self.clone();
+            let call = call.clone();
+            async move { within(limit, peers.call_once(peer, &call)).await }
         };
-        let budget = self.hedge_budget(peer);
-        let hedged = dial::first_of(self.hedge_delay(peer), &budget, attempt);
-        within(self.timeouts().link(), hedged).await
+        let hedger = self.hedgers.get(&peer).ok_or_else(|| invalid("no such peer"))?;
+        hedger.first_of(self.hedge_delay(peer), attempt).await
+    }
+
+    async fn call_once(&self, peer: ReplicaId, call: &Call) -> io::Result<Reply> {
+        // The peer may have restarted since the link was last used.
+        if let Some(link) = self.take_idle_link(peer)
+            && let Ok(reply) = self.call_on(link, peer, call).await
+        {
+            return Ok(reply);
+        }
+        let link = self.greet(vec![self.connect(peer).await?], Purpose::Calls).await?;
+        self.call_on(link, peer, call).await
+    }
+
+    /// Takes the link that answered last, and closes those that are no longer needed.
+    fn take_idle_link(&self, peer: ReplicaId) -> Option<Link> {
+        let limit = self.timeouts().link();
+        let mut idle = self.idle.lock();
+        let links = idle.entry(peer).or_default();
+        links.retain(|(idle_since, _)| idle_since.elapsed() < limit);
+        links.pop().map(|(_, link)| link)
     }
 
     async fn call_on(&self, mut link: Link, peer: ReplicaId, call: &Call) -> io::Result<Reply> {
@@ -171,15 +182,11 @@ impl Peers {
         if matches!(call, Call::Poll) {
             self.round_trips.lock().entry(peer).or_default().record(began.elapsed());
         }
-        let mut idle = self.idle.lock();
-        let links = idle.entry(peer).or_default();
-        if links.len() < IDLE_LINKS {
-            links.push(link);
-        }
+        self.idle.lock().entry(peer).or_default().push((Instant::now(), link));
         Ok(reply)
     }
 
-    pub async fn poll(&self, peer: ReplicaId) -> Option<Report> {
+    pub async fn poll(self: &Arc<Self>, peer: ReplicaId) -> Option<Report> {
         match self.call(peer, &Call::Poll).await {
             Ok(Reply::Report(report)) => Some(report),
             _ => None,
