@@ -16,7 +16,7 @@ use crate::{
 /// What a replica knows about its own disk when it starts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum DiskState {
-    /// The witness shows that the disk holds all that this replica has acknowledged.
+    /// The witness and the peers show that the disk holds all that this replica has acknowledged.
     Current,
     /// The disk looks sound, but it may be an old copy.
     Unproven,

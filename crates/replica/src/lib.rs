@@ -14,8 +14,8 @@
 //! - `log`, `checkpoint`, `recover`, `quarantine`: what is on disk, and what to do when that is damaged.
 //! - `apply`: the machine's thread.
 //! - `net`: authenticated links between replicas.
-//! - `barrier`, `rejoin`, `log::witness`: the restart barrier (R7), which keeps a replica with an
-//!   old disk from voting.
+//! - `barrier`, `rejoin`, `log::witness`, `incarnation`: the restart barrier (R7), which keeps a
+//!   replica with an old disk from voting.
 //! - `audit`: replicas compare their results (R8).
 //! - `leadership`, `timeouts`: a leader that makes no progress is replaced.
 //! - `policy`, `monitor`: when to serve, checkpoint and purge.
@@ -29,6 +29,7 @@ mod error;
 mod format;
 #[cfg(test)]
 mod fuzz;
+mod incarnation;
 mod lanes;
 mod leadership;
 mod log;

@@ -29,6 +29,7 @@ use crate::{
     node::Node,
     policy::{self, Lag, Standing},
     raft::{Raft, next_index},
+    rejoin,
 };
 
 /// A replica that has had work for this many ticks, and has finished none, stops serving. That is
@@ -41,7 +42,7 @@ const POLL_HEARTBEATS: u32 = 3;
 pub async fn follow_peer(node: Arc<Node>, peer: ReplicaId) {
     loop {
         let asked = Instant::now();
-        let report = node.peers.poll(peer).await;
+        let report = rejoin::poll(&node, peer).await;
         node.note_report(peer, asked, report);
         let is_well = node.health.lock().failing().next().is_none()
             && report.is_some_and(|report| report.serving);

@@ -73,9 +73,11 @@ pub struct Node {
 impl Node {
     pub fn report(&self) -> Report {
         let is_voter = self.barrier.lock().is_open();
+        let incarnations = self.log.witness().incarnations();
         let health = self.health.lock();
         Report {
             boot: self.boot,
+            incarnations,
             ballot: self.log.ballot(),
             last: self.log.last(),
             applied: self.progress.applied(),
@@ -262,7 +264,8 @@ async fn open_disk(
     let memory = witness_memory(host, config);
     let log =
         Log::open(host, &config.tuning, threads, disk.clone(), log, memory, lost_data).await?;
-    let disk_state = DiskState::new(log.is_current(), lost_data);
+    // A disk that matches its witness counts as current only once the peers agree (see `rejoin`).
+    let disk_state = DiskState::new(false, lost_data);
     if let Some(last) = checkpoint.as_ref().and_then(|checkpoint| checkpoint.header.last) {
         log.align(last);
     }
@@ -273,9 +276,12 @@ async fn open_disk(
 
 /// The memory file is named after the replica's key and not its folder. If an operator moves the
 /// replica to a new folder and later back, the old folder must not find a record that matches it.
+///
+/// The name also depends on the address, since two clusters on one machine can have the same keys.
 fn witness_memory(host: &Host, config: &Config) -> Option<Arc<dyn File>> {
     let key = config.member(config.id)?.key;
-    let memory = host.disk.memory_file(&key.to_string());
+    let address = crc32fast::hash(config.listen.as_bytes());
+    let memory = host.disk.memory_file(&format!("{key}-{address:08x}"));
     if let Err(error) = &memory {
         tracing::warn!(%error, "cannot keep a record in memory: every start will wait for peers");
     }

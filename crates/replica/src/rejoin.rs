@@ -2,15 +2,17 @@
 
 use std::{convert::Infallible, sync::Arc, time::Duration};
 
-use futures_util::future::join_all;
+use futures_util::{StreamExt, stream::FuturesUnordered};
+use meterline_host::note_rare;
 use openraft::raft::VoteRequest;
 use tokio::time::{Instant, sleep};
 
 use crate::{
-    Error,
+    Error, ReplicaId,
     apply::Applier,
-    barrier::{Floor, Step},
-    net::{Call, Network, Reply},
+    barrier::{DiskState, Floor, RestartBarrier, Step},
+    incarnation::{Answers, is_fencing_quorum},
+    net::{Call, Network, Reply, Report},
     node::Node,
     quarantine,
     raft::{self, Position, Raft},
@@ -29,13 +31,7 @@ pub async fn start_raft(node: &Node, applier: Applier) -> Result<Raft, Error> {
              confirmed as saved can be lost. Leave the flag out at the next start"
         );
     }
-    let is_open = node.barrier.lock().is_open();
-    let floor = if is_open {
-        tracing::info!("this disk is the one that this replica last wrote: it waits for no peer");
-        Floor::default()
-    } else {
-        find_floor(node).await
-    };
+    let floor = find_floor(node).await;
     // A checkpoint can reach the disk ahead of the vote for the leader that sent it.
     let ballot = floor.ballot.max(node.log.last().unwrap_or_default().leader);
     if ballot > node.log.ballot() {
@@ -107,12 +103,76 @@ async fn renew_floor(node: &Node, raft: &Raft) -> Infallible {
     }
 }
 
+/// Polls a peer, and introduces this incarnation if the peer does not know it.
+pub async fn poll(node: &Node, peer: ReplicaId) -> Option<Report> {
+    let report = node.peers.poll(peer).await?;
+    let incarnations = node.log.witness().incarnations();
+    let introduction = incarnations.introduction(node.config.id, &report.incarnations);
+    let Some(introduction) = introduction.filter(|_| !is_resuming(node)) else {
+        return Some(report);
+    };
+    match node.peers.call(peer, &Call::Introduce(introduction)).await {
+        Ok(Reply::Report(report)) => Some(report),
+        _ => None,
+    }
+}
+
+/// Whether the disk matches its witness, but the peers have yet to show that no other machine has
+/// run this replica since.
+fn is_resuming(node: &Node) -> bool {
+    let disk_is_current = node.log.witness().disk_is_current();
+    disk_is_current && !node.barrier.lock().is_open()
+}
+
+/// Opens the barrier, if these answers let this replica resume its incarnation.
+fn try_to_resume(node: &Node, answers: &Answers) -> bool {
+    let incarnations = node.log.witness().incarnations();
+    let may_resume = is_resuming(node) && incarnations.may_resume(&node.config, answers);
+    if may_resume {
+        tracing::info!("this disk is the one that this replica last wrote: it skips the barrier");
+        *node.barrier.lock() = RestartBarrier::new(&node.config, DiskState::Current);
+    }
+    may_resume
+}
+
+/// Whether no earlier incarnation can be resumed. A replica that was not let resume its own begins
+/// a new one here, but not before enough peers answer, since those who vouch for it may yet return.
+fn fence_predecessors(node: &Node, answers: &Answers) -> bool {
+    let is_overridden = node.config.unsafe_skip_restart_barrier;
+    if !is_resuming(node) {
+        let incarnations = node.log.witness().incarnations();
+        let has_fenced = incarnations.has_fenced_predecessors(&node.config, answers);
+        // Raft runs only once that has been true, and a fence is never undone.
+        return has_fenced || is_overridden || node.raft.get().is_some();
+    }
+    if is_overridden || is_fencing_quorum(&node.config, answers.iter().map(|(_, report)| report)) {
+        tracing::info!("the peers do not vouch for this replica's last run: it takes the barrier");
+        note_rare("incarnation-not-resumed");
+        let begun = node.log.witness().begin_incarnation(node.host.system.random());
+        let _ = node.disk.alarm.check(begun);
+    }
+    false
+}
+
 async fn find_floor(node: &Node) -> Floor {
     let mut complain_at = Instant::now() + FIRST_COMPLAINT;
     loop {
-        let poll = async |peer| (peer, node.peers.poll(peer).await);
-        let round = join_all(node.config.others().map(poll)).await;
+        let ask = async |peer| (peer, poll(node, peer).await);
+        let mut polls: FuturesUnordered<_> = node.config.others().map(ask).collect();
+        let mut round = Vec::new();
+        let mut answers = Vec::new();
+        // An ordinary restart must not wait for a silent peer, so we look after each answer.
+        loop {
+            if try_to_resume(node, &answers) {
+                return Floor::default();
+            }
+            let Some((peer, report)) = polls.next().await else { break };
+            round.push((peer, report));
+            answers.extend(report.map(|report| (peer, report)));
+        }
+        round.sort_by_key(|(peer, _)| *peer);
         let step = node.barrier.lock().polled(&round);
+        let step = if fence_predecessors(node, &answers) { step } else { Step::Wait };
         match step {
             Step::Found(floor) => return floor,
             Step::Confirm => continue,

@@ -17,7 +17,7 @@ use std::{io, ops::Range, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use meterline_host::{File, Host, Priority};
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use tokio::{
     sync::{mpsc, oneshot, watch},
     time::Instant,
@@ -155,9 +155,9 @@ impl Log {
         Ok(Self { shared, writes, disk, read_bytes: host.system.threshold(READ_BYTES) })
     }
 
-    /// Whether the log is known to hold all that this replica has ever acknowledged.
-    pub fn is_current(&self) -> bool {
-        self.shared.witness.lock().disk_is_current()
+    /// The log's writer waits for this lock, so hold it only briefly.
+    pub fn witness(&self) -> MutexGuard<'_, WitnessFile> {
+        self.shared.witness.lock()
     }
 
     /// From now on the witness vouches for this log, so that a restart can skip the barrier.

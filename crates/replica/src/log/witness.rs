@@ -6,13 +6,19 @@
 //!
 //! The record is not on the disk, so a disk that is rewound does not take the record back with it.
 //! A loss of power erases the record, and the replica then waits at the barrier.
+//!
+//! The record speaks only for this machine. `incarnation` covers a replica that has run elsewhere.
 
 use std::{io, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use meterline_host::File;
 
-use crate::record;
+use crate::{
+    ReplicaId,
+    incarnation::{Incarnation, Incarnations, Introduction},
+    record,
+};
 
 /// A place in the log's files.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
@@ -84,9 +90,10 @@ impl Witness {
     }
 }
 
-/// A [`Witness`] and the memory file that holds its record.
+/// A [`Witness`], the incarnations that this replica knows, and the memory file that holds both.
 pub struct WitnessFile {
     witness: Witness,
+    incarnations: Incarnations,
     /// `None` if this machine offers no such memory. Every start then waits at the barrier.
     file: Option<Arc<dyn File>>,
 }
@@ -100,14 +107,36 @@ impl WitnessFile {
         next_segment: u64,
     ) -> io::Result<Self> {
         let previous = file.as_deref().and_then(read);
-        let witness = Witness::at_start(previous, found, lost_data, next_segment);
-        let mut this = Self { witness, file };
+        let record = previous.map(|(record, _)| record);
+        let witness = Witness::at_start(record, found, lost_data, next_segment);
+        let incarnations = match previous {
+            Some((_, incarnations)) if witness.disk_is_current() => incarnations,
+            // A segment's salt is random, so it can also name a new incarnation.
+            _ => Incarnations::new(next_segment),
+        };
+        let mut this = Self { witness, incarnations, file };
         this.save()?;
         Ok(this)
     }
 
     pub fn disk_is_current(&self) -> bool {
         self.witness.disk_is_current()
+    }
+
+    pub fn incarnations(&self) -> Incarnations {
+        self.incarnations
+    }
+
+    pub fn accept(&mut self, from: ReplicaId, introduction: Introduction) -> io::Result<()> {
+        self.incarnations.accept(from, introduction);
+        self.save()
+    }
+
+    /// Gives up the record, with all that it said about the peers, since it may be outdated.
+    pub fn begin_incarnation(&mut self, incarnation: Incarnation) -> io::Result<()> {
+        self.witness.disk_is_current = false;
+        self.incarnations = Incarnations::new(incarnation);
+        self.save()
     }
 
     /// Makes a change, and saves the record that results.
@@ -121,7 +150,7 @@ impl WitnessFile {
         let Some(file) = &self.file else { return Ok(()) };
         let Some(latest) = self.witness.record() else { return file.resize(0) };
         let mut bytes = Vec::new();
-        record::put(&mut bytes, 0, &latest, &[]);
+        record::put(&mut bytes, 0, &(latest, self.incarnations), &[]);
         if let Err(error) = file.write_at(&bytes, 0) {
             tracing::warn!(%error, "cannot write to memory: the next start will wait for peers");
             file.resize(0)?;
@@ -131,7 +160,7 @@ impl WitnessFile {
     }
 }
 
-fn read(file: &dyn File) -> Option<WitnessRecord> {
+fn read(file: &dyn File) -> Option<(WitnessRecord, Incarnations)> {
     let mut bytes = vec![0; file.size().ok()? as usize];
     file.read_at(&mut bytes, 0).ok()?;
     borsh::from_slice(record::body(&bytes, 0)?).ok()

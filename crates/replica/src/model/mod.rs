@@ -4,6 +4,7 @@
 //! abstract. A run begins with a leader and one committed entry, and the checker then tries every
 //! order of elections, writes, restarts and polls within a [`Scope`].
 
+mod fencing;
 mod raft;
 mod restart;
 mod state;
@@ -93,11 +94,14 @@ struct Group {
     seen: Seen,
 }
 
+fn config(replicas: u8) -> Config {
+    let member = |id| Member { address: String::new(), key: PublicKey([id; 32]) };
+    Config::new(ReplicaId(0), String::new(), (0..replicas).map(member).collect())
+}
+
 impl Group {
     fn new(scope: Scope, bug: Option<Bug>) -> Self {
-        let member = |id| Member { address: String::new(), key: PublicKey([id; 32]) };
-        let members = (0..scope.replicas).map(member).collect();
-        let config = Config::new(ReplicaId(0), String::new(), members);
+        let config = config(scope.replicas);
         let open_barrier = RestartBarrier::new(&config, DiskState::Current);
         Self { scope, bug, config, open_barrier, seen: Seen::default() }
     }

@@ -11,6 +11,7 @@ use openraft::raft::{
 use crate::{
     ReplicaId,
     error::invalid,
+    incarnation::{Incarnations, Introduction},
     lanes::{CommandCheck, check_batch},
     leadership::duty::DutySet,
     raft::{self, Ballot, Head, Kind, Position, Types, Vote, next_index},
@@ -28,7 +29,7 @@ pub struct Hello {
 }
 
 impl Hello {
-    pub const VERSION: u8 = 9;
+    pub const VERSION: u8 = 10;
     pub const BYTES: usize = 12;
 }
 
@@ -46,8 +47,10 @@ pub enum Purpose {
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub enum Call {
-    /// A replica answers only this call and the next before it has a floor (R7).
+    /// A replica answers only this call and the next two before it has a floor (R7).
     Poll,
+    /// A poll that also tells the peer of the caller's incarnation.
+    Introduce(Introduction),
     /// Tests that large messages get through. Both it and its reply are padded.
     Probe,
     Heartbeat(Append),
@@ -99,6 +102,7 @@ pub enum Reply {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Report {
     pub boot: u64,
+    pub incarnations: Incarnations,
     /// These two include what is not yet synced.
     pub ballot: Ballot,
     pub last: Option<Position>,

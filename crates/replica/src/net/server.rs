@@ -136,6 +136,11 @@ async fn answer_calls(node: &Node, peer: ReplicaId, mut link: Link) -> io::Resul
         let padding = call.padding();
         let reply = match (call, node.raft.get()) {
             (Call::Poll, _) => Some(Reply::Report(node.report())),
+            (Call::Introduce(introduction), _) => {
+                let accepted = node.log.witness().accept(peer, introduction);
+                node.disk.alarm.check(accepted)?;
+                Some(Reply::Report(node.report()))
+            }
             (Call::Probe, _) => Some(Reply::Probed),
             (call, Some(raft)) => answer(node, raft, peer, call).await,
             (_, None) => None,
@@ -174,7 +179,12 @@ async fn answer(node: &Node, raft: &Raft, peer: ReplicaId, call: Call) -> Option
         }
         Call::ReadIndex => Reply::ReadIndex(reads::index_as_leader(raft).await?),
         Call::Digest { index } => Reply::Digest(node.progress.digest_at(index)?),
-        Call::Poll | Call::Probe | Call::PreVote(_) | Call::Vote(_) | Call::Transfer { .. } => {
+        Call::Poll
+        | Call::Introduce(_)
+        | Call::Probe
+        | Call::PreVote(_)
+        | Call::Vote(_)
+        | Call::Transfer { .. } => {
             return None;
         }
     })

@@ -37,6 +37,8 @@ pub struct Faults {
     pub dead_paths: AtomicBool,
     /// Blocks the raft thread, when that next reads the steal time.
     pub hung_raft_thread: AtomicBool,
+    /// The machine that runs the replica. Each has a memory of its own.
+    pub machine: AtomicU32,
     connections: AtomicU32,
     /// Odd while cut off. A stream works only in the era it was opened in, and then falls silent.
     era: AtomicU32,
@@ -130,7 +132,7 @@ impl Disk for Faulty<Arc<dyn Disk>> {
     }
 
     fn memory_file(&self, name: &str) -> io::Result<Arc<dyn File>> {
-        self.0.memory_file(name)
+        self.0.memory_file(&format!("{name}-{}", self.1.machine.load(Relaxed)))
     }
 }
 

@@ -45,6 +45,32 @@ async fn a_replica_that_cannot_prove_its_disk_current_waits_however_often_it_res
     }
 }
 
+/// The old machine's disk matches the record in its memory, but its replacement has confirmed more.
+#[tokio::test]
+async fn a_machine_that_was_replaced_and_left_on_does_not_skip_the_barrier() {
+    let mut group = Group::keeping_its_log(3).await;
+    let moved = group.follower().await;
+    let (informed, lagging) = ((moved + 1) % 3, (moved + 2) % 3);
+    group.kill([moved]).await;
+    group.back_up(moved);
+    group.wipe(moved);
+    group.nodes[moved].faults.machine.store(1, Relaxed);
+    group.start([moved]).await;
+    group.until_status(moved, "serving", |status| status.serving).await;
+
+    group.kill([lagging]).await;
+    group.write(informed, 1, 0..5).await;
+    group.kill([moved, informed]).await;
+    group.rewind(moved);
+    group.nodes[moved].faults.machine.store(0, Relaxed);
+    group.start([moved, lagging]).await;
+
+    let read = timeout(2 * A_WHILE, group.replica(lagging).read(|tape| tape.of(1).len())).await;
+    assert!(read.is_err(), "the group resumed without confirmed commands: {read:?}");
+    group.start([informed]).await;
+    group.expect(&[(1, 5)]).await;
+}
+
 /// A replica that has a floor but has not reached it must not vote for a peer that lags.
 #[tokio::test]
 async fn a_wiped_replica_does_not_elect_a_peer_that_lacks_what_it_forgot() {

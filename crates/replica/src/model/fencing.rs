@@ -1,0 +1,278 @@
+//! An exhaustive check that a machine which was replaced never skips the restart barrier.
+//!
+//! The rules are the real ones in [`crate::incarnation`]. There is no Raft here, because the main
+//! model covers every start that is allowed to skip. That model assumes that a replica has only one
+//! record in memory, and this one discharges the assumption.
+
+use stateright::{Checker, Model, Property};
+
+use super::config;
+use crate::{
+    Config, ReplicaId,
+    incarnation::{Incarnations, Introduction},
+    net::Report,
+};
+
+const FENCED: &str = "no incarnation is resumed after its successor has passed the barrier";
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Bug {
+    /// The record alone is trusted, as it was before there were incarnations.
+    NobodyIsAsked,
+    /// The peers must know the replica that resumes, but need not know each other.
+    PeersAreNotChecked,
+    /// One voter fewer than a majority must know a new incarnation.
+    QuorumTooSmall,
+    /// An introduction overwrites whatever the peer knew.
+    NoCompareAndSwap,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+enum Phase {
+    /// It has a new incarnation, and has not passed the barrier.
+    New,
+    Resuming,
+    Open,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+struct Replica {
+    phase: Phase,
+    memory: Incarnations,
+    /// The record on the machine that last ran this replica before the present one.
+    left_behind: Option<Incarnations>,
+    /// It has changed machines, and so disks, since it was last past the barrier.
+    has_moved: bool,
+    /// The last incarnation that passed the barrier. Only the checker knows.
+    newest: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+struct State {
+    replicas: Vec<Replica>,
+    moves_left: u8,
+    /// A copy of one introduction that is still in the network, with its sender and receiver.
+    delayed: Option<(usize, usize, Introduction)>,
+    resumed_a_fenced_incarnation: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Action {
+    /// The replica starts on another machine, and the old one stays on.
+    Replace(usize),
+    /// It starts on the machine that was left behind.
+    Return(usize),
+    Kill(usize),
+    /// It gives up its record, or loses it with the power.
+    BeginIncarnation(usize),
+    Introduce {
+        from: usize,
+        to: usize,
+        leaves_a_copy: bool,
+    },
+    DeliverCopy,
+    Pass(usize),
+    Resume(usize),
+}
+
+struct Fencing {
+    size: u8,
+    /// How many times a replica may be replaced or begin a new incarnation. Returns are extra.
+    moves: u8,
+    kills: bool,
+    delays_introductions: bool,
+    bug: Option<Bug>,
+}
+
+impl Fencing {
+    fn config(&self, id: usize) -> Config {
+        Config { id: ReplicaId(id as u8), ..config(self.size) }
+    }
+
+    /// Whether `id` may resume, given every peer's answer. Fewer answers never help it.
+    fn may_resume(&self, state: &State, id: usize) -> bool {
+        let config = self.config(id);
+        let memory = state.replicas[id].memory;
+        let answers = answers(state, id);
+        let knows_us = |peer: &Incarnations| memory.introduction(config.id, peer).is_none();
+        let vouching = answers.iter().filter(|(_, report)| knows_us(&report.incarnations));
+        match self.bug {
+            Some(Bug::NobodyIsAsked) => true,
+            Some(Bug::PeersAreNotChecked) => 1 + vouching.count() >= config.majority(),
+            _ => memory.may_resume(&config, &answers),
+        }
+    }
+
+    fn may_pass(&self, state: &State, id: usize) -> bool {
+        let config = self.config(id);
+        let memory = state.replicas[id].memory;
+        let answers = answers(state, id);
+        let knows_us = |report: &Report| {
+            report.is_voter && memory.introduction(config.id, &report.incarnations).is_none()
+        };
+        let voters = answers.iter().filter(|(_, report)| knows_us(report)).count();
+        memory.has_fenced_predecessors(&config, &answers)
+            || self.bug == Some(Bug::QuorumTooSmall) && voters + 1 >= config.majority()
+    }
+
+    fn deliver(&self, state: &mut State, from: usize, to: usize, mut sent: Introduction) {
+        let from = ReplicaId(from as u8);
+        let memory = &mut state.replicas[to].memory;
+        if self.bug == Some(Bug::NoCompareAndSwap) {
+            sent = Incarnations::new(sent.incarnation).introduction(from, memory).unwrap_or(sent);
+        }
+        memory.accept(from, sent);
+    }
+
+    fn begin_incarnation(&self, state: &mut State, id: usize) -> Option<()> {
+        state.moves_left = state.moves_left.checked_sub(1)?;
+        state.replicas[id].memory = Incarnations::new((self.moves - state.moves_left).into());
+        state.replicas[id].phase = Phase::New;
+        // A connection does not outlive the process that accepted it.
+        state.delayed.take_if(|(_, to, _)| *to == id);
+        Some(())
+    }
+}
+
+fn answers(state: &State, id: usize) -> Vec<(ReplicaId, Report)> {
+    let answer = |(peer, replica): (usize, &Replica)| {
+        let is_voter = replica.phase == Phase::Open;
+        let report = Report { incarnations: replica.memory, is_voter, ..Report::default() };
+        (ReplicaId(peer as u8), report)
+    };
+    state.replicas.iter().enumerate().filter(|(peer, _)| *peer != id).map(answer).collect()
+}
+
+impl Model for Fencing {
+    type State = State;
+    type Action = Action;
+
+    fn init_states(&self) -> Vec<State> {
+        let founder = |id| {
+            let mut memory = Incarnations::new(0);
+            for peer in self.config(id).others() {
+                memory.accept(peer, memory.introduction(peer, &memory).expect("it is unknown"));
+            }
+            Replica { phase: Phase::Open, memory, left_behind: None, has_moved: false, newest: 0 }
+        };
+        vec![State {
+            replicas: (0..self.size.into()).map(founder).collect(),
+            moves_left: self.moves,
+            delayed: None,
+            resumed_a_fenced_incarnation: false,
+        }]
+    }
+
+    fn actions(&self, state: &State, actions: &mut Vec<Action>) {
+        actions.push(Action::DeliverCopy);
+        for (id, replica) in state.replicas.iter().enumerate() {
+            // The replicas start out alike, so the n-th move need only consider the first n.
+            if id <= usize::from(self.moves - state.moves_left) {
+                actions.extend([Action::Replace(id), Action::BeginIncarnation(id)]);
+            }
+            actions.push(Action::Return(id));
+            match replica.phase {
+                Phase::New => actions.push(Action::Pass(id)),
+                Phase::Resuming => actions.push(Action::Resume(id)),
+                Phase::Open if self.kills => actions.push(Action::Kill(id)),
+                Phase::Open => {}
+            }
+            let peers = (0..state.replicas.len()).filter(|to| *to != id);
+            for to in peers.filter(|_| replica.phase != Phase::Resuming) {
+                actions.push(Action::Introduce { from: id, to, leaves_a_copy: false });
+                if self.delays_introductions && state.delayed.is_none() {
+                    actions.push(Action::Introduce { from: id, to, leaves_a_copy: true });
+                }
+            }
+        }
+    }
+
+    fn next_state(&self, before: &State, action: Action) -> Option<State> {
+        let mut state = before.clone();
+        let record_of = |id: usize| {
+            let replica = &before.replicas[id];
+            (replica.phase != Phase::New).then_some(replica.memory)
+        };
+        match action {
+            Action::Replace(id) => {
+                state.replicas[id].left_behind = Some(record_of(id)?);
+                state.replicas[id].has_moved = true;
+                self.begin_incarnation(&mut state, id)?;
+            }
+            Action::Return(id) => {
+                state.replicas[id].memory = before.replicas[id].left_behind?;
+                state.replicas[id].left_behind = record_of(id);
+                state.replicas[id].has_moved = true;
+                state.replicas[id].phase = Phase::Resuming;
+                state.delayed.take_if(|(_, to, _)| *to == id);
+            }
+            Action::Kill(id) => state.replicas[id].phase = Phase::Resuming,
+            Action::BeginIncarnation(id) => self.begin_incarnation(&mut state, id)?,
+            Action::Introduce { from, to, leaves_a_copy } => {
+                let theirs = before.replicas[to].memory;
+                let sender = ReplicaId(from as u8);
+                let sent = before.replicas[from].memory.introduction(sender, &theirs)?;
+                self.deliver(&mut state, from, to, sent);
+                if leaves_a_copy {
+                    state.delayed = Some((from, to, sent));
+                }
+            }
+            Action::DeliverCopy => {
+                let (from, to, sent) = state.delayed.take()?;
+                self.deliver(&mut state, from, to, sent);
+            }
+            Action::Pass(id) => {
+                self.may_pass(before, id).then_some(())?;
+                state.replicas[id].phase = Phase::Open;
+                state.replicas[id].newest = before.replicas[id].memory.own;
+            }
+            Action::Resume(id) => {
+                self.may_resume(before, id).then_some(())?;
+                let replica = &mut state.replicas[id];
+                replica.phase = Phase::Open;
+                state.resumed_a_fenced_incarnation |= replica.memory.own != replica.newest;
+            }
+        }
+        for replica in &mut state.replicas {
+            replica.has_moved &= replica.phase != Phase::Open;
+        }
+        // Assumption A2: only a minority at a time has a disk that may be old or empty.
+        let moved = state.replicas.iter().filter(|replica| replica.has_moved).count();
+        (moved <= state.replicas.len() / 2).then_some(state)
+    }
+
+    fn properties(&self) -> Vec<Property<Self>> {
+        vec![Property::always(FENCED, |_, state: &State| !state.resumed_a_fenced_incarnation)]
+    }
+}
+
+const THREE: Fencing =
+    Fencing { size: 3, moves: 3, kills: true, delays_introductions: true, bug: None };
+const FIVE: Fencing =
+    Fencing { size: 5, moves: 2, kills: false, delays_introductions: false, bug: None };
+
+fn counterexample(model: Fencing) -> Option<Vec<Action>> {
+    let checked = model.checker().spawn_bfs().join();
+    println!("{} states", checked.unique_state_count());
+    checked.discovery(FENCED).map(|path| path.into_actions())
+}
+
+#[test]
+fn a_replaced_machine_never_skips_the_barrier() {
+    assert_eq!(counterexample(THREE), None);
+    assert_eq!(counterexample(FIVE), None);
+}
+
+#[test]
+fn the_checker_finds_that_each_part_of_the_fence_is_needed() {
+    let cases = [
+        (Bug::NobodyIsAsked, THREE),
+        (Bug::QuorumTooSmall, THREE),
+        (Bug::NoCompareAndSwap, THREE),
+        (Bug::PeersAreNotChecked, FIVE),
+    ];
+    for (bug, scope) in cases {
+        let found = counterexample(Fencing { bug: Some(bug), ..scope });
+        println!("with {bug:?}: {:?}", found.unwrap_or_else(|| panic!("{bug:?} was not found")));
+    }
+}
