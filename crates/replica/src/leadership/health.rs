@@ -101,7 +101,10 @@ impl SelfCheck {
         owner: impl Iterator<Item = (Duty, Condition)>,
     ) -> Health {
         let commit_limit = timeouts.ticks(COMMIT_FAILING_TICKS);
-        if self.commit.look(now, seen.committing_from) >= commit_limit {
+        // Nobody can commit without a quorum. If that time counted, a leader would hand over just as
+        // its followers came back, when they still need its log.
+        let committing_from = seen.committing_from.filter(|_| seen.is_connected);
+        if self.commit.look(now, committing_from) >= commit_limit {
             self.commit_failed_at = Some(now);
         }
         let retry = timeouts.ticks(COMMIT_RETRY_TICKS);
@@ -167,6 +170,8 @@ mod tests {
         let stuck: Story = |_| Observation { committing_from: Some(7), ..healthy() };
         let was_stuck: Story =
             |ms| Observation { committing_from: (ms <= 2000).then_some(7), ..healthy() };
+        let reconnected: Story =
+            |ms| Observation { committing_from: Some(7), is_connected: ms >= 3000, ..healthy() };
         let hung: Story = |_| Observation { syncing_from: Some(7), ..healthy() };
         let lagging: Story = |ms| Observation { apply_lag: Duration::from_millis(ms), ..healthy() };
         let restarted: Story = |_| Observation { is_voter: false, ..healthy() };
@@ -175,11 +180,13 @@ mod tests {
         let but = |left_out| all.into_iter().filter(|duty| *duty != left_out).collect();
         let everything = DutySet::from_iter(all);
         let nothing = DutySet::default();
-        let cases: [(_, _, _, &[_], _); 11] = [
+        let cases: [(_, _, _, &[_], _); 13] = [
             ("busy, but moving", busy, 9000, &[], everything),
             ("a link is being dialled again", stuck, 1400, &[], everything),
             ("nothing commits", stuck, 1500, &[Duty::COMMIT], but(Duty::COMMIT)),
             ("it has just failed as the leader", was_stuck, 6900, &[], but(Duty::COMMIT)),
+            ("its quorum has just come back", reconnected, 4400, &[], everything),
+            ("and still nothing commits", reconnected, 4500, &[Duty::COMMIT], but(Duty::COMMIT)),
             ("it may try again", was_stuck, 7000, &[], everything),
             ("a slow sync", hung, 400, &[Duty::SYNC], but(Duty::SYNC)),
             ("a hung disk", hung, 1500, &[Duty::COMMIT, Duty::SYNC], nothing),
