@@ -224,10 +224,12 @@ impl Monitor {
     ) {
         self.handover.try_join_next();
         let may_hand_over = view.is_leader && self.handover.is_empty();
-        let followers = if may_hand_over { &view.reports[..] } else { &[] };
+        let mut followers = if may_hand_over { view.reports.clone() } else { Vec::new() };
+        let purged = node.log.with_index(|log| log.purged());
+        succession::discount_stragglers(&mut followers, purged);
         let timeouts = node.peers.timeouts();
         let Some(Handover { successor, duty }) =
-            self.succession.look(view.now, timeouts, health, followers)
+            self.succession.look(view.now, timeouts, health, &followers)
         else {
             return;
         };

@@ -8,7 +8,7 @@ use std::{cmp::Reverse, collections::BTreeMap, time::Duration};
 use tokio::time::Instant;
 
 use super::{cpu_steal, duty::Duty, health::Health};
-use crate::{ReplicaId, net::Report, timeouts::Timeouts};
+use crate::{ReplicaId, net::Report, raft::Position, timeouts::Timeouts};
 
 /// The grace period of the built-in duties, which have already waited before they count as failing.
 /// It is long enough for a fresh report, so trouble that hits all replicas at once is seen as such.
@@ -75,6 +75,14 @@ impl Succession {
     }
 }
 
+/// Ignores the steal time of followers whose logs end before the leader's begins. A transfer to one
+/// of them fails, and the outage that follows costs far more than the steal time did.
+pub fn discount_stragglers(followers: &mut [(ReplicaId, Report)], purged: Option<Position>) {
+    for (_, report) in followers.iter_mut().filter(|(_, report)| report.last < purged) {
+        report.cpu_steal_percent = None;
+    }
+}
+
 /// The electable follower that is able at the most important duties.
 pub fn best(followers: &[(ReplicaId, Report)]) -> Option<ReplicaId> {
     let electable = followers.iter().filter(|(_, report)| !report.able.is_empty());
@@ -120,6 +128,17 @@ mod tests {
 
     fn failing(duties: &[Duty]) -> Health {
         replica(duties, 0)
+    }
+
+    /// The simulation's gray seed 405272794.
+    #[test]
+    fn a_follower_that_needs_a_checkpoint_is_not_better_for_its_steal_time() {
+        let at = |index| Some(Position { index, ..Position::default() });
+        let follower = |last| Report { last, cpu_steal_percent: Some(0), ..Report::default() };
+        let mut followers = [(ReplicaId(1), follower(at(8))), (ReplicaId(2), follower(at(9)))];
+        discount_stragglers(&mut followers, at(9));
+        let better = followers.map(|(_, report)| is_better(Duty::CPU, &replica(&[], 50), &report));
+        assert_eq!(better, [false, true]);
     }
 
     /// Runs the rule for 100 s on a group whose health at each millisecond is given. Replica 0 leads
