@@ -29,6 +29,7 @@ use crate::{
     node::Node,
     policy::{self, Lag, Standing},
     raft::{Raft, next_index},
+    rejoin,
 };
 
 /// A replica that has had work for this many ticks, and has finished none, stops serving. That is
@@ -41,7 +42,7 @@ const POLL_HEARTBEATS: u32 = 3;
 pub async fn follow_peer(node: Arc<Node>, peer: ReplicaId) {
     loop {
         let asked = Instant::now();
-        let report = node.peers.poll(peer).await;
+        let report = rejoin::poll(&node, peer).await;
         node.note_report(peer, asked, report);
         let is_well = node.health.lock().failing().next().is_none()
             && report.is_some_and(|report| report.serving);
@@ -223,10 +224,12 @@ impl Monitor {
     ) {
         self.handover.try_join_next();
         let may_hand_over = view.is_leader && self.handover.is_empty();
-        let followers = if may_hand_over { &view.reports[..] } else { &[] };
+        let mut followers = if may_hand_over { view.reports.clone() } else { Vec::new() };
+        let purged = node.log.with_index(|log| log.purged());
+        succession::discount_stragglers(&mut followers, purged);
         let timeouts = node.peers.timeouts();
         let Some(Handover { successor, duty }) =
-            self.succession.look(view.now, timeouts, health, followers)
+            self.succession.look(view.now, timeouts, health, &followers)
         else {
             return;
         };
