@@ -1,13 +1,13 @@
 //! What people do with relays, other than pay through them: list them, and try to cheat them.
 
-use std::{convert::Infallible, time::Duration};
+use std::{collections::BTreeMap, convert::Infallible, time::Duration};
 
 use anyhow::{Context, ensure};
 use futures_util::future::{join_all, try_join_all};
-use meterline_host::frame;
+use meterline_host::{Stream, frame};
 use meterline_protocol::{
     AccountId, AccountIndex, Amount, HubId, ProviderId, Submission, VERSION, Voucher,
-    hub::{Denied, Goodbye, Hello, Party, Query, Reply, Request},
+    hub::{Answer, Denied, Goodbye, Hello, Party, Query, Reply, Request},
     ledger::Action,
     relay::{Envelope, MAX_REPLY, RelayInfo},
 };
@@ -17,6 +17,7 @@ use super::{Market, PATIENCE, Result};
 use crate::{check::FOUNDING, dice::Dice};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
+const ACCOUNT: AccountId = AccountId { hub: HubId(0), index: AccountIndex(0) };
 
 /// Gives the relays time to start. Otherwise most providers would begin at the replicas.
 pub async fn await_start(market: &Market) {
@@ -58,14 +59,20 @@ pub async fn keep_intruding(market: &Market, mut dice: Dice) -> Result<Infallibl
     if relays.is_empty() {
         return std::future::pending().await;
     }
-    let account = AccountId { hub: HubId(0), index: AccountIndex(0) };
     let provider = ProviderId(1);
-    let voucher = Voucher::sign(&scenario.stranger, scenario.ledger, account, provider, Amount(1));
-    let submit = Request::Submit(vec![Submission { voucher, attempt: 0.into(), price: None }]);
-    let ask = Request::Ask { id: 0, query: Query::Pair { account: account.index, provider } };
+    let submit = Request::Submit(vec![forgery(market, provider)]);
+    let ask = Request::Ask { id: 0, query: Query::Pair { account: ACCOUNT.index, provider } };
     loop {
         sleep(Duration::from_millis(dice.roll(0..=5000))).await;
         let relay = &relays[dice.index(relays.len())];
+        // In this story hub 0 has no faults, so only a full relay answers "again".
+        if scenario.settings.only_relays_fail
+            && let Ok(Ok(answers)) = timeout(PATIENCE, overfill(market, relay)).await
+        {
+            let mut after_the_first = answers.iter().skip_while(|it| **it != Answer::Again);
+            let is_in_order = after_the_first.all(|it| *it == Answer::Again);
+            ensure!(is_in_order, "overtaken: a full relay answered {answers:?}");
+        }
         let request = dice.pick(&[&submit, &ask]);
         if let Ok(Ok(reply)) = timeout(PATIENCE, intrude(market, relay, request)).await {
             let is_denied = matches!(
@@ -80,16 +87,61 @@ pub async fn keep_intruding(market: &Market, mut dice: Dice) -> Result<Infallibl
 }
 
 async fn intrude(market: &Market, relay: &RelayInfo, request: &Request) -> Result<Reply> {
-    let intruder = ProviderId(0);
-    let key = market.provider_key(intruder);
-    let mut stream = market.net.dial(&relay.address, relay.key, Some(key)).await?;
-    let mut frames = frame::Reader::new(MAX_REPLY);
-    let mut call = async |request: &Request| -> Result<Reply> {
-        frame::send(&mut stream, &Envelope { channel: 0, message: Some(request) }).await?;
-        frames.next::<Envelope<Reply>>(&mut stream).await?.message.context("an empty envelope")
-    };
-    let ledger = market.scenario.ledger;
-    let hello = Hello { version: VERSION, ledger, hub: HubId(0), party: Party::Provider(intruder) };
-    ensure!(call(&Request::Hello(hello)).await? == Reply::Welcome);
-    call(request).await
+    let mut channel = Channel::open(market, relay).await?;
+    channel.send(request).await?;
+    channel.next().await
+}
+
+/// Sends more forgeries than a short queue holds, and then one more without a `Resume`.
+async fn overfill(market: &Market, relay: &RelayInfo) -> Result<Vec<Answer>> {
+    let mut channel = Channel::open(market, relay).await?;
+    let mut answers = BTreeMap::new();
+    for count in [12, 1] {
+        let expected = answers.len() + count;
+        channel.send(&Request::Submit(vec![forgery(market, ProviderId(0)); count])).await?;
+        while answers.len() < expected {
+            if let Reply::Answers(frame) = channel.next().await? {
+                answers.extend((frame.first..).zip(frame.answers));
+            }
+        }
+    }
+    Ok(answers.into_values().collect())
+}
+
+/// A voucher that changes nothing if it does reach the hub.
+fn forgery(market: &Market, provider: ProviderId) -> Submission {
+    let scenario = &market.scenario;
+    let voucher = Voucher::sign(&scenario.stranger, scenario.ledger, ACCOUNT, provider, Amount(1));
+    Submission { voucher, attempt: 0.into(), price: None }
+}
+
+/// The first provider's channel to hub 0, with no library in between.
+struct Channel {
+    stream: Stream,
+    frames: frame::Reader,
+}
+
+impl Channel {
+    async fn open(market: &Market, relay: &RelayInfo) -> Result<Self> {
+        let provider = ProviderId(0);
+        let key = market.provider_key(provider);
+        let stream = market.net.dial(&relay.address, relay.key, Some(key)).await?;
+        let mut channel = Self { stream, frames: frame::Reader::new(MAX_REPLY) };
+        let ledger = market.scenario.ledger;
+        let party = Party::Provider(provider);
+        let hello = Hello { version: VERSION, ledger, hub: ACCOUNT.hub, party };
+        channel.send(&Request::Hello(hello)).await?;
+        ensure!(channel.next().await? == Reply::Welcome);
+        Ok(channel)
+    }
+
+    async fn send(&mut self, request: &Request) -> Result<()> {
+        let envelope = Envelope { channel: 0, message: Some(request) };
+        Ok(frame::send(&mut self.stream, &envelope).await?)
+    }
+
+    async fn next(&mut self) -> Result<Reply> {
+        let envelope: Envelope<Reply> = self.frames.next(&mut self.stream).await?;
+        envelope.message.context("an empty envelope")
+    }
 }
