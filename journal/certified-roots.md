@@ -80,3 +80,24 @@ and a late root could lower it for an honest provider. [model.md](model.md) has 
 We expected the ledger's rules to become much smaller, and they did not. `crates/settlement/src` went from 2,166 lines to 2,148, and the code in its `book/`, without comments, from 1,007 lines to 933.
 Demands, holds, grace and four kinds of evidence went. Admission, validators, fees, allowances and key replacement came, and the new code puts one decision on a line.
 What did shrink is the number of deadlines on which money depends: there were three, the shortest of five minutes, and there is now one of three days.
+
+## Measured
+
+`172022f` took three turns with `47f7921` on a quiet 32-core machine without AVX-512. [docs/performance.md](../docs/performance.md#with-certified-roots-and-billing-by-usage) has every run.
+
+| | `47f7921` | `172022f` |
+|---|---|---|
+| `headline`: the slowest root, from its seal to its block, in s | 3.2, 5.7, 3.9 | **16.8, 19.7, 16.1** |
+| `headline`: the p99 of the median second, in ms | 26.2, 22.1, 23.7 | 27.6, 26.6, 25.3 |
+| `claim-flood`: until all are paid, in s | 14.1, 16.0, 14.1 | 14.1, 14.2, 14.1 |
+| `claim-flood`: the slowest root, in s | 3.6, 4.0, 4.0 | 13.9, 15.6, 13.8 |
+| `claim-flood`: p99, in ms | 232, 242, 250 | 503, 541, 548 |
+
+On `headline` the busiest validator used about one core and 2.0 GiB, and wrote 14 to 21 MB to its disk in a minute. Serving forty hubs on `claim-flood`, it used 1.1 cores and 1.5 GiB,
+and wrote 94 MB in 90 s. The benchmark does not count a validator's network bytes.
+
+**Roots missed their aim of 10 s, and we have not proven why.** We suspect that the validators were short of CPU. The benchmark lets them use only idle time, and the hub and the generator
+fill most of this machine. One validator alone [checked an epoch of this size](validator-checks.md#measured) in 2.5 to 3.0 s with 8 workers and AVX-512, using 8 to 9 core-seconds.
+Here each used about one core on average. A run in which validators have cores of their own would test this.
+
+A seal waits until the previous root is in a block. Late roots therefore mean fewer seals and fewer rounds of claims, which may flatter the comparison of latencies on `headline`.
