@@ -22,7 +22,7 @@ expect.set_options(timeout=PATIENCE_S * 1000)
 class Dev:
     def __init__(self, folder):
         self.folder, self.processes = folder, []
-        self.main = self.spawn("dev", "dev")
+        self.main = self.spawn("dev", "dev", "--relays=1")
         self.page = self.main.prints(r"status page is at (\S+)\s+Ready")[1]
 
     def spawn(self, name, *arguments):
@@ -117,10 +117,11 @@ def test_the_page_follows_a_payment_to_its_proof_and_a_leader_to_its_successor(d
 
 
 def test_a_node_says_why_it_is_not_ready_and_counts_what_it_answers(dev):
-    for node in ["hub0-0", "hub0-1", "hub0-2", "ledger-0", "validator-0"]:
+    for node in ["hub0-0", "hub0-1", "hub0-2", "ledger-0", "validator-0", "relay-0"]:
         dev.kill(node)
     dev.lose_memory("hub0-0")
     validator = dev.revive("validator-0")
+    relay = dev.revive("relay-0")
     ledger, hub = dev.revive("ledger-0"), [dev.revive("hub0-0")]
     until(lambda: "restart barrier for replicas [1, 2]" in httpx.get(f"{hub[0]}/readyz").text, "the restart barrier")
     assert [httpx.get(f"{hub[0]}/{path}").status_code for path in ["healthz", "readyz"]] == [200, 503]
@@ -128,7 +129,7 @@ def test_a_node_says_why_it_is_not_ready_and_counts_what_it_answers(dev):
     assert (alone["meterline_serving",], alone["meterline_awaited_replicas",]) == (0, 2)
 
     hub += [dev.revive("hub0-1"), dev.revive("hub0-2")]
-    until(lambda: all(httpx.get(f"{url}/readyz").status_code == 200 for url in [*hub, ledger]), "readiness")
+    until(lambda: all(httpx.get(f"{url}/readyz").status_code == 200 for url in [*hub, ledger, relay]), "readiness")
     for amount in [5, 6, 7]:
         dev.pay(amount)
     until(lambda: all(scrape(url)["meterline_hub_receipts_total",] == 3 for url in hub), "the receipts")
@@ -138,5 +139,5 @@ def test_a_node_says_why_it_is_not_ready_and_counts_what_it_answers(dev):
     assert 3 <= receipted <= sum(sheet["meterline_hub_wait_seconds_bucket", "+Inf"] for sheet in sheets)
     assert sum(sheet["meterline_hub_wait_seconds_sum",] for sheet in sheets) > 0
 
-    exported = {name for name, *_ in [*sheets[0], *scrape(ledger), *scrape(validator)]}
+    exported = {name for name, *_ in [*sheets[0], *scrape(ledger), *scrape(validator), *scrape(relay)]}
     assert set(re.findall(r"meterline_\w+", (ROOT / "deploy/alerts.yml").read_text())) <= exported

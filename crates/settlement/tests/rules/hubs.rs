@@ -77,7 +77,7 @@ fn only_the_owner_lists_relays_and_none_may_hold_a_key_that_signs_for_the_hub() 
     use meterline_protocol::{PublicKey, relay::RelayInfo};
     let mut book = book();
     let relay = |key, address: &str| RelayInfo { key, address: address.into() };
-    let sound = relay(key(SPARE), "relay:1");
+    let sound = relay(key(RICH), "relay:1");
     for (sender, relays, expected) in [
         (ADMIN, vec![sound.clone()], Err(Failure::NotOwner)),
         (HUBS[0], vec![sound.clone()], Err(Failure::NotOwner)),
