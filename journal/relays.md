@@ -78,3 +78,7 @@ The shortest queue is now 8, and it is still full thousands of times in a run of
 - One sibling with a wrong key stopped every provider on its link. The server closed the connection at its voucher, and the link sent that voucher first on the next one.
   Its vouchers now come back as unknown, and it may try again after one block.
 - `fleet set-relays` named folders by their place in the list. A new relay that took a removed one's place took its key too, which may be the stolen one.
+
+**One failure is not explained, and has nothing to do with relays.** In the independent check's upkeep story (seed 2269838694), *restart a second* cost 12.3 s at a hub and 12.8 s at the ledger.
+For the first 105 s of that run no restarted replica trusted its witness, and after that they did. The same seed and program then passed, with the witness trusted from the start.
+We suspect that another process on that shared machine removed files under `/dev/shm`. A replica does not log why it distrusts its witness, so we cannot tell.
