@@ -8,7 +8,7 @@ Two thousand free identities starved the largest providers. By then the hub, the
 
 The outline was handed to us: one listener, four classes with reserved shares, eviction instead of refusal, and providers established by their earlier rate.
 The reviewer had already tried letting a party earn time with each total that it raised. That served only 79% under a flood of payments to oneself, so we did not try it again.
-[docs/overload.md](../docs/overload.md) describes what was built.
+[docs/overload.md](../docs/overload.md) describes what was built. [flood-fairness.md](flood-fairness.md) has the later fixes.
 
 ## Decisions
 

@@ -1,6 +1,10 @@
 //! One voucher's way to one of three outcomes (R3).
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, Weak},
+    time::Duration,
+};
 
 use meterline_protocol::{
     Amount, HubId, ProviderId, Receipt, Refusal, Statement, Submission, Voucher,
@@ -73,11 +77,22 @@ pub(crate) struct Courier {
     pub identity: Identity,
     pub patience: Duration,
     ways: Arc<Mutex<BTreeMap<HubId, Arc<Way>>>>,
+    openings: Arc<Mutex<BTreeMap<HubId, Weak<Opening>>>>,
 }
+
+/// The first-in, first-out line of calls that wait for a hub to be looked up. Later calls join it
+/// until it is empty. A voucher that overtook an earlier one would supersede it.
+type Opening = tokio::sync::Mutex<()>;
 
 impl Courier {
     pub fn new(client: &Client, identity: Identity) -> Self {
-        Self { client: client.clone(), identity, patience: PATIENCE, ways: Arc::default() }
+        Self {
+            client: client.clone(),
+            identity,
+            patience: PATIENCE,
+            ways: Arc::default(),
+            openings: Arc::default(),
+        }
     }
 
     /// A first attempt at `voucher`.
@@ -146,11 +161,26 @@ impl Courier {
     }
 
     async fn way(&self, hub: HubId) -> Result<Arc<Way>, Error> {
-        if let Some(way) = self.ways.lock().get(&hub) {
-            return Ok(way.clone());
-        }
+        let opening = {
+            let mut openings = self.openings.lock();
+            openings.retain(|_, opening| opening.strong_count() > 0);
+            let opening = openings.get(&hub).and_then(Weak::upgrade);
+            if opening.is_none()
+                && let Some(way) = self.ways.lock().get(&hub)
+            {
+                return Ok(way.clone());
+            }
+            let opening = opening.unwrap_or_default();
+            openings.insert(hub, Arc::downgrade(&opening));
+            opening
+        };
         // Boxed, or the state of this rare lookup would be part of every call.
-        let route = Box::pin(self.client.route(hub)).await?;
+        Box::pin(self.open_in_turn(hub, &opening)).await
+    }
+
+    async fn open_in_turn(&self, hub: HubId, opening: &Opening) -> Result<Arc<Way>, Error> {
+        let _turn = opening.lock().await;
+        let route = self.client.route(hub).await?;
         let open = || Arc::new(Way::open(route, self.identity.clone()));
         Ok(self.ways.lock().entry(hub).or_insert_with(open).clone())
     }

@@ -212,7 +212,7 @@ impl State {
 
 #[cfg(test)]
 mod tests {
-    use std::future::pending;
+    use std::{future::pending, time::Duration};
 
     use meterline_protocol::ProviderId;
     use tokio::{sync::oneshot, time::sleep};
@@ -271,6 +271,20 @@ mod tests {
         let ended = Vec::from_iter(strangers.iter_mut().map(has_ended));
         assert_eq!(ended, [true, true, true, true, true, true, false, false, false]);
         assert_eq!(listener.report().classes[Class::Anonymous as usize].evicted_for_places, 6);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_connection_that_ends_makes_room_at_once() {
+        let listener = listener(1);
+        let began = Instant::now();
+        let first = listener.take_place().await;
+        let leave = async {
+            tokio::task::yield_now().await;
+            drop(first);
+        };
+        let (_second, ()) = tokio::join!(listener.take_place(), leave);
+        assert_eq!(began.elapsed(), Duration::ZERO);
+        assert_eq!(listener.report().classes[Class::Anonymous as usize].evicted_for_places, 0);
     }
 
     #[tokio::test(start_paused = true)]

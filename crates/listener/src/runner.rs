@@ -79,8 +79,9 @@ async fn start_rounds(shared: Arc<Shared>) {
             shared.round_is_due.notified().await;
         }
         // This resumes after the thread's other tasks have run and its sockets have been polled.
+        let began = Instant::now();
         tokio::task::yield_now().await;
-        let woken = shared.schedule.lock().next_round();
+        let woken = shared.schedule.lock().next_round(began.elapsed().as_nanos() as u64);
         woken.into_iter().for_each(Waker::wake);
     }
 }

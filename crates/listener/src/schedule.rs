@@ -14,6 +14,8 @@ use crate::Class;
 /// The credit that one round gives to all active classes together. A connection whose class has
 /// credit waits for at most about this long.
 const ROUND_NS: i64 = 2_000_000;
+/// A round that took longer than this counts as this long.
+const LONGEST_ROUND_NS: u64 = 128_000_000;
 /// A class that has not run for this many rounds is left out when a round is divided.
 const ACTIVE_ROUNDS: u64 = 256;
 /// The least that a turn costs. The simulator's clock stands still during a turn, so this is also
@@ -132,7 +134,12 @@ impl<T> Schedule<T> {
     }
 
     /// Starts a round, and returns as many waiting connections as its credit is likely to pay for.
-    pub fn next_round(&mut self) -> Vec<T> {
+    ///
+    /// `last_round_ns` includes the thread's work outside any turn, such as a hub's checks of
+    /// signatures, which can take many times as long as all the turns. The two classes that a flood
+    /// can fill get their shares of that whole time. Otherwise a newcomer's handshake, and then its
+    /// first request, would wait for seconds behind the flood's.
+    pub fn next_round(&mut self, last_round_ns: u64) -> Vec<T> {
         self.round += 1;
         let is_active = self.queues.each_ref().map(|queue| {
             let ran_lately =
@@ -145,6 +152,10 @@ impl<T> Schedule<T> {
         for class in active() {
             let queue = &mut self.queues[class as usize];
             queue.quantum_ns = ROUND_NS * class.eighths() as i64 / all_eighths as i64;
+            if matches!(class, Class::Registered | Class::Anonymous) {
+                let share_ns = last_round_ns.min(LONGEST_ROUND_NS) * class.eighths() as u64 / 8;
+                queue.quantum_ns = queue.quantum_ns.max(share_ns as i64);
+            }
             queue.credit_ns = queue.credit_ns.min(0) + queue.quantum_ns;
             let mut unpromised_ns = queue.credit_ns;
             while unpromised_ns > 0
@@ -197,7 +208,7 @@ mod tests {
                     used_us[*group] += turn_us;
                 }
             }
-            runnable = schedule.next_round();
+            runnable = schedule.next_round(0);
         }
         let all_us: u64 = used_us.iter().sum();
         assert!(all_us >= 20_000 * 1900, "time was left unused");
@@ -253,8 +264,29 @@ mod tests {
                     old_turns += 1;
                 }
             }
-            runnable = schedule.next_round();
+            runnable = schedule.next_round(0);
         }
         assert!(old_turns >= 4, "{old_turns}");
+    }
+
+    #[test]
+    fn newcomers_keep_their_share_of_a_thread_that_mostly_works_outside_turns() {
+        const TURN_NS: u64 = 200_000;
+        for (class, outside_ns) in [(Anonymous, 20_000_000), (Registered, 100_000_000)] {
+            let mut schedule = Schedule::default();
+            let mut usage = Usage::new(class);
+            let mut round_ns = 0;
+            let mut total_ns = 0;
+            for _ in 0..1000 {
+                schedule.next_round(round_ns);
+                round_ns = outside_ns;
+                while schedule.request_turn(&mut usage, || ()) {
+                    schedule.charge(&mut usage, TURN_NS, 1.0);
+                    round_ns += TURN_NS;
+                }
+                total_ns += round_ns;
+            }
+            assert_eq!(100 * (total_ns - 1000 * outside_ns) / total_ns, 12, "{outside_ns}");
+        }
     }
 }

@@ -13,9 +13,11 @@
 
 mod config;
 mod directory;
+mod fair_queue;
 mod outbox;
 mod private_net;
 mod session;
+mod shared_link;
 mod upstream;
 mod vitals;
 

@@ -12,7 +12,6 @@ use std::{
 };
 
 use futures_util::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
-use meterline_client::link::Link;
 use meterline_host::{Incoming, Stream, frame, note_rare};
 use meterline_listener::{Buffer, Place, Rates};
 use meterline_protocol::{
@@ -30,7 +29,9 @@ use tokio::{
 
 use crate::{
     Relay,
+    fair_queue::FlowId,
     outbox::{Outbox, ReadNumber},
+    shared_link::SharedLink,
     upstream::{Origin, Upstream},
 };
 
@@ -45,24 +46,36 @@ const WRITE_TIMEOUT: Duration = Duration::from_secs(10);
 const KEPT_BUFFER: usize = 16 << 10;
 /// The most submissions that one channel may have unanswered. It is a link's widest window.
 const MAX_UNANSWERED: usize = 32_768;
-/// A link is one queue for all its providers. Once this many submissions wait there, it takes only
-/// what established providers send within their allowances, and a few from each other channel.
-const CONGESTED_BACKLOG: usize = 4096;
-const CONGESTED_WINDOW: usize = 4;
 /// The most hellos and queries that one connection may have under way.
 const MAX_PENDING: usize = MAX_CHANNELS;
 
 /// The part of a channel that its submissions carry, so that their answers find their way back.
 pub struct Channel {
     number: u32,
+    pub flow: FlowId,
     outbox: Arc<Outbox>,
     is_open: AtomicBool,
     unanswered: AtomicUsize,
+    /// It is set once a submission has found no room. All later ones are then put off too, until the
+    /// provider starts over, so that none of them overtakes it (as in go-back-N).
+    awaits_resume: AtomicBool,
 }
 
 impl Channel {
     pub fn is_open(&self) -> bool {
         self.is_open.load(Relaxed)
+    }
+
+    pub fn awaits_resume(&self) -> bool {
+        self.awaits_resume.load(Relaxed)
+    }
+
+    /// Answers "again" to `count` submissions that found no room, beginning with number `first`.
+    pub fn put_off(&self, read: ReadNumber, first: u32, count: usize) {
+        note_rare("relay-full");
+        self.awaits_resume.store(true, Relaxed);
+        let answers = vec![Answer::Again; count];
+        self.answer(read, Answers { first, resent: false, answers, proof: None });
     }
 
     pub fn reply(&self, reply: &Reply) {
@@ -84,16 +97,14 @@ impl Channel {
 struct Conversation {
     channel: Arc<Channel>,
     upstream: Arc<Upstream>,
-    link: Arc<Link<Origin>>,
+    link: Arc<SharedLink>,
     next_number: u32,
-    /// It is set once a submission has found no room. All later ones are then put off too, until the
-    /// provider starts over, so that none of them overtakes it (as in go-back-N).
-    awaits_resume: bool,
 }
 
 impl Drop for Conversation {
     fn drop(&mut self) {
         self.channel.is_open.store(false, Relaxed);
+        self.link.forget(self.channel.flow);
     }
 }
 
@@ -216,12 +227,13 @@ impl Session {
             Request::Delegate(delegations) => self.delegate(&delegations),
             Request::Ask { id, query } => self.ask(channel, id, query),
             Request::Ping => {
-                let is_cut_off = self.conversation(channel).is_ok_and(|it| it.link.is_cut_off());
+                let is_cut_off =
+                    self.conversation(channel).is_ok_and(|it| it.link.link.is_cut_off());
                 self.outbox.reply(channel, if is_cut_off { &Reply::CutOff } else { &Reply::Pong });
                 Ok(())
             }
             Request::Resume => {
-                self.conversation(channel)?.awaits_resume = false;
+                self.conversation(channel)?.channel.awaits_resume.store(false, Relaxed);
                 Ok(())
             }
         }
@@ -301,16 +313,17 @@ impl Session {
 
     fn welcome(&mut self, number: u32, upstream: Arc<Upstream>) {
         let Some(waiting @ None) = self.channels.get_mut(&number) else { return };
+        let (link, flow) = upstream.choose_link(self.thread);
         let channel = Arc::new(Channel {
             number,
+            flow,
+            awaits_resume: AtomicBool::new(false),
             outbox: self.outbox.clone(),
             is_open: AtomicBool::new(true),
             unanswered: AtomicUsize::new(0),
         });
         channel.reply(&Reply::Welcome);
-        let link = upstream.choose_link(self.thread);
-        *waiting =
-            Some(Conversation { channel, upstream, link, next_number: 0, awaits_resume: false });
+        *waiting = Some(Conversation { channel, upstream, link, next_number: 0 });
     }
 
     /// Checks that this connection has proved the current key of `provider`.
@@ -388,27 +401,17 @@ impl Conversation {
         self.next_number = first.wrapping_add(count as u32);
         let unanswered = self.channel.unanswered.fetch_add(count, Relaxed) + count;
         let mut taken = 0;
-        if !self.awaits_resume && unanswered <= MAX_UNANSWERED {
-            let mut room = count;
-            if self.link.backlog() > CONGESTED_BACKLOG {
-                rates.note_overload();
-                let reserved = rates.spend(submissions.iter().map(|it| it.voucher.provider));
-                room = reserved.max(CONGESTED_WINDOW.saturating_sub(unanswered - count));
-            }
+        if unanswered <= MAX_UNANSWERED {
             let with_origin = |(submission, offset): (Submission, u32)| {
                 let number = first.wrapping_add(offset);
                 (submission, Origin { channel: self.channel.clone(), number, read })
             };
-            taken =
-                self.link.submit_all(submissions.into_iter().zip(0..).take(room).map(with_origin));
+            let submissions = submissions.into_iter().zip(0..).map(with_origin);
+            taken = self.link.submit(&self.channel, submissions, rates);
         }
         if taken < count {
-            note_rare("relay-full");
-            self.awaits_resume = true;
             self.upstream.counters.again.fetch_add((count - taken) as u64, Relaxed);
-            let first = first.wrapping_add(taken as u32);
-            let answers = vec![Answer::Again; count - taken];
-            self.channel.answer(read, Answers { first, resent: false, answers, proof: None });
+            self.channel.put_off(read, first.wrapping_add(taken as u32), count - taken);
         }
     }
 }

@@ -15,11 +15,11 @@ use std::{
 
 use meterline_client::{
     Inquirer, Route, Trouble,
-    link::{Limits, Link, Sent, Sink, Verified},
+    link::{Full, Limits, Link, Sent, Sink, Verified},
 };
 use meterline_listener::Rates;
 use meterline_protocol::{
-    AccountIndex, Group, Refusal, Statement,
+    AccountIndex, Group, Refusal, Statement, Submission,
     hub::{Answer, Answers, Denied, Finding, Query, Reply, Step},
 };
 use tokio::{
@@ -27,15 +27,19 @@ use tokio::{
     time::{Instant, timeout},
 };
 
-use crate::{Relay, Workers, outbox::ReadNumber, session::Channel};
+use crate::{
+    Relay, Workers,
+    fair_queue::FlowId,
+    outbox::ReadNumber,
+    session::Channel,
+    shared_link::{MAX_QUEUE, SharedLink, Waiting, take_turn},
+};
 
 /// All of a hub's relays together open at least this many links to it. That is two for each intake
 /// thread of three 8-core replicas, which spreads the load well enough and keeps the frames large.
 const LINKS_TO_A_HUB: usize = 24;
 /// No relay opens more than this to one hub.
 const MAX_LINKS: usize = 6;
-/// The submissions that may wait for one link. It holds ten seconds of a busy link's traffic.
-const MAX_QUEUE: usize = 1 << 18;
 const MAX_QUEUED_QUERIES: usize = 1024;
 /// A provider leaves a relay that keeps a query for 2 s, so the relay gives up before that.
 const QUERY_TIMEOUT: Duration = Duration::from_millis(1500);
@@ -53,7 +57,7 @@ pub struct Origin {
 
 pub struct Upstream {
     /// Each link, with the thread that runs it.
-    links: Vec<(usize, Arc<Link<Origin>>)>,
+    links: Vec<(usize, Arc<SharedLink>)>,
     next_link: AtomicUsize,
     questions: mpsc::Sender<Question>,
     pub counters: Arc<Counters>,
@@ -82,12 +86,15 @@ impl Upstream {
             let thread = (first_thread + index) % workers.count();
             let route = route.clone();
             let identity = relay.identity.clone();
-            let sink = Splitter::new(counters.clone(), relay.directory.rates.clone());
+            let waiting = Waiting::default();
+            let sink =
+                Splitter::new(counters.clone(), relay.directory.rates.clone(), waiting.clone());
             let (opened, link) = oneshot::channel();
             workers.spawn(thread, async move {
                 let _ = opened.send(Link::open(route, identity, limits, sink));
             });
-            links.push((thread, Arc::new(link.await.expect("the thread outlives its caller"))));
+            let link = link.await.expect("the thread outlives its caller");
+            links.push((thread, Arc::new(SharedLink { link, waiting, max_waiting: limits.queue })));
         }
         let (questions, queue) = mpsc::channel(MAX_QUEUED_QUERIES);
         let inquirer = Inquirer::new(route, relay.identity.clone());
@@ -95,24 +102,24 @@ impl Upstream {
         Self { links, next_link: AtomicUsize::new(0), questions, counters }
     }
 
-    pub fn links(&self) -> impl Iterator<Item = &Link<Origin>> {
+    pub fn links(&self) -> impl Iterator<Item = &SharedLink> {
         self.links.iter().map(|(_, link)| &**link)
     }
 
     pub fn is_connected(&self) -> bool {
-        self.links().any(|link| link.connection().is_ok())
+        self.links().any(|shared| shared.link.connection().is_ok())
     }
 
     /// Chooses the link for a new channel, which keeps it so that its vouchers stay in order. A link
     /// on the channel's own thread is preferred, since it needs no wake-ups between threads.
-    pub fn choose_link(&self, thread: usize) -> Arc<Link<Origin>> {
+    pub fn choose_link(&self, thread: usize) -> (Arc<SharedLink>, FlowId) {
         let turn = self.next_link.fetch_add(1, Relaxed);
         let own = Vec::from_iter(self.links.iter().filter(|(runs_on, _)| *runs_on == thread));
         let (_, link) = match own.len() {
             0 => &self.links[turn % self.links.len()],
             count => own[turn / self.links.len() % count],
         };
-        link.clone()
+        (link.clone(), turn)
     }
 
     pub async fn ask(&self, query: Query) -> QueryResult {
@@ -153,6 +160,7 @@ struct Splitter {
     held: BTreeMap<AccountIndex, Instant>,
     counters: Arc<Counters>,
     rates: Arc<Rates>,
+    waiting: Waiting,
 }
 
 /// The answers to consecutive submissions of one channel.
@@ -176,8 +184,8 @@ impl Run {
 }
 
 impl Splitter {
-    fn new(counters: Arc<Counters>, rates: Arc<Rates>) -> Self {
-        Self { runs: Vec::new(), held: BTreeMap::new(), counters, rates }
+    fn new(counters: Arc<Counters>, rates: Arc<Rates>, waiting: Waiting) -> Self {
+        Self { runs: Vec::new(), held: BTreeMap::new(), counters, rates, waiting }
     }
 
     fn add(&mut self, sent: Sent<Origin>, answer: Answer, place: Option<usize>) {
@@ -255,6 +263,15 @@ impl Sink for Splitter {
             let now = Instant::now();
             self.held.retain(|_, until| *until > now);
         }
+    }
+
+    fn refill(
+        &mut self,
+        submit: impl FnMut(Submission, Origin) -> Result<(), Full<Origin>>,
+    ) -> bool {
+        let Some(put_off) = take_turn(&self.waiting, &self.rates, submit) else { return false };
+        self.counters.again.fetch_add(put_off as u64, Relaxed);
+        true
     }
 
     fn hold_back(&mut self, payer: AccountIndex, length: Duration) {

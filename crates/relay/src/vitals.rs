@@ -46,7 +46,7 @@ pub(crate) fn read(relay: &Relay) -> Vitals {
     for (&hub, upstream) in relay.hubs.read().iter() {
         hubs.push(HubVitals {
             hub,
-            connected_links: upstream.links().filter(|link| link.connection().is_ok()).count(),
+            connected_links: upstream.links().filter(|link| link.link.connection().is_ok()).count(),
             backlog: upstream.links().map(|link| link.backlog()).sum(),
             receipted: upstream.counters.receipted.load(Relaxed),
             refused: upstream.counters.refused.load(Relaxed),

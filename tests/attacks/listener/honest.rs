@@ -96,8 +96,6 @@ impl Honest {
         };
         for rank in 0..PROVIDERS {
             let provider = connect(first_party + rank);
-            // Calls that wait together for the hub to be looked up may change their order.
-            provider.connect(HubId(0)).await.unwrap();
             let payer = payer_key(first_party + rank);
             let gap = Duration::from_secs(1) * (rank + 1) / LARGEST_RATE;
             let call = move |turn| pay(provider.clone(), &payer, turn + 1);

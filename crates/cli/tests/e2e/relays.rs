@@ -12,7 +12,7 @@ use meterline_cluster::{Group, Launch, Plan};
 use meterline_host::{Listener, Net, Os, Stream, Tls};
 use meterline_protocol::{
     Amount, Delegation, HubId, ProviderId, PublicKey, SecretKey, Submission,
-    hub::{Denied, Finding, Goodbye, Party, Query, Reply, Request},
+    hub::{Answer, Denied, Finding, Goodbye, Party, Query, Reply, Request},
     relay::Envelope,
 };
 
@@ -121,6 +121,62 @@ impl Conversation {
         } else {
             self.raw.next().await.unwrap()
         }
+    }
+}
+
+#[tokio::test]
+async fn a_new_providers_backlog_waits_at_the_relay_in_order_while_the_hub_is_away() {
+    const BACKLOG: u64 = 30_000;
+    let rig = rig_with_relays(1, 1, 1).await;
+    let submissions = Vec::from_iter((1..=BACKLOG).map(|total| Submission {
+        voucher: rig.sign(account(0), 0, total),
+        attempt: total.into(),
+        price: None,
+    }));
+    let raw = rig.dial(Group::Relays, Some(&rig.providers[0])).await;
+    let mut conversation = Conversation { raw, is_relayed: true };
+    let hello = Request::Hello(rig.hello(Party::Provider(ProviderId(0))));
+    assert_eq!(conversation.call(&[hello]).await, Reply::Welcome);
+
+    let hub = rig.fleet.members(HUB).next().unwrap();
+    hub.pause().unwrap();
+    let mut requests = Vec::from_iter(submissions.chunks(100).map(|it| Request::Submit(it.into())));
+    requests.push(Request::Ping);
+    // The relay has read every frame by now, and has put none of them off.
+    assert_eq!(conversation.call(&requests).await, Reply::Pong);
+    hub.resume().unwrap();
+
+    let mut answered = 0;
+    while answered < BACKLOG {
+        let Reply::Answers(frame) = conversation.call(&[]).await else { continue };
+        assert_eq!(u64::from(frame.first), answered);
+        for answer in frame.answers {
+            match answer {
+                Answer::Receipted(step) => assert_eq!(step.previous, Amount(answered)),
+                // On a slow machine the relay's link may have sent it twice.
+                Answer::Refused(_) if frame.resent => {}
+                other => panic!("voucher {answered}: {other:?}"),
+            }
+            answered += 1;
+        }
+    }
+    rig.assert_paid(Amount(BACKLOG)).await;
+}
+
+#[tokio::test]
+async fn calls_that_wait_for_their_hub_to_be_looked_up_keep_their_order() {
+    let rig = rig_with_relays(1, 1, 1).await;
+    let vouchers = Vec::from_iter((1..=3000).map(|total| rig.sign(account(0), 0, total)));
+    let client = Client::connect(rig.fleet.network());
+    let provider = Provider::new(&client, ProviderId(0), rig.providers[0].clone());
+    let mut calls = tokio::task::JoinSet::new();
+    for voucher in vouchers {
+        let provider = provider.clone();
+        calls.spawn(async move { provider.accept(voucher, None).await });
+        tokio::task::yield_now().await;
+    }
+    for outcome in calls.join_all().await {
+        assert!(matches!(outcome, Outcome::Paid(_)), "{outcome:?}");
     }
 }
 

@@ -204,6 +204,8 @@ async fn silent_slow_and_flooding_connections_do_not_exhaust_memory() {
 #[tokio::test]
 async fn strangers_who_take_every_anonymous_place_do_not_stop_a_claim() {
     const PLACES: usize = 8;
+    /// A hub closes an idle stranger after a minute in any case.
+    const BEFORE_IDLE: std::time::Duration = std::time::Duration::from_secs(20);
     let mut plan = Plan::local(1, 1).unwrap();
     plan.hub_tuning = toml::toml! { listener = { connections = PLACES } };
     let rig = Rig::start_with(plan, Launch::new(PROGRAM)).await;
@@ -213,7 +215,13 @@ async fn strangers_who_take_every_anonymous_place_do_not_stop_a_claim() {
     for _ in 0..PLACES {
         squatters.push(rig.greet(Party::Anyone, None).await);
     }
-    // The newcomer is welcomed, and the stranger who has been there longest is dropped for it.
+    // The newcomer is welcomed, and a stranger is dropped for it, so the cap still holds.
+    let _newcomer = rig.greet(Party::Anyone, None).await;
+    let closings = squatters.iter_mut().map(|squatter| Box::pin(squatter.next::<Reply>()));
+    let first_closed =
+        tokio::time::timeout(BEFORE_IDLE, futures_util::future::select_all(closings));
+    assert!(first_closed.await.unwrap().0.is_err());
+    // Strangers hold every place again when the claim is made.
     squatters.push(rig.greet(Party::Anyone, None).await);
     rig.assert_paid(PRICE).await;
 }

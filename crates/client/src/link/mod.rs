@@ -46,6 +46,15 @@ pub trait Sink: Send + 'static {
         true
     }
 
+    /// The window has room and the queue is empty. A sink that keeps submissions in an order of its
+    /// own may `submit` a few. It is asked again for as long as it returns true and there is room.
+    fn refill(
+        &mut self,
+        _submit: impl FnMut(Submission, Self::Token) -> Result<(), Full<Self::Token>>,
+    ) -> bool {
+        false
+    }
+
     /// A connection failed. The link is already looking for another.
     fn trouble(&mut self, _trouble: &Trouble) {}
 
@@ -206,6 +215,11 @@ impl<T: Send + 'static> Link<T> {
     pub fn backlog(&self) -> usize {
         let shared = self.shared.lock();
         shared.queue.len() + shared.holds.waiting()
+    }
+
+    /// As [`Self::backlog`], without the submissions of payers that are held back.
+    pub fn queued(&self) -> usize {
+        self.shared.lock().queue.len()
     }
 
     /// The [route's](Route) endpoint that it is connected to, or why there is none.

@@ -34,6 +34,7 @@ pub struct Task<S: Sink> {
     search: Search,
     shared: Arc<Mutex<Shared<S::Token>>>,
     window: Window<S::Token>,
+    queue_limit: usize,
     sink: S,
 }
 
@@ -70,7 +71,7 @@ impl<S: Sink> Task<S> {
         limits: Limits,
         sink: S,
     ) -> Self {
-        Self { search, shared, window: Window::new(limits.window), sink }
+        Self { search, shared, window: Window::new(limits.window), queue_limit: limits.queue, sink }
     }
 
     pub async fn run(mut self) {
@@ -216,6 +217,7 @@ impl<S: Sink> Task<S> {
     }
 
     fn fill(&mut self, talk: &mut Conversation, cx: &mut Context<'_>) {
+        self.refill();
         let mut shared = self.shared.lock();
         self.window.admit(&mut shared.queue);
         // Payers that are held back get only the room that the others leave.
@@ -235,6 +237,18 @@ impl<S: Sink> Task<S> {
         while let Some(due) = self.window.send(&mut talk.out, &self.search.identity)
             && poll_until(&mut talk.gap, due, cx).is_ready()
         {}
+    }
+
+    /// Fills the window from the queue, and then from what the sink has kept.
+    fn refill(&mut self) {
+        loop {
+            self.window.admit(&mut self.shared.lock().queue);
+            let submit =
+                |submission, token| self.shared.lock().push(submission, token, self.queue_limit);
+            if !self.window.has_room() || !self.sink.refill(submit) {
+                return;
+            }
+        }
     }
 
     fn poll_watch(&mut self, talk: &mut Conversation, cx: &mut Context<'_>) -> Result<(), Trouble> {
