@@ -16,7 +16,7 @@ use meterline_client::{Outcome, Provider, Reason};
 use meterline_host::Host;
 use meterline_protocol::{
     AccountId, Amount, HubId, Receipt, Refusal, Voucher,
-    ledger::{Action, Effect},
+    ledger::{Action, Effect, Failure},
 };
 use tokio::time::sleep;
 
@@ -105,6 +105,8 @@ impl Story {
                 match self.market.transact(&keys.owner, open, 1).await? {
                     Ok(Effect::AccountOpened { account, .. }) => account,
                     Err(_) if self.market.client.hub(HUB).await?.closed.is_some() => return Ok(()),
+                    // Faults at the start can delay this payer until after the hub's end.
+                    Err(Failure::Frozen) if self.now() > self.ends_at => return Ok(()),
                     outcome => bail!("opening an account led to {outcome:?}"),
                 }
             }
