@@ -43,7 +43,9 @@ The overtaken vouchers were then refused as superseded. The suite had been chang
 ## What is left
 
 - **What a link has already sent cannot be overtaken.** Each of six links has at least 4,096 vouchers on their way, and under a flood most are forgeries.
-  On one core, established providers behind the relay waited up to 7 s in the three kept runs, and one run with the change to the desk lost 28 of 27,265.
-  A smaller window should help, but it would also limit a relay that is far from its hub, and we have not measured that.
+  On one core, established providers behind the relay waited 4.2 to 9.3 s in six runs, and one run with the change to the desk lost 28 of 27,265.
+  The one run of the old code on one core took 3.2 s, so this got worse there. On four cores, one newcomer behind the relay once waited 8.3 s, and we do not know why.
+  We tried cutting the window to 512 while answers took over a second. The slowest then waited 4.9 and 8.0 s in the two runs with a full attack, which is no clear gain, so we dropped it.
+  The first window is sent before any answer can be late. A smaller first window should help, but it would limit a relay that is far from its hub.
 - **Late roots were not reproduced,** on two cores or on one. Sealing and certifying run at a lower priority, so other programs on the same cores would delay them most. That is a guess.
 - **The 2,409 reconnections of `overload-shared.toml` are not explained.** That workload has no relays. One more run at scale 0.1 had none.
