@@ -115,8 +115,10 @@ impl Guest {
         let steps = voucher.total.saturating_sub(total).0 / price.map_or(1, |it| it.0.max(1));
         let far = Duration::from_millis(steps.saturating_sub(NEAR).min(500));
         let earned = FIRST_PAUSE + (self.sent - self.entered);
-        let due = self.sent + TICK + self.still_for / 4 + far.min(earned);
-        let may = self.unanswered < COPIES && self.still_for <= HOLD;
+        // The last copy leaves when the hold ends, so that the backoff does not lengthen the hold.
+        let hold_end = self.since + HOLD;
+        let due = (self.sent + TICK + self.still_for / 4 + far.min(earned)).min(hold_end);
+        let may = self.unanswered < COPIES && self.still_for <= HOLD && self.sent < hold_end;
         (may && due.max(now) <= self.last_try).then_some(due)
     }
 }
@@ -188,6 +190,7 @@ mod tests {
             }
         }
         assert_eq!(caller.try_recv(), Ok(Err(EARLY)));
-        assert!((HOLD..HOLD * 13 / 10).contains(&(now - began)) && tries < 40, "{tries}");
+        let held = now - began;
+        assert!((HOLD..=HOLD + MS).contains(&held) && tries < 40, "{held:?}, {tries}");
     }
 }
