@@ -1,15 +1,18 @@
-//! Keeps the files that recovery cannot use until the replica has caught up with its peers.
+//! Keeps the files that recovery cannot use, until an operator removes them.
 //!
 //! A damaged file is mostly sound, and it may be the last copy: the same bug or the same failing
 //! storage can strike every replica. So recovery renames it to `damaged-N-NAME` instead of removing
 //! it. `N` counts the starts that found damage, so a later one never replaces an earlier one's file.
+//!
+//! Catching up does not make the files safe to remove. The peers may have overridden the restart
+//! barrier and carried on without entries that only these files hold, and this replica cannot tell.
 
 use std::io;
 
 use meterline_host::Disk;
 
 const PREFIX: &str = "damaged-";
-/// The prefix of quarantined files that only an operator removes.
+/// The prefix that quarantined files gain once the replica has been repaired.
 const KEPT_PREFIX: &str = "kept-";
 
 /// Where one start puts the files that it cannot use. The caller syncs the folder.
@@ -43,24 +46,10 @@ impl Quarantine {
     }
 }
 
-pub fn is_quarantined(name: &str) -> bool {
-    name.starts_with(PREFIX)
-}
-
-/// Removes the quarantined files. The replica must hold every committed entry by now.
-pub async fn clear(disk: &dyn Disk) -> io::Result<()> {
-    for name in disk.list()?.iter().filter(|name| is_quarantined(name)) {
-        disk.remove(name)?;
-        // A sync after each, so that the log's own sync never waits for many removals at once.
-        disk.sync().await?;
-    }
-    Ok(())
-}
-
-/// Puts the quarantined files out of the reach of [`clear`]. After an operator has overridden the
-/// restart barrier, they may hold confirmed entries that the group no longer has.
+/// Renames the quarantined files once the replica has been repaired, which tells them from those of
+/// a later repair.
 pub async fn keep_for_operator(disk: &dyn Disk) -> io::Result<()> {
-    for name in disk.list()?.iter().filter(|name| is_quarantined(name)) {
+    for name in disk.list()?.iter().filter(|name| name.starts_with(PREFIX)) {
         disk.rename(name, &format!("{KEPT_PREFIX}{name}"))?;
     }
     disk.sync().await

@@ -65,24 +65,22 @@ pub async fn catch_up(node: &Node, raft: &Raft) -> Result<(), Error> {
         last = reached => last,
         never = renew_floor(node, raft) => match never {},
     };
-    let disk = node.host.disk.clone();
-    let is_overridden = node.config.unsafe_skip_restart_barrier;
     // The note goes first, so that a replica which has served is never again counted as damaged.
     if lost_data {
-        let disk = disk.clone();
+        let disk = node.host.disk.clone();
         let remove_note = async move {
-            if is_overridden {
-                quarantine::keep_for_operator(&*disk).await?;
-            }
+            quarantine::keep_for_operator(&*disk).await?;
             recover::remove_note(&*disk, recover::LOST).await
         };
         node.disk.chores.run(remove_note).await?;
-        tracing::info!("this replica has been repaired");
+        tracing::info!(
+            "this replica has been repaired; any kept-damaged-* files are yours to remove"
+        );
     }
     node.log.barrier_passed()?;
     let is_open = node.barrier.lock().synced(last);
     raft.runtime_config().elect(is_open);
-    Ok(node.disk.chores.run(async move { quarantine::clear(&*disk).await }).await?)
+    Ok(())
 }
 
 /// The floor may name an entry that was never committed and that no leader will send.

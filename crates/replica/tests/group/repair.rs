@@ -104,13 +104,13 @@ async fn damage_on_every_replica_erases_nothing_and_an_operator_can_undo_it() {
 async fn a_file_that_cannot_be_read_is_replaced_from_a_peer() {
     let mut group = Group::serving(3).await;
     let mut written = 0;
-    for prefix in ["checkpoint", "log-"] {
+    for (repair, prefix) in [(1, "checkpoint"), (2, "log-")] {
         written = write_past_a_purge(&group, 0, written).await;
         group.kill([0]).await;
         *group.nodes[0].faults.unreadable.lock() = Some(prefix.into());
         group.nodes[0].faults.toggle_network();
         group.start([0]).await;
-        assert!(!group.files(0, &format!("damaged-1-{prefix}")).is_empty());
+        assert!(!group.files(0, &format!("damaged-{repair}-{prefix}")).is_empty());
         *group.nodes[0].faults.unreadable.lock() = None;
         group.nodes[0].faults.toggle_network();
         group.expect(&[(1, written)]).await;
@@ -171,6 +171,27 @@ async fn what_was_set_aside_is_kept_for_good_if_the_barrier_is_overridden() {
     group.start([1]).await;
     group.expect(&[(1, 5)]).await;
     assert!(!group.files(1, "kept-damaged-1-log-").is_empty());
+}
+
+#[tokio::test]
+async fn what_was_set_aside_is_kept_if_only_the_peers_override_the_barrier() {
+    let mut group = Group::keeping_its_log(3).await;
+    group.write(0, 1, 0..5).await;
+    group.expect(&[(1, 5)]).await;
+    group.kill(group.all()).await;
+    flip(&group.files(2, "log-")[0], 20);
+    let last_copy = fs::read(&group.files(2, "log-")[0]).unwrap();
+    group.wipe(1);
+    for id in [0, 1] {
+        group.nodes[id].config.unsafe_skip_restart_barrier = true;
+    }
+    group.start([0, 1]).await;
+    group.until_status(1, "serving", |status| status.serving).await;
+
+    group.start([2]).await;
+    group.until_status(2, "serving", |status| status.serving).await;
+    let kept = group.files(2, "kept-damaged-1-log-");
+    assert!(kept.iter().any(|file| fs::read(file).unwrap() == last_copy));
 }
 
 #[tokio::test]
