@@ -38,3 +38,9 @@ A well-formed command from a stolen key is still believed. That is stated in `do
 With one of three down, two replicas whose results differed only logged it, and both went on signing receipts, one of them wrongly. Now a replica that
 differs from a peer stops serving unless a majority has its result. It stays so if that peer falls silent, and serves again once a majority agrees with it.
 This trades an outage for a wrong answer, in a case that needs two faults at once. The comparison runs every five heartbeats, so wrong receipts can still leave for that long, as they always could before an outvoted replica stopped.
+
+## Later: damaged files are never removed
+
+A replica that caught up without the override still removed its files, although its peers might have overridden the barrier and lost what only those files held.
+It cannot tell: it may have been down at the time, and damaged files cannot be compared with the log. Keeping only the newest set would lose the same data one repair later.
+So every repair now renames its files to `kept-*`, and the code that removed them is gone. The cost is disk space, up to a checkpoint and a log for each repair, until an operator removes them.
