@@ -82,3 +82,30 @@ The shortest queue is now 8, and it is still full thousands of times in a run of
 **One failure is not explained, and has nothing to do with relays.** In the independent check's upkeep story (seed 2269838694), *restart a second* cost 12.3 s at a hub and 12.8 s at the ledger.
 For the first 105 s of that run no restarted replica trusted its witness, and after that they did. The same seed and program then passed, with the witness trusted from the start.
 We suspect that another process on that shared machine removed files under `/dev/shm`. A replica does not log why it distrusts its witness, so we cannot tell.
+
+## Measured
+
+[docs/performance.md](../docs/performance.md#with-40000-separate-providers-through-relays) has ten runs of `f3225d2` on separate machines. These six came first, on a build from just before the shared listener.
+None had a violation or an unserved voucher. The last four ran two at a time, and the two fleets then took cores from each other.
+
+| Hubs | Way | p50 ms | p99 | Median second's p99 | A relay's packets a second, in and out | Most cores stolen from a replica |
+|---|---|---|---|---|---|---|
+| 1 | 40,000 senders through 8 relays | 17 | 49 | 44 | 48,000 and 35,000 | 0.7 |
+| 1 | 64 direct connections | 15 | 53 | 35 | | not recorded |
+| 1 | 8 relays, with a leader killed, a relay killed and a relay paused. The longest outage was 0.9 s | 36 | 818 | 88 | 38,000 and 30,000 | not recorded |
+| 4 | 24 relays | 34 | 156 | 125 | 37,000 and 33,000 | at least 1.4 |
+| 1 | 8 relays, with the gap between frames at most 4 ms (an experimental build) | 32 | 113 | 92 | 57,000 and 46,000 | 3.2 |
+| 4 | 24 relays, with the gap at most 8 ms (the same build) | 33 | 136 | 126 | 50,000 and 45,000 | 2.9 |
+
+**A wrong guess: that the sender's pacing was the tail.** A link waits up to 45 ms between small frames when its answers are late, and relays had packets to spare. Capping that gap cost a third more packets and gained nothing that we could see,
+so we left the pacing alone. The comparison is weak, because the host's theft differed between the runs. Within each run of four hubs, the slowest hubs were mostly those that lost the most cores.
+
+**Where each way wins.** At 510,000 receipts a second on these machines, 64 direct connections are fastest and cheapest. At 1,000 senders the two ways have the same median second, and relays cost 4 µs more a receipt at the servers.
+At 8,000, direct connections had a p99 of 1.7 s and relays 0.1 s. Each of those is one run. On one machine, where packets are cheap, 8,000 direct connections do well.
+
+## Not done
+
+- Direct TCP with shorter timers was not measured, and nor were 100 or 40,000 direct connections on this code.
+- No aim has its three runs, and the aims on one machine have none. One run of `market-failover.toml` on an overloaded machine [broke the 10 s](separate-senders.md#a-failure-that-is-still-open), and that is unexplained.
+- A provider that has no trouble learns of new relays only after up to two hours.
+- A gateway behind a relay counts a dead hub as connected, because its channel is still open.
