@@ -1,6 +1,6 @@
 //! One instance of a provider, at one hub.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use meterline_client::{
     Client, Error, Identity, Outcome, Provider, Reason, Trouble,
@@ -9,9 +9,15 @@ use meterline_client::{
 use meterline_protocol::{
     AccountId, HubId, LedgerId, ProviderId, Refusal, SecretKey, Statement, Submission, hub::Party,
 };
-use tokio::{sync::oneshot, time::Instant};
+use tokio::{
+    sync::oneshot,
+    time::{Instant, sleep},
+};
 
 use crate::record::Shared;
+
+/// How long a till waits when the library has no room for its voucher.
+const BACKLOG_BACKOFF: Duration = Duration::from_millis(50);
 
 /// Whether the submission may have gone out more than once, and its outcome.
 type Told = (bool, Result<Statement, Refusal>);
@@ -109,6 +115,11 @@ impl Till {
                         Outcome::Refused(reason) => {
                             panic!("a good voucher was turned away: {reason}")
                         }
+                        // This comes at once, so a retry without a backoff would stop the clock.
+                        Outcome::Unknown {
+                            why: Error::Hub { trouble: Trouble::Backlog, .. },
+                            ..
+                        } => sleep(BACKLOG_BACKOFF).await,
                         Outcome::Unknown { .. } => resent = true,
                     }
                 };
