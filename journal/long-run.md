@@ -22,3 +22,43 @@ Earlier versions of the same day's changes ran about 40,000 seeds more, which fo
 
 One suspicion is untested. Before [the delay of a hedge followed the slowest poll](hedged-calls.md), 24,920 seeds had no failure of the first two kinds.
 Any change reshuffles the seeds, so that may be chance, but it is the first thing to try.
+
+## A second run, with relays
+
+Commit 586abe3 ran **26,867 fresh seeds** of all ten stories, 2,814 of them `gray`. **Fourteen failed.** None lost data or gave a wrong answer.
+
+| Seeds | What happened | State |
+|---|---|---|
+| `gray` 1203700008, 1207310000 and 1203350030 | Waits of 21.0, 14.6 and 13.9 s, with five replicas 200 ms apart. The leader lost its large packets while a second replica was sick. The handover failed, and an election chose one of the two sick replicas. In the last two, a healthy winner was first deposed within 200 ms, and then the old leader won | **Open: a fault of the system** |
+| `gray` 1205020006 and 1202460119 | 12.9 and 10.7 s, 200 ms apart, with half of the flows dead | Open |
+| `gray` 1208520055, 1202470125 and 1205620049 | 11.1, 10.04 and 10.02 s, 200 ms apart. Each voucher was sent shortly before a fault on the hub | Open |
+| `faults` 1206220011 | A hub whose lease had run out served 20.5 s after the last fault, and 20 s are allowed. All four validators needed a refill, which began 7 s after they had asked | Open |
+| `gray` 1207900056 | A replica was not seen to serve before the run ended. The append window was often full, as in the slow catching up below | Open |
+| `busy` 1205710001, 1206220020 and 1204830077, and `relays` 1205410061 | The run never ended. The library shed a held payer's voucher at once, and the simulated provider retried with no backoff, which stopped the clock | The simulated provider was wrong, and now waits 50 ms. These four pass, as do 2,061 fresh seeds of the two stories |
+
+Every one of the `gray` waits was of a voucher that was finally refused as early, so it includes the library's hold of up to 3 s.
+
+### The hedge was not the cause
+
+Three builds ran fresh `gray` seeds. Counts this small show no difference, so the delay of a hedge still follows the slowest poll.
+
+| Build | Seeds | Waits over 10 s | Replicas that caught up late |
+|---|---|---|---|
+| fc68c6a | 5,715 | 3: 1102160052, 1303370040, 1304500035 | 2: 1306020007, 1306610032 |
+| The same, but the hedge follows the fastest poll | 5,573 | 5: 1102540081, 1304320016, 1304600037, 1306430048, 1308830039 | 1: 1102520047 |
+| 586abe3 | 5,429 | 5: 1305010027, 1305620031, 1306810025, 1308030020, 1308330031, all of 10.3 s or less | 2: 1102310071, 1102650075 |
+
+### The hold was too long, but that was not the cause either
+
+All four waits of the first run also ended in a refusal as early, 0.15 to 0.34 s too late. The hold is meant to last 3 s, but its backoff could stretch it to 3.75 s.
+Its last copy now leaves at 3 s. With that change alone, 8cc73ee passes the three `gray` seeds. But any change reshuffles a seed, and the table shows no fewer failures.
+In `gray` 920747318 the hub's first root took until 10.3 s. In `faults` 311900464, which still fails with that change, a hub whose lease had run out waited for refills and served after 16.7 s, and the hold followed.
+
+We did not end the hold at a fixed time after the submission. That would pass more seeds by refusing honest vouchers whose predecessors a failover had delayed.
+
+### The slow catching up is the simulation's thresholds
+
+In `faults` 920644568 and `gray` 920844800, the leader had drawn a window of **one append** and a read size of one byte, which is **one entry to an append**. A follower then gains
+one entry for each round trip and sync: 346 entries took about 9.5 s, or 36 a second. The log grows by 18 or 19 a second. So a follower that is 25 s behind
+needs about 25 × 19 / (36 − 19) = 28 s, and the run ends about 10 s after the fault. A real replica has 64 appends of 1 MiB in flight.
+We confirmed the thresholds for those two seeds only. `faults` 404872653 has the same symptoms. The thresholds and the check are unchanged, so such seeds still fail.
