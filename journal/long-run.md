@@ -62,3 +62,15 @@ In `faults` 920644568 and `gray` 920844800, the leader had drawn a window of **o
 one entry for each round trip and sync: 346 entries took about 9.5 s, or 36 a second. The log grows by 18 or 19 a second. So a follower that is 25 s behind
 needs about 25 × 19 / (36 − 19) = 28 s, and the run ends about 10 s after the fault. A real replica has 64 appends of 1 MiB in flight.
 We confirmed the thresholds for those two seeds only. `faults` 404872653 has the same symptoms. The thresholds and the check are unchanged, so such seeds still fail.
+
+## `gray.toml` and `validators.toml` on machines that were too small
+
+We ran each three times at `fc68c6a`, with the whole fleet and the generator on one 8-core virtual machine. That saturated it: the median latency was 41 to 145 ms with no fault.
+No run had a violation or an unserved voucher, and no wait was over 5.1 s.
+
+| Workload | Longest outage in each run, s | |
+|---|---|---|
+| `gray.toml` | 1.7, 2.0, **14.3** | The last came after a replica's restart, on a machine whose host took 1.9 cores. Half of the flows cost 1.7 to 2.0 s |
+| `validators.toml` | 1.4, 3.5, **13.7** | An outage lasts until the last second in which 1% waited over a second. No wait was over 1.8 s |
+
+So these runs show right answers, and do not show the limits on outages.
