@@ -101,3 +101,21 @@ fill most of this machine. One validator alone [checked an epoch of this size](v
 Here each used about one core on average. A run in which validators have cores of their own would test this.
 
 A seal waits until the previous root is in a block. Late roots therefore mean fewer seals and fewer rounds of claims, which may flatter the comparison of latencies on `headline`.
+
+### Validators at their own priority
+
+We tested that suspicion in `c617c85`, which let the benchmark's validators compete for cores, with their workers at a niceness of 10. `fc68c6a`, which also has relays and the shared listener, then took three turns with `47f7921` on the same kind of machine.
+
+| `headline` | `47f7921` | `fc68c6a` |
+|---|---|---|
+| The slowest root, in s | 3.3, 3.8, 3.8 | 9.8, 9.6, **10.1** |
+| The p99 of the median second, in ms | 23.8, 22.5, 21.2 | **105, 89, 99** |
+| The generator's own lateness at p99, in ms | 1.6, 1.5, 1.1 | 24, 19, 22 |
+| The longest wait, in ms | 72, 77, 86 | 997, 1,207, 1,731 |
+
+So the validators were short of CPU, and giving it to them costs four times the latency. Without AVX-512, this machine cannot carry a hub, its generator and four validators within both aims.
+Receipts are the main job, so we took the change back, and **the aim of 10 s for a root stays missed.** These runs cannot tell how much of the latency came from the listener and the new generator.
+
+With a machine of their own, four validators on 8 cores had one hub's roots in a block within 3.1 to 4.9 s, at 1.3 million pairs. The next things to try are a cheaper check at 50 million pairs, and keeping validators off the generator's cores.
+
+One run of `all-leaves.toml` at `fc68c6a`, with AVX-512 and a memory disk on a busy machine, had its root of 50 million new leaves in a block after 80 s, against an aim of 90. Intake did not pause: the longest wait was 190 ms.

@@ -33,8 +33,9 @@ pub struct Launch {
     pub leading_args: Vec<String>,
     /// The cores that a node is pinned to. Those not listed run wherever the caller may.
     pub cores: BTreeMap<NodeId, Vec<usize>>,
-    /// Whether the ledger's nodes, unless pinned, run only on cores that would otherwise be idle.
-    pub ledger_gives_way: bool,
+    /// Whether the ledger's nodes and the validators, unless pinned, run only on cores that would
+    /// otherwise be idle.
+    pub others_give_way: bool,
 }
 
 impl Launch {
@@ -43,7 +44,7 @@ impl Launch {
             program: program.into(),
             leading_args: Vec::new(),
             cores: BTreeMap::new(),
-            ledger_gives_way: false,
+            others_give_way: false,
         }
     }
 
@@ -84,7 +85,7 @@ impl Node {
         command.stdin(Stdio::piped()).stdout(log.try_clone()?).stderr(log);
         let spawned = match self.launch.cores.get(&self.id) {
             Some(cores) => spawn_after(|| cores::pin(cores), &mut command),
-            None if self.launch.ledger_gives_way && self.id.group == Group::Ledger => {
+            None if self.launch.others_give_way && !matches!(self.id.group, Group::Hub(_)) => {
                 let prepare = || {
                     cores::take_leftovers();
                     Ok(())

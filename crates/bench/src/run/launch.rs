@@ -77,8 +77,8 @@ pub async fn start(workload: &Workload, plan: Plan, cores: &Cores, folder: &Path
         let relays = Group::Relays.nodes(plan.relays.len());
         launch.cores.extend(relays.map(|relay| (relay, cores.replicas.concat())));
     }
-    // The ledger stands in for other machines, so its bursts should not take turns from the generator.
-    // Validators' workers lower their own priority. With only idle time, they would starve.
-    launch.ledger_gives_way = cores.has_leftovers();
+    // The ledger and the validators stand in for other machines, so their bursts should not take
+    // turns from the generator.
+    launch.others_give_way = cores.has_leftovers();
     Fleet::start(plan.write(folder).await?, launch).await
 }
