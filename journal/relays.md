@@ -106,6 +106,6 @@ At 8,000, direct connections had a p99 of 1.7 s and relays 0.1 s. Each of those 
 ## Not done
 
 - Direct TCP with shorter timers was not measured, and nor were 100 or 40,000 direct connections on this code.
-- No aim has its three runs, and the aims on one machine have none. One run of `market-failover.toml` on an overloaded machine [broke the 10 s](separate-senders.md#a-failure-that-is-still-open), and that is unexplained.
+- No aim has its three runs. On one machine, `market.toml` and `headline.toml` each [missed in their only run](../docs/performance.md#with-40000-separate-providers-through-relays). One run of `market-failover.toml` on an overloaded machine [broke the 10 s](separate-senders.md#a-failure-that-is-still-open), and that is unexplained.
 - A provider that has no trouble learns of new relays only after up to two hours.
 - A gateway behind a relay counts a dead hub as connected, because its channel is still open.
