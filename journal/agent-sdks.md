@@ -121,3 +121,21 @@ reason replaces the gate's `payment_declined`.
 
 We broke the Python SDK in four ways: accept any signature, never lower a total, pay three units ahead,
 and offer the `authorization` flow. The interop test meant for each one failed.
+
+## The wrong instance answers 409, not 421
+
+A TypeScript call through two gateways in round robin sometimes failed with `UND_ERR_REQ_CONTENT_LENGTH_MISMATCH`.
+The Fetch standard tells a client to repeat a request by itself after status 421. We first guessed that Node had detached
+the body's buffer by then, sent a `Blob` instead, and saw the tests pass. That was wrong, and they failed again.
+
+A throw-away script with a bare server found the cause, in Node 20.20. Before it repeats the request, Node aborts the first
+response. If that response's body is still on its way, the abort also cancels the repeat's upload, which then ends with no bytes.
+
+| The 421's body arrives | Array | `Blob` | String |
+|---|---|---|---|
+| with its headers | 0 of 20 failed | 0 of 20 | 0 of 20 |
+| 2 ms after them | 10 of 20 | 10 of 20 | 10 of 20 |
+
+The tests failed rarely because the stock clients try three times. No kind of body avoids the fault, and any proxy may
+split a response, so the gateway now answers 409, on which `fetch` takes no action. We did not take 404, which the gateway
+also gives for a path that is not on offer. The new test delays the body, and uses no client that tries again. It failed before the change.

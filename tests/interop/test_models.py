@@ -83,6 +83,19 @@ def test_round_robin_charges_exactly_and_strands_little_credit(providers, stream
     assert max(credits) <= hold * (at_once + 1)
 
 
+def test_a_request_that_reaches_the_wrong_instance_is_repeated_by_the_wallet_alone(providers, streamer, account):
+    provider = providers["stand-in"]
+    body = {"model": "tiny", "messages": [{"role": "user", "content": "tokens=1 late_errors"}]}
+    misroutes = 0
+    # These are plain requests, because a stock client would hide a failure by trying again.
+    for _ in range(10):
+        result = streamer.post(f"{provider.url}/v1/chat/completions", body)
+        assert (result.error, result.status) == (None, 200)
+        misroutes += sum(exchange["paid"] and not exchange["settlement"] for exchange in streamer.exchanges)
+    assert misroutes > 0
+    assert provider.books(account)[0] == sum(map(price, provider.reports(account)))
+
+
 def test_a_reader_is_told_at_once_though_the_gateway_must_read_on_for_a_report(
     world, providers, streamer, account, tag
 ):

@@ -297,10 +297,15 @@ export class Call {
 /** Repeats a request for one instance until it gets there, in case the load balancer only takes turns. */
 async function deliver(exchange: Exchange, send: Send): Promise<Reply> {
   let reply = await exchange(send);
-  for (let misroutes = 0; send.path && reply.status === 421 && misroutes < MAX_MISROUTES; misroutes++) {
+  for (let misroutes = 0; send.path && isWrongInstance(reply) && misroutes < MAX_MISROUTES; misroutes++) {
     reply = await exchange({ ...send, backoffMs: 0 });
   }
   return reply;
+}
+
+/** The API's own 409 has been paid for, so it comes with a settlement. */
+function isWrongInstance({ status, headers }: Reply): boolean {
+  return status === 409 && !headers.has("payment-response");
 }
 
 function settlementOf({ error, headers }: Reply): Settlement | undefined {

@@ -37,8 +37,7 @@ export async function payFor(
   const { method, headers, redirect } = request;
   // A Request's own signal follows the caller's only for as long as something holds the Request.
   const signal = init?.signal ?? (input instanceof Request ? input.signal : undefined);
-  // Node's `fetch` repeats a request by itself after a 421, and by then it has detached an array's buffer.
-  const options = { ...init, method, headers, body: body && new Blob([body]), signal, redirect };
+  const options = { ...init, method, headers, body, signal, redirect };
 
   const call = new Call(payer, method, url, body ?? new Uint8Array());
   const sender = new Sender(payer.inner, url, () => options);

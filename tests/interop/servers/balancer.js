@@ -2,10 +2,12 @@
 // Arguments: its port, and the instances' URLs.
 //
 // A request whose body says `cut=N` or `drop=N` is a test of the network: after N bytes of the response, the balancer
-// cuts the connection, or ends the response as if it were complete.
+// cuts the connection, or ends the response as if it were complete. If the body says `late_errors`, the body of an
+// error response arrives a moment after its headers, as it may on any network.
 
 import { createServer, request as httpRequest } from "node:http";
 import { buffer } from "node:stream/consumers";
+import { setTimeout as sleep } from "node:timers/promises";
 
 const [port, ...instances] = process.argv.slice(2);
 let turn = 0;
@@ -17,6 +19,7 @@ const server = createServer(async (request, response) => {
   const outgoing = httpRequest(target + request.url, { method: request.method, headers: request.headers });
   outgoing.on("response", async (answer) => {
     response.writeHead(answer.statusCode, answer.headers).flushHeaders();
+    if (answer.statusCode >= 400 && body.includes("late_errors")) await sleep(10);
     let room = answer.statusCode === 200 ? Number(after) : Infinity;
     answer.on("data", (chunk) => {
       if (room <= 0) return;

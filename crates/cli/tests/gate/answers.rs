@@ -154,7 +154,7 @@ async fn a_payment_that_comes_up_short_is_sent_again_to_the_instance_that_has_it
     let again = short.settlement().extra.again.unwrap();
     assert_eq!(again, format!("/.meterline/a{CHAT}?x=1"));
     let payment = agent.sign(&terms, UNIT_PRICE);
-    assert_eq!(agent.send(&format!("{}{again}", b.url), &payment, &body).await.status(), 421);
+    assert_eq!(agent.send(&format!("{}{again}", b.url), &payment, &body).await.status(), 409);
     let served = agent.send(&format!("{}{again}", a.url), &payment, &body).await;
     assert_eq!(figures(&served), (200, Basis::Reported, UNIT_PRICE, 1));
 }

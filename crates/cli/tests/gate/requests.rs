@@ -67,7 +67,7 @@ async fn a_request_is_served_after_its_receipt_and_bad_ones_cause_no_work() {
         assert_eq!(answer.json().await["error"]["code"], reason);
     }
     for (path, status) in
-        [("/other", 404), ("/free/../work", 400), ("/.meterline/b/.streams/1", 421)]
+        [("/other", 404), ("/free/../work", 400), ("/.meterline/b/.streams/1", 409)]
     {
         assert_eq!(
             agent.call(&format!("GET {}{path}", gate.url), None, &Null).await.status(),

@@ -165,7 +165,9 @@ impl Gate {
         if request.uri().path().starts_with(calls::PREFIX) {
             let Some(target) = self.calls.local_part(target(request.uri())) else {
                 let message = "this is another instance: route by the path's second part";
-                return http::error(StatusCode::MISDIRECTED_REQUEST, "wrong_instance", message);
+                // Status 421 would fit, but after it `fetch` repeats the request by itself, and
+                // Node's then fails if this response's body had not arrived yet.
+                return http::error(StatusCode::CONFLICT, "wrong_instance", message);
             };
             if target.starts_with(calls::STREAMS) || target.starts_with(calls::ANSWERS) {
                 let wants_answer = target.starts_with(calls::ANSWERS);

@@ -62,6 +62,11 @@ class Reply:
     def names_terms(self) -> bool:
         return self.status == 402 and "payment-required" in self.headers
 
+    @property
+    def is_wrong_instance(self) -> bool:
+        """The API's own 409 has been paid for, so it comes with a settlement."""
+        return self.status == 409 and "payment-response" not in self.headers
+
 
 Result = TypeVar("Result")
 Flow = Generator[Send, Reply, Result]
@@ -281,7 +286,7 @@ def _deliver(send: Send) -> Flow[Reply]:
     """Repeats a request for one instance until it gets there, in case the load balancer only takes turns."""
     reply = yield send
     for _ in range(MAX_MISROUTES):
-        if not (send.path and reply.status == 421):
+        if not (send.path and reply.is_wrong_instance):
             break
         reply = yield replace(send, backoff_s=0)
     return reply
