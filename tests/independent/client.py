@@ -116,7 +116,7 @@ class HubLink:
 
     def __init__(self, group, party, key, replica, provider_keys=None, relay=None):
         self.group, self.party, self.key, self.replica = group, party, key, replica
-        self.provider_keys = provider_keys  # of the providers whose vouchers it may carry too
+        self.provider_keys = provider_keys  # the current ones, of its own provider and those that it may carry too
         self.relay = relay  # which it prefers to the replicas
         self.is_relayed = bool(relay)
         self.connection = None
@@ -168,6 +168,9 @@ class HubLink:
 
     async def connect(self):
         if not self.connection:
+            if self.provider_keys:
+                # Its key may have been replaced, and the hub would refuse the old one for ever.
+                self.key = self.provider_keys[self.party["provider"]]
             async with asyncio.timeout(SILENCE_S):
                 if self.is_relayed:
                     self.connection = self.relay.open_channel(self.group, self.key)

@@ -249,7 +249,7 @@ class Load:
             ]
             own = self.offer(payer, 0, 0)
             with contextlib.suppress(*LOST), contextlib.closing(self.link(hub, 0)) as link:
-                link.key = ours
+                link.provider_keys = {0: ours}
                 connection = await link.connect()
                 self.record.write("eavesdropping", connection=connection.id)
                 connection.send(a("Delegate", delegations=self.rng.sample(false_delegations, self.rng.randrange(2))))
@@ -281,14 +281,16 @@ class Load:
         """Asks a hub about its own money and about other people's, and asks the ledger too."""
         index, others = payer.account["index"], [other for other in self.payers if other.hub is payer.hub]
         key, provider = self.rng.choice([payer.owner, payer.signer]), self.rng.randrange(3)
-        links = HubLink(payer.hub, a("Payer", index=index), key, index), self.link(payer.hub, provider)
+        links = [HubLink(payer.hub, a("Payer", index=index), key, index)]
+        for relay in None, self.rng.choice(payer.hub.relays):
+            links.append(HubLink(payer.hub, a("Provider", provider=provider), None, index, self.providers, relay))
         async for _ in self.rounds(0.15):
             whose = index if self.rng.random() < 0.8 else self.rng.choice(others).account["index"]
             about = {"index": whose, "provider": self.rng.choice([provider, self.rng.randrange(PROVIDERS)])}
             query = self.rng.choice([a("Balance", index=whose), a("Pair", **about)])
-            await self.rng.choice(links).ask(query)
+            await self.rng.choices(links, [2, 1, 1])[0].ask(query)
             if self.rng.random() < 0.1:
-                links[1].return_to_relay()
+                links[-1].return_to_relay()
             if self.rng.random() < 0.1:
                 await self.ledger.ask(a("Account", account=payer.account))
                 await self.ledger.ask(a("Balance", key=self.rng.choice([self.providers, self.payees])[provider].public))

@@ -44,6 +44,7 @@ async def use_up_allowance(load, payer):
 async def replace_provider_key(load, hub, provider):
     """The payee replaces the hot key, which the hot key cannot do. The old key then asks the validators for pairs."""
     old, new, payee = load.providers[provider], load.key(), load.payees[provider]
+    link = load.link(hub, provider)  # made under the old key, and used only once the hub knows the new one
     await asyncio.gather(load.fund(payee), load.fund(new))
     action = a("ReplaceProviderKey", provider=provider, new_key=attest(new, consent_message(hub.ledger, provider)))
     unwilling = {**action, "new_key": attest(new, consent_message(hub.ledger, provider + 1))}
@@ -52,6 +53,8 @@ async def replace_provider_key(load, hub, provider):
     load.providers[provider] = new
     load.other_keys.append(old)
     epoch = (await load.posted_root(hub, seen=height))["epoch"]
+    with contextlib.closing(link):
+        await link.ask(a("Pair", index=0, provider=provider))
     query = a("Pairs", provider=provider, keys=[0])
     await asyncio.gather(*(each.ask(hub, query, epoch, key) for each in hub.validators for key in (old, new)))
 
