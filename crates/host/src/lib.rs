@@ -7,6 +7,7 @@
 pub mod cores;
 mod disk;
 pub mod frame;
+mod intercept;
 pub mod keyfile;
 pub mod memory;
 mod net;
@@ -19,6 +20,7 @@ pub mod turn;
 use std::{io, path::Path, sync::Arc};
 
 pub use disk::{Disk, File, Folder};
+pub use intercept::{Interceptor, intercept};
 pub use net::{Incoming, Listener, Net, Socket, Stream};
 pub use probe::Probe;
 pub use system::{Job, Os, Priority, RARE_TARGET, System, note_rare};

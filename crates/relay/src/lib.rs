@@ -99,9 +99,9 @@ pub async fn run_with(
     let ledger = Remote::connect(host.net.clone(), host.system.clone(), &config.network);
     let listener = Listener::public(config.listener, host.system.descriptors());
     let net =
-        PrivateNet { net: host.net.clone(), private_addresses: config.private_addresses.clone() };
+        meterline_host::intercept(host.net.clone(), PrivateNet(config.private_addresses.clone()));
     let relay = Arc::new(Relay {
-        client: Client::new(Arc::new(net), host.system.clone(), Arc::new(ledger)),
+        client: Client::new(net, host.system.clone(), Arc::new(ledger)),
         system: host.system.clone(),
         identity: Identity::new(Party::Relay, key.clone()),
         directory: Directory::default(),

@@ -1,29 +1,14 @@
 //! Dials a hub replica's private port in place of the address that the ledger lists for it.
 
-use std::{collections::BTreeMap, io, sync::Arc};
+use std::collections::BTreeMap;
 
-use async_trait::async_trait;
-use meterline_host::{Listener, Net, Stream};
-use meterline_protocol::{PublicKey, SecretKey};
+use meterline_host::Interceptor;
 
-pub struct PrivateNet {
-    pub net: Arc<dyn Net>,
-    pub private_addresses: BTreeMap<String, String>,
-}
+/// Maps listed addresses to private ones.
+pub struct PrivateNet(pub BTreeMap<String, String>);
 
-#[async_trait]
-impl Net for PrivateNet {
-    async fn listen(&self, address: &str, key: &SecretKey) -> io::Result<Box<dyn Listener>> {
-        self.net.listen(address, key).await
-    }
-
-    async fn dial(
-        &self,
-        address: &str,
-        theirs: PublicKey,
-        ours: Option<&SecretKey>,
-    ) -> io::Result<Stream> {
-        let address = self.private_addresses.get(address).map_or(address, String::as_str);
-        self.net.dial(address, theirs, ours).await
+impl Interceptor for PrivateNet {
+    fn redirect<'a>(&'a self, address: &'a str) -> &'a str {
+        self.0.get(address).map_or(address, String::as_str)
     }
 }

@@ -180,7 +180,7 @@ impl Seat {
             .await?);
         };
         if scenario.validator_script.flips_bits == Some(replica.id.0.into()) {
-            host.net = Arc::new(BitFlips(host.net));
+            host.net = meterline_host::intercept(host.net, BitFlips);
         }
         let mut config = meterline_hub::Config {
             private_listen: None,

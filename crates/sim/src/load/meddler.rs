@@ -3,12 +3,11 @@
 //! It takes tens of thousands of vouchers a second to strain a hub, which no seed can afford. But
 //! `HoldBack` decides nothing and may come at any time, so it is made up here.
 
-use std::{convert::Infallible, io, sync::Arc};
+use std::convert::Infallible;
 
-use async_trait::async_trait;
-use meterline_host::{Listener, Net, Stream, frame};
+use meterline_host::{Interceptor, Stream, frame};
 use meterline_protocol::{
-    AccountIndex, PublicKey, SecretKey,
+    AccountIndex,
     hub::{MAX_REPLY, Reply},
 };
 use parking_lot::Mutex;
@@ -17,26 +16,14 @@ use tokio::io::{AsyncRead, AsyncWrite, copy, duplex, split};
 use crate::{dice::Dice, record::Shared};
 
 pub struct Meddler {
-    pub net: Arc<dyn Net>,
     pub dice: Mutex<Dice>,
     pub record: Shared,
 }
 
-#[async_trait]
-impl Net for Meddler {
-    async fn listen(&self, address: &str, key: &SecretKey) -> io::Result<Box<dyn Listener>> {
-        self.net.listen(address, key).await
-    }
-
-    async fn dial(
-        &self,
-        address: &str,
-        theirs: PublicKey,
-        ours: Option<&SecretKey>,
-    ) -> io::Result<Stream> {
-        let stream = self.net.dial(address, theirs, ours).await?;
+impl Interceptor for Meddler {
+    fn wrap(&self, address: &str, stream: Stream) -> Stream {
         if !address.starts_with("hub") {
-            return Ok(stream);
+            return stream;
         }
         let (from_hub, mut to_hub) = split(stream);
         let (near, far) = duplex(4096);
@@ -49,7 +36,7 @@ impl Net for Meddler {
                 _ = copy(&mut from_client, &mut to_hub) => {}
             }
         });
-        Ok(Box::new(near))
+        Box::new(near)
     }
 }
 

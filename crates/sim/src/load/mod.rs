@@ -13,7 +13,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use futures_util::future::{try_join_all, try_join4};
 use meterline_client::{Client, Error, Route, ledger::Remote};
-use meterline_host::{Host, Net};
+use meterline_host::{Host, Net, intercept};
 use meterline_protocol::{
     Amount, Height, HubId, ProviderId, SecretKey, Voucher,
     ledger::{Action, ClaimRow, Outcome},
@@ -69,11 +69,11 @@ pub fn net_to_hubs(
     record: &Shared,
     tally: &'static str,
 ) -> Arc<dyn Net> {
-    let net = Arc::new(Wiretap { net: host.net.clone(), record: record.clone(), tally });
+    let net = intercept(host.net.clone(), Wiretap { record: record.clone(), tally });
     if !scenario.settings.busy {
         return net;
     }
-    Arc::new(Meddler { net, dice: Dice::new(host.system.random()).into(), record: record.clone() })
+    intercept(net, Meddler { dice: Dice::new(host.system.random()).into(), record: record.clone() })
 }
 
 impl Market {

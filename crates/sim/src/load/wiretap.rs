@@ -5,19 +5,16 @@
 use std::{
     io,
     pin::Pin,
-    sync::Arc,
     task::{Context, Poll, ready},
 };
 
-use async_trait::async_trait;
-use meterline_host::{Listener, Net, Stream};
-use meterline_protocol::{PublicKey, SecretKey, hub::Request};
+use meterline_host::{Interceptor, Stream};
+use meterline_protocol::hub::Request;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
 use crate::record::Shared;
 
 pub struct Wiretap {
-    pub net: Arc<dyn Net>,
     pub record: Shared,
     /// The name under which the report counts this sender's submissions.
     pub tally: &'static str,
@@ -31,24 +28,13 @@ struct Tapped {
     unparsed: Vec<u8>,
 }
 
-#[async_trait]
-impl Net for Wiretap {
-    async fn listen(&self, address: &str, key: &SecretKey) -> io::Result<Box<dyn Listener>> {
-        self.net.listen(address, key).await
-    }
-
-    async fn dial(
-        &self,
-        address: &str,
-        theirs: PublicKey,
-        ours: Option<&SecretKey>,
-    ) -> io::Result<Stream> {
-        let stream = self.net.dial(address, theirs, ours).await?;
+impl Interceptor for Wiretap {
+    fn wrap(&self, address: &str, stream: Stream) -> Stream {
         if !address.starts_with("hub") {
-            return Ok(stream);
+            return stream;
         }
         let record = self.record.clone();
-        Ok(Box::new(Tapped { stream, record, tally: self.tally, unparsed: Vec::new() }))
+        Box::new(Tapped { stream, record, tally: self.tally, unparsed: Vec::new() })
     }
 }
 

@@ -3,33 +3,18 @@
 //! Replicas do not compare the signatures that they store, so only a validator can notice. It
 //! refuses the root, and another replica must offer it again. The damage is done on the way out.
 
-use std::{convert::Infallible, io, sync::Arc};
+use std::convert::Infallible;
 
-use async_trait::async_trait;
-use meterline_host::{Listener, Net, Stream, frame};
-use meterline_protocol::{
-    PublicKey, SecretKey,
-    validator::{MAX_FRAME, PairChanges, Request},
-};
+use meterline_host::{Interceptor, Stream, frame};
+use meterline_protocol::validator::{MAX_FRAME, PairChanges, Request};
 use tokio::io::{AsyncRead, AsyncWrite, copy, duplex, split};
 
-pub struct BitFlips(pub Arc<dyn Net>);
+pub struct BitFlips;
 
-#[async_trait]
-impl Net for BitFlips {
-    async fn listen(&self, address: &str, key: &SecretKey) -> io::Result<Box<dyn Listener>> {
-        self.0.listen(address, key).await
-    }
-
-    async fn dial(
-        &self,
-        address: &str,
-        theirs: PublicKey,
-        ours: Option<&SecretKey>,
-    ) -> io::Result<Stream> {
-        let stream = self.0.dial(address, theirs, ours).await?;
+impl Interceptor for BitFlips {
+    fn wrap(&self, address: &str, stream: Stream) -> Stream {
         if !address.starts_with("validator") {
-            return Ok(stream);
+            return stream;
         }
         let (mut from_validator, to_validator) = split(stream);
         let (near, far) = duplex(4096);
@@ -41,7 +26,7 @@ impl Net for BitFlips {
                 _ = damage(from_hub, to_validator) => {}
             }
         });
-        Ok(Box::new(near))
+        Box::new(near)
     }
 }
 
