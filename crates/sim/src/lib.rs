@@ -16,6 +16,7 @@ mod rare;
 mod record;
 mod relays;
 mod scenario;
+mod timetable;
 mod validators;
 mod world;
 
@@ -62,8 +63,8 @@ pub fn simulate(story: Story, seed: u64) -> Report {
     let violation = violation.map(|first| check::receipts(&record).err().unwrap_or(first));
     let mut counts = record.counts();
     counts.extend(run.nemesis.dealt.iter().map(|(harm, &count)| (format!("{harm:?}"), count)));
-    counts.extend(run.validators.dealt.clone());
-    counts.extend(run.relays.dealt.clone());
+    counts.extend(run.validators.faults.dealt.clone());
+    counts.extend(run.relays.faults.dealt.clone());
     Report { violation, fingerprint, counts }
 }
 

@@ -1,6 +1,7 @@
 //! Which faults a seed holds. They come in episodes, each aimed at one group.
 
 use meterline_protocol::HubId;
+use strum::VariantArray;
 
 use super::{amnesia, gray};
 use crate::{
@@ -10,8 +11,9 @@ use crate::{
     world::Millis,
 };
 
-/// What happens to one replica's machine, until it is undone.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+/// What happens to one replica's machine, until it is undone. Every run has at least one of the
+/// harms up to `Pause`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, VariantArray)]
 pub enum Harm {
     Stop,
     Kill,
@@ -21,8 +23,6 @@ pub enum Harm {
     Wipe,
     Rewind,
     Corrupt,
-    /// The replica is killed, and one sector of one of its files can never be read again.
-    Unreadable,
     Pause,
     /// Cut off from its fellow replicas: both ways, one way, or only from the leader.
     Isolate,
@@ -39,6 +39,8 @@ pub enum Harm {
     SkewClock,
     /// Long delays and heavy loss, everywhere.
     Storm,
+    /// The replica is killed, and one sector of one of its files can never be read again.
+    Unreadable,
     /// No sync returns.
     HungDisk,
     /// Connections made to it go silent, while those that it makes still work.
@@ -54,36 +56,6 @@ pub enum Harm {
 }
 
 use Harm::*;
-
-const HARMS: [Harm; 27] = [
-    Stop,
-    Kill,
-    PowerLoss,
-    Fuse,
-    Wipe,
-    Rewind,
-    Corrupt,
-    Pause,
-    Isolate,
-    Deafen,
-    Mute,
-    CutLeader,
-    CutOutside,
-    CutClients,
-    Reset,
-    SlowDisk,
-    FailingDisk,
-    FullDisk,
-    SkewClock,
-    Storm,
-    Unreadable,
-    HungDisk,
-    Firewall,
-    MtuHole,
-    HalfFlows,
-    HungCalls,
-    StallThread,
-];
 
 /// `rank` 0 is whoever leads when the episode begins; the others follow in a random order.
 #[derive(Clone, Copy, Debug)]
@@ -124,8 +96,9 @@ pub fn draw(settings: &Settings, dice: &mut Dice) -> Vec<Episode> {
         return vec![Episode { at: 6000, group: Group::Hub(HubId(0)), blows }];
     }
     // Leaving some harms out altogether lets the rest pile up in ways that a fair mix never would.
-    let mut harms: Vec<Harm> = HARMS.into_iter().filter(|_| dice.chance(0.5)).collect();
-    harms.push(dice.pick(&HARMS[..8]));
+    let mut harms: Vec<Harm> =
+        Harm::VARIANTS.iter().copied().filter(|_| dice.chance(0.5)).collect();
+    harms.push(dice.pick(&Harm::VARIANTS[..=Pause as usize]));
     harms.retain(|harm| !(settings.gentle && *harm == Storm));
     let groups: Vec<Group> = settings.groups().chain(settings.groups().take(1)).collect();
     let gap = dice.pick(&[1000, 3000, 8000]);

@@ -13,6 +13,7 @@ use crate::{
     load::net_to_hubs,
     record::Shared,
     scenario::{Group, Scenario},
+    timetable::Timetable,
     world::{Exit, MachineId, Paths, World},
 };
 
@@ -24,9 +25,7 @@ pub struct Relays {
     record: Shared,
     providers: MachineId,
     machines: Vec<MachineId>,
-    coming: Vec<Fault>,
-    active: Vec<Fault>,
-    pub dealt: BTreeMap<String, u64>,
+    pub faults: Timetable<Harm>,
 }
 
 impl Relays {
@@ -42,39 +41,30 @@ impl Relays {
             record: record.clone(),
             providers,
             machines: (0..script.keys.len()).map(|n| world.add(&format!("relay-{n}"))).collect(),
-            coming: script.faults.clone(),
-            active: Vec::new(),
-            dealt: BTreeMap::new(),
+            faults: Timetable::new("Relay", &script.faults),
         }
     }
 
     /// Begins and ends the faults that are due, and starts each relay that should be running.
     pub fn act(&mut self, world: &mut World, fleet: &Fleet) {
         let now = world.now();
-        for fault in Vec::from_iter(self.coming.extract_if(.., |fault| fault.from <= now)) {
-            tracing::info!(now, "{fault:?}");
-            *self.dealt.entry(format!("Relay{:?}", fault.harm)).or_default() += 1;
-            self.active.push(fault);
+        while let Some(fault) = self.faults.begin_next(now) {
             self.begin(fault, world, fleet);
-            self.reflect(fault.relay, world);
+            self.reflect(fault.node, world);
         }
-        for fault in Vec::from_iter(self.active.extract_if(.., |fault| fault.until <= now)) {
+        for fault in self.faults.end_due(now) {
             for (from, to) in self.cuts(fault, fleet) {
                 world.network.lock().heal(from, to);
             }
-            self.reflect(fault.relay, world);
+            self.reflect(fault.node, world);
         }
         for relay in 0..self.machines.len() {
             self.restart(relay, world);
         }
     }
 
-    fn find(&self, relay: usize, harm: Harm) -> Option<&Fault> {
-        self.active.iter().find(|fault| fault.relay == relay && fault.harm == harm)
-    }
-
     fn begin(&self, fault: Fault, world: &mut World, fleet: &Fleet) {
-        let machine = self.machines[fault.relay];
+        let machine = self.machines[fault.node];
         match fault.harm {
             Harm::Killed => world.kill(machine),
             Harm::PowerLoss => world.cut_power(machine),
@@ -98,7 +88,7 @@ impl Relays {
             Harm::Deaf => [hubs, fleet.machines(Group::Ledger), vec![self.providers]].concat(),
             _ => Vec::new(),
         };
-        let relay = self.machines[fault.relay];
+        let relay = self.machines[fault.node];
         let mut cuts = Vec::from_iter(others.iter().map(|&other| (other, relay)));
         if fault.harm != Harm::Deaf {
             cuts.extend(others.iter().map(|&other| (relay, other)));
@@ -108,8 +98,7 @@ impl Relays {
 
     /// Puts a relay's machine in the state that all the faults on it add up to.
     fn reflect(&self, relay: usize, world: &mut World) {
-        // The time at which a fault began is as good as a random draw.
-        let began = |harm| self.find(relay, harm).map(|fault| fault.from);
+        let began = |harm| self.faults.began(relay, harm);
         let machine = world.machine(self.machines[relay]);
         machine.paused = began(Harm::Paused).is_some();
         let stalled = began(Harm::StallThread).map(|_| machine.threads.names());
@@ -125,8 +114,8 @@ impl Relays {
 
     fn restart(&self, relay: usize, world: &mut World) {
         let machine = self.machines[relay];
-        let is_held_down = self.find(relay, Harm::Killed).or(self.find(relay, Harm::PowerLoss));
-        if is_held_down.is_some() || world.machine(machine).is_running() {
+        let is_held_down = self.faults.suffers(relay, &[Harm::Killed, Harm::PowerLoss]);
+        if is_held_down || world.machine(machine).is_running() {
             return;
         }
         let scenario = self.scenario.clone();

@@ -1,6 +1,7 @@
 //! Which relays a seed has, and which faults it deals to them.
 
 use meterline_protocol::{SecretKey, relay::RelayInfo};
+use strum::VariantArray;
 
 use crate::{dice::Dice, scenario::Settings, world::Millis};
 
@@ -9,7 +10,7 @@ pub const DEAD_HUB: std::ops::Range<Millis> = 10_000..22_000;
 /// That story's faults on relays begin once that hub is back.
 const FIRST_FAULT: Millis = DEAD_HUB.end + 6000;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, VariantArray)]
 pub enum Harm {
     Killed,
     PowerLoss,
@@ -30,32 +31,7 @@ pub enum Harm {
     StallThread,
 }
 
-use Harm::*;
-
-const HARMS: [Harm; 14] = [
-    Killed,
-    PowerLoss,
-    Paused,
-    CutFromHubs,
-    CutFromLedger,
-    CutFromProviders,
-    Deaf,
-    Reset,
-    Unlisted,
-    Firewall,
-    MtuHole,
-    HalfFlows,
-    HungCalls,
-    StallThread,
-];
-
-#[derive(Clone, Copy, Debug)]
-pub struct Fault {
-    pub from: Millis,
-    pub until: Millis,
-    pub relay: usize,
-    pub harm: Harm,
-}
+pub type Fault = crate::timetable::Fault<Harm>;
 
 #[derive(Clone, Debug, Default)]
 pub struct Script {
@@ -96,8 +72,8 @@ impl Script {
     /// The relays that the ledger should list at this time.
     pub fn listed_at(&self, now: Millis) -> Vec<RelayInfo> {
         let is_unlisted = |relay| {
-            let mut faults = self.faults.iter().filter(|it| it.harm == Unlisted);
-            faults.any(|it| it.relay == relay && (it.from..it.until).contains(&now))
+            let mut faults = self.faults.iter().filter(|it| it.harm == Harm::Unlisted);
+            faults.any(|it| it.node == relay && (it.from..it.until).contains(&now))
         };
         let infos = self.infos().into_iter().enumerate();
         infos.filter(|(relay, _)| !is_unlisted(*relay)).map(|(_, info)| info).collect()
@@ -123,11 +99,11 @@ impl Script {
 
     /// Deals one harm to one relay, or to all at once.
     fn strike(&mut self, from: Millis, until: Millis, dice: &mut Dice) {
-        let harm = dice.pick(&HARMS);
+        let harm = dice.pick(Harm::VARIANTS);
         let count = self.keys.len();
         let first = dice.index(count);
         for offset in 0..dice.pick(&[1, count]) {
-            self.faults.push(Fault { from, until, relay: (first + offset) % count, harm });
+            self.faults.push(Fault { from, until, node: (first + offset) % count, harm });
         }
     }
 }

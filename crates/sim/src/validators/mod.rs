@@ -3,7 +3,7 @@
 mod bit_flips;
 mod script;
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::sync::Arc;
 
 use meterline_host::Host;
 use meterline_liar::validator::Lie;
@@ -15,6 +15,7 @@ use crate::{
     dice::Dice,
     fleet::{Fleet, RESTART_AFTER},
     scenario::{Group, Scenario},
+    timetable::Timetable,
     world::{Exit, Image, MachineId, Millis, Paths, World},
 };
 
@@ -38,11 +39,9 @@ pub struct Validators {
     scenario: Arc<Scenario>,
     dice: Dice,
     nodes: Vec<Node>,
-    coming: Vec<Fault>,
-    active: Vec<Fault>,
     /// The replica of each hub that [`Harm::CutFromOneReplica`] cuts off.
     cut_replica: usize,
-    pub dealt: BTreeMap<String, u64>,
+    pub faults: Timetable<Harm>,
 }
 
 struct Node {
@@ -63,31 +62,29 @@ impl Validators {
             world.machine(machine).drive.trouble(|disk| disk.sync_ms = scenario.settings.sync_ms);
             nodes.push(Node { machine, restart_at: 0, is_lying: false, backup: Image::default() });
         }
-        let flips = scenario.validator_script.flips_bits.map(|_| ("HubBitFlips".into(), 1));
+        let mut faults = Timetable::new("Validator", &scenario.validator_script.faults);
+        if scenario.validator_script.flips_bits.is_some() {
+            faults.dealt.insert("HubBitFlips".into(), 1);
+        }
         Self {
             cut_replica: dice.index(scenario.settings.hub_replicas),
-            coming: scenario.validator_script.faults.clone(),
             scenario: scenario.clone(),
             dice,
             nodes,
-            active: Vec::new(),
-            dealt: flips.into_iter().collect(),
+            faults,
         }
     }
 
     /// Begins and ends the faults that are due, and starts each validator that should be running.
     pub fn act(&mut self, world: &mut World, fleet: &Fleet) {
         let now = world.now();
-        for fault in Vec::from_iter(self.coming.extract_if(.., |fault| fault.from <= now)) {
-            tracing::info!(now, "{fault:?}");
-            *self.dealt.entry(format!("Validator{:?}", fault.harm)).or_default() += 1;
-            self.active.push(fault);
+        while let Some(fault) = self.faults.begin_next(now) {
             self.begin(fault, world, fleet);
-            self.reflect(fault.validator, world);
+            self.reflect(fault.node, world);
         }
-        for fault in Vec::from_iter(self.active.extract_if(.., |fault| fault.until <= now)) {
+        for fault in self.faults.end_due(now) {
             self.end(fault, world, fleet);
-            self.reflect(fault.validator, world);
+            self.reflect(fault.node, world);
         }
         for index in 0..self.nodes.len() {
             // About every four seconds, so that a rewind can land at any point of an epoch.
@@ -116,12 +113,8 @@ impl Validators {
         Ok(())
     }
 
-    fn suffers(&self, validator: usize, harms: &[Harm]) -> bool {
-        self.active.iter().any(|fault| fault.validator == validator && harms.contains(&fault.harm))
-    }
-
     fn begin(&mut self, fault: Fault, world: &mut World, fleet: &Fleet) {
-        let node = &self.nodes[fault.validator];
+        let node = &self.nodes[fault.node];
         let drive = world.machine(node.machine).drive.clone();
         if matches!(fault.harm, Harm::Dead | Harm::Wiped | Harm::Rewound | Harm::Corrupted) {
             world.kill(node.machine);
@@ -142,7 +135,7 @@ impl Validators {
     }
 
     fn end(&self, fault: Fault, world: &mut World, fleet: &Fleet) {
-        let machine = self.nodes[fault.validator].machine;
+        let machine = self.nodes[fault.node].machine;
         if fault.harm == Harm::Fuse {
             world.machine(machine).drive.light_fuse(None);
         }
@@ -166,22 +159,18 @@ impl Validators {
     /// Puts a validator's machine in the state that all the faults on it add up to.
     fn reflect(&self, validator: usize, world: &mut World) {
         let node = &self.nodes[validator];
-        if node.is_lying != self.suffers(validator, &[Harm::Lying]) {
+        if node.is_lying != self.faults.suffers(validator, &[Harm::Lying]) {
             world.kill(node.machine);
         }
         let machine = world.machine(node.machine);
-        machine.paused = self.suffers(validator, &[Harm::Paused]);
-        let is_slow = self.suffers(validator, &[Harm::SlowDisk]);
+        machine.paused = self.faults.suffers(validator, &[Harm::Paused]);
+        let is_slow = self.faults.suffers(validator, &[Harm::SlowDisk]);
         machine.drive.trouble(|trouble| {
             trouble.sync_ms = if is_slow { SLOW_SYNC } else { self.scenario.settings.sync_ms };
-            trouble.failing = self.suffers(validator, &[Harm::FailingDisk]);
-            trouble.hung = self.suffers(validator, &[Harm::HungDisk]);
+            trouble.failing = self.faults.suffers(validator, &[Harm::FailingDisk]);
+            trouble.hung = self.faults.suffers(validator, &[Harm::HungDisk]);
         });
-        let began = |harm| {
-            let is_it = |fault: &&Fault| fault.validator == validator && fault.harm == harm;
-            self.active.iter().find(is_it).map(|fault| fault.from)
-        };
-        // The time at which a fault began is as good as a random draw.
+        let began = |harm| self.faults.began(validator, harm);
         let names = machine.threads.names();
         let stalled = began(Harm::StallThread)
             .and_then(|from| names.get((from as usize).checked_rem(names.len())?).cloned());
@@ -198,12 +187,13 @@ impl Validators {
     fn restart(&mut self, index: usize, world: &mut World) {
         use Harm::*;
         let machine = self.nodes[index].machine;
-        let is_held_down = self.suffers(index, &[Dead, PowerLoss, Wiped, Rewound, Corrupted]);
+        let is_held_down =
+            self.faults.suffers(index, &[Dead, PowerLoss, Wiped, Rewound, Corrupted]);
         let is_due = self.nodes[index].restart_at <= world.now();
         if is_held_down || !is_due || world.machine(machine).is_running() {
             return;
         }
-        let is_lying = self.suffers(index, &[Lying]);
+        let is_lying = self.faults.suffers(index, &[Lying]);
         self.nodes[index].is_lying = is_lying;
         world.machine(machine).drive.forget_failures();
         let scenario = self.scenario.clone();

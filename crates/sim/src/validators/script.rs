@@ -58,13 +58,7 @@ const PASSING: [Harm; 14] = [
 ];
 const LOSSES: [Harm; 3] = [Wiped, Rewound, Corrupted];
 
-#[derive(Clone, Copy, Debug)]
-pub struct Fault {
-    pub from: Millis,
-    pub until: Millis,
-    pub validator: usize,
-    pub harm: Harm,
-}
+pub type Fault = crate::timetable::Fault<Harm>;
 
 #[derive(Clone, Debug, Default)]
 pub struct Script {
@@ -88,8 +82,12 @@ impl Script {
             script.add_one_outage(bad, settings.calm_at, dice);
             script.replaced = dice.chance(0.5).then(|| dice.index(COUNT));
             if dice.chance(0.5) {
-                let cut =
-                    |validator| Fault { from: 0, until: NEVER, validator, harm: CutFromOneReplica };
+                let cut = |validator| Fault {
+                    from: 0,
+                    until: NEVER,
+                    node: validator,
+                    harm: CutFromOneReplica,
+                };
                 script.faults.extend((0..COUNT).map(cut));
             } else if dice.chance(0.5) {
                 script.flips_bits = Some(dice.index(settings.hub_replicas));
@@ -113,11 +111,11 @@ impl Script {
     /// Whether this validator is still faulty when the run ends.
     pub fn is_lost(&self, validator: usize) -> bool {
         let lasting = |fault: &&Fault| fault.until == NEVER && fault.harm != CutFromOneReplica;
-        self.faults.iter().filter(lasting).any(|fault| fault.validator == validator)
+        self.faults.iter().filter(lasting).any(|fault| fault.node == validator)
     }
 
     fn add(&mut self, validator: usize, harm: Harm, from: Millis, until: Millis) {
-        self.faults.push(Fault { from, until, validator, harm });
+        self.faults.push(Fault { from, until, node: validator, harm });
     }
 
     /// Deals the bad validator one fault after another.
