@@ -14,9 +14,10 @@ use tokio::sync::{Mutex, mpsc, watch};
 use crate::{
     HubCounters, Node,
     connection::{Connection, Failure},
+    hedge::Hedge,
     ledger::retry,
     offer,
-    refill::{self, PeerProgress, RefillsGiven},
+    refill::{self, RefillsGiven},
     storage::Storage,
 };
 
@@ -37,7 +38,8 @@ pub(crate) struct ServedHub {
     pub sending: Mutex<()>,
     /// Whether the feed has been read up to date and the store has been loaded.
     pub is_loaded: watch::Sender<bool>,
-    pub peer_progress: parking_lot::Mutex<PeerProgress>,
+    /// Present while the other validators are being asked for a refill.
+    pub hedge: parking_lot::Mutex<Option<Hedge>>,
     pub refills_given: RefillsGiven,
     pub counters: parking_lot::Mutex<HubCounters>,
     callers: mpsc::Sender<Caller>,
@@ -58,7 +60,7 @@ impl ServedHub {
             info: watch::Sender::new(info),
             sending: Mutex::new(()),
             is_loaded: watch::Sender::new(false),
-            peer_progress: parking_lot::Mutex::default(),
+            hedge: parking_lot::Mutex::default(),
             refills_given: RefillsGiven::default(),
             counters: parking_lot::Mutex::default(),
             callers,

@@ -1,16 +1,10 @@
 //! Refills: how a validator that lacks the ledger's newest root gets its leaves (S2).
 //!
-//! It asks the other validators first, and takes the hub's leaves only if none of them can help.
+//! It asks the other validators first, and takes the hub's leaves only if too few of them help.
 //! Each refill ends at a root on the ledger, and is checked against it. If more roots have landed
 //! meanwhile, the next refill carries only their changes, so a long one need never start again.
 
-use std::{
-    collections::{BTreeMap, VecDeque},
-    convert::Infallible,
-    io, mem,
-    sync::Arc,
-    time::Duration,
-};
+use std::{collections::BTreeMap, convert::Infallible, io, mem, sync::Arc, time::Duration};
 
 use futures_util::{StreamExt, stream::FuturesUnordered};
 use meterline_protocol::{
@@ -18,16 +12,17 @@ use meterline_protocol::{
     ledger::ValidatorInfo,
     validator::{Leaves, Refusal, Reply, Request, Stage},
 };
-use meterline_validator_core::{Export, Snapshot, TreeBuilder};
+use meterline_validator_core::{Export, TreeBuilder};
 use parking_lot::Mutex;
 use tokio::{
-    sync::{Notify, oneshot},
+    sync::oneshot,
     time::{Instant, sleep, timeout},
 };
 
 use crate::{
     Node,
     connection::{Connection, Failure, Reader, Writer},
+    hedge::{Hedge, Progress, RETRY_DELAY},
     hub::{self, ServedHub},
 };
 
@@ -37,127 +32,81 @@ const DIAL_TIMEOUT: Duration = Duration::from_secs(3);
 /// How long either side waits to read a root on the ledger that the other has already read.
 const LEDGER_LAG: Duration = Duration::from_secs(2);
 /// The time first allowed for a refill, so that a lying peer cannot prolong one for ever. It doubles
-/// after each round of the peers in which one ran out of time.
+/// whenever a refill runs out of time.
 const FIRST_TIMEOUT: Duration = Duration::from_secs(60);
-/// Once no peer has sent any leaves for this long, another peer is asked, and the hub's are welcome.
-const PEER_SILENCE: Duration = Duration::from_secs(3);
-const RETRY_DELAY: Duration = Duration::from_millis(500);
-
-/// How the other validators are doing at refilling this one.
-#[derive(Clone, Copy, Default)]
-pub(crate) enum PeerProgress {
-    /// They are not being asked.
-    #[default]
-    Idle,
-    /// They were first asked, or last sent leaves, at this time.
-    Since(Instant),
-    /// Each has been asked in vain. They are still being asked, but no longer hold the hub back.
-    Failed,
-}
-
-impl PeerProgress {
-    fn needs_hub(self) -> bool {
-        match self {
-            Self::Idle => false,
-            Self::Since(time) => time.elapsed() >= PEER_SILENCE,
-            Self::Failed => true,
-        }
-    }
-
-    fn restart_clock(&mut self) {
-        if !matches!(self, Self::Failed) {
-            *self = Self::Since(Instant::now());
-        }
-    }
-}
 
 /// Refills from the other validators whenever the newest root is missing. It never returns.
 pub(crate) async fn from_peers(node: &Node, hub: &ServedHub) {
-    // A peer is asked first for as long as it brings this validator up to date. Starting at random
-    // spreads the load.
+    // The peer that last gave a refill is asked first. Starting at random spreads the load.
     let mut favourite = usize::from(node.host.system.random() as u8);
     loop {
         hub.wait_until(|state| state.needs_refill()).await;
-        let held = hub.state.borrow().held().epoch();
+        // Only the newest root ends the requests. If any older one did, a lying peer could end an
+        // honest peer's long refill again and again, by giving one old root at a time.
         tokio::select! {
             biased;
-            () = hub.wait_until(|state| state.held().epoch() > held) => {}
+            () = hub.wait_until(|state| !state.needs_refill()) => {}
             never = keep_asking(node, hub, &mut favourite) => match never {},
         }
-        *hub.peer_progress.lock() = PeerProgress::Idle;
-        // A lying peer could give one old root at a time, more slowly than new ones land.
-        if hub.state.borrow().needs_refill() {
-            favourite += 1;
-        }
+        *hub.hedge.lock() = None;
     }
 }
 
-/// Asks the peers in rounds, until the caller sees that a refill has succeeded.
+/// Asks the peers that the [`Hedge`] chooses, until the caller sees that the newest root is held.
 async fn keep_asking(node: &Node, hub: &ServedHub, favourite: &mut usize) -> Infallible {
     drop(timeout(OFFER_GRACE, hub.sending.lock()).await);
-    hub.peer_progress.lock().restart_clock();
-    let mut allowed = FIRST_TIMEOUT;
-    loop {
-        if ask_each_peer(node, hub, favourite, &mut allowed).await.is_none() {
-            *hub.peer_progress.lock() = PeerProgress::Failed;
-        }
-        sleep(RETRY_DELAY).await;
-    }
-}
-
-/// Asks the peers one after another, until one has helped. Returns `None` if none has.
-///
-/// The requests are hedged: while no leaves arrive, the next peer is asked too. Otherwise a peer
-/// that only says that it is working would keep this validator empty for a minute.
-async fn ask_each_peer(
-    node: &Node,
-    hub: &ServedHub,
-    favourite: &mut usize,
-    allowed: &mut Duration,
-) -> Option<()> {
-    let info = hub.info.borrow().clone();
-    let peers: Vec<_> = hub::validators(&info).filter(|it| it.key != node.key.public()).collect();
-    let limit = *allowed;
-    let leaves_came = Notify::new();
-    let ask = async |turn: usize| {
-        let peer = peers[turn % peers.len()];
-        (turn, peer, timeout(limit, fetch(node, hub, peer, &leaves_came)).await)
+    let may_be_faulty = {
+        let info = hub.info.borrow();
+        info.validators.len().saturating_sub(info.quorum.into())
     };
-    let mut turns = *favourite..*favourite + peers.len();
-    let mut failed = VecDeque::new();
-    let mut asking = FuturesUnordered::from_iter(turns.next().map(ask));
-    while !asking.is_empty() {
+    *hub.hedge.lock() = Some(Hedge::new(Instant::now(), may_be_faulty));
+    let ask = async |(place, peer): (usize, ValidatorInfo), limit: Duration| {
+        let fetched = timeout(limit, fetch(node, hub, &peer)).await;
+        note(hub, &peer, Progress::Ended(Instant::now()));
+        if let Ok(Err(failure)) = &fetched {
+            tracing::info!("{} cannot refill hub {}: {failure}", peer.address, hub.id);
+        }
+        (place, fetched.or(Err(limit)))
+    };
+    let mut allowed = FIRST_TIMEOUT;
+    let mut asking = FuturesUnordered::new();
+    loop {
+        while hub.state.borrow().needs_refill()
+            && let Some(peer) = next_peer(node, hub, *favourite)
+        {
+            asking.push(ask(peer, allowed));
+        }
         tokio::select! {
             biased;
-            Some((turn, peer, fetched)) = asking.next() => match fetched {
-                Ok(Ok(())) => {
-                    *favourite = turn;
-                    return Some(());
-                }
-                Ok(Err(failure)) => {
-                    tracing::info!("{} cannot refill hub {}: {failure}", peer.address, hub.id);
-                    failed.push_back(turn);
-                }
-                Err(_) => *allowed = limit.saturating_mul(2),
+            Some((place, fetched)) = asking.next() => match fetched {
+                Ok(Ok(())) => *favourite = place,
+                Ok(Err(_)) => {}
+                Err(limit) => allowed = allowed.max(limit.saturating_mul(2)),
             },
-            () = leaves_came.notified() => continue,
-            () = sleep(PEER_SILENCE) => {
-                // A peer that has failed may be back before the silent one times out.
-                asking.extend(turns.next().or_else(|| failed.pop_front()).map(ask));
-                continue;
-            }
+            () = sleep(RETRY_DELAY) => {}
         }
-        asking.extend(turns.next().map(ask));
     }
-    None
 }
 
-async fn fetch(
-    node: &Node,
-    hub: &ServedHub,
-    peer: &ValidatorInfo,
-    leaves_came: &Notify,
-) -> Result<(), Failure> {
+/// The peer to ask now, if there is one, and its place among the peers.
+fn next_peer(node: &Node, hub: &ServedHub, favourite: usize) -> Option<(usize, ValidatorInfo)> {
+    let info = hub.info.borrow();
+    let peers = hub::validators(&info).filter(|it| it.key != node.key.public());
+    let mut peers: Vec<_> = peers.enumerate().collect();
+    let first = favourite.checked_rem(peers.len()).unwrap_or(0);
+    peers.rotate_left(first);
+    let keys: Vec<_> = peers.iter().map(|(_, peer)| peer.key).collect();
+    let (place, peer) = peers[hub.hedge.lock().as_mut()?.ask_next(&keys, Instant::now())?];
+    Some((place, peer.clone()))
+}
+
+fn note(hub: &ServedHub, peer: &ValidatorInfo, progress: Progress) {
+    if let Some(hedge) = hub.hedge.lock().as_mut() {
+        hedge.note(peer.key, progress);
+    }
+}
+
+async fn fetch(node: &Node, hub: &ServedHub, peer: &ValidatorInfo) -> Result<(), Failure> {
     let dial = node.host.net.dial(&peer.address, peer.key, Some(&node.key));
     let stream = timeout(DIAL_TIMEOUT, dial).await.map_err(io::Error::from)??;
     let Connection { mut reader, mut writer } = Connection::new(stream);
@@ -165,21 +114,26 @@ async fn fetch(
     writer
         .send(&Request::Hello { version: VERSION, ledger: node.ledger.id(), hub: hub.id })
         .await?;
-    writer.send(&Request::Refill { have: refill.base.epoch() }).await?;
+    writer.send(&Request::Refill { have: refill.base_epoch }).await?;
     loop {
         let reply = reader.next().await?;
         hub.counters.lock().bytes_received += mem::take(&mut reader.bytes);
         match reply {
             Reply::Working(_) => {}
             Reply::Leaves(leaves) => {
-                hub.peer_progress.lock().restart_clock();
-                leaves_came.notify_one();
+                note(hub, peer, Progress::Hashing);
                 refill.add(&leaves).await?;
+                note(hub, peer, Progress::SentLeaves(Instant::now()));
             }
-            Reply::RefillEnd(root) => return refill.finish(root).await,
+            Reply::RefillEnd(root) => {
+                note(hub, peer, Progress::Hashing);
+                return refill.finish(root).await;
+            }
             Reply::Refused(refusal) => return Err(refusal.into()),
             _ => return Err(Failure::out_of_place()),
         }
+        // A peer that floods this validator with frames must not keep the others from being read.
+        tokio::task::yield_now().await;
     }
 }
 
@@ -191,18 +145,18 @@ pub(crate) async fn from_hub(
 ) -> Result<(), Failure> {
     let _turn = writer.while_working(Stage::Waiting, hub.sending.lock()).await;
     let status = hub.state.borrow().status();
-    if status.held >= status.newest || !hub.peer_progress.lock().needs_hub() {
+    let needs_hub = hub.hedge.lock().as_ref().is_some_and(|it| it.needs_hub(Instant::now()));
+    if status.held >= status.newest || !needs_hub {
         return Ok(writer.send(&Reply::Status(status)).await?);
     }
     let refill = Refill::begin(node, hub);
-    writer.send(&Reply::SendRefill { have: refill.base.epoch() }).await?;
-    let held = refill.base.epoch();
+    writer.send(&Reply::SendRefill { have: refill.base_epoch }).await?;
     let receive = async {
         tokio::select! {
             biased;
             received = receive_from_hub(reader, refill) => received,
             // A peer has been quicker. The hub's offers must not wait for the rest of this refill.
-            () = hub.wait_until(|state| state.held().epoch() > held && !state.needs_refill()) => {
+            () = hub.wait_until(|state| !state.needs_refill()) => {
                 Err(Refusal::Stale { newest: hub.state.borrow().status().newest }.into())
             }
         }
@@ -225,14 +179,16 @@ async fn receive_from_hub(reader: &mut Reader, mut refill: Refill<'_>) -> Result
 struct Refill<'a> {
     node: &'a Node,
     hub: &'a ServedHub,
-    base: Arc<Snapshot>,
+    /// The epoch of the root that the validator held when the refill began.
+    base_epoch: Epoch,
     builder: TreeBuilder,
 }
 
 impl<'a> Refill<'a> {
     fn begin(node: &'a Node, hub: &'a ServedHub) -> Self {
         let state = hub.state.borrow();
-        Self { node, hub, base: state.held().clone(), builder: state.begin_refill(state.held()) }
+        let held = state.held();
+        Self { node, hub, base_epoch: held.epoch(), builder: state.begin_refill(held) }
     }
 
     async fn add(&mut self, leaves: &Leaves) -> Result<(), Refusal> {
@@ -246,18 +202,23 @@ impl<'a> Refill<'a> {
     }
 
     async fn finish(self, root: Root) -> Result<(), Failure> {
-        let Self { node, hub, base, builder } = self;
+        let Self { node, hub, base_epoch, builder } = self;
         let _ = timeout(LEDGER_LAG, hub.wait_until(|it| it.status().newest >= root.epoch)).await;
-        if root.epoch <= base.epoch() || hub.state.borrow().root_id(root.epoch) != Some(root.id()) {
+        if root.epoch <= base_epoch || hub.state.borrow().root_id(root.epoch) != Some(root.id()) {
             return Err(Refusal::WrongLeaves.into());
         }
         let leaves =
             node.workers.finish(hub.id, builder, root).await.or(Err(Refusal::WrongLeaves))?;
+        let held = hub.state.borrow().held().clone();
+        if held.epoch() >= root.epoch {
+            // Another source has been quicker.
+            return Ok(());
+        }
         // If the store fails, the leaves still serve proofs, and maintenance writes them later.
-        let _ = hub.storage.save(hub, &base, &leaves).await;
+        let _ = hub.storage.save(hub, &held, &leaves).await;
         hub.counters.lock().refills += 1;
         hub.update(|state| state.adopt(leaves));
-        tracing::debug!("refilled hub {} from epoch {} to {}", hub.id, base.epoch(), root.epoch);
+        tracing::debug!("refilled hub {} from epoch {} to {}", hub.id, held.epoch(), root.epoch);
         Ok(())
     }
 }

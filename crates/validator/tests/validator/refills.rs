@@ -7,6 +7,7 @@ use meterline_protocol::{
     AccountIndex, Amount, Hash, ProviderId, Root,
     validator::{HEARTBEAT, Leaves, MAX_FRAME, PairTotals, Refusal, Reply, Request, Stage},
 };
+use tokio::task::JoinHandle;
 
 use crate::{
     Fleet, HUB, assert_proves,
@@ -279,4 +280,58 @@ async fn a_peer_that_only_says_it_is_working_does_not_hold_up_a_refill() {
     let refilled = fleet.validators[0].until_it_holds(&root);
     tokio::time::timeout(Duration::from_secs(30), refilled).await.expect("it waited for the liar");
     stalling.abort();
+}
+
+/// Accepts validator 0's request for a refill in the place of validator 1, and returns the task that
+/// sends `leaves` again and again. They are true leaves, so only the missing end gives the liar away.
+async fn start_beside_a_trickling_peer(fleet: &mut Fleet, leaves: Leaves) -> JoinHandle<()> {
+    let liar = &fleet.validators[1];
+    let mut listener = Tls::default().listen(&liar.info.address, &liar.key).await.unwrap();
+    fleet.start(0).await;
+    let mut stream = listener.accept().await.secure().await.unwrap().0;
+    tokio::spawn(async move {
+        while frame::send(&mut stream, &Reply::Leaves(leaves.clone())).await.is_ok() {
+            tokio::time::sleep(HEARTBEAT / 10).await;
+        }
+    })
+}
+
+#[tokio::test]
+async fn a_peer_that_trickles_leaves_does_not_hold_up_a_refill_from_another() {
+    let mut fleet = Fleet::new(3);
+    fleet.start(2).await;
+    let offer = fleet.seal(HUB);
+    fleet.validators[2].offer(offer.root, &offer.frames(16)).await.unwrap();
+    fleet.ledger.post(offer.root);
+    fleet.validators[2].until_it_holds(&offer.root).await;
+
+    // The honest peer is away until the liar has been asked.
+    fleet.validators[2].kill().await;
+    let [_, pairs] = leaves_of(&offer, 0);
+    let trickling = start_beside_a_trickling_peer(&mut fleet, pairs).await;
+    fleet.start(2).await;
+    // The liar's own request times out only after a minute.
+    let refilled = fleet.validators[0].until_it_holds(&offer.root);
+    tokio::time::timeout(Duration::from_secs(30), refilled).await.expect("it waited for the liar");
+    trickling.abort();
+}
+
+#[tokio::test]
+async fn a_peer_that_trickles_leaves_does_not_hold_up_a_refill_from_the_hub() {
+    let mut fleet = Fleet::new(3);
+    let offer = fleet.seal(HUB);
+    fleet.ledger.post(offer.root);
+    let [_, pairs] = leaves_of(&offer, 0);
+    let trickling = start_beside_a_trickling_peer(&mut fleet, pairs).await;
+
+    let asked = fleet.validators[0].until_it_asks_the_hub();
+    let asked = tokio::time::timeout(Duration::from_secs(30), asked).await;
+    let mut hub = asked.expect("it waited for the liar");
+    for frame in leaves_of(&offer, 0) {
+        hub.send(&Request::Leaves(frame)).await;
+    }
+    hub.send(&Request::RefillEnd(offer.root)).await;
+    assert_eq!(hub.reply().await, Ok(Reply::Refilled));
+    assert_proves(&fleet.validators[0], &offer.root).await;
+    trickling.abort();
 }
