@@ -45,8 +45,8 @@ def compile_probes(project, scratch):
     shutil.copytree(project / "crates/verify/src/lanes", lanes, dirs_exist_ok=True, copy_function=shutil.copy)
     shutil.copy(project / "Cargo.lock", scratch)
     (scratch / "Cargo.toml").write_text(MANIFEST)
-    (scratch / "src/lib.rs").write_text("#![allow(warnings)] type Verify = fn(); mod lanes;")
-    (lanes / "mod.rs").write_text("mod field; mod scalar; fn verify<F>() {}")
+    (scratch / "src/lib.rs").write_text("#![allow(warnings)] type Routines = (); mod lanes;")
+    (lanes / "mod.rs").write_text("mod field; mod scalar; fn routines<F>() {}")
     for name, features in FEATURES.items():
         probes = (PROBES % ("Serial" if name == "serial" else "Tight")).replace("NAME", name)
         with open(lanes / f"field/{name}.rs", "a") as file:

@@ -10,8 +10,10 @@ use meterline_verify::{Check, Key, Verifier};
 
 use crate::{Snapshot, builder::Bounds};
 
-/// How many signatures are verified together. Their key tables, of 6.6 KB each, are then dropped.
-const BATCH: usize = 256;
+/// Batch verification has a fixed cost, and fewer signatures than this are cheaper to check singly.
+const SMALLEST_BATCH: usize = 64;
+/// How many signatures are checked singly at a time. Their key tables, of 6.6 KB each, are then dropped.
+const SINGLY: usize = 256;
 
 /// All that is needed to check the pairs of one offered root.
 pub struct VoucherChecker {
@@ -54,33 +56,46 @@ impl VoucherChecker {
                 vouchers.push(change);
             }
         }
-        for batch in vouchers.chunks(BATCH) {
-            self.verify(batch)?;
-        }
+        self.verify(&vouchers)?;
         let key = |change: &PairChange| (change.account, change.provider);
         let span = changes.first().zip(changes.last()).map(|(first, last)| [key(first), key(last)]);
         Ok(CheckedPairs { span, count: changes.len() as u64, risen })
     }
 
     /// Verifies by ZIP-215, exactly as the hub did. A stricter rule would refuse honest roots.
-    fn verify(&self, batch: &[&PairChange]) -> Result<(), FalseRoot> {
-        let by_account = || batch.chunk_by(|a, b| a.account == b.account);
+    ///
+    /// One equation settles a frame of good vouchers. Only single checks ever refuse one.
+    fn verify(&self, vouchers: &[&PairChange]) -> Result<(), FalseRoot> {
+        if vouchers.len() >= SMALLEST_BATCH
+            && self.with_checks(vouchers, |checks| Verifier::new().all_hold(checks))
+        {
+            return Ok(());
+        }
+        for some in vouchers.chunks(SINGLY) {
+            let mut verdicts = Vec::new();
+            self.with_checks(some, |checks| {
+                Verifier::new().verify(checks, &mut verdicts);
+            });
+            if let Some(place) = verdicts.iter().position(|is_valid| !is_valid) {
+                let &PairChange { account, provider, .. } = some[place];
+                return Err(FalseRoot::BadVoucher { account, provider });
+            }
+        }
+        Ok(())
+    }
+
+    /// Calls `verify` with a check for each voucher. The checks borrow keys that last only that long.
+    fn with_checks<T>(&self, vouchers: &[&PairChange], verify: impl FnOnce(&[Check]) -> T) -> T {
+        let by_account = || vouchers.chunk_by(|a, b| a.account == b.account);
         let signer = |run: &[&PairChange]| &self.signers[run[0].account.0 as usize];
         let keys: Vec<Key> = by_account().map(|run| Key::registered(&signer(run).0)).collect();
         let key_of_each =
             by_account().zip(&keys).flat_map(|(run, key)| run.iter().map(move |_| key));
-        let messages: Vec<_> = batch.iter().map(|change| self.message(change)).collect();
-        let checks: Vec<Check> = (batch.iter().zip(&messages).zip(key_of_each))
+        let messages: Vec<_> = vouchers.iter().map(|change| self.message(change)).collect();
+        let checks: Vec<Check> = (vouchers.iter().zip(&messages).zip(key_of_each))
             .map(|((change, message), key)| Check { key, message, signature: &change.signature.0 })
             .collect();
-        let mut verdicts = Vec::new();
-        Verifier::new().verify(&checks, &mut verdicts);
-        match verdicts.iter().position(|is_valid| !is_valid).map(|place| batch[place]) {
-            None => Ok(()),
-            Some(&PairChange { account, provider, .. }) => {
-                Err(FalseRoot::BadVoucher { account, provider })
-            }
-        }
+        verify(&checks)
     }
 
     fn message(&self, change: &PairChange) -> [u8; 31] {

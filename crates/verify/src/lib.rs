@@ -4,6 +4,9 @@
 //! the batch. With a table for each key, a processor checks eight signatures side by side on
 //! AVX-512 IFMA, four on AVX2, or one at a time (`lanes`). The last resort is a library (`portable`).
 //!
+//! A caller that needs only one verdict for thousands of signatures has a cheaper way, which needs no
+//! tables: [`Verifier::all_hold`].
+//!
 //! Nothing here is secret, so nothing needs to run in constant time.
 
 mod lanes;
@@ -17,8 +20,7 @@ use curve25519_dalek::edwards::CompressedEdwardsY;
 /// and may leave it holding a table of 6 KiB that makes the later ones fast.
 ///
 /// A caller with too many keys to keep, such as a validator, should group its signatures by key,
-/// make each key with [`Key::registered`], check a few hundred signatures at a time, and then drop
-/// those keys. Tables are built several at once, so a batch should hold several keys.
+/// make each key with [`Key::registered`], and ask [`Verifier::all_hold`].
 pub struct Key {
     bytes: [u8; 32],
     table: lanes::LazyTable,
@@ -56,13 +58,18 @@ pub struct Check<'a> {
     pub signature: &'a [u8; 64],
 }
 
-/// Sets the verdicts of the checks that hold.
-type Verify = fn(&[Check], &mut [bool]);
+/// The code for one kind of processor.
+#[derive(Clone, Copy)]
+struct Routines {
+    /// Sets the verdicts of the checks that hold.
+    verify: fn(&[Check], &mut [bool]),
+    all_hold: fn(&[Check]) -> bool,
+}
 
 /// Checks signatures.
 pub struct Verifier {
     backend: &'static str,
-    verify: Verify,
+    routines: Routines,
 }
 
 impl Verifier {
@@ -79,11 +86,11 @@ impl Verifier {
             #[cfg(target_arch = "x86_64")]
             ("avx2", lanes::avx2::detect()),
             ("serial", lanes::serial()),
-            ("ed25519-zebra", Some(portable::verify as Verify)),
+            ("ed25519-zebra", Some(portable::ROUTINES)),
         ];
         backends
             .into_iter()
-            .filter_map(|(backend, verify)| Some(Verifier { backend, verify: verify? }))
+            .filter_map(|(backend, routines)| Some(Verifier { backend, routines: routines? }))
     }
 
     /// What [`Verifier::new`] chooses on this machine, for logs and reports.
@@ -107,7 +114,15 @@ impl Verifier {
     pub fn verify(&mut self, checks: &[Check], verdicts: &mut Vec<bool>) {
         verdicts.clear();
         verdicts.resize(checks.len(), false);
-        (self.verify)(checks, verdicts);
+        (self.routines.verify)(checks, verdicts);
+    }
+
+    /// Whether [`Self::verify`] would accept every check, by batch verification.
+    ///
+    /// It builds no tables, and merges the work of neighbouring checks under one key. For thousands of
+    /// checks it costs less than half as much as `verify` with new keys. For a few dozen it costs more.
+    pub fn all_hold(&mut self, checks: &[Check]) -> bool {
+        (self.routines.all_hold)(checks)
     }
 }
 

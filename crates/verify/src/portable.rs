@@ -5,7 +5,9 @@ use ed25519_zebra::batch;
 use rand_chacha::{ChaCha20Rng, rand_core::SeedableRng};
 use sha2::{Digest, Sha256};
 
-use crate::Check;
+use crate::{Check, Routines};
+
+pub(crate) const ROUTINES: Routines = Routines { verify, all_hold };
 
 /// Below this many signatures the equation costs more than it saves.
 const SMALLEST_BATCH: usize = 3;
@@ -29,7 +31,7 @@ fn item(check: &Check) -> batch::Item {
 
 /// The equation's weights must not be known to whoever chose the signatures. Drawing them from a
 /// hash of the whole batch ensures that without a source of randomness.
-fn weights(checks: &[Check]) -> ChaCha20Rng {
+pub fn weights(checks: &[Check]) -> ChaCha20Rng {
     let mut hash = Sha256::new();
     for Check { key, message, signature } in checks {
         for part in [&key.bytes[..], &signature[..], &(message.len() as u64).to_le_bytes(), message]

@@ -3,6 +3,7 @@
 mod false_roots;
 mod holding;
 mod honest_roots;
+mod large_frames;
 mod world;
 
 use std::sync::Arc;

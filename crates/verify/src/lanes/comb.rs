@@ -206,7 +206,7 @@ pub fn combine_alone<F: Field>((base, key): &Terms) -> Point<Serial> {
 #[inline(always)]
 #[cfg_attr(target_arch = "x86_64", expect(unsafe_code))]
 #[cfg_attr(not(target_arch = "x86_64"), expect(unused_variables))]
-fn prefetch(addend: &Addend) {
+pub fn prefetch(addend: &Addend) {
     #[cfg(target_arch = "x86_64")]
     for word in [&addend[0][0], &addend[2][3]] {
         use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};

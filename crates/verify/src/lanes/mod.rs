@@ -8,6 +8,7 @@
 //! A table that was damaged in memory makes the sum leave the curve, where that equation can hold
 //! for a forgery. Such a check is handed to the library, which uses none of our tables.
 
+mod batch;
 mod comb;
 mod field;
 mod point;
@@ -27,7 +28,7 @@ use self::field::{Field, MAX_LANES, Mask, Serial, Words, ZERO, each_lane, has};
 pub use self::field::{avx2, ifma};
 use self::point::{Affine, Point};
 use self::scalar::{is_below_order, made_odd, reduced};
-use crate::{Check, Key, Verify, portable};
+use crate::{Check, Key, Routines, portable};
 
 /// Multiples of -A, built at the key's first check. `None` if the key is not a point.
 pub type LazyTable = OnceLock<Option<KeyTable>>;
@@ -38,8 +39,12 @@ static BASE: LazyLock<BaseTable> = LazyLock::new(|| {
 });
 
 /// One lane, for any processor with 64-bit words in the order of a signature's bytes.
-pub fn serial() -> Option<Verify> {
-    cfg!(all(target_pointer_width = "64", target_endian = "little")).then_some(verify::<Serial>)
+pub fn serial() -> Option<Routines> {
+    cfg!(all(target_pointer_width = "64", target_endian = "little")).then(routines::<Serial>)
+}
+
+fn routines<F: Field>() -> Routines {
+    Routines { verify: verify::<F>, all_hold: batch::all_hold::<F> }
 }
 
 /// Sets the verdicts of the checks that hold.

@@ -136,6 +136,12 @@ impl<F: Field> Point<F> {
 }
 
 impl<F: Field> Affine<F> {
+    /// As [`Point::decode`], whose points have a Z of 1.
+    pub fn decode(encodings: &[Words]) -> (Self, Mask) {
+        let (point, is_point) = Point::<F>::decode(encodings);
+        (Affine { x: point.x.tighten(), y: point.y.tighten() }, is_point)
+    }
+
     /// Divides out every Z, with one inversion in all.
     pub fn all(points: &[Point<F>]) -> impl Iterator<Item = Self> {
         let mut inverses = Vec::from_iter(points.iter().map(|point| point.z.tighten()));

@@ -52,7 +52,7 @@ pub fn made_odd(mut scalar: Words) -> Words {
 
 /// Adds `number` times `factor` to `sum`, and returns the word that is carried out.
 #[inline(always)]
-fn add_multiple(sum: &mut Words, number: &Words, factor: u64) -> u64 {
+pub fn add_multiple(sum: &mut Words, number: &Words, factor: u64) -> u64 {
     let mut carry = 0;
     for (sum, word) in sum.iter_mut().zip(number) {
         (*sum, carry) = word.carrying_mul_add(factor, *sum, carry);

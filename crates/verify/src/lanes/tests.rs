@@ -7,7 +7,7 @@ use ed25519_zebra::{SigningKey, VerificationKeyBytes};
 use rand::{RngExt, SeedableRng, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
 
-use super::{field::Loose, point::Addend, *};
+use super::{batch::*, field::Loose, point::Addend, *};
 use crate::Verifier;
 
 fn key(seed: u8) -> Key {
@@ -156,6 +156,49 @@ pub fn check_chosen_scalars_and_points<F: Field>() {
             assert!(has(together.is_on_curve(), lane));
         }
     }
+    check_sums_of_multiples::<F>(rng);
+}
+
+/// Compares the bucket method with the library's sum. Extreme scalars leave most buckets empty, and
+/// fill the others unevenly.
+fn check_sums_of_multiples<F: Field>(rng: &mut ChaCha8Rng) {
+    for count in [0, 1, 2, 9, 100, 1000] {
+        let mut encodings = Vec::new();
+        let mut digits = Vec::new();
+        let mut expected = EdwardsPoint::default();
+        for _ in 0..count {
+            let (key, point) = extreme_point(rng);
+            let bytes = if rng.random() { extreme_bytes(rng) } else { rng.random() };
+            let scalar = Scalar::from_bytes_mod_order(bytes);
+            encodings.push(cast(key.bytes));
+            digits.push(Digits::of(cast(scalar.to_bytes())));
+            expected += point * scalar;
+        }
+        let sum = sum_of_multiples::<F>(&decode_all::<F>(&encodings).unwrap(), &digits);
+        let sum: [u8; 32] = cast(Affine::all(&[sum]).next().unwrap().encode(0));
+        assert_eq!(sum, expected.compress().0, "{count} points");
+    }
+}
+
+#[test]
+fn weighted_sums_are_right_for_extreme_words() {
+    let rng = &mut ChaCha8Rng::seed_from_u64(2);
+    let mut sum = WeightedSum::default();
+    let mut expected = Scalar::ZERO;
+    for _ in 0..10_000 {
+        let [weight, _]: [[u64; 2]; 2] = cast(extreme_bytes(rng));
+        let scalar = extreme_bytes(rng);
+        sum.add(weight, &cast(scalar));
+        expected += Scalar::from(cast::<_, u128>(weight)) * Scalar::from_bytes_mod_order(scalar);
+        assert_eq!(sum.reduced(), expected);
+    }
+}
+
+#[test]
+fn a_batch_whose_sum_has_collapsed_does_not_hold() {
+    let sum = sum_of_multiples::<Serial>(&[[ZERO; 3]], &[Digits::of([1, 0, 0, 0])]);
+    assert!(has(sum.has_small_order(), 0));
+    assert!(!is_zero_times_eight(sum));
 }
 
 /// A number, together with how many products have been summed to make it.
@@ -226,5 +269,6 @@ fn no_formula_sums_more_than_four_products() {
     verify::<Counted>(&checks, &mut verdicts);
     comb::combine_alone::<Counted>(&terms::<Counted>(&checks[0]));
     assert_eq!(verdicts, [true, false]);
+    assert!(all_hold::<Counted>(&checks[..1]));
     assert_eq!(MOST_PRODUCTS.get(), 4);
 }

@@ -89,7 +89,8 @@ fn checks<'a>(cases: &'a [Case], keys: &'a [Key]) -> Vec<Check<'a>> {
 }
 
 /// Returns ZIP-215's verdicts, after asserting that the ledger's check gives the same, and that
-/// every backend does too, both in one batch and for each case alone.
+/// every backend does too, both in one batch and for each case alone. The batch equation must hold
+/// for the valid cases together, and fail for each invalid one, alone and among a few valid ones.
 fn verdicts(cases: &[Case]) -> Vec<bool> {
     let expected = Vec::from_iter(cases.iter().map(Case::zebra_accepts));
     for (case, expected) in cases.iter().zip(&expected) {
@@ -110,6 +111,16 @@ fn verdicts(cases: &[Case]) -> Vec<bool> {
                 assert_eq!(verdicts, [expected[i]].repeat(copies), "{verifier:?}, {:?}", cases[i]);
             }
         }
+        let with_verdict =
+            |verdict| (0..cases.len()).filter(|&i| expected[i] == verdict).collect::<Vec<_>>();
+        let valid = Vec::from_iter(with_verdict(true).into_iter().map(|i| checks[i]));
+        assert!(verifier.all_hold(&valid), "{verifier:?}");
+        for i in with_verdict(false) {
+            let mut batch = valid[..valid.len().min(i % 10)].to_vec();
+            batch.insert(i % (batch.len() + 1), checks[i]);
+            assert!(!verifier.all_hold(&batch), "{verifier:?}, {:?}", cases[i]);
+        }
+        assert_eq!(verifier.all_hold(&checks), valid.len() == checks.len(), "{verifier:?}");
     }
     expected
 }

@@ -5,8 +5,8 @@
 macro_rules! vector_field {
     ($($feature:tt),*) => {
         /// The verifier that uses this backend, if the processor can run it.
-        pub fn detect() -> Option<crate::Verify> {
-            ($(is_x86_feature_detected!($feature))&&*).then_some(crate::lanes::verify::<Tight>)
+        pub fn detect() -> Option<crate::Routines> {
+            ($(is_x86_feature_detected!($feature))&&*).then(crate::lanes::routines::<Tight>)
         }
 
         $(#[target_feature(enable = $feature)])*
