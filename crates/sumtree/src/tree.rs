@@ -12,6 +12,10 @@ use crate::proof::{Proof, Step};
 /// The most leaves in a bucket. More saves memory; fewer saves hashing when one leaf changes.
 const BUCKET: usize = 24;
 
+/// How many walks [`Tree::get_each`] takes in step. A processor can wait for about this many cache
+/// misses at once.
+const WALKS: usize = 32;
+
 const SOUND: &str = "a tree's leaves are well formed and their sum fits in a u64";
 
 /// A Merkle-sum tree. Leaves are added or replaced, never removed.
@@ -78,6 +82,27 @@ impl<L: Leaf> Tree<L> {
         self.top.get(key)
     }
 
+    /// As [`Self::get`], for many keys in any trees.
+    ///
+    /// In large trees, each step of a walk is a cache miss. So several walks take each step together,
+    /// and their misses overlap.
+    pub fn get_each<'a>(lookups: impl Iterator<Item = (&'a Self, u32)>) -> Vec<Option<&'a L>> {
+        let mut walks = Vec::from_iter(lookups.map(|(tree, key)| (&tree.top, key)));
+        let mut found = Vec::with_capacity(walks.len());
+        for walks in walks.chunks_mut(WALKS) {
+            // Counting, unlike `any`, reads every subtree without waiting for the one before.
+            while walks.iter().filter(|(subtree, _)| subtree.is_fork()).count() > 0 {
+                for (subtree, key) in &mut *walks {
+                    if let Shape::Fork { bit, children, .. } = &subtree.shape {
+                        *subtree = &children[side(*key, *bit)];
+                    }
+                }
+            }
+            found.extend(walks.iter().map(|(bucket, key)| bucket.get(*key)));
+        }
+        found
+    }
+
     /// The leaves, in the order of their keys.
     pub fn iter(&self) -> impl Iterator<Item = (u32, &L)> {
         let mut ahead = vec![&self.top];
@@ -110,8 +135,11 @@ impl<L: Leaf> Tree<L> {
                 }
                 match &new.shape {
                     Shape::Bucket { keys, leaves } => {
-                        let bucket = keys.iter().copied().zip(leaves);
-                        return Some(bucket.filter(move |&(key, leaf)| old.get(key) != Some(leaf)));
+                        let bucket = keys.iter().copied().zip(leaves).enumerate();
+                        let differs = move |(place, (key, leaf))| {
+                            (old.get_near(key, place) != Some(leaf)).then_some((key, leaf))
+                        };
+                        return Some(bucket.filter_map(differs));
                     }
                     Shape::Fork { prefix, bit, children, .. } => {
                         let [left, right] = old.halves(*prefix, *bit);
@@ -156,9 +184,21 @@ impl<L: Leaf> Subtree<L> {
         }
     }
 
+    fn is_fork(&self) -> bool {
+        matches!(self.shape, Shape::Fork { .. })
+    }
+
     fn get(&self, key: u32) -> Option<&L> {
         let (keys, leaves) = self.descend(key, |_| ());
         Some(&leaves[keys.binary_search(&key).ok()?])
+    }
+
+    /// As [`Self::get`], but with no search if this is a bucket that has `key` at `place`.
+    fn get_near(&self, key: u32, place: usize) -> Option<&L> {
+        match &self.shape {
+            Shape::Bucket { keys, leaves } if keys.get(place) == Some(&key) => Some(&leaves[place]),
+            _ => self.get(key),
+        }
     }
 
     /// Follows `key` down to a bucket, reporting each fork on the way.

@@ -212,8 +212,9 @@ fn update<L: Leaf>(
 ) -> Result<(), FalseRoot> {
     let mut sum = u128::from(tree.root().sum);
     let mut changes = Vec::new();
-    for (key, leaf) in leaves {
-        let old = tree.get(key);
+    let leaves = Vec::from_iter(leaves);
+    let old_leaves = Tree::get_each(leaves.iter().map(|(key, _)| (&*tree, *key)));
+    for ((key, leaf), old) in leaves.into_iter().zip(old_leaves) {
         if replaces(old, &leaf) {
             sum += u128::from(leaf.sum().ok_or(FalseRoot::WrongTrees)?);
             sum -= u128::from(old.and_then(L::sum).unwrap_or(0));

@@ -6,6 +6,7 @@ use meterline_protocol::{
     AccountId, AccountIndex, Amount, ProviderId, PublicKey, Root, Voucher,
     validator::{FalseRoot, PairChange, PairChanges},
 };
+use meterline_sumtree::Tree;
 use meterline_verify::{Check, Key, Verifier};
 
 use crate::{Snapshot, builder::Bounds};
@@ -44,11 +45,13 @@ impl VoucherChecker {
         let changes = frame.unpack().or(Err(FalseRoot::Malformed))?;
         let mut risen = Vec::with_capacity(changes.len());
         let mut vouchers = Vec::with_capacity(changes.len());
-        for change in &changes {
+        let no_pairs = Tree::new();
+        let old_pairs = |provider| self.base.pairs_of(provider).unwrap_or(&no_pairs);
+        let old = Tree::get_each(changes.iter().map(|it| (old_pairs(it.provider), it.account.0)));
+        let old_totals = Vec::from_iter(old.iter().map(|it| it.map_or(Amount::ZERO, |it| it.total)));
+        for (change, old) in changes.iter().zip(old_totals) {
             let &PairChange { account, provider, total, .. } = change;
             self.bounds.check_pair(account, provider)?;
-            let old = self.base.pairs_of(provider).and_then(|pairs| pairs.get(account.0));
-            let old = old.map_or(Amount::ZERO, |leaf| leaf.total);
             let rise = total.checked_sub(old).ok_or(FalseRoot::PairFell { account, provider })?;
             // A restarted hub sends unchanged pairs too, and they need no voucher.
             if rise > Amount::ZERO {

@@ -44,6 +44,7 @@ fn measure(mut verifier: Verifier, signed: &[([u8; 32], [u8; 64])], rng: &mut Ch
     let mut checks = Vec::from_iter(keys.iter().zip(signed.iter().map(|(_, s)| s)).map(check));
     println!("\n{}", verifier.backend());
     println!("a key's first check, in batches of 64: {:.1}", pass(&mut verifier, &checks, 64));
+    println!("one verdict for 4,096, with 16 a key: {:.2}", one_verdict(&mut verifier, &checks));
     checks.shuffle(rng);
 
     println!("{:<12}{}", "batch", BATCHES.map(|batch| format!("{batch:>7}")).concat());
@@ -74,4 +75,16 @@ fn pass(verifier: &mut Verifier, checks: &[Check], batch: usize) -> f64 {
         );
     }
     start.elapsed().as_secs_f64() * 1e6 / checks.len() as f64
+}
+
+/// Microseconds a signature in batch verification, on frames such as a validator gets.
+fn one_verdict(verifier: &mut Verifier, checks: &[Check]) -> f64 {
+    let frame = Vec::from_iter(checks.iter().take(256).flat_map(|check| [*check; 16]));
+    let mut times = Vec::from_iter((0..PASSES).map(|_| {
+        let start = Instant::now();
+        assert!(verifier.all_hold(&frame));
+        start.elapsed().as_secs_f64() * 1e6 / frame.len() as f64
+    }));
+    times.sort_by(f64::total_cmp);
+    times[PASSES / 10]
 }
