@@ -35,9 +35,11 @@ pub struct Computed {
 #[derive(Clone, Default)]
 pub struct Held {
     newest: Option<Arc<Computed>>,
-    /// Until the newest root is posted: the leaves that its seal changed, to offer to validators,
-    /// and the root before it, which is the ledger's and so the one to refill them with (S2).
+    /// The leaves that the newest seal changed, to offer to validators. They are here from before
+    /// its root is computed until that root is posted.
     changes: Option<Arc<Sealed>>,
+    /// Until the newest root is posted, the root before it. That is the ledger's, and so the one to
+    /// refill validators with (S2).
     previous: Option<Arc<Computed>>,
 }
 
@@ -48,7 +50,12 @@ impl Held {
 
     /// The leaves in which `root` differs from the root before it.
     pub fn changes(&self, root: &Root) -> Option<Arc<Sealed>> {
-        self.changes.clone().filter(|_| self.newest_root() == Some(*root))
+        self.changes_at(root.epoch).filter(|_| self.newest_root() == Some(*root))
+    }
+
+    /// The leaves that the seal of `epoch` changed, whether or not its root has been computed.
+    pub fn changes_at(&self, epoch: Epoch) -> Option<Arc<Sealed>> {
+        self.changes.clone().filter(|sealed| sealed.seal.epoch == epoch)
     }
 }
 
@@ -100,7 +107,8 @@ pub async fn run(hub: Arc<Hub>, mut seals: mpsc::Receiver<Work>) {
                 public = PublicTrees::default();
             }
             Some(Work::Seal(sealed)) => {
-                let sealed = Arc::from(sealed);
+                let sealed = Arc::<Sealed>::from(sealed);
+                hub.roots.replace(|held| Held { changes: Some(sealed.clone()), ..held });
                 let providers = seal_pairs(&hub, &mut pairs, &sealed).await;
                 let ledger = hub.config.network.ledger;
                 let root = public.seal(ledger, hub.config.hub, &sealed, &providers);
@@ -110,8 +118,8 @@ pub async fn run(hub: Arc<Hub>, mut seals: mpsc::Receiver<Work>) {
                     Computed { root, public: public.clone(), pairs: pairs.clone(), at_ms };
                 hub.roots.replace(|held| Held {
                     newest: Some(Arc::new(computed)),
-                    changes: Some(sealed),
                     previous: held.newest,
+                    changes: held.changes,
                 });
                 unposted = Some(root.epoch);
             }

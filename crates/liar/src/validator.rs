@@ -99,7 +99,9 @@ impl Liar {
                 (_, Request::Offer(root)) => Reply::Signed(self.key.sign(&root.message())),
                 (Lie::BegForRefill, Request::OfferRefill) => Reply::SendRefill { have: Epoch(0) },
                 (_, Request::RefillEnd(_)) => Reply::Refilled,
-                (_, Request::Status | Request::OfferRefill) => Reply::Status(self.status(hub)),
+                (_, Request::Status | Request::OfferRefill | Request::EarlyOffer(_)) => {
+                    Reply::Status(self.status(hub))
+                }
                 (_, Request::Refill { .. }) => {
                     let Some(root) = self.offered.lock().get(&hub).copied() else { return Ok(()) };
                     for leaves in false_leaves() {

@@ -15,6 +15,10 @@
 //! <- Signed(signature)
 //! ```
 //!
+//! A hub may also send the changes before it has computed their root, so that the validator checks
+//! them meanwhile. That exchange opens with [`Request::EarlyOffer`], and its last frame is
+//! [`Request::EarlyOfferEnd`].
+//!
 //! The validator may send [`Reply::Working`] or [`Reply::Refused`] at any point of an exchange, so
 //! a hub must read while it writes. A refusal ends the connection.
 //!
@@ -80,6 +84,29 @@ pub enum Request {
     Leaves(Leaves),
     /// The leaves sent are those of this root, which is on the ledger.
     RefillEnd(Root),
+
+    /// As [`Request::Offer`], for a root that the hub is still computing. A validator that has signed
+    /// a root for that epoch answers [`Reply::Status`], since it needs no leaves.
+    EarlyOffer(RootHeader),
+    /// All the changes of an early offer have been sent, and this is the root to sign.
+    EarlyOfferEnd(Root),
+}
+
+/// The parts of a [`Root`] that are known at its seal, before its trees have been hashed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct RootHeader {
+    pub ledger: LedgerId,
+    pub hub: HubId,
+    pub epoch: Epoch,
+    pub previous: Hash,
+    pub seen: Height,
+}
+
+impl From<&Root> for RootHeader {
+    fn from(root: &Root) -> Self {
+        let Root { ledger, hub, epoch, previous, seen, accounts: _, providers: _ } = *root;
+        Self { ledger, hub, epoch, previous, seen }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -209,4 +236,6 @@ pub enum FalseRoot {
     WrongSum { expected: Amount },
     #[error("its leaves hash to other trees")]
     WrongTrees,
+    #[error("it does not have the header with which its early offer began")]
+    WrongHeader,
 }

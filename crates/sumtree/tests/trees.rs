@@ -95,7 +95,10 @@ proptest! {
             prop_assert_eq!(tree.len(), leaves.len());
             prop_assert_eq!(Vec::from_iter(tree.iter().map(|(key, total)| (key, total.0))), leaves);
         }
-        for key in all.keys().flat_map(|key| [*key, key ^ 1, key ^ 1 << 20]).chain([0]) {
+        let keys = || all.keys().flat_map(|key| [*key, key ^ 1, key ^ 1 << 20]).chain([0]);
+        let together = Tree::get_each(keys().map(|key| (&tree, key)));
+        prop_assert_eq!(together, Vec::from_iter(keys().map(|key| tree.get(key))));
+        for key in keys() {
             let expected = all.get(&key).map(|&total| Total(total));
             let proof = tree.prove(key);
             prop_assert_eq!(tree.get(key), expected.as_ref());

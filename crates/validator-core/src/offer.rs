@@ -2,7 +2,10 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use meterline_protocol::{AccountIndex, AccountLeaf, ProviderId, validator::FalseRoot};
+use meterline_protocol::{
+    AccountIndex, AccountLeaf, Amount, ProviderId, Root,
+    validator::{FalseRoot, RootHeader},
+};
 
 use crate::{
     CheckedPairs, Snapshot, TreeBuilder, VoucherChecker, accounts::AccountChange, feed::Movement,
@@ -13,6 +16,8 @@ use crate::{
 pub struct OfferCheck {
     checker: Arc<VoucherChecker>,
     trees: TreeBuilder,
+    /// All that was deposited up to the root's `seen`.
+    deposited: u128,
     /// Every account that the hub or the ledger says has changed.
     accounts: BTreeMap<AccountIndex, AccountChange>,
     last_account: Option<AccountIndex>,
@@ -21,7 +26,11 @@ pub struct OfferCheck {
 }
 
 impl OfferCheck {
-    pub(crate) fn new(checker: VoucherChecker, movements: Vec<(AccountIndex, Movement)>) -> Self {
+    pub(crate) fn new(
+        checker: VoucherChecker,
+        deposited: u128,
+        movements: Vec<(AccountIndex, Movement)>,
+    ) -> Self {
         let mut accounts = BTreeMap::<_, AccountChange>::new();
         for (account, movement) in movements {
             accounts.entry(account).or_default().movements.push(movement);
@@ -29,6 +38,7 @@ impl OfferCheck {
         Self {
             trees: TreeBuilder::new(&checker.base, checker.bounds),
             checker: Arc::new(checker),
+            deposited,
             accounts,
             last_account: None,
             last_pair: None,
@@ -80,9 +90,21 @@ impl OfferCheck {
         Ok(())
     }
 
-    /// Checks every changed account, and then that the trees give the offered root.
-    pub fn finish(mut self) -> Result<Snapshot, FalseRoot> {
-        let root = self.checker.root;
+    /// Checks that `root` has the header under which the leaves are checked, and the right sum.
+    pub(crate) fn check_root(&self, root: &Root) -> Result<(), FalseRoot> {
+        if RootHeader::from(root) != self.checker.header {
+            return Err(FalseRoot::WrongHeader);
+        }
+        if root.sum().map(|sum| u128::from(sum.0)) != Some(self.deposited) {
+            let expected = u64::try_from(self.deposited).map_or(Amount::MAX, Amount);
+            return Err(FalseRoot::WrongSum { expected });
+        }
+        Ok(())
+    }
+
+    /// Checks every changed account, and then that the trees give `root`.
+    pub fn finish(mut self, root: Root) -> Result<Snapshot, FalseRoot> {
+        self.check_root(&root)?;
         for (account, change) in self.accounts {
             let old = self.checker.base.accounts.get(account.0).copied().unwrap_or_default();
             self.trees.add_account(account, change.check(account, old)?);

@@ -3,10 +3,10 @@
 use std::sync::Arc;
 
 use meterline_protocol::{
-    Amount, Epoch, Hash, Height, HubId, LedgerId, PublicKey, Root,
+    Epoch, Hash, Height, HubId, LedgerId, PublicKey, Root,
     feed::{Cursor, Page},
     validator::{
-        FalseRoot, Refusal, Status,
+        FalseRoot, Refusal, RootHeader, Status,
         proofs::{Denied, Finding, MAX_KEYS, Query},
     },
 };
@@ -130,6 +130,16 @@ impl HubState {
 
     /// Decides whether `root` may be signed, as far as that can be told without its leaves.
     pub fn consider(&self, root: &Root) -> Result<Decision, Refusal> {
+        self.consider_header(&root.into())?;
+        let Some(signed) = &self.signed else { return Ok(Decision::Unchecked) };
+        if signed.id != root.id() {
+            return Err(Refusal::SignedAnother { signed: signed.id });
+        }
+        Ok(signed.leaves.clone().map_or(Decision::Unchecked, Decision::Checked))
+    }
+
+    /// Decides whether a root with this header would be the next one, and could be checked now.
+    pub fn consider_header(&self, root: &RootHeader) -> Result<(), Refusal> {
         let newest = self.feed.newest;
         let ledger_behind = Refusal::LedgerBehind { read: self.status().read };
         if (root.ledger, root.hub) != (self.ledger, self.hub) {
@@ -147,11 +157,6 @@ impl HubState {
         if root.previous != self.root_id(newest).unwrap_or_default() {
             return Err(FalseRoot::WrongPrevious.into());
         }
-        if let Some(signed) = &self.signed
-            && signed.id != root.id()
-        {
-            return Err(Refusal::SignedAnother { signed: signed.id });
-        }
         if self.needs_refill() {
             return Err(Refusal::Refilling { held: self.held.epoch() });
         }
@@ -163,24 +168,27 @@ impl HubState {
         if !self.feed.remembers_after(previous_seen) {
             return Err(ledger_behind);
         }
-        let checked = self.signed.as_ref().and_then(|signed| signed.leaves.clone());
-        Ok(checked.map_or(Decision::Unchecked, Decision::Checked))
+        Ok(())
     }
 
     /// Starts to check the leaves of `root` against the ledger's newest root.
     pub fn begin_check(&self, root: &Root) -> Result<OfferCheck, Refusal> {
         self.consider(root)?;
-        let facts = self.feed.facts(self.held.root().map(|previous| previous.seen), root.seen);
-        if root.sum().map(|sum| u128::from(sum.0)) != Some(facts.deposited) {
-            let expected = u64::try_from(facts.deposited).map_or(Amount::MAX, Amount);
-            return Err(FalseRoot::WrongSum { expected }.into());
-        }
+        let check = self.begin_early_check(&root.into())?;
+        check.check_root(root)?;
+        Ok(check)
+    }
+
+    /// As [`Self::begin_check`], for a root of which only the header is known yet.
+    pub fn begin_early_check(&self, header: &RootHeader) -> Result<OfferCheck, Refusal> {
+        self.consider_header(header)?;
+        let facts = self.feed.facts(self.held.root().map(|previous| previous.seen), header.seen);
         let bounds =
             Bounds { accounts: facts.accounts, providers: facts.providers, ..self.bounds() };
         let base = self.held.clone();
         let checker =
-            VoucherChecker { root: *root, base, signers: self.feed.signers.clone(), bounds };
-        Ok(OfferCheck::new(checker, facts.movements))
+            VoucherChecker { header: *header, base, signers: self.feed.signers.clone(), bounds };
+        Ok(OfferCheck::new(checker, facts.deposited, facts.movements))
     }
 
     /// Makes a root that has passed its [`OfferCheck`] the only one that may be signed for its

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use meterline_protocol::{
-    AccountId, AccountIndex, Amount, ProviderId, PublicKey, Root, Voucher,
-    validator::{FalseRoot, PairChange, PairChanges},
+    AccountId, AccountIndex, Amount, ProviderId, PublicKey, Voucher,
+    validator::{FalseRoot, PairChange, PairChanges, RootHeader},
 };
 use meterline_sumtree::Tree;
 use meterline_verify::{Check, Key, Verifier};
@@ -18,7 +18,7 @@ const SINGLY: usize = 256;
 
 /// All that is needed to check the pairs of one offered root.
 pub struct VoucherChecker {
-    pub(crate) root: Root,
+    pub(crate) header: RootHeader,
     /// The leaves of the root before.
     pub(crate) base: Arc<Snapshot>,
     pub(crate) signers: Arc<Vec<PublicKey>>,
@@ -48,7 +48,8 @@ impl VoucherChecker {
         let no_pairs = Tree::new();
         let old_pairs = |provider| self.base.pairs_of(provider).unwrap_or(&no_pairs);
         let old = Tree::get_each(changes.iter().map(|it| (old_pairs(it.provider), it.account.0)));
-        let old_totals = Vec::from_iter(old.iter().map(|it| it.map_or(Amount::ZERO, |it| it.total)));
+        let old_totals =
+            Vec::from_iter(old.iter().map(|it| it.map_or(Amount::ZERO, |it| it.total)));
         for (change, old) in changes.iter().zip(old_totals) {
             let &PairChange { account, provider, total, .. } = change;
             self.bounds.check_pair(account, provider)?;
@@ -102,7 +103,7 @@ impl VoucherChecker {
     }
 
     fn message(&self, change: &PairChange) -> [u8; 31] {
-        let account = AccountId { hub: self.root.hub, index: change.account };
-        Voucher::message(self.root.ledger, account, change.provider, change.signed_total)
+        let account = AccountId { hub: self.header.hub, index: change.account };
+        Voucher::message(self.header.ledger, account, change.provider, change.signed_total)
     }
 }

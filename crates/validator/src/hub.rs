@@ -223,6 +223,9 @@ async fn exchange(
         Request::Offer(root) if hub.is_hot_key(key) => {
             offer::take(node, hub, connection, root).await
         }
+        Request::EarlyOffer(header) if hub.is_hot_key(key) => {
+            offer::take_early(node, hub, connection, header).await
+        }
         Request::OfferRefill if hub.is_hot_key(key) => {
             refill::from_hub(node, hub, connection).await
         }
@@ -230,9 +233,10 @@ async fn exchange(
             let give = refill::give(node, hub, &mut connection.writer, have);
             hub.refills_given.replacing(key, give).await
         }
-        Request::Offer(_) | Request::OfferRefill | Request::Refill { .. } => {
-            Err(Refusal::WrongKey.into())
-        }
+        Request::Offer(_)
+        | Request::EarlyOffer(_)
+        | Request::OfferRefill
+        | Request::Refill { .. } => Err(Refusal::WrongKey.into()),
         _ => Err(Failure::out_of_place()),
     }
 }

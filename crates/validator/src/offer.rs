@@ -4,15 +4,18 @@
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use meterline_protocol::{
-    Root,
-    validator::{Refusal, Reply, Request, Stage},
+    Epoch, Root,
+    validator::{Refusal, Reply, Request, RootHeader, Stage},
 };
 use meterline_validator_core::{Decision, HubState, OfferCheck, Snapshot};
-use tokio::time::{Instant, timeout};
+use tokio::{
+    sync::MutexGuard,
+    time::{Instant, timeout},
+};
 
 use crate::{
     Node,
-    connection::{Connection, Failure, Reader},
+    connection::{Connection, Failure, Reader, Writer},
     hub::ServedHub,
 };
 
@@ -26,86 +29,140 @@ pub(crate) async fn take(
     connection: &mut Connection,
     root: Root,
 ) -> Result<(), Failure> {
+    let _turn = wait_for_turn(hub, &mut connection.writer, &RootHeader::from(&root)).await;
+    let decision = hub.state.borrow().consider(&root)?;
+    match decision {
+        Decision::Checked(leaves) => {
+            let base = hub.state.borrow().held().clone();
+            keep(hub, &mut connection.writer, &base, &leaves).await?;
+        }
+        Decision::Unchecked => {
+            let check = hub.state.borrow().begin_check(&root)?;
+            check_and_keep(node, hub, connection, check, Some(root)).await?;
+        }
+    }
+    sign(node, &mut connection.writer, &root).await
+}
+
+/// Takes an offer that names its root only after the changes.
+pub(crate) async fn take_early(
+    node: &Node,
+    hub: &ServedHub,
+    connection: &mut Connection,
+    header: RootHeader,
+) -> Result<(), Failure> {
+    let _turn = wait_for_turn(hub, &mut connection.writer, &header).await;
+    let check = hub.state.borrow().begin_early_check(&header)?;
+    let status = hub.state.borrow().status();
+    if status.signed.is_some() {
+        return Ok(connection.writer.send(&Reply::Status(status)).await?);
+    }
+    let root = check_and_keep(node, hub, connection, check, None).await?;
+    sign(node, &mut connection.writer, &root).await
+}
+
+async fn wait_for_turn<'a>(
+    hub: &'a ServedHub,
+    writer: &mut Writer,
+    header: &RootHeader,
+) -> MutexGuard<'a, ()> {
     let turn = async {
-        let _ = timeout(CATCH_UP_TIMEOUT, hub.wait_until(|it| !is_catching_up(it, &root))).await;
+        let _ = timeout(CATCH_UP_TIMEOUT, hub.wait_until(|it| !is_catching_up(it, header))).await;
         hub.sending.lock().await
     };
-    let _turn = connection.writer.while_working(Stage::Waiting, turn).await;
+    writer.while_working(Stage::Waiting, turn).await
+}
 
-    let (decision, base) = {
-        let state = hub.state.borrow();
-        (state.consider(&root)?, state.held().clone())
-    };
+fn is_catching_up(state: &HubState, header: &RootHeader) -> bool {
+    let verdict = state.consider_header(header);
+    matches!(verdict, Err(Refusal::LedgerBehind { .. } | Refusal::Refilling { .. }))
+}
+
+/// Returns the root once its leaves are checked and stored. `offered` is `None` in an early offer.
+async fn check_and_keep(
+    node: &Node,
+    hub: &ServedHub,
+    connection: &mut Connection,
+    check: OfferCheck,
+    offered: Option<Root>,
+) -> Result<Root, Failure> {
     let began = Instant::now();
-    let is_new = matches!(decision, Decision::Unchecked);
-    let leaves = match decision {
-        Decision::Checked(leaves) => leaves,
-        Decision::Unchecked => tokio::select! {
-            biased;
-            refusal = until_pointless(hub, &root) => return Err(refusal.into()),
-            leaves = check(node, hub, connection, &root) => leaves?,
-        },
+    let base = check.base();
+    let leaves = tokio::select! {
+        biased;
+        refusal = until_pointless(hub, base.epoch().next()) => return Err(refusal.into()),
+        leaves = check_changes(node, hub, connection, check, offered) => leaves?,
     };
+    keep(hub, &mut connection.writer, &base, &leaves).await?;
+    let mut counters = hub.counters.lock();
+    counters.roots_signed += 1;
+    counters.last_check = began.elapsed();
+    Ok(*leaves.root().expect("a check ends with a root"))
+}
+
+/// Makes these leaves' root the only one that may be signed for its epoch, and stores them.
+async fn keep(
+    hub: &ServedHub,
+    writer: &mut Writer,
+    base: &Arc<Snapshot>,
+    leaves: &Arc<Snapshot>,
+) -> Result<(), Refusal> {
     hub.update(|state| state.commit(leaves.clone()))?;
-    let save = hub.storage.save(hub, &base, &leaves);
-    let saved = connection.writer.while_working(Stage::Checking, save).await;
-    saved.map_err(|error| Refusal::Store(error.to_string()))?;
-
-    if is_new {
-        let mut counters = hub.counters.lock();
-        counters.roots_signed += 1;
-        counters.last_check = began.elapsed();
-    }
-    Ok(connection.writer.send(&Reply::Signed(node.key.sign(&root.message()))).await?)
+    let saved = writer.while_working(Stage::Checking, hub.storage.save(hub, base, leaves)).await;
+    saved.map_err(|error| Refusal::Store(error.to_string()))
 }
 
-fn is_catching_up(state: &HubState, root: &Root) -> bool {
-    matches!(state.consider(root), Err(Refusal::LedgerBehind { .. } | Refusal::Refilling { .. }))
+async fn sign(node: &Node, writer: &mut Writer, root: &Root) -> Result<(), Failure> {
+    Ok(writer.send(&Reply::Signed(node.key.sign(&root.message()))).await?)
 }
 
-/// Resolves once the check of `root` could gain nothing. It is not enough that the root has landed
-/// with other validators' signatures, since this one still needs its leaves.
-async fn until_pointless(hub: &ServedHub, root: &Root) -> Refusal {
-    hub.wait_until(|state| state.held().epoch() >= root.epoch || state.status().frozen).await;
+/// Resolves once the check of a root for `epoch` could gain nothing. It is not enough that the root
+/// has landed with other validators' signatures, since this one still needs its leaves.
+async fn until_pointless(hub: &ServedHub, epoch: Epoch) -> Refusal {
+    hub.wait_until(|state| state.held().epoch() >= epoch || state.status().frozen).await;
     let status = hub.state.borrow().status();
     if status.frozen { Refusal::Frozen } else { Refusal::Stale { newest: status.newest } }
 }
 
-async fn check(
+async fn check_changes(
     node: &Node,
     hub: &ServedHub,
     Connection { reader, writer }: &mut Connection,
-    root: &Root,
+    mut check: OfferCheck,
+    offered: Option<Root>,
 ) -> Result<Arc<Snapshot>, Failure> {
-    let mut check = hub.state.borrow().begin_check(root)?;
     writer.send(&Reply::SendChanges).await?;
-    writer.while_working(Stage::Receiving, receive(node, hub, reader, &mut check)).await?;
+    let received = receive(node, hub, reader, &mut check, offered);
+    let root = writer.while_working(Stage::Receiving, received).await?;
     let finish = async {
         node.workers.hash(hub.id, check.trees()).await?;
-        node.workers.run(hub.id, async move { check.finish() }).await
+        node.workers.run(hub.id, async move { check.finish(root) }).await
     };
     Ok(Arc::new(writer.while_working(Stage::Checking, finish).await?))
 }
 
-/// Reads an offer's frames, while the workers verify a bounded window of them.
+/// Reads an offer's frames, while the workers verify a bounded window of them. Returns its root.
 async fn receive(
     node: &Node,
     hub: &ServedHub,
     reader: &mut Reader,
     check: &mut OfferCheck,
-) -> Result<(), Failure> {
+    offered: Option<Root>,
+) -> Result<Root, Failure> {
     let mut verifying = VecDeque::new();
-    let mut window = 2 * node.workers.threads();
-    while window > 0 {
+    let mut ended_with = None;
+    loop {
         match reader.next().await? {
             Request::Accounts(frame) => check.add_accounts(&frame)?,
             Request::Pairs(frame) => {
                 let checker = check.checker();
                 verifying.push_back(node.workers.run(hub.id, async move { checker.check(&frame) }));
             }
-            Request::OfferEnd => window = 0,
+            Request::OfferEnd if offered.is_some() => ended_with = offered,
+            Request::EarlyOfferEnd(root) if offered.is_none() => ended_with = Some(root),
             _ => return Err(Failure::out_of_place()),
         }
+        let window = if ended_with.is_some() { 0 } else { 2 * node.workers.threads() };
         while verifying.len() > window
             && let Some(oldest) = verifying.pop_front()
         {
@@ -114,6 +171,8 @@ async fn receive(
                 node.workers.hash(hub.id, check.trees()).await?;
             }
         }
+        if let Some(root) = ended_with {
+            return Ok(root);
+        }
     }
-    Ok(())
 }

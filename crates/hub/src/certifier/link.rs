@@ -39,6 +39,8 @@ pub enum Error {
     BadSignature,
     #[error("this replica is loading a checkpoint, and so cannot read the vouchers")]
     Restoring,
+    #[error("it has signed a root for this epoch, and so needs no early offer")]
+    AlreadySigned,
 }
 
 impl Error {

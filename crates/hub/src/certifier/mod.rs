@@ -9,6 +9,9 @@
 //! lets the rest wait. So if the first replica is down, or its copy of a voucher is damaged and
 //! refused, the next one takes over with no coordination.
 //!
+//! The first replica does not wait for the root. It makes an early offer at the seal, so that the
+//! validator checks the vouchers while the replicas hash, and names the root once they agree on it.
+//!
 //! A signature goes into the log, and whichever replica leads posts the root once there is a quorum.
 
 mod link;
@@ -18,7 +21,7 @@ mod refill;
 use std::{collections::BTreeMap, convert::Infallible, sync::Arc, time::Duration};
 
 use futures_util::future::join_all;
-use meterline_escrow::{Command, Head, Sealed};
+use meterline_escrow::{Command, Head};
 use meterline_protocol::{
     Epoch, PublicKey, Root,
     hub::{ValidatorState, ValidatorStatus},
@@ -28,7 +31,7 @@ use meterline_protocol::{
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, sleep_until};
 
-use self::link::Error;
+use self::{link::Error, offer::Offer};
 use crate::Hub;
 
 /// How much longer each replica waits before its offer than the one before it in turn.
@@ -92,6 +95,8 @@ struct Certifier<'a> {
     validator: &'a ValidatorInfo,
     /// How long this replica leaves a new root to the replicas before it in turn.
     delay: Duration,
+    /// The epoch of the last early offer. Each epoch has one at most.
+    early_epoch: Epoch,
     /// The epoch of the root last offered, and how many of those offers failed.
     epoch: Epoch,
     failures: u32,
@@ -111,6 +116,7 @@ impl<'a> Certifier<'a> {
             hub,
             validator,
             delay,
+            early_epoch: Epoch(0),
             epoch: Epoch(0),
             failures: 0,
             timeouts: 0,
@@ -126,7 +132,7 @@ impl<'a> Certifier<'a> {
             let next_poll = self.next_poll;
             tokio::select! {
                 biased;
-                (root, changes) = self.next_root() => self.certify(root, &changes).await,
+                offer = self.next_offer() => self.certify(&offer).await,
                 () = sleep_until(next_poll) => self.poll().await,
             }
         }
@@ -138,8 +144,16 @@ impl<'a> Certifier<'a> {
         (!head.epochs.is_signed_by(self.validator.key)).then_some(root)
     }
 
-    /// Waits until it is this replica's turn to offer a root whose changes it holds. Cancel-safe.
-    async fn next_root(&mut self) -> (Root, Arc<Sealed>) {
+    /// The epoch for which this replica should make an early offer, if there is one.
+    fn early_epoch(&self, head: &Head) -> Option<Epoch> {
+        let epoch = head.epochs.seal.epoch;
+        let is_unagreed = head.epochs.agreed(self.hub.replica_count()).is_none();
+        let is_first = self.delay.is_zero() && epoch > self.early_epoch;
+        (is_first && is_unagreed && !head.has_ended()).then_some(epoch)
+    }
+
+    /// Waits until it is this replica's turn to offer a seal whose changes it holds. Cancel-safe.
+    async fn next_offer(&mut self) -> Offer {
         let mut head = self.hub.view.head.subscribe();
         let mut held = self.hub.roots.subscribe();
         let mut status = self.hub.replica.status();
@@ -153,8 +167,14 @@ impl<'a> Certifier<'a> {
             }
             // A replica that is replaying its log would offer roots that landed long ago.
             let is_current = status.borrow_and_update().serving;
+            let early = self.early_epoch(&head.borrow()).filter(|_| is_current);
+            if let Some(changes) = early.and_then(|it| held.borrow_and_update().changes_at(it)) {
+                self.early_epoch = changes.seal.epoch;
+                self.timeouts = 0;
+                return Offer { changes, root: None };
+            }
             let changes = root.and_then(|root| held.borrow_and_update().changes(&root));
-            let offer = root.zip(changes).filter(|_| is_current);
+            let offer = changes.filter(|_| is_current).map(|changes| Offer { changes, root });
             tokio::select! {
                 biased;
                 () = sleep_until(self.next_offer), if offer.is_some() => {
@@ -167,22 +187,23 @@ impl<'a> Certifier<'a> {
         }
     }
 
-    async fn certify(&mut self, root: Root, changes: &Sealed) {
+    async fn certify(&mut self, offer: &Offer) {
         let key = self.validator.key;
+        let epoch = offer.changes.seal.epoch;
         // The offer goes on if this root lands, so that a validator that was not needed for the
         // quorum still gets the epoch. It ends if the next one lands too.
         let is_pointless = self.hub.when(|head| {
-            let is_signed = head.epochs.seal.epoch == root.epoch && head.epochs.is_signed_by(key);
-            (is_signed || head.epochs.posted > root.epoch || head.has_ended()).then_some(())
+            let is_signed = head.epochs.seal.epoch == epoch && head.epochs.is_signed_by(key);
+            (is_signed || head.epochs.posted > epoch || head.has_ended()).then_some(())
         });
         let offered = tokio::select! {
             biased;
-            offered = offer::offer(self.hub, self.validator, root, changes, self.timeouts) => offered,
+            offered = offer.make(self.hub, self.validator, self.timeouts) => offered,
             () = is_pointless => return,
             never = self.note_if_slow() => match never {},
         };
         match offered {
-            Ok(attestation) => {
+            Ok((root, attestation)) => {
                 self.is_refusing = false;
                 self.note(ValidatorState::Ready, None, String::new());
                 // If the signature does not reach the state, the validator is asked for it again.
@@ -200,7 +221,9 @@ impl<'a> Certifier<'a> {
         self.failures += 1;
         match error {
             Error::Refused(Refusal::Refilling { .. }) => self.next_poll = Instant::now(),
-            Error::Refused(Refusal::Stale { .. } | Refusal::Frozen) | Error::Restoring => return,
+            Error::Refused(Refusal::Stale { .. } | Refusal::Frozen)
+            | Error::Restoring
+            | Error::AlreadySigned => return,
             Error::TooSlow => self.timeouts += 1,
             _ => {}
         }

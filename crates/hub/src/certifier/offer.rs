@@ -1,13 +1,13 @@
 //! Offers one root to one validator: the changed leaves, and a voucher for each changed pair.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use futures_util::future::try_join_all;
-use meterline_escrow::{Sealed, SealedPair};
+use meterline_escrow::{Seal, Sealed, SealedPair};
 use meterline_protocol::{
     Attestation, Root,
     ledger::ValidatorInfo,
-    validator::{MAX_ACCOUNTS, PairChange, PairChanges, Reply, Request},
+    validator::{MAX_ACCOUNTS, PairChange, PairChanges, Reply, Request, RootHeader},
 };
 use tokio::time::{Instant, timeout};
 
@@ -21,27 +21,82 @@ const SLICE: usize = 512;
 /// far longer than one slice. A frame has about 290 KB.
 const SLICES_PER_FRAME: usize = 8;
 
-/// `timeouts` is how often an offer of this root has run out of time before.
-pub async fn offer(
-    hub: &Hub,
-    validator: &ValidatorInfo,
-    root: Root,
-    changes: &Sealed,
-    timeouts: u32,
-) -> Result<Attestation, Error> {
-    let (mut requests, mut replies) = link::open(hub, validator, &Request::Offer(root)).await?;
-    let mut reply = replies.next().await?;
-    if reply == Reply::SendChanges {
-        let limit = time_limit(changes.pairs.count(), timeouts);
-        let sending = timeout(limit, send_changes(hub, &mut requests, changes));
-        reply = replies.after(async { sending.await.map_err(|_| Error::TooSlow)? }).await?;
+pub struct Offer {
+    pub changes: Arc<Sealed>,
+    /// `None` in an early offer, which begins before the replicas have agreed on the root.
+    pub root: Option<Root>,
+}
+
+impl Offer {
+    /// Returns the root and the validator's signature on it.
+    ///
+    /// `timeouts` is how often an offer of this root has run out of time before.
+    pub async fn make(
+        &self,
+        hub: &Hub,
+        validator: &ValidatorInfo,
+        timeouts: u32,
+    ) -> Result<(Root, Attestation), Error> {
+        let first = match self.root {
+            Some(root) => Request::Offer(root),
+            None => Request::EarlyOffer(header(hub, &self.changes.seal)),
+        };
+        let (mut requests, mut replies) = link::open(hub, validator, &first).await?;
+        let mut named = self.root;
+        let mut reply = replies.next().await?;
+        if reply == Reply::SendChanges {
+            let sending = async {
+                named = Some(self.send(hub, &mut requests, timeouts).await?);
+                Ok(())
+            };
+            reply = replies.after(sending).await?;
+        }
+        let (root, signature) = match (named, reply) {
+            (Some(root), Reply::Signed(signature)) => (root, signature),
+            (None, Reply::Status(_)) => return Err(Error::AlreadySigned),
+            _ => return Err(Error::Unexpected),
+        };
+        let attestation = Attestation { key: validator.key, signature };
+        if !attestation.verifies(&root.message()) {
+            return Err(Error::BadSignature);
+        }
+        Ok((root, attestation))
     }
-    let Reply::Signed(signature) = reply else { return Err(Error::Unexpected) };
-    let attestation = Attestation { key: validator.key, signature };
-    if !attestation.verifies(&root.message()) {
-        return Err(Error::BadSignature);
+
+    /// Sends the changes and the frame that ends them. Returns the root that the validator is to sign.
+    async fn send(&self, hub: &Hub, requests: &mut Requests, timeouts: u32) -> Result<Root, Error> {
+        let limit = time_limit(self.changes.pairs.count(), timeouts);
+        let changes = async {
+            let sent = timeout(limit, send_changes(hub, requests, &self.changes)).await;
+            sent.map_err(|_| Error::TooSlow)?
+        };
+        let (root, end) = match self.root {
+            Some(root) => {
+                changes.await?;
+                (root, Request::OfferEnd)
+            }
+            None => {
+                // The log forgets a root at the next seal, which may come before the last frame.
+                let agreed = async { Ok(self.agreed_root(hub).await) };
+                let (root, ()) = tokio::try_join!(biased; agreed, changes)?;
+                (root, Request::EarlyOfferEnd(root))
+            }
+        };
+        requests.send(&end).await?;
+        Ok(root)
     }
-    Ok(attestation)
+
+    /// A validator signs one root for each epoch, so it is asked only for the majority's (S3). If
+    /// that is long in coming, the validator closes the connection, and a usual offer follows later.
+    async fn agreed_root(&self, hub: &Hub) -> Root {
+        let is_ours = |root: &Root| root.epoch == self.changes.seal.epoch;
+        hub.when(|head| head.epochs.agreed(hub.replica_count()).copied().filter(is_ours)).await
+    }
+}
+
+fn header(hub: &Hub, seal: &Seal) -> RootHeader {
+    let &Seal { epoch, previous, seen, .. } = seal;
+    RootHeader { ledger: hub.config.network.ledger, hub: hub.config.hub, epoch, previous, seen }
 }
 
 /// A replica with a slow link would keep the validator from the other replicas, which wait for
@@ -71,7 +126,7 @@ async fn send_changes(hub: &Hub, requests: &mut Requests, changes: &Sealed) -> R
         }
     }
     tracing::debug!(pairs = changes.pairs.count(), took = ?began.elapsed(), "sent a root's leaves");
-    requests.send(&Request::OfferEnd).await
+    Ok(())
 }
 
 /// Reads the pairs' vouchers from the live state, so that the hub keeps no second copy of them.

@@ -69,7 +69,7 @@ impl Validator {
         let pairs = check.checker().check(&frame)?;
         check.add_pairs(pairs)?;
         hash(check.trees())?;
-        self.0.commit(Arc::new(check.finish()?))
+        self.0.commit(Arc::new(check.finish(root)?))
     }
 }
 

@@ -41,7 +41,7 @@ fn check_frames(
         }
         hash(check.trees())?;
     }
-    Ok(Arc::new(check.finish()?))
+    Ok(Arc::new(check.finish(offer.root)?))
 }
 
 fn certify(validator: &mut HubState, offer: &Offer) -> Result<(), Refusal> {

@@ -239,8 +239,18 @@ impl Validator {
 
     /// Offers a root as its hub. Returns whether the validator asked for the frames.
     pub async fn offer(&self, root: Root, frames: &[Request]) -> Result<bool, Refusal> {
+        self.offer_with(Request::Offer(root), root, frames).await
+    }
+
+    /// As [`Self::offer`], with this as the first request.
+    pub async fn offer_with(
+        &self,
+        first: Request,
+        root: Root,
+        frames: &[Request],
+    ) -> Result<bool, Refusal> {
         let mut peer = self.dial(root.hub, &hot_key(root.hub)).await;
-        peer.send(&Request::Offer(root)).await;
+        peer.send(&first).await;
         let mut reply = peer.reply().await?;
         let was_asked = reply == Reply::SendChanges;
         if was_asked {

@@ -14,7 +14,7 @@ use bytes::Bytes;
 use futures_util::future::join_all;
 use meterline_host::{Host, Net, Tls};
 use meterline_protocol::{
-    Epoch, Height, HubId, Root, Signature,
+    Epoch, Hash, Height, HubId, Node, Root, Signature,
     validator::{FalseRoot, Refusal, Reply, Request},
 };
 use meterline_validator::{Store, store};
@@ -56,7 +56,9 @@ async fn one_root_is_signed_for_an_epoch_through_restarts() {
 async fn only_the_hot_key_may_offer_and_only_validators_may_refill() {
     let mut fleet = Fleet::started(2).await;
     fleet.land(&[0]).await;
-    let offer = Request::Offer(fleet.seal(HUB).root);
+    let root = fleet.seal(HUB).root;
+    let offer = Request::Offer(root);
+    let early = Request::EarlyOffer((&root).into());
     let refill = Request::Refill { have: Epoch(0) };
     let peer = &fleet.validators[1].key;
     let cases = [
@@ -64,7 +66,9 @@ async fn only_the_hot_key_may_offer_and_only_validators_may_refill() {
         (HUB, signer(0), &refill, Refusal::WrongKey),
         (HUB, &hot_key(HubId(1)), &offer, Refusal::WrongKey),
         (HubId(1), &hot_key(HubId(1)), &offer, FalseRoot::WrongHub.into()),
+        (HubId(1), &hot_key(HubId(1)), &early, FalseRoot::WrongHub.into()),
         (HUB, peer, &offer, Refusal::WrongKey),
+        (HUB, peer, &early, Refusal::WrongKey),
         (HUB, peer, &Request::OfferRefill, Refusal::WrongKey),
         (HUB, &hot_key(HUB), &refill, Refusal::WrongKey),
         (HubId(2), &hot_key(HUB), &offer, Refusal::UnknownHub),
@@ -112,6 +116,44 @@ async fn a_root_that_lands_while_it_is_being_sent_is_kept() {
     fleet.validators[0].kill().await;
     fleet.start(0).await;
     assert_proves(&fleet.validators[0], &offer.root).await;
+}
+
+#[tokio::test]
+async fn an_early_offer_is_signed_only_if_the_root_that_ends_it_is_true() {
+    let mut fleet = Fleet::started(1).await;
+    fleet.land(&[0]).await;
+    let offer = fleet.seal(HUB);
+    let root = offer.root;
+    let validator = &fleet.validators[0];
+    let first = Request::EarlyOffer((&root).into());
+    let ending_with = async |end: Request| {
+        let mut frames = offer.frames(16);
+        *frames.last_mut().unwrap() = end;
+        validator.offer_with(first.clone(), root, &frames).await
+    };
+    let accounts = |node| Root { accounts: node, ..root };
+    let false_roots = [
+        (Root { seen: Height(root.seen.0 - 1), ..root }, FalseRoot::WrongHeader),
+        (Root { epoch: root.epoch.next(), ..root }, FalseRoot::WrongHeader),
+        (Root { previous: Hash::default(), ..root }, FalseRoot::WrongHeader),
+        (Root { hub: HubId(1), ..root }, FalseRoot::WrongHeader),
+        (accounts(Node { hash: Hash::default(), ..root.accounts }), FalseRoot::WrongTrees),
+        (
+            accounts(Node { sum: 0, ..root.accounts }),
+            FalseRoot::WrongSum { expected: root.sum().unwrap() },
+        ),
+    ];
+    for (false_root, expected) in false_roots {
+        assert_eq!(ending_with(Request::EarlyOfferEnd(false_root)).await, Err(expected.into()));
+    }
+    assert!(matches!(ending_with(Request::OfferEnd).await, Err(Refusal::Malformed(_))));
+    assert_eq!(ending_with(Request::EarlyOfferEnd(root)).await, Ok(true));
+
+    // It has signed for this epoch, so a second early offer cannot begin.
+    let mut hub = validator.dial(HUB, &hot_key(HUB)).await;
+    hub.send(&first).await;
+    assert!(matches!(hub.reply().await, Ok(Reply::Status(it)) if it.signed == Some(root.id())));
+    assert_eq!(validator.offer(root, &[]).await, Ok(false));
 }
 
 /// A store whose writes fail while `is_full` is set.
