@@ -19,7 +19,7 @@ use meterline_host::Host;
 use tokio::runtime::Builder;
 
 use crate::{
-    commands::{exit, keys, operator, payer, provider, statement, status, verify},
+    commands::{exit, keys, operator, overload, payer, provider, statement, status, verify},
     process::LogFormat,
     report::Report,
 };
@@ -99,6 +99,8 @@ enum Command {
     Verify(Reported<verify::Args>),
     /// Show the ledger, the hubs and their replicas, or what one key holds
     Status(Reported<status::Args>),
+    /// Show whom running nodes are throttling, and why
+    Throttled(Reported<overload::ShowThrottled>),
     /// Serve a live status page of the ledger and the hubs
     Monitor(serve::MonitorArgs),
     /// Run one replica of a hub, or change or retire a hub as its owner
@@ -208,6 +210,7 @@ async fn run(Cli { network, command, .. }: Cli) -> Result<ExitCode> {
         Command::Statement(it) => it.run(async |args| args.run(&network.client()?).await).await,
         Command::Verify(it) => it.run(async |args| args.run()).await,
         Command::Status(it) => it.run(async |args| args.run(&network.read()?).await).await,
+        Command::Throttled(it) => it.run(async |args| args.run().await).await,
         Command::Monitor(args) => args.run(network.read()?).await.map(done),
         Command::Hub(HubCommand::Node(command)) => command.hub(Host::os).await.map(done),
         Command::Hub(HubCommand::Owner(command)) => run_as_owner(command, network).await,
@@ -230,6 +233,10 @@ async fn run_as_owner(command: operator::HubCommand, network: &Whereabouts) -> R
         SetAddresses(it) => it.run(async |args| args.run(&network.client()?).await).await,
         ProposeReplacement(it) => it.run(async |args| args.run(&network.client()?).await).await,
         ReplaceValidator(it) => it.run(async |args| args.run(&network.client()?).await).await,
+        Rules(it) => it.run(async |args| args.set(&network.client()?, &[]).await).await,
+        Weight(it) => it.run(async |args| args.run(&network.client()?).await).await,
+        Refuse(it) => it.run(async |args| args.refuse(&network.client()?).await).await,
+        Reset(it) => it.run(async |args| args.reset(&network.client()?).await).await,
         Close(it) => it.run(async |args| args.run(&network.client()?).await).await,
         Drain(it) => it.run(async |args| args.drain(&network.client()?).await).await,
         Freeze(it) => it.run(async |args| args.freeze(&network.client()?).await).await,

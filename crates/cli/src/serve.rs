@@ -22,7 +22,7 @@ const BACKLOG: u32 = 4096;
 
 #[derive(clap::Args)]
 pub struct Exposure {
-    /// Serve /metrics, /healthz and /readyz here, such as 127.0.0.1:7002
+    /// Serve /metrics, /healthz, /readyz and /throttled here, such as 127.0.0.1:7002
     #[arg(long, value_name = "ADDRESS")]
     http: Option<String>,
 }

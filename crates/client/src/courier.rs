@@ -66,6 +66,7 @@ impl Reason {
             Self::NotOurs { .. } | Self::UnknownHub(_) => true,
             Self::Hub(Early { .. } | OverLimit { .. }) | Self::OverCap { .. } => false,
             Self::Hub(UnknownAccount | UnknownProvider | AllowanceUsed { .. }) => false,
+            Self::Hub(PayerRefused) => false,
         }
     }
 }

@@ -43,6 +43,8 @@ pub enum Error {
     Implausible { hub: HubId, epoch: Epoch },
     #[error("hub {0} is frozen: present receipts and take refunds on the ledger")]
     Frozen(HubId),
+    #[error("hub {0} has rules for as many parties as it can hold: reset some first")]
+    TooManyRules(HubId),
 }
 
 impl Error {

@@ -32,9 +32,9 @@ struct Shared {
     strayed: Mutex<Option<Instant>>,
     counts: Mutex<LinkCounts>,
     dead_ends: Mutex<DeadEnds>,
-    /// The siblings whose keys a server has just rejected, and when to try each again. Every try
+    /// The providers that a server has just rejected, when to try each again, and why. Every try
     /// costs the link its connection, so the other providers could otherwise never be served.
-    barred: Mutex<BTreeMap<ProviderId, Instant>>,
+    barred: Mutex<BTreeMap<ProviderId, (Instant, Goodbye)>>,
 }
 
 /// What has gone wrong on a provider's links. The links have dealt with all of it themselves.
@@ -88,7 +88,7 @@ impl Way {
         let waiter = Waiter::Caller(provider, caller);
         self.link.submit(submission, waiter).map_err(|_| Trouble::Backlog)?;
         // The link drops a voucher whose caller is still waiting only if its provider is barred.
-        let early = match answer.await.map_err(|_| Goodbye::NotYours { provider })? {
+        let early = match answer.await.map_err(|_| self.shared.why_barred(provider))? {
             FirstAnswer::Final(answer) => return Ok(answer),
             FirstAnswer::Hold(early) => early,
         };
@@ -135,7 +135,13 @@ async fn keep_resending(link: Arc<Link<Waiter>>, shared: Arc<Shared>) {
 
 impl Shared {
     fn barred_until(&self, provider: ProviderId) -> Option<Instant> {
-        self.barred.lock().get(&provider).copied().filter(|until| Instant::now() < *until)
+        let (until, _) = *self.barred.lock().get(&provider)?;
+        (Instant::now() < until).then_some(until)
+    }
+
+    fn why_barred(&self, provider: ProviderId) -> Trouble {
+        let barred = self.barred.lock();
+        barred.get(&provider).map_or(Trouble::Silent, |(_, goodbye)| goodbye.clone().into())
     }
 
     fn classify(&self, submission: &Submission, answer: Answer) -> FirstAnswer {
@@ -165,9 +171,11 @@ impl Sink for Arc<Shared> {
     }
 
     fn trouble(&mut self, trouble: &Trouble) {
-        if let Trouble::Goodbye(Goodbye::NotYours { provider }) = trouble {
+        if let Trouble::Goodbye(goodbye) = trouble
+            && let Goodbye::NotYours { provider } | Goodbye::Refused { provider } = *goodbye
+        {
             // The key may be a new one, which the server will read in the next block.
-            self.barred.lock().insert(*provider, Instant::now() + BLOCK_INTERVAL);
+            self.barred.lock().insert(provider, (Instant::now() + BLOCK_INTERVAL, goodbye.clone()));
         }
         let mut counts = self.counts.lock();
         counts.failures += 1;

@@ -21,6 +21,7 @@ use tokio::time::{Instant, sleep};
 use crate::{
     Group, Layout, NodeId,
     layout::{CONFIG, DATA},
+    plan::free_addresses,
 };
 
 /// How long a node may take to hand over and exit.
@@ -36,6 +37,8 @@ pub struct Launch {
     /// Whether the ledger's nodes and the validators, unless pinned, run only on cores that would
     /// otherwise be idle.
     pub others_give_way: bool,
+    /// Where a node serves its metrics and health checks. Those not listed serve none.
+    pub http: BTreeMap<NodeId, String>,
 }
 
 impl Launch {
@@ -45,7 +48,14 @@ impl Launch {
             leading_args: Vec::new(),
             cores: BTreeMap::new(),
             others_give_way: false,
+            http: BTreeMap::new(),
         }
+    }
+
+    /// Gives every node of `layout` a port on loopback for its metrics and health checks.
+    pub fn with_local_http(mut self, layout: &Layout) -> Self {
+        self.http.extend(layout.nodes.iter().copied().zip(free_addresses()));
+        self
     }
 
     pub fn this_program() -> Result<Self> {
@@ -82,6 +92,9 @@ impl Node {
         let mut command = Command::new(&self.launch.program);
         command.args(&self.launch.leading_args).args([self.id.group.kind(), "run"]);
         command.arg(&self.config).arg("--tethered").process_group(0);
+        if let Some(address) = self.http() {
+            command.args(["--http", address]);
+        }
         command.stdin(Stdio::piped()).stdout(log.try_clone()?).stderr(log);
         let spawned = match self.launch.cores.get(&self.id) {
             Some(cores) => spawn_after(|| cores::pin(cores), &mut command),
@@ -96,6 +109,11 @@ impl Node {
         };
         *child = Some(spawned.with_context(|| format!("cannot start {}", self.id))?);
         Ok(())
+    }
+
+    /// Where it serves its metrics and health checks, if it does.
+    pub fn http(&self) -> Option<&str> {
+        self.launch.http.get(&self.id).map(String::as_str)
     }
 
     /// `None` if it was killed or stopped.

@@ -6,6 +6,7 @@ use meterline_protocol::{
     Root, Signature, Submission,
     feed::Page,
     ledger::{PendingReplacement, ValidatorInfo},
+    rules::{RatesPage, RuleChange},
 };
 use serde::{Deserialize, Serialize};
 
@@ -34,6 +35,13 @@ pub enum Command {
     },
     /// Stops intake for good, if the ledger has closed the hub (S6).
     Drain,
+    /// Changes one of the operator's rules.
+    Rule(RuleChange),
+    /// Says that a replica or a relay is overloaded. This and the next command change nothing in the
+    /// escrow. They are in the log so that all replicas count the providers' rates alike.
+    Overloaded,
+    /// Some of the rates that the leader has counted, for replicas that have just started.
+    Rates(RatesPage),
 }
 
 /// A submission, after a replica has tried its signature.

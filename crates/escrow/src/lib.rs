@@ -31,6 +31,7 @@ use meterline_protocol::{
     feed::Cursor,
     hub::{Answer, ForeignRoot, Step},
     ledger::Closed,
+    rules::Rules,
 };
 
 pub use self::{
@@ -59,6 +60,8 @@ pub struct Escrow {
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Head {
     pub terms: Terms,
+    /// The parties that the operator has weighted or refused.
+    pub rules: Rules,
     /// How far the ledger has been followed.
     pub cursor: Cursor,
     /// All deposits behind the cursor.
@@ -163,6 +166,8 @@ impl Escrow {
                 self.head.epochs.certify(&self.head.terms, root, attestation);
             }
             Command::Drain => self.drain(),
+            Command::Rule(change) => self.head.rules.apply(*change),
+            Command::Overloaded | Command::Rates(_) => {}
         }
         Applied::Noted
     }

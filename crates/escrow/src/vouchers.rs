@@ -79,6 +79,9 @@ impl Escrow {
         if row.is_none() && account.pairs.len() >= account.allowance as usize {
             return Err(Refusal::AllowanceUsed { allowance: account.allowance });
         }
+        if self.head.rules.refused_payers.contains(&payment.account) {
+            return Err(Refusal::PayerRefused);
+        }
         Ok(self.accept(row, payment, rise))
     }
 

@@ -35,9 +35,6 @@ pub struct Config {
     pub limits: Limits,
     #[serde(default)]
     pub listener: meterline_listener::Settings,
-    /// Providers that count as established even if they have not been served lately.
-    #[serde(default)]
-    pub weights: Vec<meterline_listener::Weight>,
     #[serde(default)]
     pub tuning: Tuning,
 }

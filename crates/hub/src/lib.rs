@@ -17,6 +17,7 @@ mod hello;
 mod intake;
 mod machine;
 mod queries;
+mod rates;
 mod sealer;
 mod steward;
 mod tally;
@@ -139,7 +140,6 @@ pub async fn run_with(
         listeners: listeners.iter().map(|listener| listener.report()).collect(),
     });
     intake::start(&hub, ports);
-    let is_serving = || *hub.phase.borrow() == Phase::Serving;
     hub.spawn("sealer", Priority::Background, sealer::run(hub.clone(), seals));
     hub.spawn("certifier", Priority::Background, certifier::run(hub.clone()));
     // After a start, the intake threads' cores are idle until the log has been replayed.
@@ -157,7 +157,7 @@ pub async fn run_with(
         never = duties::run(&hub, &ledger) => match never {},
         never = hub.report_foreign_root() => match never {},
         never = hub.keep_phase() => match never {},
-        never = hub.view.rates.keep_current(&hub.config.weights, is_serving) => match never {},
+        never = rates::run(&hub) => match never {},
     };
     hub.phase.send_replace(Phase::Stopped);
     hub.replica.stop().await;

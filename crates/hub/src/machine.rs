@@ -9,11 +9,10 @@ use std::{
 };
 
 use meterline_escrow::{Applied, Checked, Command, Escrow, Head, Restore, Verdicts};
-use meterline_listener::Rates;
 use meterline_protocol::{ProviderId, feed::Event, hub::Answer};
 use tokio::sync::{mpsc, watch};
 
-use crate::{directory::Directory, sealer::Work};
+use crate::{directory::Directory, rates::Load, sealer::Work};
 
 /// Replaying the log of an idle hub yields seals far faster than they are hashed, but empty ones.
 /// What the queue holds is never larger than the log that it came from.
@@ -24,8 +23,8 @@ pub struct View {
     /// Published after every command but vouchers, so its count of receipts is stale.
     pub head: watch::Sender<Head>,
     pub directory: Directory,
-    /// They are counted from the log, so every replica knows them, and a failover keeps them.
-    pub rates: Rates,
+    /// Its rates are counted from the log, so every replica knows them, and a failover keeps them.
+    pub load: Load,
     pub pairs: AtomicU64,
     pub receipts: AtomicU64,
 }
@@ -43,7 +42,7 @@ impl Machine {
         let view = Arc::new(View {
             head: watch::Sender::default(),
             directory: Directory::default(),
-            rates: Rates::default(),
+            load: Load::default(),
             pairs: AtomicU64::new(0),
             receipts: AtomicU64::new(0),
         });
@@ -63,7 +62,8 @@ impl Machine {
     fn publish_head(&self) {
         self.publish_counts();
         self.view.directory.catch_up(&self.escrow);
-        self.view.rates.grow_to(self.view.directory.provider_count() as usize);
+        self.view.load.rates.grow_to(self.view.directory.provider_count() as usize);
+        self.view.load.rates.follow(&self.escrow.head().rules);
         self.view.head.send_replace(self.escrow.head().clone());
     }
 
@@ -74,7 +74,7 @@ impl Machine {
             if let (Checked::Signed(payment), Answer::Receipted(_)) = (voucher, answer)
                 && verdicts.repeats.binary_search(&place).is_err()
             {
-                self.view.rates.count_served(payment.provider);
+                self.view.load.rates.count_served(payment.provider);
             }
         }
     }
@@ -105,12 +105,17 @@ impl meterline_replica::Machine for Machine {
             Applied::Sealed(sealed) => self.hand_over(Work::Seal(sealed)),
             Applied::Noted => {}
         }
-        if let Command::Ledger(page) = &command {
-            let replaced = page.events.iter().filter_map(|event| match event {
-                Event::ProviderKeyReplaced { provider, .. } => Some(*provider),
-                _ => None,
-            });
-            self.view.directory.refresh_providers(&self.escrow, replaced);
+        match &command {
+            Command::Ledger(page) => {
+                let replaced = page.events.iter().filter_map(|event| match event {
+                    Event::ProviderKeyReplaced { provider, .. } => Some(*provider),
+                    _ => None,
+                });
+                self.view.directory.refresh_providers(&self.escrow, replaced);
+            }
+            Command::Overloaded => self.view.load.rates.note_overload(),
+            Command::Rates(page) => self.view.load.learn(page),
+            _ => {}
         }
         self.publish_head();
         Verdicts::default()

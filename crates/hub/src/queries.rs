@@ -18,7 +18,9 @@ fn may_ask(party: Party, query: Query) -> bool {
         Query::Pair { account, provider } => {
             [Party::Payer(account), Party::Provider(provider), Party::Relay].contains(&party)
         }
-        Query::Drain => party == Party::Operator,
+        Query::Drain | Query::ChangeRule(_) => party == Party::Operator,
+        Query::Rules => matches!(party, Party::Operator | Party::Relay),
+        Query::Rates { .. } => party == Party::Relay,
     }
 }
 
@@ -29,6 +31,7 @@ pub async fn answer(hub: &Hub, party: Party, query: Query) -> Result<Finding, De
     match query {
         Query::Status => Ok(Finding::Status(Box::new(status(hub)))),
         Query::Traffic => Ok(Finding::Traffic(Box::new(hub.tally.read()))),
+        Query::Rates { from, is_overloaded } => Ok(rates(hub, from, is_overloaded)),
         // A restored hub has forgotten receipts, so what it would say about a balance is false.
         _ if has_stopped(hub) => Err(Denied::Again),
         Query::Balance { account } => {
@@ -37,7 +40,26 @@ pub async fn answer(hub: &Hub, party: Party, query: Query) -> Result<Finding, De
         }
         Query::Pair { account, provider } => pair(hub, account, provider).await,
         Query::Drain => drain(hub).await,
+        Query::Rules => rules(hub).await,
+        Query::ChangeRule(change) => {
+            hub.propose(Command::Rule(change)).await.map_err(|_| Denied::Again)?;
+            rules(hub).await
+        }
     }
+}
+
+async fn rules(hub: &Hub) -> Result<Finding, Denied> {
+    let rules = hub.replica.read(|machine| machine.escrow.head().rules.clone()).await;
+    Ok(Finding::Rules(Box::new(rules.map_err(|_| Denied::Again)?)))
+}
+
+fn rates(hub: &Hub, from: ProviderId, relay_is_overloaded: bool) -> Finding {
+    let load = &hub.view.load;
+    if relay_is_overloaded {
+        load.note_overload();
+    }
+    let page = Box::new(load.rates.page(from));
+    Finding::Rates { page, rules_version: load.rates.rules_version() }
 }
 
 fn has_stopped(hub: &Hub) -> bool {
@@ -113,6 +135,8 @@ pub fn status(hub: &Hub) -> Status {
 
 #[cfg(test)]
 mod tests {
+    use meterline_protocol::rules::{Rule, RuleChange};
+
     use super::*;
 
     #[test]
@@ -128,10 +152,15 @@ mod tests {
             Party::Operator,
             Party::Relay,
         ];
+        let change = RuleChange { version: 0, rule: Rule::Payer { account, is_refused: true } };
+        let rates = Query::Rates { from: provider, is_overloaded: true };
         for (query, allowed) in [
             (Query::Balance { account }, [true, false, false, false, false, false, false]),
             (Query::Pair { account, provider }, [true, true, false, false, false, false, true]),
             (Query::Drain, [false, false, false, false, false, true, false]),
+            (Query::ChangeRule(change), [false, false, false, false, false, true, false]),
+            (Query::Rules, [false, false, false, false, false, true, true]),
+            (rates, [false, false, false, false, false, false, true]),
             (Query::Status, [true; 7]),
         ] {
             assert_eq!(parties.map(|party| may_ask(party, query)), allowed, "{query:?}");

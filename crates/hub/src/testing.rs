@@ -55,7 +55,6 @@ impl TestHub {
             limits: Default::default(),
             private_listen: None,
             listener: Default::default(),
-            weights: Vec::new(),
             tuning: Default::default(),
         };
         let idle = Machine::new(0).0;

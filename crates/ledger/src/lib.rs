@@ -90,7 +90,7 @@ pub async fn run_with(
     let probed = admitted.clone();
     let descriptors = host.system.descriptors();
     let public_listener = Listener::public(config.listener, descriptors);
-    let admitted_listener = Listener::private(config.listener, descriptors, Class::Anonymous);
+    let admitted_listener = Listener::private(&public_listener, descriptors, Class::Anonymous);
     let listeners = [public_listener.clone(), admitted_listener.clone()];
     probe.attach(move || Listening {
         node: probed.status(),

@@ -39,13 +39,14 @@ use tokio::{
 pub use self::{
     class::{Caller, Class},
     place::{Buffer, Frames, Place},
-    rates::{Rates, Weight},
+    rates::{PERIOD, Rates},
     report::{ClassReport, Listening, Reason, Report, Throttled},
     runner::Runner,
 };
 use self::{
     place::Signals,
     places::{Evicted, Id, Places},
+    report::RecentThrottles,
 };
 
 /// The descriptors that the public may never take. They are for the node's files, its own outgoing
@@ -61,7 +62,7 @@ pub struct Settings {
     /// The most connections to the public port. By default, as `ulimit -n` allows, up to 65,536.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub connections: Option<NonZeroUsize>,
-    /// The most that the buffers and queues of one port's connections may hold together.
+    /// The most that the buffers and queues of all the node's connections may hold together.
     pub buffer_mib: NonZeroUsize,
 }
 
@@ -78,6 +79,8 @@ pub struct Listener(Arc<Shared>);
 struct Shared {
     /// The class that pays for the time of connections that are still anonymous.
     handshake_class: Class,
+    /// For a private port, the public one whose budget of bytes it shares.
+    public: Option<Listener>,
     state: Mutex<State>,
     place_freed: Notify,
 }
@@ -86,6 +89,9 @@ struct State {
     places: Places<Arc<Signals>>,
     /// The count of references to each entry is the number of that caller's connections.
     callers: BTreeMap<Caller, Weak<()>>,
+    /// The part of the budget of bytes that the private port holds.
+    private_bytes: usize,
+    throttles: RecentThrottles,
     report: Report,
 }
 
@@ -95,27 +101,39 @@ impl Listener {
         let spare = descriptors.saturating_sub(RESERVED_DESCRIPTORS).max(descriptors / 4);
         let default = spare.min(MAX_DEFAULT_CONNECTIONS);
         let connections = settings.connections.map_or(default, NonZeroUsize::get);
-        Self::new("public", connections, settings, Class::Anonymous)
+        let max_bytes = settings.buffer_mib.get().saturating_mul(1 << 20);
+        Self::new(connections, max_bytes, Class::Anonymous, None)
     }
 
     /// For the port of the operator's own keys. `handshakes` is the class that pays for their time.
     /// On a thread that also serves the public it should be [`Class::Operator`], so that they do
     /// not queue with the public's handshakes.
-    pub fn private(settings: Settings, descriptors: usize, handshakes: Class) -> Self {
+    ///
+    /// The two ports share one budget of bytes. This one may take three quarters of it, whatever
+    /// the `public` one holds.
+    pub fn private(public: &Self, descriptors: usize, handshakes: Class) -> Self {
         let connections = MAX_PRIVATE_CONNECTIONS.min(descriptors / 4);
-        Self::new("private", connections, settings, handshakes)
+        let max_bytes = public.report().max_bytes / 4 * 3;
+        Self::new(connections, max_bytes, handshakes, Some(public.clone()))
     }
 
-    fn new(name: &'static str, connections: usize, settings: Settings, handshakes: Class) -> Self {
+    fn new(connections: usize, max_bytes: usize, handshakes: Class, public: Option<Self>) -> Self {
         let report = Report {
-            name,
+            name: if public.is_some() { "private" } else { "public" },
             max_connections: connections.max(1),
-            max_bytes: settings.buffer_mib.get().saturating_mul(1 << 20),
+            max_bytes,
             ..Report::default()
         };
-        let state = State { places: Places::default(), callers: BTreeMap::new(), report };
+        let state = State {
+            places: Places::default(),
+            callers: BTreeMap::new(),
+            private_bytes: 0,
+            throttles: RecentThrottles::new(Instant::now()),
+            report,
+        };
         Self(Arc::new(Shared {
             handshake_class: handshakes,
+            public,
             state: Mutex::new(state),
             place_freed: Notify::new(),
         }))
@@ -160,7 +178,6 @@ impl Listener {
             let was_used = |signals: &Arc<Signals>| signals.was_used.swap(false, Relaxed);
             let is_silent = |signals: &Arc<Signals>| signals.is_silent.load(Relaxed);
             let evicted = state.places.evict_for_place(now, was_used, is_silent)?;
-            state.report.classes[evicted.class as usize].evicted_for_places += 1;
             state.close(evicted, Reason::Places);
         }
         state.report.accepted += 1;
@@ -170,27 +187,43 @@ impl Listener {
     }
 
     pub fn report(&self) -> Report {
-        let state = self.0.state.lock();
+        let mut state = self.0.state.lock();
         let mut report = state.report.clone();
+        report.throttled = state.throttles.list(Instant::now());
         for (class, totals) in Class::ALL.into_iter().zip(&mut report.classes) {
             (totals.connections, totals.bytes) = state.places.held_by(class);
         }
         report
     }
+
+    /// `bytes` is called under the lock, since several threads may change one connection's buffers.
+    fn set_bytes(&self, id: Id, bytes: impl FnOnce() -> usize) {
+        let mut state = self.0.state.lock();
+        state.places.set_bytes(id, bytes());
+        state.keep_to_budget();
+        if let Some(public) = &self.0.public {
+            let mut public = public.0.state.lock();
+            public.private_bytes = state.places.bytes();
+            public.keep_to_budget();
+        }
+    }
 }
 
 impl State {
-    fn set_bytes(&mut self, id: Id, bytes: usize) {
-        self.places.set_bytes(id, bytes);
-        while self.places.bytes() > self.report.max_bytes {
+    fn keep_to_budget(&mut self) {
+        while self.places.bytes() + self.private_bytes > self.report.max_bytes {
             let evicted = self.places.evict_for_bytes();
-            self.report.classes[evicted.class as usize].evicted_for_bytes += 1;
             self.close(evicted, Reason::Bytes);
         }
     }
 
+    fn count_throttle(&mut self, class: Class, caller: Caller, reason: Reason) {
+        self.report.classes[class as usize].throttles[reason as usize] += 1;
+        self.throttles.count(caller, reason, Instant::now());
+    }
+
     fn close(&mut self, evicted: Evicted<Arc<Signals>>, reason: Reason) {
-        self.report.throttled.count(evicted.caller, reason);
+        self.count_throttle(evicted.class, evicted.caller, reason);
         evicted.handle.is_evicted.store(true, Relaxed);
         evicted.handle.task.wake();
     }
@@ -239,6 +272,10 @@ mod tests {
         ended
     }
 
+    fn strangers_evicted(listener: &Listener) -> u64 {
+        listener.report().classes[Class::Anonymous as usize].throttles[Reason::Places as usize]
+    }
+
     fn has_ended(connection: &mut oneshot::Receiver<()>) -> bool {
         connection.try_recv() == Err(oneshot::error::TryRecvError::Closed)
     }
@@ -270,7 +307,7 @@ mod tests {
         assert!(!has_ended(&mut provider));
         let ended = Vec::from_iter(strangers.iter_mut().map(has_ended));
         assert_eq!(ended, [true, true, true, true, true, true, false, false, false]);
-        assert_eq!(listener.report().classes[Class::Anonymous as usize].evicted_for_places, 6);
+        assert_eq!(strangers_evicted(&listener), 6);
     }
 
     #[tokio::test(start_paused = true)]
@@ -284,7 +321,7 @@ mod tests {
         };
         let (_second, ()) = tokio::join!(listener.take_place(), leave);
         assert_eq!(began.elapsed(), Duration::ZERO);
-        assert_eq!(listener.report().classes[Class::Anonymous as usize].evicted_for_places, 0);
+        assert_eq!(strangers_evicted(&listener), 0);
     }
 
     #[tokio::test(start_paused = true)]
@@ -299,6 +336,20 @@ mod tests {
         let ended = Vec::from_iter(connections.iter_mut().map(has_ended));
         assert_eq!(ended, [false, true, false, false]);
         assert_eq!(listener.report().classes[Class::Anonymous as usize].bytes, 640 << 10);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn both_ports_share_one_budget_and_the_public_one_gives_way() {
+        let public = listener(10);
+        let private = Listener::private(&public, 100, Class::Operator);
+        let mut runner = Runner::start();
+        let mut connections = Vec::new();
+        for (port, kib) in [(&public, 400), (&public, 300), (&private, 640), (&public, 320)] {
+            connections.push(hold(&mut runner, port.take_place().await, kib << 10));
+            sleep(MIN_AGE).await;
+        }
+        let ended = Vec::from_iter(connections.iter_mut().map(has_ended));
+        assert_eq!(ended, [true, false, false, true]);
     }
 
     #[tokio::test]

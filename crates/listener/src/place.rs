@@ -8,7 +8,7 @@ use std::sync::{
 use borsh::BorshDeserialize;
 use futures_util::task::AtomicWaker;
 use meterline_host::frame;
-use meterline_protocol::ProviderId;
+use meterline_protocol::{ProviderId, hub::Goodbye};
 use parking_lot::Mutex;
 use tokio::io::AsyncRead;
 
@@ -86,9 +86,34 @@ impl Place {
     /// As [`Self::identify`], for a provider. Its rate decides its class and its weight.
     pub fn identify_provider(&self, provider: ProviderId, rates: &Rates) {
         let rate = rates.per_second(provider);
-        let class = if rate > 0 { Class::Established } else { Class::Registered };
+        let class = match rate {
+            _ if rates.is_refused(provider) => Class::Anonymous,
+            0 => Class::Registered,
+            _ => Class::Established,
+        };
         self.identify(class, Caller::Provider(provider));
         self.0.weight.store(rate.max(1), Relaxed);
+    }
+
+    /// Fails if the operator refuses the vouchers of `provider`, which this connection has sent.
+    pub fn check_not_refused(&self, provider: ProviderId, rates: &Rates) -> Result<(), Goodbye> {
+        if rates.is_refused(provider) {
+            self.note_throttled_for(Caller::Provider(provider), Reason::Refused);
+            return Err(Goodbye::Refused { provider });
+        }
+        Ok(())
+    }
+
+    /// Tells the operator that this connection got less than it asked for.
+    pub fn note_throttled(&self, reason: Reason) {
+        let caller = self.0.identity.lock().caller;
+        self.note_throttled_for(caller, reason);
+    }
+
+    /// As [`Self::note_throttled`], for one of the parties whose vouchers the connection carries.
+    pub fn note_throttled_for(&self, party: Caller, reason: Reason) {
+        let class = self.0.identity.lock().class;
+        self.0.listener.0.state.lock().count_throttle(class, party, reason);
     }
 
     /// Evicts the caller's oldest connections, until it has at most `most`.
@@ -113,10 +138,6 @@ impl Place {
     /// A reader of frames whose buffer is charged to this connection.
     pub fn frames(&self, limit: usize) -> Frames {
         Frames { reader: frame::Reader::new(limit), buffer: self.buffer() }
-    }
-
-    pub(crate) fn caller(&self) -> Caller {
-        self.0.identity.lock().caller
     }
 
     /// The class that pays for its time, and its weight there. A caller's weight is divided between
@@ -168,9 +189,9 @@ impl Buffer {
         let after = before.wrapping_add(change);
         self.bytes = bytes;
         if before / BYTE_UNIT != after / BYTE_UNIT {
-            // Another thread may change another of its buffers, so the sum is read under the lock.
-            let mut state = place.listener.0.state.lock();
-            state.set_bytes(place.id, place.bytes.load(Relaxed) / BYTE_UNIT * BYTE_UNIT);
+            place
+                .listener
+                .set_bytes(place.id, || place.bytes.load(Relaxed) / BYTE_UNIT * BYTE_UNIT);
         }
     }
 }

@@ -1,49 +1,53 @@
-//! Which providers are established, and how much each may send as such.
+//! Which providers are established at one hub, and how much each may send as such.
 //!
-//! A provider is established by the rate at which it was served while the node was not overloaded.
+//! A provider is established by the rate at which it was served while the hub was not overloaded.
 //! Those rates fitted the machine together, so they still do. Each provider is allowed twice its
 //! rate and a small burst. Whatever it sends beyond that competes with all other registered callers.
+//!
+//! A hub's replicas count the rates from the log, and its relays copy them from the hub.
 
 use std::{
-    convert::Infallible,
-    sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed},
+    sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::Relaxed},
     time::Duration,
 };
 
-use meterline_protocol::ProviderId;
-use serde::{Deserialize, Serialize};
+use meterline_protocol::{
+    ProviderId,
+    rules::{MAX_RATES_IN_PAGE, ProviderRule, RatesPage, Rules},
+};
+use parking_lot::Mutex;
 
-const PERIOD: Duration = Duration::from_secs(1);
+/// How often rates are updated and allowances are renewed.
+pub const PERIOD: Duration = Duration::from_secs(1);
 /// A rate is an exponentially weighted moving average. It rises over about this many periods, and
-/// falls over four times as many.
-const RISING_PERIODS: u32 = 4;
-const FALLING_PERIODS: u32 = 16;
+/// falls over that many.
+const RISING_PERIODS: u64 = 2;
+const FALLING_PERIODS: u64 = 16;
 /// Rates are stored in units of one voucher in this many periods. A provider that was paid once
 /// therefore stays established for over a minute.
-const SCALE: u32 = 4096;
+const SCALE: u64 = 4096;
 /// How many vouchers any established provider may send in a period, beyond twice its rate.
 const BURST: u32 = 16;
-
-/// An operator's word that a provider is established, whatever it has been served so far.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct Weight {
-    pub provider: ProviderId,
-    /// Its rate never counts as less than this many vouchers a second.
-    pub rate: u32,
-}
 
 /// Every provider's rate. Any thread may use it. An unknown provider's rate is 0.
 #[derive(Default)]
 pub struct Rates {
     by_provider: boxcar::Vec<Rate>,
-    was_overloaded: AtomicBool,
+    is_overloaded: AtomicBool,
+    was_overloaded_last_period: AtomicBool,
+    /// The rules that the providers' entries reflect.
+    rules: Mutex<Rules>,
 }
 
 #[derive(Default)]
 struct Rate {
     served_this_period: AtomicU32,
-    scaled_average: AtomicU32,
+    served_last_period: AtomicU32,
+    scaled_average: AtomicU64,
+    /// Whether the operator has fixed its rate, which is then `weight`.
+    has_rule: AtomicBool,
+    weight: AtomicU32,
+    is_refused: AtomicBool,
     /// How many more vouchers it may send in this period as an established provider.
     allowance: AtomicU32,
 }
@@ -52,15 +56,33 @@ impl Rates {
     /// Makes room for providers with ids below `count`. Only one thread may call it.
     pub fn grow_to(&self, count: usize) {
         while self.by_provider.count() < count {
-            self.by_provider.push(Rate::default());
+            let rules = self.rules.lock();
+            let rate = Rate::default();
+            rate.set_rule(rules.providers.get(&ProviderId(self.by_provider.count() as u32)));
+            self.by_provider.push(rate);
         }
     }
 
-    /// Counts a voucher that was receipted.
-    pub fn count_served(&self, provider: ProviderId) {
-        if let Some(rate) = self.get(provider) {
-            rate.served_this_period.fetch_add(1, Relaxed);
+    /// Puts the operator's rules into effect, unless they are older than those that are.
+    pub fn follow(&self, rules: &Rules) {
+        let mut current = self.rules.lock();
+        if rules.version <= current.version {
+            return;
         }
+        for &provider in current.providers.keys().chain(rules.providers.keys()) {
+            if let Some(rate) = self.get(provider) {
+                rate.set_rule(rules.providers.get(&provider));
+            }
+        }
+        *current = rules.clone();
+    }
+
+    pub fn rules_version(&self) -> u64 {
+        self.rules.lock().version
+    }
+
+    pub fn is_refused(&self, provider: ProviderId) -> bool {
+        self.get(provider).is_some_and(|rate| rate.is_refused.load(Relaxed))
     }
 
     /// Vouchers a second, rounded up. It is 0 unless the provider is established.
@@ -78,42 +100,81 @@ impl Rates {
         covered
     }
 
-    /// No rate changes in this period. So a flood can neither earn a rate nor wear down another's.
-    pub fn note_overload(&self) {
-        self.was_overloaded.store(true, Relaxed);
-    }
-
-    /// Updates the rates and renews the allowances, for ever. Rates stand still unless `is_serving`.
-    pub async fn keep_current(
-        &self,
-        weights: &[Weight],
-        is_serving: impl Fn() -> bool,
-    ) -> Infallible {
-        loop {
-            if !is_serving() {
-                self.note_overload();
-            }
-            self.end_period(weights);
-            tokio::time::sleep(PERIOD).await;
-        }
-    }
-
-    fn end_period(&self, weights: &[Weight]) {
-        let was_overloaded = self.was_overloaded.swap(false, Relaxed);
+    /// Call this once in each [`PERIOD`].
+    pub fn renew_allowances(&self) {
         for (_, rate) in &self.by_provider {
-            let served = rate.served_this_period.swap(0, Relaxed).saturating_mul(SCALE);
-            let average = rate.scaled_average.load(Relaxed);
-            rate.set(match served > average {
-                _ if was_overloaded => average,
-                true => average + (served - average) / RISING_PERIODS,
-                false => average - (average - served).div_ceil(FALLING_PERIODS),
-            });
+            rate.renew_allowance();
         }
-        for weight in weights {
-            if let Some(rate) = self.get(weight.provider) {
-                rate.set(rate.scaled_average.load(Relaxed).max(weight.rate.saturating_mul(SCALE)));
+    }
+
+    /// Counts a voucher that raised a total.
+    pub fn count_served(&self, provider: ProviderId) {
+        if let Some(rate) = self.get(provider) {
+            rate.served_this_period.fetch_add(1, Relaxed);
+        }
+    }
+
+    /// Keeps this period and the one before it from changing any rate. So a flood can neither earn
+    /// a rate nor wear down another's, even though it is noticed a moment after it begins.
+    pub fn note_overload(&self) {
+        self.is_overloaded.store(true, Relaxed);
+    }
+
+    /// Updates the rates from what was counted. Returns false if an overload kept them as they were.
+    pub fn end_period(&self) -> bool {
+        let is_overloaded = self.is_overloaded.swap(false, Relaxed);
+        let was_overloaded = self.was_overloaded_last_period.swap(is_overloaded, Relaxed);
+        let counts = !is_overloaded && !was_overloaded;
+        for (_, rate) in &self.by_provider {
+            let newest = rate.served_this_period.swap(0, Relaxed);
+            let served = rate.served_last_period.swap(newest, Relaxed);
+            if counts {
+                rate.average_in(served);
             }
         }
+        counts
+    }
+
+    /// The rates that providers have earned, from `from` on. The operator's rules are not in them.
+    pub fn page(&self, from: ProviderId) -> RatesPage {
+        let mut page = RatesPage { from, next: None, rates: Vec::new() };
+        for (provider, rate) in self.range(from, None) {
+            if page.rates.len() == MAX_RATES_IN_PAGE {
+                page.next = Some(provider);
+                break;
+            }
+            if rate.earned() > 0 {
+                page.rates.push((provider, rate.earned()));
+            }
+        }
+        page
+    }
+
+    /// Replaces the rates that `page` covers.
+    pub fn copy(&self, page: &RatesPage) {
+        let mut listed = page.rates.iter().peekable();
+        for (provider, rate) in self.range(page.from, page.next) {
+            let entry = listed.next_if(|(listed, _)| *listed == provider);
+            rate.set_earned(entry.map_or(0, |&(_, earned)| earned));
+        }
+    }
+
+    /// Raises to the value in `page` each rate that is below it.
+    pub fn raise(&self, page: &RatesPage) {
+        for &(provider, earned) in &page.rates {
+            if let Some(rate) = self.get(provider) {
+                rate.set_earned(earned.max(rate.earned()));
+            }
+        }
+    }
+
+    fn range(
+        &self,
+        from: ProviderId,
+        end: Option<ProviderId>,
+    ) -> impl Iterator<Item = (ProviderId, &Rate)> {
+        let ids = (from.0..end.map_or(u32::MAX, |end| end.0)).map(ProviderId);
+        ids.map_while(|provider| Some((provider, self.get(provider)?)))
     }
 
     fn get(&self, provider: ProviderId) -> Option<&Rate> {
@@ -123,14 +184,46 @@ impl Rates {
 
 impl Rate {
     fn per_second(&self) -> u32 {
-        self.scaled_average.load(Relaxed).div_ceil(SCALE)
+        if self.has_rule.load(Relaxed) { self.weight.load(Relaxed) } else { self.earned() }
     }
 
-    fn set(&self, scaled_average: u32) {
-        self.scaled_average.store(scaled_average, Relaxed);
+    fn earned(&self) -> u32 {
+        self.scaled_average.load(Relaxed).div_ceil(SCALE) as u32
+    }
+
+    fn set_earned(&self, per_second: u32) {
+        let was_established = self.per_second() > 0;
+        self.scaled_average.store(u64::from(per_second) * SCALE, Relaxed);
+        if !was_established {
+            self.renew_allowance();
+        }
+    }
+
+    fn average_in(&self, served: u32) {
+        let served = u64::from(served) * SCALE;
+        let average = self.scaled_average.load(Relaxed);
+        let average = if served > average {
+            average + (served - average) / RISING_PERIODS
+        } else {
+            average - (average - served).div_ceil(FALLING_PERIODS)
+        };
+        self.scaled_average.store(average, Relaxed);
+    }
+
+    fn set_rule(&self, rule: Option<&ProviderRule>) {
+        let weight = match rule {
+            Some(&ProviderRule::Weight(weight)) => weight,
+            Some(ProviderRule::Refuse) | None => 0,
+        };
+        self.weight.store(weight, Relaxed);
+        self.has_rule.store(rule.is_some(), Relaxed);
+        self.is_refused.store(rule == Some(&ProviderRule::Refuse), Relaxed);
+    }
+
+    fn renew_allowance(&self) {
         let allowance = match self.per_second() {
             0 => 0,
-            rate => 2 * rate + BURST,
+            rate => rate.saturating_mul(2).saturating_add(BURST),
         };
         self.allowance.store(allowance, Relaxed);
     }
@@ -138,37 +231,91 @@ impl Rate {
 
 #[cfg(test)]
 mod tests {
+    use meterline_protocol::rules::{Rule, RuleChange};
+
     use super::*;
 
-    /// A number of periods, the vouchers served in each, and whether the node was overloaded.
+    const PROVIDER: ProviderId = ProviderId(0);
+
+    /// A number of periods, the vouchers served in each, and whether the hub was overloaded.
     type Stretch = (u32, u32, bool);
+
+    fn rates_for(providers: usize) -> Rates {
+        let rates = Rates::default();
+        rates.grow_to(providers);
+        rates
+    }
+
+    fn allowance(rates: &Rates) -> u32 {
+        rates.renew_allowances();
+        rates.spend(std::iter::repeat_n(PROVIDER, 10_000)) as u32
+    }
 
     #[test]
     fn a_rate_is_earned_and_lost_only_while_there_is_no_overload() {
-        let cases: [(&[Stretch], u32, u32); 6] = [
-            (&[(300, 100, false)], 0, 100),
-            (&[(300, 100, true)], 0, 0),
-            (&[(300, 100, false), (900, 0, true), (900, 5000, true)], 0, 100),
-            (&[(1, 1, false), (60, 0, false)], 0, 1),
-            (&[(300, 100, false), (300, 0, false)], 0, 0),
-            (&[(1, 0, true)], 700, 700),
+        let cases: [(&[Stretch], u32); 6] = [
+            (&[(300, 100, false)], 100),
+            (&[(300, 100, true)], 0),
+            (&[(300, 100, false), (900, 0, true), (900, 5000, true)], 100),
+            (&[(1, 1, false), (60, 0, false)], 1),
+            (&[(300, 100, false), (300, 0, false)], 0),
+            // The flood is noticed in the period after its first.
+            (&[(1, 5000, false), (9, 5000, true), (2, 0, false)], 0),
         ];
-        for (stretches, granted, expected) in cases {
-            let provider = ProviderId(0);
-            let rates = Rates::default();
-            rates.grow_to(1);
+        for (stretches, expected) in cases {
+            let rates = rates_for(1);
             for &(periods, served, was_overloaded) in stretches {
                 for _ in 0..periods {
-                    (0..served).for_each(|_| rates.count_served(provider));
+                    (0..served).for_each(|_| rates.count_served(PROVIDER));
                     if was_overloaded {
                         rates.note_overload();
                     }
-                    rates.end_period(&[Weight { provider, rate: granted }]);
+                    rates.end_period();
                 }
             }
-            assert_eq!(rates.per_second(provider), expected, "{stretches:?}");
-            let allowed = rates.spend(std::iter::repeat_n(provider, 10_000)) as u32;
-            assert_eq!(allowed, if expected == 0 { 0 } else { 2 * expected + BURST });
+            assert_eq!(rates.per_second(PROVIDER), expected, "{stretches:?}");
+            assert_eq!(allowance(&rates), if expected == 0 { 0 } else { 2 * expected + BURST });
         }
+    }
+
+    #[test]
+    fn a_rule_overrides_the_earned_rate_until_it_is_removed() {
+        let rates = rates_for(1);
+        rates.raise(&RatesPage { rates: vec![(PROVIDER, 100)], ..RatesPage::default() });
+        let mut rules = Rules::default();
+        for (rule, allowed) in [
+            (Some(ProviderRule::Weight(700)), 1400 + BURST),
+            (Some(ProviderRule::Weight(0)), 0),
+            (Some(ProviderRule::Refuse), 0),
+            (None, 200 + BURST),
+        ] {
+            let older = rules.clone();
+            let change = Rule::Provider { provider: PROVIDER, rule };
+            rules.apply(RuleChange { version: rules.version, rule: change });
+            rates.follow(&rules);
+            rates.follow(&older);
+            assert_eq!(allowance(&rates), allowed, "{rule:?}");
+            assert_eq!(rates.is_refused(PROVIDER), rule == Some(ProviderRule::Refuse));
+        }
+    }
+
+    #[test]
+    fn pages_carry_every_rate_and_clear_those_that_were_lost() {
+        const COUNT: u32 = 5 * MAX_RATES_IN_PAGE as u32;
+        let everyone = |rate: fn(u32) -> u32| RatesPage {
+            rates: (0..COUNT).map(|id| (ProviderId(id), rate(id))).collect(),
+            ..RatesPage::default()
+        };
+        let hub = rates_for(COUNT as usize);
+        hub.raise(&everyone(|id| id % 2 * id));
+        let relay = rates_for(COUNT as usize);
+        relay.raise(&everyone(|_| 7));
+        let mut next = Some(PROVIDER);
+        while let Some(from) = next {
+            let page = hub.page(from);
+            relay.copy(&page);
+            next = page.next;
+        }
+        assert!((0..COUNT).all(|id| relay.per_second(ProviderId(id)) == id % 2 * id));
     }
 }

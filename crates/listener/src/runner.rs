@@ -144,8 +144,7 @@ impl Meter {
         }
         if self.waited_since_throttled >= THROTTLED_WAIT {
             self.waited_since_throttled = Duration::ZERO;
-            let caller = self.place.caller();
-            self.place.listener().0.state.lock().report.throttled.count(caller, Reason::Time);
+            self.place.note_throttled(Reason::Time);
         }
         if self.ran + self.waited >= REPORTED_TIME {
             self.report();

@@ -4,6 +4,7 @@ use std::fmt;
 
 use meterline_listener::{Class, ClassReport, Listening, Reason, Report};
 use prometheus_client::metrics::{counter::ConstCounter, gauge::ConstGauge};
+use serde::{Deserialize, Serialize};
 
 use crate::{Sheet, Vitals};
 
@@ -15,6 +16,10 @@ impl<V: Vitals> Vitals for Listening<V> {
     fn measure(&self, sheet: &mut Sheet) -> fmt::Result {
         self.node.measure(sheet)?;
         measure(&self.listeners, sheet)
+    }
+
+    fn listeners(&self) -> &[Report] {
+        &self.listeners
     }
 }
 
@@ -61,20 +66,41 @@ pub(crate) fn measure(ports: &[Report], sheet: &mut Sheet) -> fmt::Result {
     let accepted = ports.iter().map(|port| (port.name, ConstCounter::new(port.accepted)));
     sheet.family("listener_accepted", "Connections accepted", "port", accepted)?;
 
-    let evictions = classes().flat_map(|(port, class, used)| {
-        [(Reason::Places, used.evicted_for_places), (Reason::Bytes, used.evicted_for_bytes)].map(
-            |(reason, count)| ([port.name, class.name(), reason.name()], ConstCounter::new(count)),
-        )
-    });
-    let help = "Connections closed to make room";
-    sheet.table("listener_evictions", help, ["port", "class", "reason"], evictions)?;
-
-    let throttled = ports.iter().flat_map(|port| {
-        port.throttled.iter().map(|(caller, reason, count)| {
-            let labels = [port.name.into(), caller.to_string(), reason.name().into()];
-            (labels, ConstGauge::new(count as f64))
+    let throttles = classes().flat_map(|(port, class, used)| {
+        Reason::ALL.into_iter().zip(used.throttles).map(move |(reason, count)| {
+            ([port.name, class.name(), reason.name()], ConstCounter::new(count))
         })
     });
-    let help = "How often, at least, the most throttled callers were throttled";
+    let help = "How often a class's callers got less than they asked for";
+    sheet.table("listener_throttles", help, ["port", "class", "reason"], throttles)?;
+
+    let throttled =
+        throttled(ports).into_iter().map(|Throttled { port, caller, reason, times }| {
+            ([port, caller, reason], ConstGauge::new(times as f64))
+        });
+    let help = "How often, at least, the most throttled callers were throttled lately";
     sheet.table("listener_throttled", help, ["port", "caller", "reason"], throttled)
+}
+
+/// One row of a node's `/throttled` page.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Throttled {
+    pub port: String,
+    pub caller: String,
+    pub reason: String,
+    /// It happened at least this often in the last 10 to 20 s.
+    pub times: u64,
+}
+
+pub(crate) fn throttled(ports: &[Report]) -> Vec<Throttled> {
+    let mut rows = Vec::new();
+    for port in ports {
+        rows.extend(port.throttled.iter().map(|throttled| Throttled {
+            port: port.name.into(),
+            caller: throttled.caller.to_string(),
+            reason: throttled.reason.name().into(),
+            times: throttled.times,
+        }));
+    }
+    rows
 }

@@ -18,6 +18,10 @@ pub trait Vitals: Send + Sync + 'static {
     /// Why it is not ready, if it is not.
     fn hindrance(&self) -> Option<String>;
     fn measure(&self, sheet: &mut Sheet) -> fmt::Result;
+    /// The ports that it shares between callers.
+    fn listeners(&self) -> &[meterline_listener::Report] {
+        &[]
+    }
 }
 
 /// The status of a hub's or the ledger's replica.

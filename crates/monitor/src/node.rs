@@ -4,10 +4,10 @@ use std::future::{pending, ready};
 
 use hyper::StatusCode;
 use meterline_host::Probe;
-use meterline_http::{Request, Response, typed};
+use meterline_http::{Request, Response, json, typed};
 use tokio::net::TcpListener;
 
-use crate::{Vitals, metrics};
+use crate::{Vitals, listener::throttled, metrics};
 
 /// A full server closes its oldest connections, so silent sockets only delay a health check.
 const CONNECTIONS: usize = 256;
@@ -24,13 +24,16 @@ fn answer(path: &str, vitals: Option<impl Vitals>) -> Response {
     match (path, vitals) {
         // A replica that must stop exits. One that waits for its peers is not helped by a restart.
         ("/healthz", _) => say(StatusCode::OK, "alive"),
-        ("/readyz" | "/metrics", None) => say(StatusCode::SERVICE_UNAVAILABLE, "starting"),
+        ("/readyz" | "/metrics" | "/throttled", None) => {
+            say(StatusCode::SERVICE_UNAVAILABLE, "starting")
+        }
         ("/readyz", Some(vitals)) => match vitals.hindrance() {
             None => say(StatusCode::OK, "serving"),
             Some(why) => say(StatusCode::SERVICE_UNAVAILABLE, &why),
         },
         ("/metrics", Some(vitals)) => typed(StatusCode::OK, OPEN_METRICS, metrics::render(vitals)),
-        _ => say(StatusCode::NOT_FOUND, "ask for /metrics, /healthz or /readyz"),
+        ("/throttled", Some(vitals)) => json(StatusCode::OK, &throttled(vitals.listeners())),
+        _ => say(StatusCode::NOT_FOUND, "ask for /metrics, /healthz, /readyz or /throttled"),
     }
 }
 

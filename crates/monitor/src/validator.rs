@@ -37,6 +37,10 @@ impl Vitals for ValidatorVitals {
         (!problems.is_empty()).then(|| problems.join("; "))
     }
 
+    fn listeners(&self) -> &[meterline_listener::Report] {
+        &self.listeners
+    }
+
     fn measure(&self, sheet: &mut Sheet) -> fmt::Result {
         let help = "1 unless it counts as a fault for one of its hubs";
         sheet.gauges(&[("validator_healthy", help, self.is_healthy().into())])?;

@@ -47,6 +47,11 @@ impl ProvenProviders {
         Self { ledger, connection_key, delegated: BTreeMap::new() }
     }
 
+    /// About how many bytes of memory the delegations take.
+    pub fn bytes(&self) -> usize {
+        2 * self.delegated.len() * size_of::<(ProviderId, PublicKey)>()
+    }
+
     /// Adds the delegation's provider, if its `current_key` signed the delegation.
     pub fn add(
         &mut self,

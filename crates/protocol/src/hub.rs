@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     AccountIndex, AccountLeaf, Amount, AttemptId, Delegation, Epoch, GroupProof, Height, HubId,
     LedgerId, ProviderId, PublicKey, Receipt, Refusal, Statement, Submission, Voucher,
+    rules::{RatesPage, RuleChange, Rules},
 };
 
 /// The longest frame that a hub reads.
@@ -120,6 +121,8 @@ pub enum Goodbye {
         "this connection has not proved the current key of provider {provider}: only that provider may submit its vouchers"
     )]
     NotYours { provider: ProviderId },
+    #[error("the hub's operator refuses the vouchers of provider {provider}: ask the operator why")]
+    Refused { provider: ProviderId },
 }
 
 /// The outcome of one submission (R3).
@@ -162,6 +165,13 @@ pub enum Query {
     /// answered with the status once that is in the hub's log. Asking again does nothing, so ask
     /// until the status says [`Retirement::Drained`].
     Drain,
+    /// For the operator and its relays. The operator's rules, no older than the query.
+    Rules,
+    /// For the operator. It is answered with the rules as they are after the change was tried.
+    ChangeRule(RuleChange),
+    /// For a relay. One page of the providers' rates. The relay also says whether vouchers for this
+    /// hub are queueing there, since no rate may be earned meanwhile.
+    Rates { from: ProviderId, is_overloaded: bool },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -170,6 +180,12 @@ pub enum Finding {
     Balance(AccountLeaf),
     Pair(Option<Box<(Voucher, Receipt)>>),
     Traffic(Box<Traffic>),
+    Rules(Box<Rules>),
+    /// `rules_version` tells a relay when to ask for the rules again.
+    Rates {
+        page: Box<RatesPage>,
+        rules_version: u64,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, thiserror::Error)]

@@ -15,6 +15,7 @@ mod receipt;
 mod refusal;
 pub mod relay;
 mod root;
+pub mod rules;
 pub mod validator;
 mod voucher;
 

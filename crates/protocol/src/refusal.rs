@@ -36,6 +36,10 @@ pub enum Refusal {
     HubFull,
     #[error("the account has used its allowance of {allowance} pairs: buy more on the ledger")]
     AllowanceUsed { allowance: u32 },
+    #[error(
+        "the hub's operator refuses this account: withdraw the deposit, or ask the operator why"
+    )]
+    PayerRefused,
 }
 
 fn name(successor: Option<HubId>) -> String {

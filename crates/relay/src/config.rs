@@ -27,9 +27,6 @@ pub struct Config {
     pub private_addresses: BTreeMap<String, String>,
     #[serde(default)]
     pub listener: meterline_listener::Settings,
-    /// Providers that count as established even if they have not been served lately.
-    #[serde(default)]
-    pub weights: Vec<meterline_listener::Weight>,
     /// The ledger, from which it learns its hubs and the providers' keys.
     pub network: Network,
 }

@@ -1,9 +1,8 @@
 //! Every provider's hot key, copied from the ledger's feed.
 
-use std::{convert::Infallible, sync::Arc, time::Duration};
+use std::{convert::Infallible, time::Duration};
 
 use meterline_client::{Client, Error};
-use meterline_listener::Rates;
 use meterline_protocol::{
     Height, HubId, ProviderId, PublicKey,
     feed::{Cursor, Event},
@@ -18,8 +17,6 @@ const BACKOFF: Duration = Duration::from_secs(1);
 #[derive(Default)]
 pub struct Directory {
     keys: RwLock<Keys>,
-    /// They are counted from the receipts that this relay has passed on.
-    pub rates: Arc<Rates>,
 }
 
 #[derive(Default)]
@@ -40,6 +37,10 @@ impl Directory {
     /// holds may have been stolen and replaced long ago.
     pub fn is_current(&self) -> bool {
         self.keys.read().are_current()
+    }
+
+    pub fn provider_count(&self) -> usize {
+        self.keys.read().by_provider.len()
     }
 
     pub fn key(&self, provider: ProviderId) -> Option<PublicKey> {
@@ -76,7 +77,6 @@ impl Directory {
                 _ => {}
             }
         }
-        self.rates.grow_to(keys.by_provider.len());
         if page.to.height > newest {
             keys.expires = Some(Instant::now() + lease);
         }

@@ -58,6 +58,10 @@ impl<T> FairQueue<T> {
         self.flows.get(&id).map_or(0, |flow| flow.waiting.len())
     }
 
+    pub fn is_over_share(&self, id: FlowId) -> bool {
+        self.flows.get(&id).is_some_and(|flow| flow.waiting.len() > flow.reserved + TURN)
+    }
+
     /// Queues `items` behind the channel's earlier ones. The allowances have covered `reserved` of them.
     pub fn push(&mut self, id: FlowId, items: Vec<(ProviderId, T)>, reserved: usize) {
         if items.is_empty() {

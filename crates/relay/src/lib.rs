@@ -16,6 +16,7 @@ mod directory;
 mod fair_queue;
 mod outbox;
 mod private_net;
+mod rates;
 mod session;
 mod shared_link;
 mod upstream;
@@ -23,13 +24,13 @@ mod vitals;
 
 use std::{collections::BTreeMap, convert::Infallible, io, sync::Arc, time::Duration};
 
-use meterline_client::{Client, Identity, ledger::Remote};
+use meterline_client::{Client, Identity, Inquirer, ledger::Remote};
 use meterline_host::{Host, Job, Priority, Probe, System, keyfile};
 use meterline_listener::{Listener, Listening, Place, Runner};
 use meterline_protocol::{HubId, SecretKey, hub::Party, ledger::HubInfo};
 use parking_lot::RwLock;
 use tokio::{
-    sync::{Notify, mpsc},
+    sync::{Notify, mpsc, oneshot},
     task::JoinSet,
     time::{sleep, timeout},
 };
@@ -59,14 +60,15 @@ struct Relay {
     client: Client,
     system: Arc<dyn System>,
     identity: Identity,
-    directory: Directory,
+    directory: Arc<Directory>,
     /// The hubs that list this relay on the ledger.
     hubs: RwLock<BTreeMap<HubId, Arc<Upstream>>>,
     /// Asks for the list of hubs to be read again.
     hub_is_missing: Notify,
 }
 
-/// The relay's threads. Each runs the tasks that it is sent, and ends when this is dropped.
+/// The relay's threads. Each runs the tasks that it is sent, and ends when all clones are dropped.
+#[derive(Clone)]
 struct Workers(Vec<mpsc::UnboundedSender<Task>>);
 
 enum Task {
@@ -104,7 +106,7 @@ pub async fn run_with(
         client: Client::new(net, host.system.clone(), Arc::new(ledger)),
         system: host.system.clone(),
         identity: Identity::new(Party::Relay, key.clone()),
-        directory: Directory::default(),
+        directory: Arc::default(),
         hubs: RwLock::default(),
         hub_is_missing: Notify::new(),
     });
@@ -115,13 +117,21 @@ pub async fn run_with(
         listeners: vec![reported.report()],
     });
     let workers = Workers::start(&host, config.threads(&host));
+    // Accepting has its own thread, so that a flood delays neither the feed nor the health checks.
+    let (_running, stopped) = oneshot::channel::<()>();
+    let accepting = accept(relay.clone(), listener, socket, workers.clone());
+    host.spawn("accept", Priority::Foreground, async move {
+        tokio::select! {
+            biased;
+            _ = stopped => {}
+            never = accepting => match never {},
+        }
+    });
     tokio::select! {
         biased;
         () = shutdown => {}
         never = relay.directory.follow(&relay.client) => match never {},
         never = follow_hubs(&relay, &key, &workers) => match never {},
-        never = relay.directory.rates.keep_current(&config.weights, || true) => match never {},
-        never = accept(&relay, &listener, socket, &workers) => match never {},
     }
     relay.hubs.write().clear();
     Ok(())
@@ -129,10 +139,10 @@ pub async fn run_with(
 
 /// Deals connections out to the threads in turn.
 async fn accept(
-    relay: &Arc<Relay>,
-    listener: &Listener,
+    relay: Arc<Relay>,
+    listener: Listener,
     mut socket: Box<dyn meterline_host::Listener>,
-    workers: &Workers,
+    workers: Workers,
 ) -> Infallible {
     loop {
         for thread in 0..workers.count() {
@@ -175,8 +185,11 @@ async fn update_hub(relay: &Relay, hub: &HubInfo, is_listed: bool, workers: &Wor
     let route = relay.client.route_to(hub);
     if present.is_none() {
         tracing::info!(hub = %hub.id, "relaying for a hub");
-        let upstream = Upstream::open(route, relay, hub.relays.len(), workers).await;
-        relay.hubs.write().insert(hub.id, Arc::new(upstream));
+        let inquirer = Inquirer::new(route.clone(), relay.identity.clone());
+        let upstream = Arc::new(Upstream::open(route, relay, hub.relays.len(), workers).await);
+        let following = rates::follow(Arc::downgrade(&upstream), relay.directory.clone(), inquirer);
+        workers.spawn(usize::from(hub.id.0) % workers.count(), following);
+        relay.hubs.write().insert(hub.id, upstream);
     }
 }
 

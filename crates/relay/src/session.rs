@@ -13,7 +13,7 @@ use std::{
 
 use futures_util::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
 use meterline_host::{Incoming, Stream, frame, note_rare};
-use meterline_listener::{Buffer, Place, Rates};
+use meterline_listener::{Buffer, Place, Rates, Reason};
 use meterline_protocol::{
     Delegation, ProvenProviders, ProviderId, PublicKey, Submission, VERSION,
     hub::{
@@ -22,6 +22,7 @@ use meterline_protocol::{
     },
     relay::{Envelope, MAX_CHANNELS, MAX_REQUEST},
 };
+use parking_lot::Mutex;
 use tokio::{
     io::{AsyncWriteExt, ReadHalf, WriteHalf},
     time::{Instant, sleep, sleep_until, timeout},
@@ -48,6 +49,10 @@ const KEPT_BUFFER: usize = 16 << 10;
 const MAX_UNANSWERED: usize = 32_768;
 /// The most hellos and queries that one connection may have under way.
 const MAX_PENDING: usize = MAX_CHANNELS;
+/// About how much memory a channel takes, or a request that is under way.
+const REQUEST_BYTES: usize = 512;
+/// The same for a submission that waits in a queue or in a link's window.
+const SUBMISSION_BYTES: usize = 2 * size_of::<(Submission, Origin)>();
 
 /// The part of a channel that its submissions carry, so that their answers find their way back.
 pub struct Channel {
@@ -56,6 +61,8 @@ pub struct Channel {
     outbox: Arc<Outbox>,
     is_open: AtomicBool,
     unanswered: AtomicUsize,
+    /// What the unanswered submissions are charged to.
+    submissions: Mutex<Buffer>,
     /// It is set once a submission has found no room. All later ones are then put off too, until the
     /// provider starts over, so that none of them overtakes it (as in go-back-N).
     awaits_resume: AtomicBool,
@@ -78,6 +85,11 @@ impl Channel {
         self.answer(read, Answers { first, resent: false, answers, proof: None });
     }
 
+    fn charge(&self) {
+        let mut buffer = self.submissions.lock();
+        buffer.set(self.unanswered.load(Relaxed) * SUBMISSION_BYTES);
+    }
+
     pub fn reply(&self, reply: &Reply) {
         if self.is_open() {
             self.outbox.reply(self.number, reply);
@@ -87,6 +99,7 @@ impl Channel {
     pub fn answer(&self, read: ReadNumber, answers: Answers) {
         let count = answers.answers.len();
         self.unanswered.fetch_sub(count, Relaxed);
+        self.charge();
         if self.is_open() {
             self.outbox.answer(self.number, &Reply::Answers(answers), read, count);
         }
@@ -120,6 +133,10 @@ struct Session {
     place: Place,
     /// The provider of its first hello, to which the connection is charged.
     provider: Option<ProviderId>,
+    /// The rates of the hub at which that provider's is highest.
+    best_rates: Option<Arc<Rates>>,
+    /// The memory of `proven`, `channels` and `pending`.
+    state: Buffer,
     outbox: Arc<Outbox>,
     key: Option<PublicKey>,
     /// It is `None` until a hello has proved a provider's key.
@@ -138,8 +155,10 @@ pub async fn run(relay: Arc<Relay>, thread: usize, incoming: Box<dyn Incoming>, 
     let mut session = Session {
         relay,
         thread,
+        state: place.buffer(),
         place,
         provider: None,
+        best_rates: None,
         outbox: outbox.clone(),
         key,
         proven: None,
@@ -193,10 +212,7 @@ impl Session {
                 }
             }
             self.read += 1;
-            // The provider may have become established since its hello, or ceased to be.
-            if let Some(provider) = self.provider {
-                self.place.identify_provider(provider, &self.relay.directory.rates);
-            }
+            self.charge();
             self.outbox.room().await;
             tokio::select! {
                 biased;
@@ -205,6 +221,23 @@ impl Session {
                 filled = frames.fill(&mut input) => filled?,
             }
         }
+    }
+
+    /// Charges the connection for its channels, its requests under way and its delegations.
+    fn charge(&mut self) {
+        let delegated = self.proven.as_ref().map_or(0, ProvenProviders::bytes);
+        self.state.set((self.channels.len() + self.pending.len()) * REQUEST_BYTES + delegated);
+    }
+
+    /// Puts the connection in the class that its provider has at the hub where its rate is highest.
+    /// It looks at one `upstream` at a time, so that a connection to many hubs costs no more.
+    fn identify(&mut self, upstream: &Upstream) {
+        let Some(provider) = self.provider else { return };
+        let best = self.best_rates.get_or_insert_with(|| upstream.rates.clone());
+        if upstream.rates.per_second(provider) > best.per_second(provider) {
+            *best = upstream.rates.clone();
+        }
+        self.place.identify_provider(provider, best);
     }
 
     fn close(&mut self, channel: u32, goodbye: Goodbye) {
@@ -279,6 +312,11 @@ impl Session {
             _ => return Err(malformed("a relay serves only providers: connect to the hub")),
         }
         self.channels.insert(channel, None);
+        // A known provider must not be evicted as a stranger while it waits for an election.
+        let upstream = self.relay.hubs.read().get(&hello.hub).cloned();
+        if let Some(upstream) = upstream {
+            self.identify(&upstream);
+        }
         let relay = self.relay.clone();
         let connected = async move {
             loop {
@@ -312,6 +350,7 @@ impl Session {
     }
 
     fn welcome(&mut self, number: u32, upstream: Arc<Upstream>) {
+        self.identify(&upstream);
         let Some(waiting @ None) = self.channels.get_mut(&number) else { return };
         let (link, flow) = upstream.choose_link(self.thread);
         let channel = Arc::new(Channel {
@@ -321,6 +360,7 @@ impl Session {
             outbox: self.outbox.clone(),
             is_open: AtomicBool::new(true),
             unanswered: AtomicUsize::new(0),
+            submissions: Mutex::new(self.place.buffer()),
         });
         channel.reply(&Reply::Welcome);
         *waiting = Some(Conversation { channel, upstream, link, next_number: 0 });
@@ -353,19 +393,19 @@ impl Session {
                 "a frame may hold {MAX_SUBMISSIONS} submissions at most"
             )));
         }
+        let upstream = self.conversation(channel)?.upstream.clone();
+        // The provider may have become established since its hello, or ceased to be.
+        self.identify(&upstream);
         for run in submissions.chunk_by(|a, b| a.voucher.provider == b.voucher.provider) {
             self.check_provider(run[0].voucher.provider)?;
+            self.place.check_not_refused(run[0].voucher.provider, &upstream.rates)?;
         }
         let read = self.read;
         if self.channels.len() > 1 {
             self.outbox.expect(read, count);
         }
         let conversation = self.channels.get_mut(&channel).and_then(Option::as_mut);
-        conversation.ok_or_else(not_welcomed)?.submit(
-            submissions,
-            read,
-            &self.relay.directory.rates,
-        );
+        conversation.ok_or_else(not_welcomed)?.submit(submissions, read, &self.place);
         Ok(())
     }
 
@@ -376,6 +416,7 @@ impl Session {
             // As at a hub, a delegation lets a connection submit, and not read.
             Query::Pair { provider, .. } => self.provider == Some(provider),
             Query::Balance { .. } | Query::Drain => false,
+            Query::Rules | Query::ChangeRule(_) | Query::Rates { .. } => false,
         };
         if !is_allowed {
             self.complete(Completion::Query { channel, id, result: Err(Denied::NotYours) });
@@ -395,7 +436,7 @@ impl Session {
 impl Conversation {
     /// Hands submissions to the link, and answers "again" to those that find no room. It never
     /// waits for room, because the connection's other channels would wait too.
-    fn submit(&mut self, submissions: Vec<Submission>, read: ReadNumber, rates: &Rates) {
+    fn submit(&mut self, submissions: Vec<Submission>, read: ReadNumber, place: &Place) {
         let count = submissions.len();
         let first = self.next_number;
         self.next_number = first.wrapping_add(count as u32);
@@ -407,7 +448,11 @@ impl Conversation {
                 (submission, Origin { channel: self.channel.clone(), number, read })
             };
             let submissions = submissions.into_iter().zip(0..).map(with_origin);
-            taken = self.link.submit(&self.channel, submissions, rates);
+            taken = self.link.submit(&self.channel, submissions, &self.upstream.rates);
+        }
+        self.channel.charge();
+        if taken < count || self.link.is_throttling(self.channel.flow) {
+            place.note_throttled(Reason::Vouchers);
         }
         if taken < count {
             self.upstream.counters.again.fetch_add((count - taken) as u64, Relaxed);

@@ -40,6 +40,16 @@ impl SharedLink {
         waiting + self.link.backlog()
     }
 
+    /// Whether submissions wait for their turns.
+    pub fn is_backlogged(&self) -> bool {
+        self.waiting.lock().len() > 0
+    }
+
+    /// Whether a channel has more than a turn's worth waiting that no allowance covers.
+    pub fn is_throttling(&self, flow: FlowId) -> bool {
+        self.waiting.lock().is_over_share(flow)
+    }
+
     /// Takes a channel's submissions until one finds no room, and returns how many it took.
     pub fn submit(
         &self,
@@ -54,7 +64,6 @@ impl SharedLink {
         if waiting.len() == 0 && self.link.queued() < DIRECT_QUEUE.min(self.max_waiting) {
             return self.link.submit_all(submissions);
         }
-        rates.note_overload();
         let mut items = Vec::from_iter(submissions.map(|item| (item.0.voucher.provider, item)));
         items.truncate(self.max_waiting - waiting.len());
         let reserved = rates.spend(items.iter().map(|(provider, _)| *provider));

@@ -61,6 +61,8 @@ pub struct Upstream {
     next_link: AtomicUsize,
     questions: mpsc::Sender<Question>,
     pub counters: Arc<Counters>,
+    /// The providers' rates at this hub, and its operator's rules.
+    pub rates: Arc<Rates>,
 }
 
 /// How many submissions had each outcome.
@@ -77,6 +79,7 @@ impl Upstream {
     /// Opens this relay's share of the links to a hub that lists `relays` relays.
     pub async fn open(route: Arc<Route>, relay: &Relay, relays: usize, workers: &Workers) -> Self {
         let counters = Arc::<Counters>::default();
+        let rates = Arc::<Rates>::default();
         let first_thread = usize::from(route.hub().0);
         // A simulation's queue holds at least a short burst, or its light load would be an overload.
         let queue = 8 * relay.system.threshold(MAX_QUEUE / 8);
@@ -87,8 +90,7 @@ impl Upstream {
             let route = route.clone();
             let identity = relay.identity.clone();
             let waiting = Waiting::default();
-            let sink =
-                Splitter::new(counters.clone(), relay.directory.rates.clone(), waiting.clone());
+            let sink = Splitter::new(counters.clone(), rates.clone(), waiting.clone());
             let (opened, link) = oneshot::channel();
             workers.spawn(thread, async move {
                 let _ = opened.send(Link::open(route, identity, limits, sink));
@@ -99,7 +101,7 @@ impl Upstream {
         let (questions, queue) = mpsc::channel(MAX_QUEUED_QUERIES);
         let inquirer = Inquirer::new(route, relay.identity.clone());
         workers.spawn(first_thread % workers.count(), keep_asking(inquirer, queue));
-        Self { links, next_link: AtomicUsize::new(0), questions, counters }
+        Self { links, next_link: AtomicUsize::new(0), questions, counters, rates }
     }
 
     pub fn links(&self) -> impl Iterator<Item = &SharedLink> {
@@ -234,7 +236,6 @@ impl Sink for Splitter {
         match outcome {
             Ok(verified) => {
                 let Statement { previous, epoch, attempt, .. } = verified.statement;
-                self.rates.count_served(sent.submission.voucher.provider);
                 let answer = Answer::Receipted(Step { previous, epoch, attempt });
                 self.add(sent, answer, Some(verified.place()));
             }

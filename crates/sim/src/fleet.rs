@@ -185,7 +185,6 @@ impl Seat {
         let mut config = meterline_hub::Config {
             private_listen: None,
             listener: Default::default(),
-            weights: Vec::new(),
             hub,
             folder,
             listen,

@@ -113,10 +113,11 @@ pub async fn run_with_ledger(
     };
     let (_stop, running) = watch::channel(());
     let descriptors = host.system.descriptors();
+    // Half of the descriptors stay free for hubs, validators and the store.
+    let proof_listener = Listener::public(config.listener, descriptors / 2);
     let node = Arc::new(Node {
-        // Half of the descriptors stay free for hubs, validators and the store.
-        proof_listener: Listener::public(config.listener, descriptors / 2),
-        peer_listener: Listener::private(config.listener, descriptors, Class::Anonymous),
+        peer_listener: Listener::private(&proof_listener, descriptors, Class::Anonymous),
+        proof_listener,
         workers: Arc::new(Pool::start(&host, "check", config.worker_threads(&host))),
         hubs: RwLock::default(),
         vitals: NodeVitals::default(),

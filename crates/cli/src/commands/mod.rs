@@ -3,6 +3,7 @@
 pub mod exit;
 pub mod keys;
 pub mod operator;
+pub mod overload;
 pub mod payer;
 pub mod provider;
 pub mod sales;

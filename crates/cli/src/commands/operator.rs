@@ -10,7 +10,7 @@ use meterline_protocol::{
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use serde_json::json;
 
-use super::KeyFile;
+use super::{KeyFile, overload};
 use crate::{
     Reported,
     report::{Report, units},
@@ -24,6 +24,14 @@ pub enum HubCommand {
     ProposeReplacement(Reported<Propose>),
     /// As its owner: announce the replacement of a validator, with the validators' approvals
     ReplaceValidator(Reported<Replace>),
+    /// As its operator: list the parties that are weighted or refused
+    Rules(Reported<overload::Access>),
+    /// As its operator: fix the share that providers are sure of in an overload, with no restart
+    Weight(Reported<overload::Weight>),
+    /// As its operator: take no more vouchers from these providers or payers, with no restart
+    Refuse(Reported<overload::Named>),
+    /// As its operator: remove these parties' weights, and stop refusing them
+    Reset(Reported<overload::Named>),
     /// Retire, step 1. As its owner: close the hub to new accounts and deposits
     Close(Reported<Close>),
     /// Retire, step 2. Stop a closed hub's intake for good, and wait for its last root

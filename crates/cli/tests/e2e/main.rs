@@ -10,5 +10,6 @@ mod relay_attacks;
 mod relays;
 mod restarts;
 mod rig;
+mod rules;
 mod security;
 mod validators;

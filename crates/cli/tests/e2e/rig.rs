@@ -62,7 +62,9 @@ impl Rig {
             });
         }
         let folder = tempfile::tempdir().unwrap();
-        let fleet = Fleet::start(plan.write(folder.path()).await.unwrap(), launch).await.unwrap();
+        let layout = plan.write(folder.path()).await.unwrap();
+        let launch = launch.with_local_http(&layout);
+        let fleet = Fleet::start(layout, launch).await.unwrap();
         Self { fleet, payers, providers, payees, _folder: folder }
     }
 

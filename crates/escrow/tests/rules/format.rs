@@ -1,7 +1,9 @@
 //! What a hub leaves on disk. If this changes, so must the version in the replica's `format.rs`.
 
 use meterline_protocol::{
-    Attestation, Epoch, Hash, HubId, LedgerId, encode, ledger::ValidatorInfo,
+    Attestation, Epoch, Hash, HubId, LedgerId, encode,
+    ledger::ValidatorInfo,
+    rules::{ProviderRule, RatesPage, Rule, RuleChange},
 };
 
 use super::*;
@@ -39,6 +41,16 @@ fn the_bytes_of_commands_and_checkpoints_never_change() {
             attestation: Attestation { key: PublicKey([19; 32]), signature: Signature([20; 64]) },
         },
         Command::Drain,
+        Command::Rule(RuleChange {
+            version: 21,
+            rule: Rule::Provider { provider: ProviderId(22), rule: Some(ProviderRule::Weight(23)) },
+        }),
+        Command::Overloaded,
+        Command::Rates(RatesPage {
+            from: ProviderId(24),
+            next: Some(ProviderId(27)),
+            rates: vec![(ProviderId(25), 26)],
+        }),
     ];
     hub.escrow.begin_checkpoint();
     let chunks: Vec<_> = std::iter::from_fn(|| hub.escrow.next_chunk()).collect();
@@ -46,8 +58,8 @@ fn the_bytes_of_commands_and_checkpoints_never_change() {
     assert_eq!(
         digests,
         [
-            "44e58048c2094b47e8ea170a9273a5e9c01744c58667f1a68cd1cb608dd0b444",
-            "47bb93b9f4972c93abbcf47d16fc0fea8433d08800838df6545be5c4419709f5"
+            "c676b09fa0da02f44336bc86820378c49bdba77f745899d8da4f6ee2353d1b05",
+            "594adc63ce98db887fa89310adecf2d2002db6baaf75f3dc7571a14d0e570722"
         ]
     );
 }

@@ -3,7 +3,7 @@
 use std::{convert::Infallible, io, sync::Arc, time::Duration};
 
 use meterline_host::{Stream, frame};
-use meterline_listener::Frames;
+use meterline_listener::{Frames, Place, Reason};
 use meterline_protocol::{
     Delegation, ProvenProviders, PublicKey, Submission,
     hub::{Goodbye, MAX_DELEGATIONS, MAX_REQUEST, MAX_SUBMISSIONS, Party, Reply, Request},
@@ -93,6 +93,7 @@ async fn read(
         }
         _ => None,
     };
+    let mut delegated = client.place.buffer();
     loop {
         client.keeping_up().await;
         let request = match party {
@@ -108,15 +109,16 @@ async fn read(
         match request.map_err(explain)? {
             Request::Submit(submissions) => {
                 let seat = seat.as_ref().ok_or_else(not_a_provider)?;
-                check_submissions(hub, proven.as_ref(), &submissions)?;
+                check_submissions(hub, &client.place, proven.as_ref(), &submissions)?;
                 // The provider may have become established since its hello, or ceased to be.
                 hello::identify(hub, &client.place, party, key);
                 let providers = submissions.iter().map(|it| it.voucher.provider);
                 let reserved = match party {
                     Party::Relay => submissions.len(),
-                    _ => hub.view.rates.spend(providers),
+                    _ => hub.view.load.rates.spend(providers),
                 };
                 if !seat.submit(submissions, reserved) {
+                    client.place.note_throttled(Reason::Vouchers);
                     client.reply(&Reply::SlowDown);
                     seat.room().await;
                 }
@@ -124,6 +126,7 @@ async fn read(
             Request::Delegate(delegations) => {
                 let proven = proven.as_mut().ok_or_else(not_a_provider)?;
                 Box::pin(add_delegations(hub, proven, &delegations)).await?;
+                delegated.set(proven.bytes());
             }
             // One at a time, which bounds what a connection's questions can cost.
             Request::Ask { id, query } => {
@@ -138,9 +141,11 @@ async fn read(
     }
 }
 
-/// Checks the size of a frame, and that each of its vouchers pays one of the `proven` providers.
+/// Checks the size of a frame, and that each of its vouchers pays one of the `proven` providers,
+/// which the operator does not refuse. A relay has made the same checks itself.
 fn check_submissions(
     hub: &Hub,
+    place: &Place,
     proven: Option<&ProvenProviders>,
     submissions: &[Submission],
 ) -> Result<(), Goodbye> {
@@ -151,6 +156,7 @@ fn check_submissions(
     for run in submissions.chunk_by(|a, b| a.voucher.provider == b.voucher.provider) {
         let provider = run[0].voucher.provider;
         proven.check(provider, hub.view.directory.provider_key(provider))?;
+        place.check_not_refused(provider, &hub.view.load.rates)?;
     }
     Ok(())
 }

@@ -111,7 +111,7 @@ async fn pump(hub: &Hub, checkers: &Checkers, desk: &Desk) {
                 if desk.waiting() < OVERLOAD_QUEUE {
                     kept_up_at = Instant::now();
                 } else if kept_up_at.elapsed() > OVERLOAD_TIME {
-                    hub.view.rates.note_overload();
+                    hub.view.load.note_overload();
                 }
                 checking.push_back(checkers.check(hub, batch, &mut verifier));
                 if was_full {

@@ -24,9 +24,10 @@ impl Ports {
     pub async fn open(host: &Host, config: &Config, key: &SecretKey) -> io::Result<Self> {
         let descriptors = host.system.descriptors();
         let public = Listener::public(config.listener, descriptors);
-        let mut ports = vec![(Port::Public, public, host.net.listen(&config.listen, key).await?)];
+        let socket = host.net.listen(&config.listen, key).await?;
+        let mut ports = vec![(Port::Public, public.clone(), socket)];
         if let Some(address) = &config.private_listen {
-            let private = Listener::private(config.listener, descriptors, Class::Operator);
+            let private = Listener::private(&public, descriptors, Class::Operator);
             ports.push((Port::Private, private, host.net.listen(address, key).await?));
         }
         Ok(Self(ports))

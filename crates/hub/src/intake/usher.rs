@@ -6,6 +6,7 @@
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
+use meterline_listener::{Caller, Reason};
 use meterline_protocol::{AccountIndex, hub::Reply};
 use tokio::time::Instant;
 
@@ -60,6 +61,7 @@ impl Usher {
             own.take_if(|ration| !ration.is_in_force());
         }
         for (account, pause) in pauses {
+            client.place.note_throttled_for(Caller::Payer(account), Reason::Vouchers);
             client.reply(&Reply::HoldBack { account, ms: pause.as_millis() as u16 });
         }
     }

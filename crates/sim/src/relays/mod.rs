@@ -141,7 +141,6 @@ async fn serve(
         threads: None,
         private_addresses: BTreeMap::new(),
         listener: Default::default(),
-        weights: Vec::new(),
         network: scenario.network(),
     };
     host.net = net_to_hubs(&host, scenario, record, "SentByRelay");

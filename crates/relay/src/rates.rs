@@ -1,0 +1,86 @@
+//! Copies the providers' rates and the operator's rules from one hub.
+//!
+//! A relay counts no rates itself. So a provider is established at a relay that has just started,
+//! and at the relay that it moves to when its own fails.
+
+use std::{
+    sync::{Arc, Weak},
+    time::Duration,
+};
+
+use meterline_client::{Inquirer, Trouble};
+use meterline_listener::{PERIOD, Rates};
+use meterline_protocol::{
+    ProviderId,
+    hub::{Finding, Query},
+};
+use tokio::time::sleep;
+
+use crate::{directory::Directory, upstream::Upstream};
+
+/// How often the links' queues are looked at. They are overloaded if they are in use twice in a row.
+const SAMPLE_INTERVAL: Duration = Duration::from_millis(250);
+const QUERY_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// Runs until the relay drops the hub.
+pub async fn follow(upstream: Weak<Upstream>, directory: Arc<Directory>, inquirer: Inquirer) {
+    tokio::select! {
+        biased;
+        _ = renew_allowances(&upstream) => {}
+        _ = keep_copying(&upstream, &directory, inquirer) => {}
+    }
+}
+
+async fn renew_allowances(upstream: &Weak<Upstream>) -> Option<()> {
+    loop {
+        upstream.upgrade()?.rates.renew_allowances();
+        sleep(PERIOD).await;
+    }
+}
+
+/// Asks for all pages at once when it starts, and then for one at a time.
+async fn keep_copying(
+    upstream: &Weak<Upstream>,
+    directory: &Directory,
+    mut inquirer: Inquirer,
+) -> Option<()> {
+    let rates = upstream.upgrade()?.rates.clone();
+    let mut from = ProviderId(0);
+    let mut has_all_pages = false;
+    let mut is_overloaded = false;
+    loop {
+        rates.grow_to(directory.provider_count());
+        let copied = copy(&mut inquirer, &rates, from, is_overloaded).await;
+        if let Ok(next) = copied {
+            from = next.unwrap_or_default();
+            has_all_pages |= next.is_none() && directory.is_current();
+            if next.is_some() && !has_all_pages {
+                continue;
+            }
+        }
+        is_overloaded = true;
+        for _ in 0..2 {
+            sleep(SAMPLE_INTERVAL).await;
+            is_overloaded &= upstream.upgrade()?.links().any(|link| link.is_backlogged());
+        }
+    }
+}
+
+/// Copies one page of rates, and the rules if they have changed. Returns where the next page begins.
+async fn copy(
+    inquirer: &mut Inquirer,
+    rates: &Rates,
+    from: ProviderId,
+    is_overloaded: bool,
+) -> Result<Option<ProviderId>, Trouble> {
+    let off_topic = || Trouble::Nonsense("an answer to another question".into());
+    let found = inquirer.ask(Query::Rates { from, is_overloaded }, QUERY_TIMEOUT).await?;
+    let Finding::Rates { page, rules_version } = found else { return Err(off_topic()) };
+    rates.copy(&page);
+    if rules_version > rates.rules_version() {
+        let found = inquirer.ask(Query::Rules, QUERY_TIMEOUT).await?;
+        let Finding::Rules(rules) = found else { return Err(off_topic()) };
+        rates.follow(&rules);
+    }
+    Ok(page.next)
+}
