@@ -82,10 +82,10 @@ impl Cores {
         }
     }
 
-    /// Whether the ledger and the claimants can live on the time that the hubs leave. A smaller
-    /// replica can keep all of its cores busy.
+    /// Whether the ledger, the validators and the claimants can live on the time that the hubs leave.
+    /// Hubs with fewer cores can keep all of them busy.
     pub fn has_leftovers(&self) -> bool {
-        self.replicas.first().is_some_and(|cores| cores.len() >= 8)
+        self.replicas.concat().len() >= 16
     }
 
     /// How many threads the generator should have.
@@ -122,6 +122,8 @@ impl Cores {
                 let cores = self.replicas[extra % self.replicas.len()].clone();
                 Seat { cores, share: GUEST_SHARE }
             }
+            // Left to the kernel, two threads often share a core for milliseconds while another is idle.
+            None if self.has_leftovers() => Seat { cores: vec![self.rest[thread]], share: 1.0 },
             _ => Seat { cores: self.rest.clone(), share: 1.0 },
         }
     }
