@@ -17,6 +17,10 @@ use crate::{
     lobby::{Answer, Lobby, Ticket},
 };
 
+/// The most vouchers that wait for one hub. An instance that takes 100,000 a second then loses none
+/// in an outage of the promised 10 s.
+const MAX_QUEUE: usize = 1 << 20;
+
 pub struct Way {
     link: Arc<Link<Waiter>>,
     shared: Arc<Shared>,
@@ -70,7 +74,8 @@ enum FirstAnswer {
 impl Way {
     pub fn open(route: Arc<Route>, identity: Identity) -> Self {
         let (shared, mut _resending) = (Arc::<Shared>::default(), JoinSet::new());
-        let link = Arc::new(Link::open(route, identity, Limits::default(), shared.clone()));
+        let limits = Limits { queue: MAX_QUEUE, ..Limits::default() };
+        let link = Arc::new(Link::open(route, identity, limits, shared.clone()));
         _resending.spawn(keep_resending(link.clone(), shared.clone()));
         Self { link, shared, _resending }
     }
