@@ -42,7 +42,7 @@ pub use self::{
 use self::{directory::Directory, private_net::PrivateNet, upstream::Upstream};
 
 /// A busy thread polls its sockets once in this long, so that one wake-up serves many of them.
-const POLL_INTERVAL: Duration = Duration::from_micros(500);
+const POLL_INTERVAL: Duration = Duration::from_millis(1);
 /// The ledger's list of hubs is read this often, and sooner if a provider asks for an unknown one.
 const HUB_LOOKUP_INTERVAL: Duration = Duration::from_secs(60);
 const MIN_HUB_LOOKUP_INTERVAL: Duration = Duration::from_secs(2);

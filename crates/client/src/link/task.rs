@@ -8,6 +8,7 @@ use std::{
     time::Duration,
 };
 
+use futures_util::{StreamExt, stream::FuturesUnordered};
 use meterline_host::frame;
 use meterline_protocol::hub::{Answer, Denied, Reply, Request};
 use parking_lot::Mutex;
@@ -57,7 +58,8 @@ struct Conversation {
     hold: Option<Pin<Box<Sleep>>>,
     /// Runs while a live replica keeps us waiting for too long.
     escape: Option<Errand>,
-    homecoming: Option<Errand>,
+    /// Holds the search for a better endpoint. In this set, it is polled only when it has been woken.
+    homecoming: FuturesUnordered<Errand>,
     /// Hastens that.
     pressed: Arc<Notify>,
     /// Takes over once all that was sent here is answered, so that nothing is overtaken.
@@ -100,7 +102,7 @@ impl<S: Sink> Task<S> {
             let mut talk = Conversation::new(connection);
             let improve =
                 self.search.clone().improve(endpoint, talk.connection.key, talk.pressed.clone());
-            talk.homecoming = Some(Box::pin(improve));
+            talk.homecoming.push(Box::pin(improve));
             match poll_fn(|cx| self.poll(&mut talk, cx)).await {
                 Ok(successor) => connection = successor,
                 Err(trouble) => {
@@ -127,8 +129,8 @@ impl<S: Sink> Task<S> {
     ) -> Poll<Result<Connection, Trouble>> {
         loop {
             let more = self.poll_read(talk, cx)?.is_ready();
-            if let Some(Poll::Ready(home)) = talk.homecoming.as_mut().map(|h| h.as_mut().poll(cx)) {
-                (talk.homecoming, talk.successor) = (None, Some(home));
+            if let Poll::Ready(Some(better)) = talk.homecoming.poll_next_unpin(cx) {
+                talk.successor = Some(better);
             }
             if let Some(successor) = talk.successor.take_if(|_| !self.window.awaits_answers()) {
                 return Poll::Ready(Ok(successor));
@@ -254,7 +256,14 @@ impl<S: Sink> Task<S> {
     fn poll_watch(&mut self, talk: &mut Conversation, cx: &mut Context<'_>) -> Result<(), Trouble> {
         let route = &self.search.route;
         let endpoint = talk.connection.endpoint;
-        if talk.tick.is_none() && self.window.awaits_answers() {
+        if !self.window.awaits_answers() {
+            // Most links are idle after each answer. A last tick would wake them for nothing.
+            if talk.tick.take().is_some() {
+                route.heard_from(endpoint);
+            }
+            return Ok(());
+        }
+        if talk.tick.is_none() {
             // What was heard while idle may be old. Reported now, it would vouch for a frozen replica.
             (talk.tick, talk.watch) = (Some(Box::pin(sleep(TICK))), Watch::default());
         }
@@ -275,11 +284,7 @@ impl<S: Sink> Task<S> {
                 Verdict::Wait => {}
                 Verdict::Leave => return Err(Trouble::Silent),
             }
-            if self.window.awaits_answers() {
-                tick.as_mut().reset(Instant::now() + TICK);
-            } else {
-                talk.tick = None;
-            }
+            tick.as_mut().reset(Instant::now() + TICK);
         }
         Ok(())
     }
@@ -298,7 +303,7 @@ impl Conversation {
             gap: None,
             hold: None,
             escape: None,
-            homecoming: None,
+            homecoming: FuturesUnordered::new(),
             pressed: Arc::default(),
             successor: None,
         }
