@@ -50,6 +50,8 @@ pub struct Report {
     pub violation: Option<String>,
     /// A hash of all traffic and its timing. Equal fingerprints mean that a run repeated.
     pub fingerprint: u64,
+    /// The longest latency of any voucher while the promised 10 s applied, in milliseconds.
+    pub longest_latency_ms: u64,
     /// How often each thing happened, so that a run that tests nothing can be told.
     pub counts: BTreeMap<String, u64>,
 }
@@ -65,7 +67,8 @@ pub fn simulate(story: Story, seed: u64) -> Report {
     counts.extend(run.nemesis.dealt.iter().map(|(harm, &count)| (format!("{harm:?}"), count)));
     counts.extend(run.validators.faults.dealt.clone());
     counts.extend(run.relays.faults.dealt.clone());
-    Report { violation, fingerprint, counts }
+    let longest_latency_ms = check::longest_latency(&run.scenario.settings, &record);
+    Report { violation, fingerprint, longest_latency_ms, counts }
 }
 
 /// What the clients leave to be judged, if they have not judged it themselves, or what they found.

@@ -16,6 +16,7 @@ use tracing_subscriber::{EnvFilter, prelude::*};
 
 /// A seed takes about a second. One that takes this long is in an endless loop.
 const HUNG: Duration = Duration::from_secs(300);
+const SLOWEST_LISTED: usize = 5;
 
 /// Simulates whole fleets under faults, and checks every promise.
 #[derive(Parser)]
@@ -70,6 +71,7 @@ fn replay(story: Story, seed: u64) -> bool {
 fn run(story: Story, from: u64, seeds: u64) -> bool {
     let (started, failed) = (AtomicU64::new(0), AtomicU64::new(0));
     let totals = Mutex::new(BTreeMap::<String, u64>::new());
+    let latencies = Mutex::new(Vec::new());
     let work = || {
         while let Ok(n) = started.fetch_update(Relaxed, Relaxed, |n| (n < seeds).then_some(n + 1)) {
             let report = apart(story, from + n);
@@ -77,15 +79,30 @@ fn run(story: Story, from: u64, seeds: u64) -> bool {
                 println!("seed {}: {violation}", from + n);
                 failed.fetch_add(1, Relaxed);
             }
+            latencies.lock().push((report.longest_latency_ms, from + n));
             let mut totals = totals.lock();
             report.counts.into_iter().for_each(|(kind, n)| *totals.entry(kind).or_default() += n);
         }
     };
     let cores = thread::available_parallelism().map_or(1, usize::from);
     thread::scope(|scope| (0..cores).for_each(|_| drop(scope.spawn(work))));
+    print_slowest(latencies.into_inner());
     println!("{} of {} seeds failed", failed.load(Relaxed), started.into_inner());
     println!("{}", serde_json::to_string(&totals.into_inner()).expect("counts are plain data"));
     failed.into_inner() == 0
+}
+
+/// Shows how close the seeds came to the promised 10 s. Each comes with its longest latency.
+fn print_slowest(mut latencies: Vec<(u64, u64)>) {
+    latencies.sort_unstable();
+    let mut seeds_by_second = BTreeMap::<u64, u64>::new();
+    for (ms, _) in &latencies {
+        *seeds_by_second.entry(ms / 1000).or_default() += 1;
+    }
+    println!("seeds by their longest latency, in whole seconds: {seeds_by_second:?}");
+    for (ms, seed) in latencies.iter().rev().take(SLOWEST_LISTED) {
+        println!("among the slowest: {seed} took {ms} ms");
+    }
 }
 
 fn apart(story: Story, seed: u64) -> Report {

@@ -15,7 +15,7 @@ mod validators;
 use std::collections::BTreeMap;
 
 use self::chain::Chain;
-pub use self::timing::FOUNDING;
+pub use self::timing::{FOUNDING, longest_latency};
 use crate::{
     record::{Closing, Pair, Record},
     scenario::Scenario,

@@ -10,7 +10,7 @@ use crate::{
     nemesis::{MAX_DATE_ERROR_MS, MAX_DRIFT_PER_MILLE},
     record::{Closing, Exchange, Record},
     relays::DEAD_HUB,
-    scenario::Scenario,
+    scenario::{Scenario, Settings},
     world::{DAWN_UNIX_MS, Millis},
 };
 
@@ -38,10 +38,25 @@ pub fn check_prompt(exchange: &Exchange) -> Verdict {
     Ok(())
 }
 
+/// When the promised 10 s begin to apply.
+fn healthy_from(settings: &Settings) -> Millis {
+    if settings.gentle { FOUNDING } else { settings.calm_at }
+}
+
+/// The longest latency of any voucher, counted from when the promised 10 s begin to apply. It shows
+/// how much slack a run that passes had.
+pub fn longest_latency(settings: &Settings, record: &Record) -> Millis {
+    let latency = |exchange: &Exchange| {
+        let counted_from = exchange.sent.ms.max(healthy_from(settings));
+        exchange.answer?.at.ms.checked_sub(counted_from)
+    };
+    record.exchanges.iter().filter_map(latency).max().unwrap_or_default()
+}
+
 pub fn check(scenario: &Scenario, record: &Record, closing: &Closing) -> Verdict {
     let settings = &scenario.settings;
     let lease = Millis::from(settings.lease_s) * 1000;
-    let healthy_from = if settings.gentle { FOUNDING } else { settings.calm_at };
+    let healthy_from = healthy_from(settings);
     let may_lose_lease = lease < settings.calm_at && !settings.gray;
     let patience = if may_lose_lease { OUTAGE + RENEWAL } else { OUTAGE };
     let drift = record.now.ms * MAX_DRIFT_PER_MILLE / 1000;
