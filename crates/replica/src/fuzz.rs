@@ -55,7 +55,7 @@ fn a_link_believes_a_members_length_up_to_its_limit() {
         let (near, mut far) = tokio::io::duplex(bytes.len() + 1);
         far.write_all(&bytes).now_or_never().unwrap().unwrap();
         drop(far);
-        let mut reader = Link::new(vec![Box::new(near)]).reader;
+        let mut reader = Link::new(Box::new(near)).reader;
         bounded(&bytes, 2 * MAX_CHUNK_BYTES + ALLOWANCE, || {
             while let Some(Ok(_)) = reader.receive::<Call>().now_or_never() {}
         });

@@ -1,21 +1,20 @@
-//! One ordered stream of frames over several TCP streams, since one alone may be capped far below
-//! what the log needs.
-//!
-//! Bytes are dealt round the streams in stripes of a fixed size. Both ends count, so nothing is
-//! labelled or reordered, and small frames mostly stay on one stream.
+//! One ordered stream of frames in each direction, over one TCP stream or over several.
 
-use std::io;
+use std::{io, time::Duration};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::{BufMut, Bytes};
 use meterline_host::Stream;
-use tokio::io::{AsyncReadExt, AsyncWriteExt, ReadHalf, WriteHalf};
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt, ReadHalf, WriteHalf},
+    sync::mpsc,
+};
 
+use super::multipath;
 use crate::{MAX_CHUNK_BYTES, error::invalid, raft};
 
-const STRIPE_BYTES: usize = 32 << 10;
 /// Above the largest chunk, header or run of entries.
-const MAX_FRAME_BYTES: usize = 2 * MAX_CHUNK_BYTES;
+pub const MAX_FRAME_BYTES: usize = 2 * MAX_CHUNK_BYTES;
 
 /// Neither half is cancel-safe: a link that was interrupted must be dropped.
 pub struct Link {
@@ -24,61 +23,56 @@ pub struct Link {
 }
 
 impl Link {
-    /// Both ends must list the streams in the same order.
-    pub fn new(streams: Vec<Stream>) -> Self {
-        let (readers, writers) = streams.into_iter().map(tokio::io::split).unzip();
-        let writer = Writer { stripes: Stripes::new(writers), frame: Vec::new() };
-        Self { reader: Reader(Stripes::new(readers)), writer }
+    pub fn new(stream: Stream) -> Self {
+        let (reader, writer) = tokio::io::split(stream);
+        Self { reader: Reader::Stream(reader), writer: Writer::Stream(writer) }
+    }
+
+    /// Makes one link of all the streams. See [`multipath::start`] for `stall_timeout`.
+    pub fn over(
+        mut streams: Vec<Stream>,
+        stall_timeout: impl Fn() -> Duration + Send + 'static,
+    ) -> Self {
+        if streams.len() == 1 {
+            return Self::new(streams.remove(0));
+        }
+        let (frames, segments) = multipath::start(streams, stall_timeout);
+        let reader = Reader::Multipath { segments, unread: Bytes::new() };
+        Self { reader, writer: Writer::Multipath(frames) }
     }
 }
 
-struct Stripes<T> {
-    streams: Vec<T>,
-    /// Bytes so far, modulo one stripe on every stream.
-    offset: usize,
-}
-
-impl<T> Stripes<T> {
-    fn new(streams: Vec<T>) -> Self {
-        Self { streams, offset: 0 }
-    }
-
-    /// The stream that carries the next bytes, and how many of `wanted` it carries.
-    fn next(&mut self, wanted: usize) -> (&mut T, usize) {
-        let stream = self.offset / STRIPE_BYTES;
-        let length = wanted.min(STRIPE_BYTES - self.offset % STRIPE_BYTES);
-        self.offset = (self.offset + length) % (STRIPE_BYTES * self.streams.len());
-        (&mut self.streams[stream], length)
-    }
-}
-
-pub struct Writer {
-    stripes: Stripes<WriteHalf<Stream>>,
-    frame: Vec<u8>,
+pub enum Writer {
+    Stream(WriteHalf<Stream>),
+    Multipath(mpsc::Sender<Bytes>),
 }
 
 impl Writer {
     /// Sends a frame: its length, a message, then raw bytes.
     pub async fn send(&mut self, head: &impl BorshSerialize, tail: &[Bytes]) -> io::Result<()> {
-        self.frame.clear();
-        self.frame.extend_from_slice(&[0; 4]);
-        raft::put(&mut self.frame, head);
-        tail.iter().for_each(|bytes| self.frame.extend_from_slice(bytes));
-        let length = u32::try_from(self.frame.len() - 4).expect("frames are bounded");
-        self.frame[..4].copy_from_slice(&length.to_le_bytes());
+        let mut frame = vec![0; 4];
+        raft::put(&mut frame, head);
+        frame.reserve_exact(tail.iter().map(Bytes::len).sum());
+        tail.iter().for_each(|bytes| frame.extend_from_slice(bytes));
+        let length = u32::try_from(frame.len() - 4).expect("frames are bounded");
+        frame[..4].copy_from_slice(&length.to_le_bytes());
 
-        let mut rest = &self.frame[..];
-        while !rest.is_empty() {
-            let (stream, length) = self.stripes.next(rest.len());
-            stream.write_all(&rest[..length]).await?;
-            stream.flush().await?;
-            rest = &rest[length..];
+        match self {
+            Self::Stream(stream) => {
+                stream.write_all(&frame).await?;
+                stream.flush().await
+            }
+            Self::Multipath(frames) => {
+                frames.send(frame.into()).await.map_err(|_| io::ErrorKind::BrokenPipe.into())
+            }
         }
-        Ok(())
     }
 }
 
-pub struct Reader(Stripes<ReadHalf<Stream>>);
+pub enum Reader {
+    Stream(ReadHalf<Stream>),
+    Multipath { segments: mpsc::Receiver<Bytes>, unread: Bytes },
+}
 
 impl Reader {
     /// The next frame's message, and the raw bytes after it.
@@ -92,16 +86,28 @@ impl Reader {
     }
 
     async fn read(&mut self, length: usize) -> io::Result<Bytes> {
-        let mut bytes = Vec::with_capacity(length);
-        while bytes.len() < length {
-            let (stream, stripe) = self.0.next(length - bytes.len());
-            let mut room = (&mut bytes).limit(stripe);
-            while room.has_remaining_mut() {
-                if stream.read_buf(&mut room).await? == 0 {
-                    return Err(io::ErrorKind::UnexpectedEof.into());
+        if let Self::Multipath { unread, .. } = self
+            && unread.len() >= length
+        {
+            return Ok(unread.split_to(length));
+        }
+        let mut bytes = Vec::with_capacity(length).limit(length);
+        while bytes.has_remaining_mut() {
+            match self {
+                Self::Stream(stream) => {
+                    if stream.read_buf(&mut bytes).await? == 0 {
+                        return Err(io::ErrorKind::UnexpectedEof.into());
+                    }
+                }
+                Self::Multipath { segments, unread } => {
+                    if unread.is_empty() {
+                        *unread = segments.recv().await.ok_or(io::ErrorKind::UnexpectedEof)?;
+                    }
+                    let wanted = unread.len().min(bytes.remaining_mut());
+                    bytes.put_slice(&unread.split_to(wanted));
                 }
             }
         }
-        Ok(bytes.into())
+        Ok(bytes.into_inner().into())
     }
 }

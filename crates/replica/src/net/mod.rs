@@ -2,13 +2,15 @@
 //!
 //! Whoever dials a link also watches it: if an answer does not come in time the link is dropped,
 //! and the next use dials afresh. So a frozen peer or a black hole costs only time. A link is
-//! made of whichever streams open, so it also works while some paths are dead (see `dial`).
+//! made of whichever streams open (see `dial`), and it survives the death of all but one of them
+//! (see `multipath`).
 
 mod append;
 mod client;
 mod dial;
 mod link;
 pub mod message;
+mod multipath;
 pub mod server;
 #[cfg(test)]
 mod tests;
@@ -84,11 +86,16 @@ impl Peers {
         Timeouts::new(&self.config.tuning, farthest.unwrap_or_default())
     }
 
-    /// How long a call or a handshake may take before it counts as late. A dead path gives no
-    /// answer and a congested one gives slow answers, so only congestion lengthens this.
+    /// How long a call or a handshake may take before it counts as late.
     fn hedge_delay(&self, peer: ReplicaId) -> Duration {
+        self.late_after(peer, HANDSHAKE_ROUND_TRIPS)
+    }
+
+    /// How long this many round trips may take before they count as late. A dead path gives no
+    /// answer and a congested one gives slow answers, so only congestion lengthens this.
+    fn late_after(&self, peer: ReplicaId, round_trips: u32) -> Duration {
         let round_trip = self.round_trips.lock().get(&peer).and_then(RoundTrip::slowest);
-        self.config.tuning.heartbeats(1) + round_trip.unwrap_or_default() * HANDSHAKE_ROUND_TRIPS
+        self.config.tuning.heartbeats(1) + round_trip.unwrap_or_default() * round_trips
     }
 
     /// Keeps Raft from sending anything until the result is dropped.
@@ -107,12 +114,12 @@ impl Peers {
     }
 
     /// Opens a link for bulk data, of as many streams as will open.
-    pub async fn dial(&self, peer: ReplicaId, purpose: Purpose) -> io::Result<Link> {
+    pub async fn dial(self: &Arc<Self>, peer: ReplicaId, purpose: Purpose) -> io::Result<Link> {
         let wanted = usize::from(self.config.tuning.streams);
         let grace = self.hedge_delay(peer);
         let opened = async {
             let streams = dial::up_to(wanted, grace, || self.connect(peer)).await?;
-            self.greet(streams, purpose).await
+            self.greet(peer, streams, purpose).await
         };
         within(self.timeouts().link(), opened).await
     }
@@ -131,7 +138,12 @@ impl Peers {
     }
 
     /// Tells the peer that these streams form one link.
-    async fn greet(&self, mut streams: Vec<Stream>, purpose: Purpose) -> io::Result<Link> {
+    async fn greet(
+        self: &Arc<Self>,
+        peer: ReplicaId,
+        mut streams: Vec<Stream>,
+        purpose: Purpose,
+    ) -> io::Result<Link> {
         let link = self.system.random();
         let count = streams.len() as u8;
         for (index, stream) in (0..).zip(&mut streams) {
@@ -140,7 +152,12 @@ impl Peers {
             stream.write_all(&borsh::to_vec(&hello)?).await?;
             stream.flush().await?;
         }
-        Ok(Link::new(streams))
+        Ok(self.link_over(peer, streams))
+    }
+
+    fn link_over(self: &Arc<Self>, peer: ReplicaId, streams: Vec<Stream>) -> Link {
+        let peers = self.clone();
+        Link::over(streams, move || peers.late_after(peer, 1))
     }
 
     /// Every call is safe to repeat, so one whose reply is late is also sent on another link.
@@ -155,14 +172,14 @@ impl Peers {
         hedger.first_of(self.hedge_delay(peer), attempt).await
     }
 
-    async fn call_once(&self, peer: ReplicaId, call: &Call) -> io::Result<Reply> {
+    async fn call_once(self: &Arc<Self>, peer: ReplicaId, call: &Call) -> io::Result<Reply> {
         // The peer may have restarted since the link was last used.
         if let Some(link) = self.take_idle_link(peer)
             && let Ok(reply) = self.call_on(link, peer, call).await
         {
             return Ok(reply);
         }
-        let link = self.greet(vec![self.connect(peer).await?], Purpose::Calls).await?;
+        let link = self.greet(peer, vec![self.connect(peer).await?], Purpose::Calls).await?;
         self.call_on(link, peer, call).await
     }
 

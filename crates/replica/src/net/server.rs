@@ -46,7 +46,8 @@ pub async fn run(node: Arc<Node>, mut listener: Box<dyn Listener>) {
             Some(_) = serving.join_next() => {}
             Some(greeted) = greeting.join_next() => {
                 let Ok(Ok((peer, hello, stream))) = greeted else { continue };
-                let Some(link) = partial.add(peer, hello, stream) else { continue };
+                let Some(streams) = partial.add(peer, hello, stream) else { continue };
+                let link = node.peers.link_over(peer, streams);
                 let Hello { purpose, .. } = hello;
                 let serve = serve(node.clone(), peer, purpose, link);
                 let task = serving.spawn(Runtime::scope(node.host.system.random(), serve));
@@ -77,14 +78,14 @@ impl Tasks {
 struct Partial(VecDeque<((ReplicaId, u64), BTreeMap<u8, Stream>)>);
 
 impl Partial {
-    /// Returns the link, if this stream completes it.
-    fn add(&mut self, peer: ReplicaId, hello: Hello, stream: Stream) -> Option<Link> {
+    /// Returns all streams of the link, if this one completes it.
+    fn add(&mut self, peer: ReplicaId, hello: Hello, stream: Stream) -> Option<Vec<Stream>> {
         let id = (peer, hello.link);
         let known = self.0.iter().position(|(other, _)| *other == id);
         let (_, mut streams) = known.and_then(|at| self.0.remove(at)).unwrap_or_default();
         streams.insert(hello.stream, stream);
         if streams.len() == usize::from(hello.streams) {
-            return Some(Link::new(streams.into_values().collect()));
+            return Some(streams.into_values().collect());
         }
         self.0.push_front((id, streams));
         self.0.truncate(PARTIAL_LINKS);

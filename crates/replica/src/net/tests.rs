@@ -39,7 +39,7 @@ impl Net for CongestedPeer {
 
 async fn answer_late(mut stream: Stream) -> io::Result<()> {
     stream.read_exact(&mut [0; Hello::BYTES]).await?;
-    let mut link = Link::new(vec![stream]);
+    let mut link = Link::new(stream);
     loop {
         link.reader.receive::<Call>().await?;
         sleep(QUEUEING).await;
