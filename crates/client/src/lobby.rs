@@ -10,9 +10,12 @@ use std::{collections::BTreeMap, time::Duration};
 use meterline_protocol::{AccountId, Amount, ProviderId, Receipt, Refusal, Submission};
 use tokio::{sync::oneshot, time::Instant};
 
-/// How long an early voucher waits while its pair's total stands still. A failover can keep its
-/// predecessor, on another instance's link, for about this long.
+/// How long an early voucher waits for its predecessors. They were all sent before it, and a failover
+/// can keep one of them, on another instance's link, for about this long.
 const HOLD: Duration = Duration::from_secs(3);
+/// It waits longer only while its pair's total keeps moving. The next predecessor is then in a lobby
+/// too, so this allows for that one's backoff, of at most a quarter of [`HOLD`], and for its commit.
+const NEXT_STEP: Duration = Duration::from_millis(1500);
 /// Timers round this up to their next millisecond.
 const TICK: Duration = Duration::from_micros(100);
 /// Each step beyond these adds a millisecond to the pause.
@@ -116,9 +119,10 @@ impl Guest {
         let far = Duration::from_millis(steps.saturating_sub(NEAR).min(500));
         let earned = FIRST_PAUSE + (self.sent - self.entered);
         // The last copy leaves when the hold ends, so that the backoff does not lengthen the hold.
-        let hold_end = self.since + HOLD;
+        let hold_end = (self.entered + HOLD).max(self.since + NEXT_STEP);
         let due = (self.sent + TICK + self.still_for / 4 + far.min(earned)).min(hold_end);
-        let may = self.unanswered < COPIES && self.still_for <= HOLD && self.sent < hold_end;
+        let last_heard = self.since + self.still_for;
+        let may = self.unanswered < COPIES && last_heard <= hold_end && self.sent < hold_end;
         (may && due.max(now) <= self.last_try).then_some(due)
     }
 }
@@ -192,5 +196,27 @@ mod tests {
         assert_eq!(caller.try_recv(), Ok(Err(EARLY)));
         let held = now - began;
         assert!((HOLD..=HOLD + MS).contains(&held) && tries < 40, "{held:?}, {tries}");
+    }
+
+    #[test]
+    fn a_total_that_moves_lengthens_the_hold_only_by_the_wait_for_its_next_step() {
+        // When the total rises, and when the hold ends, in ms.
+        let cases: [(&[u32], u32); 3] =
+            [(&[500], 3000), (&[2500], 4000), (&[2500, 3500, 4500, 5500], 7000)];
+        for (rises, expected) in cases {
+            let mut lobby = Lobby::default();
+            let began = Instant::now();
+            let caller = enter(&mut lobby, 9, began);
+            let mut ms = 0;
+            while caller.is_empty() {
+                ms += 1;
+                let total = Amount(rises.iter().filter(|rise| **rise <= ms).count() as u64);
+                for copy in tick(&mut lobby, began + ms * MS) {
+                    lobby.hear(copy, Err(Refusal::Early { total }), began + ms * MS);
+                }
+            }
+            // A rise is seen only by the next copy.
+            assert!((expected..expected + 750).contains(&ms), "{rises:?}: {ms}");
+        }
     }
 }
