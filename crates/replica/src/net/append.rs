@@ -9,7 +9,7 @@ use std::{collections::VecDeque, io, pin::pin, sync::Arc};
 use futures_util::{FutureExt, Stream, StreamExt, stream};
 use meterline_host::note_rare;
 use openraft::{
-    LogIdOptionExt,
+    EntryPayload, LogIdOptionExt,
     raft::{AppendEntriesRequest, AppendResult},
 };
 use parking_lot::Mutex;
@@ -25,12 +25,15 @@ use crate::{
     ReplicaId,
     lanes::CommandCheck,
     log::Log,
-    raft::{Raft, Types},
+    raft::{Entry, Head, Raft, Types},
     threads::stopping,
 };
 
 /// Appends sent and not yet answered. When it is full, the next one gathers more entries.
 const WINDOW: usize = 64;
+/// It gathers until it is this large, however little each read of the log returns. So the slower a
+/// follower answers, the fewer appends and syncs it needs to catch up.
+const GATHER_BYTES: usize = 64 << 10;
 
 type Request = AppendEntriesRequest<Types>;
 type Answer = io::Result<AppendResult<Types>>;
@@ -101,14 +104,17 @@ impl Pipeline {
     ) -> io::Result<()> {
         // The first of a run may be a probe, which needs its answer even without entries.
         let (mut requests, mut is_first) = (requests.fuse(), true);
-        while let Ok(place) = window.reserve().await
-            && let Some(mut request) = requests.next().await
-        {
+        while let Some(mut request) = requests.next().await {
             if request.entries.is_empty() && !is_first {
                 // The commit made room for another entry, which is a few tasks behind.
                 tokio::task::yield_now().await;
                 request = requests.next().now_or_never().flatten().unwrap_or(request);
             }
+            let place = tokio::select! {
+                biased;
+                place = window.reserve() => place.map_err(|_| stopping())?,
+                Err(gap) = gather(&mut request, &mut requests) => return Err(gap),
+            };
             self.peers.check_not_silent()?;
             let has_entries = !request.entries.is_empty();
             // Raft would put off purging for as long as a slow follower keeps up a trickle.
@@ -132,6 +138,34 @@ impl Pipeline {
         }
         Ok(())
     }
+}
+
+/// Adds the requests that follow to this one. It may be dropped at any time.
+async fn gather(
+    request: &mut Request,
+    requests: &mut (impl Stream<Item = Request> + Unpin),
+) -> io::Result<()> {
+    let mut bytes = size_of_entries(request);
+    while bytes < GATHER_BYTES
+        && let Some(next) = requests.next().await
+    {
+        let last = request.entries.last().map(|entry| entry.log_id).or(request.prev_log_id);
+        if next.prev_log_id != last {
+            return Err(io::Error::other("a run of appends has a gap"));
+        }
+        bytes += size_of_entries(&next);
+        request.leader_commit = next.leader_commit;
+        request.entries.extend(next.entries);
+    }
+    Ok(())
+}
+
+fn size_of_entries(request: &Request) -> usize {
+    let size = |entry: &Entry| match &entry.payload {
+        EntryPayload::Normal(batch) => size_of::<Head>() + batch.0.len(),
+        EntryPayload::Blank | EntryPayload::Membership(_) => size_of::<Head>(),
+    };
+    request.entries.iter().map(size).sum()
 }
 
 /// The follower's end.
