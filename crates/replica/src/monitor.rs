@@ -178,7 +178,6 @@ impl Monitor {
             report.is_voter && reaches_us && node.reaches(*id)
         };
         let last = node.log.last();
-        let synced = *node.log.synced().borrow();
         let has_uncommitted = next_index(last) > view.committed + 1;
         let seen = Observation {
             is_voter: node.barrier.lock().is_open(),
@@ -186,7 +185,7 @@ impl Monitor {
                 >= node.config.majority(),
             apply_lag: self.apply_lag.look(view.now, view.committed, applied),
             committing_from: (view.is_leader && has_uncommitted).then_some(view.committed),
-            syncing_from: (synced < last).then_some(next_index(synced)),
+            syncing_from: node.log.syncing_from(),
             slow_syncs: node.log.slow_for(),
         };
         let owner = node.owner_reports.lock();

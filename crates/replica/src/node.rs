@@ -4,7 +4,7 @@ use std::{
     collections::BTreeMap,
     sync::{
         Arc, OnceLock,
-        atomic::{AtomicBool, Ordering},
+        atomic::{AtomicBool, AtomicU64, Ordering},
     },
     time::Duration,
 };
@@ -33,7 +33,8 @@ use crate::{
     log::{DiskThreads, Log},
     monitor,
     net::{Peers, Report, server},
-    raft::{Raft, Runtime},
+    quarantine,
+    raft::{Ballot, Raft, Runtime},
     reads::{self, Barrier},
     recover::{Recovered, recover},
     rejoin,
@@ -60,6 +61,10 @@ pub struct Node {
     /// When we last heard from a leader or, as one, from a majority.
     pub contact: Mutex<Option<Instant>>,
     pub is_stranded: AtomicBool,
+    /// The last leader that has said it is handing over, and when it said so.
+    pub resignation: Mutex<Option<(Ballot, Instant)>>,
+    /// The highest loss mark that this replica has stored (see `quarantine`).
+    pub loss_mark: AtomicU64,
     pub health: Mutex<Health>,
     pub owner_reports: Arc<Mutex<OwnerReports>>,
     /// When each peer last answered a probe.
@@ -91,6 +96,7 @@ impl Node {
             able: health.able(),
             reaches: self.config.others().filter(|id| self.reaches(*id)).map(|id| 1 << id.0).sum(),
             cpu_steal_percent: health.cpu_steal_percent,
+            loss_mark: self.loss_mark.load(Ordering::Relaxed),
         }
     }
 
@@ -235,6 +241,8 @@ async fn assemble<M: Machine>(
         inlet: Inlet::closed(),
         contact: Mutex::default(),
         is_stranded: false.into(),
+        resignation: Mutex::default(),
+        loss_mark: quarantine::stored_loss_mark(&host.disk.list()?).into(),
         health: Mutex::default(),
         owner_reports: parts.owner_reports,
         probed: Mutex::default(),
@@ -301,6 +309,7 @@ fn start_tasks<O: Send + 'static>(
     tasks.spawn(monitor::run(node.clone(), lanes.clone(), liveness));
     tasks.spawn(forward::run(node.clone(), lanes));
     tasks.spawn(audit::run(node.clone()));
+    tasks.spawn(quarantine::run(node.clone()));
     for peer in node.config.others() {
         tasks.spawn(monitor::follow_peer(node.clone(), peer));
         tasks.spawn(monitor::probe_peer(node.clone(), peer));

@@ -45,7 +45,7 @@ pub fn settings(tuning: &Tuning) -> openraft::Config {
         // The monitor decides both.
         snapshot_policy: SnapshotPolicy::Never,
         max_in_snapshot_log_to_keep: u64::MAX,
-        // R7.
+        // R7. `leadership::election` also keeps this off on a follower.
         enable_elect: false,
         enable_leader_restore: Some(false),
         allow_log_reversion: Some(true),

@@ -1,6 +1,6 @@
 //! Takes a replica through the restart barrier (R7), and starts Raft on the way.
 
-use std::{convert::Infallible, sync::Arc, time::Duration};
+use std::{convert::Infallible, io, sync::Arc, time::Duration};
 
 use futures_util::{StreamExt, stream::FuturesUnordered};
 use meterline_host::note_rare;
@@ -31,7 +31,7 @@ pub async fn start_raft(node: &Node, applier: Applier) -> Result<Raft, Error> {
              confirmed as saved can be lost. Leave the flag out at the next start"
         );
     }
-    let floor = find_floor(node).await;
+    let floor = find_floor(node).await?;
     // A checkpoint can reach the disk ahead of the vote for the leader that sent it.
     let ballot = floor.ballot.max(node.log.last().unwrap_or_default().leader);
     if ballot > node.log.ballot() {
@@ -63,31 +63,27 @@ pub async fn catch_up(node: &Node, raft: &Raft) -> Result<(), Error> {
     let last = tokio::select! {
         biased;
         last = reached => last,
-        never = renew_floor(node, raft) => match never {},
+        Err(error) = renew_floor(node, raft) => return Err(error.into()),
     };
     // The note goes first, so that a replica which has served is never again counted as damaged.
     if lost_data {
         let disk = node.host.disk.clone();
-        let remove_note = async move {
-            quarantine::keep_for_operator(&*disk).await?;
-            recover::remove_note(&*disk, recover::LOST).await
-        };
+        let remove_note = async move { recover::remove_note(&*disk, recover::LOST).await };
         node.disk.chores.run(remove_note).await?;
-        tracing::info!(
-            "this replica has been repaired; any kept-damaged-* files are yours to remove"
-        );
+        tracing::info!("this replica has been repaired");
     }
     node.log.barrier_passed()?;
     let is_open = node.barrier.lock().synced(last);
-    raft.runtime_config().elect(is_open);
+    // In a larger group `leadership::election` decides when to stand.
+    raft.runtime_config().elect(is_open && node.config.majority() == 1);
     Ok(())
 }
 
 /// The floor may name an entry that was never committed and that no leader will send.
-async fn renew_floor(node: &Node, raft: &Raft) -> Infallible {
+async fn renew_floor(node: &Node, raft: &Raft) -> io::Result<Infallible> {
     loop {
         sleep(NEW_FLOOR_EVERY).await;
-        let floor = find_floor(node).await;
+        let floor = find_floor(node).await?;
         if floor.ballot > node.log.ballot() {
             // Raft owns the vote now. It takes a higher one from a candidate with a longer log,
             // unless it hears from a leader; then we keep the old floor for another second.
@@ -152,7 +148,7 @@ fn fence_predecessors(node: &Node, answers: &Answers) -> bool {
     false
 }
 
-async fn find_floor(node: &Node) -> Floor {
+async fn find_floor(node: &Node) -> io::Result<Floor> {
     let mut complain_at = Instant::now() + FIRST_COMPLAINT;
     loop {
         let ask = async |peer| (peer, poll(node, peer).await);
@@ -162,7 +158,7 @@ async fn find_floor(node: &Node) -> Floor {
         // An ordinary restart must not wait for a silent peer, so we look after each answer.
         loop {
             if try_to_resume(node, &answers) {
-                return Floor::default();
+                return Ok(Floor::default());
             }
             let Some((peer, report)) = polls.next().await else { break };
             round.push((peer, report));
@@ -172,12 +168,20 @@ async fn find_floor(node: &Node) -> Floor {
         let step = node.barrier.lock().polled(&round);
         let step = if fence_predecessors(node, &answers) { step } else { Step::Wait };
         match step {
-            Step::Found(floor) => return floor,
+            Step::Found(floor) => {
+                let lost_data = node.barrier.lock().lost_data();
+                if node.config.unsafe_skip_restart_barrier
+                    || quarantine::is_loss_possible(&round, lost_data, node.config.majority())
+                {
+                    quarantine::raise_loss_mark(node).await?;
+                }
+                return Ok(floor);
+            }
             Step::Confirm => continue,
             Step::AskLeader(leader) => {
                 let call = Call::Floor { boot: node.boot };
                 if let Ok(Reply::Floor(entry)) = node.peers.call(leader, &call).await {
-                    return Floor::committed(entry);
+                    return Ok(Floor::committed(entry));
                 }
             }
             Step::Wait | Step::MajorityLost => {}

@@ -35,9 +35,16 @@ impl Timeouts {
         self.ticks(LEASE_TICKS)
     }
 
-    /// How long a peer may leave a link without an answer before we dial it again.
+    /// How long a peer may leave a link without an answer before we dial it again. It is 20 heartbeats
+    /// for a busy peer, and the four round trips that dialling can take (see `net::dial`).
     pub fn link(self) -> Duration {
-        self.ticks(20)
+        self.ticks(12) + self.heartbeat * 8
+    }
+
+    /// A leader that commits nothing for this long is failing. On a local network that is long enough
+    /// to dial a dead link again. Between distant replicas a handover is no slower than that.
+    pub fn commit_stall(self) -> Duration {
+        self.lease() + self.heartbeat * 23
     }
 
     /// A state machine that is this far behind the commit index is failing. Applying is local work, so

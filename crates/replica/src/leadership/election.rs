@@ -1,13 +1,14 @@
 //! Raft's election timer and leader lease, with timeouts that follow the round-trip time.
 //!
-//! openraft fixes its timeouts when it starts. So it is given the longest that we could ever need
-//! (see `raft::settings`), and this module acts earlier: it ends a follower's lease, and starts the
-//! pre-vote. Neither affects safety, since reads are confirmed by a quorum and never by a lease.
+//! openraft fixes its timeouts when it starts, and its timer knows nothing of health. So that timer
+//! is off on a follower, and this module ends the follower's lease and starts the pre-vote, when the
+//! follower's turn has come (see `candidates`). None of this affects safety, since reads are
+//! confirmed by a quorum and never by a lease.
 //!
 //! openraft's leader also never steps down by itself. One that should go therefore **falls silent**:
 //! it sends no Raft messages for a while, and the followers' timers replace it.
 
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 
 use meterline_host::note_rare;
 use openraft::{
@@ -15,21 +16,25 @@ use openraft::{
 };
 use tokio::time::{Instant, sleep};
 
+use super::candidates;
 use crate::{
     ReplicaId,
     net::message::Candidacy,
     node::Node,
-    raft::Raft,
-    timeouts::{LEASE_TICKS, Timeouts},
+    raft::{Ballot, Raft},
 };
 
-/// Once the lease has ended, a follower waits between this many ticks and another lease.
+/// Once the lease has ended, the best candidate waits this long. By then the leader's other
+/// followers, whose last heartbeat may have come later, would vote for it.
 const ELECTION_TICKS: u32 = 4;
-/// That wait grows with each election that gives no leader, up to this factor, so that an election
+/// Each further candidate waits this much longer than the one before it, which is enough for that
+/// one's pre-vote to return and for its request for a vote to arrive.
+const TURN_TICKS: u32 = 5;
+/// Those waits grow with each election that gives no leader, up to this factor, so that an election
 /// ends even if storing a vote takes longer than the first wait.
 const LONGEST_BACKOFF: u32 = 4;
-/// A leader falls silent for long enough that the others can hold two elections.
-const SILENCE_TICKS: u32 = 22;
+/// A leader falls silent for long enough that three candidates can have their turns.
+const SILENCE_TICKS: u32 = 30;
 /// A leadership transfer that has not worked after this long is followed by silence.
 const TRANSFER_TICKS: u32 = 4;
 
@@ -38,47 +43,56 @@ pub async fn run(node: Arc<Node>, raft: Raft) {
         return;
     }
     let mut votes = node.log.votes();
-    let mut failed_elections = 0;
+    let mut elections = 0;
     loop {
         votes.mark_unchanged();
-        failed_elections = if node.log.leader().is_some() { 0 } else { failed_elections + 1 };
-        let backoff = failed_elections.clamp(1, LONGEST_BACKOFF);
+        // On a leader, openraft's timer does only one thing: it stands again after a transfer that
+        // nobody has taken up. That is the only way out of such a transfer.
+        raft.runtime_config().elect(node.log.leader() == Some(node.config.id));
         tokio::select! {
             biased;
             changed = votes.changed() => if changed.is_err() { return },
-            () = keep_time(&node, &raft, backoff) => {}
+            () = keep_time(&node, &raft, elections) => {}
         }
+        elections = if node.log.leader().is_some() { 0 } else { elections + 1 };
     }
 }
 
-/// Runs the timers for as long as this replica's vote stays the same.
-async fn keep_time(node: &Node, raft: &Raft, backoff: u32) {
-    let mut waiting_since = Instant::now();
-    let mut draw = node.host.system.random();
+/// Runs the timers for as long as this replica's vote stays the same. `elections` counts its votes
+/// since it last knew a leader.
+async fn keep_time(node: &Node, raft: &Raft, elections: u32) {
+    let voted_at = Instant::now();
+    let mut waiting_since = voted_at;
     loop {
         let timeouts = node.peers.timeouts();
         let (is_leader, heard_at) = last_contact(raft);
-        let lease = if node.log.leader().is_some() { timeouts.lease() } else { Duration::ZERO };
-        let lease_end = heard_at.map_or(waiting_since, |at| at + lease).max(waiting_since);
-        // A replica that would only have to hand over again lets the others stand first.
-        let backoff = if node.health.lock().is_electable { backoff } else { LONGEST_BACKOFF };
-        let due = match is_leader {
+        let lease = timeouts.lease();
+        let lease_end = if node.log.leader().is_some() {
+            followed_lease_end(node, heard_at.unwrap_or(voted_at))
+        } else if elections > 0 {
+            // The candidate that has this vote gets a lease in which to win, and to say so.
+            voted_at + lease
+        } else {
+            voted_at
+        };
+        let due = if is_leader {
             // Silence costs an election, so a leader allows itself a second lease.
-            true => lease_end.max(waiting_since + lease) + lease,
-            false => lease_end + election_wait(timeouts, draw) * backoff,
+            lease_end.max(waiting_since + lease) + lease
+        } else {
+            let wait = timeouts.ticks(ELECTION_TICKS + TURN_TICKS * candidates_ahead(node));
+            lease_end.max(waiting_since) + wait * elections.clamp(1, LONGEST_BACKOFF)
         };
         let now = Instant::now();
         if now < due {
-            sleep(timeouts.ticks(ELECTION_TICKS).min(due - now)).await;
+            sleep(timeouts.ticks(2).min(due - now)).await;
         } else if is_leader {
             // Followers that still hear a leader without a quorum would refuse to elect another.
             fall_silent(node).await;
             waiting_since = Instant::now();
-        } else if raft.runtime_config().is_elect_enabled() {
+        } else if node.barrier.lock().is_open() {
             end_lease(node, raft).await;
             let _ = raft.trigger().elect(true).await;
             waiting_since = now;
-            draw = node.host.system.random();
         } else {
             // The restart barrier forbids standing.
             sleep(timeouts.ticks(1)).await;
@@ -86,9 +100,34 @@ async fn keep_time(node: &Node, raft: &Raft, backoff: u32) {
     }
 }
 
-fn election_wait(timeouts: Timeouts, draw: u64) -> Duration {
-    let spread = timeouts.ticks(LEASE_TICKS - ELECTION_TICKS);
-    timeouts.ticks(ELECTION_TICKS) + spread * (draw % 1000) as u32 / 1000
+/// How many replicas should stand before this one. The leader that is being replaced is not one.
+fn candidates_ahead(node: &Node) -> u32 {
+    let mut replicas = node.reports();
+    replicas.retain(|(id, _)| Some(*id) != node.log.leader());
+    replicas.push((node.config.id, node.report()));
+    let ranked = candidates::rank(&replicas, node.config.majority());
+    ranked.iter().take_while(|id| **id != node.config.id).count() as u32
+}
+
+/// When the lease of the present leader ends, if it was last heard at `heard_at`.
+///
+/// A leader that hands over gives up its lease, even though its heartbeats go on for a few ticks. So
+/// a transfer that fails is followed by an election at once, and not by another timeout.
+fn followed_lease_end(node: &Node, heard_at: Instant) -> Instant {
+    let timeouts = node.peers.timeouts();
+    match *node.resignation.lock() {
+        // With the extra tick, the first candidate stands after the last of those heartbeats.
+        Some((leader, at)) if leader == node.log.ballot() => at + timeouts.ticks(1),
+        _ => heard_at + timeouts.lease(),
+    }
+}
+
+/// Notes that `leader` has asked some follower to take over.
+pub fn note_resignation(node: &Node, leader: Ballot) {
+    let mut resignation = node.resignation.lock();
+    if resignation.is_none_or(|(earlier, _)| earlier < leader) {
+        *resignation = Some((leader, Instant::now()));
+    }
 }
 
 /// Whether this replica leads, and when it last heard from its leader or, as one, from a quorum.
@@ -111,7 +150,7 @@ pub async fn admits(node: &Node, raft: &Raft, candidacy: &Candidacy) -> bool {
         return true;
     }
     let (_, heard_at) = last_contact(raft);
-    let hears_leader = heard_at.is_some_and(|at| at.elapsed() < node.peers.timeouts().lease());
+    let hears_leader = heard_at.is_some_and(|at| Instant::now() < followed_lease_end(node, at));
     if hears_leader && candidacy.ballot.candidate != leader {
         return false;
     }

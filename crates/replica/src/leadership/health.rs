@@ -10,8 +10,6 @@ use super::duty::{Condition, Duty, DutySet};
 use crate::timeouts::Timeouts;
 
 const APPLY_ABLE_TICKS: u32 = 5;
-/// Longer than it takes to notice a dead link and dial a new one, which cures most stalls.
-const COMMIT_FAILING_TICKS: u32 = 30;
 /// Only a leader can find out whether it is able to commit. So a replica that failed does not offer
 /// itself for this long, which lets the others have their turns before it gets another.
 const COMMIT_RETRY_TICKS: u32 = 100;
@@ -50,7 +48,7 @@ pub struct Observation {
     pub apply_lag: Duration,
     /// If it leads and has entries that are not committed, the commit index.
     pub committing_from: Option<u64>,
-    /// If it has entries that are not synced, the index of the first.
+    /// If it has entries or a vote that are not synced, the index that follows those that are.
     pub syncing_from: Option<u64>,
     /// The time that it has spent in slow syncs since its last prompt one.
     pub slow_syncs: Duration,
@@ -100,7 +98,7 @@ impl SelfCheck {
         seen: Observation,
         owner: impl Iterator<Item = (Duty, Condition)>,
     ) -> Health {
-        let commit_limit = timeouts.ticks(COMMIT_FAILING_TICKS);
+        let commit_limit = timeouts.commit_stall();
         // Nobody can commit without a quorum. If that time counted, a leader would hand over just as
         // its followers came back, when they still need its log.
         let committing_from = seen.committing_from.filter(|_| seen.is_connected);

@@ -14,7 +14,9 @@
 //! - `health`, `cpu_steal`: how a replica checks itself.
 //! - `succession`: the rule.
 //! - `election`: the timers that replace a silent leader, and how a leader falls silent.
+//! - `candidates`: the order in which followers then stand.
 
+pub mod candidates;
 pub mod cpu_steal;
 pub mod duty;
 pub mod election;

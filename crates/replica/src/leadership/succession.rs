@@ -85,7 +85,7 @@ pub fn discount_stragglers(followers: &mut [(ReplicaId, Report)], purged: Option
 
 /// The electable follower that is able at the most important duties.
 pub fn best(followers: &[(ReplicaId, Report)]) -> Option<ReplicaId> {
-    let electable = followers.iter().filter(|(_, report)| !report.able.is_empty());
+    let electable = followers.iter().filter(|(_, report)| report.is_electable());
     let merit = |report: &Report| {
         let steal = report.cpu_steal_percent.unwrap_or(u8::MAX);
         (report.able, report.serving, Reverse(steal), report.last)

@@ -84,6 +84,7 @@ struct State {
     meter: Meter,
     /// Followers that still need entries below this index are to be sent a checkpoint instead.
     wanted_from: u64,
+    is_storing_vote: bool,
 }
 
 /// Writes a new group's log: one entry, which lists the members.
@@ -120,7 +121,12 @@ impl Log {
 
         let (purged, last) = (index.purged(), index.last());
         let shared = Arc::new(Shared {
-            state: Mutex::new(State { index, meter: Meter::default(), wanted_from: 0 }),
+            state: Mutex::new(State {
+                index,
+                meter: Meter::default(),
+                wanted_from: 0,
+                is_storing_vote: false,
+            }),
             // Whoever led before the restart must prove that it still does.
             vote: watch::Sender::new(vote.map(|ballot| ballot.vote(false))),
             synced: watch::Sender::new(last),
@@ -223,7 +229,17 @@ impl Log {
 
     pub async fn store_vote(&self, vote: Vote) -> io::Result<()> {
         self.shared.vote.send_replace(Some(vote));
-        self.write_and_wait(vec![(Record::Vote(Ballot::of(&vote)), Bytes::new())]).await
+        self.shared.state.lock().is_storing_vote = true;
+        self.write_and_wait(vec![(Record::Vote(Ballot::of(&vote)), Bytes::new())]).await?;
+        self.shared.state.lock().is_storing_vote = false;
+        Ok(())
+    }
+
+    /// The index that follows the synced entries, if an entry or a vote is waiting for its sync.
+    pub fn syncing_from(&self) -> Option<u64> {
+        let synced = *self.shared.synced.borrow();
+        let is_storing_vote = self.shared.state.lock().is_storing_vote;
+        (synced < self.last() || is_storing_vote).then_some(next_index(synced))
     }
 
     /// Waits until every change so far is synced.

@@ -71,7 +71,11 @@ impl Writer {
             next = match timeout(IDLE, queue.recv()).await {
                 Ok(write) => write,
                 Err(_) => {
+                    // It is timed too, since it is the only sign of a disk that hangs while idle.
+                    let idle_sync_began = Instant::now();
+                    self.shared.state.lock().meter.begin(idle_sync_began);
                     self.current.segment.file.sync().await?;
+                    self.shared.state.lock().meter.end(Instant::now());
                     queue.recv().await
                 }
             };

@@ -124,6 +124,14 @@ pub struct Report {
     pub reaches: u8,
     /// How much of its cores' time a virtual machine's host has lately kept from it, if known.
     pub cpu_steal_percent: Option<u8>,
+    /// This rises whenever the group may have lost confirmed data (see `quarantine`).
+    pub loss_mark: u64,
+}
+
+impl Report {
+    pub fn is_electable(&self) -> bool {
+        !self.able.is_empty()
+    }
 }
 
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]

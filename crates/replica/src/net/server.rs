@@ -169,6 +169,7 @@ async fn answer(node: &Node, raft: &Raft, peer: ReplicaId, call: Call) -> Option
             raft.vote(candidacy.into()).await.ok()?.into()
         }
         Call::Transfer { from, to, last } if node.barrier.lock().is_open() => {
+            election::note_resignation(node, from);
             let request = TransferLeaderRequest::new(from.vote(true), to, last.map(Into::into));
             raft.handle_transfer_leader(request).await.ok()?.ok()?;
             Reply::Transferring

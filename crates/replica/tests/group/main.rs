@@ -7,6 +7,7 @@ mod lanes;
 mod leadership;
 mod machine;
 mod malformed;
+mod quarantine;
 mod repair;
 mod restart;
 mod strangers;

@@ -14,7 +14,7 @@ use crate::{
     machine::command,
 };
 
-fn flip(file: &Path, offset: usize) {
+pub fn flip(file: &Path, offset: usize) {
     let mut bytes = fs::read(file).unwrap();
     bytes[offset] ^= 0x10;
     fs::write(file, bytes).unwrap();
@@ -104,17 +104,18 @@ async fn damage_on_every_replica_erases_nothing_and_an_operator_can_undo_it() {
 async fn a_file_that_cannot_be_read_is_replaced_from_a_peer() {
     let mut group = Group::serving(3).await;
     let mut written = 0;
-    for (repair, prefix) in [(1, "checkpoint"), (2, "log-")] {
+    for prefix in ["checkpoint", "log-"] {
         written = write_past_a_purge(&group, 0, written).await;
         group.kill([0]).await;
         *group.nodes[0].faults.unreadable.lock() = Some(prefix.into());
         group.nodes[0].faults.toggle_network();
         group.start([0]).await;
-        assert!(!group.files(0, &format!("damaged-{repair}-{prefix}")).is_empty());
+        assert!(!group.files(0, &format!("damaged-1-{prefix}")).is_empty());
         *group.nodes[0].faults.unreadable.lock() = None;
         group.nodes[0].faults.toggle_network();
         group.expect(&[(1, written)]).await;
         until("a clean folder", async || group.files(0, "damaged-").is_empty().then_some(())).await;
+        assert!(group.files(0, "kept-").is_empty());
     }
 }
 
@@ -190,6 +191,7 @@ async fn what_was_set_aside_is_kept_if_only_the_peers_override_the_barrier() {
 
     group.start([2]).await;
     group.until_status(2, "serving", |status| status.serving).await;
+    until("a decision", async || group.files(2, "damaged-").is_empty().then_some(())).await;
     let kept = group.files(2, "kept-damaged-1-log-");
     assert!(kept.iter().any(|file| fs::read(file).unwrap() == last_copy));
 }
