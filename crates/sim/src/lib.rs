@@ -99,8 +99,9 @@ impl Run {
         let mut world = World::new(dice.fork(), settings.tick);
         world.network.lock().weather = settings.weather;
         world.is_steady = settings.only_validators_fail;
-        // A tiny window carries one command in each round trip. Far apart, that is less than the load.
-        world.tiny_thresholds = settings.distance == 0;
+        // A tiny entry holds one command, and only so many entries commit in each round trip. Between
+        // distant replicas, fewer than eight would carry less than the load, even with no fault.
+        world.tiny_thresholds = settings.distance == 0 || scenario.tuning.entries_in_flight >= 8;
         let fleet = Fleet::found(&mut world, &scenario, dice.fork());
         let validators = Validators::new(&mut world, &scenario, dice.fork());
 

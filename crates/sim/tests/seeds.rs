@@ -46,7 +46,7 @@ fn every_promise_holds_and_everything_is_tried() {
                  HungDisk Firewall MtuHole HalfFlows HungCalls StallThread";
     let branches = "large-seal full-piece full-entry full-append-window log-read-from-disk \
                     paced-checkpoint checkpoint-received follower-too-far-behind hedged-call \
-                    link-with-fewer-streams transfer-failed";
+                    link-with-fewer-streams dead-stream transfer-failed damaged-file-removed";
     for kind in [answers, effects, harms, branches, VALIDATOR_HARMS]
         .into_iter()
         .flat_map(str::split_whitespace)
