@@ -11,6 +11,7 @@
 //! leaf  = SHA-256(Leaf::TAG, key, borsh(leaf), sum)        integers are little-endian
 //! ```
 
+mod bucket;
 mod hash;
 mod node;
 mod proof;

@@ -7,6 +7,8 @@ use crate::Hash;
 
 const INNER_TAG: u8 = 1;
 
+pub(crate) const SOUND: &str = "a tree's leaves are well formed and their sum fits in a u64";
+
 /// What a tree holds under a key.
 pub trait Leaf: Clone + BorshSerialize {
     /// Keeps one kind of leaf from passing as another. From 2 to 15.

@@ -1,27 +1,24 @@
 //! A whole tree in memory, which rehashes only what changes.
 //!
-//! Keeping every node would cost over 100 bytes a leaf. Instead a subtree of few leaves is one
-//! bucket: its keys, its leaves and its top node. The nodes inside a bucket are recomputed when
-//! needed. Buckets are invisible in roots and proofs.
+//! A subtree of few leaves is one [`Bucket`]. Buckets are invisible in roots and proofs.
 
-use std::{iter, mem, sync::Arc};
+use std::{iter, mem, ptr, sync::Arc};
 
-use crate::node::{Leaf, Node, crit_bit, side, split};
+use crate::bucket::Bucket;
+use crate::node::{Leaf, Node, SOUND, crit_bit, side, split};
 use crate::proof::{Proof, Step};
 
 /// The most leaves in a bucket. More saves memory; fewer saves hashing when one leaf changes.
-const BUCKET: usize = 24;
+const BUCKET: usize = 48;
 
 /// How many walks [`Tree::get_each`] takes in step. A processor can wait for about this many cache
 /// misses at once.
 const WALKS: usize = 32;
 
-const SOUND: &str = "a tree's leaves are well formed and their sum fits in a u64";
-
 /// A Merkle-sum tree. Leaves are added or replaced, never removed.
 ///
-/// It is a persistent data structure: a clone takes constant time and shares all of its nodes with
-/// the original, and an update copies only the shared paths that it changes.
+/// It is a persistent data structure: a clone takes constant time and shares the nodes below the top
+/// with the original, and an update copies only the shared paths that it changes.
 #[derive(Clone, Debug)]
 pub struct Tree<L> {
     top: Subtree<L>,
@@ -35,10 +32,14 @@ struct Subtree<L> {
 
 #[derive(Clone, Debug)]
 enum Shape<L> {
-    /// Two arrays rather than one of pairs, which alignment would pad by a third.
-    Bucket { keys: Box<[u32]>, leaves: Box<[L]> },
+    Bucket(Bucket<L>),
     /// All keys below agree with `prefix` in the bits before `bit`.
-    Fork { prefix: u32, bit: u8, len: usize, children: Arc<[Subtree<L>; 2]> },
+    Fork {
+        prefix: u32,
+        bit: u8,
+        len: usize,
+        children: [Arc<Subtree<L>>; 2],
+    },
 }
 
 impl<L: Leaf> Tree<L> {
@@ -109,10 +110,10 @@ impl<L: Leaf> Tree<L> {
         let buckets = iter::from_fn(move || {
             loop {
                 match &ahead.pop()?.shape {
-                    Shape::Bucket { keys, leaves } => {
+                    Shape::Bucket(Bucket { keys, leaves, .. }) => {
                         return Some(keys.iter().copied().zip(leaves));
                     }
-                    Shape::Fork { children, .. } => ahead.extend(children.iter().rev()),
+                    Shape::Fork { children, .. } => ahead.extend([&*children[1], &*children[0]]),
                 }
             }
         });
@@ -130,11 +131,12 @@ impl<L: Leaf> Tree<L> {
         let buckets = iter::from_fn(move || {
             loop {
                 let (new, old) = ahead.pop()?;
-                if new.node == old.node {
+                // A shared subtree need not even be read, which saves a cache miss.
+                if ptr::eq(new, old) || new.node == old.node {
                     continue;
                 }
                 match &new.shape {
-                    Shape::Bucket { keys, leaves } => {
+                    Shape::Bucket(Bucket { keys, leaves, .. }) => {
                         let bucket = keys.iter().copied().zip(leaves).enumerate();
                         let differs = move |(place, (key, leaf))| {
                             (old.get_near(key, place) != Some(leaf)).then_some((key, leaf))
@@ -143,7 +145,7 @@ impl<L: Leaf> Tree<L> {
                     }
                     Shape::Fork { prefix, bit, children, .. } => {
                         let [left, right] = old.halves(*prefix, *bit);
-                        ahead.extend([(&children[1], right), (&children[0], left)]);
+                        ahead.extend([(&*children[1], right), (&*children[0], left)]);
                     }
                 }
             }
@@ -154,14 +156,9 @@ impl<L: Leaf> Tree<L> {
     /// Proves what the tree holds under `key`, or that it holds nothing there.
     pub fn prove(&self, key: u32) -> Proof<L> {
         let mut steps = Vec::new();
-        let (mut keys, mut leaves) = self.top.descend(key, |step| steps.push(step));
-        while let Some((bit, at)) = split(keys) {
-            let halves = [(&keys[..at], &leaves[..at]), (&keys[at..], &leaves[at..])];
-            let (other_keys, other_leaves) = halves[1 - side(key, bit)];
-            steps.push(Step { bit, sibling: Node::over(other_keys, other_leaves).expect(SOUND) });
-            (keys, leaves) = halves[side(key, bit)];
-        }
-        Proof { steps, end: keys.first().copied().zip(leaves.first().cloned()) }
+        let bucket = self.top.descend(key, |step| steps.push(step));
+        let end = bucket.prove(key, &mut steps);
+        Proof { steps, end }
     }
 }
 
@@ -173,13 +170,12 @@ impl<L: Leaf> Default for Tree<L> {
 
 impl<L: Leaf> Subtree<L> {
     fn empty() -> Self {
-        let shape = Shape::Bucket { keys: Box::default(), leaves: Box::default() };
-        Subtree { node: Node::EMPTY, shape }
+        Subtree { node: Node::EMPTY, shape: Shape::Bucket(Bucket::empty()) }
     }
 
     fn len(&self) -> usize {
         match &self.shape {
-            Shape::Bucket { keys, .. } => keys.len(),
+            Shape::Bucket(bucket) => bucket.keys.len(),
             Shape::Fork { len, .. } => *len,
         }
     }
@@ -189,24 +185,25 @@ impl<L: Leaf> Subtree<L> {
     }
 
     fn get(&self, key: u32) -> Option<&L> {
-        let (keys, leaves) = self.descend(key, |_| ());
-        Some(&leaves[keys.binary_search(&key).ok()?])
+        self.descend(key, |_| ()).get(key)
     }
 
     /// As [`Self::get`], but with no search if this is a bucket that has `key` at `place`.
     fn get_near(&self, key: u32, place: usize) -> Option<&L> {
         match &self.shape {
-            Shape::Bucket { keys, leaves } if keys.get(place) == Some(&key) => Some(&leaves[place]),
+            Shape::Bucket(bucket) if bucket.keys.get(place) == Some(&key) => {
+                Some(&bucket.leaves[place])
+            }
             _ => self.get(key),
         }
     }
 
     /// Follows `key` down to a bucket, reporting each fork on the way.
-    fn descend(&self, key: u32, mut passed: impl FnMut(Step)) -> (&[u32], &[L]) {
+    fn descend(&self, key: u32, mut passed: impl FnMut(Step)) -> &Bucket<L> {
         let mut subtree = self;
         loop {
             match &subtree.shape {
-                Shape::Bucket { keys, leaves } => return (keys, leaves),
+                Shape::Bucket(bucket) => return bucket,
                 &Shape::Fork { bit, ref children, .. } => {
                     passed(Step { bit, sibling: children[1 - side(key, bit)].node });
                     subtree = &children[side(key, bit)];
@@ -222,7 +219,7 @@ impl<L: Leaf> Subtree<L> {
             Shape::Fork { bit: ours, children, .. } if *ours < bit => {
                 children[side(prefix, *ours)].halves(prefix, bit)
             }
-            Shape::Fork { bit: ours, children, .. } if *ours == bit => children.each_ref(),
+            Shape::Fork { bit: ours, children, .. } if *ours == bit => [&children[0], &children[1]],
             _ => [self, self],
         }
     }
@@ -234,13 +231,14 @@ impl<L: Leaf> Subtree<L> {
         };
         self.widen(first, last);
         match &mut self.shape {
-            Shape::Bucket { keys, leaves } if keys.len() + changes.len() <= 2 * BUCKET => {
-                let added = merge(keys, leaves, changes);
-                self.settle();
+            Shape::Bucket(bucket) if bucket.keys.len() + changes.len() <= 2 * BUCKET => {
+                let added;
+                (self.node, added) = bucket.update(changes);
+                self.split_if_large();
                 added
             }
             // Halving a flood of changes until they are few keeps every copy bucket-sized.
-            Shape::Bucket { keys, .. } => {
+            Shape::Bucket(Bucket { keys, .. }) => {
                 let low = keys.first().map_or(first, |&key| key.min(first));
                 let high = keys.last().map_or(last, |&key| key.max(last));
                 self.fork(low, crit_bit(low, high));
@@ -248,8 +246,12 @@ impl<L: Leaf> Subtree<L> {
             }
             Shape::Fork { bit, len, children, .. } => {
                 let at = changes.partition_point(|&(key, _)| side(key, *bit) == 0);
-                let children = Arc::make_mut(children);
-                let added = children[0].update(&changes[..at]) + children[1].update(&changes[at..]);
+                let mut added = 0;
+                for (child, changes) in children.iter_mut().zip([&changes[..at], &changes[at..]]) {
+                    if !changes.is_empty() {
+                        added += Arc::make_mut(child).update(changes);
+                    }
+                }
                 self.node = Node::inner(*bit, &children[0].node, &children[1].node).expect(SOUND);
                 *len += added;
                 added
@@ -265,52 +267,29 @@ impl<L: Leaf> Subtree<L> {
         if bit < old {
             let mut children = [Subtree::empty(), Subtree::empty()];
             mem::swap(self, &mut children[side(prefix, bit)]);
-            self.shape = Shape::Fork { prefix, bit, len, children: Arc::new(children) };
+            self.shape = Shape::Fork { prefix, bit, len, children: children.map(Arc::new) };
         }
     }
 
     /// Splits a bucket in two at `bit`. A half may be empty until the caller fills it.
     fn fork(&mut self, prefix: u32, bit: u8) {
-        let Shape::Bucket { keys, leaves } = &self.shape else { return };
-        let at = keys.partition_point(|&key| side(key, bit) == 0);
-        let children = Arc::new([0..at, at..keys.len()].map(|half| {
-            let mut child = Subtree::empty();
-            if !half.is_empty() {
-                let (keys, leaves) = (keys[half.clone()].into(), leaves[half].into());
-                child.shape = Shape::Bucket { keys, leaves };
-                child.settle();
-            }
-            child
-        }));
+        let Shape::Bucket(bucket) = &self.shape else { return };
+        let at = bucket.keys.partition_point(|&key| side(key, bit) == 0);
+        let children = bucket.halves(at).map(|(half, node)| {
+            let mut child = Subtree { node, shape: Shape::Bucket(half) };
+            child.split_if_large();
+            Arc::new(child)
+        });
         self.node = Node::inner(bit, &children[0].node, &children[1].node).expect(SOUND);
-        self.shape = Shape::Fork { prefix, bit, len: keys.len(), children };
+        self.shape = Shape::Fork { prefix, bit, len: bucket.keys.len(), children };
     }
 
-    /// Hashes a bucket that has changed, splitting it if it has outgrown its size.
-    fn settle(&mut self) {
-        let Shape::Bucket { keys, leaves } = &self.shape else { return };
-        match split(keys) {
-            Some((bit, _)) if keys.len() > BUCKET => self.fork(keys[0], bit),
-            _ => self.node = Node::over(keys, leaves).expect(SOUND),
+    fn split_if_large(&mut self) {
+        if let Shape::Bucket(Bucket { keys, .. }) = &self.shape
+            && keys.len() > BUCKET
+            && let Some((bit, _)) = split(keys)
+        {
+            self.fork(keys[0], bit);
         }
     }
-}
-
-/// Applies `changes` to a bucket, leaving no spare capacity. Returns how many keys were new.
-fn merge<L: Clone>(keys: &mut Box<[u32]>, leaves: &mut Box<[L]>, changes: &[(u32, L)]) -> usize {
-    let added = changes.iter().filter(|(key, _)| keys.binary_search(key).is_err()).count();
-    let (mut new_keys, mut new_leaves) = (mem::take(keys).into_vec(), mem::take(leaves).into_vec());
-    new_keys.reserve_exact(added);
-    new_leaves.reserve_exact(added);
-    for (key, leaf) in changes {
-        match new_keys.binary_search(key) {
-            Ok(at) => new_leaves[at] = leaf.clone(),
-            Err(at) => {
-                new_keys.insert(at, *key);
-                new_leaves.insert(at, leaf.clone());
-            }
-        }
-    }
-    (*keys, *leaves) = (new_keys.into(), new_leaves.into());
-    added
 }

@@ -78,7 +78,7 @@ fn shows(
 /// Keys that are dense, clustered, scattered, or near the top of the range.
 fn changes() -> impl Strategy<Value = BTreeMap<u32, u64>> {
     let ranges = vec![0..=99, 0..=3_000, 70_000..=70_200, 0..=u32::MAX, u32::MAX - 99..=u32::MAX];
-    (prop::sample::select(ranges), prop::sample::select(vec![3, 90]))
+    (prop::sample::select(ranges), prop::sample::select(vec![3, 90, 200]))
         .prop_flat_map(|(keys, most)| prop::collection::btree_map(keys, 0..1u64 << 32, 0..most))
 }
 
