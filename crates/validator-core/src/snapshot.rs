@@ -45,21 +45,28 @@ impl Snapshot {
     }
 }
 
-/// Lists the leaves in which one snapshot differs from an earlier one, a batch at a time.
+/// Lists one share of the leaves in which a snapshot differs from an earlier one, a batch at a time.
+/// Shares are independent, so each may be listed on a different thread.
 pub struct Export {
     new: Arc<Snapshot>,
     old: Arc<Snapshot>,
-    /// The providers whose pairs differ and have not been listed, last first. `None` until the
-    /// accounts have been listed.
+    /// It lists the pairs of every [`Self::SHARES`]-th provider from this one. Share 0 also lists the
+    /// accounts.
+    share: u32,
+    /// The providers whose pairs differ and have not been listed, last first. `None` before the
+    /// first batch.
     providers: Option<Vec<ProviderId>>,
 }
 
 impl Export {
-    /// About how many pairs are in a batch. One provider's pairs are never split between batches.
-    const BATCH: usize = 1 << 20;
+    const SHARES: u32 = 8;
+    /// About how many pairs are in a batch, so that one batch of each share has a million in all. One
+    /// provider's pairs are never split between batches.
+    const BATCH: usize = (1 << 20) / Self::SHARES as usize;
 
-    pub fn new(new: Arc<Snapshot>, old: Arc<Snapshot>) -> Self {
-        Self { new, old, providers: None }
+    pub fn shares(new: &Arc<Snapshot>, old: &Arc<Snapshot>) -> Vec<Self> {
+        let share = |share| Self { new: new.clone(), old: old.clone(), share, providers: None };
+        (0..Self::SHARES).map(share).collect()
     }
 
     /// Whether every leaf has been listed. There is always at least one batch.
@@ -69,12 +76,13 @@ impl Export {
 
     pub fn next_batch(&mut self) -> Vec<Leaves> {
         let mut frames = match self.providers {
-            None => self.changed_accounts(),
-            Some(_) => Vec::new(),
+            None if self.share == 0 => self.changed_accounts(),
+            _ => Vec::new(),
         };
         let providers = self.providers.get_or_insert_with(|| {
             let changed = self.new.providers.changes_since(&self.old.providers);
-            let mut providers: Vec<_> = changed.map(|(id, _)| ProviderId(id)).collect();
+            let ours = changed.filter(|(id, _)| id % Self::SHARES == self.share);
+            let mut providers: Vec<_> = ours.map(|(id, _)| ProviderId(id)).collect();
             providers.reverse();
             providers
         });

@@ -94,6 +94,8 @@ async fn check_and_keep(
         leaves = check_changes(node, hub, connection, check, offered) => leaves?,
     };
     keep(hub, &mut connection.writer, &base, &leaves).await?;
+    let bytes = connection.reader.bytes;
+    tracing::debug!(hub = %hub.id, epoch = %leaves.epoch(), bytes, took = ?began.elapsed(), "checked a root");
     let mut counters = hub.counters.lock();
     counters.roots_signed += 1;
     counters.last_check = began.elapsed();

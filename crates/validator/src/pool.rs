@@ -98,9 +98,19 @@ impl Pool {
         self.run(hub, async move { builder.finish(root).map(Arc::new) }).await
     }
 
-    /// Lists the export's next batch on one of the threads.
-    pub async fn next_batch(&self, hub: HubId, mut export: Export) -> (Vec<Leaves>, Export) {
-        self.run(hub, async move { (export.next_batch(), export) }).await
+    /// Lists the next batch of each share on the threads, and removes the shares that are done.
+    pub async fn next_batch(&self, hub: HubId, shares: &mut Vec<Export>) -> Vec<Leaves> {
+        let list = |mut share: Export| self.run(hub, async move { (share.next_batch(), share) });
+        let results: Vec<_> = shares.drain(..).map(list).collect();
+        let mut leaves = Vec::new();
+        for listed in results {
+            let (frames, share) = listed.await;
+            leaves.extend(frames);
+            if !share.is_done() {
+                shares.push(share);
+            }
+        }
+        leaves
     }
 }
 

@@ -268,11 +268,10 @@ pub(crate) async fn give(
         }
         None => {
             // The export keeps this root in memory, however many more land before it ends.
-            let mut export = Export::new(held, Arc::default());
-            while !export.is_done() {
-                let batch = node.workers.next_batch(hub.id, export);
-                let frames;
-                (frames, export) = writer.while_working(Stage::Checking, batch).await;
+            let mut shares = Export::shares(&held, &Arc::default());
+            while !shares.is_empty() {
+                let batch = node.workers.next_batch(hub.id, &mut shares);
+                let frames = writer.while_working(Stage::Checking, batch).await;
                 send_all(writer, frames).await?;
             }
         }

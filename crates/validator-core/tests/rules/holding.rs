@@ -18,10 +18,11 @@ use crate::{
 };
 
 fn export(new: &Arc<Snapshot>, old: &Arc<Snapshot>) -> Vec<Leaves> {
-    let mut export = Export::new(new.clone(), old.clone());
     let mut frames = Vec::new();
-    while !export.is_done() {
-        frames.extend(export.next_batch());
+    for mut share in Export::shares(new, old) {
+        while !share.is_done() {
+            frames.extend(share.next_batch());
+        }
     }
     frames
 }

@@ -173,13 +173,12 @@ impl Storage {
     ) -> io::Result<(RecordName, u32, u64)> {
         let root = *snapshot.root().expect("a store always has the state before the first root");
         let record = RecordName { epoch: root.epoch, from: base.epoch(), id: root.id() };
-        let mut export = Export::new(snapshot.clone(), base);
+        let mut shares = Export::shares(snapshot, &base);
         let mut parts = 0;
         let mut size = 0;
-        while !export.is_done() {
-            let leaves;
-            (leaves, export) = self.workers.next_batch(self.hub, export).await;
-            let part = PartName { record, index: parts, is_last: export.is_done() };
+        while !shares.is_empty() {
+            let leaves = self.workers.next_batch(self.hub, &mut shares).await;
+            let part = PartName { record, index: parts, is_last: shares.is_empty() };
             let name = part.to_name(&self.prefix);
             let bytes = Part { root, leaves }.to_bytes(&name);
             parts += 1;
