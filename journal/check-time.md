@@ -22,3 +22,32 @@ With fewer than 16 cores, the lanes of stages 2 and 3 take turns, as before.
 
 That run of `.ci/run`, on a fresh Zen 3 of 32 cores, took **639 s**. It stopped short of the last small test programs and
 the doc tests, at a pinned format that the commit under test had not yet raised. We have not timed two cores.
+
+## Three lanes, once there were attacks
+
+The attacks were first appended to the lane of the interoperation tests, which had 4 cores. That lane would have taken 10 minutes, while
+the independent check's 12 cores stood idle for part of stage 2. These are single runs on a machine that others were using, at load averages of 25 to 130:
+
+| Suite | Cores | Time, s | Cores that it used, on average |
+|---|---|---|---|
+| The independent check | 12 | 150 to 191, in eight runs | 2.3 |
+| Attacks on the listener | 4 | 124 | 1.7 |
+| Attacks on the gateway | 4 | 100 | 1.1 |
+| Attacks on settlement | 4 | 78 | 1.1 |
+| Interoperation, in two parts | 4 | 303 | 1.3 |
+
+The attacks on the listener have the thinnest margins, and one failed on those 4 shared cores. They also open tens of thousands of sockets.
+So they now follow the independent check, beside the simulations, which use neither the network nor the disk. The other attacks have a lane of their own.
+
+| Stage | Lanes, and their cores out of 32 |
+|---|---|
+| 1 | builds and lints; installs |
+| 2 | simulations and planted bugs, 20; the independent check and then the attacks on the listener, 12 |
+| 3 | Rust tests, 20; interoperation, 6; S3 and the other attacks, 6 |
+
+A failure used to end its lane, so one flaky test hid every later suite. Now all the tests run, and the failures are listed at the end.
+We have not timed the whole script since this change.
+
+**The independent check needs its cores.** One run in eight failed, because a hub changed its leader while only validators had faults. The links of all three groups had stalled
+together several times, and they all pass through one process of proxies. That process needs at most 38% of a core, but beside other people's builds
+it waited for a core as long as it ran. So we blame the shared cores, and changed no limit.
