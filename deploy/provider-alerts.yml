@@ -18,6 +18,12 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} cannot reach a hub, or is at its cap there. Those payers get 503."
 
+      - alert: PaymentsStuck
+        expr: min_over_time(meterline_till_recovering[15m]) > 0
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} may owe payers credit, and cannot find out. The log of the count's holder says what it waits for."
+
       - alert: HubBlocked
         expr: meterline_till_blocked == 1
         for: 1m

@@ -68,6 +68,7 @@ Action = Choice(
     Present={"hub": u16, "hub_key": PublicKey, "provider": u32, "proof": PROVIDERS.Proof, "rows": List(PresentedRow)},
     Refund={"account": AccountId, "proof": ACCOUNTS.Proof},
     SetHubRelays={"hub": u16, "relays": Relays},
+    NameStore={"store": Option(u64)},
 )
 Body = Struct(ledger=LedgerId, sender=PublicKey, expires=u64, nonce=u64, action=Action)
 Transaction = Struct(body=Body, signature=Signature)
@@ -125,6 +126,7 @@ Effect = Choice(
     Presented={"provider": u32, "paid": u64, "short": u64, "bad_rows": BadRows},
     Refunded={"account": AccountId, "paid": u64},
     HubRelaysSet={"hub": u16},
+    StoreNamed={"provider": u32},
 )
 Failure = Choice(
     InsufficientFunds={"balance": u64, "needed": u64}, ZeroAmount={}, WeakKey={}, UnknownHub={}, UnknownProvider={},
@@ -135,7 +137,7 @@ Failure = Choice(
     RepeatedSigner={"key": PublicKey}, NoQuorum={"signed": u8, "quorum": u8}, WrongEpoch={"expected": u32},
     WrongPrevious={}, WrongSeen={"least": u64}, NotValidator={}, StaleReplacement={"earlier": u32},
     ReplacementPending={"due": u64}, ApprovalExpired={}, Row={"row": BadRow}, NotSilent={"start": u64}, NoFraud={},
-    NotFrozen={}, WindowClosed={"closes": u64}, WindowOpen={"closes": u64}, BadRelays={},
+    NotFrozen={}, WindowClosed={"closes": u64}, WindowOpen={"closes": u64}, BadRelays={}, OtherStore={},
 )  # fmt: skip
 Rejection = Choice(
     TooLarge={}, Malformed={}, WrongLedger={"this": LedgerId}, BadSignature={}, WeakKey={},
@@ -157,7 +159,7 @@ HubInfo = Struct(
 AccountInfo = Struct(
     id=AccountId, owner=PublicKey, signer=PublicKey, opened=u64, deposited=u64, withdrawn=u64, pairs=u32
 )
-ProviderInfo = Struct(id=u32, key=PublicKey, payee=PublicKey, paid=List(Struct(hub=u16, amount=u64)))
+ProviderInfo = Struct(id=u32, key=PublicKey, payee=PublicKey, paid=List(Struct(hub=u16, amount=u64)), store=Option(u64))
 Freeze = Struct(height=u64, cause=Cause, root=Option(Root), closes=u64)
 Status = Struct(
     replica=u8, leader=Option(u8), serving=Bool, waiting_for=List(u8), newest=Header,

@@ -26,6 +26,7 @@ server = "{server}"
 network_file = ".meterline/network.toml"
 key_file = "{name}.key"
 folder = "{name}-{instance}"
+count_{role} = "127.0.0.1:{count_port}"
 route = [{{ path = "/health", per_request = 1 }}]
 
 [[model]]
@@ -89,8 +90,10 @@ class ModelProvider:
         settings = {"name": name, "server": server, "upstream": self.recorder, "origin": self.url, "more": more}
         settings |= {"fee": FEE, "max_output": MAX_OUTPUT, **PRICES}
         self.gateways = []
-        for instance in INSTANCES:
-            (world.folder / f"{name}-{instance}.toml").write_text(GATEWAY.format(instance=instance, **settings))
+        settings["count_port"] = reserve_port()
+        for instance, role in zip(INSTANCES, ["listen", "address"], strict=True):
+            config = GATEWAY.format(instance=instance, role=role, **settings)
+            (world.folder / f"{name}-{instance}.toml").write_text(config)
             self.gateways.append(world.spawn(f"{name}-{instance}", PROGRAM, "gate", f"{name}-{instance}.toml").url)
         world.spawn(f"{name}-balancer", "node", HERE / "servers/balancer.js", port, *self.gateways).prints("listening")
 

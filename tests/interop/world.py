@@ -1,7 +1,7 @@
 """A real cluster, the providers that charge through it, and the agents that pay them.
 
 Provider 0 runs two gates. Provider 1 runs two facilitators, each serving one Express and one FastAPI
-service. The two instances of a kind share nothing but their key, and the upstream that counts their work.
+service. The two instances of a kind share their key, their count, and the upstream that counts their work.
 """
 
 import json
@@ -87,7 +87,8 @@ class World:
 
         self.upstream = self.spawn("upstream", "node", HERE / "servers/upstream.js").url
         self.dishonest = self.spawn("dishonest", "node", HERE / "servers/dishonest.js", self.network).url
-        instances = [self._start_instance(index) for index in range(2)]
+        counts = [f"127.0.0.1:{reserve_port()}" for _ in self.provider_keys]
+        instances = [self._start_instance(index, counts) for index in range(2)]
         self.servers = {kind: [instance[kind].url for instance in instances] for kind in instances[0]}
         self.gate = self.servers["gate"][0]
         python, node = [sys.executable, HERE / "agents/agent.py"], ["node", HERE / "agents/agent.js"]
@@ -102,11 +103,13 @@ class World:
             }.items()
         }
 
-    def _start_instance(self, index):
+    def _start_instance(self, index, counts):
+        role = "address" if index else "listen"
         gate, facilitator = f"gate-{index}", f"facilitator-{index}"
         config = GATE.format(upstream=self.upstream, key=self.provider_keys[0], name=gate)
-        (self.folder / f"{gate}.toml").write_text(config)
+        (self.folder / f"{gate}.toml").write_text(f'{config}count_{role} = "{counts[0]}"')
         options = ["--key", self.provider_keys[1], "--folder", facilitator, "--listen=127.0.0.1:0", "--claim-every-s=2"]
+        options.append(f"--count-{role}={counts[1]}")
         # A facilitator must know its services' origins, and they need it running before they can start.
         ports = {"express": reserve_port(), "fastapi": reserve_port()}
         options += [f"--origin=http://127.0.0.1:{port}" for port in ports.values()]

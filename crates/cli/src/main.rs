@@ -79,6 +79,8 @@ enum Command {
     Register(Reported<provider::Register>),
     /// As a provider: replace the hot key. --key is the payee's
     ReplaceKey(Reported<provider::ReplaceKey>),
+    /// As a provider: let a new store take the place of one that is lost, or has stopped for good
+    ForgetStore(Reported<provider::ForgetStore>),
     /// As a provider: turn a payer's voucher into a receipt
     Accept(Reported<provider::Accept>),
     /// As a provider: claim earnings from every hub
@@ -200,6 +202,7 @@ async fn run(Cli { network, command, .. }: Cli) -> Result<ExitCode> {
         Command::Move(it) => it.run(async |args| args.run(&network.client()?).await).await,
         Command::ReplaceKey(it) => it.run(async |args| args.run(&network.client()?).await).await,
         Command::Register(it) => it.run(async |args| args.run(&network.client()?).await).await,
+        Command::ForgetStore(it) => it.run(async |args| args.run(&network.client()?).await).await,
         Command::Accept(it) => it.run(async |args| args.run(&network.client()?).await).await,
         Command::Claim(it) => it.run(async |args| args.run(&network.client()?).await).await,
         Command::Proof(it) => it.run(async |args| args.run(&network.client()?).await).await,

@@ -90,10 +90,6 @@ pub struct FacilitatorArgs {
     /// Share the count of the instance that listens at this address. Its cap applies
     #[arg(long, value_name = "ADDRESS")]
     count_address: Option<String>,
-    /// Promise that this instance, with those that share its count, takes every payment to this key.
-    /// Payments that a freeze leaves undecided can then become credit
-    #[arg(long, conflicts_with = "count_address")]
-    counts_all_payments: bool,
     #[command(flatten)]
     http: Exposure,
 }
@@ -106,16 +102,7 @@ impl FacilitatorArgs {
             "give --count-listen to one instance, and only --count-address to the others",
         )?;
         let key = self.key.read()?;
-        let till = Till::open(
-            client,
-            key,
-            &self.folder,
-            claim_every,
-            self.cap,
-            &sharing,
-            self.counts_all_payments,
-        )
-        .await?;
+        let till = Till::open(client, key, &self.folder, claim_every, self.cap, &sharing).await?;
         let vitals = till.vitals();
         probe.attach(move || vitals.clone());
         let shutdown = ready(&listener)?;

@@ -9,7 +9,7 @@
 //! allowances without asking. What is granted and what is given back are running totals too, so a
 //! lost, repeated or late message does no harm.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use meterline_protocol::{Amount, Epoch};
@@ -95,15 +95,10 @@ pub struct HubRecord {
     pub is_member: bool,
     /// The root of this epoch holds the receipts of its epoch or earlier that the log had before
     /// the record `checked_log_end`.
-    checked_epoch: Epoch,
+    pub checked_epoch: Epoch,
     checked_log_end: u64,
     /// The hub is frozen and has paid all that it ever will, so it needs no more attention.
     pub is_retired: bool,
-    /// What the root of a frozen hub pays beyond all that was taken there. It is saved when the
-    /// hub is retired, since the count is then dropped.
-    pub final_surplus: Amount,
-    /// The attempts that were given credit out of that surplus, by their ids.
-    pub recovered: BTreeSet<[u8; 8]>,
 }
 
 impl HubRecord {
@@ -113,25 +108,12 @@ impl HubRecord {
         !is_checked && !self.is_retired
     }
 
-    /// What the newest root pays beyond all that this store and its members can have taken.
-    /// A member cannot tell, so for it this is zero.
-    pub fn surplus(&self, takings: &Takings) -> Amount {
-        match self {
-            Self { is_retired: true, .. } => self.final_surplus,
-            Self { is_member: true, .. } => Amount::ZERO,
-            _ => self.count.earned().saturating_sub(takings.used()),
-        }
-    }
-
-    /// Takes `step` for an attempt, if the surplus covers it. It can be repeated.
-    ///
-    /// The step joins the takings, so that the same earnings cannot also make room under the cap.
-    pub fn recover(&mut self, takings: &mut Takings, attempt: [u8; 8], step: Amount) -> bool {
-        if step <= self.surplus(takings) && self.recovered.insert(attempt) {
-            takings.total += step;
-            self.final_surplus = self.final_surplus.saturating_sub(step);
-        }
-        self.recovered.contains(&attempt)
+    /// Notes that the hub has paid all that it ever will. The count stays, because an instance that
+    /// was away may yet have to recover a payment.
+    pub fn retire(&mut self, takings: &mut Takings) {
+        self.is_retired = true;
+        self.count.samples.clear();
+        takings.checked = takings.total;
     }
 
     /// Notes that a root was found to hold the receipts that it should.
@@ -209,6 +191,8 @@ struct Member {
     before: Amount,
     /// Its [`Allowance::limit`], which never falls.
     limit: Amount,
+    /// It has stopped, and has left its tally with the holder.
+    has_left: bool,
 }
 
 /// A member's report to the holder of the count.
@@ -292,7 +276,9 @@ impl Count {
             takings: Takings::default(),
             before: report.takings.due(rooted),
             limit: Amount::ZERO,
+            has_left: false,
         });
+        member.has_left &= report.need.is_none();
         member.hear(&report.takings);
         let others = sum(self.members.values().map(Member::held));
 
@@ -320,6 +306,32 @@ impl Count {
             total,
             set_aside,
         }
+    }
+
+    /// The members that have ever reported on this hub.
+    pub fn members(&self) -> impl Iterator<Item = u64> {
+        self.members.keys().copied()
+    }
+
+    pub fn has_left(&self, instance: u64) -> bool {
+        self.members.get(&instance).is_some_and(|member| member.has_left)
+    }
+
+    /// Notes that a member will take nothing until it next reports.
+    pub fn note_leaving(&mut self, instance: u64) {
+        if let Some(member) = self.members.get_mut(&instance) {
+            member.has_left = true;
+        }
+    }
+
+    /// The part of an instance's takings that was earned before it joined this count.
+    pub fn taken_before_joining(&self, instance: u64) -> Amount {
+        self.members.get(&instance).map_or(Amount::ZERO, |member| member.before)
+    }
+
+    /// What the provider had earned before this count began, unless no root has been read yet.
+    pub fn base(&self) -> Option<Amount> {
+        self.base
     }
 
     fn taken(&self, own: &Takings) -> Amount {

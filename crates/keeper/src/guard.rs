@@ -5,7 +5,7 @@ use std::{collections::BTreeSet, sync::Arc};
 
 use meterline_client::{Error as ClientError, Exit};
 use meterline_protocol::{
-    Amount, Height, HubId, Submission,
+    Amount, Height, HubId,
     ledger::{Freeze, HubInfo, Terms},
 };
 
@@ -32,31 +32,6 @@ impl Keeper {
         let taken = self.store().takings().await?.get(&hub).map_or(Amount::ZERO, |it| it.total);
         let unpaid = taken.saturating_sub(exit.claimed).saturating_sub(exit.presented);
         Ok(Exit { unpaid: unpaid.max(exit.unpaid), ..exit })
-    }
-
-    /// Decides an attempt that was still open when its hub froze, and so will get no receipt.
-    /// Returns whether the frozen root pays us for it. The caller then owes the payer its price.
-    ///
-    /// The pair's leaf shows that the voucher was accepted, but not under which attempt, so it may
-    /// have bought work already. Therefore such attempts together get no more than the root pays
-    /// beyond all that was taken on receipts. That is exact only if this store's count covers all of
-    /// the provider's instances, which the caller must know.
-    pub async fn recover(&self, submission: &Submission) -> Result<bool, Error> {
-        let Submission { voucher, attempt, price } = *submission;
-        let hub = self.hubs.get(voucher.account.hub).await?;
-        let info = hub.standing.lock().info.clone();
-        let (Some(step), Some(_), Some(_)) = (price, info.frozen, info.newest) else {
-            return Ok(false);
-        };
-        let last = self.hubs.earnings(&hub).await?;
-        if self.provider().pair_total(&info, voucher.account.index).await? < voucher.total {
-            return Ok(false);
-        }
-        let recover = move |view: &mut HubView| {
-            view.record.count.note_root(last, &view.takings);
-            view.record.recover(&mut view.takings, attempt.0, step)
-        };
-        self.store().update_hub(hub.id, recover).await
     }
 }
 
@@ -211,8 +186,7 @@ impl Guard {
             return Err(error.into());
         }
         self.hubs.store.save_exit_proofs(info.id, Vec::new()).await?;
-        let last = self.hubs.earnings(&self.hub).await?;
-        self.hubs.store.update_hub(info.id, move |view| view.retire(last)).await?;
+        self.hubs.store.update_hub(info.id, |view| view.record.retire(&mut view.takings)).await?;
         self.hub.standing.lock().is_retired = true;
         Ok(())
     }

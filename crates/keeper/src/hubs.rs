@@ -3,7 +3,14 @@
 //! Only hubs at which we have open receipts are followed, and of each root only our own leaf is
 //! read. A payment waits for none of it, except for the first payment at a hub.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeMap,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::SeqCst},
+    },
+    time::Duration,
+};
 
 use meterline_client::Provider;
 use meterline_host::{Os, System};
@@ -12,11 +19,15 @@ use meterline_protocol::{
     ledger::{BLOCK_INTERVAL, HubInfo},
 };
 use parking_lot::{Mutex, RwLock};
-use tokio::time::{sleep, timeout};
+use tokio::{
+    sync::OnceCell,
+    time::{sleep, timeout},
+};
 
 use crate::{
     Error,
     exposure::{Allowance, Checked, Earnings, Grant, Report, RootCheck},
+    recovery::Recovery,
     share::Holder,
     standing::Standing,
     store::{HubView, Store},
@@ -41,7 +52,7 @@ pub struct Hub {
     pub id: HubId,
     pub standing: Mutex<Standing>,
     /// Recounts take turns, so that an older result never replaces a newer one.
-    counting: tokio::sync::Mutex<()>,
+    pub counting: tokio::sync::Mutex<()>,
     /// Payments that need a lookup take turns, so that one lookup serves many.
     looking: tokio::sync::Mutex<()>,
 }
@@ -50,13 +61,27 @@ pub struct Hubs {
     pub provider: Provider,
     pub store: Store,
     pub role: Role,
-    cap: Option<Amount>,
+    pub cap: Option<Amount>,
+    pub recovery: Recovery,
+    /// It is set once the ledger is known to name this store.
+    pub named: OnceCell<()>,
+    /// A member that has left reports nothing, until it is offered another payment.
+    pub has_left: AtomicBool,
     known: RwLock<BTreeMap<HubId, Arc<Hub>>>,
 }
 
 impl Hubs {
     pub fn new(provider: Provider, store: Store, role: Role, cap: Option<Amount>) -> Self {
-        Self { provider, store, role, cap, known: RwLock::default() }
+        Self {
+            provider,
+            store,
+            role,
+            cap,
+            recovery: Recovery::default(),
+            named: OnceCell::new(),
+            has_left: AtomicBool::new(false),
+            known: RwLock::default(),
+        }
     }
 
     pub fn all(&self) -> Vec<Arc<Hub>> {
@@ -157,24 +182,6 @@ impl Hubs {
         Ok(grant)
     }
 
-    /// Gives a member's unused allowances back, so that other instances can use that room.
-    pub async fn leave(&self) -> Result<(), Error> {
-        let Role::Member(holder) = &self.role else { return Ok(()) };
-        for hub in self.all() {
-            let _turn = hub.counting.lock().await;
-            let limit = hub.standing.lock().allowance.limit;
-            let give_back = move |view: &mut HubView| {
-                view.takings.set_aside += limit.saturating_sub(view.takings.used());
-                view.takings.clone()
-            };
-            let takings = self.store.update_hub(hub.id, give_back).await?;
-            self.store.synced().await?;
-            let instance = self.store.instance();
-            holder.report(hub.id, &Report { instance, takings, need: None }).await?;
-        }
-        Ok(())
-    }
-
     /// Refreshes the hubs that need it, twice a block, until the store fails. It runs with or
     /// without a watcher, which may be in another process, because the cap depends on it.
     pub async fn follow(self: Arc<Self>) -> Result<(), Error> {
@@ -229,12 +236,6 @@ impl Hubs {
         Ok(self.learn(self.provider.client().hub(id).await?))
     }
 
-    /// Our leaf in the hub's newest root.
-    pub async fn earnings(&self, hub: &Hub) -> Result<Earnings, Error> {
-        self.read_leaf(hub).await?;
-        Ok(hub.standing.lock().earnings.unwrap_or_default())
-    }
-
     /// Reads our leaf in the newest root, unless the store has it or the hub is retired.
     async fn read_leaf(&self, hub: &Hub) -> Result<(), Error> {
         if !hub.standing.lock().is_behind() {
@@ -250,20 +251,32 @@ impl Hubs {
             }
             standing.info.clone()
         };
-        let mut earnings = Earnings { epoch: info.newest_epoch(), earned: Amount::ZERO };
-        if info.newest.is_some_and(|newest| newest.root.providers.sum > 0) {
-            let (root, proven) = self.provider.leaf(&info).await?;
-            earnings.epoch = root.epoch;
-            earnings.earned = proven.leaf.map_or(Amount::ZERO, |leaf| leaf.earned());
-        }
+        let earnings = self.earnings(&info).await?;
         let mut standing = hub.standing.lock();
         standing.earnings = standing.earnings.max(Some(earnings));
         Ok(())
     }
 
+    /// Our leaf in the hub's newest root.
+    pub async fn earnings(&self, info: &HubInfo) -> Result<Earnings, Error> {
+        let mut earnings = Earnings { epoch: info.newest_epoch(), earned: Amount::ZERO };
+        if info.has_paid_out() {
+            // Its validators have deleted its leaves, and all that they showed was claimed.
+            earnings.earned = self.provider.info().await?.paid_by(info.id);
+        } else if info.newest.is_some_and(|newest| newest.root.providers.sum > 0) {
+            let (root, proven) = self.provider.leaf(info).await?;
+            earnings.epoch = root.epoch;
+            earnings.earned = proven.leaf.map_or(Amount::ZERO, |leaf| leaf.earned());
+        }
+        Ok(earnings)
+    }
+
     /// Works out the allowance anew, and lets go of the receipts that a root is found to cover.
     /// The caller holds the hub's turn to count.
     async fn recount(&self, hub: &Hub, need: Amount) -> Result<(), Error> {
+        if self.has_left.load(SeqCst) {
+            return Ok(());
+        }
         let (view, allowance) = match &self.role {
             Role::Member(holder) => self.ask_holder(hub, holder, need).await?,
             Role::AsBefore | Role::Holder => self.count_here(hub).await?,
@@ -319,43 +332,6 @@ impl Hubs {
             (view.clone(), allowance)
         };
         self.store.update_hub(hub.id, count).await
-    }
-
-    async fn ask_holder(
-        &self,
-        hub: &Hub,
-        holder: &Holder,
-        need: Amount,
-    ) -> Result<(HubView, Allowance), Error> {
-        let Standing { earnings, allowance, .. } = *hub.standing.lock();
-        let prepare = move |view: &mut HubView| {
-            if let Some(earnings) = earnings {
-                view.record.count.note_root(earnings, &view.takings);
-            }
-            view.record.count.restart();
-            view.record.is_member = true;
-            if need == Amount::ZERO {
-                view.takings.give_back_surplus(allowance.limit);
-            }
-            view.clone()
-        };
-        let view = self.store.update_hub(hub.id, prepare).await?;
-        // The holder may grant to others what we give back, so we must never forget that we did.
-        self.store.synced().await?;
-        let takings = view.takings.clone();
-        let report = Report { instance: self.store.instance(), takings, need: Some(need) };
-        let grant = holder.report(hub.id, &report).await.inspect_err(|_| {
-            let mut standing = hub.standing.lock();
-            standing.allowance.spare = Amount::ZERO;
-            standing.is_counted = true;
-            standing.is_wanted = true;
-        })?;
-        let catch_up = move |view: &mut HubView| {
-            view.takings.total = view.takings.total.max(grant.total);
-            view.takings.set_aside = view.takings.set_aside.max(grant.set_aside);
-        };
-        self.store.update_hub(hub.id, catch_up).await?;
-        Ok((view, grant.allowance))
     }
 }
 

@@ -23,11 +23,15 @@
 mod exposure;
 mod guard;
 mod hubs;
+mod member;
+mod naming;
+mod recovery;
 pub mod sales;
 mod share;
 mod standing;
 pub mod statement;
 pub mod store;
+mod take;
 mod tasks;
 mod watch;
 
@@ -37,18 +41,16 @@ use std::{
     time::Duration,
 };
 
-use meterline_client::{Client, Error as ClientError, Outcome, Provider, Reason};
+use meterline_client::{Client, Error as ClientError, Provider};
 use meterline_host::{Net, Tls};
-use meterline_protocol::{
-    Amount, HubId, Receipt, Refusal, SecretKey, Submission, Voucher, ledger::BLOCK_INTERVAL,
-};
+use meterline_protocol::{Amount, HubId, SecretKey, ledger::BLOCK_INTERVAL};
 use tokio::{task::JoinSet, time::sleep};
 
 pub use crate::exposure::{MAX_DEFAULT_CAP, MIN_DEFAULT_CAP};
 use crate::{
     hubs::{Hubs, Role},
     share::Holder,
-    store::{Deposit, Purpose, Store},
+    store::Store,
 };
 
 #[derive(Clone, Copy, Debug)]
@@ -77,10 +79,10 @@ impl Default for Policy {
     }
 }
 
-/// How instances with stores of their own share one count of their exposure.
+/// How a provider's instances share its one count. The ledger names the store that holds it.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub enum Sharing {
-    /// This instance counts only what it takes itself.
+    /// This is the provider's only instance.
     #[default]
     Alone,
     /// This instance holds the count, and listens for the others at this address.
@@ -113,6 +115,12 @@ pub enum Error {
     Damaged { file: PathBuf, why: String },
     #[error("cannot share the count of exposure at {address}: {why}")]
     Count { address: String, why: String },
+    #[error(
+        "another store counts this provider's payments. To run beside it, set `count_listen` on that \
+         instance and `count_address` on this one. If that store will take no more payments, run \
+         `meterline forget-store`"
+    )]
+    OtherStore,
     #[error("that is not a hub's receipt for a payer's voucher to this provider: do not serve")]
     NoEvidence,
     #[error(transparent)]
@@ -157,13 +165,17 @@ pub struct Keeper {
 
 impl Keeper {
     /// Opens or creates the store, and follows the ledger on the calling Tokio runtime.
+    ///
+    /// Its first payment names it on the ledger as the provider's one store, which takes a block and
+    /// a fee. If another store is named, every payment fails with [`Error::OtherStore`].
     pub fn open(provider: Provider, file: &Path, policy: Policy) -> Result<Self, Error> {
         let (hubs, tasks) = start(provider, file, policy, Role::AsBefore)?;
         Ok(Self { hubs, policy, fee_balance: Arc::default(), _tasks: tasks.into() })
     }
 
     /// As [`Self::open`], for one of several instances. `key` is the provider's, and every
-    /// instance proves to the others that it holds it.
+    /// instance proves to the others that it holds it. Unless this instance joins another, its store
+    /// is named on the ledger at once.
     pub async fn open_shared(
         provider: Provider,
         file: &Path,
@@ -178,6 +190,7 @@ impl Keeper {
             }
         };
         let (hubs, mut tasks) = start(provider, file, policy, role)?;
+        hubs.become_named().await?;
         if let Sharing::Hold(address) = sharing {
             let failed = |why: std::io::Error| Error::Count {
                 address: address.clone(),
@@ -222,151 +235,9 @@ impl Keeper {
         }
     }
 
-    /// Gives unused allowances back to the holder of a shared count. Call it before stopping.
+    /// Lets the other instances of a shared count do without this one. Call it before stopping.
     pub async fn leave(&self) -> Result<(), Error> {
         self.hubs.leave().await
-    }
-
-    /// As [`Provider::accept`]. It fails only if the store does, and then you must not serve.
-    pub async fn accept(&self, voucher: Voucher, price: Option<Amount>) -> Result<Outcome, Error> {
-        self.decide(self.provider().attempt(voucher, price), Purpose::Work).await
-    }
-
-    /// As [`Provider::submit`]. The attempt may have been receipted before, so at the cap its
-    /// outcome is unknown, where [`Self::accept`] would refuse. A retry is counted once.
-    pub async fn submit(&self, submission: Submission) -> Result<Outcome, Error> {
-        self.decide(submission, Purpose::RetriedWork).await
-    }
-
-    /// Takes a receipt that came another way, as from a payer who took its voucher to the hub.
-    /// It is counted against the cap like any other, so do not serve on it if this fails.
-    ///
-    /// Success does not mean that the receipt is new. A payer can bring the same one again, which
-    /// succeeds and is counted once. So the caller must itself serve each step only once.
-    pub async fn add(&self, voucher: Voucher, receipt: &Receipt) -> Result<(), Error> {
-        let ledger = self.client().ledger();
-        let said = receipt.statement;
-        let hub = self.client().hub(said.account.hub).await?;
-        let signer = ledger.account(said.account).await?.map(|account| account.signer);
-        let ours = (ledger.id(), voucher.account, self.provider().id(), voucher.total);
-        if (said.ledger, said.account, said.provider, said.total) != ours
-            || voucher.provider != said.provider
-            || receipt.verify(&hub.key).is_err()
-            || !signer.is_some_and(|signer| voucher.is_signed_by(&signer, said.ledger))
-        {
-            return Err(Error::NoEvidence);
-        }
-        self.keep(voucher, receipt, Purpose::RetriedWork).await
-    }
-
-    /// The first step of taking a payment: returns why its voucher should not be sent to the hub.
-    ///
-    /// It reserves nothing, because then a voucher that buys nothing could hold the room that
-    /// others need. So parallel payments can all find room here, and [`Self::keep`] decides.
-    pub async fn objection(&self, submission: &Submission) -> Result<Option<Reason>, Error> {
-        let hub = match self.hubs.get(submission.voucher.account.hub).await {
-            Err(Error::Client(ClientError::UnknownHub(hub))) => {
-                return Ok(Some(Reason::UnknownHub(hub)));
-            }
-            found => found?,
-        };
-        let mut standing = hub.standing.lock();
-        if standing.info.frozen.is_some() {
-            return Ok(Some(Reason::Hub(Refusal::Frozen)));
-        }
-        let room = standing.room();
-        if submission.price.unwrap_or(Amount(1)) > room {
-            standing.want_news();
-            return Ok(Some(Reason::OverCap { room }));
-        }
-        Ok(None)
-    }
-
-    /// Has the hub looked up on the ledger soon, because it says that it is frozen.
-    pub async fn expect_news(&self, hub: HubId) {
-        if let Ok(hub) = self.hubs.get(hub).await {
-            hub.standing.lock().want_news();
-        }
-    }
-
-    /// The last step of taking a payment: counts a verified receipt against the cap, and saves it.
-    ///
-    /// An [`Error::Client`] means that nothing was taken, and says why you must not serve yet.
-    ///
-    /// At a frozen hub it takes only the receipt of an open attempt, as [`Purpose::Credit`]. That
-    /// attempt was sent before we knew of the freeze, so its receipt is as good as one that came a
-    /// moment earlier: the frozen root holds it or the watcher presents it, and the cap applies.
-    pub async fn keep(
-        &self,
-        voucher: Voucher,
-        receipt: &Receipt,
-        purpose: Purpose,
-    ) -> Result<(), Error> {
-        self.take(voucher, receipt, purpose, purpose == Purpose::Credit).await
-    }
-
-    /// `was_awaited` says that the receipt answers a voucher that we sent to a hub not known frozen.
-    async fn take(
-        &self,
-        voucher: Voucher,
-        receipt: &Receipt,
-        purpose: Purpose,
-        was_awaited: bool,
-    ) -> Result<(), Error> {
-        let said = receipt.statement;
-        let hub = self.hubs.get(said.account.hub).await?;
-        if !self.hubs.is_plausible(&hub, said.epoch).await {
-            return Err(ClientError::Implausible { hub: hub.id, epoch: said.epoch }.into());
-        }
-        loop {
-            let (is_too_late, deposit) = {
-                let standing = hub.standing.lock();
-                let is_frozen = standing.info.frozen.is_some();
-                let is_too_late = standing.is_retired || (is_frozen && !was_awaited);
-                let limit = if is_too_late { Amount::ZERO } else { standing.allowance.limit };
-                let rooted = standing.rooted();
-                (is_too_late, Deposit { voucher, receipt: receipt.clone(), purpose, rooted, limit })
-            };
-            let verdict = self.store().deposit(deposit).await?;
-            hub.standing.lock().note_used(verdict.used);
-            if verdict.is_taken || purpose == Purpose::Evidence {
-                return Ok(());
-            }
-            if is_too_late {
-                return Err(ClientError::Frozen(hub.id).into());
-            }
-            if !self.hubs.make_room(&hub, said.total.saturating_sub(said.previous)).await? {
-                return Err(ClientError::AtCap(hub.id).into());
-            }
-        }
-    }
-
-    async fn decide(&self, submission: Submission, purpose: Purpose) -> Result<Outcome, Error> {
-        match self.send(submission, purpose).await {
-            Err(Error::Client(why)) => Ok(Outcome::Unknown { submission, why }),
-            outcome => outcome,
-        }
-    }
-
-    async fn send(&self, submission: Submission, purpose: Purpose) -> Result<Outcome, Error> {
-        match self.objection(&submission).await? {
-            // Only an attempt that cannot have been sent before may be refused for the cap (R3).
-            Some(Reason::OverCap { .. }) if purpose == Purpose::RetriedWork => {
-                return Err(ClientError::AtCap(submission.voucher.account.hub).into());
-            }
-            Some(reason) => return Ok(Outcome::Refused(reason)),
-            None => {}
-        }
-        let outcome = self.provider().submit(submission).await;
-        match &outcome {
-            Outcome::Paid(receipt) => self.take(submission.voucher, receipt, purpose, true).await?,
-            // Whoever got this receipt first may not have kept it.
-            Outcome::Refused(Reason::Replay(receipt)) => {
-                self.keep(submission.voucher, receipt, Purpose::Evidence).await?;
-            }
-            Outcome::Refused(_) | Outcome::Unknown { .. } => {}
-        }
-        Ok(outcome)
     }
 
     fn client(&self) -> &Client {
@@ -387,6 +258,10 @@ fn start(
     let mut tasks = JoinSet::new();
     let following = hubs.clone().follow();
     tasks.spawn(async { drop(following.await) });
+    let polling = hubs.clone();
+    tasks.spawn(async move { drop(polling.keep_polling().await) });
+    let deciding = hubs.clone();
+    tasks.spawn(async move { drop(deciding.keep_deciding().await) });
     tasks.spawn(async move {
         loop {
             sleep(BLOCK_INTERVAL / 2).await;

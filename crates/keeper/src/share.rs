@@ -1,10 +1,11 @@
 //! The connection between the instance that holds a shared count and its members.
 //!
-//! It is TLS in which both sides prove that they hold the provider's key. A member sends a hub's
-//! id with a [`Report`], and the holder answers with a [`Grant`] once that is on its disk.
+//! It is TLS in which both sides prove that they hold the provider's key. A member sends a
+//! [`Request`], and the holder answers once all that it has decided is on its disk.
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use meterline_host::{Incoming, Listener, Net, Stream, Tls, frame};
 use meterline_protocol::{HubId, PublicKey, SecretKey};
 use parking_lot::Mutex;
@@ -14,25 +15,42 @@ use crate::{
     Error,
     exposure::{Grant, Report},
     hubs::Hubs,
+    recovery::{News, Poll, Tally},
 };
 
 /// How long a member waits for an answer, and the holder for a handshake.
 const TIMEOUT: Duration = Duration::from_secs(3);
+const LEAVE_TIMEOUT: Duration = Duration::from_secs(20);
 /// The holder closes a connection that has been idle for this long.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
-const MAX_FRAME: usize = 64 << 10;
+/// The largest message is the tally of a member that leaves, with 21 bytes for each of its pairs.
+const MAX_FRAME: usize = 256 << 20;
 const MAX_CONNECTIONS: usize = 4096;
 
 type Failure = Box<dyn std::error::Error + Send + Sync>;
+
+/// Every request can safely be sent twice.
+#[derive(BorshSerialize, BorshDeserialize)]
+enum Request {
+    /// It is answered with a [`Grant`].
+    Report(HubId, Report),
+    /// It is answered with [`News`].
+    Poll(Poll),
+    Leave {
+        instance: u64,
+        tally: Tally,
+    },
+}
 
 /// A member's way to the holder of the count.
 pub struct Holder {
     address: String,
     key: SecretKey,
     net: Tls,
-    /// Each hub has its own connection, so that a slow answer about one delays no other.
-    idle: Mutex<BTreeMap<HubId, Stream>>,
-    /// Why the last report got no answer, unless it did get one.
+    /// Each hub has its own connection, so that a slow answer about one delays no other. One
+    /// more is for the requests that are about all hubs.
+    idle: Mutex<BTreeMap<Option<HubId>, Stream>>,
+    /// Why the last request got no answer, unless it did get one.
     trouble: Mutex<Option<String>>,
 }
 
@@ -52,7 +70,24 @@ impl Holder {
     }
 
     pub async fn report(&self, hub: HubId, report: &Report) -> Result<Grant, Error> {
-        let answer = match timeout(TIMEOUT, self.exchange(hub, report)).await {
+        self.call(Some(hub), &Request::Report(hub, report.clone()), TIMEOUT).await
+    }
+
+    pub async fn poll(&self, poll: Poll) -> Result<News, Error> {
+        self.call(None, &Request::Poll(poll), TIMEOUT).await
+    }
+
+    pub async fn leave(&self, instance: u64, tally: Tally) -> Result<(), Error> {
+        self.call(None, &Request::Leave { instance, tally }, LEAVE_TIMEOUT).await
+    }
+
+    async fn call<T: BorshDeserialize>(
+        &self,
+        hub: Option<HubId>,
+        request: &Request,
+        limit: Duration,
+    ) -> Result<T, Error> {
+        let answer = match timeout(limit, self.exchange(hub, request)).await {
             Ok(answer) => answer.map_err(|why| why.to_string()),
             Err(_) => Err("it did not answer in time".to_string()),
         };
@@ -61,21 +96,30 @@ impl Holder {
         answer
     }
 
-    async fn exchange(&self, hub: HubId, report: &Report) -> Result<Grant, Failure> {
+    async fn exchange<T: BorshDeserialize>(
+        &self,
+        hub: Option<HubId>,
+        request: &Request,
+    ) -> Result<T, Failure> {
         let idle = self.idle.lock().remove(&hub);
-        // The holder may have closed an idle connection. A report can safely be sent twice.
+        // The holder may have closed an idle connection.
         if let Some(stream) = idle
-            && let Ok(grant) = self.ask(stream, hub, report).await
+            && let Ok(answer) = self.ask(stream, hub, request).await
         {
-            return Ok(grant);
+            return Ok(answer);
         }
         let stream = self.net.dial(&self.address, self.key.public(), Some(&self.key)).await?;
-        self.ask(stream, hub, report).await
+        self.ask(stream, hub, request).await
     }
 
-    async fn ask(&self, mut stream: Stream, hub: HubId, report: &Report) -> Result<Grant, Failure> {
-        frame::send(&mut stream, &(hub, report)).await?;
-        let answer: Result<Grant, String> = frame::Reader::new(MAX_FRAME).next(&mut stream).await?;
+    async fn ask<T: BorshDeserialize>(
+        &self,
+        mut stream: Stream,
+        hub: Option<HubId>,
+        request: &Request,
+    ) -> Result<T, Failure> {
+        frame::send(&mut stream, request).await?;
+        let answer: Result<T, String> = frame::Reader::new(MAX_FRAME).next(&mut stream).await?;
         self.idle.lock().insert(hub, stream);
         Ok(answer?)
     }
@@ -107,8 +151,22 @@ async fn answer(
     }
     let mut reader = frame::Reader::new(MAX_FRAME);
     loop {
-        let (hub, report) = timeout(IDLE_TIMEOUT, reader.next(&mut stream)).await??;
-        let answer = hubs.grant(hub, report).await.map_err(|error| error.to_string());
-        timeout(TIMEOUT, frame::send(&mut stream, &answer)).await??;
+        match timeout(IDLE_TIMEOUT, reader.next(&mut stream)).await?? {
+            Request::Report(hub, report) => {
+                reply(&mut stream, hubs.grant(hub, report).await).await?
+            }
+            Request::Poll(poll) => reply(&mut stream, Ok(hubs.recovery.answer(poll))).await?,
+            Request::Leave { instance, tally } => {
+                reply(&mut stream, hubs.keep_tally(instance, tally).await).await?;
+            }
+        }
     }
+}
+
+async fn reply(
+    stream: &mut Stream,
+    answer: Result<impl BorshSerialize, Error>,
+) -> Result<(), Failure> {
+    let answer = answer.map_err(|error| error.to_string());
+    Ok(timeout(TIMEOUT, frame::send(stream, &answer)).await??)
 }

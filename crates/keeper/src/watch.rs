@@ -37,14 +37,15 @@ impl Claims {
 }
 
 impl Keeper {
-    /// Runs until the store fails. Trouble with a hub or the ledger is logged, and outlasted.
+    /// Runs until the store fails or is replaced. Trouble with a hub or the ledger is logged, and
+    /// outlasted.
     pub async fn watch(&self) -> Error {
         tokio::select! {
             error = self.store().failed() => error,
             Err(error) = self.keep_sweeping() => error,
             Err(error) = self.keep_guarding() => error,
             Err(error) = self.keep_claiming() => error,
-            never = self.keep_reading_fee_balance() => match never {},
+            Err(error) = self.keep_reading_our_record() => error,
         }
     }
 
@@ -53,12 +54,15 @@ impl Keeper {
         *self.fee_balance.lock()
     }
 
-    async fn keep_reading_fee_balance(&self) -> Infallible {
+    async fn keep_reading_our_record(&self) -> Result<Infallible, Error> {
         loop {
-            if let Ok(us) = self.provider().info().await
-                && let Ok(balance) = self.client().ledger().balance(us.key).await
-            {
-                *self.fee_balance.lock() = Some(balance);
+            if let Ok(us) = self.provider().info().await {
+                if self.hubs.is_replaced(&us) {
+                    return Err(Error::OtherStore);
+                }
+                if let Ok(balance) = self.client().ledger().balance(us.key).await {
+                    *self.fee_balance.lock() = Some(balance);
+                }
             }
             sleep(BALANCE_INTERVAL).await;
         }
@@ -174,7 +178,7 @@ impl Keeper {
 }
 
 /// Passes on a failure of the store. After any other it waits for a block.
-async fn outlast(what: &str, result: Result<(), Error>) -> Result<(), Error> {
+pub async fn outlast(what: &str, result: Result<(), Error>) -> Result<(), Error> {
     match result {
         Err(error) if !error.is_fatal() => {
             tracing::warn!(%error, "cannot {what} just now");

@@ -14,6 +14,7 @@ mod thieves;
 use meterline_client::ledger;
 use meterline_cluster::{Group, NodeId};
 use meterline_host::keyfile;
+use meterline_keeper::{Keeper, Policy, Sharing};
 use meterline_protocol::{
     Amount, SecretKey,
     ledger::{Action, Effect, Failure, HubInfo, Terms},
@@ -52,6 +53,15 @@ impl Shop {
             ledger::Error::Failed(failure) => failure,
             other => panic!("{other}"),
         })
+    }
+
+    /// Pays the one fee that names the provider's store on the ledger.
+    async fn name_store(&self) {
+        let file = self.file();
+        let policy = Policy::default();
+        Keeper::open_shared(self.provider(), &file, policy, &Sharing::Alone, &self.key)
+            .await
+            .unwrap();
     }
 
     /// Has the owner freeze the hub.

@@ -62,6 +62,7 @@ async fn a_stranger_gets_no_hub_and_dead_hubs_keep_no_place() {
 #[ignore = "tests/attacks/run plays it"]
 async fn a_gift_in_every_root_costs_a_provider_nothing() {
     let shop = Shop::start_with(|_| {}).await;
+    shop.name_store().await;
     let fee_money = shop.balance(&shop.key).await;
     let keeper = shop.keeper(Policy::default());
     let _watcher = shop.spawn("claim --watch");

@@ -20,6 +20,7 @@ async fn one_payment_repeated_and_backdated_buys_at_most_the_cap() {
     const CAP: u64 = 500;
     const PRICE: u64 = 10;
     let (shop, mut thief) = Shop::with_a_thief(Terms::default()).await;
+    shop.name_store().await;
     // With no money for fees, the provider cannot even send a fraud proof.
     let amount = shop.balance(&shop.key).await - Terms::default().fee;
     shop.act(&shop.key, Action::Transfer { to: shop.owner().public(), amount }).await.unwrap();

@@ -73,6 +73,27 @@ impl ReplaceKey {
 }
 
 #[derive(clap::Args)]
+pub struct ForgetStore {
+    #[command(flatten)]
+    key: KeyFile,
+}
+
+impl ForgetStore {
+    pub async fn run(self, client: &Client) -> Result<Report> {
+        let provider = Provider::resume(client, self.key.read()?).await?;
+        // The next count starts at what the roots pay, so they should hold all that the old one took.
+        for (hub, error) in await_roots(client).await? {
+            eprintln!("Hub {hub} may have receipts that are in no root. {error}");
+        }
+        provider.name_store(None).await?;
+        Ok(Report::new(
+            format!("The next store to take a payment will count for provider {}.", provider.id()),
+            json!({ "provider": provider.id() }),
+        ))
+    }
+}
+
+#[derive(clap::Args)]
 pub struct Accept {
     /// As `pay` prints it
     #[arg(value_parser = |text: &str| serde_json::from_str::<Voucher>(text).map_err(|error| {

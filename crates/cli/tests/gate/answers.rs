@@ -145,7 +145,7 @@ async fn a_payer_that_walks_away_is_charged_the_report_as_far_as_its_money_reach
 #[tokio::test]
 async fn a_payment_that_comes_up_short_is_sent_again_to_the_instance_that_has_its_credit() {
     let shop = shop(1).await;
-    let [a, b] = ["a", "b"].map(|name| shop.gate(name, &format!("instance = '{name}'")));
+    let [a, b] = [shop.holder("a"), shop.member("b")];
     let (agent, terms) = (shop.agent(0), shop.model_terms(&a).await);
     let body = prompt(100).body();
 

@@ -10,7 +10,7 @@ use tokio::time::sleep;
 
 use crate::{
     PROGRAM,
-    world::{PRICE, Shop},
+    world::{PRICE, Server, Shop},
 };
 
 const HUB: Group = Group::Hub(HubId(0));
@@ -20,8 +20,7 @@ async fn a_gate_needs_no_connection_to_a_hub_for_payments_or_queries() {
     let (shop, proxy) = Shop::behind_proxy(PROGRAM.into(), 1).await;
     let terms = shop.terms(PRICE);
     // An agent that has lost its total learns it from the hub's answer to the gate's query.
-    let trade = async |name, payer| {
-        let gate = shop.gate(name, "");
+    let trade = async |gate: Server, payer| {
         let work = format!("{}/work", gate.url);
         let agent = shop.agent(payer);
         for _ in 0..3 {
@@ -31,10 +30,10 @@ async fn a_gate_needs_no_connection_to_a_hub_for_payments_or_queries() {
         assert!(stale.settlement().extra.voucher.is_some(), "{}", stale.reason());
         gate
     };
-    let _first = trade("a", 0).await;
+    let _first = trade(shop.holder("a"), 0).await;
     // The relay has now made every connection that it needs.
     let connections = proxy.connections();
-    let _second = trade("b", 1).await;
+    let _second = trade(shop.member("b"), 1).await;
     shop.assert_earned(6 * PRICE).await;
     assert_eq!(proxy.connections(), connections);
 }
@@ -60,7 +59,7 @@ async fn a_payment_whose_relay_died_after_passing_it_on_is_charged_once() {
 #[tokio::test]
 async fn every_request_is_charged_once_while_relays_and_a_leader_fail() {
     let shop = Shop::with_relays(PROGRAM.into(), 3, 2).await;
-    let gates = [shop.gate("a", ""), shop.gate("b", "")];
+    let gates = [shop.holder("a"), shop.member("b")];
     let terms = shop.terms(PRICE);
     let is_over = std::cell::Cell::new(false);
     let keep_buying = async |payer: usize| {

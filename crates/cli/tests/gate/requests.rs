@@ -144,9 +144,9 @@ async fn large_bodies_pass_both_ways_and_only_a_sound_connection_is_used_again()
 }
 
 #[tokio::test]
-async fn two_gates_that_share_nothing_serve_each_payment_once() {
+async fn two_gates_serve_each_payment_once() {
     let shop = shop(3).await;
-    let (gates, terms) = (["a", "b"].map(|name| shop.gate(name, "")), shop.terms(PRICE));
+    let (gates, terms) = ([shop.holder("a"), shop.member("b")], shop.terms(PRICE));
     let urls = gates.each_ref().map(|gate| format!("{}/work", gate.url));
     let (agent, url) = (shop.agent(0), |call: usize| &urls[call % 2]);
 
@@ -190,7 +190,7 @@ async fn a_failed_request_is_credit_that_survives_a_crash_and_only_its_payer_can
         assert_eq!((answer.status(), answer.credit()), (status, n * PRICE));
     }
     drop(gate);
-    let (gate, other) = (shop.gate("a", ""), shop.gate("b", ""));
+    let (gate, other) = (shop.holder("a"), shop.member("b"));
     let (work, elsewhere) = (format!("{}/work", gate.url), format!("{}/work", other.url));
     for (mut copy, reason) in used.into_iter().zip(["meterline_superseded", "meterline_replay"]) {
         copy.payload.step.0.0 = 1;

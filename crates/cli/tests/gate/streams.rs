@@ -222,7 +222,7 @@ async fn a_gate_that_crashes_mid_stream_keeps_the_price_of_what_it_released() {
 async fn leaders_killed_mid_stream_lose_no_token_and_charge_none_twice() {
     const TOKENS: u64 = 2000;
     let shop = shop(3).await;
-    let (gates, hub) = (["a", "b"].map(|name| shop.gate(name, "")), Group::Hub(HubId(0)));
+    let (gates, hub) = ([shop.holder("a"), shop.member("b")], Group::Hub(HubId(0)));
     let (terms, agents) = (shop.model_terms(&gates[0]).await, [0, 1].map(|it| shop.agent(it)));
     // The server does not wait for its readers, so output piles up at the gates during a failover.
     let paced = || Prompt { gap_us: 500, lockstep: None, ..prompt(TOKENS) };
@@ -250,7 +250,7 @@ async fn leaders_killed_mid_stream_lose_no_token_and_charge_none_twice() {
 async fn payments_that_a_dying_leader_could_not_decide_are_each_taken_once() {
     const TOKENS: u64 = 300;
     let shop = shop(3).await;
-    let (gates, hub) = (["a", "b"].map(|name| shop.gate(name, "")), Group::Hub(HubId(0)));
+    let (gates, hub) = ([shop.holder("a"), shop.member("b")], Group::Hub(HubId(0)));
     let (terms, agents) = (shop.model_terms(&gates[0]).await, [0, 1].map(|it| shop.agent(it)));
     // One stream of each agent at each gate, so that none has another's credit to draw on.
     let open = |n: usize| agents[n % 2].chat(&gates[n / 2].url, &terms, prompt(TOKENS));

@@ -21,6 +21,9 @@ use crate::{Client, Error, Identity, LinkCounts, Outcome, Reason, courier::Couri
 
 /// Takes vouchers from the payers of every hub. Clones share one link to each hub. Instances
 /// share nothing and need not: the hub decides which of them a voucher has paid (R5).
+///
+/// It keeps no count. So a provider that runs a gateway, a facilitator or a `Keeper` must take
+/// every payment through those, which would take any other sale for a payment that they lost.
 #[derive(Clone)]
 pub struct Provider {
     client: Client,
@@ -92,6 +95,11 @@ impl Provider {
     pub async fn info(&self) -> Result<ProviderInfo, Error> {
         let info = self.client.ledger().provider(self.id).await?;
         info.ok_or(Error::NotRegistered(self.key.public()))
+    }
+
+    /// Names the store that counts all our payments on the ledger, or removes the name (S5).
+    pub async fn name_store(&self, store: Option<u64>) -> Result<(), ledger::Error> {
+        self.client.ledger().execute(&self.key, Action::NameStore { store }).await.map(drop)
     }
 
     pub fn client(&self) -> &Client {

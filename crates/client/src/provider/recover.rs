@@ -15,7 +15,7 @@ use meterline_protocol::{
 };
 
 use super::{Provider, settle::transactions};
-use crate::{Error, MAX_PROOFS, ledger};
+use crate::{Error, MAX_PROOFS, Proven, ProvenPair, ledger};
 
 type Kept = (Voucher, Receipt);
 
@@ -78,10 +78,13 @@ impl Provider {
         }
     }
 
-    /// What `account` has paid us in all, by the hub's newest root.
-    pub async fn pair_total(&self, hub: &HubInfo, account: AccountIndex) -> Result<Amount, Error> {
-        let mut pairs = self.client.pair_leaves(hub, self.id, &self.key, &[account]).await?;
-        Ok(pairs.items.remove(0).total)
+    /// What each of at most [`MAX_PROOFS`] accounts has paid us in all, by the hub's newest root.
+    pub async fn pair_leaves(
+        &self,
+        hub: &HubInfo,
+        accounts: &[AccountIndex],
+    ) -> Result<Proven<ProvenPair>, Error> {
+        self.client.pair_leaves(hub, self.id, &self.key, accounts).await
     }
 
     /// Fetches what presenting these accounts' receipts would need, under the hub's newest root.

@@ -51,10 +51,6 @@ pub struct Config {
     pub count_listen: Option<String>,
     /// The `count_listen` of the instance that holds the count, if another one does.
     pub count_address: Option<String>,
-    /// The provider's word that this store, with the members of its count, takes every payment to
-    /// its key. Only then can a payment that a freeze left undecided become credit.
-    #[serde(default)]
-    pub counts_all_payments: bool,
     #[serde(default = "seconds::<60>")]
     pub payment_timeout_s: NonZeroU32,
     #[serde(default = "seconds::<300>")]

@@ -112,16 +112,8 @@ impl Gate {
         let client = Client::connect(&Network::read(&config.network_file)?);
         let claim_every = Duration::from_secs(config.claim_every_s.get().into());
         let sharing = config.sharing()?;
-        let till = Till::open(
-            client,
-            key,
-            &config.folder,
-            claim_every,
-            config.cap,
-            &sharing,
-            config.counts_all_payments,
-        )
-        .await?;
+        let till =
+            Till::open(client, key, &config.folder, claim_every, config.cap, &sharing).await?;
         Ok(Self {
             routes,
             bindings: BindingChecker::new(till.ledger(), config.origins.clone()),

@@ -8,6 +8,7 @@
 
 use std::{
     collections::BTreeMap,
+    future::pending,
     sync::{
         Arc,
         atomic::{AtomicI64, Ordering::Relaxed},
@@ -16,13 +17,15 @@ use std::{
 };
 
 use foldhash::HashMap;
+use futures_util::{FutureExt, future::BoxFuture};
+use meterline_client::{Outcome, Provider};
 use meterline_keeper::{
     Error,
     store::{self, Change, Store},
 };
 use meterline_protocol::{AccountId, Amount, HubId, PublicKey, Submission};
 use parking_lot::Mutex;
-use tokio::time::Instant;
+use tokio::{runtime::Handle, task::JoinHandle, time::Instant};
 
 use super::{bounds::HubBounds, funds::Funds};
 
@@ -53,7 +56,6 @@ struct State {
 }
 
 /// An attempt that the store has as open.
-#[derive(Clone, Copy)]
 struct Open {
     submission: Submission,
     signer: PublicKey,
@@ -62,6 +64,10 @@ struct Open {
     /// Its number among its hub's attempts in doubt.
     doubt: Option<u64>,
     may_have_been_sent: bool,
+    /// Whether its outcome was ever unknown.
+    has_lost_an_answer: bool,
+    /// The copy that an ended request left on its way, so that hanging up loses no answer.
+    detached: Option<JoinHandle<Outcome>>,
 }
 
 /// The sums that the metrics show.
@@ -85,7 +91,15 @@ impl Book {
                 Some(number) => bounds.add_doubt(number, key(&submission)),
                 None => bounds.add(account.index),
             }
-            let open = Open { submission, signer, begun: None, doubt, may_have_been_sent: true };
+            let open = Open {
+                submission,
+                signer,
+                begun: None,
+                doubt,
+                may_have_been_sent: true,
+                has_lost_an_answer: true,
+                detached: None,
+            };
             state.orphans.insert(key(&submission), (open, Instant::now()));
         }
         Ok(Self { store, state: Arc::new(state.into()), owed: Arc::new(AtomicI64::new(owed)) })
@@ -141,7 +155,15 @@ impl Book {
         let new_signer = (!is_known).then_some(signer);
         self.store.append(Change::Attempted(store::Attempt { submission, signer: new_signer }));
         let begun = Some(Instant::now());
-        Some(self.guard(Open { submission, signer, begun, doubt: None, may_have_been_sent: false }))
+        Some(self.guard(Open {
+            submission,
+            signer,
+            begun,
+            doubt: None,
+            may_have_been_sent: false,
+            has_lost_an_answer: false,
+            detached: None,
+        }))
     }
 
     /// Takes over the attempts that have been orphans for `age`.
@@ -173,7 +195,7 @@ impl Book {
     }
 
     fn guard(&self, open: Open) -> Attempt {
-        Attempt { book: self.clone(), open, is_closed: false }
+        Attempt { book: self.clone(), open, sending: None, is_closed: false }
     }
 }
 
@@ -195,6 +217,7 @@ impl State {
 pub struct Attempt {
     book: Book,
     open: Open,
+    sending: Option<BoxFuture<'static, Outcome>>,
     is_closed: bool,
 }
 
@@ -206,6 +229,37 @@ impl Attempt {
     /// When it was begun, or `None` if an earlier process began it.
     pub fn begun(&self) -> Option<Instant> {
         self.open.begun
+    }
+
+    /// The key that signed the voucher, which need not be its account's.
+    pub fn signer(&self) -> PublicKey {
+        self.open.signer
+    }
+
+    /// Whether the hub may have accepted a copy whose answer we never had.
+    pub fn has_lost_an_answer(&self) -> bool {
+        self.open.has_lost_an_answer || self.is_doubt()
+    }
+
+    /// Sends the voucher, unless a request that has gone left a copy on its way.
+    pub async fn send(&mut self, provider: &Provider) -> Outcome {
+        let outcome = match &mut self.open.detached {
+            Some(copy) => match copy.await {
+                Ok(outcome) => outcome,
+                // The runtime is ending.
+                Err(_) => pending().await,
+            },
+            None => {
+                let provider = provider.clone();
+                let submission = self.open.submission;
+                self.sending.insert(async move { provider.submit(submission).await }.boxed()).await
+            }
+        };
+        self.open.detached = None;
+        self.sending = None;
+        // A receipt is lost too if the store cannot take it yet.
+        self.open.has_lost_an_answer |= !matches!(outcome, Outcome::Refused(_));
+        outcome
     }
 
     pub fn is_doubt(&self) -> bool {
@@ -244,11 +298,10 @@ impl Attempt {
         Funds::new(self.book.clone(), self.open.submission.voucher.account, self.open.signer, step)
     }
 
-    /// Ends an attempt that has no receipt, but that a frozen root pays for. Its price is credit.
-    pub fn recovered(self) {
-        self.book.store.append(Change::Recovered(self.open.submission.attempt));
-        let step = self.open.submission.price.expect("every attempt has a price");
-        drop(self.paid(step));
+    /// Ends an attempt that has no receipt, but for which we are paid `amount`. That is credit.
+    pub fn recovered(self, amount: Amount) {
+        self.book.store.append(Change::Recovered(self.open.submission.attempt, amount));
+        drop(self.paid(amount));
     }
 
     pub fn refused(mut self) {
@@ -292,7 +345,11 @@ impl Drop for Attempt {
             return;
         }
         if self.open.may_have_been_sent {
-            let orphan = (self.open, Instant::now());
+            let mut detached = self.open.detached.take();
+            if let (Some(copy), Ok(runtime)) = (self.sending.take(), Handle::try_current()) {
+                detached = Some(runtime.spawn(copy));
+            }
+            let orphan = (Open { detached, ..self.open }, Instant::now());
             self.book.state.lock().orphans.insert(key(&self.open.submission), orphan);
         } else {
             self.close_unpaid();

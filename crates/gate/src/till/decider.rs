@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use meterline_client::{Error as ClientError, Outcome, Reason, Trouble};
 use meterline_keeper::{Error, Keeper, store::Purpose};
-use meterline_protocol::{HubId, PublicKey, Receipt, Refusal, Submission};
+use meterline_protocol::{Amount, HubId, PublicKey, Receipt, Refusal, Submission};
 use parking_lot::Mutex;
 use tokio::{
     sync::{OwnedSemaphorePermit, Semaphore},
@@ -31,21 +31,12 @@ pub struct Decider {
     pub keeper: Keeper,
     pub book: Book,
     pub figures: Arc<Figures>,
-    /// Whether the provider has said that the keeper's count covers every payment to its key. It is
-    /// never assumed, because another store's earnings would then be given away as credit.
-    counts_all_payments: bool,
     waiting: Mutex<BTreeMap<HubId, Arc<Semaphore>>>,
 }
 
 impl Decider {
-    pub fn new(keeper: Keeper, book: Book, counts_all_payments: bool) -> Self {
-        Self {
-            keeper,
-            book,
-            figures: Arc::default(),
-            counts_all_payments,
-            waiting: Mutex::default(),
-        }
+    pub fn new(keeper: Keeper, book: Book) -> Self {
+        Self { keeper, book, figures: Arc::default(), waiting: Mutex::default() }
     }
 
     /// Decides a payment that a request carries. It is written down only once it can be sent, so
@@ -84,21 +75,34 @@ impl Decider {
     pub async fn decide(self: &Arc<Self>, mut attempt: Attempt) -> Result<Decision, Failure> {
         let submission = attempt.submission();
         let Ok(is_first) = attempt.prepare_to_send().await else { return Err(Failure::Busy) };
-        // An orphan met the cap when it was begun, and only the hub can say what became of it.
-        if !is_first
-            && let Ok(Some(reason)) = self.keeper.objection(&submission).await
+        let hub = submission.voucher.account.hub;
+        // The attempt met the cap when it was begun. This check follows its record, so that a store
+        // that knows of a freeze has in its log every attempt that it will ever send to that hub.
+        if let Ok(Some(reason)) = self.keeper.objection(&submission).await
             && reason.is_final()
         {
-            return self.close_unreceipted(attempt, reason).await;
+            if is_first {
+                attempt.refused();
+            } else {
+                tokio::spawn(self.clone().recover(attempt));
+            }
+            return Ok(Err(reason));
         }
-        match self.keeper.provider().submit(submission).await {
-            // The hub may have accepted an earlier copy. The attempt stays open until we have read
-            // of the freeze on the ledger, and the frozen root then decides it.
-            Outcome::Refused(Reason::Hub(Refusal::Frozen))
-                if !is_first || self.may_have_strayed(&attempt) =>
+        let has_lost_an_answer = attempt.has_lost_an_answer();
+        let outcome = attempt.send(self.keeper.provider()).await;
+        let may_be_accepted = has_lost_an_answer || self.may_have_strayed(&attempt);
+        match outcome {
+            // The attempt stays open until we have read of the freeze on the ledger.
+            Outcome::Refused(Reason::Hub(Refusal::Frozen)) if may_be_accepted => {
+                self.keeper.expect_news(hub).await;
+                Err(Failure::Pending(ClientError::Frozen(hub).into()))
+            }
+            // The hub may have accepted an earlier copy, and have forgotten it since (R4).
+            Outcome::Refused(reason @ Reason::Hub(Refusal::Superseded { .. }))
+                if may_be_accepted =>
             {
-                self.keeper.expect_news(submission.voucher.account.hub).await;
-                Err(Failure::Pending(ClientError::Frozen(submission.voucher.account.hub).into()))
+                tokio::spawn(self.clone().recover(attempt));
+                Ok(Err(reason))
             }
             Outcome::Paid(receipt) => {
                 // Once the store has the receipt, the book must hear of it, even if the request ends.
@@ -119,7 +123,7 @@ impl Decider {
             }
             Outcome::Unknown {
                 why: ClientError::Hub { trouble: Trouble::Backlog, .. }, ..
-            } if is_first => {
+            } if !has_lost_an_answer => {
                 attempt.refused();
                 Err(Failure::Busy)
             }
@@ -127,24 +131,23 @@ impl Decider {
         }
     }
 
-    /// Ends an attempt that was sent, and that its hub will never answer. If the hub accepted it
-    /// before it froze, the frozen root pays us for it, and so the payer gets credit.
-    async fn close_unreceipted(
-        &self,
-        attempt: Attempt,
-        reason: Reason,
-    ) -> Result<Decision, Failure> {
+    /// Ends an attempt whose hub can no longer say whether it was accepted. If we are paid for its
+    /// step and no instance has taken that, the payer gets credit. A failure leaves an orphan.
+    async fn recover(self: Arc<Self>, attempt: Attempt) {
         let submission = attempt.submission();
-        let is_paid = self.counts_all_payments
-            && reason == Reason::Hub(Refusal::Frozen)
-            && self.keeper.recover(&submission).await.map_err(|_| Failure::Busy)?;
-        if is_paid && attempt.confirm_signer() {
-            self.figures.received.inc_by(submission.price.unwrap_or_default().0);
-            attempt.recovered();
+        let ledger = self.keeper.provider().client().ledger();
+        // The hub may never have checked the voucher, and the ledger may have been away when we did.
+        let Ok(account) = ledger.account(submission.voucher.account).await else { return };
+        if account.is_none_or(|account| account.signer != attempt.signer()) {
+            return attempt.refused();
+        }
+        let Ok(owed) = self.keeper.recover(&submission).await else { return };
+        if owed > Amount::ZERO && attempt.confirm_signer() {
+            self.figures.received.inc_by(owed.0);
+            attempt.recovered(owed);
         } else {
             attempt.refused();
         }
-        Ok(Err(reason))
     }
 
     async fn credit(

@@ -59,8 +59,7 @@ pub(crate) struct Sale {
 }
 
 impl Till {
-    /// `key` must be registered as a provider. `counts_all_payments` is the provider's word that
-    /// this store, with the members of its count, takes every payment to that key.
+    /// `key` must be registered as a provider.
     pub async fn open(
         client: Client,
         key: SecretKey,
@@ -68,7 +67,6 @@ impl Till {
         claim_every: Duration,
         cap: Option<Amount>,
         sharing: &Sharing,
-        counts_all_payments: bool,
     ) -> Result<Self> {
         let about = || format!("folder {}", folder.display());
         let _lock = lock(folder).with_context(about)?;
@@ -86,7 +84,7 @@ impl Till {
         Ok(Self {
             lookup: Lookup::new(client.clone(), identity),
             client,
-            decider: Decider::new(keeper, book, counts_all_payments).into(),
+            decider: Decider::new(keeper, book).into(),
             closed: AtomicBool::new(false),
             _lock,
         })
@@ -127,9 +125,9 @@ impl Till {
             ended?.shutdown().await;
             keeper.store().synced().await
         };
-        stopped.await.context("the store has failed, so no payment is safe")?;
+        stopped.await.context("no payment is safe any more")?;
         if let Err(error) = keeper.leave().await {
-            tracing::warn!(%error, "our unused allowances stay reserved until we are back");
+            tracing::warn!(%error, "the count keeps our allowances, and awaits our tally, until we are back");
         }
         Ok(())
     }

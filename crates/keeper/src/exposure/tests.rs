@@ -206,27 +206,3 @@ fn a_root_that_shorts_one_member_is_suspect_for_all() {
         assert_eq!(grant.allowance.root, expected);
     }
 }
-
-#[test]
-fn attempts_at_a_frozen_hub_get_no_more_than_its_root_pays_beyond_all_takings() {
-    let mut store = Alone::default();
-    store.read(0, 0);
-    assert!(store.take(1, 30, CAP));
-    let report = Report { instance: 1, takings: Takings::default(), need: Some(Amount(20)) };
-    store.count.grant(&report, &mut store.own, CAP, Epoch(0));
-    store.read(1, 60);
-    let mut record = HubRecord { count: store.count, ..HubRecord::default() };
-    // The member may have used its allowance of 20, so 10 are left.
-    for (attempt, step, is_paid) in
-        [(1, 11, false), (2, 7, true), (2, 7, true), (3, 4, false), (4, 3, true)]
-    {
-        assert_eq!(
-            record.recover(&mut store.own, [attempt; 8], Amount(step)),
-            is_paid,
-            "{attempt}"
-        );
-    }
-    store.count = record.count;
-    assert!(!store.take(2, 101, CAP), "what was given as credit makes no room");
-    assert!(store.take(2, 100, CAP));
-}

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use meterline_protocol::{AccountId, AttemptId, PublicKey, Submission};
+use meterline_protocol::{AccountId, Amount, AttemptId, PublicKey, Submission};
 
 use super::run::Run;
 use crate::sales::{Day, Item, Totals};
@@ -17,8 +17,8 @@ pub enum Change {
     Doubted { attempt: AttemptId, number: u64 },
     /// The attempt ended with no payment.
     Refused(AttemptId),
-    /// The attempt got no receipt, but a frozen root pays for it. Its price becomes credit.
-    Recovered(AttemptId),
+    /// The attempt got no receipt, but we are paid this much for it, which becomes credit.
+    Recovered(AttemptId, Amount),
     /// The account's payments become this key's credit. It precedes the account's first credit.
     Signer(AccountId, PublicKey),
     /// The account's signer spent credit. A negative amount corrects an earlier, provisional sale.
@@ -42,7 +42,7 @@ pub struct Batch {
     pub attempts: Vec<Attempt>,
     pub doubts: Vec<(AttemptId, u64)>,
     pub runs: Vec<Run>,
-    pub recoveries: Vec<AttemptId>,
+    pub recoveries: Vec<(AttemptId, Amount)>,
     pub refusals: Vec<AttemptId>,
     pub sales: BTreeMap<(Day, Item), Vec<(AccountId, Totals)>>,
 }
@@ -53,7 +53,7 @@ impl Batch {
             Change::Attempted(attempt) => self.attempts.push(attempt),
             Change::Doubted { attempt, number } => self.doubts.push((attempt, number)),
             Change::Refused(attempt) => self.refusals.push(attempt),
-            Change::Recovered(attempt) => self.recoveries.push(attempt),
+            Change::Recovered(attempt, amount) => self.recoveries.push((attempt, amount)),
             Change::Signer(account, key) => self.signers.push((account, key)),
             Change::Sold { day, item, account, totals } => {
                 self.sales.entry((day, item)).or_default().push((account, totals));

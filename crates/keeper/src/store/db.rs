@@ -26,6 +26,7 @@ const SCHEMA: &str = "
     CREATE TABLE log (id INTEGER PRIMARY KEY, body BLOB);
     CREATE TABLE segments (id INTEGER PRIMARY KEY, body BLOB);
     CREATE TABLE proofs (id INTEGER PRIMARY KEY, body BLOB);
+    CREATE TABLE recoveries (id INTEGER PRIMARY KEY, body BLOB);
     CREATE TABLE retries (payment BLOB PRIMARY KEY, day INTEGER) WITHOUT ROWID;";
 
 #[derive(Clone, Copy, Debug)]
@@ -40,6 +41,8 @@ pub enum Table {
     Segments,
     /// The proofs that were fetched early, for each hub. They can be fetched again.
     Proofs,
+    /// A [`crate::recovery::Recoveries`] for each hub that the head lists.
+    Recoveries,
 }
 
 impl Table {
@@ -50,6 +53,7 @@ impl Table {
             Self::Log => "log",
             Self::Segments => "segments",
             Self::Proofs => "proofs",
+            Self::Recoveries => "recoveries",
         }
     }
 }
@@ -100,7 +104,7 @@ pub trait Singleton: BorshSerialize + BorshDeserialize {
 pub struct Owner {
     pub ledger: LedgerId,
     pub provider: ProviderId,
-    /// A random number that names this store to the instance that holds a shared count.
+    /// A random number that names this store on the ledger, or to the holder of a shared count.
     pub instance: u64,
 }
 
@@ -206,6 +210,7 @@ pub fn verify(db: &Connection) -> Result<Head> {
     DueSince::load(db)?;
     for hub in head.takings.keys() {
         get_bytes(db, Table::Hubs, hub.0.into())?;
+        get_bytes(db, Table::Recoveries, hub.0.into())?;
     }
     for id in manifest.log_start..head.log_end {
         get_bytes(db, Table::Log, id)?;

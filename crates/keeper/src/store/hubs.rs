@@ -12,7 +12,8 @@ use super::{
 };
 use crate::{
     Error,
-    exposure::{Earnings, HubRecord, Takings},
+    exposure::{HubRecord, Takings},
+    recovery::Recoveries,
 };
 
 /// What the store holds about one hub, as of one commit.
@@ -21,22 +22,6 @@ pub(crate) struct HubView {
     pub takings: Takings,
     pub record: HubRecord,
     pub log_end: u64,
-}
-
-impl HubView {
-    /// Drops all that is known of a hub that has paid everything, except for our takings there
-    /// and the surplus, which an attempt that is still open may need. `last` is our leaf in its root.
-    pub fn retire(&mut self, last: Earnings) {
-        self.record.count.note_root(last, &self.takings);
-        let final_surplus = self.record.surplus(&self.takings);
-        let recovered = std::mem::take(&mut self.record.recovered);
-        let total = self.takings.total;
-        self.takings = Takings { total, checked: total, ..Takings::default() };
-        self.record = HubRecord::default();
-        self.record.is_retired = true;
-        self.record.final_surplus = final_surplus;
-        self.record.recovered = recovered;
-    }
 }
 
 impl Store {
@@ -71,18 +56,29 @@ impl Store {
                 }
             }
             drop(reading);
-            let (value, _) = db::commit(&mut db, |db, head| {
-                let takings = takings_of(db, head, hub)?.clone();
-                let record = db::get(db, Table::Hubs, hub.0.into())?;
-                let mut view = HubView { takings, record, log_end: head.log_end };
-                let value = change(&mut view);
-                head.takings.insert(hub, view.takings);
-                db::put(db, Table::Hubs, hub.0.into(), &view.record)?;
-                Ok(value)
-            })?;
+            let (value, _) = db::commit(&mut db, |db, head| change_view(db, head, hub, change))?;
             Ok(value)
         })
         .await
+    }
+
+    /// As [`Self::update_hub`], with the hub's recoveries too.
+    pub(crate) async fn update_recoveries<T: Send + 'static>(
+        &self,
+        hub: HubId,
+        change: impl FnOnce(&mut HubView, &mut Recoveries) -> T + Send + 'static,
+    ) -> Result<T, Error> {
+        let update = move |db: &Connection, head: &mut Head| {
+            takings_of(db, head, hub)?;
+            let before: Recoveries = db::get(db, Table::Recoveries, hub.0.into())?;
+            let mut recoveries = before.clone();
+            let value = change_view(db, head, hub, |view| change(view, &mut recoveries))?;
+            if recoveries != before {
+                db::put(db, Table::Recoveries, hub.0.into(), &recoveries)?;
+            }
+            Ok(value)
+        };
+        self.blocking(move |shared| Ok(db::commit(&mut shared.writer.lock(), update)?.0)).await
     }
 
     /// Records whether earnings are waiting for a claim at `now_ms`. Returns since when they are.
@@ -128,6 +124,21 @@ impl Store {
     }
 }
 
+fn change_view<T>(
+    db: &Connection,
+    head: &mut Head,
+    hub: HubId,
+    change: impl FnOnce(&mut HubView) -> T,
+) -> db::Result<T> {
+    let takings = takings_of(db, head, hub)?.clone();
+    let record = db::get(db, Table::Hubs, hub.0.into())?;
+    let mut view = HubView { takings, record, log_end: head.log_end };
+    let value = change(&mut view);
+    head.takings.insert(hub, view.takings);
+    db::put(db, Table::Hubs, hub.0.into(), &view.record)?;
+    Ok(value)
+}
+
 /// Returns a hub's entry in the head. A hub that is new gets its record in the same transaction.
 pub fn takings_of<'a>(
     db: &Connection,
@@ -138,6 +149,7 @@ pub fn takings_of<'a>(
         Entry::Occupied(entry) => Ok(entry.into_mut()),
         Entry::Vacant(entry) => {
             db::put(db, Table::Hubs, hub.0.into(), &HubRecord::default())?;
+            db::put(db, Table::Recoveries, hub.0.into(), &Recoveries::default())?;
             Ok(entry.insert(Takings::default()))
         }
     }
@@ -145,23 +157,9 @@ pub fn takings_of<'a>(
 
 #[cfg(test)]
 mod tests {
-    use meterline_protocol::{Amount, Epoch, LedgerId, ProviderId};
+    use meterline_protocol::{LedgerId, ProviderId};
 
     use super::*;
-
-    #[test]
-    fn a_retired_hub_keeps_what_is_left_of_its_surplus() {
-        let mut view =
-            HubView { takings: Takings::default(), record: HubRecord::default(), log_end: 0 };
-        view.record.count.note_root(Earnings::default(), &view.takings);
-        view.takings.try_add(Epoch(1), Amount(30), Amount::MAX);
-        let last = Earnings { epoch: Epoch(1), earned: Amount(40) };
-        view.record.count.note_root(last, &view.takings);
-        assert!(view.record.recover(&mut view.takings, [1; 8], Amount(6)));
-        view.retire(last);
-        assert!(!view.record.recover(&mut view.takings, [2; 8], Amount(5)));
-        assert!(view.record.recover(&mut view.takings, [3; 8], Amount(4)));
-    }
 
     #[tokio::test]
     async fn an_age_runs_from_when_something_was_first_due_across_restarts() {

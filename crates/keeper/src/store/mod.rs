@@ -19,6 +19,7 @@ mod hubs;
 mod mark;
 mod run;
 mod state;
+mod tally;
 mod writer;
 
 use std::{

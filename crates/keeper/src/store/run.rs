@@ -23,8 +23,8 @@ pub enum Payment {
     /// The receipt of an attempt that is in the log already. It closes that attempt, and its step
     /// becomes the payer's credit.
     Credited(AttemptId),
-    /// Any other receipt.
-    Kept { voucher: Voucher, previous: Amount, attempt: AttemptId },
+    /// Any other receipt. Its step is not taken if it is only evidence, or repeats a retry.
+    Kept { voucher: Voucher, previous: Amount, attempt: AttemptId, is_step_taken: bool },
 }
 
 impl Run {

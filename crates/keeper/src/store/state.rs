@@ -8,7 +8,8 @@ use std::{
 use borsh::{BorshDeserialize, BorshSerialize};
 use foldhash::HashMap;
 use meterline_protocol::{
-    AccountId, Amount, AttemptId, Epoch, HubId, LedgerId, PublicKey, Receipt, Statement, Voucher,
+    AccountId, Amount, AttemptId, Epoch, HubId, LedgerId, PublicKey, Receipt, Statement,
+    Submission, Voucher,
 };
 use rusqlite::Connection;
 
@@ -19,6 +20,7 @@ use super::{
 };
 use crate::{
     exposure::HubRecord,
+    recovery::PairTakings,
     sales::{Day, Sales},
 };
 
@@ -49,6 +51,8 @@ pub struct State {
     pub accounts: Accounts,
     /// Each pair's highest receipt of each epoch.
     pub receipts: HashMap<(AccountId, Epoch), Kept>,
+    /// What has been taken from each account on receipts.
+    pub pairs: HashMap<AccountId, PairTakings>,
     /// The sales that have not been moved to segments of their own.
     pub days: BTreeMap<Day, Sales>,
 }
@@ -77,6 +81,15 @@ impl Wanted {
 ///
 /// The caller holds the mark's lock, so that no compaction deletes records meanwhile.
 pub fn load(db: &Connection, with_receipts: impl Fn(HubId) -> bool) -> Result<Loaded> {
+    load_up_to(db, with_receipts, HashMap::default())
+}
+
+/// As [`load`], but [`State::pairs`] leaves out the log's receipts above their account's ceiling.
+pub fn load_up_to(
+    db: &Connection,
+    with_receipts: impl Fn(HubId) -> bool,
+    ceilings: HashMap<AccountId, Amount>,
+) -> Result<Loaded> {
     let head = Head::load(db)?;
     let manifest = Manifest::load(db)?;
     let mut wanted = Wanted { ledger: Owner::load(db)?.ledger, hubs: BTreeMap::new() };
@@ -89,7 +102,7 @@ pub fn load(db: &Connection, with_receipts: impl Fn(HubId) -> bool) -> Result<Lo
         read_segments(db, manifest.snapshot.clone())?
     };
     state.receipts.retain(|(account, epoch), kept| wanted.wants(account.hub, *epoch, kept.log_id));
-    let mut replay = Replay { state, wanted, credit_changes: HashMap::default() };
+    let mut replay = Replay { state, wanted, ceilings, changes: HashMap::default() };
     for id in manifest.log_start..head.log_end {
         let contradiction =
             || Fault::Damaged(format!("record {id} of the log fits no earlier one"));
@@ -113,9 +126,16 @@ pub fn read_segments<T: BorshDeserialize>(db: &Connection, ids: Range<u64>) -> R
 struct Replay {
     state: State,
     wanted: Wanted,
-    /// Credit is added up by account, and moved to signers at the end. That saves two lookups in
-    /// large tables for each payment.
-    credit_changes: HashMap<AccountId, i64>,
+    ceilings: HashMap<AccountId, Amount>,
+    /// Changes are added up by account, and applied to the state at the end. That saves several
+    /// lookups in large tables for each payment.
+    changes: HashMap<AccountId, AccountChange>,
+}
+
+#[derive(Default)]
+struct AccountChange {
+    credit: i64,
+    takings: PairTakings,
 }
 
 impl Replay {
@@ -132,15 +152,16 @@ impl Replay {
         for run in &batch.runs {
             self.apply_run(run, batch.day, log_id)?;
         }
-        for attempt in batch.recoveries {
-            self.credit(attempt, batch.day)?;
+        for (attempt, amount) in batch.recoveries {
+            let account = self.state.accounts.close(attempt)?.submission.voucher.account;
+            self.credit(account, amount, batch.day);
         }
         for attempt in batch.refusals {
             self.state.accounts.close(attempt)?;
         }
         for ((day, item), payers) in batch.sales {
             for (account, totals) in &payers {
-                *self.credit_changes.entry(*account).or_default() -= totals.charged;
+                self.changes.entry(*account).or_default().credit -= totals.charged;
             }
             self.state.days.entry(day).or_default().sell(item, payers);
         }
@@ -152,9 +173,17 @@ impl Replay {
         let mut statements = Vec::with_capacity(run.payments.len());
         for payment in &run.payments {
             let (voucher, previous, attempt) = match *payment {
-                Payment::Kept { voucher, previous, attempt } => (voucher, previous, attempt),
+                Payment::Kept { voucher, previous, attempt, is_step_taken } => {
+                    let step = voucher.total.saturating_sub(previous);
+                    self.note_receipt(&voucher, if is_step_taken { step } else { Amount::ZERO });
+                    (voucher, previous, attempt)
+                }
                 Payment::Credited(attempt) => {
-                    let (voucher, step) = self.credit(attempt, day)?;
+                    let Submission { voucher, price, .. } =
+                        self.state.accounts.close(attempt)?.submission;
+                    let step = price?;
+                    self.credit(voucher.account, step, day);
+                    self.note_receipt(&voucher, step);
                     (voucher, voucher.total.checked_sub(step)?, attempt)
                 }
             };
@@ -177,14 +206,16 @@ impl Replay {
         Some(())
     }
 
-    /// Closes an attempt, and gives its payer credit. Returns its voucher and its step.
-    fn credit(&mut self, attempt: AttemptId, day: Day) -> Option<(Voucher, Amount)> {
-        let submission = self.state.accounts.close(attempt)?.submission;
-        let voucher = submission.voucher;
-        let step = submission.price?;
-        *self.credit_changes.entry(voucher.account).or_default() += step.0 as i64;
-        self.state.days.entry(day).or_default().receive(voucher.account.hub, step);
-        Some((voucher, step))
+    fn credit(&mut self, account: AccountId, amount: Amount, day: Day) {
+        self.changes.entry(account).or_default().credit += amount.0 as i64;
+        self.state.days.entry(day).or_default().receive(account.hub, amount);
+    }
+
+    fn note_receipt(&mut self, voucher: &Voucher, taken: Amount) {
+        if self.ceilings.get(&voucher.account).is_none_or(|&ceiling| voucher.total <= ceiling) {
+            let receipt = PairTakings { taken, highest: voucher.total };
+            self.changes.entry(voucher.account).or_default().takings.add(receipt);
+        }
     }
 
     fn keep(&mut self, kept: Kept) {
@@ -198,8 +229,11 @@ impl Replay {
     fn finish(mut self) -> Option<State> {
         let accounts = &mut self.state.accounts;
         let mut by_signer = HashMap::<PublicKey, i64>::default();
-        for (account, change) in self.credit_changes {
-            *by_signer.entry(*accounts.signers.get(&account)?).or_default() += change;
+        for (account, change) in self.changes {
+            self.state.pairs.entry(account).or_default().add(change.takings);
+            if change.credit != 0 {
+                *by_signer.entry(*accounts.signers.get(&account)?).or_default() += change.credit;
+            }
         }
         for (signer, change) in by_signer {
             let before = accounts.credit.remove(&signer).unwrap_or_default();

@@ -147,7 +147,7 @@ fn append(
             verdicts.push(Verdict::default());
             continue;
         };
-        let verdict = decide(db, head, deposit, batch.day)?;
+        let (verdict, is_step_taken) = decide(db, head, deposit, batch.day)?;
         verdicts.push(verdict);
         if !verdict.is_taken && deposit.purpose != Purpose::Evidence {
             continue;
@@ -157,7 +157,7 @@ fn append(
             Payment::Credited(said.attempt)
         } else {
             let voucher = deposit.voucher;
-            Payment::Kept { voucher, previous: said.previous, attempt: said.attempt }
+            Payment::Kept { voucher, previous: said.previous, attempt: said.attempt, is_step_taken }
         };
         receipts.push((payment, &deposit.receipt));
     }
@@ -167,10 +167,17 @@ fn append(
     Ok(verdicts)
 }
 
-fn decide(db: &Connection, head: &mut Head, deposit: &Deposit, today: Day) -> Result<Verdict> {
+/// Returns the verdict, and whether the receipt's step was added to the takings just now.
+fn decide(
+    db: &Connection,
+    head: &mut Head,
+    deposit: &Deposit,
+    today: Day,
+) -> Result<(Verdict, bool)> {
     let said = &deposit.receipt.statement;
     let takings = takings_of(db, head, said.account.hub)?;
     let step = said.total.saturating_sub(said.previous);
+    let total_before = takings.total;
     let mut take = || takings.try_add(said.epoch.max(deposit.rooted), step, deposit.limit);
     let is_taken = match deposit.purpose {
         Purpose::Evidence => false,
@@ -189,7 +196,7 @@ fn decide(db: &Connection, head: &mut Head, deposit: &Deposit, today: Day) -> Re
             }
         }
     };
-    Ok(Verdict { is_taken, used: takings.used() })
+    Ok((Verdict { is_taken, used: takings.used() }, takings.total > total_before))
 }
 
 /// Syncs SQLite's write-ahead log, which is all that its `synchronous = FULL` would add to a

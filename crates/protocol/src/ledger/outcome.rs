@@ -97,6 +97,9 @@ pub enum Effect {
     HubRelaysSet {
         hub: HubId,
     },
+    StoreNamed {
+        provider: ProviderId,
+    },
 }
 
 /// Why one row paid less than it asked for. The other rows stand (R9).
@@ -209,6 +212,8 @@ pub enum Failure {
     WindowOpen { closes: Height },
     #[error("list at most {MAX_RELAYS} relays, each with an address of 1 to {MAX_ADDRESS} bytes")]
     BadRelays,
+    #[error("another store counts this provider's payments: share its count, or remove its name")]
+    OtherStore,
 }
 
 fn successor_name(successor: Option<HubId>) -> String {

@@ -70,6 +70,9 @@ pub enum Action {
     Refund { account: AccountId, proof: Proof<AccountLeaf> },
     /// Replaces the list of a hub's relays. The sender must be the hub's owner.
     SetHubRelays { hub: HubId, relays: Vec<RelayInfo> },
+    /// Names the store that counts all of a provider's payments (S5), unless another is named.
+    /// `None` removes the name. The sender must be the provider's hot key.
+    NameStore { store: Option<u64> },
 }
 
 /// What a key signs to agree to become the hot key of `provider`.

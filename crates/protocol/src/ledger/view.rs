@@ -96,6 +96,8 @@ pub struct ProviderInfo {
     pub payee: PublicKey,
     /// What its claims were ever paid, for each hub that has paid it, in the order of hubs.
     pub paid: Vec<(HubId, Amount)>,
+    /// The store that counts all its payments (S5), if it has named one.
+    pub store: Option<u64>,
 }
 
 impl ProviderInfo {

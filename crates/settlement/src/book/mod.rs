@@ -100,6 +100,7 @@ impl Book {
             Op::ReplaceProviderKey { provider, key } => {
                 self.replace_provider_key(sender, provider, key)
             }
+            Op::NameStore { store } => self.name_store(sender, store),
             Op::OpenAccount { hub, signer, deposit } => self.open(sender, hub, signer, deposit),
             Op::Deposit { account, amount } => self.deposit(sender, account, amount),
             Op::BuyPairs { account, pairs } => self.buy_pairs(sender, account, pairs),

@@ -13,6 +13,7 @@ use super::Book;
 pub(super) struct Provider {
     pub key: PublicKey,
     pub payee: PublicKey,
+    pub store: Option<u64>,
 }
 
 impl Book {
@@ -24,7 +25,7 @@ impl Book {
 
     pub(super) fn add_provider(&mut self, key: PublicKey, payee: PublicKey) -> ProviderId {
         let provider = ProviderId(self.provider_count());
-        self.providers.insert(provider, Provider { key, payee });
+        self.providers.insert(provider, Provider { key, payee, store: None });
         self.provider_ids.insert(key, provider);
         self.feed.tell(None, self.head.now, Event::ProviderRegistered { provider, key });
         provider
@@ -49,6 +50,17 @@ impl Book {
         self.providers[&provider].key = key;
         self.feed.tell(None, self.head.now, Event::ProviderKeyReplaced { provider, key });
         Ok(Effect::ProviderKeyReplaced { provider })
+    }
+
+    /// A compare-and-set, so that only one of several stores that start together is named.
+    pub(super) fn name_store(&mut self, sender: PublicKey, store: Option<u64>) -> Outcome {
+        let &provider = self.provider_ids.get(&sender).ok_or(Failure::UnknownProvider)?;
+        let named = self.known_provider(provider)?.store;
+        if named.is_some() && store.is_some() && named != store {
+            return Err(Failure::OtherStore);
+        }
+        self.providers[&provider].store = store;
+        Ok(Effect::StoreNamed { provider })
     }
 
     /// Fails if `key` is some provider's hot key.

@@ -107,6 +107,9 @@ pub(crate) enum Op {
         account: AccountId,
         leaf: Proven<AccountLeaf>,
     },
+    NameStore {
+        store: Option<u64>,
+    },
 }
 
 impl Operation {
@@ -137,6 +140,7 @@ fn reduce(ledger: LedgerId, action: Action) -> Result<Op, Failure> {
             }
             Op::ReplaceProviderKey { provider, key: new_key.key }
         }
+        Action::NameStore { store } => Op::NameStore { store },
         Action::OpenAccount { hub, signer, deposit } => Op::OpenAccount { hub, signer, deposit },
         Action::Deposit { account, amount } => Op::Deposit { account, amount },
         Action::BuyPairs { account, pairs } => Op::BuyPairs { account, pairs },

@@ -87,6 +87,25 @@ fn an_owner_has_an_account_for_each_hub_and_signer_until_the_hub_is_full() {
 }
 
 #[test]
+fn a_provider_names_one_store_at_a_time() {
+    let mut book = book();
+    let provider = ProviderId(0);
+    let named = Ok(Effect::StoreNamed { provider });
+    let steps = [
+        (PAYEES[0], Some(1), Err(Failure::UnknownProvider), None),
+        (PROVIDERS[0], Some(1), named.clone(), Some(1)),
+        (PROVIDERS[0], Some(1), named.clone(), Some(1)),
+        (PROVIDERS[0], Some(2), Err(Failure::OtherStore), Some(1)),
+        (PROVIDERS[0], None, named.clone(), None),
+        (PROVIDERS[0], Some(2), named, Some(2)),
+    ];
+    for (sender, store, outcome, afterwards) in steps {
+        assert_eq!(act(&mut book, sender, Action::NameStore { store }), outcome);
+        assert_eq!(book.provider(provider).unwrap().store, afterwards);
+    }
+}
+
+#[test]
 fn only_the_payee_replaces_a_hot_key_and_only_by_one_that_agrees() {
     let mut book = book();
     let provider = ProviderId(0);

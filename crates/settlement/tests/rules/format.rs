@@ -28,6 +28,7 @@ fn story() -> Vec<Vec<(usize, Action)>> {
         (HUB_OWNER, Action::SetHubAddresses { hub: HUB, addresses: vec!["hub:1".into()] }),
         (HUB_OWNER, approved(replacement(), &VALIDATORS)),
         (RICH, Action::RegisterProvider { payee: key(RICH) }),
+        (RICH, Action::NameStore { store: Some(7) }),
         (RICH, Action::ReplaceProviderKey { provider: ProviderId(3), new_key }),
         (RICH, Action::OpenAccount { hub: HubId(1), signer: key(RICH), deposit: amount }),
         (RICH, Action::Deposit { account: account(1, 0), amount }),
@@ -72,8 +73,8 @@ fn the_bytes_of_transactions_and_checkpoints_never_change() {
     assert_eq!(
         digests,
         [
-            "0be8a56903c794ad3c9e92f444887fe7f88643a90593552d5bdfbbd6b2626657",
-            "fdfa88580d7057c8e57438ac20e1a05d4a1f24a98267e6120dc8d0ac7781e318"
+            "7505af51645321a4b479f26f13a00fffa289dc872dbb6bc485595a2d946bd335",
+            "9741e101a724719d219b0dd771a01bdbc0dbf830fd5f2e702f9bb1effb0e3638"
         ]
     );
 }

@@ -14,15 +14,20 @@ use std::{
 
 use meterline_client::keyfile;
 use meterline_cluster::{Fleet, Group, Launch, Layout, NodeId, Plan};
-use meterline_gate::x402::Requirements;
+use meterline_gate::x402::{self, Payment, Requirements};
 use meterline_host::{Os, System};
 use meterline_protocol::{
     AccountId, AccountIndex, Amount, HubId, ProviderId, PublicKey, SecretKey,
     ledger::{GenesisAccount, GenesisProvider},
 };
+use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value::Null;
 use tempfile::TempDir;
-use tokio::time::{sleep, timeout};
+use tokio::{
+    io::AsyncWriteExt,
+    net::TcpStream,
+    time::{sleep, timeout},
+};
 
 use self::{
     agent::Agent,
@@ -48,6 +53,8 @@ pub struct Shop {
     payee: PublicKey,
     payers: Vec<SecretKey>,
     folder: TempDir,
+    /// Where the holder of the provider's count listens for the other instances.
+    count_address: String,
 }
 
 /// Dropping it is a crash.
@@ -64,6 +71,12 @@ fn plan_with_relays(replicas: u8, relays: usize) -> Plan {
     plan
 }
 
+/// All of 127/8 is loopback, so no other test has this address.
+fn unused_address(port: u16) -> String {
+    let [a, b, c, ..] = Os.random().to_le_bytes();
+    format!("127.{}.{b}.{}:{port}", a.max(1), c.clamp(1, 254))
+}
+
 impl Shop {
     pub async fn start(program: PathBuf, replicas: u8, payers: usize) -> Self {
         Self::start_with(program, Plan::local(1, replicas).unwrap(), payers, async |_| ()).await.0
@@ -75,7 +88,11 @@ impl Shop {
 
     /// With a hub of one replica, which is reached through the proxy.
     pub async fn behind_proxy(program: PathBuf, relays: usize) -> (Self, Proxy) {
-        Self::start_with(program, plan_with_relays(1, relays), 4, async |layout| {
+        Self::plan_behind_proxy(program, plan_with_relays(1, relays)).await
+    }
+
+    pub async fn plan_behind_proxy(program: PathBuf, plan: Plan) -> (Self, Proxy) {
+        Self::start_with(program, plan, 4, async |layout| {
             let folder = layout.folder_of(NodeId { group: Group::Hub(HubId(0)), replica: 0 });
             Proxy::before(&folder.join("node.toml"), &layout.hubs[0].1[0]).await
         })
@@ -101,12 +118,36 @@ impl Shop {
         keyfile::write(&folder.path().join("provider.key"), &provider).unwrap();
         let prepared = prepare(&layout).await;
         let fleet = Fleet::start(layout, Launch::new(&program)).await.unwrap();
-        (Self { fleet, api: Api::start().await, program, payee, payers, folder }, prepared)
+        let api = Api::start().await;
+        let count_address = unused_address(9403);
+        (Self { fleet, api, program, payee, payers, folder, count_address }, prepared)
     }
 
     /// A gate of the same name carries on in the same folder.
     pub fn gate(&self, name: &str, settings: &str) -> Server {
         self.gate_for("vllm", "", name, settings)
+    }
+
+    /// The one of several gates that holds their count.
+    pub fn holder(&self, name: &str) -> Server {
+        self.gate(name, &format!("instance = '{name}'\ncount_listen = '{}'", self.count_address))
+    }
+
+    /// Any other of several gates.
+    pub fn member(&self, name: &str) -> Server {
+        self.gate(name, &format!("instance = '{name}'\ncount_address = '{}'", self.count_address))
+    }
+
+    /// What a gate of this name, with the default settings, says as it refuses to start.
+    pub fn refusal_to_start(&self, name: &str) -> String {
+        self.configure("vllm", "", name, "");
+        let mut gate = self.command("gate");
+        let mut gate = gate.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+        let has_started = BufReader::new(gate.stdout.take().unwrap()).lines().next().is_some();
+        let _ = gate.kill();
+        let output = gate.wait_with_output().unwrap();
+        assert!(!has_started);
+        String::from_utf8(output.stderr).unwrap()
     }
 
     /// A gate in front of this kind of `server`, whose one model has `model_settings` too.
@@ -117,6 +158,11 @@ impl Shop {
         name: &str,
         settings: &str,
     ) -> Server {
+        self.configure(server, model_settings, name, settings);
+        self.server("gate")
+    }
+
+    fn configure(&self, server: &str, model_settings: &str, name: &str, settings: &str) {
         let file = format!(
             "listen = '127.0.0.1:0'
             origins = ['{ORIGIN}']
@@ -144,15 +190,24 @@ impl Shop {
             self.api.url
         );
         fs::write(self.folder.path().join("gate.toml"), file).unwrap();
-        self.server("gate")
+    }
+
+    fn command(&self, arguments: &str) -> Command {
+        let mut command = Command::new(&self.program);
+        command.args(arguments.split(' ')).current_dir(self.folder.path()).env("RUST_LOG", "warn");
+        command
+    }
+
+    /// Runs a command that must succeed, and returns its output.
+    pub fn run(&self, arguments: &str) -> String {
+        let output = self.command(arguments).output().unwrap();
+        assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+        String::from_utf8(output.stdout).unwrap()
     }
 
     pub fn server(&self, arguments: &str) -> Server {
-        let mut command = Command::new(&self.program);
-        command.args(arguments.split(' ')).current_dir(self.folder.path()).env("RUST_LOG", "warn");
-        // All of 127/8 is loopback, so no other test has this address.
-        let [a, b, c, ..] = Os.random().to_le_bytes();
-        let http = format!("127.{}.{b}.{}:9402", a.max(1), c.clamp(1, 254));
+        let mut command = self.command(arguments);
+        let http = unused_address(9402);
         command.args(["--http", &http]);
         let mut process = command.stdout(Stdio::piped()).spawn().unwrap();
         let mut line = String::new();
@@ -164,12 +219,8 @@ impl Shop {
     /// The lines of `meterline sales` for the gate of this name, without their dates.
     pub fn sales(&self, name: &str) -> Vec<String> {
         let store = format!("{name}/{}-0/provider.receipts", self.fleet.network().ledger);
-        let mut command = Command::new(&self.program);
-        command.args(["sales", "--network", "network.toml", "--key", "provider.key"]);
-        command
-            .args(["--from", "2020-01-01", "--receipts", &store])
-            .current_dir(self.folder.path());
-        let csv = String::from_utf8(command.output().unwrap().stdout).unwrap();
+        let files = format!("--network network.toml --key provider.key --receipts {store}");
+        let csv = self.run(&format!("sales --from 2020-01-01 {files}"));
         csv.lines().skip(1).map(|line| line.split_once(',').unwrap().1.into()).collect()
     }
 
@@ -221,6 +272,28 @@ impl Shop {
         };
         timeout(EVER, claimed).await.unwrap();
         self.fleet.crashed().unwrap();
+    }
+}
+
+impl Server {
+    /// Sends a request as far as `rest` goes, which starts with the header that frames its body.
+    pub async fn begin(&self, path: &str, payment: &Payment, rest: &str) -> TcpStream {
+        let head = format!(
+            "POST {path} HTTP/1.1\r\nhost: gate\r\npayment-signature: {}\r\n{rest}",
+            x402::to_header(payment).to_str().unwrap()
+        );
+        let mut stream = TcpStream::connect(self.url.trim_start_matches("http://")).await.unwrap();
+        stream.write_all(head.as_bytes()).await.unwrap();
+        stream
+    }
+
+    /// Asks the server to stop, as an operator would, and waits until it has.
+    pub async fn stop(&mut self) {
+        kill_process(Pid::from_child(&self.process), Signal::TERM).unwrap();
+        while self.process.try_wait().unwrap().is_none() {
+            sleep(Duration::from_millis(10)).await;
+        }
+        assert!(self.process.wait().unwrap().success());
     }
 }
 

@@ -47,6 +47,11 @@ impl Proxy {
         self.is_muted.send_replace(true);
     }
 
+    /// Lets answers pass on new connections. Those that were muted stay so.
+    pub fn unmute(&self) {
+        self.is_muted.send_replace(false);
+    }
+
     /// How many connections have been made to the replica so far.
     pub fn connections(&self) -> usize {
         self.valves.lock().len()

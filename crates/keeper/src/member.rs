@@ -1,0 +1,82 @@
+//! A member's side of a shared count: it reports to the holder, and leaves when it stops.
+
+use std::sync::atomic::Ordering::SeqCst;
+
+use meterline_protocol::Amount;
+
+use crate::{
+    Error,
+    exposure::{Allowance, Report},
+    hubs::{Hub, Hubs, Role},
+    share::Holder,
+    standing::Standing,
+    store::HubView,
+};
+
+impl Hubs {
+    /// Gives a member's unused allowances back, so that other instances can use that room, and
+    /// leaves its tally with the holder, so that they can recover payments without it.
+    pub async fn leave(&self) -> Result<(), Error> {
+        let Role::Member(holder) = &self.role else { return Ok(()) };
+        self.has_left.store(true, SeqCst);
+        for hub in self.all() {
+            let _turn = hub.counting.lock().await;
+            let limit = hub.standing.lock().allowance.limit;
+            let give_back = move |view: &mut HubView| {
+                view.takings.set_aside += limit.saturating_sub(view.takings.used());
+                view.takings.clone()
+            };
+            let takings = self.store.update_hub(hub.id, give_back).await?;
+            self.store.synced().await?;
+            let instance = self.store.instance();
+            holder.report(hub.id, &Report { instance, takings, need: None }).await?;
+        }
+        let tally = self.store.tally(None, self.recovery.unanswered_ids()).await?;
+        holder.leave(self.store.instance(), tally).await
+    }
+
+    /// Undoes [`Self::leave`]. The holder learns of it from the next report.
+    pub fn rejoin(&self) {
+        if self.has_left.load(SeqCst) {
+            self.has_left.store(false, SeqCst);
+        }
+    }
+
+    /// Reports the takings, and asks for an allowance in which `need` fits.
+    pub async fn ask_holder(
+        &self,
+        hub: &Hub,
+        holder: &Holder,
+        need: Amount,
+    ) -> Result<(HubView, Allowance), Error> {
+        let Standing { earnings, allowance, .. } = *hub.standing.lock();
+        let prepare = move |view: &mut HubView| {
+            if let Some(earnings) = earnings {
+                view.record.count.note_root(earnings, &view.takings);
+            }
+            view.record.count.restart();
+            view.record.is_member = true;
+            if need == Amount::ZERO {
+                view.takings.give_back_surplus(allowance.limit);
+            }
+            view.clone()
+        };
+        let view = self.store.update_hub(hub.id, prepare).await?;
+        // The holder may grant to others what we give back, so we must never forget that we did.
+        self.store.synced().await?;
+        let takings = view.takings.clone();
+        let report = Report { instance: self.store.instance(), takings, need: Some(need) };
+        let grant = holder.report(hub.id, &report).await.inspect_err(|_| {
+            let mut standing = hub.standing.lock();
+            standing.allowance.spare = Amount::ZERO;
+            standing.is_counted = true;
+            standing.is_wanted = true;
+        })?;
+        let catch_up = move |view: &mut HubView| {
+            view.takings.total = view.takings.total.max(grant.total);
+            view.takings.set_aside = view.takings.set_aside.max(grant.set_aside);
+        };
+        self.store.update_hub(hub.id, catch_up).await?;
+        Ok((view, grant.allowance))
+    }
+}

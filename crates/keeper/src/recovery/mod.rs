@@ -1,0 +1,163 @@
+//! Recovers payments whose answer was lost, and whose hub can no longer repeat it: the hub is
+//! frozen, or the attempt is past its retry horizon. The provider may be paid for them all the same.
+//!
+//! ```text
+//! each instance                          the holder of the count
+//!   polls with its unanswered payments --> reads their pairs' leaves
+//!   tallies those pairs in its store   <-- asks every instance
+//!                                      --> decides, once it has all the tallies (`rules`)
+//!   gives its payers credit            <--
+//! ```
+//!
+//! The holder polls itself as a member would. Only what it has given is saved, because each poll
+//! repeats all the rest. An instance that is away delays the decision, and never changes it.
+
+mod rounds;
+mod rules;
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    convert::Infallible,
+};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use meterline_protocol::{AccountId, Amount, HubId, Submission, ledger::BLOCK_INTERVAL};
+use parking_lot::Mutex;
+use tokio::{sync::watch, time::sleep};
+
+pub use self::rules::{HubTally, PairTakings, Recoveries, Tally};
+use self::{rounds::Desk, rules::Unanswered};
+use crate::{
+    Error, Keeper,
+    hubs::{Hubs, Role},
+    watch::outlast,
+};
+
+#[derive(Default)]
+pub struct Recovery {
+    /// This instance's unanswered payments, each with the callers that wait for its decision.
+    waiting: Mutex<BTreeMap<[u8; 8], (Unanswered, watch::Sender<Option<Amount>>)>>,
+    /// It is used only if this instance holds the count.
+    desk: Mutex<Desk>,
+}
+
+/// What an instance tells the holder, once a second.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub struct Poll {
+    instance: u64,
+    unanswered: Vec<Unanswered>,
+    /// The answer to the question of this round.
+    tally: Option<(u64, Tally)>,
+}
+
+/// The holder's answer to a [`Poll`].
+#[derive(BorshSerialize, BorshDeserialize)]
+pub struct News {
+    decided: Vec<([u8; 8], Amount)>,
+    question: Option<Question>,
+}
+
+/// The holder's request for a tally.
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+struct Question {
+    round: u64,
+    ceilings: Vec<(AccountId, Amount)>,
+    /// An instance must know of these freezes first, so that it begins no attempt after its tally.
+    frozen: Vec<HubId>,
+}
+
+impl Keeper {
+    /// How many submissions wait in [`Self::recover`].
+    pub fn recovering(&self) -> usize {
+        self.hubs.recovery.waiting.lock().len()
+    }
+
+    /// Decides a submission whose outcome was unknown, and whose hub is now frozen or calls it
+    /// `Superseded`. Returns how much the caller owes its payer, as work or as credit: what the
+    /// provider is paid for that step, and no instance has taken. Asking again gets the same answer.
+    ///
+    /// The voucher's signature must have been checked, and the submission must not be sent again.
+    /// This waits for a validator, and for every instance that has not [left](Self::leave).
+    pub async fn recover(&self, submission: &Submission) -> Result<Amount, Error> {
+        self.hubs.become_named().await?;
+        let Submission { voucher, attempt, price } = *submission;
+        let payment = Unanswered {
+            attempt: attempt.0,
+            account: voucher.account,
+            total: voucher.total,
+            price: price.unwrap_or(voucher.total),
+        };
+        let mut decision = {
+            let mut waiting = self.hubs.recovery.waiting.lock();
+            let new = || (payment, watch::Sender::new(None));
+            waiting.entry(attempt.0).or_insert_with(new).1.subscribe()
+        };
+        tokio::select! {
+            Ok(owed) = decision.wait_for(Option::is_some) => Ok(owed.unwrap_or_default()),
+            error = self.store().failed() => Err(error),
+        }
+    }
+}
+
+impl Recovery {
+    pub fn unanswered_ids(&self) -> BTreeSet<[u8; 8]> {
+        self.waiting.lock().keys().copied().collect()
+    }
+
+    /// Answers a poll, as the holder.
+    pub fn answer(&self, poll: Poll) -> News {
+        self.desk.lock().answer(poll)
+    }
+
+    fn unanswered(&self) -> Vec<Unanswered> {
+        let mut waiting = self.waiting.lock();
+        waiting.retain(|_, (_, callers)| !callers.is_closed());
+        waiting.values().map(|(payment, _)| *payment).collect()
+    }
+
+    fn announce(&self, decided: Vec<([u8; 8], Amount)>) {
+        let mut waiting = self.waiting.lock();
+        for (attempt, owed) in decided {
+            if let Some((_, callers)) = waiting.remove(&attempt) {
+                callers.send_replace(Some(owed));
+            }
+        }
+    }
+}
+
+impl Hubs {
+    /// Polls the holder until the store fails.
+    pub async fn keep_polling(&self) -> Result<Infallible, Error> {
+        loop {
+            match self.poll().await {
+                // The holder is away, which the instance's health check already says.
+                Err(Error::Count { .. }) => {}
+                polled => outlast("make a tally", polled).await?,
+            }
+            sleep(BLOCK_INTERVAL / 2).await;
+        }
+    }
+
+    async fn poll(&self) -> Result<(), Error> {
+        let Some(question) = self.send_poll(None).await? else { return Ok(()) };
+        for &hub in &question.frozen {
+            if self.look_up(hub).await?.standing.lock().info.frozen.is_none() {
+                return Ok(());
+            }
+        }
+        let ceilings = question.ceilings.into_iter().collect();
+        let tally = self.store.tally(Some(ceilings), self.recovery.unanswered_ids()).await?;
+        self.send_poll(Some((question.round, tally))).await.map(drop)
+    }
+
+    async fn send_poll(&self, tally: Option<(u64, Tally)>) -> Result<Option<Question>, Error> {
+        let instance = self.store.instance();
+        let poll = Poll { instance, unanswered: self.recovery.unanswered(), tally };
+        let news = match &self.role {
+            Role::Member(holder) => holder.poll(poll).await?,
+            Role::AsBefore | Role::Holder => self.recovery.answer(poll),
+        };
+        self.recovery.announce(news.decided);
+        Ok(news.question)
+    }
+}

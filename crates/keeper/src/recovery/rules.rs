@@ -1,0 +1,225 @@
+//! How much an unanswered payment is owed. This module does no I/O.
+//!
+//! A pair's total is the sum of its accepted steps. So its total, less all that the provider's
+//! instances have taken from it, is exactly what its payer has paid and got nothing for. An
+//! unanswered payment is owed that *gap*, up to its price. A replay of a voucher that has bought work
+//! finds no gap, at whichever instance it was served.
+//!
+//! A count knows nothing of the steps before it began, and a dishonest hub can sign receipts that
+//! nothing pays. So all such payments together also get no more than the *surplus*: what the provider
+//! has been paid since the count began, beyond all that was taken.
+
+use std::collections::BTreeMap;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use meterline_protocol::{AccountId, AccountIndex, Amount, Epoch, HubId};
+
+use crate::exposure::{Count, Earnings, Takings, sum};
+
+/// A payment that was sent, and whose hub can no longer say whether it was accepted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Unanswered {
+    pub attempt: [u8; 8],
+    pub account: AccountId,
+    pub total: Amount,
+    pub price: Amount,
+}
+
+/// What one store, or several, have taken from one pair on receipts.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct PairTakings {
+    /// The sum of the steps.
+    pub taken: Amount,
+    /// The highest total on any receipt that was kept.
+    pub highest: Amount,
+}
+
+impl PairTakings {
+    pub fn add(&mut self, other: Self) {
+        self.taken = self.taken.saturating_add(other.taken);
+        self.highest = self.highest.max(other.highest);
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct PairTally {
+    pub takings: PairTakings,
+    /// The lowest total among the attempts that may yet get a receipt.
+    lowest_open: Option<Amount>,
+}
+
+impl PairTally {
+    pub fn note_open(&mut self, total: Amount) {
+        self.lowest_open = Some(self.lowest_open.map_or(total, |lowest| lowest.min(total)));
+    }
+
+    /// Whether the takings are all that the store will ever take up to `ceiling`, and no more.
+    fn is_complete(&self, ceiling: Amount) -> bool {
+        self.takings.highest <= ceiling && self.lowest_open.is_none_or(|open| open > ceiling)
+    }
+}
+
+/// One store's account of one hub.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct HubTally {
+    pub takings: Takings,
+    /// [`Takings::due`] is too high for any epoch before this one.
+    pub checked_epoch: Epoch,
+    pub pairs: BTreeMap<AccountIndex, PairTally>,
+}
+
+impl HubTally {
+    pub fn pair(&mut self, account: AccountIndex) -> &mut PairTally {
+        self.pairs.entry(account).or_default()
+    }
+}
+
+pub type Tally = BTreeMap<HubId, HubTally>;
+
+/// What the holder of the count remembers about one hub's recoveries.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Recoveries {
+    /// What each attempt was given, so that asking again gets the same answer.
+    pub given: BTreeMap<[u8; 8], (AccountIndex, Amount)>,
+    /// The tally of each member as it last left.
+    pub left: BTreeMap<u64, HubTally>,
+}
+
+/// What the ledger and the validators said about a hub, before the stores were asked for tallies.
+#[derive(Clone, Debug)]
+pub struct Facts {
+    pub root: Earnings,
+    /// The totals of the pairs in question, in that root. They are `None` once the hub has paid out
+    /// its pool, because its validators then delete them.
+    pub leaves: Option<BTreeMap<AccountIndex, Amount>>,
+    pub freeze: Option<Frozen>,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Frozen {
+    /// What the provider's presented receipts have been paid.
+    pub presented: Amount,
+    pub is_window_open: bool,
+}
+
+impl Facts {
+    /// The total up to which a pair is tallied. At a live hub the pair goes on rising, but every step
+    /// up to its leaf was in some store's log, as a receipt or an open attempt, before it was asked.
+    pub fn ceiling(&self, account: AccountIndex) -> Amount {
+        match (&self.leaves, self.freeze) {
+            (Some(leaves), None) => leaves[&account],
+            _ => Amount::MAX,
+        }
+    }
+}
+
+/// Decides what it can of one hub's unanswered payments. `tallies` has those that instances have
+/// just made, and `limit` is the most that the holder's takings may reach under the cap.
+///
+/// What is given joins the holder's takings, so that the same earnings cannot also make room.
+pub struct Round<'a> {
+    pub facts: &'a Facts,
+    pub count: &'a Count,
+    pub holder: u64,
+    pub tallies: &'a BTreeMap<u64, HubTally>,
+    pub limit: Amount,
+}
+
+impl Round<'_> {
+    pub fn decide(
+        &self,
+        payments: &[Unanswered],
+        own: &mut Takings,
+        recoveries: &mut Recoveries,
+    ) -> Vec<([u8; 8], Amount)> {
+        let Recoveries { given, left } = recoveries;
+        let Some(tallies) = self.all_tallies(left) else { return Vec::new() };
+        let Some(mut surplus) = self.surplus(&tallies) else { return Vec::new() };
+        let presented = self.facts.freeze.map_or(Amount::ZERO, |freeze| freeze.presented);
+        let mut given_by_pair = BTreeMap::<AccountIndex, Amount>::new();
+        for &(account, amount) in given.values() {
+            *given_by_pair.entry(account).or_default() += amount;
+        }
+
+        let mut decided = Vec::new();
+        for payment in payments {
+            if let Some(&(_, amount)) = given.get(&payment.attempt) {
+                decided.push((payment.attempt, amount));
+                continue;
+            }
+            let Some(gap) = self.gap(payment, &tallies) else { continue };
+            let given_to_pair = given_by_pair.entry(payment.account.index).or_default();
+            let owed = gap.saturating_sub(*given_to_pair).min(payment.price);
+            let room = self.limit.saturating_add(presented).saturating_sub(own.used());
+            let amount = owed.min(surplus).min(room);
+            if amount < owed && self.may_grow(&tallies, room < surplus) {
+                continue;
+            }
+            if amount > Amount::ZERO {
+                given.insert(payment.attempt, (payment.account.index, amount));
+                *given_to_pair += amount;
+                surplus -= amount;
+                own.total += amount;
+            }
+            decided.push((payment.attempt, amount));
+        }
+        decided
+    }
+
+    /// Every instance's tally, or `None` if one is missing.
+    fn all_tallies<'a>(
+        &'a self,
+        left: &'a BTreeMap<u64, HubTally>,
+    ) -> Option<Vec<(u64, &'a HubTally)>> {
+        let tally_of = |instance| {
+            let saved = left.get(&instance).filter(|_| self.count.has_left(instance));
+            Some((instance, self.tallies.get(&instance).or(saved)?))
+        };
+        self.count.members().chain([self.holder]).map(tally_of).collect()
+    }
+
+    /// What the payment's pair has paid beyond all that was taken from it, or zero if its total
+    /// never reached the payment's. Returns `None` if that cannot be known yet.
+    fn gap(&self, payment: &Unanswered, tallies: &[(u64, &HubTally)]) -> Option<Amount> {
+        let account = payment.account.index;
+        let ceiling = self.facts.ceiling(account);
+        if ceiling < payment.total {
+            return None;
+        }
+        let mut all = PairTakings::default();
+        for pair in tallies.iter().filter_map(|(_, tally)| tally.pairs.get(&account)) {
+            if !pair.is_complete(ceiling) {
+                return None;
+            }
+            all.add(pair.takings);
+        }
+        // Without the leaf we must assume that it held the payment, and rely on the surplus.
+        let leaf = self.facts.leaves.as_ref().map_or(payment.total, |leaves| leaves[&account]);
+        // A receipt above the leaf is presented, and so pays for all the steps below it.
+        let paid = leaf.max(all.highest);
+        Some(if paid < payment.total { Amount::ZERO } else { paid.saturating_sub(all.taken) })
+    }
+
+    fn surplus(&self, tallies: &[(u64, &HubTally)]) -> Option<Amount> {
+        let earned = self.facts.root.earned.saturating_sub(self.count.base()?);
+        let taken = |part: &dyn Fn(&Takings) -> Amount| {
+            let since_joining = |&(instance, tally): &(u64, &HubTally)| {
+                part(&tally.takings).saturating_sub(self.count.taken_before_joining(instance))
+            };
+            sum(tallies.iter().map(since_joining))
+        };
+        let in_root = earned.saturating_sub(taken(&|it| it.due(self.facts.root.epoch)));
+        let Some(freeze) = self.facts.freeze else { return Some(in_root) };
+        let paid = earned.saturating_add(freeze.presented);
+        Some(in_root.max(paid.saturating_sub(taken(&|it| it.total))))
+    }
+
+    /// Whether a later round may find more for a payment than this one has.
+    fn may_grow(&self, tallies: &[(u64, &HubTally)], is_at_cap: bool) -> bool {
+        let is_root_old = tallies.iter().any(|(_, it)| it.checked_epoch > self.facts.root.epoch);
+        self.facts.freeze.map_or(is_at_cap || is_root_old, |freeze| freeze.is_window_open)
+    }
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,55 @@
+//! Reads what a store has taken from each pair, for [`crate::recovery`].
+
+use std::collections::BTreeSet;
+
+use foldhash::HashMap;
+use meterline_protocol::{AccountId, Amount};
+
+use super::{
+    Store,
+    db::{self, Table},
+    state,
+};
+use crate::{
+    Error,
+    exposure::HubRecord,
+    recovery::{HubTally, Tally},
+};
+
+impl Store {
+    /// Tallies each account in `ceilings` up to its ceiling, or else every account in full.
+    /// The attempts in `unanswered` can get no receipt, so they do not count as open.
+    ///
+    /// It replays the log, and so is only for rare occasions.
+    pub(crate) async fn tally(
+        &self,
+        ceilings: Option<HashMap<AccountId, Amount>>,
+        unanswered: BTreeSet<[u8; 8]>,
+    ) -> Result<Tally, Error> {
+        self.synced().await?;
+        self.read(move |db| {
+            let loaded = state::load_up_to(db, |_| false, ceilings.clone().unwrap_or_default())?;
+            let is_wanted = |account| ceilings.as_ref().is_none_or(|it| it.contains_key(&account));
+            let mut tally = Tally::new();
+            for (hub, takings) in loaded.head.takings {
+                // This record may be newer than the takings, which only makes a tally more cautious.
+                let HubRecord { checked_epoch, .. } = db::get(db, Table::Hubs, hub.0.into())?;
+                tally.insert(hub, HubTally { takings, checked_epoch, ..HubTally::default() });
+            }
+            for (account, takings) in loaded.state.pairs {
+                if is_wanted(account) {
+                    tally.entry(account.hub).or_default().pair(account.index).takings = takings;
+                }
+            }
+            for (id, attempt) in loaded.state.accounts.attempts {
+                let voucher = attempt.submission.voucher;
+                if is_wanted(voucher.account) && !unanswered.contains(&id) {
+                    let hub = tally.entry(voucher.account.hub).or_default();
+                    hub.pair(voucher.account.index).note_open(voucher.total);
+                }
+            }
+            Ok(tally)
+        })
+        .await
+    }
+}
