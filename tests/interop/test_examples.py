@@ -24,7 +24,12 @@ def providers(world):
     count = f"127.0.0.1:{reserve_port()}"
     (world.folder / "examples.toml").write_text(config.replace("/work", "/search") + f'count_listen = "{count}"')
     gate = world.spawn("examples-gate", PROGRAM, "gate", "examples.toml").url
-    options = ["--key=examples.key", "--folder=examples-facilitator", "--listen=127.0.0.1:0", f"--count-address={count}"]
+    options = [
+        "--key=examples.key",
+        "--folder=examples-facilitator",
+        "--listen=127.0.0.1:0",
+        f"--count-address={count}",
+    ]
     ports = {"express": reserve_port(), "fastapi": reserve_port()}
     options += [f"--origin=http://127.0.0.1:{port}" for port in ports.values()]
     facilitator = world.spawn("examples-facilitator", PROGRAM, "facilitator", *options).url

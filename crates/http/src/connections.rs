@@ -3,6 +3,7 @@
 //! If a full server only made newcomers wait, anyone could shut it by holding idle connections
 //! (a slowloris attack). So it closes the connections that have gone longest without being useful.
 //! The handler says which ones are useful, by [protecting](Connection::protect) them.
+//! A protected connection is closed only if its peer [stalls](Stall) it, and only after all others.
 
 use std::{
     collections::HashMap,
@@ -15,7 +16,9 @@ use tokio::{
     time::Instant,
 };
 
-/// No connection is closed sooner than this after it opened or was last protected.
+use crate::Stall;
+
+/// No connection is closed sooner than this after it opened, was last protected, or stalled.
 const MIN_AGE: Duration = Duration::from_secs(1);
 /// One round of eviction closes at most one connection in this many.
 const EVICTED_SHARE: usize = 16;
@@ -24,12 +27,39 @@ const EVICTED_SHARE: usize = 16;
 #[derive(Clone)]
 pub struct Connection(Arc<Mutex<Standing>>);
 
-/// The fields are in the order that decides which connection is closed first.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 struct Standing {
     protections: usize,
     was_protected: bool,
     unprotected_since: Instant,
+    /// Since when the peer has kept us waiting, in each [`Direction`].
+    stalled_since: [Option<Instant>; 2],
+}
+
+#[derive(Clone, Copy)]
+pub(crate) enum Direction {
+    Upload,
+    Download,
+}
+
+/// Why a connection may be closed. They are closed in this order.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Idleness {
+    NeverProtected,
+    NoLongerProtected,
+    Stalled,
+}
+
+impl Standing {
+    /// How the connection is idle and since when, unless it is doing useful work.
+    fn idleness(&self) -> Option<(Idleness, Instant)> {
+        if self.protections > 0 {
+            let since = self.stalled_since.into_iter().flatten().min()?;
+            return Some((Idleness::Stalled, since));
+        }
+        let kind =
+            if self.was_protected { Idleness::NoLongerProtected } else { Idleness::NeverProtected };
+        Some((kind, self.unprotected_since))
+    }
 }
 
 /// Keeps a connection from being evicted, until it is dropped.
@@ -39,6 +69,15 @@ impl Connection {
     pub fn protect(&self) -> Protection {
         self.standing().protections += 1;
         Protection(self.clone())
+    }
+
+    /// For a handler that reads a request's body while the connection is protected.
+    pub fn watch_upload(&self) -> Stall {
+        Stall::new(self.clone(), Direction::Upload)
+    }
+
+    pub(crate) fn set_stalled(&self, direction: Direction, since: Option<Instant>) {
+        self.standing().stalled_since[direction as usize] = since;
     }
 
     fn standing(&self) -> MutexGuard<'_, Standing> {
@@ -66,8 +105,12 @@ impl Connections {
     where
         F: Future<Output = hyper::Result<()>> + Send + 'static,
     {
-        let standing =
-            Standing { protections: 0, was_protected: false, unprotected_since: Instant::now() };
+        let standing = Standing {
+            protections: 0,
+            was_protected: false,
+            unprotected_since: Instant::now(),
+            stalled_since: [None; 2],
+        };
         let connection = Connection(Arc::new(Mutex::new(standing)));
         let task = self.tasks.spawn(serve(connection.clone()));
         self.open.insert(task.id(), (connection, task));
@@ -83,13 +126,15 @@ impl Connections {
         Some(())
     }
 
-    /// Closes some unprotected connections: first those that were never protected, oldest first.
+    /// Closes some idle connections, by their kind of [`Idleness`] and then the oldest first.
     pub fn evict(&self) {
-        let mut candidates: Vec<_> =
-            self.open.values().map(|(it, task)| (*it.standing(), task)).collect();
-        candidates.sort_unstable_by_key(|(standing, _)| *standing);
-        for (standing, task) in &candidates[..candidates.len().div_ceil(EVICTED_SHARE)] {
-            if standing.protections == 0 && standing.unprotected_since.elapsed() >= MIN_AGE {
+        let idle = |(it, task): &'_ (Connection, AbortHandle)| {
+            Some((it.standing().idleness()?, task.clone()))
+        };
+        let mut candidates = Vec::from_iter(self.open.values().filter_map(idle));
+        candidates.sort_unstable_by_key(|(idleness, _)| *idleness);
+        for ((_, since), task) in candidates.iter().take(self.open.len().div_ceil(EVICTED_SHARE)) {
+            if since.elapsed() >= MIN_AGE {
                 task.abort();
             }
         }

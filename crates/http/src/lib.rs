@@ -1,6 +1,7 @@
 //! Serving HTTP/1.1 within bounds, and the few shapes of answer that we make ourselves.
 
 mod connections;
+mod stall;
 
 use std::{convert::Infallible, pin::pin, time::Duration};
 
@@ -24,8 +25,11 @@ use tokio::{
     time::{MissedTickBehavior, interval, sleep, timeout},
 };
 
-use self::connections::Connections;
-pub use self::connections::{Connection, Protection};
+use self::{connections::Connections, stall::Watched};
+pub use self::{
+    connections::{Connection, Protection},
+    stall::Stall,
+};
 
 /// A body that gives an error has its connection cut, so the peer cannot take it for complete.
 pub type Body = UnsyncBoxBody<Bytes, BodyError>;
@@ -74,6 +78,7 @@ pub async fn serve<F: Future<Output = Response> + Send + 'static>(
         match accepted.and_then(|(stream, _)| tune(stream)) {
             Ok(stream) => connections.spawn(|connection| {
                 let answer = answer.clone();
+                let stream = Watched::new(stream, connection.clone());
                 let service = service_fn(move |mut request: Request| {
                     request.extensions_mut().insert(connection.clone());
                     let response = answer(request);

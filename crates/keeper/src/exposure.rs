@@ -16,9 +16,6 @@ use meterline_protocol::{Amount, Epoch};
 
 /// The default cap is never below 1,000.00.
 pub const MIN_DEFAULT_CAP: Amount = Amount(1_000_000_000);
-/// It is never above 100,000.00 either. Otherwise a hub could double it in every epoch, by really
-/// buying credit, and then take it all back.
-pub const MAX_DEFAULT_CAP: Amount = Amount(100_000_000_000);
 /// The default cap is the takings of this long a time.
 const CAP_WINDOW_MS: u64 = 10 * 60 * 1000;
 const SAMPLE_INTERVAL_MS: u64 = 10 * 1000;
@@ -366,9 +363,12 @@ impl Count {
 
     /// The last ten minutes of takings that the newest root pays for. They are timed by our own
     /// clock, because the hub chooses when its roots land and what they say of the time.
+    ///
+    /// There is no ceiling, since any ceiling stops some steady provider. A dishonest hub can raise
+    /// the cap only by first paying us that much, in earnest and within ten minutes.
     fn default_cap(&self) -> Amount {
         let earned = self.window().map_or(Amount::ZERO, |(start, end)| end.taken - start.taken);
-        earned.clamp(MIN_DEFAULT_CAP, MAX_DEFAULT_CAP)
+        earned.max(MIN_DEFAULT_CAP)
     }
 
     fn window(&self) -> Option<(Sample, Sample)> {

@@ -46,7 +46,7 @@ use meterline_host::{Net, Tls};
 use meterline_protocol::{Amount, HubId, SecretKey, ledger::BLOCK_INTERVAL};
 use tokio::{task::JoinSet, time::sleep};
 
-pub use crate::exposure::{MAX_DEFAULT_CAP, MIN_DEFAULT_CAP};
+pub use crate::exposure::MIN_DEFAULT_CAP;
 use crate::{
     hubs::{Hubs, Role},
     share::Holder,
@@ -60,8 +60,8 @@ pub struct Policy {
     /// Claim whatever has been due for this long.
     pub age: Duration,
     /// The most to have taken on one hub's receipts beyond what its newest root pays (S5).
-    /// `None` means the last ten minutes of takings that this root pays for, within
-    /// [`MIN_DEFAULT_CAP`] and [`MAX_DEFAULT_CAP`].
+    /// `None` means the last ten minutes of takings that this root pays for, and at least
+    /// [`MIN_DEFAULT_CAP`].
     pub cap: Option<Amount>,
     /// Whether `Paid` waits for the disk. If not, a receipt survives the end of the process at
     /// once, and a power cut about 50 ms later.

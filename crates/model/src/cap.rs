@@ -2,7 +2,7 @@
 //!
 //! Exposure is what the provider has taken on the hub's receipts, less what it has earned in the
 //! newest root. The default cap is what it took in the last window of time whose takings that root
-//! has paid in full, kept between a floor and a ceiling. The real window is ten minutes.
+//! has paid in full, and at least a floor. The real window is ten minutes.
 //!
 //! Honest customers pay at a steady rate throughout. The cap must not stop them while roots are
 //! less than a window late, and a lying hub must not be able to raise it by its choice of roots.
@@ -20,7 +20,6 @@ const RATE: u8 = 2;
 const WINDOW: usize = 2;
 const STEADY_CAP: u8 = RATE * WINDOW as u8;
 const FLOOR: u8 = 1;
-const CEILING: u8 = 2 * STEADY_CAP;
 const MOST_TICKS: usize = 10;
 const MOST_ROOTS: usize = 6;
 
@@ -86,6 +85,13 @@ impl History {
         self.taken.partition_point(|taken| *taken <= self.newest().earned) - 1
     }
 
+    /// The most that roots have paid for the takings of any one window.
+    fn most_paid_in_a_window(&self) -> u8 {
+        let paid = |taken: u8| taken.min(self.newest().earned);
+        let windows = self.taken.windows(WINDOW + 1).map(|it| paid(it[WINDOW]) - paid(it[0]));
+        windows.max().expect("a history starts with a window")
+    }
+
     /// The rule as first written: what was earned in the window before the newest root.
     fn earned_in_window(&self, time: impl Fn(&Root) -> usize) -> u8 {
         let newest = self.newest();
@@ -106,8 +112,7 @@ impl DefaultCap {
             let end = history.paid_through();
             history.taken[end] - history.taken[end - WINDOW]
         };
-        let ceiling = if self.rules.has(Clause::CapHasCeiling) { CEILING } else { u8::MAX };
-        recent.clamp(FLOOR, ceiling)
+        recent.max(FLOOR)
     }
 
     /// How much more the provider will take.
@@ -180,8 +185,9 @@ impl Promises for DefaultCap {
     fn check(&self, history: &History) -> Result<(), Violation> {
         let is_honest = self.hub == Behaviour::Honest;
         require(!(is_honest && history.stopped_a_customer), Violation::SteadyProviderStopped)?;
-        // Credit that a liar really pays for is traffic like any other, so only the ceiling binds.
-        let most = if self.hub == Behaviour::BuysCredit { CEILING } else { STEADY_CAP };
+        // Credit that a liar really pays for is traffic like any other, so it must pay first.
+        let buys_credit = self.hub == Behaviour::BuysCredit;
+        let most = if buys_credit { history.most_paid_in_a_window() } else { STEADY_CAP };
         require(history.exposure() <= most.into(), Violation::LiarRaisesCap)
     }
 }

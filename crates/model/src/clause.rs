@@ -93,8 +93,6 @@ clauses! {
     CapUsesTakings,
     /// S5. The default cap's window is timed by the provider's clock, and not by the hub's dates.
     CapUsesOwnClock,
-    /// S5. The default cap has a ceiling.
-    CapHasCeiling,
     /// S6. Anyone can freeze a silent hub, even one that never posted a root.
     SilenceFreezes,
     /// S6. Silence counts from the root's `seen`, and not from the block where it landed.

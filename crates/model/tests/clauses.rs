@@ -65,7 +65,7 @@ const TABLE: &[(Clause, Model, Violation)] = {
         (CapUsesTakings, Cap(Behaviour::Withholds), LiarRaisesCap),
         (CapUsesTakings, Cap(Behaviour::GivesGifts), LiarRaisesCap),
         (CapUsesOwnClock, Cap(Behaviour::Backdates), LiarRaisesCap),
-        (CapHasCeiling, Cap(Behaviour::BuysCredit), LiarRaisesCap),
+        (CapUsesTakings, Cap(Behaviour::BuysCredit), LiarRaisesCap),
         (SilenceFreezes, Settlement("new hub"), NobodyCanFreeze),
         (SilenceStartsAtSeen, Settlement("thief and time"), WithdrawalPutOffForEver),
         (SilenceStartsAtAdmission, Settlement("new hub"), HonestHubCanBeFrozen),

@@ -1,16 +1,18 @@
 """Strangers and dead hubs that try to use up what other payers need."""
 
 import asyncio
+import json
 import signal
 import socket
 import threading
+import time
 from contextlib import ExitStack, contextmanager, suppress
 
 import httpx
 import pytest
 
 from parties import CHAT, Payer, ask, read_stream
-from processes import PATIENCE_S
+from processes import PATIENCE_S, until
 from world import PRICE, numbered
 
 CAP = 1_000_000
@@ -130,6 +132,54 @@ def test_a_payer_that_abandons_its_calls_cannot_take_the_places_of_all_calls(wor
     assert honest.call(ask("", max_tokens=10), on_need=honest.top_up).status == 200
     assert [haul.status for haul in hauls] == [402] * 32 + [503] * 68
     assert all(haul.charged == 0 for haul in hauls[32:])
+
+
+@pytest.fixture(scope="module")
+def gang(world):
+    """Enough accounts to take all of 64 places, even if each gets only the few that are kept for it."""
+    return world.open_accounts([1_000_000] * 12)
+
+
+@pytest.mark.parametrize("held", ["unpaid answers", "unpaid streams", "trickled uploads", "unread answers"])
+def test_many_signers_together_cannot_keep_every_place(start_gateway, stand_in, account, gang, held):
+    gateway = start_gateway(stand_in, "vllm", "max_connections = 64", "prepay_percent = 0")
+    hogs = [Payer(gateway, it) for it in gang]
+    offers = {it: hogs[0].offer(ask("", stream=it)).json() for it in (False, True)}
+
+    def request(hog):
+        if held == "trickled uploads":
+            payment = hog.pay(gateway.terms, PRICE)["payment-signature"]
+            return f"POST /work?ms=600000 HTTP/1.1\r\ncontent-length: 9999\r\npayment-signature: {payment}\r\n\r\n"
+        if held == "unread answers":
+            payment = hog.pay(gateway.terms, PRICE)["payment-signature"]
+            return f"GET /work?mib=16 HTTP/1.1\r\npayment-signature: {payment}\r\n\r\n"
+        is_stream = held == "unpaid streams"
+        offer, body = offers[is_stream], json.dumps(ask("", stream=is_stream))
+        first = offer["call"]["first"]
+        payment = hog.pay({**offer["accepts"][0], "amount": first}, int(first))["payment-signature"]
+        return f"POST {CHAT} HTTP/1.1\r\ncontent-length: {len(body)}\r\npayment-signature: {payment}\r\n\r\n{body}"
+
+    with ExitStack() as stack:
+        connections = []
+        for number in range(64):
+            connections.append(stack.enter_context(socket.create_connection(("127.0.0.1", gateway.port))))
+            connections[-1].sendall(request(hogs[number % len(hogs)]).encode())
+            until(lambda paid=number + 1: gateway.metric("till_payments_total", "paid") == paid, "a receipt")
+        is_over = threading.Event()
+        stack.callback(is_over.set)
+
+        def trickle():
+            while held == "trickled uploads" and not is_over.wait(0.2):
+                for connection in connections:
+                    with suppress(OSError):
+                        connection.send(b" ")
+
+        threading.Thread(target=trickle).start()
+        # The gateway used to wait a minute for each of them. Now the first give way after two seconds.
+        time.sleep(5)
+        honest = Payer(gateway, account)
+        honest.http = stack.enter_context(httpx.Client(timeout=30))
+        assert honest.call(ask("", max_tokens=10), on_need=honest.top_up).status == 200
 
 
 def test_stalled_uploads_neither_fill_the_memory_nor_keep_large_prompts_out(start_gateway, stand_in, account):

@@ -2,7 +2,8 @@
 // and counts what it does, by `tag`.
 //
 //   GET  /work?tag=&together=N     answers once N calls with that tag are inside it at the same time,
-//                &ms=&status=      and then after this long, with this status
+//                &ms=&status=      and then after this long, with this status,
+//                &mib=             and with this many MiB of spaces after its text
 //   GET  /count?tag=               calls begun and tokens sent
 //   GET  /release?tag=
 //   POST /v1/chat/completions, /v1/responses or /v1/messages
@@ -19,6 +20,7 @@
 //   quit=N         end the body cleanly after this many tokens of text, without the format's last events
 
 import { createServer } from "node:http";
+import { Readable } from "node:stream";
 import { json } from "node:stream/consumers";
 import { setTimeout as sleep } from "node:timers/promises";
 
@@ -26,6 +28,8 @@ import { FORMATS } from "./formats.js";
 
 /** Every prompt is reported as these counts. Each kind of input has another count, so that no two can be confused. */
 const PROMPT_USAGE = { input: 17, cached: 11, written: 7 };
+
+const MIB_OF_SPACES = Buffer.alloc(1 << 20, " ");
 
 const tags = new Map();
 
@@ -42,7 +46,10 @@ async function work(query, state, response) {
   if (++state.calls >= Number(query.get("together"))) state.release(true);
   const together = await Promise.race([state.released, sleep(30_000, false)]);
   await sleep(Number(query.get("ms")));
-  response.writeHead(together ? Number(query.get("status") ?? 200) : 504).end("work");
+  response.writeHead(together ? Number(query.get("status") ?? 200) : 504);
+  const mib = Number(query.get("mib"));
+  if (!mib) return response.end("work");
+  Readable.from(["work", ...Array(mib).fill(MIB_OF_SPACES)]).pipe(response);
 }
 
 /** What the request tells the model to do. */

@@ -174,7 +174,8 @@ fn a_script_can_take_new_keys_from_deposit_to_withdrawal() {
     // The agent has paid for opening its account, and for four more transactions.
     let left = 300_000 - 201_000 - 4 * 1000 - 700 + 58;
     run("status --key agent", 0, json!({ "/balance": left, "/account/spent": 42 }));
-    run("status --key shop", 0, json!({ "/balance": 98_000, "/provider/claimed": 42 }));
+    // The shop has paid for registering, for naming its store, and for one claim.
+    run("status --key shop", 0, json!({ "/balance": 97_000, "/provider/claimed": 42 }));
     run("status --key payee", 0, json!({ "/balance": 42 }));
     run("status", 0, json!({ "/hubs/1/pool": 600, "/hubs/1/replicas/0/status/receipts": 2 }));
 }

@@ -31,7 +31,7 @@ use super::{
 };
 use crate::{
     billing::Money,
-    http::{self, Body, Request, Response},
+    http::{self, Body, Connection, Request, Response, Stall},
     till::{Funds, Item},
     x402::{Bill, Text},
 };
@@ -51,7 +51,11 @@ struct Charge {
 }
 
 /// A request's body, which says when the last of it has passed.
-struct Upload(Incoming, Arc<AtomicBool>);
+struct Upload {
+    body: Incoming,
+    is_uploaded: Arc<AtomicBool>,
+    stall: Stall,
+}
 
 struct Charged {
     answer: Answer,
@@ -129,7 +133,9 @@ impl Charge {
         let gate = self.gate.clone();
         let payer = self.funds.account();
         let most = self.funds.amount();
-        let request = request.map(|body| self.upload(body));
+        let connection: &Connection = request.extensions().get().expect("every request has one");
+        let stall = connection.watch_upload();
+        let request = request.map(|body| self.upload(body, stall));
         let mut answer = gate.upstream.pass_on(request, Some(payer)).await;
         let cost = match &mut answer {
             Ok(answer) => {
@@ -159,9 +165,9 @@ impl Charge {
         self.funds.trim(Amount::ZERO);
     }
 
-    fn upload(&self, body: Incoming) -> Body {
+    fn upload(&self, body: Incoming, stall: Stall) -> Body {
         self.is_uploaded.store(body.is_end_stream(), Relaxed);
-        http::boxed(Upload(body, self.is_uploaded.clone()))
+        http::boxed(Upload { body, is_uploaded: self.is_uploaded.clone(), stall })
     }
 
     fn body(self, answer: Answer) -> Body {
@@ -192,19 +198,24 @@ impl hyper::body::Body for Upload {
         mut self: Pin<&mut Self>,
         context: &mut Context,
     ) -> Poll<Option<hyper::Result<Frame<Bytes>>>> {
-        let frame = ready!(Pin::new(&mut self.0).poll_frame(context)).transpose()?;
-        if frame.as_ref().is_none_or(Frame::is_trailers) || self.0.is_end_stream() {
-            self.1.store(true, Relaxed);
+        let Poll::Ready(frame) = Pin::new(&mut self.body).poll_frame(context) else {
+            self.stall.note_waiting();
+            return Poll::Pending;
+        };
+        let frame = frame.transpose()?;
+        self.stall.note_progress(frame.as_ref().and_then(Frame::data_ref).map_or(0, Bytes::len));
+        if frame.as_ref().is_none_or(Frame::is_trailers) || self.body.is_end_stream() {
+            self.is_uploaded.store(true, Relaxed);
         }
         Poll::Ready(frame.map(Ok))
     }
 
     fn is_end_stream(&self) -> bool {
-        self.0.is_end_stream()
+        self.body.is_end_stream()
     }
 
     fn size_hint(&self) -> SizeHint {
-        self.0.size_hint()
+        self.body.size_hint()
     }
 }
 

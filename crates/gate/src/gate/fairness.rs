@@ -3,14 +3,19 @@
 //! A payer can hold work open cheaply, for example by stalling its uploads or by leaving its answers
 //! unpaid. So half of the places are kept for each signer's first few, and a signer gets further ones
 //! only while that half is free.
+//!
+//! Signers are cheap too, so no reservation is enough. As that half fills, the gateway therefore
+//! waits less and less for a payer's money, and the calls that have waited longest end first.
 
-use std::{collections::HashMap, sync::Arc};
+use std::{collections::HashMap, sync::Arc, time::Duration};
 
 use meterline_protocol::PublicKey;
 use parking_lot::Mutex;
 
 /// How many places a signer gets for as long as any are free.
 const RESERVED_PER_SIGNER: usize = 8;
+/// A payer always gets this long to pay, which is many round trips.
+const MIN_PAYMENT_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub struct Places {
     max: usize,
@@ -32,6 +37,14 @@ pub struct Place {
 impl Places {
     pub fn new(max: usize) -> Self {
         Self { max, counts: Arc::default() }
+    }
+
+    /// How long a call may wait for its money just now. It is `usual` while half of the places are
+    /// free, and falls evenly to its least when an eighth is.
+    pub fn payment_timeout(&self, usual: Duration) -> Duration {
+        let free = 1.0 - self.counts.lock().total as f64 / self.max as f64;
+        let part = ((free - 1.0 / 8.0) / (1.0 / 2.0 - 1.0 / 8.0)).clamp(0.0, 1.0);
+        usual.mul_f64(part).max(MIN_PAYMENT_TIMEOUT.min(usual))
     }
 
     /// Call this only after a payment's receipt, so that a stranger with no money can hold no place.
@@ -56,6 +69,21 @@ impl Drop for Place {
         *held -= 1;
         if *held == 0 {
             counts.by_signer.remove(&self.signer);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_payment_timeout_falls_as_the_reserved_half_fills() {
+        for (taken, seconds) in [(0, 60), (32, 60), (44, 30), (56, 2), (64, 2)] {
+            let places = Places::new(64);
+            let _held = Vec::from_iter((0..taken).map(|it| places.take(PublicKey([it; 32]))));
+            let timeout = places.payment_timeout(Duration::from_secs(60));
+            assert_eq!(timeout, Duration::from_secs(seconds), "{taken}");
         }
     }
 }

@@ -278,7 +278,13 @@ impl HeldAnswer {
     async fn wait_for_payment(mut self, mut inbox: Inbox) {
         let memory = self.funds.gate.unpaid_answers.reserve();
         memory.resize(self.body.len());
-        let mut expired = std::pin::pin!(sleep(self.funds.gate.config.payment_timeout()));
+        let gate = self.funds.gate.clone();
+        let began = Instant::now();
+        let mut expired = std::pin::pin!(async {
+            while began.elapsed() < gate.payment_timeout() {
+                sleep(stream::TICK).await;
+            }
+        });
         loop {
             let message = tokio::select! {
                 message = inbox.messages.recv() => message,

@@ -35,7 +35,8 @@ use crate::{
     x402::{Need, Note, StreamError, Text},
 };
 
-const TICK: Duration = Duration::from_millis(250);
+/// How often a call checks its timeouts.
+pub const TICK: Duration = Duration::from_millis(250);
 /// The server is not read while this many bytes wait for money, or for the payer to read them.
 const MAX_BUFFERED: usize = 1 << 20;
 
@@ -192,8 +193,9 @@ impl Stream {
     }
 
     fn tick(&mut self) {
-        let payment_timeout = self.funds.gate.config.payment_timeout();
-        self.meter.check_silence(self.began.elapsed(), payment_timeout);
+        let gate = &self.funds.gate;
+        self.meter.check_silence(self.began.elapsed(), gate.config.payment_timeout());
+        let payment_timeout = gate.payment_timeout();
         if self.is_paused {
             // A payment whose request was cut off ends up as credit.
             self.funds.draw(self.asked);

@@ -86,8 +86,11 @@ fn steady(per_second: u64, outage: std::ops::Range<u64>) -> (Option<u64>, Amount
             store.read(epoch, store.own.total.0);
         }
         store.count.note_time(second * 1000, &store.own);
-        if !store.take(epoch + 1, per_second, None) {
-            refused = Some(second);
+        // A second's traffic is many payments, so whatever fits under the cap is taken.
+        for _ in 0..100 {
+            if !store.take(epoch + 1, per_second / 100, None) {
+                refused = Some(second);
+            }
         }
     }
     assert!(store.count.samples.len() < 200);
@@ -102,7 +105,40 @@ fn the_default_cap_is_ten_minutes_of_paid_takings_and_stops_no_steady_provider()
     // A large provider outgrows the least cap at a new hub, within a few roots.
     let (refused, cap) = steady(150_000_000, 0..0);
     assert!(refused < Some(150) && cap == Amount(90_000_000_000), "{refused:?} {cap}");
-    assert_eq!(steady(1_000_000_000, 0..0).1, MAX_DEFAULT_CAP);
+}
+
+#[test]
+fn no_rate_is_too_high_for_the_default_cap_once_it_has_been_steady() {
+    for per_second in [200_000_000, 5_000_000_000, 100_000_000_000] {
+        // The cap doubles with each root from its floor, and then outlasts eight minutes with none.
+        let (refused, cap) = steady(per_second, 1200..1680);
+        let doublings = u64::from((30 * per_second / MIN_DEFAULT_CAP.0).ilog2());
+        assert!(refused < Some(30 * (doublings + 3)), "{per_second}: {refused:?}");
+        assert_eq!(cap, Amount(600 * per_second));
+    }
+}
+
+#[test]
+fn a_hub_that_buys_credit_takes_no_more_than_it_has_just_paid() {
+    let mut store = Alone::default();
+    store.read(0, 0);
+    let take_all = |store: &mut Alone, epoch| {
+        let room = store.count.allowance(&store.own, None).limit - store.own.used();
+        assert!(store.take(epoch, room.0, None) && !store.take(epoch, 1, None));
+    };
+    // It has a root pay for all the room that there is, once a minute, and then posts no more.
+    let mut paid = vec![0];
+    for minute in 1..=15 {
+        store.count.note_time(u64::from(minute) * 60_000, &store.own);
+        take_all(&mut store, minute);
+        store.read(minute, store.own.total.0);
+        paid.push(store.own.total.0);
+    }
+    for minute in 16..60 {
+        store.count.note_time(minute * 60_000, &store.own);
+        take_all(&mut store, 16);
+    }
+    assert_eq!(store.own.total.0 - paid[15], paid[15] - paid[5]);
 }
 
 #[test]
