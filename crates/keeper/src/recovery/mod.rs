@@ -33,10 +33,13 @@ use crate::{
     watch::outlast,
 };
 
+/// Tells those who wait for a payment what it is owed.
+type Callers = watch::Sender<Option<Amount>>;
+
 #[derive(Default)]
 pub struct Recovery {
     /// This instance's unanswered payments, each with the callers that wait for its decision.
-    waiting: Mutex<BTreeMap<[u8; 8], (Unanswered, watch::Sender<Option<Amount>>)>>,
+    waiting: Mutex<BTreeMap<[u8; 8], (Unanswered, Callers)>>,
     /// It is used only if this instance holds the count.
     desk: Mutex<Desk>,
 }
