@@ -3,11 +3,12 @@
 import sys
 import uuid
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import pytest
 
 from parties import Gateway
-from world import HERE, World
+from world import HERE, PROGRAM, World
 
 DEPOSIT = 10_000_000
 
@@ -59,7 +60,17 @@ def provider_keys(world, request):
 
     tests = needing("start_gateway", request.session)
     with ThreadPoolExecutor(64) as threads:
-        return dict(zip(tests, threads.map(register, range(len(tests))), strict=True))
+        keys = list(threads.map(register, range(len(tests))))
+    # A store takes a block to be named on the ledger, so they are all made at once.
+    options = ["--origin=http://unused", "--listen=127.0.0.1:0"]
+    makers = [
+        world.spawn(f"{key}-store", PROGRAM, "facilitator", "--key", key, "--folder", Path(key).stem, *options)
+        for key in keys
+    ]
+    for maker in makers:
+        maker.prints("listening on")
+        maker.stop()
+    return dict(zip(tests, keys, strict=True))
 
 
 @pytest.fixture
