@@ -415,3 +415,21 @@ Now `the_wide_gap_lasts_through_the_last_block_of_a_hold` does, and the blocks o
 It found a free port by listening on one and dropping it. Another test in the same process starts programs, and a child holds a copy of every socket until its `exec`.
 Beside that test it failed 16 times in 3,000, and alone never. Now it holds the port without listening (`host::reserve`), and passed 3,000 times beside the other. Its assertions are the same.
 `Plan::local` probed ports in the same way, and the ledger's tests and the S3 server let go of ports that an outgoing connection could take. None of those was seen to fail; all are changed.
+
+## Changed tests that only their authors had seen
+
+Someone who wrote none of these read each change beside what it replaced.
+
+| Change | Verdict |
+|---|---|
+| The simulated provider's backoff (fa1da8c) | **Stricter.** The wait counts against the voucher's deadline, and a retry after a backlog no longer excuses it as resent |
+| The lobby's hold (492ba0a) | **Stricter:** 3 s to within 1 ms, where up to 3.9 s passed before |
+| An unreadable file's repair (037bfb8) | **As strict.** It expects each repair's own number, and a test was added |
+| A priced voucher's hold in the simulation (ed8d8a1) | **Stricter.** Only a voucher that can have been early gets the extra time |
+| A validator's forged checkpoint and forged changes (1511cb7) | **Added.** Each demands exactly one refill, so a forgery that goes unnoticed fails |
+| Strangers who take every place (6d95e6d) | **Was weaker,** since nothing showed that the cap held. c39cba4 restored that |
+| The unit tests of the hub's door and the validator's slots, moved to the listener | **As strict** for descriptors and for silent floods. The cap on one party's connections went with its rule, and eviction of the largest caller has a table |
+| The ledger's test of hostile connections | **As strict.** Only a setting's name and the version changed |
+| The listener's honest providers connected before they paid (265bbab) | **Was weaker,** since it hid a reordering. c39cba4 fixed the client and took it back |
+| The independent check excuses a later voucher's effect if a relay says `resent` (dae9aab) | **As strict for hubs,** which may now never say so. For relays it trusts the flag: one that always set it would escape that rule |
+| Its eavesdropper has its own connection to a relay (365ed05) | **As strict.** On a shared one, other links' true delegations made its vouchers legitimate |
