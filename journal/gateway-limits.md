@@ -26,3 +26,10 @@ Any reservation only changes that number, so the gateway now takes places back f
 We rejected taking places from the signer that has the most. Enough signers could then cut off an honest payer's calls, which it would still be charged for.
 
 Calls on which the API is working are never ended. Whoever fills the gateway with those is buying its whole capacity, at the provider's own prices.
+
+## A dead hub behind a relay
+
+A relay keeps its providers' connections open while a hub is down, and said so only in answer to a ping. An idle gateway sends none. So it called itself ready, and recorded payments that could not be sent.
+
+Pings from idle providers would cost up to 1.6 million messages a second across the fleet. Closing their channels would send all of them to the other relays every 400 ms. So the relay now says `CutOff` once, unasked, and `Pong` when the hub is back.
+The link then counts as not connected. It also looks for another way, with the backoff of a link that is kept waiting, because the fault may be that relay's alone.

@@ -107,7 +107,7 @@ async def hear(connection):
             reply = await connection.receive()
         if reply["is"] == "Goodbye":
             raise ConnectionResetError(reply["why"]["is"])
-        if reply["is"] not in ("SlowDown", "HoldBack"):
+        if reply["is"] not in ("SlowDown", "HoldBack", "CutOff", "Pong"):
             return reply
 
 

@@ -140,7 +140,7 @@ async fn ask_missing(
                 open.retain(|&other| other != id);
                 found[id as usize] = result.map_err(|denied| denial = Some(denied)).ok();
             }
-            Reply::SlowDown | Reply::HoldBack { .. } => {}
+            Reply::SlowDown | Reply::HoldBack { .. } | Reply::CutOff | Reply::Pong => {}
             Reply::Goodbye(goodbye) => return Err(goodbye.into()),
             _ => return Err(Trouble::nonsense("an answer to no question")),
         }

@@ -84,7 +84,8 @@ pub enum Reply {
     },
     Pong,
     /// A relay's answer to a ping while it cannot reach the hub. It keeps trying, and it keeps the
-    /// submissions, but the client should look for another way meanwhile.
+    /// submissions, but the client should look for another way meanwhile. A relay also sends it
+    /// unasked when it loses the hub, and then a `Pong` when it has the hub again.
     CutOff,
 }
 

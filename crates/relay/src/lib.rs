@@ -17,6 +17,7 @@ mod fair_queue;
 mod outbox;
 mod private_net;
 mod rates;
+mod reach;
 mod session;
 mod shared_link;
 mod upstream;
@@ -30,7 +31,7 @@ use meterline_listener::{Listener, Listening, Place, Runner};
 use meterline_protocol::{HubId, SecretKey, hub::Party, ledger::HubInfo};
 use parking_lot::RwLock;
 use tokio::{
-    sync::{Notify, mpsc, oneshot},
+    sync::{Notify, mpsc, oneshot, watch},
     task::JoinSet,
     time::{sleep, timeout},
 };
@@ -65,6 +66,8 @@ struct Relay {
     hubs: RwLock<BTreeMap<HubId, Arc<Upstream>>>,
     /// Asks for the list of hubs to be read again.
     hub_is_missing: Notify,
+    /// Says that some hub has become unreachable, or reachable again.
+    reach_changed: watch::Sender<()>,
 }
 
 /// The relay's threads. Each runs the tasks that it is sent, and ends when all clones are dropped.
@@ -109,6 +112,7 @@ pub async fn run_with(
         directory: Arc::default(),
         hubs: RwLock::default(),
         hub_is_missing: Notify::new(),
+        reach_changed: watch::Sender::new(()),
     });
     let probed = relay.clone();
     let reported = listener.clone();
@@ -131,6 +135,7 @@ pub async fn run_with(
         biased;
         () = shutdown => {}
         never = relay.directory.follow(&relay.client) => match never {},
+        never = reach::follow(&relay) => match never {},
         never = follow_hubs(&relay, &key, &workers) => match never {},
     }
     relay.hubs.write().clear();

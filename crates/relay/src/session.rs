@@ -4,6 +4,8 @@ use std::{
     collections::BTreeMap,
     convert::Infallible,
     io,
+    mem::replace,
+    pin::pin,
     sync::{
         Arc,
         atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
@@ -11,7 +13,11 @@ use std::{
     time::Duration,
 };
 
-use futures_util::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
+use futures_util::{
+    FutureExt, StreamExt,
+    future::BoxFuture,
+    stream::{self, FuturesUnordered},
+};
 use meterline_host::{Incoming, Stream, frame, note_rare};
 use meterline_listener::{Buffer, Place, Rates, Reason};
 use meterline_protocol::{
@@ -112,6 +118,8 @@ struct Conversation {
     upstream: Arc<Upstream>,
     link: Arc<SharedLink>,
     next_number: u32,
+    /// Whether the last news that it was sent unasked is that its hub is unreachable.
+    pub was_told_cut_off: bool,
 }
 
 impl Drop for Conversation {
@@ -201,6 +209,10 @@ impl Session {
         hello_deadline: Instant,
     ) -> Result<(), frame::Error> {
         let mut frames = self.place.frames(MAX_REQUEST);
+        let changes = self.relay.reach_changed.subscribe();
+        let mut reach_changes = pin!(stream::unfold(changes, async |mut changes| {
+            changes.changed().await.ok().map(|()| ((), changes))
+        }));
         loop {
             while let Some(Envelope { channel, message }) = frames.buffered()? {
                 let checks_signatures = matches!(message, Some(Request::Delegate(_)));
@@ -218,6 +230,7 @@ impl Session {
                 biased;
                 () = async { sleep_until(hello_deadline).await }, if self.proven.is_none() => return Ok(()),
                 Some(completion) = self.pending.next() => self.complete(completion),
+                Some(()) = reach_changes.next() => self.report_reach(),
                 filled = frames.fill(&mut input) => filled?,
             }
         }
@@ -238,6 +251,17 @@ impl Session {
             *best = upstream.rates.clone();
         }
         self.place.identify_provider(provider, best);
+    }
+
+    /// Sends `CutOff` on each channel whose hub has become unreachable, and `Pong` once it is back.
+    fn report_reach(&mut self) {
+        for (&channel, conversation) in &mut self.channels {
+            let Some(conversation) = conversation else { continue };
+            let is_cut_off = conversation.upstream.is_unreachable();
+            if replace(&mut conversation.was_told_cut_off, is_cut_off) != is_cut_off {
+                self.outbox.reply(channel, if is_cut_off { &Reply::CutOff } else { &Reply::Pong });
+            }
+        }
     }
 
     fn close(&mut self, channel: u32, goodbye: Goodbye) {
@@ -363,7 +387,8 @@ impl Session {
             submissions: Mutex::new(self.place.buffer()),
         });
         channel.reply(&Reply::Welcome);
-        *waiting = Some(Conversation { channel, upstream, link, next_number: 0 });
+        *waiting =
+            Some(Conversation { channel, upstream, link, next_number: 0, was_told_cut_off: false });
     }
 
     /// Checks that this connection has proved the current key of `provider`.

@@ -112,6 +112,11 @@ impl Upstream {
         self.links().any(|shared| shared.link.connection().is_ok())
     }
 
+    /// Whether it has no connection, and that is not merely a failover.
+    pub fn is_unreachable(&self) -> bool {
+        !self.is_connected() && self.links().any(|shared| shared.link.is_cut_off())
+    }
+
     /// Chooses the link for a new channel, which keeps it so that its vouchers stay in order. A link
     /// on the channel's own thread is preferred, since it needs no wake-ups between threads.
     pub fn choose_link(&self, thread: usize) -> (Arc<SharedLink>, FlowId) {

@@ -39,6 +39,30 @@ async fn a_gate_needs_no_connection_to_a_hub_for_payments_or_queries() {
 }
 
 #[tokio::test]
+async fn an_idle_gate_learns_that_the_hub_behind_its_relay_is_dead_and_records_no_payment() {
+    let shop = Shop::with_relays(PROGRAM.into(), 1, 1).await;
+    let gate = shop.gate("a", "");
+    let (work, terms, agent) = (format!("{}/work", gate.url), shop.terms(PRICE), shop.agent(0));
+    assert_eq!(agent.buy(&work, &terms, PRICE, &Null).await.status(), 200);
+    let readiness =
+        async || agent.call(&format!("GET {}/readyz", gate.http), None, &Null).await.status();
+    let hub = shop.fleet.members(HUB).next().unwrap();
+
+    hub.kill();
+    shop.await_metric(&gate, "till_blocked{hub=\"0\"}", 1).await;
+    assert_eq!(readiness().await, 503);
+    let refused = agent.buy(&work, &terms, PRICE, &Null).await;
+    assert_eq!(refused.reason(), "meterline_busy");
+    assert_eq!(shop.metric(&gate, "till_undecided").await, 0.0);
+
+    hub.start().unwrap();
+    shop.await_metric(&gate, "till_blocked{hub=\"0\"}", 0).await;
+    assert_eq!(readiness().await, 200);
+    assert_eq!(agent.buy(&work, &terms, PRICE, &Null).await.status(), 200);
+    shop.assert_earned(2 * PRICE).await;
+}
+
+#[tokio::test]
 async fn a_payment_whose_relay_died_after_passing_it_on_is_charged_once() {
     let shop = Shop::with_relays(PROGRAM.into(), 1, 1).await;
     let gate = shop.gate("a", "");

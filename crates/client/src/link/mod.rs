@@ -137,6 +137,8 @@ struct Shared<T> {
     endpoint: Option<usize>,
     trouble: Option<Trouble>,
     reach: Reach,
+    /// The endpoint is a relay, which has said that it cannot reach the hub.
+    is_relay_cut_off: bool,
 }
 
 impl<T> Shared<T> {
@@ -144,6 +146,14 @@ impl<T> Shared<T> {
     fn answered(&mut self, payers: impl Iterator<Item = AccountIndex>) {
         self.holds.answered(payers);
         self.reach = Reach::default();
+        self.is_relay_cut_off = false;
+    }
+
+    fn trouble(&self) -> Option<Trouble> {
+        if self.is_relay_cut_off {
+            return Some(Trouble::Unreachable("the relay has no connection to it".into()));
+        }
+        self.trouble.clone()
     }
 
     fn push(&mut self, submission: Submission, token: T, limit: usize) -> Result<(), Full<T>> {
@@ -181,7 +191,15 @@ impl<T: Send + 'static> Link<T> {
         sink: impl Sink<Token = T>,
     ) -> Self {
         let (queue, holds, reach) = Default::default();
-        let shared = Shared { queue, holds, waker: None, endpoint: None, trouble: None, reach };
+        let shared = Shared {
+            queue,
+            holds,
+            waker: None,
+            endpoint: None,
+            trouble: None,
+            is_relay_cut_off: false,
+            reach,
+        };
         let shared = Arc::new(Mutex::new(shared));
         let task = task::Task::new(Search::new(route, identity), shared.clone(), limits, sink);
         Self { shared, limits, task: tokio::spawn(task.run()) }
@@ -222,10 +240,11 @@ impl<T: Send + 'static> Link<T> {
         self.shared.lock().queue.len()
     }
 
-    /// The [route's](Route) endpoint that it is connected to, or why there is none.
+    /// The [route's](Route) endpoint through which it reaches the hub, or why there is none.
     pub fn connection(&self) -> Result<usize, Trouble> {
         let shared = self.shared.lock();
-        shared.endpoint.ok_or_else(|| shared.trouble.clone().unwrap_or(Trouble::Silent))
+        let endpoint = shared.endpoint.filter(|_| !shared.is_relay_cut_off);
+        endpoint.ok_or_else(|| shared.trouble().unwrap_or(Trouble::Silent))
     }
 
     /// Whether it has tried for a while to reach any replica, and has had no answer since.
@@ -235,7 +254,7 @@ impl<T: Send + 'static> Link<T> {
 
     /// What went wrong last, unless something has been answered since.
     pub fn trouble(&self) -> Option<Trouble> {
-        self.shared.lock().trouble.clone()
+        self.shared.lock().trouble()
     }
 }
 

@@ -2,6 +2,7 @@
 
 use std::{
     future::poll_fn,
+    mem::take,
     pin::{Pin, pin},
     sync::Arc,
     task::{Context, Poll, ready},
@@ -56,7 +57,7 @@ struct Conversation {
     gap: Option<Pin<Box<Sleep>>>,
     /// Runs while a payer is held back.
     hold: Option<Pin<Box<Sleep>>>,
-    /// Runs while a live replica keeps us waiting for too long.
+    /// Runs while a live replica keeps us waiting for too long, or a relay is cut off.
     escape: Option<Errand>,
     /// Holds the search for a better endpoint. In this set, it is polled only when it has been woken.
     homecoming: FuturesUnordered<Errand>,
@@ -98,6 +99,7 @@ impl<S: Sink> Task<S> {
         loop {
             let endpoint = connection.endpoint;
             self.shared.lock().endpoint = Some(endpoint);
+            self.shared.lock().is_relay_cut_off = false;
             self.window.start_connection();
             let mut talk = Conversation::new(connection);
             let improve =
@@ -187,8 +189,19 @@ impl<S: Sink> Task<S> {
                     let out = || self.window.payers().filter(|payer| *payer == account).count();
                     holds.pause(account, out, length, queue, Instant::now());
                 }
-                Reply::CutOff => talk.watch.cut_off(),
-                Reply::Found { .. } | Reply::Pong => {}
+                Reply::CutOff => {
+                    self.shared.lock().is_relay_cut_off = true;
+                    talk.watch.cut_off();
+                    // An idle link looks for another way too, since its caller may wait for one.
+                    let escape = || self.search.clone().escape(talk.connection.endpoint);
+                    talk.escape.get_or_insert_with(|| Box::pin(escape()));
+                }
+                Reply::Pong => {
+                    if take(&mut self.shared.lock().is_relay_cut_off) {
+                        talk.escape = None;
+                    }
+                }
+                Reply::Found { .. } => {}
                 Reply::Goodbye(goodbye) => return Poll::Ready(Err(goodbye.into())),
                 Reply::Welcome => return Poll::Ready(Err(Trouble::nonsense("a second welcome"))),
             }
@@ -275,7 +288,7 @@ impl<S: Sink> Task<S> {
                 let escape = || self.search.clone().escape(endpoint);
                 talk.escape.get_or_insert_with(|| Box::pin(escape()));
                 verdict = talk.watch.meanwhile();
-            } else {
+            } else if !self.shared.lock().is_relay_cut_off {
                 talk.escape = None;
             }
             match verdict {
@@ -325,7 +338,7 @@ impl Conversation {
         }
         // A writer that never quite catches up must not keep all it has ever written.
         if self.written > self.out.len() / 2 && self.written < self.out.len() {
-            self.out.drain(..std::mem::take(&mut self.written));
+            self.out.drain(..take(&mut self.written));
         }
         let mut stream = Pin::new(&mut self.connection.stream);
         while self.written < self.out.len() {
