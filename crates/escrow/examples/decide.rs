@@ -1,10 +1,15 @@
 //! Times the escrow alone: `cargo run --release -p meterline-escrow --example decide [PAIRS]`.
 //!
-//! It fills a hub with pairs, pays 16 of each account's at random, seals, and saves a checkpoint.
+//! It fills a hub with pairs, pays 16 of each account's at random, and seals. Then it
+//! saves a checkpoint after every five million more payments, and restores the last on 8 threads.
 
-use std::time::{Duration, Instant};
+use std::{
+    collections::BTreeMap,
+    thread,
+    time::{Duration, Instant},
+};
 
-use meterline_escrow::{Applied, Checked, Command, Escrow, PairTrees, Payment};
+use meterline_escrow::{Applied, Checked, Command, Escrow, PairTrees, Payment, Restore};
 use meterline_protocol::{feed::*, *};
 
 #[global_allocator]
@@ -12,6 +17,10 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 const ACCOUNTS: u64 = 75_000;
 const PROVIDERS: u64 = 40_000;
+const THREADS: u32 = 8;
+
+/// The chunks of each layer, by its label.
+type Saved = BTreeMap<u64, Vec<Vec<u8>>>;
 
 fn main() {
     let pairs = std::env::args()
@@ -43,11 +52,52 @@ fn main() {
     PairTrees::shares(1)[0].seal(&sealed);
     println!("pair trees, on one thread: {:?}", start.elapsed());
 
+    let mut saved = Saved::new();
+    save(&mut escrow, &mut saved);
+    for first in (20_000_000..45_000_000).step_by(5_000_000) {
+        pay(&mut escrow, "old pairs", (first..first + 5_000_000).map(|n| (at_random(n), n)));
+        save(&mut escrow, &mut saved);
+    }
+    restore(&saved);
+}
+
+fn save(escrow: &mut Escrow, saved: &mut Saved) {
     let start = Instant::now();
-    escrow.begin_checkpoint();
-    println!("begin a checkpoint: {:?}", start.elapsed());
-    let bytes: usize = std::iter::from_fn(|| escrow.next_chunk()).map(|chunk| chunk.len()).sum();
-    println!("encode its {} MB: {:?}", bytes / 1_000_000, start.elapsed());
+    let kept = escrow.begin_checkpoint(true);
+    let beginning = start.elapsed();
+    saved.retain(|label, _| kept.contains(label));
+    let mut written = 0;
+    while let Some((label, chunk)) = escrow.next_chunk() {
+        written += chunk.len();
+        saved.entry(label).or_default().push(chunk);
+    }
+    let all: usize = saved.values().flatten().map(Vec::len).sum();
+    let [written, all] = [written, all].map(|bytes| bytes / 1_000_000);
+    println!("checkpoint: begun in {beginning:?}; {written} of {all} MB in {:?}", start.elapsed());
+}
+
+fn restore(saved: &Saved) {
+    let start = Instant::now();
+    let chunks = Vec::from_iter(saved.values().flatten());
+    let restore = Restore::new(2, chunks[0]).expect("an outline");
+    on_threads(|thread| {
+        let ours = chunks[1..].iter().skip(thread as usize).step_by(THREADS as usize);
+        ours.for_each(|chunk| restore.load(chunk).expect("a sound chunk"));
+    });
+    println!("restore: rows read after {:?}", start.elapsed());
+    let loaded = restore.loaded().expect("all rows");
+    println!("restore: history indexed after {:?}", start.elapsed());
+    let shares = on_threads(|share| loaded.index(share, THREADS).expect("sound pairs"));
+    let _restored = loaded.finish(shares).expect("sound accounts");
+    println!("restore: pairs indexed after {:?}", start.elapsed());
+}
+
+fn on_threads<T: Send>(job: impl Fn(u32) -> T + Sync) -> Vec<T> {
+    let job = &job;
+    thread::scope(|scope| {
+        let threads = Vec::from_iter((0..THREADS).map(|number| scope.spawn(move || job(number))));
+        threads.into_iter().map(|thread| thread.join().expect("it does not panic")).collect()
+    })
 }
 
 fn pay(escrow: &mut Escrow, name: &str, vouchers: impl Iterator<Item = (u64, u64)>) {

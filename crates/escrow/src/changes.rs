@@ -1,15 +1,20 @@
 //! What changed in the open epoch, kept ready so that a seal only has to hand it over.
 
-use borsh::{BorshDeserialize, BorshSerialize};
-use meterline_protocol::Epoch;
+use std::io;
 
-use crate::table::Table;
+use borsh::{BorshDeserialize, BorshSerialize};
+use meterline_protocol::{Amount, Epoch};
+
+use crate::{
+    checkpoint::row::{Row, put_below, take_below},
+    paged::Paged,
+};
 
 /// The newest value of each leaf that changed, once each, in no useful order.
 #[derive(Default)]
-pub struct Changes<K, V>(Table<(K, V)>);
+pub struct Changes<K, V>(Paged<(K, V)>);
 
-impl<K: Copy + BorshSerialize, V: Copy + BorshSerialize> Changes<K, V> {
+impl<K: Copy, V: Copy> Changes<K, V> {
     pub fn iter(&self) -> impl Iterator<Item = (K, V)> {
         self.0.iter().copied()
     }
@@ -21,6 +26,11 @@ impl<K: Copy + BorshSerialize, V: Copy + BorshSerialize> Changes<K, V> {
     pub(crate) fn push(&mut self, key: K, value: V) -> u32 {
         self.0.push((key, value));
         self.0.len() - 1
+    }
+
+    /// Only for a seal's changes, since it moves entries out of their slots.
+    pub(crate) fn absorb(&mut self, other: Self) {
+        self.0.absorb(other.0);
     }
 }
 
@@ -38,7 +48,7 @@ pub struct Tracked<V> {
     sealed: [V; 2],
 }
 
-impl<V: Copy + BorshSerialize> Tracked<V> {
+impl<V: Copy> Tracked<V> {
     pub fn now(&self) -> V {
         self.now
     }
@@ -47,15 +57,9 @@ impl<V: Copy + BorshSerialize> Tracked<V> {
         self.changed_in
     }
 
-    pub fn set<K: Copy + BorshSerialize>(
-        &mut self,
-        value: V,
-        key: K,
-        open: Epoch,
-        changes: &mut Changes<K, V>,
-    ) {
+    pub fn set<K: Copy>(&mut self, value: V, key: K, open: Epoch, changes: &mut Changes<K, V>) {
         if self.changed_in == open {
-            changes.0.change(self.slot).1 = value;
+            changes.0[self.slot].1 = value;
         } else {
             let changed_last_epoch = self.changed_in.next() == open;
             let older = if changed_last_epoch { self.sealed[0] } else { self.now };
@@ -75,19 +79,33 @@ impl<V: Copy + BorshSerialize> Tracked<V> {
     }
 
     /// After a restore, lists it again if it changed in the open epoch.
-    pub fn relist<K: Copy + BorshSerialize>(
-        &mut self,
-        key: K,
-        open: Epoch,
-        changes: &mut Changes<K, V>,
-    ) {
+    pub fn relist<K: Copy>(&mut self, key: K, open: Epoch, changes: &mut Changes<K, V>) {
         if self.changed_in == open {
             self.slot = changes.push(key, self.now);
         }
     }
 
     /// Brings into the cache what [`Self::set`] is likely to write.
-    pub fn warm<K: Copy + BorshSerialize>(&self, changes: &Changes<K, V>) {
+    pub fn warm<K: Copy>(&self, changes: &Changes<K, V>) {
         std::hint::black_box(changes.0.get(self.slot).map(|change| change.1));
+    }
+}
+
+/// A pair's total only rises, so its sealed values are saved as differences.
+impl Row for Tracked<Amount> {
+    fn put(&self, out: &mut Vec<u8>) {
+        self.now.0.put(out);
+        self.changed_in.0.put(out);
+        put_below(out, self.now, self.sealed[0]);
+        put_below(out, self.sealed[0], self.sealed[1]);
+    }
+
+    #[inline]
+    fn take(bytes: &mut &[u8]) -> io::Result<Self> {
+        let now = Amount(Row::take(bytes)?);
+        let changed_in = Epoch(Row::take(bytes)?);
+        let newer = take_below(bytes, now)?;
+        let older = take_below(bytes, newer)?;
+        Ok(Self { now, changed_in, slot: 0, sealed: [newer, older] })
     }
 }

@@ -20,6 +20,7 @@ mod command;
 mod epochs;
 mod events;
 mod history;
+mod paged;
 mod table;
 mod trees;
 mod vouchers;
@@ -36,7 +37,7 @@ use meterline_protocol::{
 
 pub use self::{
     changes::Changes,
-    checkpoint::Restore,
+    checkpoint::{Loaded, Restore, Share},
     command::{Checked, Command, Limits, Payment, Terms},
     epochs::{Epochs, Seal, Sealed},
     trees::{PairTrees, PublicTrees, Resealed, SealedPair},
@@ -88,13 +89,15 @@ pub struct AccountKeys {
     pub signer: PublicKey,
 }
 
+type PairIndex = hashbrown::HashTable<(ProviderId, u32)>;
+
 #[derive(Default, BorshSerialize, BorshDeserialize)]
 #[repr(C)] // What a voucher reads comes first, so that it shares cache lines.
 struct Account {
     /// Each provider that it has paid, and the row of that pair. A table for each account keeps
     /// every table small, so none stalls the hub when it grows.
     #[borsh(skip)]
-    pairs: hashbrown::HashTable<(ProviderId, u32)>,
+    pairs: PairIndex,
     leaf: Tracked<AccountLeaf>,
     /// The most pairs that it may have (S8).
     allowance: u32,
@@ -103,7 +106,7 @@ struct Account {
 }
 
 /// A pair's newest statement, and the payer's signature that earned it.
-#[derive(Default, BorshSerialize, BorshDeserialize)]
+#[derive(Default)]
 #[repr(C)]
 struct Pair {
     total: Tracked<Amount>,
@@ -238,10 +241,10 @@ impl Account {
     fn row_of(&self, provider: ProviderId) -> Option<u32> {
         self.pairs.find(scatter(provider), |entry| entry.0 == provider).map(|entry| entry.1)
     }
+}
 
-    fn link(&mut self, provider: ProviderId, row: u32) {
-        self.pairs.insert_unique(scatter(provider), (provider, row), |entry| scatter(entry.0));
-    }
+fn link(index: &mut PairIndex, provider: ProviderId, row: u32) {
+    index.insert_unique(scatter(provider), (provider, row), |entry| scatter(entry.0));
 }
 
 /// Needs no secret: the ledger deals out provider ids, so a payer cannot mint colliding ones.

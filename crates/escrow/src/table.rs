@@ -1,118 +1,160 @@
-//! Numbered rows that never move, and can be saved as of one instant while they go on changing.
+//! Numbered rows that never move, and whose changes can be saved as of one instant while they go
+//! on changing.
 //!
-//! A table grows a page at a time, because doubling fifty million rows would stop the hub for
-//! seconds. While it is being saved, a row that is about to change is saved first, out of turn.
+//! Each row is stamped with the generation of the checkpoint that follows its last change. A sweep
+//! saves the rows whose stamps belong to the new layer. A row that is about to change before the
+//! sweep has reached it is saved first, out of turn.
 
-use std::{collections::VecDeque, io, mem::take, ops::Index};
+use std::{
+    collections::VecDeque,
+    io,
+    mem::{replace, take},
+    ops::{Index, Range},
+    sync::{
+        Mutex,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+};
 
-use borsh::{BorshDeserialize, BorshSerialize};
+use crate::{
+    checkpoint::{
+        Shape,
+        layers::{Generation, Layers, NewLayer},
+        row::{Row, malformed},
+    },
+    paged::{PAGE, Paged},
+};
 
-const PAGE: usize = 4096;
-/// Saving this much holds up the next voucher by about a tenth of a millisecond.
-pub const PIECE_BYTES: usize = 256 << 10;
+/// Saving this much holds up the next voucher by a few tenths of a millisecond.
+const PIECE_BYTES: usize = 256 << 10;
+/// So does reading the stamps of this many pages.
+const PAGES_SWEPT_AT_ONCE: usize = 64;
 
 #[derive(Default)]
 pub struct Table<T> {
-    pages: Vec<Vec<T>>,
-    len: u32,
-    saving: Saving,
+    rows: Paged<T>,
+    stamps: Paged<Generation>,
+    layers: Layers,
+    saving: Option<Saving>,
 }
 
-#[derive(Default)]
 struct Saving {
+    layer: NewLayer,
     /// The rows that the sweep has still to pass.
-    owed: std::ops::Range<u32>,
-    /// A bit for each row that was saved out of turn.
-    early: Vec<u64>,
+    unswept: Range<u32>,
+    saved: u32,
     /// Saved rows not yet handed out: at most one copy of each.
     full: VecDeque<Vec<u8>>,
     filling: Vec<u8>,
+    /// The number of the last row in `filling`. Each number is saved as the step from the last.
+    last_number: u32,
 }
 
 impl Saving {
-    fn save(&mut self, number: u32, row: &impl BorshSerialize) {
-        let (word, bit) = (&mut self.early[number as usize / 64], 1 << (number % 64));
-        if *word & bit != 0 {
-            return;
-        }
-        *word |= bit;
+    fn wants(&self, stamp: Generation) -> bool {
+        self.layer.since < stamp && stamp <= self.layer.generation
+    }
+
+    fn save(&mut self, number: u32, row: &impl Row) {
         if self.filling.is_empty() {
             self.filling.reserve(PIECE_BYTES + 1024);
+            self.last_number = 0;
         }
-        (number, row).serialize(&mut self.filling).expect("encoding into memory cannot fail");
+        number.wrapping_sub(self.last_number).put(&mut self.filling);
+        row.put(&mut self.filling);
+        self.last_number = number;
+        self.saved += 1;
         if self.filling.len() >= PIECE_BYTES {
             self.full.push_back(take(&mut self.filling));
         }
     }
 }
 
-impl<T: BorshSerialize> Table<T> {
+impl<T: Row> Table<T> {
     pub fn len(&self) -> u32 {
-        self.len
+        self.rows.len()
     }
 
     pub fn get(&self, number: u32) -> Option<&T> {
-        self.pages.get(number as usize / PAGE)?.get(number as usize % PAGE)
+        self.rows.get(number)
     }
 
     pub fn iter(&self) -> impl Iterator<Item = &T> {
-        self.pages.iter().flatten()
+        self.rows.iter()
     }
 
     pub fn push(&mut self, row: T) -> &mut T {
-        if self.len as usize == self.pages.len() * PAGE {
-            self.pages.push(Vec::with_capacity(PAGE));
-        }
-        self.len += 1;
-        self.pages.last_mut().expect("there is a page with room").push_mut(row)
+        self.stamps.push(self.layers.open_generation());
+        self.rows.push(row)
     }
 
-    /// The only way to change a row.
+    /// The only way to change what is saved of a row.
     pub fn change(&mut self, number: u32) -> &mut T {
-        let row = &mut self.pages[number as usize / PAGE][number as usize % PAGE];
-        if self.saving.owed.contains(&number) {
-            self.saving.save(number, row);
+        let open = self.layers.open_generation();
+        let stamp = replace(&mut self.stamps[number], open);
+        let row = &mut self.rows[number];
+        if stamp != open {
+            self.layers.overwrite(stamp);
+            if let Some(saving) = &mut self.saving
+                && saving.unswept.contains(&number)
+                && saving.wants(stamp)
+            {
+                saving.save(number, row);
+            }
         }
         row
     }
 
-    pub fn begin_saving(&mut self) {
-        let early = vec![0; self.len.div_ceil(64) as usize];
-        self.saving = Saving { owed: 0..self.len, early, ..Saving::default() };
+    /// For rebuilding the fields that are not saved. No checkpoint hears of the change.
+    pub fn change_derived(&mut self, number: u32) -> &mut T {
+        &mut self.rows[number]
     }
 
-    /// Some more of the rows as they were at [`Self::begin_saving`], each with its number.
-    pub fn next_piece(&mut self) -> Option<Vec<u8>> {
-        let saving = &mut self.saving;
-        while saving.full.is_empty()
-            && let Some(number) = saving.owed.next()
-        {
-            saving.save(number, &self.pages[number as usize / PAGE][number as usize % PAGE]);
-        }
-        saving
-            .full
-            .pop_front()
-            .or_else(|| Some(take(saving).filling).filter(|rest| !rest.is_empty()))
+    /// Brings into the cache what [`Self::change`] will touch besides the row.
+    pub fn warm(&self, number: u32) {
+        std::hint::black_box(self.stamps[number]);
     }
 
-    /// Puts a piece's rows in their places, in a table that will have `len` rows. Returns how many.
-    pub fn restore_piece(&mut self, mut piece: &[u8], len: u32) -> io::Result<u64>
-    where
-        T: BorshDeserialize + Default,
-    {
-        let mut count = 0;
-        while !piece.is_empty() {
-            let (number, row) = <(u32, T)>::deserialize(&mut piece)?;
-            if number >= len {
-                return Err(io::Error::other("a saved row lies outside its table"));
+    /// Fixes the rows of a new layer, and returns the table's shape with that layer.
+    pub fn begin_saving(&mut self, may_keep: bool) -> Shape {
+        self.saving = Some(Saving {
+            layer: self.layers.add(self.len(), may_keep),
+            unswept: 0..self.len(),
+            saved: 0,
+            full: VecDeque::new(),
+            filling: Vec::new(),
+            last_number: 0,
+        });
+        Shape { len: self.len(), layers: self.layers.clone() }
+    }
+
+    /// Some more of the new layer's rows, as they were at [`Self::begin_saving`]. There is at least
+    /// one piece, and a piece may be empty.
+    pub fn next_piece(&mut self) -> Option<(Generation, Vec<u8>)> {
+        let saving = self.saving.as_mut()?;
+        for _ in 0..PAGES_SWEPT_AT_ONCE {
+            if saving.unswept.is_empty() || !saving.full.is_empty() {
+                break;
             }
-            while self.len <= number {
-                self.push(T::default());
+            let stamps = self.stamps.rest_of_page(saving.unswept.start);
+            for (number, stamp) in saving.unswept.clone().zip(stamps) {
+                if saving.wants(*stamp) {
+                    saving.save(number, &self.rows[number]);
+                }
             }
-            *self.change(number) = row;
-            count += 1;
+            saving.unswept.start += stamps.len() as u32;
         }
-        Ok(count)
+        let generation = saving.layer.generation;
+        if let Some(piece) = saving.full.pop_front() {
+            return Some((generation, piece));
+        }
+        let piece = take(&mut saving.filling);
+        if saving.unswept.is_empty() {
+            // Stamps and counts are kept apart. If they disagree, stop before the log is purged.
+            assert_eq!(saving.saved, saving.layer.rows, "a layer lacks some of its rows");
+            self.saving = None;
+        }
+        Some((generation, piece))
     }
 }
 
@@ -120,6 +162,88 @@ impl<T> Index<u32> for Table<T> {
     type Output = T;
 
     fn index(&self, number: u32) -> &T {
-        &self.pages[number as usize / PAGE][number as usize % PAGE]
+        &self.rows[number]
+    }
+}
+
+/// A table that is being restored. It takes pieces in any order, and from several threads at once.
+pub struct LoadingTable<T> {
+    shape: Shape,
+    pages: Vec<Mutex<LoadingPage<T>>>,
+    rows_read: AtomicU64,
+}
+
+/// It is allocated by the first thread to need it, because touching fresh memory is most of the work.
+#[derive(Default)]
+struct LoadingPage<T> {
+    rows: Vec<T>,
+    /// Zero for a row that has not come yet.
+    stamps: Vec<Generation>,
+    filled: usize,
+}
+
+impl<T: Row + Default> LoadingPage<T> {
+    /// Keeps the row unless a newer layer's copy has come already.
+    fn put(&mut self, place: usize, generation: Generation, row: T) {
+        if self.rows.is_empty() {
+            self.rows.resize_with(PAGE, T::default);
+            self.stamps.resize(PAGE, 0);
+        }
+        self.filled += usize::from(self.stamps[place] == 0);
+        if self.stamps[place] < generation {
+            self.stamps[place] = generation;
+            self.rows[place] = row;
+        }
+    }
+}
+
+impl<T: Row + Default> LoadingTable<T> {
+    pub fn new(shape: Shape) -> io::Result<Self> {
+        shape.check()?;
+        let pages = (0..(shape.len as usize).div_ceil(PAGE)).map(|_| Mutex::default()).collect();
+        Ok(Self { shape, pages, rows_read: AtomicU64::new(0) })
+    }
+
+    pub fn load(&self, generation: Generation, mut piece: &[u8]) -> io::Result<()> {
+        self.shape.check_has(generation)?;
+        let mut number = 0_u32;
+        let mut count = 0;
+        let mut locked = None;
+        while !piece.is_empty() {
+            number = number.wrapping_add(u32::take(&mut piece)?);
+            if number >= self.shape.len {
+                return Err(malformed("a saved row lies outside its table"));
+            }
+            let page_number = number as usize / PAGE;
+            // One page is unlocked before the next is locked, so threads cannot deadlock.
+            locked.take_if(|(held, _)| *held != page_number);
+            let (_, page) = locked.get_or_insert_with(|| {
+                (page_number, self.pages[page_number].lock().expect("a panic ends the process"))
+            });
+            page.put(number as usize % PAGE, generation, T::take(&mut piece)?);
+            count += 1;
+        }
+        self.rows_read.fetch_add(count, Relaxed);
+        Ok(())
+    }
+
+    pub fn finish(self) -> io::Result<Table<T>> {
+        let Shape { len, layers } = self.shape;
+        if self.rows_read.into_inner() != layers.written() {
+            return Err(malformed("a checkpoint lacks some of its layers' rows"));
+        }
+        let mut table = Table { layers, ..Table::default() };
+        for page in self.pages {
+            let mut page = page.into_inner().expect("a panic ends the process");
+            let rows = PAGE.min((len - table.len()) as usize);
+            if page.filled != rows {
+                return Err(malformed("a row is in none of a checkpoint's layers"));
+            }
+            page.rows.truncate(rows);
+            page.stamps.truncate(rows);
+            table.rows.push_page(page.rows);
+            table.stamps.push_page(page.stamps);
+        }
+        Ok(table)
     }
 }

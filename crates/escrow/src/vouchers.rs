@@ -7,7 +7,7 @@ use meterline_protocol::{
     hub::{Answer, Step},
 };
 
-use crate::{Checked, Escrow, Pair, Payment, Verdicts, history::Overtaken};
+use crate::{Checked, Escrow, Pair, Payment, Verdicts, history::Overtaken, link};
 
 /// How many vouchers have their memory fetched together. About what fits the nearest cache.
 const STRIDE: usize = 64;
@@ -109,7 +109,7 @@ impl Escrow {
                 pair
             }
             None => {
-                account.link(provider, self.pairs.len());
+                link(&mut account.pairs, provider, self.pairs.len());
                 self.pairs.push(Pair { account: index, provider, ..Pair::default() })
             }
         };
@@ -140,6 +140,7 @@ impl Escrow {
         }
         for &row in rows.iter().flatten() {
             let total = &self.pairs[row].total;
+            self.pairs.warm(row);
             self.history.warm(row, total.now());
             total.warm(&self.changed_pairs);
         }

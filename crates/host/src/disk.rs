@@ -44,8 +44,8 @@ pub trait File: Send + Sync {
     fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()>;
     /// After a failure nothing is known of earlier unsynced writes, even if a retry succeeds.
     async fn sync(&self) -> io::Result<()>;
-    /// Advice that what has been synced need not be kept in memory.
-    fn uncache(&self) {}
+    /// Advice that the first `bytes`, as far as they have been synced, need not be kept in memory.
+    fn uncache(&self, _bytes: u64) {}
 }
 
 /// A real folder, locked against other processes.
@@ -148,7 +148,10 @@ impl File for fs::File {
     }
 
     #[cfg(target_os = "linux")]
-    fn uncache(&self) {
-        let _ = rustix::fs::fadvise(self, 0, None, rustix::fs::Advice::DontNeed);
+    fn uncache(&self, bytes: u64) {
+        // To the kernel, no length means the whole file.
+        if let Some(bytes) = std::num::NonZero::new(bytes) {
+            let _ = rustix::fs::fadvise(self, 0, Some(bytes), rustix::fs::Advice::DontNeed);
+        }
     }
 }

@@ -18,6 +18,7 @@ mod intake;
 mod machine;
 mod queries;
 mod rates;
+mod restore;
 mod sealer;
 mod steward;
 mod tally;
@@ -110,7 +111,7 @@ pub async fn run_with(
 ) -> Result<(), Error> {
     config.check().map_err(Error::Config)?;
     let ports = intake::Ports::open(&host, &config, &keys.hub).await?;
-    let (machine, view, seals) = Machine::new(host.system.random());
+    let (machine, view, seals) = Machine::new(host.system.clone());
     let replica =
         Replica::start(host.clone(), config.replica.clone(), keys.replica, machine).await?;
     let ledger = Remote::connect_admitted(

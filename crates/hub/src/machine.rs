@@ -1,6 +1,7 @@
 //! The escrow as a replicated machine, and what it shows to the replica's other threads.
 
 use std::{
+    collections::BTreeSet,
     io,
     sync::{
         Arc,
@@ -8,11 +9,13 @@ use std::{
     },
 };
 
-use meterline_escrow::{Applied, Checked, Command, Escrow, Head, Restore, Verdicts};
+use meterline_escrow::{Applied, Checked, Command, Escrow, Head, Verdicts};
+use meterline_host::System;
 use meterline_protocol::{ProviderId, feed::Event, hub::Answer};
+use meterline_replica::ChunkReader;
 use tokio::sync::{mpsc, watch};
 
-use crate::{directory::Directory, rates::Load, sealer::Work};
+use crate::{directory::Directory, rates::Load, restore::restore, sealer::Work};
 
 /// Replaying the log of an idle hub yields seals far faster than they are hashed, but empty ones.
 /// What the queue holds is never larger than the log that it came from.
@@ -31,14 +34,15 @@ pub struct View {
 
 pub struct Machine {
     pub escrow: Escrow,
-    restore: Option<Restore>,
+    system: Arc<dyn System>,
     salt: u64,
     view: Arc<View>,
     sealer: mpsc::Sender<Work>,
 }
 
 impl Machine {
-    pub fn new(salt: u64) -> (Self, Arc<View>, mpsc::Receiver<Work>) {
+    pub fn new(system: Arc<dyn System>) -> (Self, Arc<View>, mpsc::Receiver<Work>) {
+        let salt = system.random();
         let view = Arc::new(View {
             head: watch::Sender::default(),
             directory: Directory::default(),
@@ -47,11 +51,7 @@ impl Machine {
             receipts: AtomicU64::new(0),
         });
         let (sealer, seals) = mpsc::channel(SEALS_QUEUED);
-        (
-            Self { escrow: Escrow::new(salt), restore: None, salt, view: view.clone(), sealer },
-            view,
-            seals,
-        )
+        (Self { escrow: Escrow::new(salt), system, salt, view: view.clone(), sealer }, view, seals)
     }
 
     fn publish_counts(&self) {
@@ -125,27 +125,19 @@ impl meterline_replica::Machine for Machine {
         self.escrow.head().digest
     }
 
-    fn begin_checkpoint(&mut self) {
-        self.escrow.begin_checkpoint();
+    fn begin_checkpoint(&mut self, may_keep: bool) -> BTreeSet<u64> {
+        self.escrow.begin_checkpoint(may_keep)
     }
 
-    fn next_chunk(&mut self) -> Option<Vec<u8>> {
+    fn next_chunk(&mut self) -> Option<(u64, Vec<u8>)> {
         self.escrow.next_chunk()
     }
 
-    fn begin_restore(&mut self) {
+    async fn restore(&mut self, chunks: ChunkReader) -> io::Result<()> {
+        // The old state goes first, since there may not be memory for both.
         self.hand_over(Work::Forget);
         self.escrow = Escrow::new(self.salt);
-        self.restore = Some(Restore::new(self.salt));
-    }
-
-    fn restore_chunk(&mut self, chunk: &[u8]) -> io::Result<()> {
-        self.restore.as_mut().expect("a restore has begun").chunk(chunk)
-    }
-
-    fn finish_restore(&mut self) {
-        let restored = self.restore.take().expect("a restore has begun").finish();
-        let (escrow, seals) = restored.expect("a checkpoint that passed its checksums is whole");
+        let (escrow, seals) = restore(&*self.system, self.salt, chunks).await?;
         self.escrow = escrow;
         for sealed in seals {
             self.hand_over(Work::Seal(Box::new(sealed)));
@@ -153,5 +145,6 @@ impl meterline_replica::Machine for Machine {
         let directory = &self.view.directory;
         directory.refresh_providers(&self.escrow, (0..directory.provider_count()).map(ProviderId));
         self.publish_head();
+        Ok(())
     }
 }

@@ -57,9 +57,9 @@ impl TestHub {
             listener: Default::default(),
             tuning: Default::default(),
         };
-        let idle = Machine::new(0).0;
+        let idle = Machine::new(host.system.clone()).0;
         let replica = Replica::start(host.clone(), config.replica.clone(), keys[0].clone(), idle);
-        let (machine, view, seals) = Machine::new(0);
+        let (machine, view, seals) = Machine::new(host.system.clone());
         let hub = Arc::new(Hub {
             replica: replica.await.unwrap(),
             roots: Roots::default(),

@@ -1,13 +1,13 @@
 //! The chain as a replicated state machine, and the view of it that connections read.
 
-use std::{io, sync::Arc};
+use std::{collections::BTreeSet, io, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use meterline_protocol::{
     Height,
     ledger::{Rejection, wire::Admitted},
 };
-use meterline_replica::Machine;
+use meterline_replica::{ChunkReader, Machine};
 use meterline_settlement::{Chain, Checked, Chunks};
 use tokio::{sync::watch, time::Instant};
 
@@ -111,24 +111,25 @@ impl Machine for Mock {
         u64::from_le_bytes(blocks) ^ u64::from_le_bytes(self.chain.book().ledger().0)
     }
 
-    fn begin_checkpoint(&mut self) {
+    /// The chain is small, so each checkpoint is one new layer.
+    fn begin_checkpoint(&mut self, _: bool) -> BTreeSet<u64> {
         self.saving = Some(self.chain.save());
+        BTreeSet::new()
     }
 
-    fn next_chunk(&mut self) -> Option<Vec<u8>> {
-        self.saving.as_mut()?.next()
+    fn next_chunk(&mut self) -> Option<(u64, Vec<u8>)> {
+        Some((0, self.saving.as_mut()?.next()?))
     }
 
-    fn begin_restore(&mut self) {
-        (self.chain, self.saving) = (Chain::default(), None);
-    }
-
-    fn restore_chunk(&mut self, chunk: &[u8]) -> io::Result<()> {
-        self.chain.load(chunk)
-    }
-
-    fn finish_restore(&mut self) {
+    async fn restore(&mut self, chunks: ChunkReader) -> io::Result<()> {
+        let mut chain = Chain::default();
+        while let Some(chunk) = chunks.next_chunk()? {
+            chain.load(&chunk)?;
+        }
+        self.chain = chain;
+        self.saving = None;
         self.publish_block(Instant::now());
+        Ok(())
     }
 }
 

@@ -64,8 +64,10 @@ pub struct Tuning {
     pub cache_bytes: u64,
     /// No checkpoint is due before the log has grown by this much.
     pub checkpoint_floor_bytes: u64,
-    /// How fast checkpoints are written, our own and those received.
+    /// How fast this replica's own checkpoints are written.
     pub checkpoint_bytes_per_s: u64,
+    /// The checkpoint and the log are reread once in this time, to find rot.
+    pub scrub_interval_ms: u64,
     /// The most that a leader sends to followers that are behind, while it can commit without them.
     pub catch_up_bytes_per_s: u64,
 }
@@ -79,8 +81,9 @@ impl Default for Tuning {
             entries_in_flight: 3,
             segment_bytes: 64 << 20,
             cache_bytes: 64 << 20,
-            checkpoint_floor_bytes: 256 << 20,
+            checkpoint_floor_bytes: 512 << 20,
             checkpoint_bytes_per_s: 128 << 20,
+            scrub_interval_ms: 3_600_000,
             catch_up_bytes_per_s: 256 << 20,
         }
     }
@@ -113,6 +116,10 @@ impl Config {
             ((1..=MAX_STREAMS).contains(&tuning.streams), "streams must be 1 to 16"),
             (tuning.entries_in_flight > 0, "entries_in_flight must be above 0"),
             (tuning.checkpoint_bytes_per_s > 0, "checkpoint_bytes_per_s must be above 0"),
+            (
+                (1..1 << 32).contains(&tuning.scrub_interval_ms),
+                "scrub_interval_ms must be 1 ms to 49 days",
+            ),
             (tuning.catch_up_bytes_per_s > 0, "catch_up_bytes_per_s must be above 0"),
         ];
         match rules.iter().find(|(holds, _)| !holds) {

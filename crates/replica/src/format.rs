@@ -12,7 +12,7 @@ use crate::Error;
 const PREFIX: &str = "format-";
 /// Raise it, and the version in `Hello`, when a test that pins bytes has to change, or when an old
 /// log would replay to another state.
-const NAME: &str = "format-7";
+const NAME: &str = "format-8";
 
 pub fn check(names: &[String]) -> Result<(), Error> {
     let other = names.iter().find(|name| name.starts_with(PREFIX) && *name != NAME);
@@ -34,7 +34,7 @@ mod tests {
     use super::*;
     use crate::{
         ReplicaId,
-        checkpoint::{Header, Part},
+        checkpoint::{Header, Listed, Manifest},
         lanes::{Item, Origin, Sessions, Ticket},
         log::segment::Record,
         raft::{self, Ballot, Head, Kind, Position},
@@ -70,12 +70,11 @@ mod tests {
         assert!(sessions.admit(origin, ticket));
         let header =
             Header { last: Some(position), members: vec![replica], members_since: None, sessions };
-        for part in [Part::Header(header), Part::Chunk, Part::End] {
-            record::put(&mut bytes, 13, &part, &[]);
-        }
+        let layers = [(13, Listed { id: 14, bytes: 15 })].into();
+        record::put(&mut bytes, 0, &Manifest { header, layers }, &[]);
         assert_eq!(
             (NAME, &*Hash::of(&[&bytes]).to_string()),
-            ("format-7", "acd97b30c23b3785dfa52d0a2bd24d473f1b5a21dd7235e5b3ff810e02705cf5")
+            ("format-8", "e4c48ae4dff8f7ccddd61d36dea8eea68048736df8212a827ec1fc43f81bc7d2")
         );
     }
 }

@@ -1,6 +1,8 @@
 //! Hostile bytes for all that a replica reads from a peer or from its disk. Records are also
 //! spoilt *before* their checksums are made, or nothing behind a checksum would be reached.
 
+use std::io::ErrorKind;
+
 use bytes::Bytes;
 use futures_util::FutureExt;
 use meterline_fuzz::{ALLOWANCE, Dice, bounded, cases, decoder};
@@ -10,7 +12,7 @@ use tokio::io::AsyncWriteExt;
 
 use crate::{
     MAX_CHUNK_BYTES,
-    checkpoint::{self, Checkpoint, Header, Part},
+    checkpoint::{self, Checkpoint, Folder, Header, Listed, Manifest},
     lanes::{Item, Sessions},
     log::{
         scan,
@@ -22,6 +24,7 @@ use crate::{
     },
     raft::{self, Ballot, Head, Kind, Position, Types},
     record,
+    testing::Recorder,
     threads::Threads,
 };
 
@@ -131,32 +134,50 @@ fn log_segments() {
     });
 }
 
-fn checkpoint(dice: &mut Dice, spoil: fn(&mut Dice, Vec<u8>) -> Vec<u8>) -> Vec<u8> {
-    let (mut bytes, header) = (Vec::new(), Part::Header(dice.value()));
-    for (part, tail) in [(header, ""), (Part::Chunk, "abc"), (Part::Chunk, "abc"), (Part::End, "")]
-    {
-        let (offset, body) = (bytes.len() as u64, borsh::to_vec(&part).unwrap());
-        record::put(&mut bytes, offset, &(), &spoil(dice, [&body, tail.as_bytes()].concat()));
+/// A manifest that lists one layer, and that layer.
+fn checkpoint(dice: &mut Dice, spoil: fn(&mut Dice, Vec<u8>) -> Vec<u8>) -> [Vec<u8>; 2] {
+    let mut layer = Vec::new();
+    for chunk in ["abc", "def"] {
+        let salt = SALT + layer.len() as u64;
+        record::put(&mut layer, salt, &(), chunk.as_bytes());
     }
-    bytes
+    let layers = [(0, Listed { id: SALT, bytes: layer.len() as u64 })].into();
+    let body = borsh::to_vec(&Manifest { header: dice.value(), layers }).unwrap();
+    let mut manifest = Vec::new();
+    record::put(&mut manifest, 0, &(), &spoil(dice, body));
+    [manifest, layer]
 }
 
 #[tokio::test]
 async fn checkpoint_files() {
-    let folder = tempfile::tempdir().unwrap();
-    let threads = Threads::new(Host::os(folder.path()).unwrap());
+    let path = tempfile::tempdir().unwrap();
+    let host = Host::os(path.path()).unwrap();
+    let threads = Threads::new(host.clone());
     let chores = threads.helper("chores", Priority::Background);
-    let read =
-        reading(checkpoint::NAME.into(), |host| Checkpoint::find(&*host.disk, chores.clone()));
+    let folder = Folder { disk: host.disk.clone(), chores };
+    let names = [checkpoint::NAME.into(), format!("{}{SALT:016x}", checkpoint::LAYER_PREFIX)];
+    let files = names.map(|name| host.disk.create(&name).unwrap());
+    let read = |contents: &[Vec<u8>; 2]| {
+        for (file, bytes) in files.iter().zip(contents) {
+            file.write_at(bytes, 0).and_then(|()| file.resize(bytes.len() as u64)).unwrap();
+        }
+        bounded(&contents.concat(), ALLOWANCE, || {
+            let checkpoint = Checkpoint::find(&folder)?.unwrap();
+            checkpoint.restore(&mut Recorder(vec![])).now_or_never().unwrap()
+        })
+    };
     cases(2000, |dice| {
-        let valid = checkpoint(dice, |_, body| body);
-        let bytes = dice.spoil(valid.clone());
-        assert_eq!(read(&bytes).is_ok(), bytes.starts_with(&valid));
-        let resealed =
-            checkpoint(dice, |dice, body| if dice.below(3) == 0 { dice.spoil(body) } else { body });
+        for which in 0..2 {
+            let valid = checkpoint(dice, |_, body| body);
+            let mut spoilt = valid.clone();
+            spoilt[which] = dice.spoil(valid[which].clone());
+            let outcome = read(&spoilt);
+            assert_eq!(outcome.is_ok(), spoilt[which].starts_with(&valid[which]));
+            assert!(outcome.err().is_none_or(|error| error.kind() == ErrorKind::InvalidData));
+        }
         // Any other error would stop the replica, where this one has it repaired.
-        if let Err(error) = read(&resealed) {
-            assert_eq!(error.kind(), std::io::ErrorKind::InvalidData);
+        if let Err(error) = read(&checkpoint(dice, Dice::spoil)) {
+            assert_eq!(error.kind(), ErrorKind::InvalidData);
         }
     });
     threads.join().await;

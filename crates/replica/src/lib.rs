@@ -12,6 +12,7 @@
 //!
 //! - `lanes`: ordered, exactly-once proposals from any replica, whoever leads.
 //! - `log`, `checkpoint`, `recover`, `quarantine`: what is on disk, and what to do when that is damaged.
+//! - `scrub`: finds damage while the replica runs.
 //! - `apply`: the machine's thread.
 //! - `net`: authenticated links between replicas.
 //! - `barrier`, `rejoin`, `log::witness`, `incarnation`: the restart barrier (R7), which keeps a
@@ -46,13 +47,15 @@ mod record;
 mod recover;
 mod rejoin;
 mod replica;
+mod scrub;
 #[cfg(test)]
 mod testing;
 mod threads;
 mod timeouts;
 
-use std::io;
+use std::{collections::BTreeSet, io};
 
+pub use checkpoint::ChunkReader;
 pub use config::{Config, Member, ReplicaId, Tuning};
 pub use error::{Broken, Error, Full, Unknown};
 pub use lanes::{Lane, MAX_COMMAND_BYTES, MAX_IN_FLIGHT};
@@ -79,15 +82,19 @@ pub trait Machine: Send + 'static {
     fn digest(&self) -> u64;
 
     /// Fixes the state to be saved, in about constant time. Abandons an unfinished checkpoint.
-    fn begin_checkpoint(&mut self);
+    ///
+    /// A checkpoint is a set of layers, which the machine labels. This returns the labels of those
+    /// that it shares with the last checkpoint that the machine saved or restored. Unless
+    /// `may_keep`, there must be none.
+    fn begin_checkpoint(&mut self, may_keep: bool) -> BTreeSet<u64>;
 
-    /// The next piece (about 256 KiB) of the state as it was then. Called between commands.
-    fn next_chunk(&mut self) -> Option<Vec<u8>>;
+    /// The next piece (about 256 KiB) of the state as it was then, and the label of the new layer
+    /// that it belongs to. Called between commands.
+    fn next_chunk(&mut self) -> Option<(u64, Vec<u8>)>;
 
-    /// Forgets everything, an unfinished checkpoint too. Chunks follow in order.
-    fn begin_restore(&mut self);
-
-    fn restore_chunk(&mut self, chunk: &[u8]) -> io::Result<()>;
-
-    fn finish_restore(&mut self);
+    /// Replaces the whole state with a checkpoint's, and abandons an unfinished checkpoint.
+    ///
+    /// Damage shows only when its chunk is read. If this fails, a machine that has applied nothing
+    /// yet must be as it was, since the replica will then start without the checkpoint.
+    fn restore(&mut self, chunks: ChunkReader) -> impl Future<Output = io::Result<()>> + Send;
 }

@@ -271,15 +271,20 @@ fn synced_by_followers(node: &Node, raft: &Raft) -> BTreeMap<ReplicaId, u64> {
 /// Starts a checkpoint if one is due, and purges what the last one has made needless.
 async fn trim(node: &Node, raft: &Raft) {
     let checkpoint = node.checkpoints.current();
-    let interval = checkpoint.as_ref().map_or(0, |checkpoint| checkpoint.bytes);
-    let interval = interval.max(node.config.tuning.checkpoint_floor_bytes);
+    let floor = node.config.tuning.checkpoint_floor_bytes;
+    let state_bytes = checkpoint.as_ref().map_or(0, |checkpoint| checkpoint.bytes());
+    let is_damaged = checkpoint.as_ref().is_some_and(|checkpoint| checkpoint.is_damaged());
     let covered = next_index(checkpoint.and_then(|checkpoint| checkpoint.header.last));
+    let damaged_below = node.log.damaged_below();
 
     // Until more than the founding entry is applied, Raft may not know the members to save.
     let applied = node.progress.applied();
     let grown = node.log.with_index(|log| log.weight(covered..applied + 1));
     let peer_is_at_it = node.reports().iter().any(|(_, report)| report.checkpointing);
-    if applied > 0 && policy::is_checkpoint_due(node.config.id, grown, interval, peer_is_at_it) {
+    let interval = floor.max(node.checkpoints.usual_bytes_written());
+    let is_due = policy::is_checkpoint_due(node.config.id, grown, interval, peer_is_at_it);
+    let would_repair = is_damaged || (covered < damaged_below && damaged_below <= applied + 1);
+    if applied > 0 && (is_due || would_repair) {
         // Ignored while one is under way.
         let _ = raft.trigger().snapshot().await;
     }
@@ -287,8 +292,9 @@ async fn trim(node: &Node, raft: &Raft) {
     let synced = synced_by_followers(node, raft).into_iter();
     let needs = synced.map(|(id, need)| need.max(node.peers.checkpoint_sent(id).unwrap_or(0)));
     let (keep_from, kept_from) = node.log.with_index(|log| {
-        (policy::keep_from(log, covered, interval, needs), next_index(log.purged()))
+        (policy::keep_from(log, covered, floor.max(state_bytes), needs), next_index(log.purged()))
     });
+    let keep_from = keep_from.max(damaged_below.min(covered));
     // Raft hears of a checkpoint a moment after we do, and would purge less than we asked.
     let is_known = raft.metrics().borrow_watched().snapshot.next_index() >= covered;
     if keep_from > kept_from && is_known {

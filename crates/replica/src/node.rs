@@ -23,7 +23,7 @@ use crate::{
     apply::{Applier, Peek, Progress, Worker},
     audit,
     barrier::{DiskState, RestartBarrier},
-    checkpoint::Checkpoints,
+    checkpoint::{Checkpoints, Folder},
     error::Alarm,
     lanes::{
         CommandCheck, Lanes, forward,
@@ -37,7 +37,7 @@ use crate::{
     raft::{Ballot, Raft, Runtime},
     reads::{self, Barrier},
     recover::{Recovered, recover},
-    rejoin,
+    rejoin, scrub,
     threads::Threads,
 };
 
@@ -216,12 +216,17 @@ async fn assemble<M: Machine>(
         host, config, key, machine, lanes, progress, peeks, barriers, status, alarm, ..
     } = parts;
     let disk = DiskThreads::start(threads, alarm.clone());
-    let (log, checkpoints, disk_state) = open_disk(&host, &config, threads, &disk).await?;
+    let (recovered, machine) = recover_into(machine, &host, &config, &disk).await?;
+    let (log, checkpoints, disk_state) =
+        open_disk(&host, &config, threads, &disk, recovered).await?;
     let listener = host.net.listen(&config.listen, &key).await;
     let listener = listener.map_err(|error| Error::Listen(error.to_string()))?;
 
     let (applier, mut jobs) = Applier::new(checkpoints.clone());
     let mut worker = Worker::new(machine, log.clone(), lanes.clone(), progress.clone(), peeks);
+    if let Some(checkpoint) = checkpoints.current() {
+        worker.resume_from(checkpoint);
+    }
     let liveness = watch::Sender::new(());
     let watchdog = monitor::watchdog(config.clone(), liveness.subscribe(), status.clone());
     threads.spawn("machine", Priority::Foreground, async move {
@@ -260,15 +265,26 @@ async fn assemble<M: Machine>(
     Ok(node)
 }
 
+async fn recover_into<M: Machine>(
+    mut machine: M,
+    host: &Host,
+    config: &Arc<Config>,
+    disk: &DiskThreads,
+) -> Result<(Recovered, M), Error> {
+    let folder = Folder { disk: host.disk.clone(), chores: disk.chores.clone() };
+    let config = config.clone();
+    let job = async move { Ok((recover(&folder, &config, &mut machine).await, machine)) };
+    let (recovered, machine) = disk.reader.run(job).await?;
+    Ok((recovered?, machine))
+}
+
 async fn open_disk(
     host: &Host,
     config: &Arc<Config>,
     threads: &Threads,
     disk: &DiskThreads,
+    Recovered { log, checkpoint, lost_data }: Recovered,
 ) -> Result<(Log, Arc<Checkpoints>, DiskState), Error> {
-    let (folder, members, chores) = (host.disk.clone(), config.clone(), disk.chores.clone());
-    let recovered = disk.reader.run(async move { Ok(recover(&*folder, &members, chores).await) });
-    let Recovered { log, checkpoint, lost_data } = recovered.await??;
     let memory = witness_memory(host, config);
     let log =
         Log::open(host, &config.tuning, threads, disk.clone(), log, memory, lost_data).await?;
@@ -310,6 +326,11 @@ fn start_tasks<O: Send + 'static>(
     tasks.spawn(forward::run(node.clone(), lanes));
     tasks.spawn(audit::run(node.clone()));
     tasks.spawn(quarantine::run(node.clone()));
+    let interval = Duration::from_millis(node.config.tuning.scrub_interval_ms);
+    let scrub =
+        scrub::run(node.host.disk.clone(), node.checkpoints.clone(), node.log.clone(), interval);
+    let alarm = node.disk.alarm.clone();
+    node.disk.chores.spawn(async move { drop(alarm.check(scrub.await)) });
     for peer in node.config.others() {
         tasks.spawn(monitor::follow_peer(node.clone(), peer));
         tasks.spawn(monitor::probe_peer(node.clone(), peer));

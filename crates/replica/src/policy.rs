@@ -75,8 +75,8 @@ fn is_fit(report: &Report) -> bool {
     report.serving && report.able.contains(Duty::SYNC)
 }
 
-/// `interval` is the larger of the floor and the last checkpoint, so checkpoints at most double
-/// what is written. Replicas take turns, so that a majority always has a quiet disk.
+/// `interval` is the larger of the floor and what a checkpoint usually writes, so those checkpoints
+/// at most double what is written. Replicas take turns, so that a majority always has a quiet disk.
 pub fn is_checkpoint_due(id: ReplicaId, grown: u64, interval: u64, peer_is_at_it: bool) -> bool {
     let eighths = if peer_is_at_it { 16 } else { 8 + u64::from(id.0) };
     grown > (interval / 8).saturating_mul(eighths)
@@ -86,14 +86,15 @@ pub fn is_checkpoint_due(id: ReplicaId, grown: u64, interval: u64, peer_is_at_it
 ///
 /// Some of what it covers is always kept, for a follower that is a little behind. More is kept for
 /// one that `needs` it, unless it is so far behind that a checkpoint would serve it better.
+/// So both are in proportion to `state_bytes`, which is what a transfer would have to send.
 pub fn keep_from(
     log: &Index,
     covered: u64,
-    interval: u64,
+    state_bytes: u64,
     needs: impl Iterator<Item = u64>,
 ) -> u64 {
-    let bound = log.reach_back(covered, interval.saturating_mul(2));
-    needs.filter(|need| *need >= bound).fold(log.reach_back(covered, interval / 8), u64::min)
+    let bound = log.reach_back(covered, state_bytes.saturating_mul(2));
+    needs.filter(|need| *need >= bound).fold(log.reach_back(covered, state_bytes / 8), u64::min)
 }
 
 #[cfg(test)]

@@ -3,7 +3,16 @@
 //! The checksum covers the length and a salt, which is not stored beside it. So a record is valid
 //! only where it was meant to be, and what a reused file held before is not.
 
+use std::io;
+
 use borsh::BorshSerialize;
+use bytes::Bytes;
+use meterline_host::File;
+
+use crate::{
+    MAX_CHUNK_BYTES,
+    error::{invalid, unreadable},
+};
 
 pub const PREFIX_BYTES: usize = 8;
 
@@ -28,6 +37,40 @@ pub fn length(bytes: &[u8]) -> Option<usize> {
 pub fn body(bytes: &[u8], salt: u64) -> Option<&[u8]> {
     let body = bytes.get(PREFIX_BYTES..length(bytes)?)?;
     (bytes[4..PREFIX_BYTES] == checksum(salt, body)).then_some(body)
+}
+
+/// The length of the record at `offset`, which must end by `end`.
+///
+/// Any failure here or in [`read_at`] is damage.
+pub fn length_at(file: &dyn File, name: &str, offset: u64, end: u64) -> io::Result<u64> {
+    let fits = |length: u64| offset.checked_add(length).is_some_and(|after| after <= end);
+    if !fits(PREFIX_BYTES as u64) {
+        return Err(breaks_off(name, offset));
+    }
+    let mut prefix = [0; PREFIX_BYTES];
+    file.read_at(&mut prefix, offset).map_err(|error| unreadable(name, &error))?;
+    let length = self::length(&prefix).filter(|length| *length <= 2 * MAX_CHUNK_BYTES);
+    let length = length.map(|length| length as u64).filter(|length| fits(*length));
+    length.ok_or_else(|| breaks_off(name, offset))
+}
+
+/// What the record at `offset` holds.
+pub fn read_at(
+    file: &dyn File,
+    name: &str,
+    offset: u64,
+    length: u64,
+    salt: u64,
+) -> io::Result<Bytes> {
+    let mut bytes = vec![0; length as usize];
+    file.read_at(&mut bytes, offset).map_err(|error| unreadable(name, &error))?;
+    let bytes = Bytes::from(bytes);
+    let body = self::body(&bytes, salt).ok_or_else(|| breaks_off(name, offset))?;
+    Ok(bytes.slice_ref(body))
+}
+
+fn breaks_off(name: &str, offset: u64) -> io::Error {
+    invalid(format!("{name} breaks off at byte {offset}"))
 }
 
 fn checksum(salt: u64, body: &[u8]) -> [u8; 4] {

@@ -4,18 +4,19 @@
 //! made it whole. The restart barrier keeps it from voting on what it has forgotten.
 //! Recovery removes nothing that was synced: what it cannot use goes into `quarantine`.
 
-use std::io;
+use std::{io, sync::Arc};
 
 use meterline_host::{Disk, Host};
+use tokio::time::Instant;
 
 use crate::{
-    Config, Error,
-    checkpoint::{self, Checkpoint},
+    Config, Error, Machine,
+    checkpoint::{self, Checkpoint, Folder},
+    error::invalid,
     format,
     log::{self, Found},
     quarantine::Quarantine,
     raft::Kind,
-    threads::Helper,
 };
 
 /// An empty file: something synced was lost, and the barrier has not been passed since.
@@ -38,33 +39,35 @@ pub async fn create(host: &Host, config: &Config) -> Result<(), Error> {
 
 pub struct Recovered {
     pub log: Found,
-    pub checkpoint: Option<Checkpoint>,
+    /// The machine has restored it.
+    pub checkpoint: Option<Arc<Checkpoint>>,
     pub lost_data: bool,
 }
 
-pub async fn recover(disk: &dyn Disk, config: &Config, chores: Helper) -> Result<Recovered, Error> {
+/// `machine` must have applied nothing yet.
+pub async fn recover(
+    folder: &Folder,
+    config: &Config,
+    machine: &mut impl Machine,
+) -> Result<Recovered, Error> {
+    let disk = &*folder.disk;
     let names = disk.list()?;
     format::check(&names)?;
     let has = |wanted| names.iter().any(|name| name == wanted);
     let log = log::scan(disk)?;
-    let checkpoint = match Checkpoint::find(disk, chores) {
-        Err(error) if error.kind() != io::ErrorKind::InvalidData => return Err(error.into()),
-        checked => checked.map_err(|error| error.to_string()),
+    let usable = if has(DIVERGED) {
+        Err(invalid("this replica's results differed from the majority's"))
+    } else {
+        restore_checkpoint(folder, &log, machine).await
     };
-    let usable = checkpoint.and_then(|checkpoint| {
-        if has(DIVERGED) {
-            Err("this replica's results differed from the majority's".into())
-        } else if !log.reaches(checkpoint.as_ref().and_then(|found| found.header.last)) {
-            Err("part of the history is in neither the checkpoint nor the log".into())
-        } else {
-            Ok(checkpoint)
-        }
-    });
     let (mut log, checkpoint, unusable) = match usable {
         Ok(checkpoint) => (log, checkpoint, None),
-        Err(why) => (log.emptied(), None, Some(why)),
+        Err(why) if why.kind() == io::ErrorKind::InvalidData => {
+            (log.emptied(), None, Some(why.to_string()))
+        }
+        Err(error) => return Err(error.into()),
     };
-    check_members(config, &log, checkpoint.as_ref())?;
+    check_members(config, &log, checkpoint.as_deref())?;
 
     let no_log = log.is_empty().then(|| "there is no log".into());
     let loss = unusable.clone().or(log.damage.clone()).or(no_log);
@@ -83,15 +86,57 @@ pub async fn recover(disk: &dyn Disk, config: &Config, chores: Helper) -> Result
     } else if log.damage.is_some() {
         log.set_aside_damage(disk, &quarantine).await?;
     }
-    for name in names.iter().filter(|name| is_litter(name)) {
-        disk.remove(name)?;
-    }
+    let lost_data = loss.is_some() || has(LOST);
+    clear_away(disk, checkpoint.as_deref(), lost_data, &quarantine).await?;
     format::mark(disk, &names)?;
     disk.sync().await?;
     if has(DIVERGED) {
         remove_note(disk, DIVERGED).await?;
     }
-    Ok(Recovered { log, checkpoint, lost_data: loss.is_some() || has(LOST) })
+    Ok(Recovered { log, checkpoint, lost_data })
+}
+
+/// Restoring is also the check of the layers, so that gigabytes are read only once.
+async fn restore_checkpoint(
+    folder: &Folder,
+    log: &Found,
+    machine: &mut impl Machine,
+) -> io::Result<Option<Arc<Checkpoint>>> {
+    let checkpoint = Checkpoint::find(folder)?;
+    if !log.reaches(checkpoint.as_ref().and_then(|found| found.header.last)) {
+        return Err(invalid("part of the history is in neither the checkpoint nor the log"));
+    }
+    if let Some(checkpoint) = &checkpoint {
+        let began = Instant::now();
+        checkpoint.restore(machine).await?;
+        tracing::info!(bytes = checkpoint.bytes(), took = ?began.elapsed(), "restored a checkpoint");
+    }
+    Ok(checkpoint)
+}
+
+/// Removes what an interrupted run has left behind.
+///
+/// A layer that the manifest does not list was about to be listed or removed, and the manifest and
+/// the log have all that it holds. But if this replica has lost data they may not, so it is kept.
+async fn clear_away(
+    disk: &dyn Disk,
+    checkpoint: Option<&Checkpoint>,
+    lost_data: bool,
+    quarantine: &Quarantine,
+) -> io::Result<()> {
+    // The last run may have ended before its manifest's name was durable.
+    disk.sync().await?;
+    let layers = checkpoint.iter().flat_map(|checkpoint| checkpoint.layers.values());
+    let listed = Vec::from_iter(layers.map(|layer| layer.name()));
+    for name in disk.list()? {
+        let is_unlisted = name.starts_with(checkpoint::LAYER_PREFIX) && !listed.contains(&name);
+        if is_unlisted && lost_data {
+            quarantine.take(disk, &name)?;
+        } else if is_unlisted || is_litter(&name) {
+            disk.remove(&name)?;
+        }
+    }
+    Ok(())
 }
 
 fn check_members(
@@ -121,7 +166,9 @@ pub async fn remove_note(disk: &dyn Disk, name: &str) -> io::Result<()> {
 }
 
 fn is_state(name: &str) -> bool {
-    name == checkpoint::NAME || name.starts_with(log::PREFIX)
+    name == checkpoint::NAME
+        || name.starts_with(checkpoint::LAYER_PREFIX)
+        || name.starts_with(log::PREFIX)
 }
 
 fn is_litter(name: &str) -> bool {

@@ -1,8 +1,8 @@
 //! A machine for unit tests.
 
-use std::io;
+use std::{collections::BTreeSet, io};
 
-use crate::Machine;
+use crate::{ChunkReader, Machine};
 
 /// Keeps the bytes of every command that it is given.
 pub struct Recorder(pub Vec<u8>);
@@ -18,13 +18,14 @@ impl Machine for Recorder {
     fn digest(&self) -> u64 {
         0
     }
-    fn begin_checkpoint(&mut self) {}
-    fn next_chunk(&mut self) -> Option<Vec<u8>> {
+    fn begin_checkpoint(&mut self, _: bool) -> BTreeSet<u64> {
+        BTreeSet::new()
+    }
+    fn next_chunk(&mut self) -> Option<(u64, Vec<u8>)> {
         None
     }
-    fn begin_restore(&mut self) {}
-    fn restore_chunk(&mut self, _: &[u8]) -> io::Result<()> {
+    async fn restore(&mut self, chunks: ChunkReader) -> io::Result<()> {
+        while chunks.next_chunk()?.is_some() {}
         Ok(())
     }
-    fn finish_restore(&mut self) {}
 }

@@ -43,10 +43,12 @@ fn every_promise_holds_and_everything_is_tried() {
                    PairsBought";
     let harms = "Stop Kill PowerLoss Fuse Wipe Rewind Corrupt Unreadable Pause Isolate Deafen Mute CutLeader \
                  CutOutside CutClients Reset SlowDisk FailingDisk FullDisk SkewClock Storm \
-                 HungDisk Firewall MtuHole HalfFlows HungCalls StallThread";
+                 HungDisk Firewall MtuHole HalfFlows HungCalls StallThread Rot";
     let branches = "large-seal full-piece full-entry full-append-window log-read-from-disk \
                     paced-checkpoint checkpoint-received follower-too-far-behind hedged-call \
-                    link-with-fewer-streams dead-stream transfer-failed damaged-file-removed";
+                    link-with-fewer-streams dead-stream transfer-failed damaged-file-removed \
+                    whole-checkpoint incremental-checkpoint layer-replaced transfer-resumed \
+                    scrub-found-layer-damage scrub-found-log-damage";
     for kind in [answers, effects, harms, branches, VALIDATOR_HARMS]
         .into_iter()
         .flat_map(str::split_whitespace)

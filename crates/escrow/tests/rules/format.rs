@@ -52,14 +52,14 @@ fn the_bytes_of_commands_and_checkpoints_never_change() {
             rates: vec![(ProviderId(25), 26)],
         }),
     ];
-    hub.escrow.begin_checkpoint();
+    hub.escrow.begin_checkpoint(true);
     let chunks: Vec<_> = std::iter::from_fn(|| hub.escrow.next_chunk()).collect();
     let digests = [encode(&commands), encode(&chunks)].map(|it| Hash::of(&[&it]).to_string());
     assert_eq!(
         digests,
         [
             "c676b09fa0da02f44336bc86820378c49bdba77f745899d8da4f6ee2353d1b05",
-            "594adc63ce98db887fa89310adecf2d2002db6baaf75f3dc7571a14d0e570722"
+            "12e4a8f2066c8eedef0a580c9da1ae366a454b8a45a891b0e0fb54be4398f7b4"
         ]
     );
 }

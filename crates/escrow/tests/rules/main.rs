@@ -1,5 +1,6 @@
 //! The hub's rules, as tables and against a simple model.
 
+mod checkpoints;
 mod epochs;
 mod format;
 mod model;

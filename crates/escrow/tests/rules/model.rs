@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use meterline_escrow::{Payment, Restore};
+use meterline_escrow::Payment;
 use meterline_protocol::{
     AccountIndex, AccountLeaf, Amount, Epoch, HubId, Node, PairLeaf, ProviderId, ProviderLeaf,
     Refusal, Root,
@@ -11,7 +11,11 @@ use meterline_protocol::{
 };
 use proptest::prelude::*;
 
-use crate::{Hub, PROVIDERS, opened, payment};
+use crate::{
+    Hub, PROVIDERS,
+    checkpoints::{Saved, restore},
+    opened, payment,
+};
 
 #[derive(Clone, Copy, Debug)]
 enum Op {
@@ -142,44 +146,47 @@ fn run(hub: &mut Hub, op: Op, roots: &mut Vec<Root>) -> Seen {
     Seen::Nothing
 }
 
-fn restore(chunks: &[Vec<u8>]) -> std::io::Result<(Hub, Vec<Root>)> {
-    let mut restore = Restore::new(2);
-    chunks.iter().try_for_each(|chunk| restore.chunk(chunk))?;
-    let (escrow, seals) = restore.finish()?;
-    let mut hub = Hub::around(escrow);
-    let roots = seals.iter().map(|sealed| hub.root_of(sealed)).collect();
-    Ok((hub, roots))
-}
-
 proptest! {
     #[test]
     fn the_escrow_and_its_restored_twin_agree_with_the_model(
         before in proptest::collection::vec(op(), 0..80),
         after in proptest::collection::vec(op(), 0..80),
         pace in 1..20usize,
+        backwards in any::<bool>(),
     ) {
         let mut hub = Hub::with_deposits(&[70, 40]);
         let mut roots = Vec::new();
         let mut model = Model { funds: vec![(70, 0), (40, 0)], statements: Vec::new(), epoch: Epoch(1) };
-        for op in before {
+        let mut saved = Saved::default();
+        for (n, op) in before.into_iter().enumerate() {
             prop_assert_eq!(run(&mut hub, op, &mut roots), model.run(op));
+            if n % pace == 0 {
+                saved.finish(&mut hub);
+                saved.begin(&mut hub, true);
+            }
+            saved.step(&mut hub);
         }
-        hub.escrow.begin_checkpoint();
+        saved.finish(&mut hub);
+        saved.begin(&mut hub, true);
         let two_newest_roots = roots[roots.len().saturating_sub(2)..].to_vec();
         let changed_by_newest = hub.changed.clone();
-        let mut chunks = Vec::new();
         let mut seen = Vec::new();
         for ops in after.chunks(pace) {
             for &op in ops {
                 seen.push(model.run(op));
                 prop_assert_eq!(Some(&run(&mut hub, op, &mut roots)), seen.last());
             }
-            chunks.extend(hub.escrow.next_chunk());
+            saved.step(&mut hub);
         }
-        chunks.extend(std::iter::from_fn(|| hub.escrow.next_chunk()));
+        saved.finish(&mut hub);
 
-        prop_assert!(restore(&chunks[..chunks.len() - 1]).is_err());
-        let (mut twin, mut rebuilt) = restore(&chunks).unwrap();
+        let chunks = saved.chunks();
+        // A chunk that is this short has no rows.
+        for lost in (0..chunks.len()).filter(|lost| chunks[*lost].len() > 8) {
+            let rest = [&chunks[..lost], &chunks[lost + 1..]].concat();
+            prop_assert!(restore(&rest, backwards).is_err());
+        }
+        let (mut twin, mut rebuilt) = restore(&chunks, backwards).unwrap();
         prop_assert_eq!(&rebuilt, &two_newest_roots);
         prop_assert_eq!(&twin.changed, &changed_by_newest);
         prop_assert_eq!(after.iter().map(|op| run(&mut twin, *op, &mut rebuilt)).collect::<Vec<_>>(), seen);
@@ -200,14 +207,15 @@ fn a_checkpoint_of_many_chunks_is_of_one_instant() {
         }
     };
     (1..4).for_each(|total| round(&mut hub, total));
-    hub.escrow.begin_checkpoint();
-    let mut chunks = Vec::new();
-    while let Some(chunk) = hub.escrow.next_chunk() {
-        round(&mut hub, 4 + chunks.len() as u64);
-        chunks.push(chunk);
+    let mut saved = Saved::default();
+    saved.begin(&mut hub, true);
+    let mut chunks = 0;
+    while saved.step(&mut hub).is_some() {
+        round(&mut hub, 4 + chunks);
+        chunks += 1;
     }
-    let (mut twin, _) = restore(&chunks).unwrap();
-    (0..chunks.len() as u64).for_each(|n| round(&mut twin, 4 + n));
-    assert!(chunks.len() > 10);
+    let (mut twin, _) = restore(&saved.chunks(), false).unwrap();
+    (0..chunks).for_each(|n| round(&mut twin, 4 + n));
+    assert!(chunks > 10);
     assert_eq!((twin.seal(0), twin.escrow.head()), (hub.seal(0), hub.escrow.head()));
 }

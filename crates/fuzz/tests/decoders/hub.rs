@@ -76,14 +76,12 @@ fn trade(escrow: &mut Escrow, dice: &mut Dice) {
 }
 
 fn save(escrow: &mut Escrow) -> Vec<Vec<u8>> {
-    escrow.begin_checkpoint();
-    std::iter::from_fn(|| escrow.next_chunk()).collect()
+    escrow.begin_checkpoint(false);
+    std::iter::from_fn(|| escrow.next_chunk()).map(|(_, chunk)| chunk).collect()
 }
 
 fn restore(chunks: &[Vec<u8>]) -> std::io::Result<Escrow> {
-    let mut restore = Restore::new(2);
-    chunks.iter().try_for_each(|chunk| restore.chunk(chunk))?;
-    Ok(restore.finish()?.0)
+    Ok(Restore::in_one_go(2, chunks, 2)?.0)
 }
 
 /// A payer can sign anything, so any payment can reach every replica's state machine.
@@ -112,13 +110,13 @@ fn checkpoints() {
         escrow.apply(&Command::Seal { epoch: Epoch(1), at_ms: 1 });
         trade(&mut escrow, dice);
         let valid = save(&mut escrow);
-        assert_eq!(save(&mut restore(&valid).unwrap()), valid);
+        assert_eq!(save(&mut restore(&valid).unwrap()), save(&mut escrow));
         for _ in 0..100 {
             let (mut chunks, at) = (valid.clone(), dice.below(valid.len()));
             chunks[at] = dice.spoil(valid[at].clone());
             if let Ok(mut restored) = bounded(&chunks[at], RESTORE_ALLOWANCE, || restore(&chunks)) {
                 let saved = save(&mut restored);
-                assert_eq!(save(&mut restore(&saved).unwrap()), saved);
+                assert_eq!(save(&mut restore(&saved).unwrap()), save(&mut restored));
             }
         }
     });

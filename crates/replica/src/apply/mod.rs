@@ -19,7 +19,7 @@ use openraft::{
 };
 use tokio::sync::{mpsc, oneshot};
 
-use self::worker::Job;
+use self::worker::{Begun, Job};
 pub use self::worker::{Peek, Progress, Worker};
 use crate::{
     checkpoint::{CHUNKS_AHEAD, Checkpoint, Checkpoints, Chunks, Header},
@@ -43,15 +43,10 @@ pub struct Applier {
 pub struct Jobs(mpsc::Receiver<Job>);
 
 impl Applier {
-    /// The worker's first job will be to restore the current checkpoint, if there is one.
+    /// The machine must have restored the current checkpoint, if there is one.
     pub fn new(checkpoints: Arc<Checkpoints>) -> (Self, Jobs) {
         let (jobs, queue) = mpsc::channel(JOBS_WAITING);
-        let mut meta = SnapshotMetaOf::<Types>::default();
-        if let Some(checkpoint) = checkpoints.current() {
-            meta = checkpoint.snapshot().meta;
-            let queued = jobs.try_send(Job::Restore(checkpoint, oneshot::channel().0));
-            assert!(queued.is_ok(), "a new queue has room");
-        }
+        let meta = checkpoints.current().map(|it| it.snapshot().meta).unwrap_or_default();
         let (last, members) = (meta.last_log_id, meta.last_membership);
         (Self { jobs, checkpoints, last, members }, Jobs(queue))
     }
@@ -91,7 +86,7 @@ impl RaftStateMachine<Types> for Applier {
 
     async fn get_snapshot_builder(&mut self) -> Builder {
         let (chunks, from_machine) = mpsc::channel(CHUNKS_AHEAD);
-        let (reply, sessions) = oneshot::channel();
+        let (reply, begun) = oneshot::channel();
         // If the worker is gone, the builder finds out.
         let _ = self.jobs.send(Job::Checkpoint(reply, chunks)).await;
         let header = Header {
@@ -100,7 +95,7 @@ impl RaftStateMachine<Types> for Applier {
             members_since: self.members.log_id().map(Into::into),
             sessions: Sessions::default(),
         };
-        let parts = Some((header, sessions, from_machine));
+        let parts = Some((header, begun, from_machine));
         Builder { checkpoints: self.checkpoints.clone(), parts }
     }
 
@@ -124,17 +119,20 @@ impl RaftStateMachine<Types> for Applier {
 
 pub struct Builder {
     checkpoints: Arc<Checkpoints>,
-    parts: Option<(Header, oneshot::Receiver<Sessions>, Chunks)>,
+    parts: Option<(Header, oneshot::Receiver<Begun>, Chunks)>,
 }
 
 impl RaftSnapshotBuilder<Types> for Builder {
     type SnapshotData = Arc<Checkpoint>;
 
     async fn build_snapshot(&mut self) -> io::Result<Snapshot> {
-        let (header, sessions, chunks) = self.parts.take().expect("a builder is used once");
+        let (header, begun, chunks) = self.parts.take().expect("a builder is used once");
         self.checkpoints.is_building.store(true, Ordering::Relaxed);
-        let header = Header { sessions: sessions.await.map_err(|_| stopping())?, ..header };
-        let saved = self.checkpoints.save(header, chunks).await?;
+        let Begun { sessions, kept, on_saved } = begun.await.map_err(|_| stopping())?;
+        let saved = self.checkpoints.save(Header { sessions, ..header }, kept, chunks).await?;
+        if let Some(saved) = &saved {
+            let _ = on_saved.send(saved.clone());
+        }
         self.checkpoints.is_building.store(false, Ordering::Relaxed);
         // Ours is abandoned only for one that the leader sent, which then stands in for it.
         let checkpoint = saved.or_else(|| self.checkpoints.current()).ok_or_else(stopping)?;

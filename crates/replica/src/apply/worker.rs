@@ -4,13 +4,14 @@
 use std::{collections::VecDeque, io, ops::Range, sync::Arc};
 
 use bytes::Bytes;
+use meterline_host::note_rare;
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot, watch};
 
 use super::Jobs;
 use crate::{
-    Error, MAX_CHUNK_BYTES, Machine,
-    checkpoint::Checkpoint,
+    MAX_CHUNK_BYTES, Machine,
+    checkpoint::{Checkpoint, ChunkSender, Layers},
     lanes::{Item, Lanes, Sessions},
     log::Log,
 };
@@ -21,7 +22,6 @@ const DIGESTS_KEPT: usize = 16_384;
 const PEEKS_AT_ONCE: usize = 64;
 
 pub type Peek<M> = Box<dyn FnOnce(&M) + Send>;
-type ChunkSender = mpsc::Sender<Option<Bytes>>;
 
 pub enum Job {
     /// The entries up to `last` are committed. Those with batches are all within `batches`.
@@ -29,8 +29,17 @@ pub enum Job {
         batches: Range<u64>,
         last: u64,
     },
-    Checkpoint(oneshot::Sender<Sessions>, ChunkSender),
+    Checkpoint(oneshot::Sender<Begun>, ChunkSender),
     Restore(Arc<Checkpoint>, oneshot::Sender<()>),
+}
+
+/// A checkpoint that the machine has begun.
+pub struct Begun {
+    pub sessions: Sessions,
+    /// The layers that it shares with the one before.
+    pub kept: Layers,
+    /// Takes the checkpoint once it is durable, so that the next one can share its layers.
+    pub on_saved: oneshot::Sender<Arc<Checkpoint>>,
 }
 
 /// How far the machine has come, for other threads to see.
@@ -81,6 +90,9 @@ pub struct Worker<M: Machine> {
     peeks: mpsc::Receiver<Peek<M>>,
     /// Where the checkpoint under way is going.
     chunks: Option<ChunkSender>,
+    /// The last checkpoint that the machine began or restored, once it is durable. The machine
+    /// tracks its changes since that one, which need not be the newest on disk.
+    last_checkpoint: oneshot::Receiver<Arc<Checkpoint>>,
 }
 
 impl<M: Machine> Worker<M> {
@@ -91,7 +103,27 @@ impl<M: Machine> Worker<M> {
         progress: Arc<Progress>,
         peeks: mpsc::Receiver<Peek<M>>,
     ) -> Self {
-        Self { machine, sessions: Sessions::default(), log, lanes, progress, peeks, chunks: None }
+        Self {
+            machine,
+            sessions: Sessions::default(),
+            log,
+            lanes,
+            progress,
+            peeks,
+            chunks: None,
+            last_checkpoint: oneshot::channel().1,
+        }
+    }
+
+    /// Carries on from a checkpoint that the machine has just restored.
+    pub fn resume_from(&mut self, checkpoint: Arc<Checkpoint>) {
+        self.chunks = None;
+        self.sessions = checkpoint.header.sessions.clone();
+        self.follow_session();
+        self.progress.digests.lock().clear();
+        let last = checkpoint.header.last.map_or(0, |last| last.index);
+        self.progress.advance(last, self.machine.digest());
+        let _ = self.expect_checkpoint().send(checkpoint);
     }
 
     pub async fn run(&mut self, Jobs(jobs): &mut Jobs) -> io::Result<()> {
@@ -124,12 +156,12 @@ impl<M: Machine> Worker<M> {
                 self.progress.advance(last, self.machine.digest());
             }
             Job::Checkpoint(reply, chunks) => {
-                self.machine.begin_checkpoint();
                 self.chunks = Some(chunks);
-                let _ = reply.send(self.sessions.clone());
+                let _ = reply.send(self.begin_checkpoint());
             }
             Job::Restore(checkpoint, reply) => {
-                self.restore(&checkpoint)?;
+                checkpoint.restore(&mut self.machine).await?;
+                self.resume_from(checkpoint);
                 let _ = reply.send(());
             }
         }
@@ -157,21 +189,20 @@ impl<M: Machine> Worker<M> {
         Ok(())
     }
 
-    fn restore(&mut self, checkpoint: &Checkpoint) -> io::Result<()> {
-        self.machine.begin_restore();
-        let mut reader = checkpoint.reader();
-        while let Some(chunk) = reader.chunk()? {
-            let restored = self.machine.restore_chunk(&chunk);
-            restored.map_err(|error| io::Error::other(Error::Incompatible(error.to_string())))?;
-        }
-        self.machine.finish_restore();
-        self.chunks = None;
-        self.sessions = checkpoint.header.sessions.clone();
-        self.follow_session();
-        self.progress.digests.lock().clear();
-        let last = checkpoint.header.last.map_or(0, |last| last.index);
-        self.progress.advance(last, self.machine.digest());
-        Ok(())
+    fn begin_checkpoint(&mut self) -> Begun {
+        let last = self.last_checkpoint.try_recv().ok().filter(|last| !last.is_damaged());
+        let labels = self.machine.begin_checkpoint(last.is_some());
+        let mut kept = last.map(|last| last.layers.clone()).unwrap_or_default();
+        kept.retain(|label, _| labels.contains(label));
+        assert_eq!(kept.len(), labels.len(), "the machine keeps a layer that it never saved");
+        note_rare(if kept.is_empty() { "whole-checkpoint" } else { "incremental-checkpoint" });
+        Begun { sessions: self.sessions.clone(), kept, on_saved: self.expect_checkpoint() }
+    }
+
+    fn expect_checkpoint(&mut self) -> oneshot::Sender<Arc<Checkpoint>> {
+        let (sender, receiver) = oneshot::channel();
+        self.last_checkpoint = receiver;
+        sender
     }
 
     fn follow_session(&self) {
@@ -192,9 +223,9 @@ impl<M: Machine> Worker<M> {
     fn send_chunk(&mut self) {
         let Some(Ok(place)) = self.chunks.as_ref().map(ChunkSender::try_reserve) else { return };
         let chunk = self.machine.next_chunk();
-        assert!(chunk.as_ref().is_none_or(|chunk| chunk.len() <= MAX_CHUNK_BYTES));
+        assert!(chunk.as_ref().is_none_or(|(_, chunk)| chunk.len() <= MAX_CHUNK_BYTES));
         let is_end = chunk.is_none();
-        place.send(chunk.map(Bytes::from));
+        place.send(chunk.map(|(label, chunk)| (label, chunk.into())));
         if is_end {
             self.chunks = None;
         }

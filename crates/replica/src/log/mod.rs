@@ -20,7 +20,7 @@ use meterline_host::{File, Host, Priority};
 use parking_lot::{Mutex, MutexGuard};
 use tokio::{
     sync::{mpsc, oneshot, watch},
-    time::Instant,
+    time::{Instant, sleep},
 };
 
 pub use self::{
@@ -85,6 +85,11 @@ struct State {
     /// Followers that still need entries below this index are to be sent a checkpoint instead.
     wanted_from: u64,
     is_storing_vote: bool,
+    /// The number of the segment that is being written, and how much of it is synced.
+    synced_end: (u64, u64),
+    /// The newest segment in which the scrub has found damage, and an index above all its entries.
+    damaged_segment: Option<u64>,
+    damaged_below: u64,
 }
 
 /// Writes a new group's log: one entry, which lists the members.
@@ -126,6 +131,9 @@ impl Log {
                 meter: Meter::default(),
                 wanted_from: 0,
                 is_storing_vote: false,
+                synced_end: (number, 0),
+                damaged_segment: None,
+                damaged_below: 0,
             }),
             // Whoever led before the restart must prove that it still does.
             vote: watch::Sender::new(vote.map(|ballot| ballot.vote(false))),
@@ -225,6 +233,32 @@ impl Log {
 
     pub fn want_from(&self, index: u64) {
         self.shared.state.lock().wanted_from = index;
+    }
+
+    /// The number of the segment that is being written, and how much of it is synced.
+    pub fn synced_end(&self) -> (u64, u64) {
+        self.shared.state.lock().synced_end
+    }
+
+    /// The entries below this index are to be purged as soon as a checkpoint can cover them.
+    pub fn damaged_below(&self) -> u64 {
+        self.shared.state.lock().damaged_below
+    }
+
+    /// Has the writer leave a damaged segment, and then asks for its entries to be purged.
+    pub async fn give_up_segment(&self, number: u64) -> io::Result<()> {
+        {
+            let mut state = self.shared.state.lock();
+            state.damaged_segment = state.damaged_segment.max(Some(number));
+        }
+        // The writer moves on at its first sync at which the next segment is ready.
+        while self.synced_end().0 <= number {
+            self.flush().await?;
+            sleep(Duration::from_millis(10)).await;
+        }
+        let mut state = self.shared.state.lock();
+        state.damaged_below = next_index(state.index.last());
+        Ok(())
     }
 
     pub async fn store_vote(&self, vote: Vote) -> io::Result<()> {

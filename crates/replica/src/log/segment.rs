@@ -41,6 +41,13 @@ pub struct Segment {
     pub file: Arc<dyn File>,
 }
 
+/// A segment whose entries are all in a checkpoint.
+pub struct Purged {
+    pub segment: Arc<Segment>,
+    /// False if its file may have a bad sector.
+    pub is_reusable: bool,
+}
+
 pub fn name(number: u64, salt: u64) -> String {
     format!("{PREFIX}{number:012}-{salt:016x}")
 }
@@ -82,7 +89,7 @@ pub async fn supply(
     host: Host,
     mut number: u64,
     ready: mpsc::Sender<Segment>,
-    mut purged: mpsc::UnboundedReceiver<Arc<Segment>>,
+    mut purged: mpsc::UnboundedReceiver<Purged>,
 ) -> io::Result<()> {
     let mut spares = Vec::new();
     loop {
@@ -92,7 +99,7 @@ pub async fn supply(
                 number += 1;
                 place.send(Segment::prepare(&host, number, spares.pop()).await?);
             }
-            Some(segment) = purged.recv() => retire(&*host.disk, segment, &mut spares).await?,
+            Some(old) = purged.recv() => retire(&*host.disk, old, &mut spares).await?,
             else => return Ok(()),
         }
     }
@@ -100,10 +107,10 @@ pub async fn supply(
 
 async fn retire(
     disk: &dyn Disk,
-    segment: Arc<Segment>,
+    Purged { segment, is_reusable }: Purged,
     spares: &mut Vec<String>,
 ) -> io::Result<()> {
-    if spares.len() < MAX_SPARES {
+    if is_reusable && spares.len() < MAX_SPARES {
         let spare = format!("{SPARE_PREFIX}{:012}", segment.number);
         disk.rename(&segment.name(), &spare)?;
         spares.push(spare);

@@ -13,7 +13,7 @@ use tokio::{
 use super::{
     Shared,
     index::Place,
-    segment::{self, Record, Segment},
+    segment::{self, Purged, Record, Segment},
     witness::LogEnd,
 };
 use crate::{
@@ -47,7 +47,7 @@ pub struct Writer {
     pub cache_bytes: u64,
     pub group_bytes: usize,
     pub ready: mpsc::Receiver<Segment>,
-    pub retire: mpsc::UnboundedSender<Arc<Segment>>,
+    pub retire: mpsc::UnboundedSender<Purged>,
     pub full: VecDeque<Filled>,
     pub current: Filled,
     /// Where `buffer` goes in the current segment.
@@ -99,8 +99,10 @@ impl Writer {
         let bytes = self.offset + self.buffer.len() as u64;
         let end = LogEnd { segment: self.current.segment.salt, bytes };
         // If the next segment is not ready, this one grows on: commits never wait for it.
-        let is_full = bytes >= self.segment_bytes;
-        let successor = if is_full { self.ready.try_recv().ok() } else { None };
+        let damaged_segment = self.shared.state.lock().damaged_segment;
+        let is_done =
+            bytes >= self.segment_bytes || Some(self.current.segment.number) <= damaged_segment;
+        let successor = if is_done { self.ready.try_recv().ok() } else { None };
         if successor.is_some() {
             self.add(&Record::End, &[]);
         }
@@ -113,9 +115,14 @@ impl Writer {
         self.shared.witness.lock().update(|witness| witness.synced(end, next_segment))?;
         waiting.into_iter().for_each(|on_synced| on_synced());
 
-        self.publish(places, last);
+        let synced_end = match &successor {
+            Some(next) => (next.number, 0),
+            None => (self.current.segment.number, bytes),
+        };
+        self.publish(places, last, synced_end);
         while let Some(old) = self.full.pop_front_if(|old| old.below <= next_index(self.purged)) {
-            let _ = self.retire.send(old.segment);
+            let is_reusable = Some(old.segment.number) > damaged_segment;
+            let _ = self.retire.send(Purged { segment: old.segment, is_reusable });
         }
         if let Some(segment) = successor {
             let fresh = Filled { segment: Arc::new(segment), below: 0 };
@@ -125,8 +132,14 @@ impl Writer {
         Ok(())
     }
 
-    fn publish(&self, places: Vec<(Position, Place)>, last: Option<Position>) {
+    fn publish(
+        &self,
+        places: Vec<(Position, Place)>,
+        last: Option<Position>,
+        synced_end: (u64, u64),
+    ) {
         let mut state = self.shared.state.lock();
+        state.synced_end = synced_end;
         state.meter.end(Instant::now());
         places.into_iter().for_each(|(position, place)| state.index.written(position, place));
         state.index.evict(self.cache_bytes);

@@ -29,7 +29,7 @@ pub struct Hello {
 }
 
 impl Hello {
-    pub const VERSION: u8 = 11;
+    pub const VERSION: u8 = 12;
     pub const BYTES: usize = 12;
 }
 

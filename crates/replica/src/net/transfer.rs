@@ -1,36 +1,45 @@
 //! Both ends of the link that carries a checkpoint, a chunk at a time from disk to disk.
-//! The receiver writes at its configured pace, and the sender yields to the group's commits.
+//! The sender yields to the group's commits.
+//!
+//! The sender offers its manifest, and the receiver says how much of each layer it has already. So
+//! a transfer resumes after a break, even if the sender has made a newer checkpoint meanwhile: the
+//! two share their large layers.
 
-use std::{io, pin::pin, sync::Arc};
+use std::{collections::BTreeMap, io, pin::pin, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tokio::{sync::mpsc, time::timeout};
+use tokio::time::timeout;
 
 use super::{Link, Network, Purpose, message::WireVote, within};
 use crate::{
     ReplicaId, Tuning,
-    checkpoint::{CHUNKS_AHEAD, Checkpoint, Header},
+    checkpoint::{Checkpoint, Manifest, Receiving},
+    error::invalid,
     node::Node,
     raft::{Ballot, Raft, Vote, next_index},
     threads::stopping,
 };
 
-/// What follows the leader's ballot and the header.
+/// What follows the leader's ballot and the manifest.
 #[derive(BorshSerialize, BorshDeserialize)]
 enum Sent {
     /// Followed by its bytes.
-    Chunk,
+    Chunk {
+        label: u64,
+    },
     End,
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
 enum Answer {
+    /// By label, how many bytes of each layer the receiver has.
+    Holds(BTreeMap<u64, u64>),
     /// Restoring gigabytes takes long, and must not look like a dead link.
     Working,
     Done(WireVote),
 }
 
-/// Starting over is costly, so this link is given longer than others.
+/// Both ends wait for their disks, so this link is given longer than others.
 fn patience(tuning: &Tuning) -> std::time::Duration {
     tuning.patience() * 5
 }
@@ -46,16 +55,23 @@ pub async fn send(
     let patience = patience(&peers.config.tuning);
     let Link { mut reader, mut writer } = peers.dial(peer, Purpose::Checkpoint).await?;
     peers.checkpoints_sent.lock().insert(peer, next_index(checkpoint.header.last));
-    within(patience, writer.send(&(Ballot::of(&vote), &checkpoint.header), &[])).await?;
-    let mut file = checkpoint.reader();
-    loop {
-        let read = disk.reader.run(async move { Ok((file.chunk()?, file)) }).await;
-        let (chunk, rest) = disk.alarm.check(read)?;
-        let Some(chunk) = chunk else { break };
-        let bytes = chunk.len();
-        within(patience, writer.send(&Sent::Chunk, &[chunk])).await?;
-        peers.rest(peer, bytes).await;
-        file = rest;
+    within(patience, writer.send(&(Ballot::of(&vote), checkpoint.manifest()), &[])).await?;
+    let held = match within(patience, reader.receive()).await?.0 {
+        Answer::Holds(held) => held,
+        Answer::Done(vote) => return Ok(vote.into()),
+        Answer::Working => return Err(invalid("a checkpoint's receiver answered out of turn")),
+    };
+    for (&label, layer) in &checkpoint.layers {
+        let mut offset = held.get(&label).copied().unwrap_or(0);
+        while offset < layer.bytes() {
+            // If the layer is damaged, the monitor has a new checkpoint made for the next attempt.
+            let layer = layer.clone();
+            let (chunk, next) = disk.reader.run(async move { layer.chunk_at(offset) }).await?;
+            let bytes = chunk.len();
+            within(patience, writer.send(&Sent::Chunk { label }, &[chunk])).await?;
+            peers.rest(peer, bytes).await;
+            offset = next;
+        }
     }
     within(patience, writer.send(&Sent::End, &[])).await?;
     loop {
@@ -68,23 +84,29 @@ pub async fn send(
 pub async fn receive(node: &Node, raft: &Raft, link: Link) -> io::Result<()> {
     let Link { mut reader, mut writer } = link;
     let tuning = &node.config.tuning;
-    let ((leader, header), _): ((Ballot, Header), _) =
+    let ((leader, manifest), _): ((Ballot, Manifest), _) =
         within(patience(tuning), reader.receive()).await?;
-    tracing::info!(leader = %leader.candidate, "receiving a checkpoint");
+    // Raft would refuse a deposed leader too, but only after it had displaced its successor's transfer.
+    let ours = *node.log.votes().borrow();
+    if let Some(ours) = ours.filter(|ours| Ballot::of(ours) > leader) {
+        return writer.send(&Answer::Done(ours.into()), &[]).await;
+    }
+    let Receiving { held, chunks, saved } = node.checkpoints.receive(manifest);
+    let held = held.await.map_err(|_| stopping())?;
+    let resumed_bytes: u64 = held.values().sum();
+    tracing::info!(leader = %leader.candidate, resumed_bytes, "receiving a checkpoint");
     meterline_host::note_rare("checkpoint-received");
-    let (chunks, to_disk) = mpsc::channel(CHUNKS_AHEAD);
-    let read = async move {
-        loop {
-            let chunk = match within(patience(tuning), reader.receive()).await? {
-                (Sent::Chunk, chunk) => Some(chunk),
-                (Sent::End, _) => return chunks.send(None).await.map_err(|_| stopping()),
-            };
-            chunks.send(chunk).await.map_err(|_| stopping())?;
+    writer.send(&Answer::Holds(held), &[]).await?;
+
+    let given_up = || io::Error::other("the transfer was displaced, or its chunks did not fit");
+    let mut install = pin!(async move {
+        while let (Sent::Chunk { label }, chunk) =
+            within(patience(tuning), reader.receive()).await?
+        {
+            chunks.send(Some((label, chunk))).await.map_err(|_| given_up())?;
         }
-    };
-    let mut install = pin!(async {
-        let ((), saved) = tokio::try_join!(biased; read, node.checkpoints.save(header, to_disk))?;
-        let snapshot = saved.ok_or_else(stopping)?.snapshot();
+        drop(chunks);
+        let snapshot = saved.await.map_err(|_| given_up())?.snapshot();
         raft.install_full_snapshot(leader.vote(true), snapshot).await.map_err(|_| stopping())
     });
     loop {

@@ -19,6 +19,7 @@ use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 #[derive(Default)]
 pub struct Faults {
     pub slow_disk: AtomicBool,
+    pub slow_writes: AtomicBool,
     pub hung_disk: AtomicBool,
     pub full_disk: AtomicBool,
     pub failing_sync: AtomicBool,
@@ -151,6 +152,9 @@ impl File for Faulty<Arc<dyn File>> {
     }
 
     fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
+        if self.1.slow_writes.load(Relaxed) {
+            std::thread::sleep(Duration::from_millis(100));
+        }
         if self.1.full_disk.load(Relaxed) {
             self.0.write_at(&bytes[..bytes.len().min(20)], offset)?;
             return Err(io::ErrorKind::StorageFull.into());

@@ -1,6 +1,7 @@
 //! A machine that remembers every command, so that a test can see any loss, repeat or reordering.
 
 use std::{
+    collections::BTreeSet,
     io,
     ops::Range,
     sync::{
@@ -10,9 +11,11 @@ use std::{
 };
 
 use bytes::Bytes;
-use meterline_replica::Machine;
+use meterline_replica::{ChunkReader, Machine};
 
 const COMMANDS_PER_CHUNK: usize = 100;
+/// A checkpoint keeps the oldest layers of the last one, up to this many.
+const LAYERS_KEPT: usize = 3;
 
 /// Command number `count` of one `writer`.
 pub fn command(writer: u32, count: u32) -> Bytes {
@@ -26,6 +29,8 @@ pub struct Tape<const CHECKS: bool = true> {
     ids: Vec<u64>,
     digest: u64,
     saving: Range<usize>,
+    /// Where each layer of the last checkpoint ends, which is also its label.
+    layer_ends: Vec<usize>,
     /// Makes it get the next command wrong, like bad memory.
     pub glitch: Arc<AtomicBool>,
 }
@@ -64,23 +69,35 @@ impl<const CHECKS: bool> Machine for Tape<CHECKS> {
         self.digest
     }
 
-    fn begin_checkpoint(&mut self) {
-        self.saving = 0..self.ids.len();
+    fn begin_checkpoint(&mut self, may_keep: bool) -> BTreeSet<u64> {
+        self.layer_ends.truncate(if may_keep { LAYERS_KEPT } else { 0 });
+        let kept = self.layer_ends.iter().map(|end| *end as u64).collect();
+        self.saving = self.layer_ends.last().copied().unwrap_or(0)..self.ids.len();
+        if !self.saving.is_empty() {
+            self.layer_ends.push(self.saving.end);
+        }
+        kept
     }
 
-    fn next_chunk(&mut self) -> Option<Vec<u8>> {
+    /// A chunk is its layer's label, and then some ids.
+    fn next_chunk(&mut self) -> Option<(u64, Vec<u8>)> {
+        if self.saving.is_empty() {
+            return None;
+        }
+        let label = self.saving.end as u64;
         let ids = self.saving.by_ref().take(COMMANDS_PER_CHUNK).map(|at| self.ids[at]);
-        Some(ids.flat_map(u64::to_le_bytes).collect::<Vec<_>>()).filter(|chunk| !chunk.is_empty())
+        Some((label, [label].into_iter().chain(ids).flat_map(u64::to_le_bytes).collect()))
     }
 
-    fn begin_restore(&mut self) {
-        *self = Self { glitch: self.glitch.clone(), ..Self::default() };
-    }
-
-    fn restore_chunk(&mut self, chunk: &[u8]) -> io::Result<()> {
-        chunk.as_chunks().0.iter().for_each(|id| self.push(u64::from_le_bytes(*id)));
+    async fn restore(&mut self, chunks: ChunkReader) -> io::Result<()> {
+        let mut tape = Self { glitch: self.glitch.clone(), ..Self::default() };
+        while let Some(chunk) = chunks.next_chunk()? {
+            let mut words = chunk.as_chunks().0.iter().map(|word| u64::from_le_bytes(*word));
+            tape.layer_ends.push(words.next().unwrap() as usize);
+            words.for_each(|id| tape.push(id));
+        }
+        tape.layer_ends.dedup();
+        *self = tape;
         Ok(())
     }
-
-    fn finish_restore(&mut self) {}
 }

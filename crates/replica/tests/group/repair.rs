@@ -21,7 +21,7 @@ pub fn flip(file: &Path, offset: usize) {
 }
 
 /// Writes on until `holder` has purged all the log that it has now. Returns the new count.
-async fn write_past_a_purge(group: &Group, holder: usize, mut written: u32) -> u32 {
+pub async fn write_past_a_purge(group: &Group, holder: usize, mut written: u32) -> u32 {
     let newest = group.files(holder, "log-").pop().unwrap();
     until("a purge", async || {
         group.write(holder, 1, written..written + 50).await;
@@ -33,10 +33,11 @@ async fn write_past_a_purge(group: &Group, holder: usize, mut written: u32) -> u
 
 #[tokio::test]
 async fn a_replica_repairs_itself_whatever_became_of_its_disk() {
-    let harms: [fn(&Group, usize); 6] = [
+    let harms: [fn(&Group, usize); 7] = [
         Group::wipe,
         Group::rewind,
-        |group, id| flip(&group.files(id, "checkpoint")[0], 200),
+        |group, id| flip(&group.files(id, "checkpoint")[0], 50),
+        |group, id| group.files(id, "checkpoint-").iter().for_each(|layer| flip(layer, 15)),
         |group, id| fs::remove_file(&group.files(id, "checkpoint")[0]).unwrap(),
         |group, id| flip(&group.files(id, "log-")[0], 20),
         |group, id| group.files(id, "log-").iter().for_each(|file| fs::remove_file(file).unwrap()),
@@ -68,7 +69,7 @@ fn contents(group: &Group, id: usize) -> Vec<Vec<u8>> {
 
 #[tokio::test]
 async fn damage_on_every_replica_erases_nothing_and_an_operator_can_undo_it() {
-    for (prefix, offset) in [("checkpoint", 200), ("log-", 20)] {
+    for (prefix, offset) in [("checkpoint", 50), ("checkpoint-", 15), ("log-", 20)] {
         let mut group = Group::serving(3).await;
         let mut written = 0;
         for id in group.all() {
@@ -77,7 +78,9 @@ async fn damage_on_every_replica_erases_nothing_and_an_operator_can_undo_it() {
         group.kill(group.all()).await;
         for id in group.all() {
             group.back_up(id);
-            flip(&group.files(id, prefix)[0], offset);
+            // A kill can leave behind a layer that is not in use, so all layers are damaged.
+            let count = if prefix == "checkpoint-" { usize::MAX } else { 1 };
+            group.files(id, prefix).iter().take(count).for_each(|file| flip(file, offset));
             let state = [group.files(id, "checkpoint"), group.files(id, "log-")].concat();
             let before: Vec<_> = state.iter().map(|file| fs::read(file).unwrap()).collect();
             // The second start must not replace or remove what the first one set aside.
@@ -295,9 +298,10 @@ async fn a_group_that_lost_most_of_its_disks_waits_for_an_operator() {
 
 #[tokio::test]
 async fn a_group_of_one_refuses_to_start_from_a_damaged_disk() {
-    let harms: [fn(&Group); 3] = [
+    let harms: [fn(&Group); 4] = [
         |group| group.wipe(0),
-        |group| flip(&group.files(0, "checkpoint")[0], 200),
+        |group| flip(&group.files(0, "checkpoint")[0], 50),
+        |group| group.files(0, "checkpoint-").iter().for_each(|layer| flip(layer, 15)),
         |group| flip(&group.files(0, "log-")[0], 20),
     ];
     let mut group = Group::serving(1).await;

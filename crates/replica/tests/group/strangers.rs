@@ -9,8 +9,8 @@ use tokio::{
 
 use crate::harness::{Group, soon};
 
-/// Version 11, for calls, link 0, stream 0 of 1.
-const HELLO: [u8; 12] = [11, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 1];
+/// Version 12, for calls, link 0, stream 0 of 1.
+const HELLO: [u8; 12] = [12, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 1];
 const POLL: [u8; 5] = [1, 0, 0, 0, 0];
 
 /// Whether replica 0 answers, rather than hanging up.

@@ -90,8 +90,10 @@ impl Nemesis {
         }
         let due: Vec<_> = self.coming.extract_if(.., |strike| strike.from <= now).collect();
         for mut strike in due {
-            if matches!(strike.harm, Harm::Wipe | Harm::Rewind | Harm::Corrupt | Harm::Unreadable)
-                && !self.may_damage(strike)
+            if matches!(
+                strike.harm,
+                Harm::Wipe | Harm::Rewind | Harm::Corrupt | Harm::Unreadable | Harm::Rot
+            ) && !self.may_damage(strike)
             {
                 strike.harm = Harm::PowerLoss;
             }
@@ -132,14 +134,17 @@ impl Nemesis {
         self.coming.extend(strikes.filter(|strike| strike.from < calm_at));
     }
 
-    fn may_damage(&mut self, Strike { group, replica, from, .. }: Strike) -> bool {
+    fn may_damage(&mut self, Strike { group, replica, from, until, harm, .. }: Strike) -> bool {
         let lookout = &self.lookout;
         self.damaged
             .retain(|&(group, replica), at| lookout.sighting(group, replica).served <= Some(*at));
         let others = self.damaged.keys().filter(|other| other.0 == group && other.1 != replica);
         let may = others.count() < self.settings.replicas(group) / 2;
         if may {
-            self.damaged.insert((group, replica), from + self.settings.tick);
+            // A replica with rot goes on serving, which proves nothing until it has started again.
+            let restarts_at = if harm == Harm::Rot { until } else { from };
+            let at = self.damaged.entry((group, replica)).or_default();
+            *at = (*at).max(restarts_at + self.settings.tick);
         }
         may
     }
@@ -161,6 +166,7 @@ impl Nemesis {
             Harm::Rewind => drive.replace(self.backups[&id].clone()),
             Harm::Corrupt => (0..self.dice.roll(1..=4)).for_each(|_| drive.flip_byte()),
             Harm::Unreadable => drive.break_sector(),
+            Harm::Rot => (0..self.dice.roll(1..=8)).for_each(|_| drive.rot()),
             Harm::Reset => world.network.lock().reset(id, self.dice.pick(&[0.3, 1.0])),
             Harm::HungCalls => world.network.lock().lose_calls(id),
             Harm::StallThread => {
@@ -181,6 +187,9 @@ impl Nemesis {
     }
 
     fn end(&mut self, strike: Strike, world: &mut World, fleet: &mut Fleet) {
+        if strike.harm == Harm::Rot {
+            world.kill(fleet.node(strike.group, strike.replica).machine);
+        }
         if strike.harm == Harm::Fuse {
             world.machine(fleet.node(strike.group, strike.replica).machine).drive.light_fuse(None);
         }

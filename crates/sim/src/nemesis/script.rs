@@ -53,6 +53,8 @@ pub enum Harm {
     HungCalls,
     /// One kind of its threads stands still.
     StallThread,
+    /// Files are spoilt while the replica runs. It is killed later, so the scrub may be in time or not.
+    Rot,
 }
 
 use Harm::*;

@@ -194,6 +194,7 @@ fn tuning(dice: &mut Dice) -> Tuning {
         cache_bytes: dice.pick(&[0, 4 << 10, 1 << 20]),
         checkpoint_floor_bytes: dice.pick(&[1 << 10, 8 << 10, 1 << 20]),
         checkpoint_bytes_per_s: dice.pick(&[32 << 10, 256 << 20]),
+        scrub_interval_ms: dice.pick(&[100, 100, 500, 3_600_000]),
         ..Tuning::default()
     }
 }

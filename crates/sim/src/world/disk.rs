@@ -217,6 +217,17 @@ impl Drive {
         });
     }
 
+    /// Spoils a byte under a running program, which may stop if it comes to need that byte.
+    pub fn rot(&self) {
+        let is_unreadable = self.0.lock().dice.chance(0.3);
+        if is_unreadable {
+            self.break_sector()
+        } else {
+            self.flip_byte()
+        }
+        self.0.lock().failed_a_call = true;
+    }
+
     /// Makes every read of one byte of one file fail from now on.
     pub fn break_sector(&self) {
         self.spoil_a_byte(|inode, place, _| inode.bad_sector = Some(place));

@@ -165,12 +165,9 @@ impl Hub {
 
     /// Restarts from a checkpoint, and from then on offers unchanged leaves too.
     pub fn restart(&mut self) {
-        let mut restore = Restore::new(2);
-        self.escrow.begin_checkpoint();
-        while let Some(chunk) = self.escrow.next_chunk() {
-            restore.chunk(&chunk).unwrap();
-        }
-        let (escrow, sealed) = restore.finish().unwrap();
+        self.escrow.begin_checkpoint(false);
+        let chunks = std::iter::from_fn(|| self.escrow.next_chunk()).map(|(_, chunk)| chunk);
+        let (escrow, sealed) = Restore::in_one_go(2, &Vec::from_iter(chunks), 1).unwrap();
         self.escrow = escrow;
         self.sealed = self.sealed.take().map(|(root, _)| (root, sealed));
     }

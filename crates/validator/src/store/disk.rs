@@ -65,7 +65,7 @@ async fn write(disk: Arc<dyn Disk>, name: String, bytes: Bytes) -> io::Result<()
     file.write_at(&bytes, 0)?;
     file.sync().await?;
     // A later read must show what is on the device, since its purpose is to find damage.
-    file.uncache();
+    file.uncache(bytes.len() as u64);
     disk.rename(&temporary, &name)?;
     disk.sync().await
 }

@@ -146,8 +146,8 @@ impl host::File for File {
         journal.clear()
     }
 
-    fn uncache(&self) {
-        self.inner.uncache();
+    fn uncache(&self, bytes: u64) {
+        self.inner.uncache(bytes);
     }
 }
 

@@ -139,7 +139,7 @@ pub fn lose_unsynced(data: &Path) -> io::Result<()> {
         shadow.journal(inode)?.undo(&file)?;
         // The kernel drops only clean pages.
         file.sync_data()?;
-        meterline_host::File::uncache(&file);
+        meterline_host::File::uncache(&file, file.metadata()?.len());
     }
     forget(data)
 }

@@ -5,11 +5,16 @@
 //! that run backwards in time, as in a compressor's window: a search stops when it falls off
 //! the old end, so nothing is ever removed from it.
 
+mod saved;
+
 use std::{collections::VecDeque, hash::BuildHasher, mem::replace, sync::Arc};
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use foldhash::fast::FixedState;
 use meterline_protocol::{Amount, AttemptId, Epoch, hub::Step};
+
+pub use self::saved::LoadingHistory;
+use self::saved::Saving;
+use crate::checkpoint::layers::Layers;
 
 const PAGE: usize = 8192;
 /// The mean length of a chain. Searches are rare, and a smaller index stays nearer the processor.
@@ -17,7 +22,7 @@ const CHAIN: u32 = 8;
 /// The index is made all at once, on the word of a setting or a checkpoint. This is 64 MiB of it.
 const MAX_CHAINS: u32 = 1 << 24;
 
-#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Default)]
 pub struct Overtaken {
     row: u32,
     epoch: Epoch,
@@ -51,10 +56,14 @@ pub struct History {
     /// never set may point into another chain, which costs a few steps and no wrong result.
     heads: Vec<u32>,
     hasher: FixedState,
+    /// The newest checkpoint's layers, and what `pushed` was at that checkpoint.
+    layers: Layers,
+    saved: u64,
+    saving: Option<Saving>,
 }
 
-/// The history as it was at one instant, a page at a time, oldest first.
-pub struct Pages {
+/// Statements as they were at one instant, a page at a time, oldest first.
+struct Pages {
     pages: VecDeque<Arc<Page>>,
     skip: usize,
 }
@@ -74,21 +83,27 @@ impl History {
             horizon,
             heads,
             hasher,
+            layers: Layers::default(),
+            saved: 0,
+            saving: None,
         }
     }
 
+    /// The statements are numbered afresh, so the next checkpoint saves them all.
     pub fn set_horizon(&mut self, horizon: u32) {
         if horizon != self.horizon {
-            let old = replace(self, Self::with_hasher(self.hasher.clone(), horizon)).pages();
-            old.flatten().for_each(|statement| self.push(statement));
+            let mut old = replace(self, Self::with_hasher(self.hasher.clone(), horizon));
+            self.saving = old.saving.take();
+            let statements = old.newest(old.kept);
+            drop(old);
+            statements.flatten().for_each(|statement| self.push(statement));
         }
     }
 
     pub fn push(&mut self, statement: Overtaken) {
-        let (chain, number) = (self.chain(statement.row, statement.total), self.pushed as u32);
-        self.filling.links.push(number.wrapping_sub(replace(&mut self.heads[chain], number)));
+        let link = self.chain_next(&statement);
+        self.filling.links.push(link);
         self.filling.statements.push(statement);
-        self.pushed += 1;
         self.kept = self.kept.saturating_add(1).min(self.horizon);
         if self.filling.statements.len() == PAGE {
             let fresh =
@@ -98,6 +113,14 @@ impl History {
                 self.full.pop_front();
             }
         }
+    }
+
+    /// Gives a statement the next number, and makes it the head of its chain. Returns its link.
+    fn chain_next(&mut self, statement: &Overtaken) -> u32 {
+        let chain = self.chain(statement.row, statement.total);
+        let number = self.pushed as u32;
+        self.pushed += 1;
+        number.wrapping_sub(replace(&mut self.heads[chain], number))
     }
 
     pub fn find(&self, row: u32, total: Amount) -> Option<Step> {
@@ -124,13 +147,16 @@ impl History {
         std::hint::black_box(self.heads[self.chain(row, total)]);
     }
 
-    pub fn len(&self) -> u32 {
-        self.kept
+    pub fn pushed(&self) -> u64 {
+        self.pushed
     }
 
-    pub fn pages(&self) -> Pages {
-        let pages = self.full.iter().cloned().chain([Arc::new(self.filling.clone())]).collect();
-        Pages { pages, skip: self.held() - self.kept as usize }
+    /// The newest `count` statements. There is always a last page, even if it is empty.
+    fn newest(&self, count: u32) -> Pages {
+        let older = self.held() - count as usize;
+        let full = self.full.iter().skip(older / PAGE).cloned();
+        let pages = full.chain([Arc::new(self.filling.clone())]).collect();
+        Pages { pages, skip: older % PAGE }
     }
 
     fn held(&self) -> usize {
@@ -185,7 +211,10 @@ mod tests {
                     let expected = (n < pushes && n + horizon >= pushes).then(|| step(n));
                     assert_eq!(history.find(n as u32 % 3, Amount(n)), expected);
                 }
-                assert_eq!(history.pages().flatten().count() as u64, horizon.min(pushes));
+                assert_eq!(
+                    history.newest(history.kept).flatten().count() as u64,
+                    horizon.min(pushes)
+                );
                 assert!(history.held() as u64 <= horizon + 2 * page);
             }
         }

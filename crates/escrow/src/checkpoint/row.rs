@@ -1,0 +1,109 @@
+//! The bytes of a saved row.
+//!
+//! Pairs and statements are nearly all of a checkpoint. Their numbers are LEB128 varints, and an
+//! amount that is close to another is saved as the difference, which makes them a third smaller.
+
+use std::io;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use meterline_protocol::{AccountIndex, Amount, AttemptId, ProviderId, Signature};
+use unsigned_varint::{decode, encode};
+
+use crate::{Account, Pair};
+
+pub trait Row: Sized {
+    fn put(&self, out: &mut Vec<u8>);
+
+    /// Decodes a row from the front of `bytes`, and leaves the rest.
+    fn take(bytes: &mut &[u8]) -> io::Result<Self>;
+}
+
+pub fn malformed(what: &'static str) -> io::Error {
+    io::Error::other(what)
+}
+
+pub fn put_borsh(out: &mut Vec<u8>, value: &impl BorshSerialize) {
+    value.serialize(out).expect("encoding into memory cannot fail");
+}
+
+impl Row for u64 {
+    fn put(&self, out: &mut Vec<u8>) {
+        out.extend_from_slice(encode::u64(*self, &mut encode::u64_buffer()));
+    }
+
+    #[inline]
+    fn take(bytes: &mut &[u8]) -> io::Result<Self> {
+        let (number, rest) = decode::u64(bytes).map_err(|_| malformed("a varint is malformed"))?;
+        *bytes = rest;
+        Ok(number)
+    }
+}
+
+impl Row for u32 {
+    fn put(&self, out: &mut Vec<u8>) {
+        u64::from(*self).put(out);
+    }
+
+    #[inline]
+    fn take(bytes: &mut &[u8]) -> io::Result<Self> {
+        u64::take(bytes)?.try_into().map_err(|_| malformed("a varint is too large"))
+    }
+}
+
+impl<const N: usize> Row for [u8; N] {
+    fn put(&self, out: &mut Vec<u8>) {
+        out.extend_from_slice(self);
+    }
+
+    #[inline]
+    fn take(bytes: &mut &[u8]) -> io::Result<Self> {
+        let (array, rest) = bytes.split_first_chunk().ok_or_else(|| malformed("a row is cut"))?;
+        *bytes = rest;
+        Ok(*array)
+    }
+}
+
+/// Saves an earlier total of a pair as its distance below a `later` one.
+pub fn put_below(out: &mut Vec<u8>, later: Amount, earlier: Amount) {
+    (later - earlier).0.put(out);
+}
+
+#[inline]
+pub fn take_below(bytes: &mut &[u8], later: Amount) -> io::Result<Amount> {
+    let earlier = later.0.checked_sub(u64::take(bytes)?);
+    earlier.map(Amount).ok_or_else(|| malformed("a total is negative"))
+}
+
+impl Row for Account {
+    fn put(&self, out: &mut Vec<u8>) {
+        put_borsh(out, self);
+    }
+
+    fn take(bytes: &mut &[u8]) -> io::Result<Self> {
+        Self::deserialize(bytes)
+    }
+}
+
+impl Row for Pair {
+    fn put(&self, out: &mut Vec<u8>) {
+        self.total.put(out);
+        put_below(out, self.total.now(), self.previous);
+        self.attempt.0.put(out);
+        self.account.0.put(out);
+        self.provider.0.put(out);
+        self.signature.0.put(out);
+    }
+
+    #[inline]
+    fn take(bytes: &mut &[u8]) -> io::Result<Self> {
+        let total: crate::Tracked<Amount> = Row::take(bytes)?;
+        Ok(Self {
+            previous: take_below(bytes, total.now())?,
+            total,
+            attempt: AttemptId(Row::take(bytes)?),
+            account: AccountIndex(Row::take(bytes)?),
+            provider: ProviderId(Row::take(bytes)?),
+            signature: Signature(Row::take(bytes)?),
+        })
+    }
+}

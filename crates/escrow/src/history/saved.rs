@@ -1,0 +1,148 @@
+//! The history in a checkpoint.
+//!
+//! A statement never changes, so each layer is just a run of consecutive statements, and it is
+//! dropped once they have all expired. A piece is the number of its first statement, and then
+//! statements of one page.
+
+use std::{
+    io,
+    sync::{
+        Arc, Mutex,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+};
+
+use meterline_protocol::{Amount, AttemptId, Epoch};
+
+use super::{History, Overtaken, PAGE, Page, Pages};
+use crate::checkpoint::{
+    Shape,
+    layers::Generation,
+    row::{Row, malformed, put_below, take_below},
+};
+
+/// The statements of the new layer that have not been handed out yet.
+pub struct Saving {
+    generation: Generation,
+    next_number: u64,
+    pages: Pages,
+}
+
+impl History {
+    /// Fixes the statements of a new layer, and returns the history's shape with that layer.
+    pub fn begin_saving(&mut self, may_keep: bool) -> Shape {
+        let unsaved = (self.pushed - self.saved).min(self.kept.into()) as u32;
+        self.layers.expire_all_but(self.kept - unsaved);
+        let layer = self.layers.add(self.kept, may_keep);
+        self.saved = self.pushed;
+        self.saving = Some(Saving {
+            generation: layer.generation,
+            next_number: self.pushed - u64::from(layer.rows),
+            pages: self.newest(layer.rows),
+        });
+        Shape { len: self.kept, layers: self.layers.clone() }
+    }
+
+    /// There is at least one piece, and a piece may have no statements.
+    pub fn next_piece(&mut self) -> Option<(Generation, Vec<u8>)> {
+        let saving = self.saving.as_mut()?;
+        let statements = saving.pages.next()?;
+        let mut piece = Vec::with_capacity(size_of_val(&statements[..]));
+        saving.next_number.put(&mut piece);
+        statements.iter().for_each(|statement| statement.put(&mut piece));
+        saving.next_number += statements.len() as u64;
+        Some((saving.generation, piece))
+    }
+}
+
+impl Row for Overtaken {
+    fn put(&self, out: &mut Vec<u8>) {
+        self.row.put(out);
+        self.epoch.0.put(out);
+        self.total.0.put(out);
+        put_below(out, self.total, self.previous);
+        self.attempt.0.put(out);
+    }
+
+    fn take(bytes: &mut &[u8]) -> io::Result<Self> {
+        let row = Row::take(bytes)?;
+        let epoch = Epoch(Row::take(bytes)?);
+        let total = Amount(Row::take(bytes)?);
+        let previous = take_below(bytes, total)?;
+        Ok(Self { row, epoch, total, previous, attempt: AttemptId(Row::take(bytes)?) })
+    }
+}
+
+/// A history that is being restored. It takes pieces in any order, and from several threads at once.
+pub struct LoadingHistory {
+    shape: Shape,
+    pushed: u64,
+    /// The number of the oldest statement that has not expired.
+    oldest: u64,
+    /// From that statement's page to the one that is being filled.
+    pages: Vec<Mutex<Vec<Overtaken>>>,
+    statements_read: AtomicU64,
+}
+
+impl LoadingHistory {
+    pub fn new(shape: Shape, pushed: u64) -> io::Result<Self> {
+        shape.check()?;
+        let oldest = pushed.checked_sub(shape.len.into()).filter(|_| pushed < u64::MAX / 2);
+        let oldest = oldest.ok_or_else(|| malformed("a checkpoint miscounts its statements"))?;
+        let page_numbers = oldest / PAGE as u64..=pushed / PAGE as u64;
+        let pages = page_numbers.map(|_| Mutex::default()).collect();
+        Ok(Self { shape, pushed, oldest, pages, statements_read: AtomicU64::new(0) })
+    }
+
+    pub fn load(&self, generation: Generation, mut piece: &[u8]) -> io::Result<()> {
+        self.shape.check_has(generation)?;
+        let first = u64::take(&mut piece)?;
+        let Some(page) = (first / PAGE as u64).checked_sub(self.oldest / PAGE as u64) else {
+            return Ok(());
+        };
+        let misplaced = || malformed("a saved statement lies outside the history");
+        let page = self.pages.get(page as usize).ok_or_else(misplaced)?;
+        let mut page = page.lock().expect("a panic ends the process");
+        page.resize(PAGE, Overtaken::default());
+        let mut number = first;
+        for place in &mut page[first as usize % PAGE..] {
+            if piece.is_empty() {
+                break;
+            }
+            *place = Overtaken::take(&mut piece)?;
+            number += 1;
+        }
+        if !piece.is_empty() || number > self.pushed {
+            return Err(misplaced());
+        }
+        self.statements_read.fetch_add(number.saturating_sub(first.max(self.oldest)), Relaxed);
+        Ok(())
+    }
+
+    /// Rebuilds the index.
+    pub fn finish(self, salt: u64, horizon: u32) -> io::Result<History> {
+        let Shape { len, layers } = self.shape;
+        if self.statements_read.into_inner() != u64::from(len) || len > horizon {
+            return Err(malformed("a checkpoint has too few statements, or too many"));
+        }
+        let mut history = History { kept: len, layers, ..History::new(salt, horizon) };
+        history.saved = self.pushed;
+        history.pushed = self.oldest - self.oldest % PAGE as u64;
+        for page in self.pages {
+            let mut statements = page.into_inner().expect("a panic ends the process");
+            let count = (self.pushed - history.pushed).min(PAGE as u64);
+            statements.resize(count as usize, Overtaken::default());
+            let mut links = Vec::with_capacity(PAGE);
+            for statement in &statements {
+                links.push(history.chain_next(statement));
+            }
+            let page = Page { statements, links };
+            if page.statements.len() == PAGE {
+                history.full.push_back(Arc::new(page));
+            } else {
+                history.filling = page;
+            }
+        }
+        Ok(history)
+    }
+}
