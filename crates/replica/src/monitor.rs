@@ -289,18 +289,33 @@ async fn trim(node: &Node, raft: &Raft) {
         let _ = raft.trigger().snapshot().await;
     }
 
-    let synced = synced_by_followers(node, raft).into_iter();
-    let needs = synced.map(|(id, need)| need.max(node.peers.checkpoint_sent(id).unwrap_or(0)));
-    let (keep_from, kept_from) = node.log.with_index(|log| {
-        (policy::keep_from(log, covered, floor.max(state_bytes), needs), next_index(log.purged()))
-    });
+    let keep_from = wanted_by_followers(node, raft, covered, floor.max(state_bytes));
     let keep_from = keep_from.max(damaged_below.min(covered));
+    let kept_from = node.log.with_index(|log| next_index(log.purged()));
     // Raft hears of a checkpoint a moment after we do, and would purge less than we asked.
     let is_known = raft.metrics().borrow_watched().snapshot.next_index() >= covered;
     if keep_from > kept_from && is_known {
         let _ = raft.trigger().purge_log(keep_from - 1).await;
         node.log.want_from(keep_from);
     }
+}
+
+/// The first index to keep, by the `policy`, when a checkpoint covers everything below `covered`.
+fn wanted_by_followers(node: &Node, raft: &Raft, covered: u64, state_bytes: u64) -> u64 {
+    let mut needs = synced_by_followers(node, raft);
+    for (id, need) in &mut needs {
+        *need = node.peers.checkpoint_sent(*id).unwrap_or(0).max(*need);
+    }
+    let reports = node.reports();
+    let catching_up = reports
+        .iter()
+        .filter(|(id, report)| !report.serving && node.peers.checkpoint_sent(*id).is_some())
+        .filter_map(|(id, _)| needs.get(id).copied());
+    let catching_up = Vec::from_iter(catching_up);
+    node.log.with_index(|log| {
+        let usual = policy::keep_from(log, covered, state_bytes, needs.into_values());
+        usual.min(policy::keep_for_catching_up(log, covered, catching_up.into_iter()))
+    })
 }
 
 /// Hands over if we lead, and gives our own commands in flight time to be applied.

@@ -97,6 +97,16 @@ pub fn keep_from(
     needs.filter(|need| *need >= bound).fold(log.reach_back(covered, state_bytes / 8), u64::min)
 }
 
+/// The first index to keep for followers that have been sent a checkpoint and are catching up from it.
+///
+/// A small state is sent quickly, but a link still takes round trips to open. If the log after each
+/// checkpoint were purged meanwhile, a distant follower would be sent one after another for ever.
+pub fn keep_for_catching_up(log: &Index, covered: u64, needs: impl Iterator<Item = u64>) -> u64 {
+    const MOST_BYTES: u64 = 256 << 20;
+    let bound = log.reach_back(covered, MOST_BYTES);
+    needs.filter(|need| *need >= bound).fold(covered, u64::min)
+}
+
 #[cfg(test)]
 mod tests {
     use meterline_protocol::PublicKey;
@@ -206,6 +216,23 @@ mod tests {
         for (needs, kept_from) in cases {
             assert_eq!(
                 keep_from(&log, 90, interval, needs.iter().copied()),
+                kept_from,
+                "{needs:?}"
+            );
+        }
+    }
+
+    #[test]
+    fn log_is_kept_for_a_follower_that_catches_up_however_small_the_state_is() {
+        let mut log = Index::default();
+        for index in 10..100 {
+            let position = Position { index, ..Position::default() };
+            assert!(log.push(Head { position, kind: Kind::Batch { bytes: 4 << 20 } }, None, None));
+        }
+        let cases: [(&[u64], u64); 4] = [(&[], 90), (&[95], 90), (&[30, 70], 30), (&[20, 70], 70)];
+        for (needs, kept_from) in cases {
+            assert_eq!(
+                keep_for_catching_up(&log, 90, needs.iter().copied()),
                 kept_from,
                 "{needs:?}"
             );
