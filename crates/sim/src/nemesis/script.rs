@@ -115,6 +115,7 @@ pub fn draw(settings: &Settings, dice: &mut Dice) -> Vec<Episode> {
             1 | 5 if size > 1 => amnesia::draw(size, dice),
             2 => one_by_one(size, harm, dice),
             4 => aftershock(size, dice),
+            6 if size > 1 => broken_rebuild(dice),
             3 if dice.chance(0.3) => siege(size, dice),
             _ => minority(size, harm, dice.pick(&[300, 3000, 3000, 12_000]), dice),
         };
@@ -151,6 +152,16 @@ fn aftershock(size: usize, dice: &mut Dice) -> Vec<Blow> {
         [slow, kill, Blow { after: killed + then, lasts: 0, rank, harm: PowerLoss }]
     };
     (0..size).flat_map(blows).collect()
+}
+
+/// A follower is wiped, and its connections keep breaking while its slow disk takes a checkpoint.
+fn broken_rebuild(dice: &mut Dice) -> Vec<Blow> {
+    let (rank, lasts) = (1, 5000);
+    let wipe = Blow { after: 0, lasts: 0, rank, harm: Wipe };
+    let slow = Blow { after: 0, lasts, rank, harm: SlowDisk };
+    let resets =
+        (0..6).map(|_| Blow { after: dice.roll(1500..=lasts), lasts: 0, rank, harm: Reset });
+    [wipe, slow].into_iter().chain(resets).collect()
 }
 
 /// Keeps hubs and ledger apart, for long enough that a short lease runs out.
