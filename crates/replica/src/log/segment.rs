@@ -13,8 +13,9 @@ use crate::{
 
 pub const PREFIX: &str = "log-";
 pub const SPARE_PREFIX: &str = "spare-";
-/// Enough to refill the log between two checkpoints of 8 GiB, at the default segment size.
-const MAX_SPARES: usize = 128;
+/// Enough to refill the log between two checkpoints at the default settings, even if the second
+/// has to wait for its turn.
+const MAX_SPARES: usize = 24;
 /// Removals are spread out, since each makes the log's next sync wait for the file system.
 const REMOVAL_PAUSE: Duration = Duration::from_millis(20);
 
