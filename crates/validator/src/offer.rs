@@ -3,13 +3,14 @@
 
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
+use futures_util::FutureExt;
 use meterline_protocol::{
     Epoch, Root,
     validator::{Refusal, Reply, Request, RootHeader, Stage},
 };
 use meterline_validator_core::{Decision, HubState, OfferCheck, Snapshot};
 use tokio::{
-    sync::MutexGuard,
+    sync::{MutexGuard, Semaphore},
     time::{Instant, timeout},
 };
 
@@ -17,11 +18,18 @@ use crate::{
     Node,
     connection::{Connection, Failure, Reader, Writer},
     hub::ServedHub,
+    refill,
 };
 
 /// How long an offer waits for this validator to read the ledger or to refill. The hub has usually
 /// read the same block only a moment earlier.
 const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// For each worker, how many frames may wait to be verified.
+const UNVERIFIED_FRAMES: usize = 2;
+/// For each worker, how many frames may wait for an earlier one, since their results are used in
+/// order. A result is small, and a worker that has lost its core must not leave the others idle.
+const UNUSED_RESULTS: usize = 16;
 
 pub(crate) async fn take(
     node: &Node,
@@ -67,7 +75,12 @@ async fn wait_for_turn<'a>(
     header: &RootHeader,
 ) -> MutexGuard<'a, ()> {
     let turn = async {
-        let _ = timeout(CATCH_UP_TIMEOUT, hub.wait_until(|it| !is_catching_up(it, header))).await;
+        tokio::select! {
+            biased;
+            _ = timeout(CATCH_UP_TIMEOUT, hub.wait_until(|it| !is_catching_up(it, header))) => {}
+            // The hub offers its refill only once this offer has been refused.
+            () = refill::until_hub_is_needed(hub) => {}
+        }
         hub.sending.lock().await
     };
     writer.while_working(Stage::Waiting, turn).await
@@ -152,23 +165,27 @@ async fn receive(
     offered: Option<Root>,
 ) -> Result<Root, Failure> {
     let mut verifying = VecDeque::new();
+    let unverified = Arc::new(Semaphore::new(UNVERIFIED_FRAMES * node.workers.threads()));
     let mut ended_with = None;
     loop {
         match reader.next().await? {
             Request::Accounts(frame) => check.add_accounts(&frame)?,
             Request::Pairs(frame) => {
                 let checker = check.checker();
-                verifying.push_back(node.workers.run(hub.id, async move { checker.check(&frame) }));
+                let permit = unverified.clone().acquire_owned().await;
+                let verify = async move {
+                    let _permit = permit;
+                    checker.check(&frame)
+                };
+                verifying.push_back(Box::pin(node.workers.run(hub.id, verify)));
             }
             Request::OfferEnd if offered.is_some() => ended_with = offered,
             Request::EarlyOfferEnd(root) if offered.is_none() => ended_with = Some(root),
             _ => return Err(Failure::out_of_place()),
         }
-        let window = if ended_with.is_some() { 0 } else { 2 * node.workers.threads() };
-        while verifying.len() > window
-            && let Some(oldest) = verifying.pop_front()
-        {
-            check.add_pairs(oldest.await?)?;
+        let window = if ended_with.is_some() { 0 } else { UNUSED_RESULTS * node.workers.threads() };
+        while let Some(checked) = take_oldest(&mut verifying, window).await {
+            check.add_pairs(checked?)?;
             if check.trees().is_full() {
                 node.workers.hash(hub.id, check.trees()).await?;
             }
@@ -177,4 +194,16 @@ async fn receive(
             return Ok(root);
         }
     }
+}
+
+/// Removes the oldest job and returns its result. It waits for that only if there are more than `window`.
+async fn take_oldest<F: Future + Unpin>(
+    jobs: &mut VecDeque<F>,
+    window: usize,
+) -> Option<F::Output> {
+    let must_wait = jobs.len() > window;
+    let oldest = jobs.front_mut()?;
+    let result = if must_wait { oldest.await } else { oldest.now_or_never()? };
+    jobs.pop_front();
+    Some(result)
 }

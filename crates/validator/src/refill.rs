@@ -137,6 +137,17 @@ async fn fetch(node: &Node, hub: &ServedHub, peer: &ValidatorInfo) -> Result<(),
     }
 }
 
+fn needs_hub(hub: &ServedHub) -> bool {
+    hub.hedge.lock().as_ref().is_some_and(|hedge| hedge.needs_hub(Instant::now()))
+}
+
+/// Resolves once the validator would take a refill from the hub.
+pub(crate) async fn until_hub_is_needed(hub: &ServedHub) {
+    while !needs_hub(hub) {
+        sleep(RETRY_DELAY).await;
+    }
+}
+
 /// Answers a hub that offers a refill. It needs no deadline, since the peers are still being asked.
 pub(crate) async fn from_hub(
     node: &Node,
@@ -145,8 +156,7 @@ pub(crate) async fn from_hub(
 ) -> Result<(), Failure> {
     let _turn = writer.while_working(Stage::Waiting, hub.sending.lock()).await;
     let status = hub.state.borrow().status();
-    let needs_hub = hub.hedge.lock().as_ref().is_some_and(|it| it.needs_hub(Instant::now()));
-    if status.held >= status.newest || !needs_hub {
+    if status.held >= status.newest || !needs_hub(hub) {
         return Ok(writer.send(&Reply::Status(status)).await?);
     }
     let refill = Refill::begin(node, hub);
