@@ -101,6 +101,11 @@ impl Traffic {
         self.regular.into_iter().chain(self.new.front().map(|(at, _)| *at)).min()
     }
 
+    /// Reads the fields that the next draw needs. The result means nothing.
+    pub fn warm(&self) -> impl Sized {
+        (self.draws.clone(), self.tempo.length(), self.due(), self.bad, *self.amounts.end())
+    }
+
     fn draw_gap(&mut self) {
         if self.rate > 0.0 {
             self.load_time += self.draws.sample::<f64, _>(Exp1) / self.rate;

@@ -10,11 +10,10 @@ use meterline_protocol::{
     Amount, HubId, ProviderId, Receipt, Refusal, Statement, Submission, Voucher,
 };
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::{
     Client, Error, Identity, PATIENCE, Trouble,
-    lobby::Answer,
     way::{LinkCounts, Way},
 };
 
@@ -77,8 +76,13 @@ pub(crate) struct Courier {
     client: Client,
     pub identity: Identity,
     pub patience: Duration,
-    ways: Arc<Mutex<BTreeMap<HubId, Arc<Way>>>>,
-    openings: Arc<Mutex<BTreeMap<HubId, Weak<Opening>>>>,
+    ways: Arc<Mutex<Ways>>,
+}
+
+#[derive(Default)]
+struct Ways {
+    open: BTreeMap<HubId, Arc<Way>>,
+    openings: BTreeMap<HubId, Weak<Opening>>,
 }
 
 /// The first-in, first-out line of calls that wait for a hub to be looked up. Later calls join it
@@ -87,13 +91,7 @@ type Opening = tokio::sync::Mutex<()>;
 
 impl Courier {
     pub fn new(client: &Client, identity: Identity) -> Self {
-        Self {
-            client: client.clone(),
-            identity,
-            patience: PATIENCE,
-            ways: Arc::default(),
-            openings: Arc::default(),
-        }
+        Self { client: client.clone(), identity, patience: PATIENCE, ways: Arc::default() }
     }
 
     /// A first attempt at `voucher`.
@@ -101,10 +99,17 @@ impl Courier {
         Submission { voucher, price, attempt: self.client.system.random().into() }
     }
 
-    pub async fn submit(&self, submission: Submission) -> Outcome {
+    /// A provider may have a million of these futures, so they borrow the submission.
+    pub async fn submit(&self, submission: &Submission) -> Outcome {
         let hub = submission.voucher.account.hub;
-        let why = match timeout(self.patience, self.decide(submission)).await {
-            Ok(Ok(Ok(receipt))) if is_paid(&submission, &receipt.statement) => {
+        let began = Instant::now();
+        // Holding ends in time for its last try to be answered, or a refusal would become unknown.
+        let last_try = began + (self.patience - self.patience / 10);
+        let decide = async {
+            self.way(hub).await?.submit(submission, last_try).await.map_err(Error::at(hub))
+        };
+        let why = match timeout_at(began + self.patience, decide).await {
+            Ok(Ok(Ok(receipt))) if is_paid(submission, &receipt.statement) => {
                 return Outcome::Paid(receipt);
             }
             Ok(Ok(Ok(receipt))) => return Outcome::Refused(Reason::Replay(receipt)),
@@ -112,20 +117,20 @@ impl Courier {
             Ok(Err(Error::UnknownHub(hub))) => return Outcome::Refused(Reason::UnknownHub(hub)),
             Ok(Err(why)) => why,
             Err(_) => {
-                let trouble = self.ways.lock().get(&hub).and_then(|way| way.trouble());
+                let trouble = self.open_way(hub).and_then(|way| way.trouble());
                 Error::Hub { hub, trouble: trouble.unwrap_or(Trouble::Silent) }
             }
         };
-        Outcome::Unknown { submission, why }
+        Outcome::Unknown { submission: *submission, why }
     }
 
     pub fn has_strayed(&self, hub: HubId, since: Instant) -> bool {
-        self.ways.lock().get(&hub).is_some_and(|way| way.has_strayed(since))
+        self.open_way(hub).is_some_and(|way| way.has_strayed(since))
     }
 
     pub fn link_counts(&self) -> LinkCounts {
         let mut counts = LinkCounts::default();
-        for way in self.ways.lock().values() {
+        for way in self.ways.lock().open.values() {
             counts += way.counts();
         }
         counts
@@ -147,27 +152,27 @@ impl Courier {
 
     /// Whether the link to `hub` has a connection, and whether it has failed since its last answer.
     pub fn link_state(&self, hub: HubId) -> LinkState {
-        let way = self.ways.lock().get(&hub).cloned();
-        way.map_or(LinkState::default(), |way| LinkState {
+        self.open_way(hub).map_or(LinkState::default(), |way| LinkState {
             is_connected: way.connection().is_ok(),
             has_failed: way.trouble().is_some(),
         })
     }
 
-    async fn decide(&self, submission: Submission) -> Result<Answer, Error> {
-        let hub = submission.voucher.account.hub;
-        // Holding ends in time for its last try to be answered, or a refusal would become unknown.
-        let last_try = Instant::now() + (self.patience - self.patience / 10);
-        self.way(hub).await?.submit(submission, last_try).await.map_err(Error::at(hub))
+    fn open_way(&self, hub: HubId) -> Option<Arc<Way>> {
+        self.ways.lock().open.get(&hub).cloned()
     }
 
     async fn way(&self, hub: HubId) -> Result<Arc<Way>, Error> {
         let opening = {
-            let mut openings = self.openings.lock();
+            let Ways { open, openings } = &mut *self.ways.lock();
             openings.retain(|_, opening| opening.strong_count() > 0);
+            if openings.is_empty() {
+                // This frees the map's last node, which every call would otherwise read.
+                openings.clear();
+            }
             let opening = openings.get(&hub).and_then(Weak::upgrade);
             if opening.is_none()
-                && let Some(way) = self.ways.lock().get(&hub)
+                && let Some(way) = open.get(&hub)
             {
                 return Ok(way.clone());
             }
@@ -183,7 +188,7 @@ impl Courier {
         let _turn = opening.lock().await;
         let route = self.client.route(hub).await?;
         let open = || Arc::new(Way::open(route, self.identity.clone()));
-        Ok(self.ways.lock().entry(hub).or_insert_with(open).clone())
+        Ok(self.ways.lock().open.entry(hub).or_insert_with(open).clone())
     }
 }
 

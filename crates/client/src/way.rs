@@ -82,22 +82,23 @@ impl Way {
 
     pub async fn submit(
         &self,
-        submission: Submission,
+        submission: &Submission,
         last_try: Instant,
     ) -> Result<Answer, Trouble> {
         let provider = submission.voucher.provider;
         while let Some(until) = self.shared.barred_until(provider) {
-            sleep_until(until).await;
+            // Boxed, or this rare timer would be part of every call.
+            Box::pin(sleep_until(until)).await;
         }
         let (caller, answer) = oneshot::channel();
         let waiter = Waiter::Caller(provider, caller);
-        self.link.submit(submission, waiter).map_err(|_| Trouble::Backlog)?;
+        self.link.submit(*submission, waiter).map_err(|_| Trouble::Backlog)?;
         // The link drops a voucher whose caller is still waiting only if its provider is barred.
         let early = match answer.await.map_err(|_| self.shared.why_barred(provider))? {
             FirstAnswer::Final(answer) => return Ok(answer),
             FirstAnswer::Hold(early) => early,
         };
-        let answer = self.shared.lobby.lock().enter(submission, early, Instant::now(), last_try);
+        let answer = self.shared.lobby.lock().enter(*submission, early, Instant::now(), last_try);
         self.shared.news.notify_one();
         answer.await.map_err(|_| Trouble::Silent)
     }

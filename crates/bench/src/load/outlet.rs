@@ -14,8 +14,8 @@ use tokio::time::{Instant, sleep};
 use super::{Shared, shard::Token};
 use crate::plan::{Providers, Sender, Share};
 
-/// A provider's patience. Its link resends a voucher meanwhile, as a caller would after a timeout.
-const PATIENCE: Duration = Duration::from_secs(7 * 86_400);
+/// How long a provider waits for a hub. Its link resends a voucher meanwhile, as a caller would.
+const HUB_TIMEOUT: Duration = Duration::from_secs(7 * 86_400);
 const POLL: Duration = Duration::from_millis(1);
 
 pub enum Outlet {
@@ -55,7 +55,7 @@ impl Outlet {
             let key = shared.scene.keys.provider(id).clone();
             providers.push(Arc::new(match providers.first() {
                 Some(first) => first.sibling(id, key),
-                None => Provider::new(client, id, key).with_patience(PATIENCE),
+                None => Provider::new(client, id, key).with_patience(HUB_TIMEOUT),
             }));
         }
         for hub in &shared.hubs {
@@ -114,25 +114,27 @@ pub struct Return {
 
 impl Call {
     pub async fn make(self) -> Return {
-        let Self { provider, submission, token } = self;
         let began = Instant::now();
         let mut resent = false;
         loop {
-            let outcome = provider.submit(submission).await;
-            match &outcome {
-                Outcome::Paid(_) => {}
-                Outcome::Refused(_) => {
-                    resent |= provider.has_strayed(submission.voucher.account.hub, began);
-                }
-                Outcome::Unknown { why: Error::Hub { trouble: Trouble::Backlog, .. }, .. }
-                    if !resent => {}
-                Outcome::Unknown { .. } => {
-                    resent = true;
-                    sleep(POLL).await;
-                    continue;
-                }
+            if let Some(outcome) = if_final(self.provider.submit(self.submission).await, resent) {
+                let hub = self.submission.voucher.account.hub;
+                let is_refused = matches!(outcome, Outcome::Refused(_));
+                resent |= is_refused && self.provider.has_strayed(hub, began);
+                return Return { submission: self.submission, token: self.token, outcome, resent };
             }
-            return Return { submission, token, outcome, resent };
+            resent = true;
+            sleep(POLL).await;
         }
     }
+}
+
+/// Keeps an outcome that ends a call. An unknown one does only if the voucher never left.
+fn if_final(outcome: Outcome, resent: bool) -> Option<Outcome> {
+    let is_final = match &outcome {
+        Outcome::Unknown { why: Error::Hub { trouble: Trouble::Backlog, .. }, .. } => !resent,
+        Outcome::Unknown { .. } => false,
+        Outcome::Paid(_) | Outcome::Refused(_) => true,
+    };
+    is_final.then_some(outcome)
 }

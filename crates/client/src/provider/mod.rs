@@ -126,7 +126,7 @@ impl Provider {
         if submission.voucher.provider != self.id {
             return Outcome::Refused(Reason::NotOurs { ours: self.id });
         }
-        self.courier.submit(submission).await
+        self.courier.submit(&submission).await
     }
 
     /// Waits until there is a connection to `hub`. A caller that records its attempts can do this

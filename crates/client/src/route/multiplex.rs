@@ -77,7 +77,7 @@ impl RelayPool {
         };
         *entry = Arc::downgrade(&multiplexer);
         let number = multiplexer.state.lock().open_channel();
-        Channel { multiplexer, number }
+        Channel { state: multiplexer.state.clone(), multiplexer, number }
     }
 }
 
@@ -242,6 +242,8 @@ fn wake(waker: &mut Option<Waker>) {
 /// One conversation with one hub. Each write must consist of whole frames.
 pub(crate) struct Channel {
     multiplexer: Arc<Multiplexer>,
+    /// This is the multiplexer's. Reaching it directly saves a cache miss on each poll.
+    state: Arc<Mutex<State>>,
     number: u32,
 }
 
@@ -276,13 +278,13 @@ impl WriteClock {
 
 impl Channel {
     pub fn write_clock(&self) -> WriteClock {
-        WriteClock { state: self.multiplexer.state.clone(), channel: self.number }
+        WriteClock { state: self.state.clone(), channel: self.number }
     }
 }
 
 impl Drop for Channel {
     fn drop(&mut self) {
-        let mut state = self.multiplexer.state.lock();
+        let mut state = self.state.lock();
         state.channels.remove(&self.number);
         state.delayed.remove(&self.number);
         if state.silent_since.is_some_and(|since| since.elapsed() >= SILENCE_TIMEOUT) {
@@ -301,7 +303,7 @@ impl AsyncRead for Channel {
         cx: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        let mut state = self.multiplexer.state.lock();
+        let mut state = self.state.lock();
         let inbox = state.channels.get_mut(&self.number).expect("a channel has an inbox");
         let unread = &inbox.bytes[inbox.consumed..];
         if unread.is_empty() {
@@ -326,7 +328,7 @@ impl AsyncWrite for Channel {
         _: &mut Context<'_>,
         frames: &[u8],
     ) -> Poll<io::Result<usize>> {
-        let mut state = self.multiplexer.state.lock();
+        let mut state = self.state.lock();
         state.check()?;
         state.send(self.number, frames);
         Poll::Ready(Ok(frames.len()))

@@ -63,6 +63,13 @@ struct Flow {
     held: Option<HashMap<u32, VecDeque<Order>>>,
 }
 
+impl Flow {
+    fn warm(&self) {
+        black_box(self.source.traffic.warm());
+        black_box(self.earlier.first().map(|earlier| earlier.pair));
+    }
+}
+
 pub struct Shard {
     shared: Arc<Shared>,
     news: watch::Receiver<News>,
@@ -74,6 +81,8 @@ pub struct Shard {
     flows: Vec<Flow>,
     /// Flows, by when their next voucher is due.
     agenda: BinaryHeap<Reverse<(Micros, u32)>>,
+    /// These two are only kept for their capacity.
+    due_flows: Vec<u32>,
     batch: Vec<(u32, Arrival)>,
     /// The calls to providers that the shard's thread has yet to make.
     pub calls: Vec<Call>,
@@ -111,6 +120,7 @@ impl Shard {
             calls: Vec::new(),
             next_serial: 0,
             agenda: BinaryHeap::new(),
+            due_flows: Vec::new(),
             batch: Vec::new(),
             residents: VecDeque::new(),
             checkers: hubs.map(|(payers, top_ups)| Checker::new(payers.clone(), top_ups)).collect(),
@@ -190,7 +200,7 @@ impl Shard {
         let now = self.now();
         let (mut batch, mut count) = (take(&mut self.batch), 0);
         loop {
-            batch.extend(std::iter::from_fn(|| self.next_due(now)).take(BATCH));
+            self.draw_due(now, &mut batch);
             if batch.is_empty() {
                 break;
             }
@@ -219,19 +229,30 @@ impl Shard {
         }
     }
 
-    fn next_due(&mut self, now: Micros) -> Option<(u32, Arrival)> {
-        let mut first = self.agenda.peek_mut()?;
-        let Reverse((due, flow)) = *first;
-        if due > now {
-            return None;
+    /// Draws what is due from the flows that have waited longest. It reads all of those flows ahead,
+    /// so that their cache misses overlap.
+    fn draw_due(&mut self, now: Micros, batch: &mut Vec<(u32, Arrival)>) {
+        let mut due_flows = take(&mut self.due_flows);
+        while due_flows.len() < BATCH
+            && let Some(first) = self.agenda.peek_mut().filter(|first| first.0.0 <= now)
+        {
+            let Reverse((_, flow)) = PeekMut::pop(first);
+            due_flows.push(flow);
         }
-        let traffic = &mut self.flows[flow as usize].source.traffic;
-        let arrival = traffic.next().expect("it is on the agenda");
-        match traffic.due() {
-            Some(due) => *first = Reverse((due, flow)),
-            None => drop(PeekMut::pop(first)),
+        for &flow in &due_flows {
+            self.flows[flow as usize].warm();
         }
-        Some((flow, arrival))
+        for flow in due_flows.drain(..) {
+            let traffic = &mut self.flows[flow as usize].source.traffic;
+            for _ in 0..BATCH {
+                if traffic.due().is_none_or(|due| due > now) {
+                    break;
+                }
+                batch.push((flow, traffic.next().expect("it is due")));
+            }
+            self.agenda.extend(traffic.due().map(|due| Reverse((due, flow))));
+        }
+        self.due_flows = due_flows;
     }
 
     pub fn is_waiting(&mut self) -> bool {
