@@ -11,7 +11,7 @@ use crate::Priority;
 pub(crate) fn settle(priority: Priority) {
     match priority {
         Priority::Foreground => system::ask_for_short_turns(),
-        Priority::Coalesced(_) => {}
+        Priority::Coalesced(_) | Priority::Normal => {}
         Priority::Background => system::give_way(),
     }
 }

@@ -17,6 +17,8 @@ pub enum Priority {
     /// As foreground, for a thread with many sockets. When it is busy it is woken at most once
     /// in so long, for all of them at once.
     Coalesced(Duration),
+    /// No receipt waits for it, but no flood of the node's public port may starve it either.
+    Normal,
     /// It gives way to foreground threads.
     Background,
 }
@@ -40,6 +42,13 @@ pub trait System: Send + Sync {
     /// load takes the same paths (as FoundationDB's does with its knobs).
     fn threshold(&self, usual: usize) -> usize {
         usual
+    }
+
+    /// Told after this many signatures have been checked, with how long the caller must now wait.
+    /// On a real machine the work has taken its own time. A simulation computes in no time, and
+    /// charges for it here.
+    fn charge_checks(&self, _signatures: usize) -> Duration {
+        Duration::ZERO
     }
 }
 

@@ -78,7 +78,6 @@ struct Hub {
     /// What this replica last read on the ledger about the hot key's money.
     fees: Mutex<Option<Fees>>,
     tally: Tally,
-    surge: Arc<intake::Surge>,
     phase: watch::Sender<Phase>,
 }
 
@@ -126,7 +125,6 @@ pub async fn run_with(
         validators: ValidatorStates::default(),
         fees: Mutex::default(),
         tally: Tally::default(),
-        surge: Arc::default(),
         phase: watch::Sender::new(Phase::Away),
         key: keys.hub,
         host,

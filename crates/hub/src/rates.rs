@@ -63,7 +63,6 @@ async fn end_periods(hub: &Hub) -> Infallible {
         if load.rates.end_period() && load.counted_periods.load(Relaxed) < LEARNING_PERIODS {
             load.counted_periods.fetch_add(1, Relaxed);
         }
-        load.rates.renew_allowances();
         sleep(PERIOD).await;
     }
 }

@@ -66,7 +66,6 @@ impl TestHub {
             validators: Default::default(),
             fees: Default::default(),
             tally: Default::default(),
-            surge: Arc::default(),
             phase: watch::Sender::new(Phase::Away),
             key: keyfile::generate(),
             host,

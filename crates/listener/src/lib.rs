@@ -11,11 +11,15 @@
 //!                        '------ identify, buffer ----------------'
 //! ```
 //!
+//! Most of a voucher's cost comes after it has been read, so hubs and relays also pass vouchers
+//! through a [`FairQueue`], which divides them by the providers' [`Rates`].
+//!
 //! Time is read from `tokio::time`, so the simulator runs this code deterministically.
 
 mod class;
 mod place;
 mod places;
+mod queue;
 mod rates;
 mod report;
 mod runner;
@@ -25,7 +29,10 @@ use std::{
     collections::BTreeMap,
     convert::Infallible,
     num::NonZeroUsize,
-    sync::{Arc, Weak, atomic::Ordering::Relaxed},
+    sync::{
+        Arc, Weak,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
 };
 
 use meterline_host::Incoming;
@@ -39,7 +46,8 @@ use tokio::{
 pub use self::{
     class::{Caller, Class},
     place::{Buffer, Frames, Place},
-    rates::{PERIOD, Rates},
+    queue::{FairQueue, MAX_SPARE_WINDOW, Pushed, SenderId, Share, Turn},
+    rates::{Allowances, PERIOD, Rates, SumOfRates},
     report::{ClassReport, Listening, Reason, Report, Throttled},
     runner::Runner,
 };
@@ -83,6 +91,7 @@ struct Shared {
     public: Option<Listener>,
     state: Mutex<State>,
     place_freed: Notify,
+    is_short_of_bytes: AtomicBool,
 }
 
 struct State {
@@ -136,6 +145,7 @@ impl Listener {
             public,
             state: Mutex::new(state),
             place_freed: Notify::new(),
+            is_short_of_bytes: AtomicBool::new(false),
         }))
     }
 
@@ -201,6 +211,8 @@ impl Listener {
         let mut state = self.0.state.lock();
         state.places.set_bytes(id, bytes());
         state.keep_to_budget();
+        let is_short = state.places.bytes() > state.report.max_bytes / 4 * 3;
+        self.0.is_short_of_bytes.store(is_short, Relaxed);
         if let Some(public) = &self.0.public {
             let mut public = public.0.state.lock();
             public.private_bytes = state.places.bytes();

@@ -8,15 +8,20 @@ use std::sync::{
 use borsh::BorshDeserialize;
 use futures_util::task::AtomicWaker;
 use meterline_host::frame;
-use meterline_protocol::{ProviderId, hub::Goodbye};
+use meterline_protocol::{
+    AccountIndex, ProviderId,
+    hub::{Goodbye, Reply},
+};
 use parking_lot::Mutex;
 use tokio::io::AsyncRead;
 
-use crate::{Caller, Class, Listener, Rates, Reason, places::Id};
+use crate::{Caller, Class, Listener, Rates, Reason, Share, places::Id};
 
 /// Bytes are charged in whole units of this size, rounded down. So the small buffers of an ordinary
 /// connection never touch the listener's lock, and count as part of its place.
 const BYTE_UNIT: usize = 16 << 10;
+/// How long a sender is asked to hold back a heavy payer. The advice is repeated while it applies.
+const HOLD_BACK_MS: u16 = 10;
 
 /// The part of a connection that the listener's table can reach from any thread.
 #[derive(Default)]
@@ -111,7 +116,7 @@ impl Place {
     }
 
     /// As [`Self::note_throttled`], for one of the parties whose vouchers the connection carries.
-    pub fn note_throttled_for(&self, party: Caller, reason: Reason) {
+    fn note_throttled_for(&self, party: Caller, reason: Reason) {
         let class = self.0.identity.lock().class;
         self.0.listener.0.state.lock().count_throttle(class, party, reason);
     }
@@ -128,6 +133,24 @@ impl Place {
     /// How many connections the caller has to this listener. It is 1 for an anonymous caller.
     pub fn connections(&self) -> usize {
         Arc::strong_count(&self.0.identity.lock().connections)
+    }
+
+    /// What this connection is owed in a queue, if its providers' rates add up to `rate`. A caller's
+    /// connections divide one share, so opening more of them gains nothing.
+    pub fn share_of(&self, rate: f64) -> Share {
+        let connections = self.connections() as f64;
+        Share { rate: rate / connections, parties: 1.0 / connections, is_shared: false }
+    }
+
+    /// Whether most of the budget of bytes is spent. Putting work off now spares an eviction later.
+    pub fn is_short_of_bytes(&self) -> bool {
+        self.0.listener.0.is_short_of_bytes.load(Relaxed)
+    }
+
+    /// Tells the operator that `payer` is held back, and returns the advice for this connection.
+    pub fn hold_back(&self, payer: AccountIndex) -> Reply {
+        self.note_throttled_for(Caller::Payer(payer), Reason::Vouchers);
+        Reply::HoldBack { account: payer, ms: HOLD_BACK_MS }
     }
 
     /// Starts charging for one of the connection's buffers or queues.

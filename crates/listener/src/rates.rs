@@ -16,8 +16,9 @@ use meterline_protocol::{
     rules::{MAX_RATES_IN_PAGE, ProviderRule, RatesPage, Rules},
 };
 use parking_lot::Mutex;
+use tokio::time::Instant;
 
-/// How often rates are updated and allowances are renewed.
+/// How often rates are updated.
 pub const PERIOD: Duration = Duration::from_secs(1);
 /// A rate is an exponentially weighted moving average. It rises over about this many periods, and
 /// falls over that many.
@@ -27,12 +28,14 @@ const FALLING_PERIODS: u64 = 16;
 /// therefore stays established for over a minute.
 const SCALE: u64 = 4096;
 /// How many vouchers any established provider may send in a period, beyond twice its rate.
-const BURST: u32 = 16;
+const BURST: u64 = 16;
+const PERIOD_NS: u64 = PERIOD.as_nanos() as u64;
 
 /// Every provider's rate. Any thread may use it. An unknown provider's rate is 0.
-#[derive(Default)]
 pub struct Rates {
+    created: Instant,
     by_provider: boxcar::Vec<Rate>,
+    total: AtomicU64,
     is_overloaded: AtomicBool,
     was_overloaded_last_period: AtomicBool,
     /// The rules that the providers' entries reflect.
@@ -48,8 +51,66 @@ struct Rate {
     has_rule: AtomicBool,
     weight: AtomicU32,
     is_refused: AtomicBool,
-    /// How many more vouchers it may send in this period as an established provider.
-    allowance: AtomicU32,
+    /// The time up to which its allowance has been spent, on the clock of [`Allowances`].
+    spent_until_ns: AtomicU64,
+}
+
+/// The providers' allowances at one instant. Each is a token bucket, kept as a single time by the
+/// generic cell rate algorithm. It holds one period's worth, which covers the backlog of a failover.
+#[derive(Clone, Copy)]
+pub struct Allowances<'a> {
+    rates: &'a Rates,
+    now_ns: u64,
+}
+
+impl Allowances<'_> {
+    /// Takes one voucher from the provider's allowance. Returns false if it has none left.
+    pub fn spend(self, provider: ProviderId) -> bool {
+        let Some(rate) = self.rates.get(provider) else { return false };
+        let per_second = u64::from(rate.per_second());
+        if per_second == 0 {
+            return false;
+        }
+        let cost_ns = PERIOD_NS / (2 * per_second + BURST);
+        let oldest_ns = self.now_ns - PERIOD_NS;
+        let spend =
+            |until: u64| Some(until.max(oldest_ns) + cost_ns).filter(|it| *it <= self.now_ns);
+        rate.spent_until_ns.try_update(Relaxed, Relaxed, spend).is_ok()
+    }
+}
+
+/// The sum of the rates of one connection's providers. It is added up at most once in a period.
+#[derive(Default)]
+pub struct SumOfRates {
+    sum: f64,
+    expires_ns: u64,
+}
+
+impl SumOfRates {
+    pub fn get(
+        &mut self,
+        allowances: Allowances<'_>,
+        providers: impl Iterator<Item = ProviderId>,
+    ) -> f64 {
+        if allowances.now_ns >= self.expires_ns {
+            self.sum = providers.map(|it| f64::from(allowances.rates.per_second(it))).sum();
+            self.expires_ns = allowances.now_ns + PERIOD_NS;
+        }
+        self.sum
+    }
+}
+
+impl Default for Rates {
+    fn default() -> Self {
+        Self {
+            created: Instant::now(),
+            by_provider: boxcar::Vec::new(),
+            total: AtomicU64::new(0),
+            is_overloaded: AtomicBool::new(false),
+            was_overloaded_last_period: AtomicBool::new(false),
+            rules: Mutex::default(),
+        }
+    }
 }
 
 impl Rates {
@@ -90,21 +151,14 @@ impl Rates {
         self.get(provider).map_or(0, Rate::per_second)
     }
 
-    /// Takes one voucher from each of these providers' allowances. Returns how many were covered.
-    pub fn spend(&self, providers: impl Iterator<Item = ProviderId>) -> usize {
-        let mut covered = 0;
-        for rate in providers.filter_map(|provider| self.get(provider)) {
-            let spent = rate.allowance.try_update(Relaxed, Relaxed, |left| left.checked_sub(1));
-            covered += usize::from(spent.is_ok());
-        }
-        covered
+    /// The sum of all rates, as of the last [`Self::end_period`].
+    pub fn total(&self) -> u64 {
+        self.total.load(Relaxed)
     }
 
-    /// Call this once in each [`PERIOD`].
-    pub fn renew_allowances(&self) {
-        for (_, rate) in &self.by_provider {
-            rate.renew_allowance();
-        }
+    pub fn allowances(&self, now: Instant) -> Allowances<'_> {
+        let now_ns = (now - self.created).as_nanos() as u64 + PERIOD_NS;
+        Allowances { rates: self, now_ns }
     }
 
     /// Counts a voucher that raised a total.
@@ -125,13 +179,16 @@ impl Rates {
         let is_overloaded = self.is_overloaded.swap(false, Relaxed);
         let was_overloaded = self.was_overloaded_last_period.swap(is_overloaded, Relaxed);
         let counts = !is_overloaded && !was_overloaded;
+        let mut total = 0;
         for (_, rate) in &self.by_provider {
             let newest = rate.served_this_period.swap(0, Relaxed);
             let served = rate.served_last_period.swap(newest, Relaxed);
             if counts {
                 rate.average_in(served);
             }
+            total += u64::from(rate.per_second());
         }
+        self.total.store(total, Relaxed);
         counts
     }
 
@@ -192,11 +249,7 @@ impl Rate {
     }
 
     fn set_earned(&self, per_second: u32) {
-        let was_established = self.per_second() > 0;
         self.scaled_average.store(u64::from(per_second) * SCALE, Relaxed);
-        if !was_established {
-            self.renew_allowance();
-        }
     }
 
     fn average_in(&self, served: u32) {
@@ -219,14 +272,6 @@ impl Rate {
         self.has_rule.store(rule.is_some(), Relaxed);
         self.is_refused.store(rule == Some(&ProviderRule::Refuse), Relaxed);
     }
-
-    fn renew_allowance(&self) {
-        let allowance = match self.per_second() {
-            0 => 0,
-            rate => rate.saturating_mul(2).saturating_add(BURST),
-        };
-        self.allowance.store(allowance, Relaxed);
-    }
 }
 
 #[cfg(test)]
@@ -246,9 +291,17 @@ mod tests {
         rates
     }
 
-    fn allowance(rates: &Rates) -> u32 {
-        rates.renew_allowances();
-        rates.spend(std::iter::repeat_n(PROVIDER, 10_000)) as u32
+    /// How many vouchers are covered in one period, once all that was saved has been spent.
+    fn allowance(rates: &Rates) -> u64 {
+        let spent_until = Duration::from_nanos(rates.by_provider[0].spent_until_ns.load(Relaxed));
+        let spend_all = |at| {
+            let allowances = rates.allowances(rates.created + spent_until + at);
+            (0..).take_while(|_| allowances.spend(PROVIDER)).count() as u64
+        };
+        let saved = spend_all(Duration::ZERO);
+        let allowance = spend_all(PERIOD);
+        assert_eq!(saved, allowance);
+        allowance
     }
 
     #[test]
@@ -274,7 +327,8 @@ mod tests {
                 }
             }
             assert_eq!(rates.per_second(PROVIDER), expected, "{stretches:?}");
-            assert_eq!(allowance(&rates), if expected == 0 { 0 } else { 2 * expected + BURST });
+            let allowed = if expected == 0 { 0 } else { 2 * u64::from(expected) + BURST };
+            assert_eq!(allowance(&rates), allowed);
         }
     }
 

@@ -47,6 +47,10 @@ impl ProvenProviders {
         Self { ledger, connection_key, delegated: BTreeMap::new() }
     }
 
+    pub fn delegated(&self) -> impl Iterator<Item = ProviderId> {
+        self.delegated.keys().copied()
+    }
+
     /// About how many bytes of memory the delegations take.
     pub fn bytes(&self) -> usize {
         2 * self.delegated.len() * size_of::<(ProviderId, PublicKey)>()

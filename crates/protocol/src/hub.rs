@@ -74,9 +74,10 @@ pub enum Reply {
         id: u32,
         result: Result<Finding, Denied>,
     },
-    /// The client is sending more than its share, and the hub has stopped reading for now.
+    /// The client's submissions wait their turn behind others, which the server is answering. It is
+    /// also the answer to a ping meanwhile.
     SlowDown,
-    /// The hub is overloaded, and this payer is taking more than its share. The client does its
+    /// This payer has a large part of what the client has waiting. The client does its
     /// other payers a favour if it sends none of this one's vouchers for `ms`.
     HoldBack {
         account: AccountIndex,

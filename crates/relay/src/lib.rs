@@ -11,11 +11,12 @@
 //! A relay decides nothing. It checks that each voucher comes from its own provider, and passes the
 //! hub's answers back. The provider verifies each receipt against the hub's key, as it would without a relay.
 
+mod channel;
 mod config;
 mod directory;
-mod fair_queue;
 mod outbox;
 mod private_net;
+mod queries;
 mod rates;
 mod reach;
 mod session;
@@ -25,6 +26,7 @@ mod vitals;
 
 use std::{collections::BTreeMap, convert::Infallible, io, sync::Arc, time::Duration};
 
+use futures_util::FutureExt;
 use meterline_client::{Client, Identity, Inquirer, ledger::Remote};
 use meterline_host::{Host, Job, Priority, Probe, System, keyfile};
 use meterline_listener::{Listener, Listening, Place, Runner};
@@ -193,7 +195,7 @@ async fn update_hub(relay: &Relay, hub: &HubInfo, is_listed: bool, workers: &Wor
         let inquirer = Inquirer::new(route.clone(), relay.identity.clone());
         let upstream = Arc::new(Upstream::open(route, relay, hub.relays.len(), workers).await);
         let following = rates::follow(Arc::downgrade(&upstream), relay.directory.clone(), inquirer);
-        workers.spawn(usize::from(hub.id.0) % workers.count(), following);
+        workers.spawn(usize::from(hub.id.0) % workers.count(), following.map(drop));
         relay.hubs.write().insert(hub.id, upstream);
     }
 }

@@ -9,7 +9,7 @@ use std::{
 };
 
 use meterline_client::{Inquirer, Trouble};
-use meterline_listener::{PERIOD, Rates};
+use meterline_listener::Rates;
 use meterline_protocol::{
     ProviderId,
     hub::{Finding, Query},
@@ -22,26 +22,11 @@ use crate::{directory::Directory, upstream::Upstream};
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(250);
 const QUERY_TIMEOUT: Duration = Duration::from_secs(3);
 
-/// Runs until the relay drops the hub.
-pub async fn follow(upstream: Weak<Upstream>, directory: Arc<Directory>, inquirer: Inquirer) {
-    tokio::select! {
-        biased;
-        _ = renew_allowances(&upstream) => {}
-        _ = keep_copying(&upstream, &directory, inquirer) => {}
-    }
-}
-
-async fn renew_allowances(upstream: &Weak<Upstream>) -> Option<()> {
-    loop {
-        upstream.upgrade()?.rates.renew_allowances();
-        sleep(PERIOD).await;
-    }
-}
-
-/// Asks for all pages at once when it starts, and then for one at a time.
-async fn keep_copying(
-    upstream: &Weak<Upstream>,
-    directory: &Directory,
+/// Asks for all pages at once when it starts, and then for one at a time. It ends when the relay
+/// drops the hub.
+pub async fn follow(
+    upstream: Weak<Upstream>,
+    directory: Arc<Directory>,
     mut inquirer: Inquirer,
 ) -> Option<()> {
     let rates = upstream.upgrade()?.rates.clone();

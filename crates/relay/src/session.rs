@@ -1,15 +1,7 @@
 //! One provider's connection, and the channels on it.
 
 use std::{
-    collections::BTreeMap,
-    convert::Infallible,
-    io,
-    mem::replace,
-    pin::pin,
-    sync::{
-        Arc,
-        atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
-    },
+    collections::BTreeMap, convert::Infallible, io, mem::replace, pin::pin, sync::Arc,
     time::Duration,
 };
 
@@ -18,17 +10,16 @@ use futures_util::{
     future::BoxFuture,
     stream::{self, FuturesUnordered},
 };
-use meterline_host::{Incoming, Stream, frame, note_rare};
-use meterline_listener::{Buffer, Place, Rates, Reason};
+use meterline_host::{Incoming, Stream, frame};
+use meterline_listener::{Buffer, Place, Rates, SumOfRates};
 use meterline_protocol::{
     Delegation, ProvenProviders, ProviderId, PublicKey, Submission, VERSION,
     hub::{
-        Answer, Answers, Denied, Finding, Goodbye, Hello, MAX_DELEGATIONS, MAX_SUBMISSIONS, Party,
-        Query, Reply, Request,
+        Denied, Finding, Goodbye, Hello, MAX_DELEGATIONS, MAX_SUBMISSIONS, Party, Query, Reply,
+        Request,
     },
     relay::{Envelope, MAX_CHANNELS, MAX_REQUEST},
 };
-use parking_lot::Mutex;
 use tokio::{
     io::{AsyncWriteExt, ReadHalf, WriteHalf},
     time::{Instant, sleep, sleep_until, timeout},
@@ -36,10 +27,9 @@ use tokio::{
 
 use crate::{
     Relay,
-    fair_queue::FlowId,
+    channel::Conversation,
     outbox::{Outbox, ReadNumber},
-    shared_link::SharedLink,
-    upstream::{Origin, Upstream},
+    upstream::Upstream,
 };
 
 /// A caller that has not proved a provider's key within this time is dropped.
@@ -51,83 +41,10 @@ const HUB_POLL_INTERVAL: Duration = Duration::from_millis(20);
 const WRITE_TIMEOUT: Duration = Duration::from_secs(10);
 /// A buffer that a burst has grown beyond this is not kept.
 const KEPT_BUFFER: usize = 16 << 10;
-/// The most submissions that one channel may have unanswered. It is a link's widest window.
-const MAX_UNANSWERED: usize = 32_768;
 /// The most hellos and queries that one connection may have under way.
 const MAX_PENDING: usize = MAX_CHANNELS;
 /// About how much memory a channel takes, or a request that is under way.
 const REQUEST_BYTES: usize = 512;
-/// The same for a submission that waits in a queue or in a link's window.
-const SUBMISSION_BYTES: usize = 2 * size_of::<(Submission, Origin)>();
-
-/// The part of a channel that its submissions carry, so that their answers find their way back.
-pub struct Channel {
-    number: u32,
-    pub flow: FlowId,
-    outbox: Arc<Outbox>,
-    is_open: AtomicBool,
-    unanswered: AtomicUsize,
-    /// What the unanswered submissions are charged to.
-    submissions: Mutex<Buffer>,
-    /// It is set once a submission has found no room. All later ones are then put off too, until the
-    /// provider starts over, so that none of them overtakes it (as in go-back-N).
-    awaits_resume: AtomicBool,
-}
-
-impl Channel {
-    pub fn is_open(&self) -> bool {
-        self.is_open.load(Relaxed)
-    }
-
-    pub fn awaits_resume(&self) -> bool {
-        self.awaits_resume.load(Relaxed)
-    }
-
-    /// Answers "again" to `count` submissions that found no room, beginning with number `first`.
-    pub fn put_off(&self, read: ReadNumber, first: u32, count: usize) {
-        note_rare("relay-full");
-        self.awaits_resume.store(true, Relaxed);
-        let answers = vec![Answer::Again; count];
-        self.answer(read, Answers { first, resent: false, answers, proof: None });
-    }
-
-    fn charge(&self) {
-        let mut buffer = self.submissions.lock();
-        buffer.set(self.unanswered.load(Relaxed) * SUBMISSION_BYTES);
-    }
-
-    pub fn reply(&self, reply: &Reply) {
-        if self.is_open() {
-            self.outbox.reply(self.number, reply);
-        }
-    }
-
-    pub fn answer(&self, read: ReadNumber, answers: Answers) {
-        let count = answers.answers.len();
-        self.unanswered.fetch_sub(count, Relaxed);
-        self.charge();
-        if self.is_open() {
-            self.outbox.answer(self.number, &Reply::Answers(answers), read, count);
-        }
-    }
-}
-
-/// A channel that was welcomed. Dropping it discards the answers that are still to come.
-struct Conversation {
-    channel: Arc<Channel>,
-    upstream: Arc<Upstream>,
-    link: Arc<SharedLink>,
-    next_number: u32,
-    /// Whether the last news that it was sent unasked is that its hub is unreachable.
-    pub was_told_cut_off: bool,
-}
-
-impl Drop for Conversation {
-    fn drop(&mut self) {
-        self.channel.is_open.store(false, Relaxed);
-        self.link.forget(self.channel.flow);
-    }
-}
 
 /// The end of a request that had to wait.
 enum Completion {
@@ -281,16 +198,15 @@ impl Session {
             // The hub is left to say that a key is wrong, since our copy may only have expired.
             _ if self.has_lost_its_key() => Err(Goodbye::UnknownParty),
             Request::Submit(submissions) => self.submit(channel, submissions),
-            Request::Delegate(delegations) => self.delegate(&delegations),
+            Request::Delegate(delegations) => self.delegate(channel, &delegations),
             Request::Ask { id, query } => self.ask(channel, id, query),
             Request::Ping => {
-                let is_cut_off =
-                    self.conversation(channel).is_ok_and(|it| it.link.link.is_cut_off());
-                self.outbox.reply(channel, if is_cut_off { &Reply::CutOff } else { &Reply::Pong });
+                let reply = self.conversation(channel).map_or(Reply::Pong, |it| it.answer_ping());
+                self.outbox.reply(channel, &reply);
                 Ok(())
             }
             Request::Resume => {
-                self.conversation(channel)?.channel.awaits_resume.store(false, Relaxed);
+                self.conversation(channel)?.resume();
                 Ok(())
             }
         }
@@ -376,19 +292,8 @@ impl Session {
     fn welcome(&mut self, number: u32, upstream: Arc<Upstream>) {
         self.identify(&upstream);
         let Some(waiting @ None) = self.channels.get_mut(&number) else { return };
-        let (link, flow) = upstream.choose_link(self.thread);
-        let channel = Arc::new(Channel {
-            number,
-            flow,
-            awaits_resume: AtomicBool::new(false),
-            outbox: self.outbox.clone(),
-            is_open: AtomicBool::new(true),
-            unanswered: AtomicUsize::new(0),
-            submissions: Mutex::new(self.place.buffer()),
-        });
-        channel.reply(&Reply::Welcome);
         *waiting =
-            Some(Conversation { channel, upstream, link, next_number: 0, was_told_cut_off: false });
+            Some(Conversation::welcome(number, upstream, self.thread, &self.outbox, &self.place));
     }
 
     /// Checks that this connection has proved the current key of `provider`.
@@ -398,7 +303,7 @@ impl Session {
         proven.check(provider, Some(key))
     }
 
-    fn delegate(&mut self, delegations: &[Delegation]) -> Result<(), Goodbye> {
+    fn delegate(&mut self, channel: u32, delegations: &[Delegation]) -> Result<(), Goodbye> {
         if delegations.len() > MAX_DELEGATIONS {
             return Err(malformed(format!(
                 "a frame may hold {MAX_DELEGATIONS} delegations at most"
@@ -407,6 +312,9 @@ impl Session {
         let proven = self.proven.as_mut().ok_or_else(|| malformed("say hello as a provider"))?;
         for delegation in delegations {
             proven.add(delegation, self.relay.directory.key(delegation.provider))?;
+        }
+        if let Ok(conversation) = self.conversation(channel) {
+            conversation.rates = SumOfRates::default();
         }
         Ok(())
     }
@@ -430,7 +338,9 @@ impl Session {
             self.outbox.expect(read, count);
         }
         let conversation = self.channels.get_mut(&channel).and_then(Option::as_mut);
-        conversation.ok_or_else(not_welcomed)?.submit(submissions, read, &self.place);
+        let delegated = self.proven.iter().flat_map(ProvenProviders::delegated);
+        let providers = delegated.chain(self.provider);
+        conversation.ok_or_else(not_welcomed)?.submit(submissions, read, providers);
         Ok(())
     }
 
@@ -448,41 +358,15 @@ impl Session {
         } else if self.pending.len() >= MAX_PENDING {
             self.complete(Completion::Query { channel, id, result: Err(Denied::Again) });
         } else {
+            let allowances = upstream.rates.allowances(Instant::now());
+            let is_covered = self.provider.is_some_and(|provider| allowances.spend(provider));
             let asked = async move {
-                let result = upstream.ask(query).await;
+                let result = upstream.queries.ask(query, is_covered).await;
                 Completion::Query { channel, id, result }
             };
             self.pending.push(asked.boxed());
         }
         Ok(())
-    }
-}
-
-impl Conversation {
-    /// Hands submissions to the link, and answers "again" to those that find no room. It never
-    /// waits for room, because the connection's other channels would wait too.
-    fn submit(&mut self, submissions: Vec<Submission>, read: ReadNumber, place: &Place) {
-        let count = submissions.len();
-        let first = self.next_number;
-        self.next_number = first.wrapping_add(count as u32);
-        let unanswered = self.channel.unanswered.fetch_add(count, Relaxed) + count;
-        let mut taken = 0;
-        if unanswered <= MAX_UNANSWERED {
-            let with_origin = |(submission, offset): (Submission, u32)| {
-                let number = first.wrapping_add(offset);
-                (submission, Origin { channel: self.channel.clone(), number, read })
-            };
-            let submissions = submissions.into_iter().zip(0..).map(with_origin);
-            taken = self.link.submit(&self.channel, submissions, &self.upstream.rates);
-        }
-        self.channel.charge();
-        if taken < count || self.link.is_throttling(self.channel.flow) {
-            place.note_throttled(Reason::Vouchers);
-        }
-        if taken < count {
-            self.upstream.counters.again.fetch_add((count - taken) as u64, Relaxed);
-            self.channel.put_off(read, first.wrapping_add(taken as u32), count - taken);
-        }
     }
 }
 

@@ -6,102 +6,143 @@
 use std::sync::Arc;
 
 use meterline_client::link::{Full, Link};
-use meterline_listener::Rates;
-use meterline_protocol::Submission;
+use meterline_listener::{FairQueue, Pushed, Rates, SenderId, SumOfRates};
+use meterline_protocol::{ProviderId, Submission};
 use parking_lot::Mutex;
+use tokio::time::Instant;
 
-use crate::{
-    fair_queue::{FairQueue, FlowId},
-    session::Channel,
-    upstream::Origin,
-};
+use crate::{channel::Channel, upstream::Origin};
 
-/// Submissions go straight to a link while fewer than this many wait there.
+/// Submissions go straight to a link only while fewer than this many wait there. It is also the
+/// most that the link takes from the queue in one turn.
 const DIRECT_QUEUE: usize = 512;
 /// The submissions that may wait for one link. It holds ten seconds of a busy link's traffic.
 pub const MAX_QUEUE: usize = 1 << 18;
-/// The last eighth of that room is only for reserved submissions, and this many from each other channel.
+/// The last eighth of that room is only for what allowances cover, and this many more from each
+/// channel. The same goes for the last part of the relay's budget of bytes.
 const NEARLY_FULL_WINDOW: usize = 4;
 
-/// Its lock is held while submissions move to the link, so that none overtakes another.
-pub type Waiting = Arc<Mutex<FairQueue<(Submission, Origin)>>>;
+/// The queue's lock is held while submissions move to the link, so that none overtakes another.
+pub struct Waiting {
+    queue: Mutex<FairQueue<Origin>>,
+    rates: Arc<Rates>,
+    /// It is [`MAX_QUEUE`], except in a simulation.
+    limit: usize,
+}
 
 pub struct SharedLink {
     pub link: Link<Origin>,
-    pub waiting: Waiting,
-    /// It is [`MAX_QUEUE`], except in a simulation.
-    pub max_waiting: usize,
+    pub waiting: Arc<Waiting>,
+}
+
+/// The connection that a frame came on.
+pub struct Submitter<'a, P> {
+    /// All the providers that it has proved, and the sum of their rates at this hub.
+    pub providers: P,
+    pub rates: &'a mut SumOfRates,
 }
 
 impl SharedLink {
     /// How many submissions wait for a place in the link's window.
     pub fn backlog(&self) -> usize {
-        let waiting = self.waiting.lock().len();
+        let waiting = self.waiting.queue.lock().len();
         waiting + self.link.backlog()
     }
 
     /// Whether submissions wait for their turns.
     pub fn is_backlogged(&self) -> bool {
-        self.waiting.lock().len() > 0
+        !self.waiting.queue.lock().is_empty()
     }
 
-    /// Whether a channel has more than a turn's worth waiting that no allowance covers.
-    pub fn is_throttling(&self, flow: FlowId) -> bool {
-        self.waiting.lock().is_over_share(flow)
+    /// Whether they do so while the hub is answering.
+    pub fn is_busy(&self) -> bool {
+        self.waiting.queue.lock().is_busy(Instant::now())
     }
 
-    /// Takes a channel's submissions until one finds no room, and returns how many it took.
+    /// Takes a channel's submissions until one finds no room.
     pub fn submit(
         &self,
         channel: &Channel,
-        submissions: impl Iterator<Item = (Submission, Origin)>,
-        rates: &Rates,
-    ) -> usize {
-        let mut waiting = self.waiting.lock();
+        submitter: Submitter<'_, impl Iterator<Item = ProviderId>>,
+        submissions: impl ExactSizeIterator<Item = (Submission, Origin)>,
+    ) -> Pushed {
+        let Waiting { queue, rates, limit } = &*self.waiting;
+        let mut queue = queue.lock();
         if channel.awaits_resume() {
-            return 0;
+            return Pushed::default();
         }
-        if waiting.len() == 0 && self.link.queued() < DIRECT_QUEUE.min(self.max_waiting) {
-            return self.link.submit_all(submissions);
+        if queue.may_bypass(submissions.len()) && self.link.queued() < DIRECT_QUEUE.min(*limit) {
+            let as_spare = |(submission, origin)| (submission, Origin { is_spare: true, ..origin });
+            let taken = self.link.submit_all(submissions.map(as_spare));
+            queue.bypassed(taken);
+            return Pushed { taken, ..Pushed::default() };
         }
-        let mut items = Vec::from_iter(submissions.map(|item| (item.0.voucher.provider, item)));
-        items.truncate(self.max_waiting - waiting.len());
-        let reserved = rates.spend(items.iter().map(|(provider, _)| *provider));
-        if waiting.len() >= self.max_waiting - self.max_waiting / 8 {
-            let window = NEARLY_FULL_WINDOW.saturating_sub(waiting.len_of(channel.flow));
-            items.truncate(reserved.max(window));
+        let allowances = rates.allowances(Instant::now());
+        let share = channel.place.share_of(submitter.rates.get(allowances, submitter.providers));
+        let is_nearly_full = queue.len() >= limit - limit / 8 || channel.place.is_short_of_bytes();
+        let max_uncovered = if is_nearly_full { NEARLY_FULL_WINDOW } else { usize::MAX };
+        let fitting = submissions.take(limit - queue.len());
+        let pushed = queue.push(channel.sender, share, fitting, allowances, max_uncovered);
+        if queue.has_turn() {
+            self.link.ask_for_refill();
         }
-        let taken = items.len();
-        waiting.push(channel.flow, items, reserved);
-        taken
+        pushed
     }
 
     /// Discards what a closed channel has waiting.
-    pub fn forget(&self, flow: FlowId) {
-        self.waiting.lock().remove(flow);
+    pub fn forget(&self, sender: SenderId) {
+        self.waiting.queue.lock().remove(sender);
     }
 }
 
-/// Hands the next turn's submissions to a link. Returns how many had to be answered "again", or
-/// `None` if nobody was waiting.
-pub fn take_turn(
-    waiting: &Waiting,
-    rates: &Rates,
-    mut submit: impl FnMut(Submission, Origin) -> Result<(), Full<Origin>>,
-) -> Option<usize> {
-    let mut waiting = waiting.lock();
-    let (flow, turn) = waiting.next_turn(rates)?;
-    let mut turn = turn.into_iter();
-    let Err(Full(first)) = turn.try_for_each(|(submission, origin)| submit(submission, origin))
-    else {
-        return Some(0);
-    };
-    // Its payer is held back, and too far behind. The channel's later ones must not overtake it.
-    let later = turn.chain(waiting.remove(flow)).map(|(_, origin)| origin);
-    let put_off = Vec::from_iter([first].into_iter().chain(later));
-    let is_next = |a: &Origin, b: &Origin| a.read == b.read && a.number.wrapping_add(1) == b.number;
-    for run in put_off.chunk_by(is_next) {
-        run[0].channel.put_off(run[0].read, run[0].number, run.len());
+impl Waiting {
+    pub fn new(rates: Arc<Rates>, limit: usize) -> Self {
+        Self { queue: Mutex::new(FairQueue::new(0)), rates, limit }
     }
-    Some(put_off.len())
+
+    /// The hub has answered a frame, in which so many submissions were `spare`.
+    pub fn answered(&self, spare: usize) {
+        self.queue.lock().answered(spare, Instant::now());
+    }
+
+    /// See [`FairQueue::close_spare_line`].
+    pub fn close_spare_line(&self, is_closed: bool) -> bool {
+        self.queue.lock().close_spare_line(is_closed)
+    }
+
+    /// Hands the next turn's submissions to a link, which has dropped so many more spare ones.
+    /// Returns how many had to be answered "again", or `None` if nobody may go.
+    pub fn take_turn(
+        &self,
+        spare_dropped: usize,
+        mut submit: impl FnMut(Submission, Origin) -> Result<(), Full<Origin>>,
+    ) -> Option<usize> {
+        let mut queue = self.queue.lock();
+        queue.dropped(spare_dropped);
+        if !queue.has_turn() {
+            return None;
+        }
+        let mut items = Vec::new();
+        let allowances = self.rates.allowances(Instant::now());
+        let turn = queue.next_turn(DIRECT_QUEUE.min(self.limit), allowances, &mut items)?;
+        if let Some(payer) = turn.hold_back {
+            items[0].1.channel.hold_back(payer);
+        }
+        let is_spare = turn.is_spare;
+        let mut items = items.into_iter();
+        let submit = |(submission, origin)| submit(submission, Origin { is_spare, ..origin });
+        let Err(Full(first)) = items.try_for_each(submit) else { return Some(0) };
+        // The link has no room for this one, and the channel's later ones must not overtake it.
+        if is_spare {
+            queue.dropped(1 + items.len());
+        }
+        let later = items.chain(queue.remove(turn.sender)).map(|(_, origin)| origin);
+        let put_off = Vec::from_iter([first].into_iter().chain(later));
+        let is_next =
+            |a: &Origin, b: &Origin| a.read == b.read && a.number.wrapping_add(1) == b.number;
+        for run in put_off.chunk_by(is_next) {
+            run[0].channel.put_off(run[0].read, run[0].number, run.len());
+        }
+        Some(put_off.len())
+    }
 }

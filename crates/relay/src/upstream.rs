@@ -4,35 +4,31 @@
 //! themselves, and providers keep their connections meanwhile.
 
 use std::{
-    collections::BTreeMap,
+    cell::Cell,
     ops::Range,
     sync::{
         Arc,
         atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed},
     },
-    time::Duration,
 };
 
 use meterline_client::{
-    Inquirer, Route, Trouble,
+    Inquirer, Route,
     link::{Full, Limits, Link, Sent, Sink, Verified},
 };
-use meterline_listener::Rates;
+use meterline_listener::{Rates, SenderId};
 use meterline_protocol::{
-    AccountIndex, Group, Refusal, Statement, Submission,
-    hub::{Answer, Answers, Denied, Finding, Query, Reply, Step},
+    Group, Refusal, Statement, Submission,
+    hub::{Answer, Answers, Step},
 };
-use tokio::{
-    sync::{mpsc, oneshot},
-    time::{Instant, timeout},
-};
+use tokio::sync::oneshot;
 
 use crate::{
     Relay, Workers,
-    fair_queue::FlowId,
+    channel::Channel,
     outbox::ReadNumber,
-    session::Channel,
-    shared_link::{MAX_QUEUE, SharedLink, Waiting, take_turn},
+    queries::Queries,
+    shared_link::{MAX_QUEUE, SharedLink, Waiting},
 };
 
 /// All of a hub's relays together open at least this many links to it. That is two for each intake
@@ -40,12 +36,6 @@ use crate::{
 const LINKS_TO_A_HUB: usize = 24;
 /// No relay opens more than this to one hub.
 const MAX_LINKS: usize = 6;
-const MAX_QUEUED_QUERIES: usize = 1024;
-/// A provider leaves a relay that keeps a query for 2 s, so the relay gives up before that.
-const QUERY_TIMEOUT: Duration = Duration::from_millis(1500);
-
-type QueryResult = Result<Finding, Denied>;
-type Question = (Query, oneshot::Sender<QueryResult>);
 
 /// Where a submission came from.
 pub struct Origin {
@@ -53,13 +43,15 @@ pub struct Origin {
     /// Its number on that channel.
     pub number: u32,
     pub read: ReadNumber,
+    /// Whether it counts against the window of the link's spare line.
+    pub is_spare: bool,
 }
 
 pub struct Upstream {
     /// Each link, with the thread that runs it.
     links: Vec<(usize, Arc<SharedLink>)>,
     next_link: AtomicUsize,
-    questions: mpsc::Sender<Question>,
+    pub queries: Queries,
     pub counters: Arc<Counters>,
     /// The providers' rates at this hub, and its operator's rules.
     pub rates: Arc<Rates>,
@@ -89,19 +81,18 @@ impl Upstream {
             let thread = (first_thread + index) % workers.count();
             let route = route.clone();
             let identity = relay.identity.clone();
-            let waiting = Waiting::default();
-            let sink = Splitter::new(counters.clone(), rates.clone(), waiting.clone());
+            let waiting = Arc::new(Waiting::new(rates.clone(), limits.queue));
+            let sink = Splitter::new(counters.clone(), waiting.clone());
             let (opened, link) = oneshot::channel();
             workers.spawn(thread, async move {
                 let _ = opened.send(Link::open(route, identity, limits, sink));
             });
             let link = link.await.expect("the thread outlives its caller");
-            links.push((thread, Arc::new(SharedLink { link, waiting, max_waiting: limits.queue })));
+            links.push((thread, Arc::new(SharedLink { link, waiting })));
         }
-        let (questions, queue) = mpsc::channel(MAX_QUEUED_QUERIES);
-        let inquirer = Inquirer::new(route, relay.identity.clone());
-        workers.spawn(first_thread % workers.count(), keep_asking(inquirer, queue));
-        Self { links, next_link: AtomicUsize::new(0), questions, counters, rates }
+        let (queries, asking) = Queries::start(Inquirer::new(route, relay.identity.clone()));
+        workers.spawn(first_thread % workers.count(), asking);
+        Self { links, next_link: AtomicUsize::new(0), queries, counters, rates }
     }
 
     pub fn links(&self) -> impl Iterator<Item = &SharedLink> {
@@ -119,41 +110,14 @@ impl Upstream {
 
     /// Chooses the link for a new channel, which keeps it so that its vouchers stay in order. A link
     /// on the channel's own thread is preferred, since it needs no wake-ups between threads.
-    pub fn choose_link(&self, thread: usize) -> (Arc<SharedLink>, FlowId) {
+    pub fn choose_link(&self, thread: usize) -> (Arc<SharedLink>, SenderId) {
         let turn = self.next_link.fetch_add(1, Relaxed);
         let own = Vec::from_iter(self.links.iter().filter(|(runs_on, _)| *runs_on == thread));
         let (_, link) = match own.len() {
             0 => &self.links[turn % self.links.len()],
             count => own[turn / self.links.len() % count],
         };
-        (link.clone(), turn)
-    }
-
-    pub async fn ask(&self, query: Query) -> QueryResult {
-        let (reply, found) = oneshot::channel();
-        self.questions.try_send((query, reply)).map_err(|_| Denied::Again)?;
-        match timeout(QUERY_TIMEOUT, found).await {
-            Ok(Ok(result)) => result,
-            Ok(Err(_)) | Err(_) => Err(Denied::Again),
-        }
-    }
-}
-
-/// Asks together whatever has queued up, so that a burst of queries shares its round trips.
-async fn keep_asking(mut inquirer: Inquirer, mut queue: mpsc::Receiver<Question>) {
-    let mut batch = Vec::new();
-    while queue.recv_many(&mut batch, MAX_QUEUED_QUERIES).await > 0 {
-        let wanted = batch.drain(..).filter(|(_, reply)| !reply.is_closed());
-        let (queries, replies): (Vec<_>, Vec<_>) = wanted.unzip();
-        // The inquirer needs longer than one query's timeout to notice a silent replica.
-        let results = match inquirer.ask_all(&queries, QUERY_TIMEOUT * 2).await {
-            Ok(findings) => findings.into_iter().map(Ok).collect(),
-            Err(Trouble::Denied(denied)) => vec![Err(denied); queries.len()],
-            Err(_) => vec![Err(Denied::Again); queries.len()],
-        };
-        for (reply, result) in replies.into_iter().zip(results) {
-            let _ = reply.send(result);
-        }
+        (link.clone(), turn as SenderId)
     }
 }
 
@@ -163,11 +127,12 @@ async fn keep_asking(mut inquirer: Inquirer, mut queue: mpsc::Receiver<Question>
 /// proof, and the relay needs no key that signs receipts.
 struct Splitter {
     runs: Vec<Run>,
-    /// The payers that the hub has asked to be held back, and until when.
-    held: BTreeMap<AccountIndex, Instant>,
     counters: Arc<Counters>,
-    rates: Arc<Rates>,
-    waiting: Waiting,
+    waiting: Arc<Waiting>,
+    /// The spare submissions that were answered, and that were dropped, since the queue was last told.
+    spare_answered: usize,
+    spare_dropped: Cell<usize>,
+    is_moving: bool,
 }
 
 /// The answers to consecutive submissions of one channel.
@@ -177,8 +142,6 @@ struct Run {
     answers: Vec<Answer>,
     /// Where its receipts are in the hub's group.
     places: Option<Range<usize>>,
-    /// The payer whose provider was last told to hold it back.
-    warned: Option<AccountIndex>,
 }
 
 impl Run {
@@ -191,28 +154,27 @@ impl Run {
 }
 
 impl Splitter {
-    fn new(counters: Arc<Counters>, rates: Arc<Rates>, waiting: Waiting) -> Self {
-        Self { runs: Vec::new(), held: BTreeMap::new(), counters, rates, waiting }
+    fn new(counters: Arc<Counters>, waiting: Arc<Waiting>) -> Self {
+        Self {
+            runs: Vec::new(),
+            counters,
+            waiting,
+            spare_answered: 0,
+            spare_dropped: Cell::new(0),
+            is_moving: false,
+        }
     }
 
     fn add(&mut self, sent: Sent<Origin>, answer: Answer, place: Option<usize>) {
-        let payer = sent.submission.voucher.account.index;
+        self.spare_answered += usize::from(sent.token.is_spare);
         if !self.runs.last().is_some_and(|run| run.continues_with(&sent)) {
             let Sent { token: first, resent, .. } = sent;
-            self.runs.push(Run { first, resent, answers: Vec::new(), places: None, warned: None });
+            self.runs.push(Run { first, resent, answers: Vec::new(), places: None });
         }
         let run = self.runs.last_mut().expect("a run was just made");
         run.answers.push(answer);
         if let Some(place) = place {
             run.places.get_or_insert(place..place).end = place + 1;
-        }
-        // The link holds the payer back too, but the backlog belongs at its provider.
-        if let Some(&until) = self.held.get(&payer)
-            && run.warned != Some(payer)
-        {
-            run.warned = Some(payer);
-            let ms = (until - Instant::now()).as_millis() as u16;
-            run.first.channel.reply(&Reply::HoldBack { account: payer, ms });
         }
     }
 
@@ -265,26 +227,31 @@ impl Sink for Splitter {
                 .answer(first.read, Answers { first: first.number, resent, answers, proof });
         }
         self.runs = runs;
-        if !self.held.is_empty() {
-            let now = Instant::now();
-            self.held.retain(|_, until| *until > now);
-        }
+        self.waiting.answered(std::mem::take(&mut self.spare_answered));
     }
 
     fn refill(
         &mut self,
         submit: impl FnMut(Submission, Origin) -> Result<(), Full<Origin>>,
     ) -> bool {
-        let Some(put_off) = take_turn(&self.waiting, &self.rates, submit) else { return false };
+        let Some(put_off) = self.waiting.take_turn(self.spare_dropped.take(), submit) else {
+            return false;
+        };
         self.counters.again.fetch_add(put_off as u64, Relaxed);
         true
     }
 
-    fn hold_back(&mut self, payer: AccountIndex, length: Duration) {
-        self.held.insert(payer, Instant::now() + length);
+    /// In a flood, spare submissions wait at the hub. Established providers must not wait for them too.
+    fn prepare_to_move(&mut self, is_moving: bool) -> bool {
+        let was_moving = std::mem::replace(&mut self.is_moving, is_moving);
+        (is_moving || was_moving) && self.waiting.close_spare_line(is_moving)
     }
 
     fn wants(&self, origin: &Origin) -> bool {
-        origin.channel.is_open()
+        let is_wanted = origin.channel.is_open();
+        if !is_wanted && origin.is_spare {
+            self.spare_dropped.update(|count| count + 1);
+        }
+        is_wanted
     }
 }

@@ -203,6 +203,9 @@ impl Seat {
             config.tuning.lent_batch = Some(1 + host.system.random() as usize % 2);
             config.tuning.checker_threads = Some(2);
         }
+        if scenario.settings.is_overload() {
+            config.tuning.window = crate::overload::WINDOW;
+        }
         if scenario.settings.hub_ends() {
             config.tuning.lent_batch = Some(Dice::new(host.system.random()).pick(&[1, 2, 96]));
         }

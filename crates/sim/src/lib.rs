@@ -12,6 +12,7 @@ mod dice;
 mod fleet;
 mod load;
 mod nemesis;
+mod overload;
 mod rare;
 mod record;
 mod relays;
@@ -98,10 +99,12 @@ impl Run {
         tracing::info!("{settings:?}");
         let mut world = World::new(dice.fork(), settings.tick);
         world.network.lock().weather = settings.weather;
-        world.is_steady = settings.only_validators_fail;
+        world.is_steady = settings.only_validators_fail || settings.is_overload();
+        world.checks_per_s = settings.checks_per_s;
         // A tiny entry holds one command, and only so many entries commit in each round trip. Between
         // distant replicas, fewer than eight would carry less than the load, even with no fault.
-        world.tiny_thresholds = settings.distance == 0 || scenario.tuning.entries_in_flight >= 8;
+        let has_room = settings.distance == 0 || scenario.tuning.entries_in_flight >= 8;
+        world.tiny_thresholds = has_room && !settings.is_overload();
         let fleet = Fleet::found(&mut world, &scenario, dice.fork());
         let validators = Validators::new(&mut world, &scenario, dice.fork());
 
@@ -110,7 +113,9 @@ impl Run {
         let (clients, ending) = (world.add("clients"), Rc::new(RefCell::new(None)));
         let (trade, result) = ((scenario.clone(), record.clone()), ending.clone());
         world.start(clients, async move |host| {
-            let ended = if settings.hub_ends() {
+            let ended = if settings.is_overload() {
+                overload::run(host, trade.0, trade.1).await.map(|()| None)
+            } else if settings.hub_ends() {
                 load::ending::run(host, trade.0, trade.1).await.map(|()| None)
             } else {
                 match load::run(host, trade.0, trade.1).await {

@@ -121,6 +121,11 @@ fn a_sick_leader_costs_less_than_ten_seconds_even_between_distant_replicas() {
     }
 }
 
+#[test]
+fn an_overloaded_hub_serves_at_its_limit_fairly_and_without_a_storm() {
+    run("overload", "16", "OverloadedDirectly OverloadedByRelay Kill Shed");
+}
+
 /// The report holds a hash of every byte that crossed the network, and of when it did.
 #[test]
 fn a_seed_repeats_exactly() {

@@ -52,5 +52,5 @@ fn start(node: &Arc<Node>, info: HubInfo, is_first_listing: bool) {
     let (served, connections) = ServedHub::new(node, info);
     node.hubs.write().insert(served.id, served.clone());
     let job = hub::run(node.clone(), served, connections, is_first_listing);
-    node.spawn(&name, Priority::Background, job);
+    node.spawn(&name, Priority::Normal, job);
 }

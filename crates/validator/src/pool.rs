@@ -38,7 +38,7 @@ impl Pool {
         let shared = Arc::new(Shared { queues: Mutex::default(), queued: Semaphore::new(0) });
         for _ in 0..threads {
             let shared = shared.clone();
-            host.spawn(name, Priority::Background, async move {
+            host.spawn(name, Priority::Normal, async move {
                 while let Ok(permit) = shared.queued.acquire().await {
                     permit.forget();
                     let job = shared.queues.lock().pop();

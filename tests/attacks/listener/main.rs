@@ -3,6 +3,7 @@
 //! Every honest call must succeed within 10 s, both before and after a leader is killed. The attack
 //! goes on until the last call has ended. Run these with `tests/attacks/run listener`.
 
+mod attacker;
 mod attacks;
 mod honest;
 mod rekey;
@@ -27,18 +28,35 @@ const AFTER_KILL: Duration = Duration::from_secs(4);
 
 /// Runs each attack with so many connections to each node of those kinds.
 async fn withstand(kinds: &[Kind], attacks: &[(Attack, u32)], loses_leader: Group) {
-    let world = World::start().await;
+    withstand_in(World::start().await, kinds, attacks, loses_leader).await;
+}
+
+async fn withstand_in(
+    world: World,
+    kinds: &[Kind],
+    attacks: &[(Attack, u32)],
+    loses_leader: Group,
+) {
     let honest = Honest::start(&world).await;
     sleep(WARM_UP).await;
     let leader = world.fleet.leader(loses_leader).await.unwrap();
+    let before_mib = world.resident_mib();
+    honest.begin_phase("attacked");
     let siege = Siege::begin(&world.targets(kinds), attacks);
     sleep(BEFORE_KILL).await;
+    honest.begin_phase("without its leader");
     leader.kill();
     sleep(AFTER_KILL).await;
     let failures = honest.finish().await;
+    let after_mib = world.resident_mib();
     siege.end();
     world.fleet.crashed().unwrap();
     assert!(failures.is_empty(), "{failures:#?}");
+    for (node, after_mib) in after_mib {
+        let grown_mib = after_mib.saturating_sub(before_mib[&node]);
+        println!("{node} grew by {grown_mib} MiB");
+        assert!(grown_mib < world.most_growth_mib(node), "{node} grew by {grown_mib} MiB");
+    }
 }
 
 #[tokio::test]
@@ -68,6 +86,27 @@ async fn idle_connections_lock_nobody_out() {
 async fn free_identities_do_not_starve_established_providers() {
     let attacks = [(Attack::Forged, 400), (Attack::SelfPay, 400)];
     withstand(&[Kind::Hub, Kind::Relay], &attacks, HUB).await;
+}
+
+#[tokio::test]
+#[ignore = "run by tests/attacks/run"]
+async fn replays_and_junk_in_many_payers_names_starve_nobody() {
+    let attacks = [(Attack::Replays, 200), (Attack::Impersonate, 200)];
+    withstand(&[Kind::Hub, Kind::Relay], &attacks, HUB).await;
+}
+
+#[tokio::test]
+#[ignore = "run by tests/attacks/run"]
+async fn free_identities_cannot_stop_proofs_or_the_ledger() {
+    let attacks = [(Attack::Forged, 100), (Attack::Replays, 100), (Attack::Squat, 1100)];
+    withstand(&[Kind::Validator, Kind::Ledger], &attacks, Group::Ledger).await;
+}
+
+#[tokio::test]
+#[ignore = "run by tests/attacks/run"]
+async fn callers_who_take_no_replies_keep_no_node_beyond_its_budget() {
+    let kinds = [Kind::Hub, Kind::Relay, Kind::Validator, Kind::Ledger];
+    withstand_in(World::with_small_budgets().await, &kinds, &[(Attack::Hoard, 300)], HUB).await;
 }
 
 #[tokio::test]

@@ -1,8 +1,8 @@
 //! A hub of three replicas, a relay, four validators and the ledger, with the parties of the tests.
 
-use std::{env, fs};
+use std::{collections::BTreeMap, env, fs};
 
-use meterline_cluster::{Fleet, Group, Launch, Node, Plan};
+use meterline_cluster::{Fleet, Group, Launch, Node, NodeId, Plan};
 use meterline_protocol::{
     AccountId, AccountIndex, Amount, HubId, LedgerId, PublicKey, SecretKey,
     ledger::{GenesisAccount, GenesisProvider},
@@ -16,12 +16,21 @@ pub const HUB: Group = Group::Hub(HubId(0));
 const PARTIES: u32 = 2000;
 /// The parties from this one on are the attacker's.
 pub const FIRST_HOSTILE: u32 = 200;
+/// A hub's budget of bytes.
 pub const BUFFER_MIB: u64 = 64;
+/// What the other nodes have by default, and what all have in [`World::with_small_budgets`].
+const DEFAULT_BUFFER_MIB: u64 = 512;
+const SMALL_BUFFER_MIB: u64 = 16;
+/// What a node may grow by besides its buffers: TLS, its places, its log, and what its allocator keeps ready.
+const OTHER_GROWTH_MIB: u64 = 256;
 /// With this many descriptors, a node has about a thousand places, which a test can fill.
 const LIMIT_DESCRIPTORS: &str = r#"ulimit -n 4096 && exec "$0" "$@""#;
 
 pub struct World {
     pub fleet: Fleet,
+    /// The private addresses of the hub's replicas.
+    pub private: Vec<String>,
+    has_small_budgets: bool,
     _folder: TempDir,
     _turn: MutexGuard<'static, ()>,
 }
@@ -63,6 +72,14 @@ pub fn account(party: u32) -> AccountId {
 
 impl World {
     pub async fn start() -> Self {
+        Self::start_with(false).await
+    }
+
+    pub async fn with_small_budgets() -> Self {
+        Self::start_with(true).await
+    }
+
+    async fn start_with(has_small_budgets: bool) -> Self {
         // Each test tries to use up the machine, so they take turns.
         static TURNS: Mutex<()> = Mutex::const_new(());
         let turn = TURNS.lock().await;
@@ -77,10 +94,18 @@ impl World {
             listener = { buffer_mib = (BUFFER_MIB as i64) }
         };
         plan.relay_tuning = toml::toml! { threads = 1 };
+        if has_small_budgets {
+            let Plan { hub_tuning, relay_tuning, validator_tuning, ledger_tuning, .. } = &mut plan;
+            for tuning in [hub_tuning, relay_tuning, validator_tuning, ledger_tuning] {
+                tuning
+                    .extend(toml::toml! { listener = { buffer_mib = (SMALL_BUFFER_MIB as i64) } });
+            }
+        }
         for party in 0..PARTIES {
             let key = provider_key(party).public();
             plan.providers.push(GenesisProvider { key, payee: key });
             let owner = payer_key(party).public();
+            plan.balances.extend([key, owner].map(|holder| (holder, Amount(1 << 30))));
             let deposit = Amount(1 << 40);
             plan.hubs[0].accounts.push(GenesisAccount { owner, signer: owner, deposit, pairs: 10 });
         }
@@ -89,8 +114,26 @@ impl World {
         let mut launch = Launch::new("sh");
         launch.leading_args = vec!["-c".into(), LIMIT_DESCRIPTORS.into(), program];
         let folder = tempfile::tempdir().unwrap();
-        let fleet = Fleet::start(plan.write(folder.path()).await.unwrap(), launch).await.unwrap();
-        Self { fleet, _folder: folder, _turn: turn }
+        let private = plan.hubs[0].replicas.iter().filter_map(|it| it.private.clone()).collect();
+        let layout = plan.write(folder.path()).await.unwrap();
+        let launch = launch.with_local_http(&layout);
+        let fleet = Fleet::start(layout, launch).await.unwrap();
+        Self { fleet, private, has_small_budgets, _folder: folder, _turn: turn }
+    }
+
+    /// The memory of each node that is running.
+    pub fn resident_mib(&self) -> BTreeMap<NodeId, u64> {
+        let running = self.fleet.nodes().iter().filter(|node| node.pid().is_some());
+        running.map(|node| (node.id, resident_mib(node))).collect()
+    }
+
+    pub fn most_growth_mib(&self, node: NodeId) -> u64 {
+        let budget_mib = match node.group {
+            _ if self.has_small_budgets => SMALL_BUFFER_MIB,
+            HUB => BUFFER_MIB,
+            _ => DEFAULT_BUFFER_MIB,
+        };
+        budget_mib + OTHER_GROWTH_MIB
     }
 
     pub fn targets(&self, kinds: &[Kind]) -> Vec<Target> {

@@ -14,7 +14,7 @@ use std::{
 use meterline_protocol::AccountIndex;
 use tokio::time::Instant;
 
-use super::Sent;
+use super::{Sent, shed::MAX_DELAY};
 
 /// The fewest that may be on their way.
 const BURST: usize = 4;
@@ -22,8 +22,8 @@ const BURST: usize = 4;
 const GROWTH: usize = 4;
 /// How often the count of what a payer has sent lately is halved.
 const LATELY: Duration = Duration::from_millis(250);
-/// A payer that has been behind for this long may have no more waiting than it has sent lately.
-/// So a flood leaves little behind it, and one that was held for a moment loses nothing...
+/// A payer that has been behind for this long may have no more waiting than would go in [`MAX_DELAY`],
+/// at its recent rate. So a payer that was held for a moment loses nothing...
 const FAR_BEHIND: Duration = Duration::from_secs(2);
 /// ...except for this long after an outage, when anyone may be behind.
 const CATCHING_UP: Duration = Duration::from_secs(10);
@@ -114,7 +114,9 @@ impl<T> Holds<T> {
     /// filled their `room`.
     pub fn push(&mut self, sent: Sent<T>, room: usize, now: Instant) -> Result<(), Sent<T>> {
         let Hold { waiting, lately, .. } = self.payers.get_mut(&sent.payer()).expect("it is held");
-        let is_behind = waiting.len() >= BURST + *lately && now - waiting[0].0 > FAR_BEHIND;
+        // The count is halved in each period, so it holds about two periods' worth.
+        let in_time = *lately * MAX_DELAY.div_duration_f64(2 * LATELY) as usize;
+        let is_behind = waiting.len() >= BURST + in_time && now - waiting[0].0 > FAR_BEHIND;
         let is_excused = self.outage.is_some_and(|outage| now - outage < CATCHING_UP);
         if (is_behind || self.len >= room) && !is_excused {
             return Err(sent);
@@ -161,7 +163,13 @@ impl<T> Holds<T> {
     pub fn lift(&mut self, queue: &mut VecDeque<Sent<T>>, now: Instant) {
         let held = take(&mut self.payers).into_values().flat_map(|hold| hold.waiting);
         queue.extend(held.map(|(_, sent)| sent));
-        (self.len, self.outage) = (0, Some(now));
+        self.len = 0;
+        self.note_outage(now);
+    }
+
+    /// A relay hides a failover, so the link may also learn of one from a long silence.
+    pub fn note_outage(&mut self, now: Instant) {
+        self.outage = Some(now);
     }
 }
 

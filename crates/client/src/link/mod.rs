@@ -13,17 +13,20 @@
 mod hold;
 mod pace;
 mod reach;
+mod shed;
 mod task;
 mod watch;
 mod window;
 
-use std::{collections::VecDeque, sync::Arc, task::Waker, time::Duration};
+use std::{collections::VecDeque, sync::Arc, task::Waker};
 
-use meterline_protocol::{AccountIndex, Group, Receipt, Refusal, Statement, Submission};
+use meterline_protocol::{
+    AccountIndex, Group, Receipt, Refusal, Statement, Submission, hub::Answers,
+};
 use parking_lot::{Mutex, MutexGuard};
 use tokio::{task::JoinHandle, time::Instant};
 
-use self::{hold::Holds, reach::Reach};
+use self::{hold::Holds, reach::Reach, shed::Shedder, window::Window};
 use crate::{Identity, Route, Trouble, route::Search};
 
 /// Where a link delivers. It is called on the link's task, and may submit more.
@@ -55,14 +58,18 @@ pub trait Sink: Send + 'static {
         false
     }
 
+    /// Says whether the link is about to move to a better endpoint. It sends nothing more once this
+    /// returns true, and moves when all is answered. So a sink should first stop the submissions that
+    /// are answered slowly, and return true once those are back.
+    fn prepare_to_move(&mut self, _is_moving: bool) -> bool {
+        true
+    }
+
     /// A connection failed. The link is already looking for another.
     fn trouble(&mut self, _trouble: &Trouble) {}
 
     /// The hub says that this connection, or a payer on it, is sending more than its share.
     fn slow_down(&mut self) {}
-
-    /// The hub asks for this payer to be held back, and the link is doing that.
-    fn hold_back(&mut self, _payer: AccountIndex, _length: Duration) {}
 }
 
 /// A submission that a link has taken on.
@@ -132,6 +139,7 @@ pub struct Link<T> {
 struct Shared<T> {
     queue: VecDeque<Sent<T>>,
     holds: Holds<T>,
+    shedder: Shedder,
     /// Present while the task has room for more.
     waker: Option<Waker>,
     endpoint: Option<usize>,
@@ -142,9 +150,16 @@ struct Shared<T> {
 }
 
 impl<T> Shared<T> {
-    /// The hub has answered one submission of each of these `payers`.
-    fn answered(&mut self, payers: impl Iterator<Item = AccountIndex>) {
-        self.holds.answered(payers);
+    /// The hub has answered one frame of the submissions in `window`.
+    fn answered(&mut self, window: &Window<T>, frame: &Answers) {
+        self.holds.answered(window.payers_of(frame));
+        let count = frame.answers.len();
+        let backlog = (self.queue.len() + window.used()).saturating_sub(count);
+        let now = Instant::now();
+        let ends_outage = self.shedder.answered(count, backlog, now);
+        if ends_outage {
+            self.holds.note_outage(now);
+        }
         self.reach = Reach::default();
         self.is_relay_cut_off = false;
     }
@@ -190,15 +205,15 @@ impl<T: Send + 'static> Link<T> {
         limits: Limits,
         sink: impl Sink<Token = T>,
     ) -> Self {
-        let (queue, holds, reach) = Default::default();
         let shared = Shared {
-            queue,
-            holds,
+            queue: VecDeque::new(),
+            holds: Holds::default(),
+            shedder: Shedder::new(Instant::now()),
             waker: None,
             endpoint: None,
             trouble: None,
             is_relay_cut_off: false,
-            reach,
+            reach: Reach::default(),
         };
         let shared = Arc::new(Mutex::new(shared));
         let task = task::Task::new(Search::new(route, identity), shared.clone(), limits, sink);
@@ -206,16 +221,20 @@ impl<T: Send + 'static> Link<T> {
     }
 
     /// Queues a submission behind all earlier ones of its payer. Whatever is queued by the time
-    /// the link's task runs goes out in one write.
+    /// the link's task runs goes out in one write. It fails if the queue is full, or if the hub has
+    /// long been unable to keep up with this link.
     pub fn submit(&self, submission: Submission, token: T) -> Result<(), Full<T>> {
         let mut shared = self.shared.lock();
+        if !shared.shedder.admits(Instant::now) {
+            return Err(Full(token));
+        }
         shared.push(submission, token, self.limits.queue)?;
         wake_task(shared);
         Ok(())
     }
 
     /// As [`Self::submit`], with nobody else's submissions between these, so that they can share one
-    /// proof. It stops at the first that finds no room, and returns how many it took.
+    /// proof. It stops at the first that finds the queue full, and returns how many it took.
     pub fn submit_all(&self, submissions: impl IntoIterator<Item = (Submission, T)>) -> usize {
         let mut shared = self.shared.lock();
         let mut taken = 0;
@@ -227,6 +246,14 @@ impl<T: Send + 'static> Link<T> {
         }
         wake_task(shared);
         taken
+    }
+
+    /// Has the link call [`Sink::refill`], as soon as its window has room.
+    pub fn ask_for_refill(&self) {
+        let waker = self.shared.lock().waker.take();
+        if let Some(waker) = waker {
+            waker.wake();
+        }
     }
 
     /// How many submissions wait for a place in the window.

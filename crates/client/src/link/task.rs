@@ -88,6 +88,8 @@ impl<S: Sink> Task<S> {
             {
                 let mut shared = self.shared.lock();
                 shared.reach.failed(&trouble, Instant::now());
+                let backlog = shared.queue.len() + self.window.used();
+                shared.shedder.note_outage(backlog, Instant::now());
                 shared.endpoint = None;
                 shared.trouble = Some(trouble);
             }
@@ -138,7 +140,9 @@ impl<S: Sink> Task<S> {
                 return Poll::Ready(Ok(successor));
             }
             self.poll_pause(talk, cx)?;
-            if talk.successor.is_none() {
+            let is_moving = talk.successor.is_some();
+            let is_ready = self.sink.prepare_to_move(is_moving);
+            if !(is_moving && is_ready) {
                 self.fill(talk, cx);
             }
             self.poll_watch(talk, cx)?;
@@ -163,7 +167,7 @@ impl<S: Sink> Task<S> {
         while let Some(reply) = talk.connection.reader.buffered()? {
             match reply {
                 Reply::Answers(frame) => {
-                    self.shared.lock().answered(self.window.payers_of(&frame));
+                    self.shared.lock().answered(&self.window, &frame);
                     self.window.answer(&self.search.route, &frame, &mut self.sink)?;
                     talk.watch.answered();
                     talk.escape = None;
@@ -184,7 +188,6 @@ impl<S: Sink> Task<S> {
                     let length = Duration::from_millis(ms.into());
                     talk.pressed.notify_one();
                     self.sink.slow_down();
-                    self.sink.hold_back(account, length);
                     let Shared { queue, holds, .. } = &mut *self.shared.lock();
                     let out = || self.window.payers().filter(|payer| *payer == account).count();
                     holds.pause(account, out, length, queue, Instant::now());
@@ -232,7 +235,10 @@ impl<S: Sink> Task<S> {
     }
 
     fn fill(&mut self, talk: &mut Conversation, cx: &mut Context<'_>) {
-        self.refill();
+        if self.refill() {
+            // The sink has a backlog of its own, so the link's own replica may have more room.
+            talk.pressed.notify_one();
+        }
         let mut shared = self.shared.lock();
         self.window.admit(&mut shared.queue);
         // Payers that are held back get only the room that the others leave.
@@ -254,15 +260,17 @@ impl<S: Sink> Task<S> {
         {}
     }
 
-    /// Fills the window from the queue, and then from what the sink has kept.
-    fn refill(&mut self) {
+    /// Fills the window from the queue, and then from what the sink has kept. Returns whether it had any.
+    fn refill(&mut self) -> bool {
+        let mut had_any = false;
         loop {
             self.window.admit(&mut self.shared.lock().queue);
             let submit =
                 |submission, token| self.shared.lock().push(submission, token, self.queue_limit);
             if !self.window.has_room() || !self.sink.refill(submit) {
-                return;
+                return had_any;
             }
+            had_any = true;
         }
     }
 

@@ -50,8 +50,11 @@ impl Watch {
         self.heard = true;
     }
 
+    /// The server is answering others, and our submissions wait their turn. Any other would be as
+    /// busy, so this does not count as being stuck.
     pub fn slowed(&mut self) {
         self.slowed = true;
+        self.unanswered = 0;
     }
 
     /// A relay has said that it cannot reach the hub, so there is no point in waiting longer.
@@ -100,7 +103,7 @@ mod tests {
     fn how_long_a_replica_is_waited_for() {
         /// Acts before each tick, and gives the pulse and whether the replica is shunned.
         type Replica = fn(&mut Watch, u64) -> (u64, bool);
-        let cases: [(&str, Replica, Option<u64>); 9] = [
+        let cases: [(&str, Replica, Option<u64>); 10] = [
             ("frozen", |_, _| (0, false), Some(4)),
             ("frozen, with others' last news late", |_, tick| (tick.min(2), false), Some(4)),
             ("frozen, as another link found", |_, _| (0, true), Some(2)),
@@ -108,6 +111,11 @@ mod tests {
             ("answering other links, and then frozen", |_, tick| (tick.min(6), false), Some(8)),
             ("slowing us down", |watch, _| (watch.slowed(), (0, false)).1, Some(10)),
             ("answering only probes", |watch, _| (watch.heard(), (0, false)).1, Some(25)),
+            (
+                "keeping us in its queue",
+                |watch, _| (watch.heard(), watch.slowed(), (0, false)).2,
+                None,
+            ),
             ("a relay that is cut off", |watch, _| (watch.cut_off(), (0, false)).1, Some(1)),
             ("answering", |watch, _| (watch.heard(), watch.answered(), (0, true)).2, None),
         ];

@@ -98,7 +98,8 @@ impl<T> Window<T> {
         self.put_off > 0
     }
 
-    fn used(&self) -> usize {
+    /// How many submissions await an answer or are about to be sent.
+    pub fn used(&self) -> usize {
         self.awaited + self.unsent.len()
     }
 

@@ -1,18 +1,12 @@
 //! One thread's submissions on their way through the log: checked going in, signed coming out.
 
-use std::sync::Arc;
-
 use bytes::Bytes;
 use meterline_escrow::{Checked, Command, Verdicts};
 use meterline_protocol::{Group, Refusal, Submission, Voucher, encode, hub::Answer};
 use meterline_verify::{Check, Verifier};
 use tokio::time::Instant;
 
-use super::{
-    desk::{Client, Desk, Line},
-    gauge::Gauge,
-    usher::Usher,
-};
+use super::desk::{Desk, Run, Taken};
 use crate::Hub;
 
 /// A batch stops growing here, so that the sockets are never left alone for long. Its receipts
@@ -23,7 +17,9 @@ pub struct Batch {
     began: Instant,
     submissions: Vec<Submission>,
     /// Who sent each run of them.
-    turns: Vec<(Arc<Client>, usize)>,
+    runs: Vec<Run>,
+    /// How many of them came from the queue's spare line.
+    spare: usize,
     /// For each, the refusal that it earned without the log, if any.
     refused: Vec<Option<Refusal>>,
 }
@@ -36,27 +32,11 @@ impl Batch {
         (ahead.pow(3) / 512).min(FULL)
     }
 
-    /// A backlog gets one turn, so that it never starves, and then what the others leave.
-    pub fn gather(desk: &Desk, gauge: &mut Gauge) -> Self {
-        let mut batch =
-            Self { began: Instant::now(), submissions: vec![], turns: vec![], refused: vec![] };
-        batch.turns.extend(desk.next_turn(Line::Backlog, &mut batch.submissions));
-        batch.fill(desk, Line::Fresh);
-        if gauge.has_spare() {
-            batch.fill(desk, Line::Backlog);
-        }
-        // Less than a batch may be left over merely because they were made to gather.
-        let had_room = desk.is_empty(Line::Fresh) || desk.waiting() < FULL;
-        gauge.gathered(batch.submissions.len(), had_room);
-        batch
-    }
-
-    fn fill(&mut self, desk: &Desk, line: Line) {
-        while !self.is_full()
-            && let Some(turn) = desk.next_turn(line, &mut self.submissions)
-        {
-            self.turns.push(turn);
-        }
+    pub fn gather(hub: &Hub, desk: &Desk) -> Self {
+        let began = Instant::now();
+        let Taken { submissions, runs, spare } =
+            desk.take(FULL, hub.view.load.rates.allowances(began));
+        Self { began, submissions, runs, spare, refused: Vec::new() }
     }
 
     pub fn len(&self) -> usize {
@@ -105,8 +85,8 @@ impl Batch {
 
     /// Signs and sends the answers. `verdicts` come only from applying a committed entry, so no
     /// receipt can be made for a voucher that a majority has not synced (R2).
-    pub fn answer(self, hub: &Hub, verdicts: Verdicts, usher: &mut Usher) {
-        self.report(&verdicts, usher);
+    pub fn answer(self, hub: &Hub, verdicts: Verdicts, desk: &Desk) {
+        desk.answered(self.spare);
         let (leased, mut verdicts) = (hub.holds_lease(), verdicts.answers.into_iter());
         let mut statements = Vec::with_capacity(self.submissions.len());
         let answer = |(submission, refused): (&Submission, Option<Refusal>)| {
@@ -127,28 +107,13 @@ impl Batch {
 
         // Each client's statements lie together in the group, so they share a proof as well.
         let (mut answers, mut run) = (answers.into_iter(), 0..0);
-        for (client, count) in self.turns {
+        for Run { client, first, count } in self.runs {
             let answers: Vec<_> = answers.by_ref().take(count).collect();
             let receipts = answers.iter().filter(|answer| matches!(answer, Answer::Receipted(_)));
             run = run.end..run.end + receipts.count();
             let proof = group.as_ref().filter(|_| !run.is_empty()).map(|it| it.prove(run.clone()));
-            client.answer(answers, proof);
+            client.answer(first, answers, proof);
         }
-    }
-
-    /// Tells the usher whose totals rose.
-    fn report(&self, Verdicts { answers, repeats }: &Verdicts, usher: &mut Usher) {
-        let (now, mut verdicts) = (Instant::now(), answers.iter().enumerate());
-        let mut payers = self.submissions.iter().zip(&self.refused).map(|(submission, refused)| {
-            let (place, answer) = refused.is_none().then(|| verdicts.next())??;
-            let rose =
-                matches!(answer, Answer::Receipted(_)) && repeats.binary_search(&place).is_err();
-            rose.then_some(submission.voucher.account.index)
-        });
-        for (client, count) in &self.turns {
-            usher.serve(client, payers.by_ref().take(*count).flatten(), now);
-        }
-        usher.answered(self.submissions.len(), self.began, now);
     }
 }
 
@@ -170,11 +135,9 @@ mod tests {
                 head.terms.lease_ms = lease_ms;
             });
             let began = Instant::now();
-            let batch =
-                Batch { began, submissions: vec![submission], turns: vec![], refused: vec![None] };
-            let mut usher = Usher::new(Arc::default(), began);
-            usher.gauge.gathered(batch.len(), true);
-            batch.answer(&test.hub, verdicts, &mut usher);
+            let submissions = vec![submission];
+            let batch = Batch { began, submissions, runs: vec![], spare: 0, refused: vec![None] };
+            batch.answer(&test.hub, verdicts, &Desk::new(64));
             let answered = test.hub.tally.read();
             assert_eq!((answered.receipted, answered.again), (receipted, again));
         }

@@ -3,14 +3,14 @@
 use std::{convert::Infallible, io, sync::Arc, time::Duration};
 
 use meterline_host::{Stream, frame};
-use meterline_listener::{Frames, Place, Reason};
+use meterline_listener::{Frames, Place, Share, SumOfRates};
 use meterline_protocol::{
     Delegation, ProvenProviders, PublicKey, Submission,
     hub::{Goodbye, MAX_DELEGATIONS, MAX_REQUEST, MAX_SUBMISSIONS, Party, Reply, Request},
 };
 use tokio::{
     io::{AsyncWriteExt, ReadHalf, WriteHalf},
-    time::timeout,
+    time::{Instant, timeout},
 };
 
 use super::{
@@ -27,6 +27,8 @@ const WRITE_STALL: Duration = Duration::from_secs(10);
 const ANONYMOUS_IDLE: Duration = Duration::from_secs(60);
 /// A buffer that a burst has grown beyond this is not kept.
 const KEPT_BUFFER: usize = 16 << 10;
+/// For the vouchers that no allowance covers, a relay's link counts as this many parties.
+const RELAY_PARTIES: f64 = 64.0;
 
 pub async fn run(hub: Arc<Hub>, desk: Arc<Desk>, arrival: Arrival) {
     let place = arrival.place.clone();
@@ -81,7 +83,7 @@ async fn read(
     hub: &Hub,
     client: &Client,
     key: Option<PublicKey>,
-    seat: Option<Seat<'_>>,
+    mut seat: Option<Seat<'_>>,
     mut frames: Frames,
     mut input: ReadHalf<Stream>,
 ) -> Result<Infallible, Option<Goodbye>> {
@@ -93,6 +95,7 @@ async fn read(
         }
         _ => None,
     };
+    let mut rates = SumOfRates::default();
     let mut delegated = client.place.buffer();
     loop {
         client.keeping_up().await;
@@ -108,18 +111,19 @@ async fn read(
         }
         match request.map_err(explain)? {
             Request::Submit(submissions) => {
-                let seat = seat.as_ref().ok_or_else(not_a_provider)?;
+                let seat = seat.as_mut().ok_or_else(not_a_provider)?;
                 check_submissions(hub, &client.place, proven.as_ref(), &submissions)?;
                 // The provider may have become established since its hello, or ceased to be.
                 hello::identify(hub, &client.place, party, key);
-                let providers = submissions.iter().map(|it| it.voucher.provider);
-                let reserved = match party {
-                    Party::Relay => submissions.len(),
-                    _ => hub.view.load.rates.spend(providers),
+                let allowances = hub.view.load.rates.allowances(Instant::now());
+                let share = match (party, &proven) {
+                    (Party::Provider(own), Some(proven)) => {
+                        let rate = rates.get(allowances, proven.delegated().chain([own]));
+                        client.place.share_of(rate)
+                    }
+                    _ => relay_share(hub),
                 };
-                if !seat.submit(submissions, reserved) {
-                    client.place.note_throttled(Reason::Vouchers);
-                    client.reply(&Reply::SlowDown);
+                if !seat.submit(submissions, share, allowances) {
                     seat.room().await;
                 }
             }
@@ -127,18 +131,27 @@ async fn read(
                 let proven = proven.as_mut().ok_or_else(not_a_provider)?;
                 Box::pin(add_delegations(hub, proven, &delegations)).await?;
                 delegated.set(proven.bytes());
+                rates = SumOfRates::default();
             }
             // One at a time, which bounds what a connection's questions can cost.
             Request::Ask { id, query } => {
                 let result = Box::pin(queries::answer(hub, party, query)).await;
                 client.reply(&Reply::Found { id, result });
             }
-            Request::Ping => client.reply(&Reply::Pong),
+            Request::Ping => match &seat {
+                Some(seat) => seat.answer_ping(),
+                None => client.reply(&Reply::Pong),
+            },
             Request::Resume => {}
             Request::Hello(_) => return Err(Some(malformed("say hello only once"))),
         }
         tokio::task::consume_budget().await;
     }
+}
+
+/// A relay's link may carry any provider's vouchers. Their allowances bound what it gets as reserved.
+fn relay_share(hub: &Hub) -> Share {
+    Share { rate: hub.view.load.rates.total() as f64, parties: RELAY_PARTIES, is_shared: true }
 }
 
 /// Checks the size of a frame, and that each of its vouchers pays one of the `proven` providers,

@@ -9,17 +9,14 @@
 //!     '------------------ batch: sign receipts <------- lane <------'
 //! ```
 //!
-//! Every step is first in, first out. So a connection's answers leave in the order of its
-//! submissions, and one pair's vouchers cannot overtake each other.
+//! The desk keeps each pair's vouchers in order, and every later step is first in, first out. So
+//! one pair's vouchers cannot overtake each other.
 
 mod batch;
 mod checkers;
 mod connection;
 mod desk;
-mod gauge;
 mod ports;
-mod ration;
-mod usher;
 
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
@@ -31,16 +28,15 @@ use meterline_replica::MAX_IN_FLIGHT;
 use meterline_verify::Verifier;
 use tokio::{sync::mpsc, task::JoinSet, time::Instant};
 
-use self::{batch::Batch, checkers::Checkers, desk::Desk, ports::Arrival, usher::Usher};
-pub use self::{gauge::Surge, ports::Ports};
+pub use self::ports::Ports;
+use self::{batch::Batch, checkers::Checkers, desk::Desk, ports::Arrival};
 use crate::{Hub, Phase};
 
 /// A busy thread works once in this long. That is what makes batches, and small ones are dear:
 /// each costs a wake-up, a signature, and a check of that at the client.
 const BEAT: Duration = Duration::from_micros(500);
 
-/// A thread is overloaded once this many submissions have been left waiting for this long.
-const OVERLOAD_QUEUE: usize = 1024;
+/// A thread is overloaded once its queue has been congested for this long.
 const OVERLOAD_TIME: Duration = Duration::from_millis(200);
 
 /// Starts the intake threads, and the threads that accept connections for them.
@@ -88,14 +84,13 @@ async fn work(hub: Arc<Hub>, checkers: Arc<Checkers>, desk: Arc<Desk>) {
 async fn pump(hub: &Hub, checkers: &Checkers, desk: &Desk) {
     let (mut lane, mut verifier) = (hub.replica.lane(), Verifier::new());
     let (mut checking, mut in_flight) = (FuturesOrdered::new(), VecDeque::<Batch>::new());
-    let mut usher = Usher::new(hub.surge.clone(), Instant::now());
     let mut kept_up_at = Instant::now();
     loop {
         let ahead = checking.len() + in_flight.len();
         tokio::select! {
             biased;
             verdicts = lane.next() => match verdicts {
-                Ok(verdicts) => in_flight.pop_front().expect("a lane answers only what was proposed").answer(hub, verdicts, &mut usher),
+                Ok(verdicts) => in_flight.pop_front().expect("a lane answers only what was proposed").answer(hub, verdicts, desk),
                 Err(_) => return,
             },
             Some(checked) = checking.next() => {
@@ -105,16 +100,19 @@ async fn pump(hub: &Hub, checkers: &Checkers, desk: &Desk) {
                 }
                 in_flight.push_back(batch);
             }
-            () = desk.has_waiting(Batch::least(ahead), usher.gauge.has_spare()), if ahead < MAX_IN_FLIGHT => {
-                let batch = Batch::gather(desk, &mut usher.gauge);
+            () = desk.has_waiting(Batch::least(ahead)), if ahead < MAX_IN_FLIGHT => {
+                let batch = Batch::gather(hub, desk);
                 let was_full = batch.is_full();
-                if desk.waiting() < OVERLOAD_QUEUE {
+                if !desk.is_congested() {
                     kept_up_at = Instant::now();
                 } else if kept_up_at.elapsed() > OVERLOAD_TIME {
                     hub.view.load.note_overload();
                 }
+                let simulated_work = hub.host.system.charge_checks(batch.len());
                 checking.push_back(checkers.check(hub, batch, &mut verifier));
-                if was_full {
+                if !simulated_work.is_zero() {
+                    tokio::time::sleep(simulated_work).await;
+                } else if was_full {
                     // Lets the sockets be read and written before the next batch is cut.
                     tokio::task::yield_now().await;
                 }

@@ -21,7 +21,7 @@ use crate::{
     scenario::Scenario,
 };
 
-type Verdict = Result<(), String>;
+pub type Verdict = Result<(), String>;
 type Chains<'a> = BTreeMap<Pair, Chain<'a>>;
 
 /// Returns the violation, unless the condition holds.
@@ -33,7 +33,7 @@ macro_rules! require {
         }
     };
 }
-use require;
+pub(crate) use require;
 
 /// What can be checked of receipts alone, even if the run never settled.
 pub fn receipts(record: &Record) -> Verdict {

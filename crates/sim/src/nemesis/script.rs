@@ -6,6 +6,7 @@ use strum::VariantArray;
 use super::{amnesia, gray};
 use crate::{
     dice::Dice,
+    overload,
     relays::DEAD_HUB,
     scenario::{Group, Settings},
     world::Millis,
@@ -85,6 +86,11 @@ pub fn draw(settings: &Settings, dice: &mut Dice) -> Vec<Episode> {
     }
     if settings.only_validators_fail {
         return Vec::new();
+    }
+    if settings.is_overload() {
+        let blows = vec![Blow { after: 0, lasts: settings.calm_at, rank: 0, harm: Kill }];
+        let episode = Episode { at: overload::KILL_AT, group: Group::Hub(HubId(0)), blows };
+        return Vec::from_iter(settings.kills_leader.then_some(episode));
     }
     if settings.only_relays_fail {
         let harm = dice.pick(&[Kill, PowerLoss, Pause, HungDisk]);

@@ -43,9 +43,10 @@ pub struct Script {
 }
 
 impl Script {
-    /// A third of the seeds of every other story have relays too.
+    /// A third of the seeds of every other story have relays too, and half of the overloads.
     pub fn draw(settings: &Settings, dice: &mut Dice) -> Self {
-        if !settings.only_relays_fail && !dice.chance(1.0 / 3.0) {
+        let share = if settings.is_overload() { 0.5 } else { 1.0 / 3.0 };
+        if !settings.only_relays_fail && !dice.chance(share) {
             return Self::default();
         }
         let mut script = Self {

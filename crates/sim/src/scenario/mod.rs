@@ -12,7 +12,7 @@ use meterline_replica::Tuning;
 pub use self::settings::Settings;
 use crate::{
     dice::Dice,
-    relays,
+    overload, relays,
     validators::{self, Script},
 };
 
@@ -44,6 +44,8 @@ pub enum Story {
     Gray,
     /// One of two hubs is down for a while, and then only relays fail. The 10 s must hold throughout.
     Relays,
+    /// A hub with a small CPU budget is offered four times its limit, and may lose its leader meanwhile.
+    Overload,
 }
 
 /// A set of replicas.
@@ -108,13 +110,15 @@ pub struct Scenario {
 impl Scenario {
     pub fn draw(story: Story, dice: &mut Dice, relay_dice: &mut Dice) -> Self {
         let settings = Settings::of(story, dice);
-        let providers: Vec<_> = (0..dice.roll(1..=4)).map(|_| dice.key()).collect();
+        let count =
+            if settings.is_overload() { overload::PARTIES } else { dice.roll(1..=4) as u32 };
+        let providers: Vec<_> = (0..count).map(|_| dice.key()).collect();
         let hubs_with_payers = if settings.hub_ends() { 1 } else { settings.hubs };
         let payers = (0..hubs_with_payers).flat_map(|hub| payers(HubId(hub), &settings, dice));
         let mut scenario = Self {
             payers: payers.collect(),
             settings,
-            tuning: tuning(dice),
+            tuning: if settings.is_overload() { Tuning::default() } else { tuning(dice) },
             genesis: Genesis::empty(dice.key().public()),
             ledger: LedgerId::default(),
             ledger_key: dice.key(),
@@ -201,6 +205,9 @@ fn tuning(dice: &mut Dice) -> Tuning {
 
 /// The first never runs dry, the second soon does, and the last is not in the genesis.
 fn payers(hub: HubId, settings: &Settings, dice: &mut Dice) -> Vec<Payer> {
+    if settings.is_overload() {
+        return (0..overload::PARTIES).map(|index| overload::payer(index, dice)).collect();
+    }
     let count = dice.roll(3..=5) as u32;
     let payer = |index| Payer {
         owner: dice.key(),

@@ -5,6 +5,7 @@ use meterline_protocol::{HubId, ledger::Terms};
 use super::{ENDLESS_HORIZON, Group, Story};
 use crate::{
     dice::Dice,
+    overload,
     world::{Millis, Weather},
 };
 
@@ -40,6 +41,10 @@ pub struct Settings {
     pub closes_at: Option<Millis>,
     pub only_validators_fail: bool,
     pub only_relays_fail: bool,
+    /// The CPU budget of a hub's replica, in signature checks a second. Only an overload has one.
+    pub checks_per_s: Option<u32>,
+    /// Whether the hub's leader is killed in the middle of the overload.
+    pub kills_leader: bool,
     /// Each hub's limit on pairs, and the allowance that opening an account buys.
     pub max_pairs: u32,
     pub opening_pairs: u32,
@@ -59,6 +64,7 @@ impl Settings {
             Story::Amnesia => usual.with_amnesia(dice),
             Story::Gray => usual.with_gray_faults(dice),
             Story::Relays => usual.with_only_relays_failing(dice),
+            Story::Overload => usual.with_an_overload(dice),
         }
     }
 
@@ -92,6 +98,8 @@ impl Settings {
             closes_at: None,
             only_validators_fail: false,
             only_relays_fail: false,
+            checks_per_s: None,
+            kills_leader: false,
             max_pairs: dice.pick(&[6, 1000, 1000, 1000, 1000]),
             opening_pairs: dice.pick(&[1, 2, 1000]),
         }
@@ -170,6 +178,27 @@ impl Settings {
             calm_at: 75_000,
             ..self
         }
+    }
+
+    fn with_an_overload(self, dice: &mut Dice) -> Self {
+        Self {
+            checks_per_s: Some(dice.pick(&[2000, 3000])),
+            kills_leader: dice.chance(0.5),
+            gentle: true,
+            weather: Weather { loss: 0.0, ..self.weather },
+            hubs: 1,
+            hub_replicas: 3,
+            ledger_replicas: 1,
+            lease_s: 600,
+            retry_horizon: ENDLESS_HORIZON,
+            max_pairs: 1000,
+            calm_at: overload::END,
+            ..self
+        }
+    }
+
+    pub fn is_overload(&self) -> bool {
+        self.checks_per_s.is_some()
     }
 
     pub fn hub_ends(&self) -> bool {

@@ -2,7 +2,8 @@
 //!
 //! Everything runs on one thread. Each process has a tokio runtime of its own with a paused clock,
 //! and a step of the world lets each of them live through one tick, in turn. So a crash is the
-//! dropping of a runtime, a pause is a runtime that is not stepped, and computing takes no time.
+//! dropping of a runtime, a pause is a runtime that is not stepped, and computing takes no time,
+//! unless the run has a CPU budget.
 
 mod disk;
 mod memory;
@@ -55,6 +56,8 @@ pub struct World {
     pub is_steady: bool,
     /// Whether processes draw tiny values for their thresholds.
     pub tiny_thresholds: bool,
+    /// How many signatures a process can check each second. Without it, computing takes no time.
+    pub checks_per_s: Option<u32>,
 }
 
 impl World {
@@ -68,6 +71,7 @@ impl World {
             network,
             is_steady: false,
             tiny_thresholds: false,
+            checks_per_s: None,
         }
     }
 
@@ -99,7 +103,8 @@ impl World {
         assert!(!machine.is_running(), "{} is already running", machine.name);
         self.network.lock().set_power(id, true);
         let system =
-            process::System::new(self.dice.fork(), machine, self.is_steady, self.tiny_thresholds);
+            process::System::new(self.dice.fork(), machine, self.is_steady, self.tiny_thresholds)
+                .with_cpu_budget(self.checks_per_s);
         let host = Host {
             net: Arc::new(Port { network: self.network.clone(), machine: id }),
             disk: Arc::new(machine.drive.clone()),

@@ -17,7 +17,7 @@ use meterline_host::{Job, Priority};
 use parking_lot::Mutex;
 use tokio::{
     runtime::{Builder, RngSeed, Runtime, UnhandledPanic},
-    time::sleep,
+    time::{Instant, sleep},
 };
 
 use super::{Machine, Millis};
@@ -145,6 +145,9 @@ pub struct System {
     stalls: f64,
     /// Decides which thresholds are tiny in this process, if any may be.
     threshold_salt: Option<u64>,
+    check_time: Duration,
+    /// When the process will have paid for all the work that its threads have done.
+    busy_until: Mutex<Option<Instant>>,
 }
 
 impl System {
@@ -154,14 +157,29 @@ impl System {
         let threshold_salt = Some(dice.any()).filter(|_| tiny_thresholds);
         let clock = machine.clock.clone();
         let threads = machine.threads.clone();
-        Self { cores, stalls, threshold_salt, dice: Mutex::new(dice), clock, threads }
+        Self {
+            cores,
+            stalls,
+            threshold_salt,
+            check_time: Duration::ZERO,
+            busy_until: Mutex::new(None),
+            dice: Mutex::new(dice),
+            clock,
+            threads,
+        }
+    }
+
+    pub fn with_cpu_budget(self, checks_per_s: Option<u32>) -> Self {
+        let check_time = checks_per_s.map_or(Duration::ZERO, |rate| Duration::from_secs(1) / rate);
+        Self { check_time, ..self }
     }
 }
 
 impl meterline_host::System for System {
     /// A thread may be kept off its core for a while, so that threads fall behind each other.
     fn spawn(&self, name: &str, priority: Priority, mut job: Job) {
-        let longest = if priority == Priority::Background { 300 } else { 30 };
+        let longest =
+            if matches!(priority, Priority::Normal | Priority::Background) { 300 } else { 30 };
         let (mut dice, stalls, mut stall) = (self.dice.lock().fork(), self.stalls, None);
         let name = name.to_owned();
         let Threads(threads) = self.threads.clone();
@@ -190,6 +208,14 @@ impl meterline_host::System for System {
         (salt, usual).hash(&mut hasher);
         let choices = [1, 4, 200, usual, usual, usual];
         choices[(hasher.finish() % choices.len() as u64) as usize].min(usual)
+    }
+
+    /// All of a process's threads share its budget.
+    fn charge_checks(&self, signatures: usize) -> Duration {
+        let now = Instant::now();
+        let mut busy_until = self.busy_until.lock();
+        let began = busy_until.map_or(now, |until| until.max(now));
+        *busy_until.insert(began + self.check_time * signatures as u32) - now
     }
 
     fn cores(&self) -> usize {

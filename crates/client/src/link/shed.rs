@@ -1,0 +1,183 @@
+//! Decides when a link turns new submissions away, because the hub cannot keep up with them. This
+//! module does no I/O.
+//!
+//! A link queues through an outage and through a slow spell, since the hub will catch up. But a
+//! backlog that keeps growing while answers flow only makes every later voucher wait too. So the link
+//! measures how long its backlog would take to be answered. Once that is nearly the 10 s that a
+//! failover may take, and still rising, it takes only as much as the hub answers in half a second.
+//!
+//! It then turns everything away until its backlog is empty. Otherwise it would leave gaps all through
+//! each pair's priced vouchers, and the hub would spend its time on refusing the ones behind those.
+
+use std::time::Duration;
+
+use tokio::time::Instant;
+
+/// The backlog is judged at most once in this long. A silence of this length may be an outage.
+const PERIOD: Duration = Duration::from_secs(1);
+/// A backlog that would take longer than this to be answered may not grow in two periods in a row.
+pub const MAX_DELAY: Duration = Duration::from_secs(8);
+/// Nothing is turned away for this long after an outage, when any link may be behind.
+const CATCHING_UP: Duration = Duration::from_secs(10);
+
+pub struct Shedder {
+    /// The submissions that were taken and have no answer.
+    backlog: usize,
+    /// When there was last an answer, or else when the backlog began.
+    last_progress: Instant,
+    /// A link that waits long for each turn meets many silences, so it is excused only for the first
+    /// one since it last caught up.
+    excused_until: Option<Instant>,
+    period: Period,
+    was_falling_behind: bool,
+    /// The largest backlog that is allowed. It is present only during an overload.
+    limit: Option<usize>,
+    is_draining: bool,
+}
+
+struct Period {
+    began: Instant,
+    first_backlog: usize,
+    answered: usize,
+    has_shed: bool,
+}
+
+impl Period {
+    fn new(began: Instant, first_backlog: usize) -> Self {
+        Self { began, first_backlog, answered: 0, has_shed: false }
+    }
+}
+
+impl Shedder {
+    pub fn new(now: Instant) -> Self {
+        Self {
+            backlog: 0,
+            last_progress: now,
+            excused_until: None,
+            period: Period::new(now, 0),
+            was_falling_behind: false,
+            limit: None,
+            is_draining: false,
+        }
+    }
+
+    /// Whether to take one more submission. The clock is read only if it matters.
+    pub fn admits(&mut self, now: impl FnOnce() -> Instant) -> bool {
+        if self.backlog == 0 {
+            self.last_progress = now();
+            self.is_draining = false;
+        } else if self.limit.is_some_and(|limit| self.is_draining || self.backlog >= limit) {
+            let now = now();
+            if now - self.last_progress < MAX_DELAY / 2 {
+                self.is_draining = true;
+                self.period.has_shed = true;
+                return false;
+            }
+            self.note_outage(self.backlog, now);
+        }
+        self.backlog += 1;
+        true
+    }
+
+    /// The hub has answered `count` submissions, which leaves `backlog`. Returns whether this ends
+    /// an outage.
+    pub fn answered(&mut self, count: usize, backlog: usize, now: Instant) -> bool {
+        let ends_outage = now - self.last_progress >= PERIOD
+            && self.excused_until.is_none()
+            && self.limit.is_none();
+        if ends_outage {
+            self.note_outage(backlog, now);
+        }
+        self.last_progress = now;
+        self.backlog = backlog;
+        self.period.answered += count;
+        if now - self.period.began >= PERIOD {
+            self.end_period(now);
+        }
+        ends_outage
+    }
+
+    pub fn note_outage(&mut self, backlog: usize, now: Instant) {
+        *self = Self { backlog, excused_until: Some(now + CATCHING_UP), ..Self::new(now) };
+    }
+
+    fn end_period(&mut self, now: Instant) {
+        let period = std::mem::replace(&mut self.period, Period::new(now, self.backlog));
+        let per_second = period.answered as f64 / (now - period.began).as_secs_f64();
+        let has_grown = self.backlog > period.first_backlog;
+        let is_excused = self.excused_until.is_some_and(|until| now < until);
+        if !is_excused && period.first_backlog <= period.answered {
+            self.excused_until = None;
+        }
+        let is_far_behind = self.backlog as f64 > per_second * MAX_DELAY.as_secs_f64();
+        let is_falling_behind = is_far_behind && has_grown && !is_excused;
+        let is_overloaded = match self.limit {
+            Some(_) => period.has_shed || has_grown,
+            None => is_falling_behind && self.was_falling_behind,
+        };
+        self.was_falling_behind = is_falling_behind;
+        self.limit = is_overloaded.then_some((per_second / 2.0).ceil() as usize);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// For so many ticks of 10 ms, so many vouchers are offered in each, and so many can be answered.
+    type Stretch = (u32, usize, usize);
+
+    /// Returns how many were turned away, how many were answered, and the last backlog.
+    fn run(stretches: &[Stretch]) -> (usize, usize, usize) {
+        let mut now = Instant::now();
+        let mut shedder = Shedder::new(now);
+        let mut shed = 0;
+        let mut answered = 0;
+        for &(ticks, offered, capacity) in stretches {
+            for _ in 0..ticks {
+                now += Duration::from_millis(10);
+                shed += (0..offered).filter(|_| !shedder.admits(|| now)).count();
+                let count = capacity.min(shedder.backlog);
+                if count > 0 {
+                    shedder.answered(count, shedder.backlog - count, now);
+                }
+                answered += count;
+            }
+        }
+        (shed, answered, shedder.backlog)
+    }
+
+    #[test]
+    fn nothing_is_shed_for_a_burst_an_outage_or_a_slow_spell() {
+        let calm = (300, 10, 20);
+        let cases: [(&str, &[Stretch]); 5] = [
+            ("a burst", &[calm, (1, 50_000, 20), (6000, 10, 20)]),
+            ("a short failover", &[calm, (95, 10, 0), (90, 10, 1), calm]),
+            ("a long one, and a slow start", &[calm, (800, 10, 0), (900, 10, 3), (3000, 10, 20)]),
+            ("two in a row", &[calm, (300, 10, 0), (50, 10, 12), (300, 10, 0), (3000, 10, 20)]),
+            ("a slow machine", &[calm, (1000, 10, 6), (600, 10, 20)]),
+        ];
+        for (name, stretches) in cases {
+            let (shed, _, backlog) = run(stretches);
+            assert_eq!((shed, backlog), (0, 0), "{name}");
+        }
+    }
+
+    #[test]
+    fn a_lasting_overload_keeps_the_hub_busy_and_leaves_little_behind() {
+        for offered in [13, 30, 60] {
+            let overload = (6000, offered, 10);
+            let (shed, answered, backlog) = run(&[overload]);
+            assert_eq!(answered, 60_000, "{offered}");
+            assert!(shed > 0 && backlog <= 500, "{offered}: {backlog}");
+            let recovered = run(&[overload, (100, 5, 10)]).0;
+            assert_eq!(run(&[overload, (1000, 5, 10)]).0, recovered, "{offered}");
+        }
+    }
+
+    #[test]
+    fn an_outage_ends_the_shedding() {
+        let until_noticed = [(3000, 60, 10), (400, 60, 0)];
+        assert_eq!(run(&[until_noticed[0], (900, 60, 0)]).0, run(&until_noticed).0);
+    }
+}

@@ -1,0 +1,277 @@
+//! Decides whose vouchers go next, at a hub's intake thread and at a relay's link to a hub. This is a
+//! pure state machine.
+//!
+//! Each sender, which is a connection or a channel, has a [backlog](backlog) of its own, so a flood
+//! lengthens only its senders' queues. Senders wait for turns in two [lines](line):
+//!
+//! - The **reserved** line serves the vouchers that established providers' allowances cover, in
+//!   proportion to those providers' rates. It gets four fifths while both lines are in use.
+//! - The **spare** line serves all the rest, equally for each party.
+//!
+//! What has left the queue can no longer be overtaken. So a [window](window) limits the vouchers of
+//! the spare line that are on their way, and a flood waits here and not further on.
+
+mod backlog;
+mod line;
+#[cfg(test)]
+mod tests;
+mod window;
+
+use std::time::Duration;
+
+use foldhash::HashMap;
+use meterline_protocol::{AccountIndex, Submission};
+use tokio::time::Instant;
+
+pub use self::window::MAX_SPARE_WINDOW;
+use self::{
+    backlog::Backlog,
+    line::{Line, Position},
+    window::SpareWindow,
+};
+use crate::rates::Allowances;
+
+/// How many vouchers the reserved line gets for each one of the spare line, while both are in use.
+const RESERVED_RATIO: isize = 4;
+/// One turn for everyone in the spare line makes about this many vouchers.
+const SPARE_ROUND: usize = 1024;
+/// But no such turn is smaller than this, since each needs a proof of its own.
+const MIN_TURN: usize = 8;
+/// In a congested queue, a reserved turn is what the sender's providers send in this part of a second.
+const RESERVED_TURNS_A_SECOND: f64 = 16.0;
+/// A server that has answered nothing for this long is stuck, and not busy.
+const LATELY: Duration = Duration::from_secs(1);
+
+pub type SenderId = u64;
+
+/// What a sender is owed.
+#[derive(Clone, Copy, Debug)]
+pub struct Share {
+    /// Its weight in the reserved line, which is its providers' vouchers a second.
+    pub rate: f64,
+    /// Its weight in the spare line. A party's connections divide a weight of 1.
+    pub parties: f64,
+    /// Whether it carries the vouchers of providers that do not trust each other, as a relay does.
+    pub is_shared: bool,
+}
+
+pub struct FairQueue<T> {
+    senders: HashMap<SenderId, Sender<T>>,
+    reserved: Line,
+    spare: Line,
+    /// While this is above zero, the spare line goes first (deficit round robin).
+    owed_to_spare: isize,
+    spare_window: SpareWindow,
+    answered_at: Option<Instant>,
+    len: usize,
+    congested_at: usize,
+}
+
+struct Sender<T> {
+    backlog: Backlog<T>,
+    share: Share,
+    reserved: Position,
+    spare: Position,
+}
+
+/// What became of one frame of submissions.
+#[derive(Debug, Default, PartialEq, Eq)]
+pub struct Pushed {
+    /// How many were queued, counted from the first.
+    pub taken: usize,
+    /// Whether the sender is now further beyond its allowances than one turn can clear.
+    pub is_over_share: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Turn {
+    pub sender: SenderId,
+    /// If so, its vouchers count against the window until [`FairQueue::answered`].
+    pub is_spare: bool,
+    /// A payer that the sender should hold back, so that its other payers are not kept waiting.
+    /// This comes only with a turn, so nobody is held back for an outage.
+    pub hold_back: Option<AccountIndex>,
+}
+
+impl<T> FairQueue<T> {
+    /// While fewer than `congested_at` submissions wait, senders simply take turns, and no allowance
+    /// is spent.
+    pub fn new(congested_at: usize) -> Self {
+        Self {
+            senders: HashMap::default(),
+            reserved: Line::default(),
+            spare: Line::default(),
+            owed_to_spare: 0,
+            spare_window: SpareWindow::default(),
+            answered_at: None,
+            len: 0,
+            congested_at,
+        }
+    }
+
+    pub fn len(&self) -> usize {
+        self.len
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.len == 0
+    }
+
+    pub fn is_congested(&self) -> bool {
+        self.len >= self.congested_at
+    }
+
+    /// How many submissions a sender has waiting, and how many of those no allowance covers.
+    pub fn waiting(&self, sender: SenderId) -> (usize, usize) {
+        self.senders.get(&sender).map_or((0, 0), |it| (it.backlog.len(), it.backlog.uncovered()))
+    }
+
+    /// About how much memory a sender's backlog takes.
+    pub fn bytes(&self, sender: SenderId) -> usize {
+        self.senders.get(&sender).map_or(0, |it| it.backlog.bytes())
+    }
+
+    /// Queues a sender's submissions. It stops at the first one that no allowance covers while the
+    /// sender has `max_uncovered` such submissions waiting.
+    pub fn push(
+        &mut self,
+        id: SenderId,
+        share: Share,
+        items: impl Iterator<Item = (Submission, T)>,
+        allowances: Allowances<'_>,
+        max_uncovered: usize,
+    ) -> Pushed {
+        let is_congested = self.is_congested();
+        let sender = self.senders.entry(id).or_insert_with(|| Sender::new(share));
+        sender.share = share;
+        let backlog = &mut sender.backlog;
+        let before = backlog.len();
+        if !is_congested && backlog.uncovered() == 0 {
+            backlog.extend_covered(items);
+        } else {
+            backlog.cover(allowances);
+            for item in items {
+                if !backlog.push(item, share.is_shared, allowances, max_uncovered) {
+                    break;
+                }
+            }
+        }
+        let taken = backlog.len() - before;
+        let is_over_share = backlog.uncovered() > MIN_TURN;
+        self.len += taken;
+        sender.join(id, &mut self.reserved, &mut self.spare);
+        Pushed { taken, is_over_share }
+    }
+
+    /// Whether [`Self::next_turn`] would give one.
+    pub fn has_turn(&self) -> bool {
+        !self.reserved.is_empty() || self.spare_may_go()
+    }
+
+    /// Moves up to `room` submissions of the sender whose turn it is into `out`.
+    pub fn next_turn(
+        &mut self,
+        room: usize,
+        allowances: Allowances<'_>,
+        out: &mut Vec<(Submission, T)>,
+    ) -> Option<Turn> {
+        let is_congested = self.is_congested();
+        let is_contested = !self.reserved.is_empty() && self.spare_may_go();
+        let is_spare = if is_contested { self.owed_to_spare > 0 } else { self.spare_may_go() };
+        let round_part = SPARE_ROUND / self.spare.len().max(1);
+        let line = if is_spare { &mut self.spare } else { &mut self.reserved };
+        let id = line.pop()?;
+        let sender = self.senders.get_mut(&id).expect("a sender leaves the lines when it goes");
+        let Share { rate, parties, .. } = sender.share;
+        let before = out.len();
+        if is_spare {
+            let turn = round_part.min(self.spare_window.room()).max(MIN_TURN);
+            sender.backlog.take(room.min(turn), out);
+            line.charge(&mut sender.spare, out.len() - before, parties);
+            self.spare_window.sent(out.len() - before);
+        } else if is_congested {
+            let turn = 1 + (rate / RESERVED_TURNS_A_SECOND) as usize;
+            sender.backlog.take_covered(room.min(turn), out);
+            line.charge(&mut sender.reserved, out.len() - before, rate.max(1.0));
+        } else {
+            sender.backlog.take_covered(room, out);
+            line.charge(&mut sender.reserved, 0, 1.0);
+        }
+        let count = out.len() - before;
+        self.len -= count;
+        if is_contested {
+            self.owed_to_spare += count as isize * if is_spare { -RESERVED_RATIO } else { 1 };
+        }
+        sender.backlog.cover(allowances);
+        sender.join(id, &mut self.reserved, &mut self.spare);
+        Some(Turn { sender: id, is_spare, hold_back: sender.backlog.payer_to_hold_back() })
+    }
+
+    /// Whether so many vouchers may go on their way without queueing. Those that do must be reported to
+    /// [`Self::bypassed`], and count as spare.
+    pub fn may_bypass(&self, count: usize) -> bool {
+        self.is_empty() && count <= self.spare_window.room()
+    }
+
+    pub fn bypassed(&mut self, count: usize) {
+        self.spare_window.sent(count);
+    }
+
+    /// Some vouchers have been answered, of which so many were `spare`.
+    pub fn answered(&mut self, spare: usize, now: Instant) {
+        self.answered_at = Some(now);
+        self.spare_window.answered(spare, now);
+    }
+
+    /// So many spare vouchers will never be answered.
+    pub fn dropped(&mut self, spare: usize) {
+        self.spare_window.dropped(spare);
+    }
+
+    /// Closes or opens the spare line. Returns whether all of its vouchers have been answered.
+    pub fn close_spare_line(&mut self, is_closed: bool) -> bool {
+        self.spare_window.is_closed = is_closed;
+        self.spare_window.in_flight == 0
+    }
+
+    /// Whether vouchers wait here because others are being answered, and not because nothing is. A
+    /// sender that knows this need not look for another server, and so starts no storm of reconnections.
+    pub fn is_busy(&self, now: Instant) -> bool {
+        !self.is_empty() && self.answered_at.is_some_and(|at| now - at < LATELY)
+    }
+
+    /// Forgets a sender, and returns what it had waiting.
+    pub fn remove(&mut self, id: SenderId) -> Vec<(Submission, T)> {
+        let mut waiting = Vec::new();
+        if let Some(mut sender) = self.senders.remove(&id) {
+            self.len -= sender.backlog.len();
+            sender.backlog.take(sender.backlog.len(), &mut waiting);
+            sender.join(id, &mut self.reserved, &mut self.spare);
+        }
+        waiting
+    }
+
+    fn spare_may_go(&self) -> bool {
+        !self.spare.is_empty() && self.spare_window.room() > 0
+    }
+}
+
+impl<T> Sender<T> {
+    fn new(share: Share) -> Self {
+        Self {
+            backlog: Backlog::default(),
+            share,
+            reserved: Position::default(),
+            spare: Position::default(),
+        }
+    }
+
+    /// Puts the sender in exactly the lines that it has a use for. One that has had its share of the
+    /// reserved line also waits in the spare line, so that a small rate is never worse than none.
+    fn join(&mut self, id: SenderId, reserved: &mut Line, spare: &mut Line) {
+        let has_covered = self.backlog.covered() > 0;
+        let must_wait = has_covered && reserved.is_ahead_of_share(&self.reserved);
+        reserved.set(id, &mut self.reserved, has_covered);
+        spare.set(id, &mut self.spare, must_wait || self.backlog.uncovered() > 0);
+    }
+}

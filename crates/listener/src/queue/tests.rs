@@ -1,0 +1,179 @@
+use std::{collections::BTreeMap, time::Duration};
+
+use meterline_protocol::{
+    AccountId, Amount, HubId, ProviderId, Signature, Voucher, rules::RatesPage,
+};
+use tokio::time::Instant;
+
+use super::*;
+use crate::Rates;
+
+const TICK: Duration = Duration::from_millis(10);
+const TICKS_A_SECOND: u32 = 100;
+/// What the server takes from the queue in each tick.
+const CAPACITY: usize = 100;
+/// A sender stops while it has this many waiting, as a connection that is not read does.
+const WINDOW: usize = 4096;
+
+/// Senders that behave alike. Each has its own provider and payer, unless it is `on` another's connection.
+#[derive(Clone, Copy)]
+struct Group {
+    senders: u32,
+    /// Each one's established rate, and what it offers, in vouchers a second.
+    rate: u32,
+    offers: u32,
+    on: Option<SenderId>,
+}
+
+const fn group(senders: u32, rate: u32, offers: u32) -> Group {
+    Group { senders, rate, offers, on: None }
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+struct Served {
+    vouchers: u32,
+    longest_wait: u32,
+    was_held_back: bool,
+}
+
+fn submission(party: u32, total: u32) -> Submission {
+    let account = AccountId { hub: HubId(0), index: AccountIndex(party) };
+    let signature = Signature([0; 64]);
+    let voucher =
+        Voucher { account, provider: ProviderId(party), total: Amount(total.into()), signature };
+    Submission { voucher, attempt: 0.into(), price: None }
+}
+
+fn rates_of(rates: impl Iterator<Item = u32>) -> Rates {
+    let page =
+        RatesPage { rates: (0..).map(ProviderId).zip(rates).collect(), ..Default::default() };
+    let rates = Rates::default();
+    rates.grow_to(page.rates.len());
+    rates.raise(&page);
+    rates
+}
+
+/// Runs for 20 s, and reports on each group's last 10. It also checks that no payer is reordered.
+fn serve(groups: &[Group]) -> Vec<Served> {
+    let members = |(index, group): (usize, &Group)| vec![(index, *group); group.senders as usize];
+    let parties = Vec::from_iter(groups.iter().enumerate().flat_map(members));
+    let rates = rates_of(parties.iter().map(|(_, group)| group.rate));
+    let mut queue = FairQueue::new(CAPACITY);
+    let mut served = vec![Served::default(); groups.len()];
+    let mut sent = vec![0; parties.len()];
+    let mut newest = BTreeMap::new();
+    let mut is_held = vec![false; parties.len()];
+    let began = Instant::now();
+    for tick in 0..20 * TICKS_A_SECOND {
+        let now = began + TICK * tick;
+        let allowances = rates.allowances(now);
+        for (party, &(index, group)) in parties.iter().enumerate() {
+            let id = group.on.unwrap_or(party as SenderId);
+            let due = |tick| (group.offers * (tick + party as u32)) / TICKS_A_SECOND;
+            if std::mem::take(&mut is_held[party]) || queue.waiting(id).0 >= WINDOW {
+                continue;
+            }
+            let totals = sent[party]..sent[party] + due(tick + 1) - due(tick);
+            sent[party] = totals.end;
+            let items = totals.map(|total| (submission(party as u32, total), (index, tick)));
+            let rate = parties[id as usize].1.rate.into();
+            let share = Share { rate, parties: 1.0, is_shared: false };
+            queue.push(id, share, items, allowances, WINDOW);
+        }
+        let mut batch = Vec::new();
+        while let before @ ..CAPACITY = batch.len()
+            && let Some(turn) = queue.next_turn(CAPACITY - before, allowances, &mut batch)
+        {
+            queue.answered(if turn.is_spare { batch.len() - before } else { 0 }, now);
+            if let Some(AccountIndex(party)) = turn.hold_back {
+                is_held[party as usize] = true;
+                served[parties[party as usize].0].was_held_back |= tick >= 10 * TICKS_A_SECOND;
+            }
+        }
+        for (Submission { voucher, .. }, (index, sent_at)) in batch {
+            assert!(newest.insert(voucher.account, voucher.total) < Some(voucher.total));
+            if tick >= 10 * TICKS_A_SECOND {
+                served[index].vouchers += 1;
+                served[index].longest_wait = served[index].longest_wait.max(tick - sent_at);
+            }
+        }
+    }
+    let all: u32 = served.iter().map(|it| it.vouchers).sum();
+    // A payer that is held back sends nothing for a tick, which can leave a little room unused.
+    let least_percent = if served.iter().any(|it| it.was_held_back) { 95 } else { 100 };
+    assert!(all >= least_percent * TICKS_A_SECOND * CAPACITY as u32 / 10, "room was left unused");
+    served
+}
+
+#[test]
+fn the_first_group_is_served_in_full_and_promptly_whatever_the_others_send() {
+    let on_first = |group| Group { on: Some(0), ..group };
+    for (name, groups, most_ticks) in [
+        ("a large provider and new identities", [group(1, 5000, 5000), group(300, 0, 300)], 1),
+        ("one that has grown by half", [group(1, 4000, 6000), group(300, 0, 300)], 1),
+        // Each of these may have one turn before the large provider has its next.
+        ("identities with tiny rates", [group(1, 5000, 5000), group(1000, 1, 30)], 13),
+        ("small providers and a large flood", [group(100, 2, 2), group(1, 5000, 40_000)], 2),
+        ("newcomers and new identities", [group(10, 0, 1), group(300, 0, 300)], 1),
+        ("a busy payer beside a flood", [group(1, 0, 4000), on_first(group(1, 0, 40_000))], 1),
+        ("a payer beside five floods", [group(1, 0, 100), on_first(group(5, 0, 9000))], 1),
+    ] {
+        let first = serve(&groups)[0];
+        let offered = 10 * groups[0].senders * groups[0].offers;
+        assert!(first.vouchers >= offered - offered / 100, "{name}: {first:?}");
+        assert!(first.longest_wait <= most_ticks && !first.was_held_back, "{name}: {first:?}");
+    }
+}
+
+#[test]
+fn backlogs_divide_the_room_by_rate_and_leave_a_fifth_to_those_who_have_none() {
+    let served = serve(&[group(1, 6000, 40_000), group(10, 200, 4000), group(1000, 0, 100)]);
+    let percentages = Vec::from_iter(served.iter().map(|it| (it.vouchers + 500) / 1000));
+    assert_eq!(percentages, [60, 20, 20]);
+}
+
+#[test]
+fn only_a_heavy_payer_is_held_back() {
+    let crowd = Group { on: Some(0), ..group(200, 0, 20) };
+    let served = serve(&[group(1, 0, 20_000), crowd]);
+    assert!(served[0].was_held_back && !served[1].was_held_back, "{served:?}");
+}
+
+#[test]
+fn a_full_spare_window_stops_only_the_spare_line() {
+    let rates = rates_of([0, 10].into_iter());
+    let allowances = rates.allowances(Instant::now());
+    let share = Share { rate: 10.0, parties: 1.0, is_shared: false };
+    let mut queue = FairQueue::new(0);
+    let flood = (0..5000).map(|total| (submission(0, total), ()));
+    assert_eq!(queue.push(0, share, flood, allowances, 4000).taken, 4000);
+    let mut out = Vec::new();
+    while queue.next_turn(256, allowances, &mut out).is_some() {}
+    let window = out.len();
+    assert!((1..=MAX_SPARE_WINDOW).contains(&window));
+    queue.push(1, share, [(submission(1, 0), ())].into_iter(), allowances, 0);
+    assert_eq!(
+        queue.next_turn(256, allowances, &mut out),
+        Some(Turn { sender: 1, is_spare: false, hold_back: None })
+    );
+    assert!(!queue.has_turn());
+    queue.answered(1, Instant::now());
+    assert!(queue.has_turn());
+    assert_eq!(queue.remove(0).len(), 4000 - window);
+    assert!(queue.is_empty() && !queue.has_turn());
+}
+
+#[test]
+fn junk_in_a_payers_name_does_not_delay_that_payer_at_another_provider_on_a_shared_link() {
+    let rates = rates_of([0, 10].into_iter());
+    let allowances = rates.allowances(Instant::now());
+    let share = Share { rate: 10.0, parties: 1.0, is_shared: true };
+    let honest = submission(1, 0);
+    let junk =
+        Submission { voucher: Voucher { provider: ProviderId(0), ..honest.voucher }, ..honest };
+    let mut queue = FairQueue::new(0);
+    queue.push(0, share, [junk, junk, honest].into_iter().map(|it| (it, ())), allowances, WINDOW);
+    let mut out = Vec::new();
+    queue.next_turn(256, allowances, &mut out);
+    assert_eq!(out, [(honest, ())]);
+}

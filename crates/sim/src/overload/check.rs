@@ -1,0 +1,129 @@
+//! What must hold while a hub is overloaded.
+
+use std::collections::BTreeMap;
+
+use meterline_protocol::Refusal;
+
+use super::{END, FLOOD, KILL_AT, Log, PARTIES, Role};
+use crate::{
+    check::{FOUNDING, Verdict, require},
+    scenario::Settings,
+    world::Millis,
+};
+
+/// In each second of the flood, the hub answers at least this percentage of its limit.
+const LEAST_PERCENT: u32 = 85;
+/// It has this long to get there, since links must first spread over its replicas.
+const RAMP: Millis = 2000;
+/// The seconds that follow the leader's death are not held to that.
+const FAILOVER: Millis = 3000;
+/// The established providers have connected by this time.
+const CONNECTED: Millis = FOUNDING + 3000;
+/// How often a provider may fail to reach the hub for one death of a leader. It is on average, since
+/// a link tries again every few hundred milliseconds until there is a new leader.
+const TROUBLES_A_FAILOVER: usize = 3;
+
+pub fn everything(settings: &Settings, log: &Log) -> Verdict {
+    answers_are_right(log)?;
+    few_reconnect(settings, log)?;
+    the_hub_serves_at_its_limit(settings, log)?;
+    the_innocent_are_served(settings, log)?;
+    no_flooder_is_starved(log)?;
+    // After an outage, links queue for 10 s before they shed again, which outlasts the flood.
+    if !settings.kills_leader {
+        the_backlog_stops_growing(log)?;
+    }
+    Ok(())
+}
+
+/// Load is no reason for a refusal, and a voucher that was overtaken would be refused as superseded.
+fn answers_are_right(log: &Log) -> Verdict {
+    for call in &log.calls {
+        let Some((_, outcome)) = call.answer else { continue };
+        let expected = if call.is_forged { Err(Refusal::BadSignature) } else { Ok(()) };
+        require!(outcome == expected, "wrong answer: {call:?}");
+    }
+    Ok(())
+}
+
+fn few_reconnect(settings: &Settings, log: &Log) -> Verdict {
+    let troubles = Vec::from_iter(log.troubles.iter().filter(|(at, ..)| *at >= CONNECTED));
+    let is_explained = |at| settings.kills_leader && at >= KILL_AT;
+    if let Some(trouble) = troubles.iter().find(|(at, ..)| !is_explained(*at)) {
+        return Err(format!("storm: with no fault, a provider lost its connection: {trouble:?}"));
+    }
+    let count = troubles.len();
+    require!(count <= TROUBLES_A_FAILOVER * PARTIES as usize, "storm: {count} failed connections");
+    Ok(())
+}
+
+fn the_hub_serves_at_its_limit(settings: &Settings, log: &Log) -> Verdict {
+    let mut answered = BTreeMap::<Millis, u32>::new();
+    for (at, _) in log.calls.iter().filter_map(|call| call.answer) {
+        *answered.entry(at / 1000 * 1000).or_default() += 1;
+    }
+    let checks_per_s = settings.checks_per_s.expect("an overload has a CPU budget");
+    for second in (FLOOD.start + RAMP..FLOOD.end).step_by(1000) {
+        let replicas = match second.checked_sub(KILL_AT).filter(|_| settings.kills_leader) {
+            None => 3,
+            Some(..FAILOVER) => continue,
+            Some(_) => 2,
+        };
+        let limit = replicas * checks_per_s;
+        let count = answered.get(&second).copied().unwrap_or(0);
+        require!(
+            count >= limit * LEAST_PERCENT / 100,
+            "collapse: {count} answers in the second from {second} ms, with a limit of {limit}"
+        );
+    }
+    Ok(())
+}
+
+fn the_innocent_are_served(settings: &Settings, log: &Log) -> Verdict {
+    let failover = if settings.kills_leader { 1000 } else { 0 };
+    for call in &log.calls {
+        let most_wait = match call.role {
+            Role::Established => 2000,
+            Role::Bystander | Role::Newcomer => 5000 + failover,
+            Role::Flood => continue,
+        };
+        let due = call.offered_at.max(CONNECTED) + most_wait;
+        let is_served = call.answer.is_some_and(|(at, _)| at <= due);
+        require!(
+            is_served || (due > END && !call.was_shed),
+            "unfair: {call:?} was due by {due} ms"
+        );
+    }
+    Ok(())
+}
+
+/// Their shares differ, since some threads and links have more of them than others.
+fn no_flooder_is_starved(log: &Log) -> Verdict {
+    let mut served = BTreeMap::<u32, usize>::new();
+    for call in log.calls.iter().filter(|call| call.role == Role::Flood) {
+        let is_served = call.answer.is_some_and(|(at, _)| at < FLOOD.end);
+        *served.entry(call.provider).or_default() += usize::from(is_served);
+    }
+    let mean = served.values().sum::<usize>() / served.len();
+    for (provider, count) in served {
+        require!(
+            count >= mean / 10,
+            "unfair: provider {provider} got {count}, and the mean is {mean}"
+        );
+    }
+    Ok(())
+}
+
+/// By the end of the flood, its links take hardly more than the hub answers.
+fn the_backlog_stops_growing(log: &Log) -> Verdict {
+    let last = FLOOD.end - 2000..FLOOD.end;
+    let taken = log.calls.iter().filter(|call| !call.was_shed && last.contains(&call.offered_at));
+    let answered =
+        log.calls.iter().filter(|call| call.answer.is_some_and(|it| last.contains(&it.0)));
+    let (taken, answered) = (taken.count(), answered.count());
+    require!(
+        taken <= answered * 3 / 2,
+        "backlog: links took {taken} while {answered} were answered"
+    );
+    Ok(())
+}
