@@ -1,68 +1,99 @@
 //! `--find-limit`: the highest scale at which p99 stays within 20 ms.
 //!
-//! Short probes, each on a fresh fleet, close in on it. The answer is then a full run that
-//! holds, with settlement and every check; if one does not, the next is tried a little lower.
+//! It is a bisection with short probes, each on a fresh fleet. The answer is then confirmed by full
+//! runs, with settlement and every check. If those do not hold, a lower scale is tried.
+//!
+//! One slow moment can spoil a run, and a bisection never recovers from a wrong verdict. So each
+//! scale is judged by the majority of up to three runs.
 
 use anyhow::Result;
 
-use crate::{
-    report::{Report, Try},
-    run::Depth,
-    workload::Workload,
-};
+use crate::{report::Report, run::Depth, workload::Workload};
 
 /// Probing stops when the highest scale that held is this near the lowest that did not.
 const PRECISION: f64 = 1.08;
-const MAX_PROBES: usize = 14;
-/// One slow moment can spoil a short probe, and would cap the whole search. So a probe that misses
-/// by no more than this gets a second try. Both are reported, and only a full run is an answer.
-const NEAR_MISS_MS: f64 = 40.0;
-/// Each full run that does not hold is followed by one at this share of its scale.
+const MAX_PROBED_SCALES: usize = 14;
+/// How many runs must agree on a scale.
+const MAJORITY: usize = 2;
+/// Each scale whose full runs do not hold is followed by this share of it.
 const RETREATS: [f64; 5] = [0.93, 0.9, 0.85, 0.8, 0.6];
 
-type Run<'a> = dyn Fn(&Workload, f64, Depth) -> Result<Report> + 'a;
+/// What the search needs to know of a run.
+trait Trial {
+    fn holds(&self) -> bool;
+    fn has_violations(&self) -> bool;
+    /// The share of the offered rate that was served.
+    fn served(&self) -> f64;
+}
+
+impl Trial for Report {
+    fn holds(&self) -> bool {
+        Report::holds(self)
+    }
+
+    fn has_violations(&self) -> bool {
+        !self.violations.is_empty()
+    }
+
+    fn served(&self) -> f64 {
+        self.receipts_per_s / self.offered_per_s
+    }
+}
 
 pub fn find(
     workload: &Workload,
     first: f64,
     run: impl Fn(&Workload, f64, Depth) -> Result<Report>,
 ) -> Result<Report> {
-    let (mut tries, short) = (Vec::new(), shortened(workload));
+    let short = shortened(workload);
+    let mut tries = Vec::new();
+    let report = search(first, |scale, depth| {
+        let is_full = depth == Depth::Full;
+        let report = run(if is_full { workload } else { &short }, scale, depth)?;
+        let tried = report.as_try(is_full);
+        eprintln!("{tried}");
+        tries.push(tried);
+        Ok(report)
+    })?;
+    Ok(Report { search: tries, ..report })
+}
+
+/// Returns the last run that it made.
+fn search<T: Trial>(first: f64, mut run: impl FnMut(f64, Depth) -> Result<T>) -> Result<T> {
     let mut search = Search { held: None, failed: None, next: first };
-    let mut repeated = None;
-    while tries.len() < MAX_PROBES && !search.is_done() {
-        let report = attempt(&run, &short, search.next, Depth::Probe, &mut tries)?;
-        if !report.violations.is_empty() {
-            return Ok(Report { search: tries, ..report });
+    for _ in 0..MAX_PROBED_SCALES {
+        let probe = vote(|| run(search.next, Depth::Probe))?;
+        if probe.has_violations() {
+            return Ok(probe);
         }
-        let is_near = report.wait_ms.p99.is_some_and(|p99| p99 <= NEAR_MISS_MS);
-        if !report.holds() && is_near && repeated.replace(search.next) != Some(search.next) {
-            continue;
+        search.learn(probe.holds(), probe.served());
+        if search.is_done() {
+            break;
         }
-        search.learn(report.holds(), report.receipts_per_s / report.offered_per_s);
     }
-    let (mut scale, mut retreats) = (search.held.unwrap_or(search.next), RETREATS.iter());
+    let mut scale = search.held.unwrap_or(search.next);
+    let mut retreats = RETREATS.iter();
     loop {
-        let report = attempt(&run, workload, scale, Depth::Full, &mut tries)?;
+        let full = vote(|| run(scale, Depth::Full))?;
         match retreats.next() {
-            Some(share) if report.violations.is_empty() && !report.holds() => scale *= share,
-            _ => return Ok(Report { search: tries, ..report }),
+            Some(share) if !full.has_violations() && !full.holds() => scale *= share,
+            _ => return Ok(full),
         }
     }
 }
 
-fn attempt(
-    run: &Run<'_>,
-    workload: &Workload,
-    scale: f64,
-    depth: Depth,
-    tries: &mut Vec<Try>,
-) -> Result<Report> {
-    let report = run(workload, scale, depth)?;
-    let tried = report.as_try(depth == Depth::Full);
-    eprintln!("{tried}");
-    tries.push(tried);
-    Ok(report)
+/// Repeats `run` until a majority agrees, and returns the run that decided. A violation ends it at once.
+fn vote<T: Trial>(mut run: impl FnMut() -> Result<T>) -> Result<T> {
+    let mut held = 0;
+    let mut failed = 0;
+    loop {
+        let trial = run()?;
+        let votes = if trial.holds() { &mut held } else { &mut failed };
+        *votes += 1;
+        if *votes == MAJORITY || trial.has_violations() {
+            return Ok(trial);
+        }
+    }
 }
 
 /// One epoch, and so one seal, is enough to probe a workload in which nothing else is timed.
@@ -104,16 +135,40 @@ impl Search {
 mod tests {
     use super::*;
 
+    struct Fake {
+        scale: f64,
+        holds: bool,
+        served: f64,
+    }
+
+    impl Trial for Fake {
+        fn holds(&self) -> bool {
+            self.holds
+        }
+
+        fn has_violations(&self) -> bool {
+            false
+        }
+
+        fn served(&self) -> f64 {
+            self.served
+        }
+    }
+
     #[test]
-    fn the_search_closes_in_on_a_limit_from_either_side() {
+    fn the_search_finds_a_limit_from_either_side_whichever_one_run_misleads_it() {
         for limit in [0.004, 0.3, 0.99, 1.0, 3.7, 20.0] {
-            let mut search = Search { held: None, failed: None, next: 1.0 };
-            for _ in 0..MAX_PROBES {
-                if !search.is_done() {
-                    search.learn(search.next <= limit, 1.3 * limit / search.next);
-                }
+            for misleading in 0..40 {
+                let mut runs = 0..;
+                let found = search(1.0, |scale, _| {
+                    let is_misleading = runs.next() == Some(misleading);
+                    let holds = (scale <= limit) != is_misleading;
+                    Ok(Fake { scale, holds, served: 1.3 * limit / scale })
+                });
+                let found = found.unwrap();
+                let is_right = found.holds && (limit / PRECISION..=limit).contains(&found.scale);
+                assert!(is_right, "{limit}, with run {misleading} wrong: {}", found.scale);
             }
-            assert!((limit / PRECISION..=limit).contains(&search.held.unwrap()), "{limit}");
         }
     }
 }
