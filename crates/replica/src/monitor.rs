@@ -61,6 +61,17 @@ pub async fn probe_peer(node: Arc<Node>, peer: ReplicaId) {
     }
 }
 
+/// Keeps testing the thread that reads the log. A follower may never need it while its cache holds
+/// all that it applies, and would otherwise find it hung only after it had been elected.
+pub async fn probe_reader(node: Arc<Node>) {
+    loop {
+        *node.reader_probed_at.lock() = Some(Instant::now());
+        let _ = node.disk.reader.run(async { Ok(()) }).await;
+        *node.reader_probed_at.lock() = None;
+        sleep(node.config.tuning.heartbeats(POLL_HEARTBEATS)).await;
+    }
+}
+
 /// Withdraws the status if the monitor stops renewing it, as it does when the raft thread hangs.
 /// This runs on another thread.
 pub async fn watchdog(
@@ -112,7 +123,9 @@ struct Monitor {
     /// These three time what can stand still: the log, our own commands, and our calls to the leader.
     log_stall: Stall<u64>,
     lanes_stall: Stall<u64>,
-    leader_unreached: Stall<ReplicaId>,
+    leader_unreached: Stall<()>,
+    /// How long this replica, as the leader, has committed none of its waiting entries.
+    commit_stall: Stall<u64>,
 }
 
 /// What this replica knows of its group at one moment.
@@ -122,6 +135,8 @@ struct View {
     reports: Vec<(ReplicaId, Report)>,
     leaders_report: Option<Report>,
     committed: u64,
+    /// The commit index, if this replica leads and has entries that are not committed.
+    committing_from: Option<u64>,
 }
 
 impl Monitor {
@@ -134,10 +149,14 @@ impl Monitor {
         let reports = node.reports();
         let leaders_report = reports.iter().find(|(id, _)| Some(*id) == leader).map(|(_, it)| *it);
         let committed = metrics.cluster_committed.index().unwrap_or_default();
+        let committed = committed.max(leaders_report.map_or(0, |report| report.applied));
+        let is_leader = leader == Some(node.config.id);
+        let has_uncommitted = next_index(node.log.last()) > committed + 1;
         let view = View {
             now: Instant::now(),
-            is_leader: leader == Some(node.config.id),
-            committed: committed.max(leaders_report.map_or(0, |report| report.applied)),
+            is_leader,
+            committed,
+            committing_from: (is_leader && has_uncommitted).then_some(committed),
             reports,
             leaders_report,
         };
@@ -177,16 +196,15 @@ impl Monitor {
             let reaches_us = report.reaches & (1 << node.config.id.0) != 0;
             report.is_voter && reaches_us && node.reaches(*id)
         };
-        let last = node.log.last();
-        let has_uncommitted = next_index(last) > view.committed + 1;
         let seen = Observation {
             is_voter: node.barrier.lock().is_open(),
             is_connected: 1 + view.reports.iter().filter(is_linked).count()
                 >= node.config.majority(),
             apply_lag: self.apply_lag.look(view.now, view.committed, applied),
-            committing_from: (view.is_leader && has_uncommitted).then_some(view.committed),
+            committing_from: view.committing_from,
             syncing_from: node.log.syncing_from(),
             slow_syncs: node.log.slow_for(),
+            read_stall: node.reader_probed_at.lock().map_or(Duration::ZERO, |at| at.elapsed()),
         };
         let owner = node.owner_reports.lock();
         let timeouts = node.peers.timeouts();
@@ -209,8 +227,12 @@ impl Monitor {
         let own_commands = self.lanes_stall.look(view.now, lanes.progress());
 
         // Commands travel on connections that we make, and a firewall can cut just those.
-        let unreached = status.leader.filter(|leader| !view.is_leader && !node.reaches(*leader));
-        let unreached = self.leader_unreached.look(view.now, unreached);
+        // An election does not restart this timer, since the cut may be on our side.
+        let is_unreached = match status.leader {
+            Some(leader) => !view.is_leader && !node.reaches(leader),
+            None => self.leader_unreached.is_running(),
+        };
+        let unreached = self.leader_unreached.look(view.now, is_unreached.then_some(()));
         log.max(own_commands) >= timeouts.ticks(STALLED_TICKS) || unreached >= timeouts.link()
     }
 
@@ -222,13 +244,14 @@ impl Monitor {
         health: &Health,
     ) {
         self.handover.try_join_next();
+        let commit_stall = self.commit_stall.look(view.now, view.committing_from);
         let may_hand_over = view.is_leader && self.handover.is_empty();
         let mut followers = if may_hand_over { view.reports.clone() } else { Vec::new() };
         let purged = node.log.with_index(|log| log.purged());
         succession::discount_stragglers(&mut followers, purged);
         let timeouts = node.peers.timeouts();
         let Some(Handover { successor, duty }) =
-            self.succession.look(view.now, timeouts, health, &followers)
+            self.succession.look(view.now, timeouts, health, &followers, |id| node.asked_at(id))
         else {
             return;
         };
@@ -236,7 +259,8 @@ impl Monitor {
         note_rare(&format!("handover-{}", duty.name));
         let node = node.clone();
         let raft = raft.clone();
-        self.handover.spawn(async move { election::give_way(&node, &raft, successor).await });
+        self.handover
+            .spawn(async move { election::give_way(&node, &raft, successor, commit_stall).await });
     }
 }
 

@@ -69,6 +69,8 @@ pub struct Node {
     pub owner_reports: Arc<Mutex<OwnerReports>>,
     /// When each peer last answered a probe.
     pub probed: Mutex<BTreeMap<ReplicaId, Instant>>,
+    /// When the log's reader thread was given the probe that it has yet to answer.
+    pub reader_probed_at: Mutex<Option<Instant>>,
     is_stopping: AtomicBool,
     status: watch::Sender<Status>,
     /// Each peer's last answer to a poll, and when it was asked.
@@ -121,6 +123,11 @@ impl Node {
     pub fn reports(&self) -> Vec<(ReplicaId, Report)> {
         let fresh = self.reports_within(self.peers.timeouts().freshness());
         fresh.into_iter().map(|(peer, _, report)| (peer, report)).collect()
+    }
+
+    /// When this peer was asked for its latest report.
+    pub fn asked_at(&self, peer: ReplicaId) -> Option<Instant> {
+        self.reports.lock().get(&peer).map(|(asked, _)| *asked)
     }
 
     /// With the age of each.
@@ -251,6 +258,7 @@ async fn assemble<M: Machine>(
         health: Mutex::default(),
         owner_reports: parts.owner_reports,
         probed: Mutex::default(),
+        reader_probed_at: Mutex::default(),
         is_stopping: false.into(),
         reports: Mutex::default(),
         host,
@@ -323,6 +331,7 @@ fn start_tasks<O: Send + 'static>(
 ) {
     tasks.spawn(server::run(node.clone(), listener));
     tasks.spawn(monitor::run(node.clone(), lanes.clone(), liveness));
+    tasks.spawn(monitor::probe_reader(node.clone()));
     tasks.spawn(forward::run(node.clone(), lanes));
     tasks.spawn(audit::run(node.clone()));
     tasks.spawn(quarantine::run(node.clone()));

@@ -8,7 +8,7 @@
 //! openraft's leader also never steps down by itself. One that should go therefore **falls silent**:
 //! it sends no Raft messages for a while, and the followers' timers replace it.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use meterline_host::note_rare;
 use openraft::{
@@ -19,7 +19,7 @@ use tokio::time::{Instant, sleep};
 use super::candidates;
 use crate::{
     ReplicaId,
-    net::message::Candidacy,
+    net::{Call, message::Candidacy},
     node::Node,
     raft::{Ballot, Raft},
 };
@@ -169,13 +169,20 @@ async fn end_lease(node: &Node, raft: &Raft) {
 
 /// Transfers leadership, which takes a round trip or two. That fails if our last entries cannot reach
 /// the successor, so silence follows. Returns once this replica's vote has changed, or it gives up.
-pub async fn give_way(node: &Node, raft: &Raft, successor: ReplicaId) {
+///
+/// A leader that has committed nothing for a lease, as `commit_stall` tells, would wait for those
+/// entries in vain. It resigns instead.
+pub async fn give_way(node: &Node, raft: &Raft, successor: ReplicaId, commit_stall: Duration) {
     let mut votes = node.log.votes();
     let timeouts = node.peers.timeouts();
     let attempt = async {
-        let _ = raft.trigger().transfer_leader(successor).await;
-        sleep(timeouts.ticks(TRANSFER_TICKS)).await;
-        note_rare("transfer-failed");
+        if commit_stall >= timeouts.lease() {
+            resign(node, successor);
+        } else {
+            let _ = raft.trigger().transfer_leader(successor).await;
+            sleep(timeouts.ticks(TRANSFER_TICKS)).await;
+            note_rare("transfer-failed");
+        }
         fall_silent(node).await;
         // Nobody took over, so the others may first need our log. They get time to fetch it.
         sleep(timeouts.ticks(SILENCE_TICKS)).await;
@@ -184,6 +191,20 @@ pub async fn give_way(node: &Node, raft: &Raft, successor: ReplicaId) {
         biased;
         _ = votes.changed() => {}
         () = attempt => {}
+    }
+}
+
+/// Asks a follower to stand at once, with the log that it has. Only the other followers will vote
+/// for that log, so the choice goes to the best one that they would elect.
+fn resign(node: &Node, successor: ReplicaId) {
+    note_rare("resigned");
+    let ranked = candidates::rank(&node.reports(), node.config.majority());
+    let to = ranked.first().copied().unwrap_or(successor);
+    let transfer = Call::Transfer { from: node.log.ballot(), to, last: None };
+    for peer in node.config.others() {
+        let peers = node.peers.clone();
+        let transfer = transfer.clone();
+        tokio::spawn(async move { peers.call(peer, &transfer).await });
     }
 }
 

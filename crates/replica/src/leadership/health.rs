@@ -35,6 +35,10 @@ impl<T: PartialEq> Stall<T> {
         }
         self.0.as_ref().map_or(Duration::ZERO, |(_, since)| now - *since)
     }
+
+    pub fn is_running(&self) -> bool {
+        self.0.is_some()
+    }
 }
 
 /// What a replica sees of itself at one moment.
@@ -52,6 +56,8 @@ pub struct Observation {
     pub syncing_from: Option<u64>,
     /// The time that it has spent in slow syncs since its last prompt one.
     pub slow_syncs: Duration,
+    /// How long the thread that reads its log has left a probe unanswered.
+    pub read_stall: Duration,
 }
 
 /// A replica's condition at each duty, in order of importance.
@@ -116,8 +122,9 @@ impl SelfCheck {
         let sync_stall = self.sync.look(now, seen.syncing_from);
         let is_disk_hung = sync_stall >= commit_limit;
         let sync = Condition::of_delay(sync_stall.max(seen.slow_syncs), SYNC_SLOW, SYNC_FAILING);
+        // Whatever is not cached must be read before it can be applied, or sent to a follower.
         let apply = Condition::of_delay(
-            seen.apply_lag,
+            seen.apply_lag.max(seen.read_stall),
             timeouts.ticks(APPLY_ABLE_TICKS),
             timeouts.apply_lag(),
         );
@@ -172,13 +179,15 @@ mod tests {
             |ms| Observation { committing_from: Some(7), is_connected: ms >= 3000, ..healthy() };
         let hung: Story = |_| Observation { syncing_from: Some(7), ..healthy() };
         let lagging: Story = |ms| Observation { apply_lag: Duration::from_millis(ms), ..healthy() };
+        let cannot_read: Story =
+            |ms| Observation { read_stall: Duration::from_millis(ms), ..healthy() };
         let restarted: Story = |_| Observation { is_voter: false, ..healthy() };
         let alone: Story = |_| Observation { is_connected: false, ..healthy() };
         let all = [Duty::CONNECT, Duty::APPLY, Duty::COMMIT, Duty::SYNC];
         let but = |left_out| all.into_iter().filter(|duty| *duty != left_out).collect();
         let everything = DutySet::from_iter(all);
         let nothing = DutySet::default();
-        let cases: [(_, _, _, &[_], _); 13] = [
+        let cases: [(_, _, _, &[_], _); 14] = [
             ("busy, but moving", busy, 9000, &[], everything),
             ("a link is being dialled again", stuck, 1400, &[], everything),
             ("nothing commits", stuck, 1500, &[Duty::COMMIT], but(Duty::COMMIT)),
@@ -190,6 +199,7 @@ mod tests {
             ("a hung disk", hung, 1500, &[Duty::COMMIT, Duty::SYNC], nothing),
             ("somewhat behind", lagging, 500, &[], but(Duty::APPLY)),
             ("far behind", lagging, 1000, &[Duty::APPLY], but(Duty::APPLY)),
+            ("its reader hangs", cannot_read, 500, &[], but(Duty::APPLY)),
             ("without a quorum", alone, 0, &[Duty::CONNECT], nothing),
             ("behind the restart barrier", restarted, 0, &[], nothing),
         ];

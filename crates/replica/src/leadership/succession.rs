@@ -11,7 +11,7 @@ use super::{cpu_steal, duty::Duty, health::Health};
 use crate::{ReplicaId, net::Report, raft::Position, timeouts::Timeouts};
 
 /// The grace period of the built-in duties, which have already waited before they count as failing.
-/// It is long enough for a fresh report, so trouble that hits all replicas at once is seen as such.
+/// After trouble that hit all replicas at once, it lets the leader be the last to recover.
 const GRACE_TICKS: u32 = 4;
 /// Both replicas' steal times must have been measured in their present roles.
 const CPU_GRACE: Duration = cpu_steal::WINDOW.saturating_mul(2);
@@ -27,26 +27,36 @@ pub struct Handover {
 
 #[derive(Default)]
 pub struct Succession {
+    /// Since when this leader has been failing at each duty.
+    failing_since: BTreeMap<Duty, Instant>,
     /// Since when each follower has been better than this leader at a duty, without a break.
     better_since: BTreeMap<(Duty, ReplicaId), Instant>,
     cpu_handovers: u32,
 }
 
 impl Succession {
-    /// Says whether to hand over now. A replica that does not lead passes no followers.
+    /// Says whether to hand over now. A replica that does not lead passes no followers. `asked_at` says
+    /// when a follower was asked for its report.
     pub fn look(
         &mut self,
         now: Instant,
         timeouts: Timeouts,
         leader: &Health,
         followers: &[(ReplicaId, Report)],
+        asked_at: impl Fn(ReplicaId) -> Option<Instant>,
     ) -> Option<Handover> {
         let before = std::mem::take(&mut self.better_since);
+        self.failing_since.retain(|duty, _| *duty == Duty::CPU || leader.is_failing(*duty));
         let mut handover = None;
         for duty in leader.failing().chain([Duty::CPU]) {
+            let failing_since = *self.failing_since.entry(duty).or_insert(now);
             let mut is_due = false;
             let mut candidates = Vec::new();
             for (id, report) in followers.iter().filter(|(_, it)| is_better(duty, leader, it)) {
+                // A report from before the trouble began cannot show that the follower is free of it.
+                if asked_at(*id) < Some(failing_since) {
+                    continue;
+                }
                 let since = before.get(&(duty, *id)).copied().unwrap_or(now);
                 self.better_since.insert((duty, *id), since);
                 if is_no_worse_above(duty, leader, report) {
@@ -159,7 +169,9 @@ mod tests {
             let reports = (0..).map(ReplicaId).zip(group.iter().map(report));
             let followers = Vec::from_iter(reports.filter(|(id, _)| usize::from(id.0) != leader));
             let now = start + Duration::from_millis(ms);
-            if let Some(handover) = rules[leader].look(now, timeouts, &group[leader], &followers) {
+            if let Some(handover) =
+                rules[leader].look(now, timeouts, &group[leader], &followers, |_| Some(now))
+            {
                 leader = usize::from(handover.successor.0);
                 handovers.push((ms, handover.successor.0));
             }
@@ -205,6 +217,22 @@ mod tests {
     }
 
     #[test]
+    fn the_grace_period_begins_with_a_report_that_is_newer_than_the_trouble() {
+        let timeouts = Timeouts::new(&Tuning::default(), Duration::ZERO);
+        let start = Instant::now();
+        let at = |ms| start + Duration::from_millis(ms);
+        let followers = [(ReplicaId(1), Report { able: failing(&[]).able(), ..Report::default() })];
+        let leader = failing(&[Duty::CONNECT]);
+        let mut rule = Succession::default();
+        // The leader fails from 100 ms on, and no poll is answered between 0 and 400 ms.
+        let handover = (100..1000).step_by(50).find(|&ms| {
+            let asked_at = |_| Some(at(if ms < 400 { 0 } else { ms }));
+            rule.look(at(ms), timeouts, &leader, &followers, asked_at).is_some()
+        });
+        assert_eq!(handover, Some(600));
+    }
+
+    #[test]
     fn a_followers_hiccup_at_another_duty_does_not_restart_the_grace_period() {
         let hiccups = |ms: u64| failing(if ms % 1000 < 100 { &[Duty::APPLY] } else { &[] });
         assert_eq!(handovers(|ms| vec![failing(&[LEDGER]), hiccups(ms)]), [(8100, 1)]);
@@ -246,7 +274,7 @@ mod tests {
             let leads = !(80..100).contains(&second);
             let followers = Vec::from_iter(leads.then_some((ReplicaId(1), follower)));
             let now = start + Duration::from_secs(second);
-            if rule.look(now, timeouts, &replica(&[], 30), &followers).is_some() {
+            if rule.look(now, timeouts, &replica(&[], 30), &followers, |_| Some(now)).is_some() {
                 seconds.push(second);
             }
         }

@@ -46,8 +46,9 @@ fn healthy_from(settings: &Settings) -> Millis {
 /// The longest latency of any voucher, counted from when the promised 10 s begin to apply. It shows
 /// how much slack a run that passes had.
 pub fn longest_latency(settings: &Settings, record: &Record) -> Millis {
+    let all_hubs_up_at = if settings.only_relays_fail { DEAD_HUB.end } else { 0 };
     let latency = |exchange: &Exchange| {
-        let counted_from = exchange.sent.ms.max(healthy_from(settings));
+        let counted_from = exchange.sent.ms.max(healthy_from(settings)).max(all_hubs_up_at);
         exchange.answer?.at.ms.checked_sub(counted_from)
     };
     record.exchanges.iter().filter_map(latency).max().unwrap_or_default()
