@@ -144,7 +144,8 @@ impl Search {
             let place = candidates.iter().position(|&candidate| candidate == from);
             candidates.rotate_left(place.map_or(0, |place| place + 1));
             // A relay shows that it is stuck only once it is tried. After two, the rest are likely to be.
-            if self.has_escaped {
+            // It makes no difference whether the one before `from` was stuck or silent.
+            if self.has_escaped || self.failures > 0 {
                 candidates.sort_by_key(|&endpoint| self.route.is_relay(endpoint));
             }
             for endpoint in candidates {
