@@ -208,8 +208,9 @@ impl Monitor {
         };
         let owner = node.owner_reports.lock();
         let timeouts = node.peers.timeouts();
-        let health = self.self_check.look(view.now, timeouts, seen, owner.conditions(view.now));
-        Health { cpu_steal_percent: self.cpu_steal.percent, ..health }
+        let mut health = self.self_check.look(view.now, timeouts, seen, owner.conditions(view.now));
+        health.conditions.push((Duty::CPU, self.cpu_steal.condition(view.now, view.is_leader)));
+        health
     }
 
     /// Whether commands that are sent to this replica go nowhere.

@@ -97,7 +97,6 @@ impl Node {
             is_voter,
             able: health.able(),
             reaches: self.config.others().filter(|id| self.reaches(*id)).map(|id| 1 << id.0).sum(),
-            cpu_steal_percent: health.cpu_steal_percent,
             loss_mark: self.loss_mark.load(Ordering::Relaxed),
         }
     }

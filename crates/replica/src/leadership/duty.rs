@@ -5,6 +5,8 @@ use std::{collections::BTreeMap, time::Duration};
 use borsh::{BorshDeserialize, BorshSerialize};
 use tokio::time::Instant;
 
+use super::cpu_steal;
+
 /// One thing that a leader must be able to do. See [`crate::Replica::report`].
 ///
 /// Duties are ordered by importance, the most important first. The three without which no command
@@ -28,8 +30,9 @@ impl Duty {
     const OWNER_RANKS: u8 = 8;
     /// Syncing the log promptly.
     pub(crate) const SYNC: Self = Self::built_in(11, "sync");
-    /// Getting CPU time from a virtual machine's host.
-    pub(crate) const CPU: Self = Self::built_in(12, "cpu");
+    /// Getting CPU time from a virtual machine's host. A single window of steal time moves nothing.
+    pub(crate) const CPU: Self =
+        Self { grace: cpu_steal::WINDOW.saturating_mul(2), ..Self::built_in(12, "cpu") };
 
     /// Defines a duty of the replica's owner. `rank` is below 8, differs between duties, and is
     /// lower for a duty that matters more. All replicas of a group must use the same ranks.
@@ -55,6 +58,10 @@ pub struct DutySet(u16);
 impl DutySet {
     pub fn contains(self, duty: Duty) -> bool {
         self.0 & duty.bit() != 0
+    }
+
+    pub fn without(self, duty: Duty) -> Self {
+        Self(self.0 & !duty.bit())
     }
 
     pub fn is_empty(self) -> bool {

@@ -67,7 +67,6 @@ pub struct Health {
     /// Whether it could win an election at all: it may vote, it reaches a quorum, and its disk can
     /// store a vote. Handing over to any other replica would only cost time.
     pub is_electable: bool,
-    pub cpu_steal_percent: Option<u8>,
 }
 
 impl Health {
@@ -137,7 +136,7 @@ impl SelfCheck {
         conditions.extend(owner);
         conditions.push((Duty::SYNC, sync));
         let is_electable = seen.is_voter && seen.is_connected && !is_disk_hung;
-        Health { conditions, is_electable, cpu_steal_percent: None }
+        Health { conditions, is_electable }
     }
 }
 

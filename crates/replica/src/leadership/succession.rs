@@ -3,21 +3,16 @@
 //! Comparing duties in order of importance puts all replicas in one order. So while their
 //! conditions stay the same the lead only moves up that order, and cannot go round in a circle.
 
-use std::{cmp::Reverse, collections::BTreeMap, time::Duration};
+use std::collections::BTreeMap;
 
 use tokio::time::Instant;
 
-use super::{cpu_steal, duty::Duty, health::Health};
+use super::{duty::Duty, health::Health};
 use crate::{ReplicaId, net::Report, raft::Position, timeouts::Timeouts};
 
 /// The grace period of the built-in duties, which have already waited before they count as failing.
 /// After trouble that hit all replicas at once, it lets the leader be the last to recover.
 const GRACE_TICKS: u32 = 4;
-/// Both replicas' steal times must have been measured in their present roles.
-const CPU_GRACE: Duration = cpu_steal::WINDOW.saturating_mul(2);
-/// Steal time can follow the lead from machine to machine. So that grace period doubles each time
-/// that this replica hands over for it, up to this many times.
-const CPU_GRACE_DOUBLINGS: u32 = 6;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Handover {
@@ -31,7 +26,6 @@ pub struct Succession {
     failing_since: BTreeMap<Duty, Instant>,
     /// Since when each follower has been better than this leader at a duty, without a break.
     better_since: BTreeMap<(Duty, ReplicaId), Instant>,
-    cpu_handovers: u32,
 }
 
 impl Succession {
@@ -46,13 +40,13 @@ impl Succession {
         asked_at: impl Fn(ReplicaId) -> Option<Instant>,
     ) -> Option<Handover> {
         let before = std::mem::take(&mut self.better_since);
-        self.failing_since.retain(|duty, _| *duty == Duty::CPU || leader.is_failing(*duty));
+        self.failing_since.retain(|duty, _| leader.is_failing(*duty));
         let mut handover = None;
-        for duty in leader.failing().chain([Duty::CPU]) {
+        for duty in leader.failing() {
             let failing_since = *self.failing_since.entry(duty).or_insert(now);
             let mut is_due = false;
             let mut candidates = Vec::new();
-            for (id, report) in followers.iter().filter(|(_, it)| is_better(duty, leader, it)) {
+            for (id, report) in followers.iter().filter(|(_, it)| it.able.contains(duty)) {
                 // A report from before the trouble began cannot show that the follower is free of it.
                 if asked_at(*id) < Some(failing_since) {
                     continue;
@@ -60,7 +54,7 @@ impl Succession {
                 let since = before.get(&(duty, *id)).copied().unwrap_or(now);
                 self.better_since.insert((duty, *id), since);
                 if is_no_worse_above(duty, leader, report) {
-                    is_due |= now - since >= self.grace(duty, timeouts);
+                    is_due |= now - since >= duty.grace.max(timeouts.ticks(GRACE_TICKS));
                     candidates.push((*id, *report));
                 }
             }
@@ -71,17 +65,7 @@ impl Succession {
 
         let handover = handover?;
         self.better_since.clear();
-        if handover.duty == Duty::CPU {
-            self.cpu_handovers = CPU_GRACE_DOUBLINGS.min(self.cpu_handovers + 1);
-        }
         Some(handover)
-    }
-
-    fn grace(&self, duty: Duty, timeouts: Timeouts) -> Duration {
-        if duty == Duty::CPU {
-            return CPU_GRACE * (1 << self.cpu_handovers);
-        }
-        duty.grace.max(timeouts.ticks(GRACE_TICKS))
     }
 }
 
@@ -89,29 +73,15 @@ impl Succession {
 /// of them fails, and the outage that follows costs far more than the steal time did.
 pub fn discount_stragglers(followers: &mut [(ReplicaId, Report)], purged: Option<Position>) {
     for (_, report) in followers.iter_mut().filter(|(_, report)| report.last < purged) {
-        report.cpu_steal_percent = None;
+        report.able = report.able.without(Duty::CPU);
     }
 }
 
 /// The electable follower that is able at the most important duties.
 pub fn best(followers: &[(ReplicaId, Report)]) -> Option<ReplicaId> {
     let electable = followers.iter().filter(|(_, report)| report.is_electable());
-    let merit = |report: &Report| {
-        let steal = report.cpu_steal_percent.unwrap_or(u8::MAX);
-        (report.able, report.serving, Reverse(steal), report.last)
-    };
+    let merit = |report: &Report| (report.able, report.serving, report.last);
     electable.max_by_key(|(_, report)| merit(report)).map(|(id, _)| *id)
-}
-
-/// Steal time has no level that is bad by itself, so it alone is compared as a number.
-fn is_better(duty: Duty, leader: &Health, follower: &Report) -> bool {
-    if duty != Duty::CPU {
-        return follower.able.contains(duty);
-    }
-    match (leader.cpu_steal_percent, follower.cpu_steal_percent) {
-        (Some(ours), Some(theirs)) => cpu_steal::is_much_worse(ours, theirs),
-        _ => false,
-    }
 }
 
 /// Whether the follower could do all that the leader does and that matters more than `duty`.
@@ -122,32 +92,30 @@ fn is_no_worse_above(duty: Duty, leader: &Health, follower: &Report) -> bool {
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
     use super::*;
     use crate::{Tuning, leadership::duty::Condition};
 
     const LEDGER: Duty = Duty::new(0, "ledger", Duration::from_secs(8));
     const SEAL: Duty = Duty::new(1, "seal", Duration::from_secs(10));
-    const ALL: [Duty; 6] = [Duty::CONNECT, Duty::APPLY, Duty::COMMIT, LEDGER, SEAL, Duty::SYNC];
+    const ALL: [Duty; 7] =
+        [Duty::CONNECT, Duty::APPLY, Duty::COMMIT, LEDGER, SEAL, Duty::SYNC, Duty::CPU];
 
-    /// A replica that fails at these duties, is able at the rest, and loses this share of its CPU.
-    fn replica(failing: &[Duty], steal: u8) -> Health {
-        let condition = |duty| (duty, Condition::able_if(!failing.contains(&duty)));
-        let conditions = ALL.map(condition).into();
-        Health { conditions, is_electable: true, cpu_steal_percent: Some(steal) }
-    }
-
+    /// A replica that fails at these duties, and is able at the rest.
     fn failing(duties: &[Duty]) -> Health {
-        replica(duties, 0)
+        let condition = |duty| (duty, Condition::able_if(!duties.contains(&duty)));
+        Health { conditions: ALL.map(condition).into(), is_electable: true }
     }
 
     /// The simulation's gray seed 405272794.
     #[test]
     fn a_follower_that_needs_a_checkpoint_is_not_better_for_its_steal_time() {
         let at = |index| Some(Position { index, ..Position::default() });
-        let follower = |last| Report { last, cpu_steal_percent: Some(0), ..Report::default() };
+        let follower = |last| Report { last, able: failing(&[]).able(), ..Report::default() };
         let mut followers = [(ReplicaId(1), follower(at(8))), (ReplicaId(2), follower(at(9)))];
         discount_stragglers(&mut followers, at(9));
-        let better = followers.map(|(_, report)| is_better(Duty::CPU, &replica(&[], 50), &report));
+        let better = followers.map(|(_, report)| report.able.contains(Duty::CPU));
         assert_eq!(better, [false, true]);
     }
 
@@ -161,11 +129,7 @@ mod tests {
         let mut handovers = Vec::new();
         for ms in (0..100_000).step_by(50) {
             let group = group(ms);
-            let report = |it: &Health| Report {
-                able: it.able(),
-                cpu_steal_percent: it.cpu_steal_percent,
-                ..Report::default()
-            };
+            let report = |it: &Health| Report { able: it.able(), ..Report::default() };
             let reports = (0..).map(ReplicaId).zip(group.iter().map(report));
             let followers = Vec::from_iter(reports.filter(|(id, _)| usize::from(id.0) != leader));
             let now = start + Duration::from_millis(ms);
@@ -240,44 +204,21 @@ mod tests {
 
     #[test]
     fn a_leader_that_loses_cpu_time_hands_over_to_a_follower_that_does_not() {
-        let well = |steal| replica(&[], steal);
-        let restarting = Health { is_electable: false, ..well(0) };
-        let unmeasured = Health { cpu_steal_percent: None, ..well(0) };
-        let cases: [(_, _, &[_]); 9] = [
-            ("little is stolen", vec![well(10), well(0), well(0)], &[]),
-            ("all lose time", vec![well(40), well(15), well(20)], &[]),
-            ("the better one cannot lead", vec![well(30), restarting, well(20)], &[]),
-            ("it could not settle", vec![well(30), replica(&[LEDGER], 0), well(20)], &[]),
-            ("it has only just started", vec![well(30), unmeasured, well(20)], &[]),
-            ("the next will do", vec![well(30), replica(&[LEDGER], 0), well(5)], &[(10_000, 2)]),
-            ("it is alone", vec![well(30)], &[]),
-            ("only it loses time", vec![well(30), well(5), well(1)], &[(10_000, 2)]),
-            ("just enough", vec![well(11), well(0)], &[(10_000, 1)]),
+        let well = || failing(&[]);
+        let starved = || failing(&[Duty::CPU]);
+        let restarting = Health { is_electable: false, ..well() };
+        let cases: [(_, _, &[_]); 6] = [
+            ("all lose time", vec![starved(), starved(), starved()], &[]),
+            ("the better one cannot lead", vec![starved(), restarting, starved()], &[]),
+            ("it could not settle", vec![starved(), failing(&[LEDGER]), starved()], &[]),
+            ("the next will do", vec![starved(), failing(&[LEDGER]), well()], &[(10_000, 2)]),
+            ("it is alone", vec![starved()], &[]),
+            ("only it loses time", vec![starved(), well()], &[(10_000, 1)]),
         ];
         for (case, group, expected) in cases {
             assert_eq!(handovers(|_| group.clone()), expected, "{case}");
         }
-        let was_short = |ms| vec![well(if ms < 10_000 { 30 } else { 0 }), well(0)];
+        let was_short = |ms| vec![if ms < 10_000 { starved() } else { well() }, well()];
         assert_eq!(handovers(was_short), []);
-    }
-
-    #[test]
-    fn steal_time_that_follows_the_lead_moves_it_less_and_less_often() {
-        let timeouts = Timeouts::new(&Tuning::default(), Duration::ZERO);
-        let start = Instant::now();
-        let able = replica(&[], 0).able();
-        let follower = Report { able, cpu_steal_percent: Some(0), ..Report::default() };
-        let mut rule = Succession::default();
-        let mut seconds = Vec::new();
-        for second in 0..200 {
-            // For a while another replica leads, and that time does not count.
-            let leads = !(80..100).contains(&second);
-            let followers = Vec::from_iter(leads.then_some((ReplicaId(1), follower)));
-            let now = start + Duration::from_secs(second);
-            if rule.look(now, timeouts, &replica(&[], 30), &followers, |_| Some(now)).is_some() {
-                seconds.push(second);
-            }
-        }
-        assert_eq!(seconds, [10, 31, 72, 180]);
     }
 }

@@ -122,8 +122,6 @@ pub struct Report {
     pub able: DutySet,
     /// The peers that have answered its probes lately, as one bit for each id.
     pub reaches: u8,
-    /// How much of its cores' time a virtual machine's host has lately kept from it, if known.
-    pub cpu_steal_percent: Option<u8>,
     /// This rises whenever the group may have lost confirmed data (see `quarantine`).
     pub loss_mark: u64,
 }
