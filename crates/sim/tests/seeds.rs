@@ -46,9 +46,12 @@ fn every_promise_holds_and_everything_is_tried() {
                  HungDisk Firewall MtuHole HalfFlows HungCalls StallThread Rot";
     let branches = "large-seal full-piece full-entry full-append-window log-read-from-disk \
                     paced-checkpoint checkpoint-received follower-too-far-behind hedged-call \
-                    link-with-fewer-streams dead-stream transfer-failed damaged-file-removed \
+                    link-with-fewer-streams dead-stream handover-by-silence \
+                    damaged-file-removed damaged-file-kept \
                     whole-checkpoint incremental-checkpoint layer-replaced transfer-resumed \
                     scrub-found-layer-damage scrub-found-log-damage";
+    // These are the two ways to a handover by silence.
+    assert!(counts.contains_key("transfer-failed") && counts.contains_key("resigned"));
     for kind in [answers, effects, harms, branches, VALIDATOR_HARMS]
         .into_iter()
         .flat_map(str::split_whitespace)

@@ -183,6 +183,7 @@ pub async fn give_way(node: &Node, raft: &Raft, successor: ReplicaId, commit_sta
             sleep(timeouts.ticks(TRANSFER_TICKS)).await;
             note_rare("transfer-failed");
         }
+        note_rare("handover-by-silence");
         fall_silent(node).await;
         // Nobody took over, so the others may first need our log. They get time to fetch it.
         sleep(timeouts.ticks(SILENCE_TICKS)).await;
