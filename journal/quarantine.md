@@ -44,3 +44,27 @@ This trades an outage for a wrong answer, in a case that needs two faults at onc
 A replica that caught up without the override still removed its files, although its peers might have overridden the barrier and lost what only those files held.
 It cannot tell: it may have been down at the time, and damaged files cannot be compared with the log. Keeping only the newest set would lose the same data one repair later.
 So every repair now renames its files to `kept-*`, and the code that removed them is gone. The cost is disk space, up to a checkpoint and a log for each repair, until an operator removes them.
+
+## Later still: they are removed again, unless the loss mark has risen
+
+Keeping every repair's files left disk use without a bound: a disk that rots once a week would fill itself. What the replica lacked was a way to
+learn that its group may have lost something while it was down.
+
+| Option | Verdict |
+|---|---|
+| Remove them after some days | No. It is bounded, but it deletes the last copy from under an operator who has not looked yet. |
+| Keep only the newest set | No, as above. One more repair would lose the data. |
+| Commit an entry that records each override | It would work for overrides, but the record must also survive checkpoints, and so would enter every state machine. |
+| **A number that replicas store and gossip** | Chosen. |
+
+The **loss mark** rises when a replica passes the restart barrier without being sure that the group has lost nothing. It travels in the reports that
+replicas already poll. A replica that sees it rise renames its damaged files to `kept-*`, and only then stores the new mark. It removes files only once
+*all* its peers report that they are past the barrier. Each of them raised the mark before it passed, so the same reports would show it.
+
+Writing this found a second case besides the override. If one disk is damaged and another is old, the barrier sees only one loss, and the group goes on
+without an operator. That is beyond assumption A2, but the damaged file is then the last copy. So the mark also rises whenever some replica has lost data and
+a majority is behind the barrier. This errs towards keeping: damage that is found after a power cut on all replicas is kept, though probably nothing was lost.
+
+The new mark is at least the date, because the replica that raises it may have been wiped, and those who remember the old one may be down.
+
+What can still pile up is one set of files for each such event, and one for each start that finds new damage before the group is whole again.

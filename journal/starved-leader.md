@@ -53,3 +53,25 @@ The same reader found three smaller faults, also fixed. A replica that had just 
 
 A second reading found that a leader that stops, or whose disk is slow, chose no better. Those now prefer a volunteer, even to a longer log. We left two things, which pull opposite ways:
 a replica that can read the archive but not write it volunteers until it has led and failed, and one whose write failed does not until it leads again or restarts. After a long outage of the archive, a starved leader may therefore stay.
+
+## Later: steal time is a duty like the others
+
+Steal time was the last special case in [the one rule](leadership.md). It was compared as a number, and its grace period doubled. We cannot make a host steal
+on demand, so we replayed what hosts had really stolen through both rules, with a throw-away script. One set of traces is from eight busy 8-core virtual machines, about
+14 minutes of load on each. The other is from the 20 benchmark reports in `docs/results` that record it for every second. We drew 3,000 groups of three traces, each five minutes long.
+Little is stolen in most of them, so we also multiplied them by 3 and by 10.
+
+Each cell is the share of the leader's CPU time that was stolen, in percent, and then the handovers in an hour.
+
+| Traces | The leader stays | Twice the follower's, and 10% more | **Failing above 10%, able below 5%** | Above 20%, and below 10% |
+|---|---|---|---|---|
+| Virtual machines | 0.43 | 0.40; 0.40 | 0.40; 0.42 | 0.43; 0 |
+| Three times that | 1.28 | 0.95; 1.07 | 0.95; 1.08 | 1.19; 0.43 |
+| Ten times | 4.28 | 2.95; 2.48 | 2.91; 3.63 | 3.04; 1.67 |
+| Benchmark reports | 2.18 | 1.07; 0.60 | 1.07; 0.60 | 1.11; 0.60 |
+| Three times that | 6.55 | 3.05; 0.60 | 3.06; 0.60 | 3.07; 0.60 |
+| Ten times | 21.84 | 6.30; 6.65 | 6.91; 5.86 | 7.04; 4.09 |
+
+Fixed thresholds do as well on the real traces, so the comparison and the doubling are gone. They are a little worse only where all three replicas lose much, since
+a leader at 40% now stays although a follower loses 10%. A replay cannot show steal time that follows the lead. Against that, a replica that has failed as the leader does not
+offer itself for ten minutes, as it does not for a while after failing at `commit`. The replay includes that wait.
