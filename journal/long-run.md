@@ -74,3 +74,18 @@ No run had a violation or an unserved voucher, and no wait was over 5.1 s.
 | `validators.toml` | 1.4, 3.5, **13.7** | An outage lasts until the last second in which 1% waited over a second. No wait was over 1.8 s |
 
 So these runs show right answers, and do not show the limits on outages.
+
+## A third run
+
+After [the changes to elections](elections.md), **20,400 fresh seeds** of all ten stories ran, in blocks from 2,000,010,000 up. The build did not yet have layered checkpoints or the hubs' fair queue.
+**None missed a limit on time, lost data or gave a wrong answer. One failed,** `faults` 2004010769. Its intruder took a relay's unasked `CutOff` for the reply to its query.
+The simulated intruder was wrong, and now reads on to the real reply.
+
+| Story | Seeds | Longest latency, s | Allowed |
+|---|---|---|---|
+| `gray` | 3,200 | 8.3, and 12 seeds reached 7 | 10 |
+| `relays` | 1,200 | 8.8 | 10 |
+| `faults`, `amnesia` and `busy` | 11,600 | 16.3 | 10, or 20 if a lease can have run out |
+
+Two tails are still close to their limits. When half of the flows of every relay are dead, a client can wait 5 s at a relay that answers probes, and an early voucher is then held for 3 s.
+One `relays` seed in another 1,000 took 9.1 s. And a hub whose lease has run out, and whose validators all need a refill, took up to 17.8 s in an earlier run.

@@ -89,7 +89,13 @@ pub async fn keep_intruding(market: &Market, mut dice: Dice) -> Result<Infallibl
 async fn intrude(market: &Market, relay: &RelayInfo, request: &Request) -> Result<Reply> {
     let mut channel = Channel::open(market, relay).await?;
     channel.send(request).await?;
-    channel.next().await
+    loop {
+        match channel.next().await? {
+            // A relay says unasked whether it reaches the hub. That is no reply to the request.
+            Reply::CutOff | Reply::Pong => {}
+            reply => return Ok(reply),
+        }
+    }
 }
 
 /// Sends more forgeries than a short queue holds, and then one more without a `Resume`.
