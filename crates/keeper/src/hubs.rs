@@ -20,7 +20,7 @@ use meterline_protocol::{
 };
 use parking_lot::{Mutex, RwLock};
 use tokio::{
-    sync::OnceCell,
+    sync::{Notify, OnceCell},
     time::{sleep, timeout},
 };
 
@@ -53,6 +53,8 @@ pub struct Hub {
     pub standing: Mutex<Standing>,
     /// Recounts take turns, so that an older result never replaces a newer one.
     pub counting: tokio::sync::Mutex<()>,
+    /// Wakes the payments that wait for the first count.
+    counted: Notify,
     /// Payments that need a lookup take turns, so that one lookup serves many.
     looking: tokio::sync::Mutex<()>,
 }
@@ -95,6 +97,7 @@ impl Hubs {
                 id: info.id,
                 standing: Standing::new(info.clone()).into(),
                 counting: tokio::sync::Mutex::default(),
+                counted: Notify::new(),
                 looking: tokio::sync::Mutex::default(),
             })
         };
@@ -108,18 +111,35 @@ impl Hubs {
         let known = self.known.read().get(&id).cloned();
         let hub = match known {
             Some(hub) => hub,
-            None => self.look_up(id).await?,
+            None => Box::pin(self.look_up(id)).await?,
         };
         if !hub.standing.lock().is_counted {
-            let _turn = hub.counting.lock().await;
-            if !hub.standing.lock().is_counted {
-                let is_essential = self.needs_first_leaf(id).await?;
-                let limit = if is_essential { LOOKUP_TIMEOUT } else { PAYMENT_TIMEOUT };
-                let _ = timeout(limit, self.read_leaf(&hub)).await;
-                outlast_holder(self.recount(&hub, Amount::ZERO).await)?;
-            }
+            // It is boxed, or the state of this rare step would be part of every payment.
+            Box::pin(self.count_first(&hub)).await?;
         }
         Ok(hub)
+    }
+
+    /// One caller counts, and the others are then woken together. If they took the lock in turn,
+    /// a busy provider's first payments would wait for seconds while later ones overtook them.
+    async fn count_first(&self, hub: &Hub) -> Result<(), Error> {
+        let counted = hub.counted.notified();
+        if hub.standing.lock().is_counted {
+            return Ok(());
+        }
+        let _turn = tokio::select! {
+            biased;
+            () = counted => return Ok(()),
+            turn = hub.counting.lock() => turn,
+        };
+        if !hub.standing.lock().is_counted {
+            let is_essential = self.needs_first_leaf(hub.id).await?;
+            let limit = if is_essential { LOOKUP_TIMEOUT } else { PAYMENT_TIMEOUT };
+            let _ = timeout(limit, self.read_leaf(hub)).await;
+            outlast_holder(self.recount(hub, Amount::ZERO).await)?;
+        }
+        hub.counted.notify_waiters();
+        Ok(())
     }
 
     /// Whether this store counts for itself and has never read a root of the hub. It then has no
@@ -141,7 +161,7 @@ impl Hubs {
                     let _ = self.look_up(hub.id).await;
                 }
             };
-            let _ = timeout(PAYMENT_TIMEOUT, look_again).await;
+            let _ = Box::pin(timeout(PAYMENT_TIMEOUT, look_again)).await;
         }
         is_plausible()
     }

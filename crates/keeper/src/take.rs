@@ -121,7 +121,8 @@ impl Keeper {
             if is_too_late {
                 return Err(ClientError::Frozen(hub.id).into());
             }
-            if !self.hubs.make_room(&hub, said.total.saturating_sub(said.previous)).await? {
+            let step = said.total.saturating_sub(said.previous);
+            if !Box::pin(self.hubs.make_room(&hub, step)).await? {
                 return Err(ClientError::AtCap(hub.id).into());
             }
         }
