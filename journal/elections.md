@@ -53,3 +53,8 @@ Distant runs had been given the usual thresholds, because tiny ones carried less
 with one entry in flight, carries five commands a second at that distance, and no design can change that. So distant runs now draw tiny thresholds if they allow eight entries in flight, which is a third of them.
 
 Between distant replicas, a follower could also be sent one checkpoint after another for ever. The log after each was purged before the follower's link had opened.
+
+## On real processes
+
+One run of `gray.toml` on a quiet machine had no violation and nothing unserved. Its longest outage was 0.6 s, for the restart, and its longest latency 1.6 s.
+Half of the flows cost no outage, where [earlier runs](leadership.md#measured) had 1.3 s and more. Those were on a busy machine, so the two do not compare well. We had meant to make three runs.
