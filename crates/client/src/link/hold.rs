@@ -45,6 +45,8 @@ struct Hold<T> {
     out: usize,
     window: usize,
     answers: usize,
+    /// How many of those were sent before the window last shrank. As in TCP, it shrinks once for them all.
+    before_cut: usize,
     lately: usize,
     halved: Instant,
 }
@@ -100,13 +102,24 @@ impl<T> Holds<T> {
             let out = out();
             self.payers.insert(
                 payer,
-                Hold { waiting, pause: None, out, window: out, answers: 0, lately: 0, halved: now },
+                Hold {
+                    waiting,
+                    pause: None,
+                    out,
+                    window: out,
+                    answers: 0,
+                    before_cut: 0,
+                    lately: 0,
+                    halved: now,
+                },
             );
         }
         let hold = self.payers.get_mut(&payer).expect("it is held");
         let pause = Pause { earliest: now + length, latest: now + length + length / 4 };
-        if hold.pause.replace(pause).is_none() {
+        let is_new_pause = hold.pause.replace(pause).is_none();
+        if is_new_pause && hold.before_cut == 0 {
             hold.window = (hold.window * 3 / 4).max(BURST);
+            hold.before_cut = hold.out;
         }
     }
 
@@ -133,6 +146,7 @@ impl<T> Holds<T> {
         for payer in payers {
             if let Some(hold) = self.payers.get_mut(&payer) {
                 hold.out = hold.out.saturating_sub(1);
+                hold.before_cut = hold.before_cut.saturating_sub(1);
                 hold.answers += usize::from(hold.pause.is_none());
                 hold.window += hold.answers / GROWTH;
                 hold.answers %= GROWTH;

@@ -10,6 +10,8 @@ const TCP_RTO_MIN_US: i32 = 45;
 /// A small frame often travels alone, so only a timer can tell that it was lost. Linux waits 200 ms
 /// beyond the round trip. This is just above the 40 ms for which it may delay an acknowledgement.
 const RESEND_AFTER_US: i32 = 50_000;
+/// Bytes that are on their way do not count, so this limits no connection's speed.
+const MAX_UNSENT: u32 = 64 << 10;
 
 /// The connections that a listener takes inherit this.
 pub fn tune(socket: &TcpSocket) {
@@ -18,6 +20,12 @@ pub fn tune(socket: &TcpSocket) {
     let choose = |name| SockRef::from(socket).set_tcp_congestion(name);
     let _ = choose(b"cubic").or_else(|_| choose(b"reno"));
     resend_after(socket, RESEND_AFTER_US);
+}
+
+/// Keeps what a caller does not take out of the kernel, where no budget of bytes would count it. By
+/// default, each such caller could make us compute 4 MiB of replies and have the kernel hold them.
+pub fn limit_unsent(socket: &std::net::TcpStream) {
+    let _ = SockRef::from(socket).set_tcp_notsent_lowat(MAX_UNSENT);
 }
 
 #[expect(unsafe_code, reason = "no safe wrapper has this option")]

@@ -96,6 +96,8 @@ impl Incoming for Caller {
         // So that a caller whose machine vanished does not hold its place for ever.
         let probe = socket2::TcpKeepalive::new().with_time(Duration::from_secs(60));
         socket2::SockRef::from(&self.tcp).set_tcp_keepalive(&probe)?;
+        #[cfg(target_os = "linux")]
+        linux::limit_unsent(&self.tcp);
         let stream = self.tls.accept(Tcp(TcpStream::from_std(self.tcp)?)).await?;
         let key = stream.get_ref().1.peer_certificates().and_then(|chain| key_in(chain.first()?));
         Ok((Box::new(stream), key))

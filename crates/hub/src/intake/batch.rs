@@ -12,6 +12,7 @@ use crate::Hub;
 /// A batch stops growing here, so that the sockets are never left alone for long. Its receipts
 /// share one signature.
 const FULL: usize = 256;
+const BATCHES_A_WINDOW: usize = 16;
 
 pub struct Batch {
     began: Instant,
@@ -35,7 +36,7 @@ impl Batch {
     pub fn gather(hub: &Hub, desk: &Desk) -> Self {
         let began = Instant::now();
         let Taken { submissions, runs, spare } =
-            desk.take(FULL, hub.view.load.rates.allowances(began));
+            desk.take(Self::full_size(hub), hub.view.load.rates.allowances(began));
         Self { began, submissions, runs, spare, refused: Vec::new() }
     }
 
@@ -43,8 +44,13 @@ impl Batch {
         self.submissions.len()
     }
 
-    pub fn is_full(&self) -> bool {
-        self.submissions.len() >= FULL
+    pub fn is_full(&self, hub: &Hub) -> bool {
+        self.submissions.len() >= Self::full_size(hub)
+    }
+
+    /// A slow machine is given a short window, and needs small batches for the same reason.
+    fn full_size(hub: &Hub) -> usize {
+        FULL.min(hub.config.tuning.window / BATCHES_A_WINDOW)
     }
 
     /// Checks every signature (R1), and returns the command for the log. A wrong hub or a forgery

@@ -102,7 +102,7 @@ async fn pump(hub: &Hub, checkers: &Checkers, desk: &Desk) {
             }
             () = desk.has_waiting(Batch::least(ahead)), if ahead < MAX_IN_FLIGHT => {
                 let batch = Batch::gather(hub, desk);
-                let was_full = batch.is_full();
+                let was_full = batch.is_full(hub);
                 if !desk.is_congested() {
                     kept_up_at = Instant::now();
                 } else if kept_up_at.elapsed() > OVERLOAD_TIME {

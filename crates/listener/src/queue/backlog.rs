@@ -3,7 +3,7 @@
 //! Submissions that an allowance covers are first in, first out. The rest wait in a queue for each
 //! payer, so that a payer's own never change their order. Those queues are served in the order of
 //! arrival too, which lets neighbours share one proof, except that *heavy* payers, who hold a large part
-//! of the backlog, go behind all the others and take turns there.
+//! of the backlog, take turns in a small share of their own.
 
 use std::collections::{VecDeque, hash_map::Entry};
 
@@ -14,6 +14,8 @@ use crate::rates::Allowances;
 
 /// A payer is heavy if it holds more than one in this many of its sender's uncovered submissions.
 const HEAVY_PART: usize = 16;
+/// While both kinds wait, one in this many submissions is a heavy payer's.
+const HEAVY_TURN: usize = 4;
 /// The sender is asked to hold a heavy payer back once this many of its submissions wait.
 const HOLD_BACK_AT: usize = 16;
 /// An empty backlog keeps room for this many submissions.
@@ -25,12 +27,16 @@ type PayerKey = (AccountIndex, Option<ProviderId>);
 
 pub struct Backlog<T> {
     covered: VecDeque<(Submission, T)>,
+    /// How many have been taken from `covered`.
+    covered_taken: u64,
     payers: HashMap<PayerKey, Payer<T>>,
     uncovered: usize,
     /// Each entry lets that payer's oldest submission go. An entry whose payer has none is skipped.
     light: VecDeque<PayerKey>,
     /// The heavy payers, each once, with the next turn first.
     heavy: VecDeque<PayerKey>,
+    /// How many light entries have been used since a heavy payer had a turn.
+    light_turns: usize,
     /// Whether a second payer has sent anything since the first was left uncovered.
     has_several_payers: bool,
 }
@@ -41,16 +47,20 @@ struct Payer<T> {
     entries: usize,
     /// It stays so until it has nothing waiting.
     is_heavy: bool,
+    /// Once `covered_taken` has reached this, none of its earlier submissions is left in `covered`.
+    follows: u64,
 }
 
 impl<T> Default for Backlog<T> {
     fn default() -> Self {
         Self {
             covered: VecDeque::new(),
+            covered_taken: 0,
             payers: HashMap::default(),
             uncovered: 0,
             light: VecDeque::new(),
             heavy: VecDeque::new(),
+            light_turns: 0,
             has_several_payers: false,
         }
     }
@@ -106,8 +116,9 @@ impl<T> Backlog<T> {
         if self.uncovered >= max_uncovered {
             return false;
         }
+        let follows = self.covered_end();
         let new_payer =
-            || Payer { waiting: VecDeque::with_capacity(1), entries: 0, is_heavy: false };
+            || Payer { waiting: VecDeque::with_capacity(1), entries: 0, is_heavy: false, follows };
         let payer = self.payers.entry(key).or_insert_with(new_payer);
         let is_heavy = payer.waiting.len() > (self.uncovered / HEAVY_PART).max(1);
         payer.waiting.push_back(item);
@@ -143,41 +154,51 @@ impl<T> Backlog<T> {
 
     /// Takes up to `most` covered submissions.
     pub fn take_covered(&mut self, most: usize, out: &mut Vec<(Submission, T)>) {
-        out.extend(self.covered.drain(..most.min(self.covered.len())));
+        let count = most.min(self.covered.len());
+        out.extend(self.covered.drain(..count));
+        self.covered_taken += count as u64;
         if self.covered.is_empty() {
             self.covered.shrink_to(KEPT_ROOM);
         }
     }
 
-    /// Takes up to `most` of any kind. Covered ones go first, since they are their payers' oldest.
+    /// Takes up to `most` of any kind. Uncovered ones go first, as far as each payer's order allows.
     pub fn take(&mut self, most: usize, out: &mut Vec<(Submission, T)>) {
-        let end = out.len() + most.min(self.len());
-        self.take_covered(most, out);
-        while out.len() < end {
-            let key = self.next_payer().expect("each uncovered submission has an entry");
-            self.use_turn();
-            out.push(self.pop_oldest(key));
+        for _ in 0..most.min(self.len()) {
+            match self.next_payer() {
+                Some(key) if self.payers[&key].follows <= self.covered_taken => {
+                    self.use_turn();
+                    out.push(self.pop_oldest(key));
+                }
+                _ => self.take_covered(1, out),
+            }
         }
+    }
+
+    fn covered_end(&self) -> u64 {
+        self.covered_taken + self.covered.len() as u64
+    }
+
+    fn is_heavy_turn(&self) -> bool {
+        !self.heavy.is_empty() && (self.light.is_empty() || self.light_turns + 1 >= HEAVY_TURN)
     }
 
     fn next_payer(&mut self) -> Option<PayerKey> {
-        loop {
-            let key = *self.light.front().or(self.heavy.front())?;
-            if self.payers.contains_key(&key) {
-                return Some(key);
-            }
-            self.use_turn();
+        while self.light.front().is_some_and(|key| !self.payers.contains_key(key)) {
+            self.light.pop_front();
         }
+        if self.is_heavy_turn() { self.heavy.front() } else { self.light.front() }.copied()
     }
 
+    /// Uses up the turn that [`Self::next_payer`] has just named.
     fn use_turn(&mut self) {
-        match self.light.pop_front() {
-            Some(key) => {
-                if let Some(payer) = self.payers.get_mut(&key) {
-                    payer.entries = payer.entries.saturating_sub(1);
-                }
-            }
-            None => self.heavy.rotate_left(1),
+        if self.is_heavy_turn() {
+            self.heavy.rotate_left(1);
+            self.light_turns = 0;
+        } else if let Some(key) = self.light.pop_front() {
+            let payer = self.payers.get_mut(&key).expect("it was just named");
+            payer.entries = payer.entries.saturating_sub(1);
+            self.light_turns += 1;
         }
     }
 
@@ -190,6 +211,10 @@ impl<T> Backlog<T> {
     fn cover_oldest(&mut self, key: PayerKey) {
         let item = self.pop_oldest(key);
         self.covered.push_back(item);
+        let follows = self.covered_end();
+        if let Some(payer) = self.payers.get_mut(&key) {
+            payer.follows = follows;
+        }
     }
 
     fn pop_oldest(&mut self, key: PayerKey) -> (Submission, T) {

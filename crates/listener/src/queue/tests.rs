@@ -133,6 +133,25 @@ fn backlogs_divide_the_room_by_rate_and_leave_a_fifth_to_those_who_have_none() {
 }
 
 #[test]
+fn neither_light_payers_nor_covered_vouchers_starve_the_rest_of_a_link() {
+    let rates = rates_of([0, 1_000_000].into_iter());
+    let allowances = rates.allowances(Instant::now());
+    let share = Share { rate: 0.0, parties: 1.0, is_shared: true };
+    let mut queue = FairQueue::new(0);
+    queue.push(0, share, (0..10).map(|total| (submission(0, total), ())), allowances, WINDOW);
+    let mut out = Vec::new();
+    for round in 0..200 {
+        let light = (0..8).map(|payer| submission(2 + 8 * round + payer, 1));
+        let covered = (0..8).map(|total| submission(1, 8 * round + total));
+        queue.push(0, share, light.chain(covered).map(|it| (it, ())), allowances, WINDOW);
+        let before = out.len();
+        let turn = queue.next_turn(4, allowances, &mut out).unwrap();
+        queue.answered(if turn.is_spare { out.len() - before } else { 0 }, Instant::now());
+    }
+    assert_eq!(out.iter().filter(|(it, ())| it.voucher.provider == ProviderId(0)).count(), 10);
+}
+
+#[test]
 fn only_a_heavy_payer_is_held_back() {
     let crowd = Group { on: Some(0), ..group(200, 0, 20) };
     let served = serve(&[group(1, 0, 20_000), crowd]);
