@@ -3,6 +3,7 @@
 //! either. For a long run of the random cases, set `PROPTEST_CASES`.
 
 mod backends;
+mod hostile;
 mod published;
 
 use std::thread;
