@@ -33,3 +33,8 @@ A relay keeps its providers' connections open while a hub is down, and said so o
 
 Pings from idle providers would cost up to 1.6 million messages a second across the fleet. Closing their channels would send all of them to the other relays every 400 ms. So the relay now says `CutOff` once, unasked, and `Pong` when the hub is back.
 The link then counts as not connected. It also looks for another way, with the backoff of a link that is kept waiting, because the fault may be that relay's alone.
+
+## The short timeout hurt honest payers
+
+The timeout first fell with the paid connections too. A review held seven eighths of those with stalled uploads, which are closed only in a full server. Every payer then had 2 s, for as long as the attacker liked.
+Now only the places of model calls count. A hub's outage also ended every waiting call at a busy gateway, and those calls were charged. So a call whose hub has failed to answer keeps the whole timeout.

@@ -3,6 +3,7 @@
 mod answers;
 mod endings;
 mod facilitator;
+mod places;
 mod relays;
 mod requests;
 mod streams;

@@ -1,6 +1,6 @@
 //! The money of one model call, from its first payment to its bill.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use meterline_protocol::Amount;
 
@@ -21,17 +21,27 @@ pub struct CallFunds {
     charged: Amount,
     /// Its place among the calls under way.
     place: Option<Place>,
+    /// Whether its payer's hub has failed to answer at some time during the call.
+    has_met_outage: bool,
 }
 
 impl CallFunds {
     pub fn new(gate: Arc<Gate>, call: Call, funds: Funds, item: Item) -> Self {
         let place = gate.open_calls.take(funds.signer());
-        Self { gate, call, funds, item, charged: Amount::ZERO, place }
+        Self { gate, call, funds, item, charged: Amount::ZERO, place, has_met_outage: false }
     }
 
     /// Whether the call may run. If not, the gateway or this payer has too many under way.
     pub fn has_place(&self) -> bool {
         self.place.is_some()
+    }
+
+    /// How long the call may wait for its money. That is shorter while the places for calls are
+    /// scarce, unless the payer may be unable to pay because of its hub.
+    pub fn payment_timeout(&mut self) -> Duration {
+        let usual = self.gate.config.payment_timeout();
+        self.has_met_outage |= !self.gate.till.is_answering(self.funds.account().hub);
+        if self.has_met_outage { usual } else { self.gate.open_calls.payment_timeout(usual) }
     }
 
     /// All that the call has been given.

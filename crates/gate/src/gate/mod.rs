@@ -254,14 +254,6 @@ impl Gate {
         self.with_settlement(served, paid)
     }
 
-    /// How long a call may wait for its money. It is shorter while places are scarce.
-    fn payment_timeout(&self) -> Duration {
-        let usual = self.config.payment_timeout();
-        self.open_calls
-            .payment_timeout(usual)
-            .min(self.protected_connections.payment_timeout(usual))
-    }
-
     fn paid(&self, sale: Sale, payload: &Payload, request: &Extensions) -> Paid {
         self.bindings.remember(payload.signer);
         let connection: &Connection = request.get().expect("the server gives every request one");

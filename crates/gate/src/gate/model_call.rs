@@ -278,17 +278,11 @@ impl HeldAnswer {
     async fn wait_for_payment(mut self, mut inbox: Inbox) {
         let memory = self.funds.gate.unpaid_answers.reserve();
         memory.resize(self.body.len());
-        let gate = self.funds.gate.clone();
         let began = Instant::now();
-        let mut expired = std::pin::pin!(async {
-            while began.elapsed() < gate.payment_timeout() {
-                sleep(stream::TICK).await;
-            }
-        });
-        loop {
+        while began.elapsed() < self.funds.payment_timeout() {
             let message = tokio::select! {
                 message = inbox.messages.recv() => message,
-                () = &mut expired => None,
+                () = sleep(stream::TICK) => continue,
                 () = memory.evicted() => None,
             };
             let Some(Message::Paid(payment, reply)) = message else { break };

@@ -195,7 +195,7 @@ impl Stream {
     fn tick(&mut self) {
         let gate = &self.funds.gate;
         self.meter.check_silence(self.began.elapsed(), gate.config.payment_timeout());
-        let payment_timeout = gate.payment_timeout();
+        let payment_timeout = self.funds.payment_timeout();
         if self.is_paused {
             // A payment whose request was cut off ends up as credit.
             self.funds.draw(self.asked);

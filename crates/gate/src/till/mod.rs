@@ -24,8 +24,8 @@ use meterline_host::{Os, System};
 pub(crate) use meterline_keeper::sales::Item;
 use meterline_keeper::{Keeper, Policy, Sharing};
 use meterline_protocol::{
-    Amount, LedgerId, ProviderId, PublicKey, Receipt, Refusal, SecretKey, Submission, Voucher,
-    encode, hub::Party,
+    Amount, HubId, LedgerId, ProviderId, PublicKey, Receipt, Refusal, SecretKey, Submission,
+    Voucher, encode, hub::Party,
 };
 use tokio::{net::TcpListener, time::Instant};
 
@@ -130,6 +130,11 @@ impl Till {
             tracing::warn!(%error, "the count keeps our allowances, and awaits our tally, until we are back");
         }
         Ok(())
+    }
+
+    /// As [`Provider::is_answering`].
+    pub(crate) fn is_answering(&self, hub: HubId) -> bool {
+        self.decider.keeper.provider().is_answering(hub)
     }
 
     /// Whether it is we who are cutting off the requests under way.
