@@ -46,3 +46,15 @@ The submission now outlives its request, so only a real fault leads to a recover
 - A member that was killed delays all recoveries at its hubs until it is back. One that stops in order leaves its tally behind.
 - A new count cannot see older steps. The provider is then protected by the sums alone, and a replay of an old step can compete with an honest payer for the credit.
 - A bare `Provider` keeps no count, so nothing can stop it from being used beside a gateway.
+
+## What a review found
+
+Someone who wrote none of this killed three gateways and a hub at random, under replays, and every payer's charges and credit added up to what it had paid. Two attacks by hand did succeed.
+
+**The library served a step and gave credit for it.** We had claimed that every step is in some store's log, but `Keeper::accept` logs no attempt. A payer sent one voucher twice while answers were lost,
+had the copy recovered, and then had the original retried, for which the hub still had the receipt.
+Logging attempts there would add a commit to every payment, and one that is never retried would block its pair for ever.
+So a store now raises a fence before each tally, as an acceptor makes a promise in Paxos: it serves on no new receipt of the epochs tallied, and sends the caller to `recover`.
+
+**After the hub had paid out, a voucher that never paid took an honest payer's credit.** With no leaves we had assumed that every open voucher was accepted. The ledger still shows what each account spent in all,
+which now bounds that assumption. It is not exact, since a payer can spend on a provider of its own. An exact answer would need validators to keep leaves for ever.

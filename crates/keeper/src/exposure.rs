@@ -34,6 +34,9 @@ pub struct Takings {
     /// Room that it may not use. For the holder of a count, that is the members' allowances. For a
     /// member, it is what it has given back.
     pub set_aside: Amount,
+    /// The steps up to this epoch may have been [recovered](crate::recovery) as credit. So no work is
+    /// served on a new receipt for one of them.
+    pub fence: Option<Epoch>,
 }
 
 impl Takings {
@@ -209,6 +212,8 @@ pub struct Grant {
     /// The most that the member has ever reported. They matter if it has lost its newest writes.
     pub total: Amount,
     pub set_aside: Amount,
+    /// The holder's [`Takings::fence`], which matters to a member that was away when it was raised.
+    pub fence: Option<Epoch>,
 }
 
 impl Count {
@@ -302,6 +307,7 @@ impl Count {
             allowance: Allowance { limit, spare, ..self.allowance(own, cap) },
             total,
             set_aside,
+            fence: own.fence,
         }
     }
 

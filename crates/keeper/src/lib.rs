@@ -123,6 +123,8 @@ pub enum Error {
     OtherStore,
     #[error("that is not a hub's receipt for a payer's voucher to this provider: do not serve")]
     NoEvidence,
+    #[error("this step may have become credit already: do not serve, and ask `Keeper::recover`")]
+    Fenced,
     #[error(transparent)]
     Client(#[from] ClientError),
 }

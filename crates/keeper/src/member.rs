@@ -75,6 +75,7 @@ impl Hubs {
         let catch_up = move |view: &mut HubView| {
             view.takings.total = view.takings.total.max(grant.total);
             view.takings.set_aside = view.takings.set_aside.max(grant.set_aside);
+            view.takings.fence = view.takings.fence.max(grant.fence);
         };
         self.store.update_hub(hub.id, catch_up).await?;
         Ok((view, grant.allowance))

@@ -1,6 +1,6 @@
 //! How a keeper takes a payment: it checks the cap, asks the hub, and saves the receipt.
 
-use meterline_client::{Error as ClientError, Outcome, Reason};
+use meterline_client::{Error as ClientError, Outcome, Reason, Trouble};
 use meterline_protocol::{Amount, HubId, Receipt, Refusal, Submission, Voucher};
 
 use crate::{
@@ -121,6 +121,9 @@ impl Keeper {
             if is_too_late {
                 return Err(ClientError::Frozen(hub.id).into());
             }
+            if verdict.is_fenced {
+                return Err(Error::Fenced);
+            }
             let step = said.total.saturating_sub(said.previous);
             if !Box::pin(self.hubs.make_room(&hub, step)).await? {
                 return Err(ClientError::AtCap(hub.id).into());
@@ -131,6 +134,7 @@ impl Keeper {
     async fn decide(&self, submission: Submission, purpose: Purpose) -> Result<Outcome, Error> {
         match self.send(submission, purpose).await {
             Err(Error::Client(why)) => Ok(Outcome::Unknown { submission, why }),
+            Err(Error::Fenced) => Ok(fenced(submission, purpose)),
             outcome => outcome,
         }
     }
@@ -162,4 +166,15 @@ impl Keeper {
         }
         Ok(outcome)
     }
+}
+
+/// The outcome of a receipt that came after the fence. It is what the caller would hear if the hub
+/// had forgotten the attempt, and so leads it to [`Keeper::recover`].
+fn fenced(submission: Submission, purpose: Purpose) -> Outcome {
+    let Voucher { account, total, .. } = submission.voucher;
+    if purpose == Purpose::RetriedWork {
+        return Outcome::Refused(Reason::Hub(Refusal::Superseded { total }));
+    }
+    let why = ClientError::Hub { hub: account.hub, trouble: Trouble::Silent };
+    Outcome::Unknown { submission, why }
 }

@@ -117,3 +117,27 @@ async fn a_facilitator_that_returns_after_the_hub_has_paid_out_still_gives_the_c
 
     assert_eq!(shop.credit_once_decided(&[&shop.server(&command)]).await, 2.0);
 }
+
+#[tokio::test]
+#[ignore = "tests/attacks/run plays it"]
+async fn after_the_hub_has_paid_out_a_voucher_that_never_paid_takes_nobodys_credit() {
+    let terms = Terms { lease_s: 20, presentation: 12, backlog: 2, ..Terms::default() };
+    let (shop, proxy) = start(|plan| plan.terms = terms).await;
+    let gate = shop.gate("a", "");
+    shop.buy_step(&gate, 0, 1).await;
+
+    // The second payer's vouchers are all early, so the hub accepts none of them.
+    proxy.mute();
+    let early = (2..5).map(|step| shop.steps(2, 1, step));
+    let payments = Vec::from_iter(early.chain([shop.steps(1, 0, 5)]));
+    let _requests = shop.leave_undecided(&gate, &payments).await;
+    shop.await_root(6).await;
+    drop(gate);
+    shop.kill_and_freeze_hub().await;
+    shop.fleet.client().wind_up(&shop.owner(), HUB).await.unwrap();
+
+    let mut gate = shop.gate("a", "");
+    assert_eq!(shop.credit_once_decided(&[&gate]).await, 5.0);
+    gate.stop().await;
+    assert_eq!(shop.stored_credit("a", 1).await, 5 * PRICE);
+}

@@ -4,6 +4,7 @@
 //! The tests are marked as ignored only so that `./check` plays them once, through `tests/attacks/run`.
 
 mod freezes;
+mod library;
 mod live_hubs;
 #[allow(dead_code, reason = "the gateway's own tests use the rest")]
 #[path = "../../../crates/cli/tests/gate/world/mod.rs"]

@@ -11,6 +11,10 @@
 //!
 //! The holder polls itself as a member would. Only what it has given is saved, because each poll
 //! repeats all the rest. An instance that is away delays the decision, and never changes it.
+//!
+//! A tally must not miss a receipt that comes later. A gateway's log lists its open attempts, and the
+//! decision waits for them. [`Keeper::accept`] logs no attempts, so each store first raises its
+//! [fence](crate::exposure::Takings::fence), after which such a late receipt must be recovered too.
 
 mod rounds;
 mod rules;
@@ -21,7 +25,7 @@ use std::{
 };
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use meterline_protocol::{AccountId, Amount, HubId, Submission, ledger::BLOCK_INTERVAL};
+use meterline_protocol::{AccountId, Amount, Epoch, HubId, Submission, ledger::BLOCK_INTERVAL};
 use parking_lot::Mutex;
 use tokio::{sync::watch, time::sleep};
 
@@ -30,6 +34,7 @@ use self::{rounds::Desk, rules::Unanswered};
 use crate::{
     Error, Keeper,
     hubs::{Hubs, Role},
+    store::HubView,
     watch::outlast,
 };
 
@@ -67,6 +72,8 @@ struct Question {
     ceilings: Vec<(AccountId, Amount)>,
     /// An instance must know of these freezes first, so that it begins no attempt after its tally.
     frozen: Vec<HubId>,
+    /// For each hub, the last epoch whose steps this round may give as credit.
+    fences: Vec<(HubId, Epoch)>,
 }
 
 impl Keeper {
@@ -147,6 +154,11 @@ impl Hubs {
             if self.look_up(hub).await?.standing.lock().info.frozen.is_none() {
                 return Ok(());
             }
+        }
+        for (hub, epoch) in question.fences {
+            let raise =
+                move |view: &mut HubView| view.takings.fence = view.takings.fence.max(Some(epoch));
+            self.store.update_hub(hub, raise).await?;
         }
         let ceilings = question.ceilings.into_iter().collect();
         let tally = self.store.tally(Some(ceilings), self.recovery.unanswered_ids()).await?;

@@ -7,7 +7,7 @@ use std::{
     time::Duration,
 };
 
-use futures_util::future::join_all;
+use futures_util::future::{join_all, try_join_all};
 use meterline_client::MAX_PROOFS;
 use meterline_host::{Os, System};
 use meterline_protocol::{
@@ -178,10 +178,23 @@ impl Hubs {
             freeze = Some(Frozen { presented, is_window_open });
         }
         if info.has_paid_out() {
-            return Ok(Facts { root: self.earnings(&info).await?, leaves: None, freeze });
+            let spent = self.read_spending(hub, accounts).await?;
+            return Ok(Facts { root: self.earnings(&info).await?, leaves: None, spent, freeze });
         }
         let (root, leaves) = self.read_leaves(&info, accounts).await?;
-        Ok(Facts { root, leaves: Some(leaves), freeze })
+        Ok(Facts { root, leaves: Some(leaves), spent: BTreeMap::new(), freeze })
+    }
+
+    /// Reads what each account has spent in all, at a hub that has refunded the rest.
+    async fn read_spending(
+        &self,
+        hub: HubId,
+        accounts: &[AccountIndex],
+    ) -> Result<BTreeMap<AccountIndex, Amount>, Error> {
+        let ledger = self.provider.client().ledger();
+        let lookups = accounts.iter().map(|&index| ledger.account(AccountId { hub, index }));
+        let found = try_join_all(lookups).await?.into_iter().flatten();
+        Ok(found.map(|it| (it.id.index, it.deposited.saturating_sub(it.withdrawn))).collect())
     }
 
     /// Reads our earnings and the pairs' totals, under one root. If the hub posts another root
@@ -214,12 +227,17 @@ impl Hubs {
     }
 
     async fn gather_tallies(&self, cases: &[Case]) -> BTreeMap<u64, Tally> {
-        let mut question =
-            Question { round: Os.random(), ceilings: Vec::new(), frozen: Vec::new() };
+        let mut question = Question {
+            round: Os.random(),
+            ceilings: Vec::new(),
+            frozen: Vec::new(),
+            fences: Vec::new(),
+        };
         for Case { hub, payments, facts, .. } in cases {
             let ceiling = |account: AccountId| (account, facts.ceiling(account.index));
             question.ceilings.extend(payments.iter().map(|payment| ceiling(payment.account)));
             question.frozen.extend(facts.freeze.map(|_| *hub));
+            question.fences.push((*hub, facts.last_epoch()));
         }
         let desk = &self.recovery.desk;
         desk.lock().question = Some(question);

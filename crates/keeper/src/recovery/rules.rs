@@ -92,6 +92,8 @@ pub struct Facts {
     /// The totals of the pairs in question, in that root. They are `None` once the hub has paid out
     /// its pool, because its validators then delete them.
     pub leaves: Option<BTreeMap<AccountIndex, Amount>>,
+    /// If there are no leaves, what each account has paid to all providers together.
+    pub spent: BTreeMap<AccountIndex, Amount>,
     pub freeze: Option<Frozen>,
 }
 
@@ -109,6 +111,21 @@ impl Facts {
         match (&self.leaves, self.freeze) {
             (Some(leaves), None) => leaves[&account],
             _ => Amount::MAX,
+        }
+    }
+
+    /// The last epoch that has steps up to the ceilings.
+    pub fn last_epoch(&self) -> Epoch {
+        if self.freeze.is_some() { Epoch(u32::MAX) } else { self.root.epoch }
+    }
+
+    /// The leaf of the payment's pair. Without leaves we must assume that it held the payment, if the
+    /// account has spent that much, and rely on the surplus.
+    fn leaf(&self, payment: &Unanswered) -> Amount {
+        let account = payment.account.index;
+        match &self.leaves {
+            Some(leaves) => leaves[&account],
+            None => self.spent.get(&account).map_or(Amount::ZERO, |&it| it.min(payment.total)),
         }
     }
 }
@@ -141,6 +158,9 @@ impl Round<'_> {
             *given_by_pair.entry(account).or_default() += amount;
         }
 
+        // Without leaves, a gap ends at its payment's total. So a pair's lower steps must go first.
+        let mut payments = Vec::from_iter(payments);
+        payments.sort_by_key(|payment| payment.total);
         let mut decided = Vec::new();
         for payment in payments {
             if let Some(&(_, amount)) = given.get(&payment.attempt) {
@@ -193,10 +213,8 @@ impl Round<'_> {
             }
             all.add(pair.takings);
         }
-        // Without the leaf we must assume that it held the payment, and rely on the surplus.
-        let leaf = self.facts.leaves.as_ref().map_or(payment.total, |leaves| leaves[&account]);
         // A receipt above the leaf is presented, and so pays for all the steps below it.
-        let paid = leaf.max(all.highest);
+        let paid = self.facts.leaf(payment).max(all.highest);
         Some(if paid < payment.total { Amount::ZERO } else { paid.saturating_sub(all.taken) })
     }
 

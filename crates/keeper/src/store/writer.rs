@@ -63,6 +63,8 @@ pub struct Deposit {
 pub struct Verdict {
     /// Whether its purpose was carried out, which is false if it did not fit under the limit.
     pub is_taken: bool,
+    /// Whether it was refused because of [`crate::exposure::Takings::fence`].
+    pub is_fenced: bool,
     /// The hub's [`crate::exposure::Takings::used`] afterwards.
     pub used: Amount,
 }
@@ -178,7 +180,10 @@ fn decide(
     let takings = takings_of(db, head, said.account.hub)?;
     let step = said.total.saturating_sub(said.previous);
     let total_before = takings.total;
-    let mut take = || takings.try_add(said.epoch.max(deposit.rooted), step, deposit.limit);
+    // A credited receipt closes an open attempt, for which any recovery has waited.
+    let is_fenced = deposit.purpose != Purpose::Credit && Some(said.epoch) <= takings.fence;
+    let epoch = said.epoch.max(deposit.rooted);
+    let mut take = || !is_fenced && takings.try_add(epoch, step, deposit.limit);
     let is_taken = match deposit.purpose {
         Purpose::Evidence => false,
         Purpose::Work | Purpose::Credit => take(),
@@ -196,7 +201,8 @@ fn decide(
             }
         }
     };
-    Ok((Verdict { is_taken, used: takings.used() }, takings.total > total_before))
+    let verdict = Verdict { is_taken, is_fenced: is_fenced && !is_taken, used: takings.used() };
+    Ok((verdict, takings.total > total_before))
 }
 
 /// Syncs SQLite's write-ahead log, which is all that its `synchronous = FULL` would add to a

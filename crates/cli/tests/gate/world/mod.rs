@@ -16,6 +16,7 @@ use meterline_client::keyfile;
 use meterline_cluster::{Fleet, Group, Launch, Layout, NodeId, Plan};
 use meterline_gate::x402::{self, Payment, Requirements};
 use meterline_host::{Os, System};
+use meterline_keeper::store::Store;
 use meterline_protocol::{
     AccountId, AccountIndex, Amount, HubId, ProviderId, PublicKey, SecretKey,
     ledger::{GenesisAccount, GenesisProvider},
@@ -222,6 +223,21 @@ impl Shop {
         let files = format!("--network network.toml --key provider.key --receipts {store}");
         let csv = self.run(&format!("sales --from 2020-01-01 {files}"));
         csv.lines().skip(1).map(|line| line.split_once(',').unwrap().1.into()).collect()
+    }
+
+    #[allow(dead_code, reason = "only the attacks on lost answers use it")]
+    pub fn provider_key(&self) -> SecretKey {
+        keyfile::read(&self.folder.path().join("provider.key")).unwrap()
+    }
+
+    /// A payer's credit in the store of the gate of this name.
+    #[allow(dead_code, reason = "only the attacks on lost answers use it")]
+    pub async fn stored_credit(&self, name: &str, payer: usize) -> u64 {
+        let ledger = self.fleet.network().ledger;
+        let file = self.folder.path().join(format!("{name}/{ledger}-0/provider.receipts"));
+        let store = Store::open(&file, ledger, ProviderId(0), true).unwrap();
+        let credit = store.accounts().await.unwrap().credit;
+        credit.get(&self.payers[payer].public()).map_or(0, |credit| credit.0)
     }
 
     /// One series of a server's metrics, by its name and labels.

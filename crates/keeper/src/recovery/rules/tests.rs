@@ -26,6 +26,7 @@ impl World {
         let facts = Facts {
             root: Earnings { epoch: ROOT, earned: Amount(30) },
             leaves: Some([(ACCOUNT.index, Amount(30))].into()),
+            spent: BTreeMap::new(),
             freeze: None,
         };
         let tallies = BTreeMap::new();
@@ -73,7 +74,7 @@ impl World {
 #[test]
 fn what_an_unanswered_payment_is_owed() {
     type Case = (&'static str, fn(&mut World), u64, Option<u64>);
-    let cases: [Case; 15] = [
+    let cases: [Case; 16] = [
         ("its step is in the root", |_| (), 20, Some(10)),
         ("another instance took its step", |it| it.take(MEMBER, 20, ROOT), 20, Some(0)),
         (
@@ -106,14 +107,12 @@ fn what_an_unanswered_payment_is_owed() {
         ("a later receipt is not presented yet", |it| later_receipt(it, 0, true), 40, None),
         ("a later receipt was presented", |it| later_receipt(it, 20, true), 40, Some(10)),
         ("a later receipt was never paid", |it| later_receipt(it, 0, false), 40, Some(0)),
+        ("the hub has paid out", |it| pay_out(it, 30), 20, Some(10)),
         (
-            "the hub has paid out",
-            |it| {
-                it.freeze(0, false);
-                it.facts.leaves = None;
-            },
-            20,
-            Some(10),
+            "it has paid out, and the account never spent that much",
+            |it| pay_out(it, 30),
+            40,
+            Some(0),
         ),
     ];
     for (name, arrange, total, owed) in cases {
@@ -121,6 +120,31 @@ fn what_an_unanswered_payment_is_owed() {
         arrange(&mut world);
         assert_eq!(world.ask(1, total), owed, "{name}");
     }
+}
+
+fn pay_out(world: &mut World, spent: u64) {
+    world.freeze(0, false);
+    world.facts.leaves = None;
+    world.facts.spent = [(ACCOUNT.index, Amount(spent))].into();
+}
+
+#[test]
+fn two_lost_steps_of_one_pair_are_both_owed_after_the_hub_has_paid_out() {
+    let mut world = World::new(0);
+    world.take(HOLDER, 20, ROOT);
+    pay_out(&mut world, 50);
+    world.facts.root.earned = Amount(50);
+    let payments = [50, 40].map(|total| Unanswered {
+        attempt: [total; 8],
+        account: ACCOUNT,
+        total: Amount(total.into()),
+        price: Amount(10),
+    });
+    let mut own = world.tallies[&HOLDER].takings.clone();
+    let World { facts, count, tallies, limit, recoveries } = &mut world;
+    let round = Round { facts, count, holder: HOLDER, tallies, limit: *limit };
+    let decided = round.decide(&payments, &mut own, recoveries);
+    assert_eq!(Vec::from_iter(decided.iter().map(|(_, owed)| owed.0)), [10, 10]);
 }
 
 /// The root has no gap, and after it the member has a receipt for the step from 40 to 50.
