@@ -141,6 +141,25 @@ fn a_hub_that_buys_credit_takes_no_more_than_it_has_just_paid() {
     assert_eq!(store.own.total.0 - paid[15], paid[15] - paid[5]);
 }
 
+/// A root that pays in full makes the watcher read and write these two records, and nothing else.
+#[test]
+fn the_records_that_each_root_touches_do_not_grow_with_history() {
+    let mut record = HubRecord::default();
+    let mut takings = Takings::default();
+    let mut sizes = Vec::new();
+    for number in 0..20_000 {
+        let epoch = Epoch(number);
+        takings.try_add(epoch.next(), Amount(1000), Amount::MAX);
+        let due = takings.due(epoch);
+        record.count.note_root(Earnings { epoch, earned: due }, &takings);
+        record.count.note_time(u64::from(number) * 10_000, &takings);
+        assert_eq!(record.count.allowance(&takings, None).root, RootCheck::Covers(epoch));
+        record.note_checked(&mut takings, Checked { epoch, log_end: number.into(), due });
+        sizes.push(borsh::object_length(&(&record, &takings)).unwrap());
+    }
+    assert!(sizes[100..].iter().all(|&size| size == sizes[100] && size < 1200), "{}", sizes[100]);
+}
+
 #[test]
 fn a_gift_or_a_late_root_does_not_raise_the_default_cap() {
     let mut store = Alone::default();
