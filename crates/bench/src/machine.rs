@@ -71,7 +71,7 @@ impl Cores {
         let pinning = match rest.len() {
             0 => format!("{each} cores a replica; none left for the generator alone"),
             left => format!(
-                "{each} cores a replica, shared with any relays; {left} for the generator, and any other threads on the replicas'; the ledger and claimants on any; validators too, unless the generator is short of cores"
+                "{each} cores a replica, shared with any relays; {left} for the generator, and any other threads on the replicas'; the ledger, validators and claimants on any"
             ),
         };
         Self {
@@ -86,11 +86,6 @@ impl Cores {
     /// Hubs with fewer cores can keep all of them busy.
     pub fn has_leftovers(&self) -> bool {
         self.replicas.concat().len() >= 16
-    }
-
-    /// Whether the generator has threads on the replicas' cores, because its own are full.
-    pub fn is_generator_short_of_cores(&self, workload: &Workload) -> bool {
-        self.threads(workload) > self.rest.len()
     }
 
     /// How many threads the generator should have.

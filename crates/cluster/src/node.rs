@@ -34,7 +34,8 @@ pub struct Launch {
     pub leading_args: Vec<String>,
     /// The cores that a node is pinned to. Those not listed run wherever the caller may.
     pub cores: BTreeMap<NodeId, Vec<usize>>,
-    /// Whether the ledger's nodes and the validators run only on cores that would otherwise be idle.
+    /// Whether the ledger's nodes and the validators, unless pinned, run only on cores that would
+    /// otherwise be idle.
     pub others_give_way: bool,
     /// Where a node serves its metrics and health checks. Those not listed serve none.
     pub http: BTreeMap<NodeId, String>,
@@ -95,15 +96,17 @@ impl Node {
             command.args(["--http", address]);
         }
         command.stdin(Stdio::piped()).stdout(log.try_clone()?).stderr(log);
-        let prepare = || {
-            if self.launch.others_give_way
-                && matches!(self.id.group, Group::Ledger | Group::Validators)
-            {
-                cores::take_leftovers();
+        let spawned = match self.launch.cores.get(&self.id) {
+            Some(cores) => spawn_after(|| cores::pin(cores), &mut command),
+            None if self.launch.others_give_way && !matches!(self.id.group, Group::Hub(_)) => {
+                let prepare = || {
+                    cores::take_leftovers();
+                    Ok(())
+                };
+                spawn_after(prepare, &mut command)
             }
-            self.launch.cores.get(&self.id).map_or(Ok(()), |cores| cores::pin(cores))
+            None => command.spawn(),
         };
-        let spawned = spawn_after(prepare, &mut command);
         *child = Some(spawned.with_context(|| format!("cannot start {}", self.id))?);
         Ok(())
     }

@@ -80,11 +80,5 @@ pub async fn start(workload: &Workload, plan: Plan, cores: &Cores, folder: &Path
     // The ledger and the validators stand in for other machines, so their bursts should not take
     // turns from the generator.
     launch.others_give_way = cores.has_leftovers();
-    if launch.others_give_way && cores.is_generator_short_of_cores(workload) {
-        // The generator's cores have almost no idle time, so a job that began there would hold up
-        // its whole root.
-        let validators = Group::Validators.nodes(plan.validators.len());
-        launch.cores.extend(validators.map(|validator| (validator, cores.replicas.concat())));
-    }
     Fleet::start(plan.write(folder).await?, launch).await
 }
