@@ -71,6 +71,7 @@ We did not try a faster replay, or indexing while the rows load.
 
 In that run a checkpoint came about every 11 s and wrote 202 to 411 MB, once the burst of new pairs was over. By the replicas' logs they wrote 29 to 36 bytes a receipt over the run, and a usual one wrote 40.
 The run's own `disk_bytes_per_receipt` is of no use, because it counts the copies that the benchmark makes in order to undo unsynced writes.
+With the log's 107 bytes from an earlier measurement, that would be about 147 in all. **We have not measured the total in one run, nor the rebuild of a wiped replica at this size.**
 
 A whole compaction is too rare for such a run. So a throw-away driver ran the escrow at a 500th of the size, with a checkpoint for each 5.3 million receipts at full size.
 Each hot pair changed in nearly every interval, which is worse than `headline`'s skew. These bytes come on top of the log's:
