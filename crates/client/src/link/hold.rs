@@ -45,8 +45,6 @@ struct Hold<T> {
     out: usize,
     window: usize,
     answers: usize,
-    /// How many of those were sent before the window last shrank. As in TCP, it shrinks once for them all.
-    before_cut: usize,
     lately: usize,
     halved: Instant,
 }
@@ -102,24 +100,13 @@ impl<T> Holds<T> {
             let out = out();
             self.payers.insert(
                 payer,
-                Hold {
-                    waiting,
-                    pause: None,
-                    out,
-                    window: out,
-                    answers: 0,
-                    before_cut: 0,
-                    lately: 0,
-                    halved: now,
-                },
+                Hold { waiting, pause: None, out, window: out, answers: 0, lately: 0, halved: now },
             );
         }
         let hold = self.payers.get_mut(&payer).expect("it is held");
         let pause = Pause { earliest: now + length, latest: now + length + length / 4 };
-        let is_new_pause = hold.pause.replace(pause).is_none();
-        if is_new_pause && hold.before_cut == 0 {
+        if hold.pause.replace(pause).is_none() {
             hold.window = (hold.window * 3 / 4).max(BURST);
-            hold.before_cut = hold.out;
         }
     }
 
@@ -146,7 +133,6 @@ impl<T> Holds<T> {
         for payer in payers {
             if let Some(hold) = self.payers.get_mut(&payer) {
                 hold.out = hold.out.saturating_sub(1);
-                hold.before_cut = hold.before_cut.saturating_sub(1);
                 hold.answers += usize::from(hold.pause.is_none());
                 hold.window += hold.answers / GROWTH;
                 hold.answers %= GROWTH;
@@ -178,12 +164,15 @@ impl<T> Holds<T> {
         let held = take(&mut self.payers).into_values().flat_map(|hold| hold.waiting);
         queue.extend(held.map(|(_, sent)| sent));
         self.len = 0;
-        self.note_outage(now);
+        self.outage = Some(now);
     }
 
-    /// A relay hides a failover, so the link may also learn of one from a long silence.
+    /// A relay hides a failover, so the link may also learn of one from a long silence. A payer that
+    /// waits long for each turn meets many of those, so a hold is excused for only the first.
     pub fn note_outage(&mut self, now: Instant) {
-        self.outage = Some(now);
+        if self.is_empty() || self.outage.is_none() {
+            self.outage = Some(now);
+        }
     }
 }
 

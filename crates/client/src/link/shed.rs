@@ -17,6 +17,8 @@ use tokio::time::Instant;
 const PERIOD: Duration = Duration::from_secs(1);
 /// A backlog that would take longer than this to be answered may not grow in two periods in a row.
 pub const MAX_DELAY: Duration = Duration::from_secs(8);
+/// Without this, a round trip of over half a second would shrink the limit in every period.
+const MIN_LIMIT: usize = 64;
 /// Nothing is turned away for this long after an outage, when any link may be behind.
 const CATCHING_UP: Duration = Duration::from_secs(10);
 
@@ -116,7 +118,7 @@ impl Shedder {
             None => is_falling_behind && self.was_falling_behind,
         };
         self.was_falling_behind = is_falling_behind;
-        self.limit = is_overloaded.then_some((per_second / 2.0).ceil() as usize);
+        self.limit = is_overloaded.then_some(MIN_LIMIT.max((per_second / 2.0) as usize));
     }
 }
 

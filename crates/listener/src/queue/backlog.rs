@@ -16,8 +16,9 @@ use crate::rates::Allowances;
 const HEAVY_PART: usize = 16;
 /// While both kinds wait, one in this many submissions is a heavy payer's.
 const HEAVY_TURN: usize = 4;
-/// The sender is asked to hold a heavy payer back once this many of its submissions wait.
-const HOLD_BACK_AT: usize = 16;
+/// The sender is asked to hold its heaviest payer back once this many uncovered submissions wait. That
+/// is a little less than the number at which a crowded hub stops reading it.
+const HOLD_BACK_AT: usize = 48;
 /// An empty backlog keeps room for this many submissions.
 const KEPT_ROOM: usize = 32;
 
@@ -37,8 +38,6 @@ pub struct Backlog<T> {
     heavy: VecDeque<PayerKey>,
     /// How many light entries have been used since a heavy payer had a turn.
     light_turns: usize,
-    /// Whether a second payer has sent anything since the first was left uncovered.
-    has_several_payers: bool,
 }
 
 struct Payer<T> {
@@ -61,7 +60,6 @@ impl<T> Default for Backlog<T> {
             light: VecDeque::new(),
             heavy: VecDeque::new(),
             light_turns: 0,
-            has_several_payers: false,
         }
     }
 }
@@ -107,9 +105,7 @@ impl<T> Backlog<T> {
         while is_shared && self.spend_on_oldest(key, allowances) {
             self.cover_oldest(key);
         }
-        let has_queue = self.payers.contains_key(&key);
-        self.has_several_payers |= !has_queue && self.uncovered > 0;
-        if !has_queue && allowances.spend(provider) {
+        if !self.payers.contains_key(&key) && allowances.spend(provider) {
             self.covered.push_back(item);
             return true;
         }
@@ -133,13 +129,13 @@ impl<T> Backlog<T> {
         true
     }
 
-    /// A payer that the sender should hold back, so that it does not fill the sender's window. A
-    /// sender's only payer keeps nobody waiting.
+    /// A payer that the sender should hold back, so that it does not fill the sender's window. That
+    /// goes for the only payer here too, since others may be stuck behind it at the sender.
     pub fn payer_to_hold_back(&self) -> Option<AccountIndex> {
         let waiting = |key: &&PayerKey| self.payers[*key].waiting.len();
         let heaviest = self.heavy.iter().take(HEAVY_PART).max_by_key(waiting)?;
-        let least = HOLD_BACK_AT.max(self.uncovered / HEAVY_PART);
-        (self.has_several_payers && waiting(&heaviest) >= least).then_some(heaviest.0)
+        let is_needed = self.uncovered >= HOLD_BACK_AT;
+        (is_needed && waiting(&heaviest) > self.uncovered / HEAVY_PART).then_some(heaviest.0)
     }
 
     /// Covers the submissions that are next in order, as far as allowances have grown back.

@@ -49,7 +49,9 @@ impl Line {
         match position.ticket {
             None if wants_turn => {
                 self.tickets_issued += 1;
-                let ticket = (position.finish.max(self.virtual_time), self.tickets_issued);
+                // Equal flooders all have the same tag. One that was idle goes just ahead of them.
+                let start = position.finish.max(self.virtual_time.saturating_sub(1));
+                let ticket = (start, self.tickets_issued);
                 self.waiting.insert(ticket, sender);
                 position.ticket = Some(ticket);
             }

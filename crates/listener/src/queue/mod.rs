@@ -141,7 +141,8 @@ impl<T> FairQueue<T> {
         allowances: Allowances<'_>,
         max_uncovered: usize,
     ) -> Pushed {
-        let is_congested = self.is_congested();
+        // The frame itself counts, or a flood's large frames would pass whenever the queue had drained.
+        let is_congested = self.len + items.size_hint().0 >= self.congested_at;
         let sender = self.senders.entry(id).or_insert_with(|| Sender::new(share));
         sender.share = share;
         let backlog = &mut sender.backlog;
