@@ -73,10 +73,13 @@ These are the slowest waits in `tests/attacks/run listener`, with the whole flee
 
 | Scenario | Who | Before | After |
 |---|---|---|---|
-| Forgeries and payments to oneself | established, by relay | 1.0 s | 1.0 and 1.1 s |
-| | newcomers, by relay | 3.7 s, and over 10 s in another run | 0.9 and 3.3 s |
-| Callers who take no replies (new) | established | 1.7 and 4.3 s | 0.8 s |
-| | new roots | 9.6 s, and over 10 s | 3.5 s |
+| Forgeries and payments to oneself | established, by relay | 1.0 s | 1.0, 1.1 and 0.7 s |
+| | newcomers, by relay | 3.7 s, and over 10 s in another run | 0.9, 3.3 and 1.2 s |
+| Callers who take no replies (new) | established | 1.7 and 4.3 s | 0.8 and 1.3 s |
+| | new roots | 9.6 s, and over 10 s | 3.5 and 7.6 s |
+
+The last figure in each cell is from `3183a3e`, where all eight scenarios passed. There no established provider waited over 1.3 s. Outside the new scenario, no newcomer waited over 1.6 s and no root over 4.2 s.
+**The new scenario floods all eleven nodes at once, and still has the thinnest margin:** a newcomer waited 5.2 s, and a root 7.6 s. We did not find out why.
 
 The new scenario found a hole. Each caller who took no replies could make a node compute 4 MiB of them into the kernel's send buffer, which no budget counted. Accepted sockets now hold 64 KiB that are unsent.
 We first blamed the low priority of a validator's checks, and raised it. That alone did not help, but we kept it, since a flood of proofs should not outrank a root.
