@@ -31,8 +31,12 @@ async fn a_gate_needs_no_connection_to_a_hub_for_payments_or_queries() {
         gate
     };
     let _first = trade(shop.holder("a"), 0).await;
-    // The relay has now made every connection that it needs.
-    let connections = proxy.connections();
+    // The relay's connection for copying rates may still be in its backoff, which is under a second.
+    let mut connections = 0;
+    while connections != proxy.connections() {
+        connections = proxy.connections();
+        sleep(Duration::from_secs(3)).await;
+    }
     let _second = trade(shop.member("b"), 1).await;
     shop.assert_earned(6 * PRICE).await;
     assert_eq!(proxy.connections(), connections);
