@@ -14,6 +14,9 @@ use crate::Class;
 /// The credit that one round gives to all active classes together. A connection whose class has
 /// credit waits for at most about this long.
 const ROUND_NS: i64 = 2_000_000;
+/// The classes that no flood can fill get this many times their part of that. A busy thread becomes
+/// more efficient as its rounds grow, so cutting them short would lower its capacity.
+const TRUSTED_FACTOR: i64 = 8;
 /// A round that took longer than this counts as this long.
 const LONGEST_ROUND_NS: u64 = 128_000_000;
 /// A class that has not run for this many rounds is left out when a round is divided.
@@ -40,6 +43,8 @@ struct Queue<T> {
     last_active_round: Option<u64>,
     /// The time that a connection of weight 1, which always wanted to run, would have had so far.
     virtual_ns: u64,
+    /// The latest virtual time at which any connection's turn has ended.
+    latest_finish_ns: u64,
     /// Each entry also holds the cost of that connection's last turn.
     waiting: BTreeMap<Ticket, (T, u64)>,
     /// The sum of the weights of all connections that hold a ticket.
@@ -81,6 +86,7 @@ impl<T> Default for Schedule<T> {
             quantum_ns: 0,
             last_active_round: None,
             virtual_ns: 0,
+            latest_finish_ns: 0,
             waiting: BTreeMap::new(),
             ticket_weight: 0,
         };
@@ -128,6 +134,12 @@ impl<T> Schedule<T> {
             let fair_part_ns = (cost_ns * WEIGHT_UNIT).div_ceil(queue.ticket_weight);
             queue.ticket_weight -= old_weight;
             queue.virtual_ns += fair_part_ns;
+            queue.latest_finish_ns = queue.latest_finish_ns.max(usage.finish_ns);
+            // A busy period has ended, and all start level in the next. Otherwise a quiet provider
+            // would go last in every short queue for seconds after each of its turns.
+            if queue.ticket_weight == 0 {
+                queue.virtual_ns = queue.virtual_ns.max(queue.latest_finish_ns);
+            }
         }
         // Starting a round early spares a class that is within its share from ever queueing.
         queue.credit_ns < queue.quantum_ns / 2
@@ -155,6 +167,8 @@ impl<T> Schedule<T> {
             if matches!(class, Class::Registered | Class::Anonymous) {
                 let share_ns = last_round_ns.min(LONGEST_ROUND_NS) * class.eighths() as u64 / 8;
                 queue.quantum_ns = queue.quantum_ns.max(share_ns as i64);
+            } else {
+                queue.quantum_ns *= TRUSTED_FACTOR;
             }
             queue.credit_ns = queue.credit_ns.min(0) + queue.quantum_ns;
             let mut unpromised_ns = queue.credit_ns;
@@ -200,6 +214,7 @@ mod tests {
         let mut used_us = vec![0; groups.len()];
         let mut runnable = Vec::from_iter(0..connections.len());
         for _ in 0..20_000 {
+            let before_us: u64 = used_us.iter().sum();
             for index in runnable {
                 let (group, usage) = &mut connections[index];
                 let (_, _, turn_us, weight) = groups[*group];
@@ -208,7 +223,8 @@ mod tests {
                     used_us[*group] += turn_us;
                 }
             }
-            runnable = schedule.next_round(0);
+            let round_us = used_us.iter().sum::<u64>() - before_us;
+            runnable = schedule.next_round(round_us * 1000);
         }
         let all_us: u64 = used_us.iter().sum();
         assert!(all_us >= 20_000 * 1900, "time was left unused");
@@ -219,7 +235,7 @@ mod tests {
     fn time_follows_the_shares_and_not_the_number_or_length_of_turns() {
         let cases: [(&[Group], &[u64]); 4] = [
             (&[(Anonymous, 50, 1000, 1.0)], &[100]),
-            (&[(Established, 50, 100, 1.0), (Anonymous, 1000, 1500, 1.0)], &[80, 20]),
+            (&[(Established, 50, 100, 1.0), (Anonymous, 1000, 1500, 1.0)], &[87, 13]),
             (
                 &[
                     (Operator, 20, 100, 1.0),
@@ -235,6 +251,23 @@ mod tests {
             let found = percentages(groups);
             let is_close = found.iter().zip(expected).all(|(a, b)| a.abs_diff(*b) <= 1);
             assert!(is_close, "{groups:?} got {found:?}");
+        }
+    }
+
+    #[test]
+    fn a_turn_is_not_held_against_a_quiet_provider_in_a_later_busy_period() {
+        let mut schedule = Schedule::default();
+        let weights = [1.0, 20_000.0];
+        let mut usages = weights.map(|_| Usage::new(Established));
+        for _ in 0..3 {
+            schedule.queues[Established as usize].credit_ns = 0;
+            for (index, usage) in usages.iter_mut().enumerate() {
+                assert!(!schedule.request_turn(usage, || index));
+            }
+            assert_eq!(schedule.next_round(0), [0, 1]);
+            for (usage, weight) in usages.iter_mut().zip(weights) {
+                schedule.charge(usage, 10_000, weight);
+            }
         }
     }
 
