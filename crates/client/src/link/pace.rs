@@ -3,7 +3,7 @@
 //! A voucher that leaves at once costs a packet each way, and networks and servers run out of packets
 //! long before they run out of bytes. So a link measures its queueing delay, as LEDBAT does: the
 //! latency of its newest answer, less the lowest latency that it has seen. It leaves a gap between
-//! frames of half the delay beyond a target, and whatever arrives meanwhile shares a frame.
+//! frames that grows with the delay beyond a target, and whatever arrives meanwhile shares a frame.
 //!
 //! The sender must measure this itself, because the queue may be in the network, where no server
 //! sees it. Only the newest sample counts, so the gap ends as soon as a stall does.
@@ -14,11 +14,12 @@ use tokio::time::Instant;
 
 /// A queueing delay up to this long causes no gap.
 const TARGET_DELAY: Duration = Duration::from_millis(1);
-/// This many submissions fill a packet, and so they gain nothing by waiting for more.
-const FULL_PACKET: usize = 16;
-/// The longest gap while all is answered. The sample may then be old, and the only reason to wait
-/// is to share a packet with the links to other hubs.
-const MAX_IDLE_GAP: Duration = Duration::from_millis(8);
+/// This many submissions fill two packets, and so they gain little by waiting for more.
+const LARGE_FRAME: usize = 32;
+/// A short gap is this many times the excess delay. It saves enough packets to be worth more than it costs.
+const SHORT_GAP_GAIN: u32 = 3;
+/// A longer gap saves few more packets. So it is only half of the excess delay, and ends with the answers.
+const MAX_SHORT_GAP: Duration = Duration::from_millis(8);
 
 #[derive(Default)]
 pub struct Pace {
@@ -38,7 +39,7 @@ struct Frame {
 impl Pace {
     /// When a frame of so many submissions may leave, if not `now`.
     pub fn wait(&self, submissions: usize, now: Instant) -> Option<Instant> {
-        if submissions >= FULL_PACKET {
+        if submissions >= LARGE_FRAME {
             return None;
         }
         let due = self.last_write? + self.gap();
@@ -47,7 +48,7 @@ impl Pace {
 
     fn gap(&self) -> Duration {
         let Some((oldest, newest)) = self.unanswered.front().zip(self.unanswered.back()) else {
-            return self.gap_for(self.newest_latency).min(MAX_IDLE_GAP);
+            return self.gap_for(self.newest_latency).min(MAX_SHORT_GAP);
         };
         // The oldest frame will take at least this long. So while no answer comes, the gap grows
         // exponentially.
@@ -57,7 +58,9 @@ impl Pace {
 
     fn gap_for(&self, latency: Duration) -> Duration {
         let queueing_delay = latency.saturating_sub(self.lowest_latency.unwrap_or(latency));
-        queueing_delay.saturating_sub(TARGET_DELAY) / 2
+        let excess = queueing_delay.saturating_sub(TARGET_DELAY);
+        let short_gap = (excess * SHORT_GAP_GAIN).min(MAX_SHORT_GAP);
+        short_gap.max(excess / 2)
     }
 
     /// Counts the gap from a write that another channel made on the same socket.
@@ -110,14 +113,15 @@ mod tests {
             ("a new link", &[][..], 1, 0),
             ("a distant hub", &[80, 80], 1, 0),
             ("within the target", &[3, 4], 1, 0),
-            ("beyond the target", &[3, 20], 1, 8),
-            ("as far beyond it, at a distance", &[80, 97], 1, 8),
-            ("a congested network", &[3, 404], FULL_PACKET - 1, 200),
-            ("a full packet", &[3, 404], FULL_PACKET, 0),
+            ("just beyond the target", &[3, 5], 1, 3),
+            ("as far beyond it, at a distance", &[80, 82], 1, 3),
+            ("well beyond it", &[3, 16], 1, 8),
+            ("a congested network", &[3, 404], LARGE_FRAME - 1, 200),
+            ("a large frame", &[3, 404], LARGE_FRAME, 0),
             ("a stall that has ended", &[3, 9000, 3], 1, 0),
         ] {
             let (mut pace, now) = after(latencies_ms);
-            assert_eq!(pace.wait(1, now), None, "{name}: a caller that waits for each answer");
+            assert_eq!(pace.wait(1, now), None, "{name}: all is answered");
             pace.sent(1, now);
             let due = pace.wait(submissions, now).unwrap_or(now);
             assert_eq!(due - now, gap_ms * MS, "{name}");
@@ -136,13 +140,13 @@ mod tests {
                 frames += 1;
             }
         }
-        assert!((20..40).contains(&frames), "{frames}");
+        assert!((15..40).contains(&frames), "{frames}");
     }
 
     #[test]
     fn an_old_stall_hardly_delays_a_link_that_shares_its_socket() {
         let (mut pace, now) = after(&[3, 9000]);
         pace.follow(Some(now));
-        assert_eq!(pace.wait(1, now), Some(now + MAX_IDLE_GAP));
+        assert_eq!(pace.wait(1, now), Some(now + MAX_SHORT_GAP));
     }
 }

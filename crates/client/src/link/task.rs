@@ -9,7 +9,6 @@ use std::{
     time::Duration,
 };
 
-use futures_util::{StreamExt, stream::FuturesUnordered};
 use meterline_host::frame;
 use meterline_protocol::hub::{Answer, Denied, Reply, Request};
 use parking_lot::Mutex;
@@ -59,8 +58,7 @@ struct Conversation {
     hold: Option<Pin<Box<Sleep>>>,
     /// Runs while a live replica keeps us waiting for too long, or a relay is cut off.
     escape: Option<Errand>,
-    /// Holds the search for a better endpoint. In this set, it is polled only when it has been woken.
-    homecoming: FuturesUnordered<Errand>,
+    homecoming: Option<Errand>,
     /// Hastens that.
     pressed: Arc<Notify>,
     /// Takes over once all that was sent here is answered, so that nothing is overtaken.
@@ -106,7 +104,7 @@ impl<S: Sink> Task<S> {
             let mut talk = Conversation::new(connection);
             let improve =
                 self.search.clone().improve(endpoint, talk.connection.key, talk.pressed.clone());
-            talk.homecoming.push(Box::pin(improve));
+            talk.homecoming = Some(Box::pin(improve));
             match poll_fn(|cx| self.poll(&mut talk, cx)).await {
                 Ok(successor) => connection = successor,
                 Err(trouble) => {
@@ -133,7 +131,10 @@ impl<S: Sink> Task<S> {
     ) -> Poll<Result<Connection, Trouble>> {
         loop {
             let more = self.poll_read(talk, cx)?.is_ready();
-            if let Poll::Ready(Some(better)) = talk.homecoming.poll_next_unpin(cx) {
+            if let Some(homecoming) = &mut talk.homecoming
+                && let Poll::Ready(better) = homecoming.as_mut().poll(cx)
+            {
+                talk.homecoming = None;
                 talk.successor = Some(better);
             }
             if let Some(successor) = talk.successor.take_if(|_| !self.window.awaits_answers()) {
@@ -324,7 +325,7 @@ impl Conversation {
             gap: None,
             hold: None,
             escape: None,
-            homecoming: FuturesUnordered::new(),
+            homecoming: None,
             pressed: Arc::default(),
             successor: None,
         }
