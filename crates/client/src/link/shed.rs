@@ -66,8 +66,7 @@ impl Shedder {
     /// Whether to take one more submission. The clock is read only if it matters.
     pub fn admits(&mut self, now: impl FnOnce() -> Instant) -> bool {
         if self.backlog == 0 {
-            self.last_progress = now();
-            self.is_draining = false;
+            self.begin_backlog(now());
         } else if self.limit.is_some_and(|limit| self.is_draining || self.backlog >= limit) {
             let now = now();
             if now - self.last_progress < MAX_DELAY / 2 {
@@ -79,6 +78,17 @@ impl Shedder {
         }
         self.backlog += 1;
         true
+    }
+
+    /// A link with no backlog is not falling behind. After a long rest it is judged afresh, or the
+    /// rest would count as slow answers.
+    fn begin_backlog(&mut self, now: Instant) {
+        if now - self.last_progress >= PERIOD {
+            *self = Self::new(now);
+        }
+        self.last_progress = now;
+        self.was_falling_behind = false;
+        self.is_draining = false;
     }
 
     /// The hub has answered `count` submissions, which leaves `backlog`. Returns whether this ends
@@ -175,6 +185,18 @@ mod tests {
             let recovered = run(&[overload, (100, 5, 10)]).0;
             assert_eq!(run(&[overload, (1000, 5, 10)]).0, recovered, "{offered}");
         }
+    }
+
+    #[test]
+    fn idle_time_is_not_taken_for_slow_answers() {
+        let idle = (3000, 0, 20);
+        let burst = [(1, 20, 1), (10, 0, 20)];
+        let busy = [(3, 20, 1), (300, 10, 20)];
+        let bursts = [&[idle][..], &burst, &[idle], &busy].concat();
+        assert_eq!(run(&bursts).0, 0, "two bursts");
+        let overload = [(3000, 60, 10), idle];
+        let busy_again = [&overload[..], &[(1, 600, 20), (100, 0, 20)]].concat();
+        assert_eq!(run(&busy_again).0, run(&overload).0, "long after an overload");
     }
 
     #[test]
