@@ -32,9 +32,9 @@ class Node:
     def configure(self, config):
         (self.folder / "node.toml").write_text("".join(f"{name} = {toml(each)}\n" for name, each in config.items()))
 
-    async def start(self, *layer):
+    async def start(self, *layer, flags=()):
         """Tethered to a pipe, the node cannot outlive us even if we are killed."""
-        command = [self.program, *layer, self.role, "run", self.folder / "node.toml", "--tethered"]
+        command = [self.program, *layer, self.role, "run", self.folder / "node.toml", "--tethered", *flags]
         with open(self.folder / "log", "a") as log:
             self.process = await asyncio.create_subprocess_exec(*command, stdin=subprocess.PIPE, stdout=log, stderr=log)
         self.ending, self.watcher = False, asyncio.create_task(self.watch())
@@ -76,6 +76,8 @@ def write_key(path, key):
 class Cluster:
     def __init__(self, record, program, folder, rng, story):
         self.record, self.program, self.folder, self.rng = record, program, folder, rng
+        self.tuning = {**TUNING, **getattr(story, "TUNING", {})}
+        self.hub_tuning = getattr(story, "HUB_TUNING", {})
         host = "127.%d.%d.%d" % tuple(byte % 250 + 1 for byte in os.urandom(3))  # so that runs cannot collide
         self.addresses = (f"{host}:{port}" for port in itertools.count(20000))
         self.bank, *self.keys = self.new_keys(2 + len(story.HUBS))  # the bank is the admin too
@@ -160,7 +162,7 @@ class Cluster:
                 "listen": group.addresses[replica],
                 "key_file": "group.key",
                 "replica_key_file": "replica.key",
-                "replica": {"id": replica, "listen": listen, "members": peers, "tuning": TUNING},
+                "replica": {"id": replica, "listen": listen, "members": peers, "tuning": self.tuning},
                 **self.settings_of(group, node, replica),
             }
             node.configure(config)
@@ -176,7 +178,7 @@ class Cluster:
             return {"genesis_file": "genesis.bin", "admitted_listen": group.admitted_addresses[replica]}
         node.ledger_proxies = [Proxy(address) for address in self.groups[0].admitted_addresses]
         network = self.network([proxy.address for proxy in node.ledger_proxies])
-        return {"hub": group.hub, "epoch_ms": EPOCH_MS, "network": network}
+        return {"hub": group.hub, "epoch_ms": EPOCH_MS, "network": network, "tuning": self.hub_tuning}
 
     def network(self, addresses):
         return {"ledger": self.groups[0].ledger, "key": self.groups[0].key, "addresses": addresses}

@@ -43,6 +43,7 @@ class Nemesis:
 
     def upkeep_faults(self):
         deck = [self.restart_a_second, self.damage_checkpoint, self.damage_log, self.shun, self.hang_disk]
+        deck.append(self.damage_layer)
         return deck if self.group.hub is None else [*deck, self.black_hole]
 
     def minority_faults(self):
@@ -127,6 +128,14 @@ class Nemesis:
             for peer, proxy in node.proxies.items():
                 proxy.keep(whole=(node in nodes) == (self.nodes[peer] in nodes))
 
+    def proxies_touching(self, nodes):
+        return [
+            proxy
+            for node in self.nodes
+            for peer, proxy in node.proxies.items()
+            if node in nodes or self.nodes[peer] in nodes
+        ]
+
     # Faults of a minority
 
     async def kill(self, victims):
@@ -171,16 +180,10 @@ class Nemesis:
 
     async def black_hole(self, victims):
         """The leader's links lose every large packet, so its heartbeats get through and its log does not."""
-        touching = [
-            proxy
-            for node in self.nodes
-            for peer, proxy in node.proxies.items()
-            if node in victims or self.nodes[peer] in victims
-        ]
-        for proxy in touching:
+        for proxy in self.proxies_touching(victims):
             proxy.narrow(True)
         await self.hold_while_leading(victims)
-        for proxy in touching:
+        for proxy in self.proxies_touching(victims):
             proxy.narrow(False)
 
     async def hang_disk(self, _):
@@ -213,6 +216,12 @@ class Nemesis:
         await self.restart(victims, lambda node: self.damage(self.rng.choice(sorted(node.data.glob("log-*")))))
 
     async def damage_checkpoint(self, victims):
+        await self.damage_alone(victims, lambda node: node.data / "checkpoint")
+
+    async def damage_layer(self, victims):
+        await self.damage_alone(victims, lambda node: self.rng.choice(layers_of(node)))
+
+    async def damage_alone(self, victims, choose_file):
         """The victim starts cut off from its peers, so it has no other copy, and it must keep the damaged file."""
         (node,) = victims
         async with asyncio.timeout(HEALING_S):
@@ -220,7 +229,7 @@ class Nemesis:
                 await asyncio.sleep(0.25)
         await self.crash(victims)
         self.cut(victims)
-        damaged = await asyncio.to_thread(self.damage, node.data / "checkpoint")
+        damaged = await asyncio.to_thread(self.damage, choose_file(node))
         await node.start()
         await self.hold()
         await node.pause()
@@ -345,6 +354,13 @@ def impose(node, **conditions):
     draft = node.folder / "wanted.json"
     draft.write_text(json.dumps(conditions))
     draft.replace(node.folder / "data.faults" / "wanted.json")
+
+
+def layers_of(node):
+    """The layer files that the manifest lists. It holds each one's id as 8 bytes, least significant first."""
+    manifest = (node.data / "checkpoint").read_bytes()
+    paths = sorted(node.data.glob("checkpoint-*"))
+    return [path for path in paths if bytes.fromhex(path.name.removeprefix("checkpoint-"))[::-1] in manifest]
 
 
 def replace_folder(folder, source):

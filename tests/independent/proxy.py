@@ -1,5 +1,6 @@
 """TCP proxies that can be cut. A cut holds bytes back in silence, as a lost network does.
 A narrowed proxy is an MTU black hole: it passes small writes, and holds a stream back from its first large one.
+A choked proxy holds a stream back once it has carried some tens of kilobytes, so that a transfer sticks partway.
 
 They run in a process of their own. In the recorder's, every heartbeat would queue behind its clients'
 handshakes, so a failover would slow all the links of the majority, which no fault had asked for.
@@ -12,6 +13,7 @@ import subprocess
 import sys
 
 MTU = 1400
+CHOKE_AFTER_BYTES = 30_000
 
 
 class Proxy:
@@ -28,6 +30,9 @@ class Proxy:
 
     def narrow(self, is_narrow):
         order("narrow" if is_narrow else "widen", self.address)
+
+    def choke(self, is_choked):
+        order("choke" if is_choked else "free", self.address)
 
 
 @functools.cache
@@ -46,12 +51,15 @@ class Path:
     """The state of one proxy, in the proxies' process."""
 
     def __init__(self):
-        self.whole, self.wide = asyncio.Event(), asyncio.Event()
+        self.whole, self.wide, self.free = asyncio.Event(), asyncio.Event(), asyncio.Event()
         self.whole.set()
         self.wide.set()
+        self.free.set()
 
     def obey(self, verb):
-        {"cut": self.whole.clear, "heal": self.whole.set, "narrow": self.wide.clear, "widen": self.wide.set}[verb]()
+        harms = {"cut": self.whole.clear, "narrow": self.wide.clear, "choke": self.free.clear}
+        cures = {"heal": self.whole.set, "widen": self.wide.set, "free": self.free.set}
+        {**harms, **cures}[verb]()
 
 
 async def obey():
@@ -76,11 +84,15 @@ async def serve(path, target, near_reader, near_writer):
 
 
 async def pump(path, reader, writer):
+    carried = 0
     with contextlib.suppress(OSError), contextlib.closing(writer):
         while data := await reader.read(1 << 16):
             if len(data) > MTU:
                 await path.wide.wait()
+            if carried > CHOKE_AFTER_BYTES:
+                await path.free.wait()
             await path.whole.wait()
+            carried += len(data)
             writer.write(data)
             await writer.drain()
 

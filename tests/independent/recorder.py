@@ -10,6 +10,7 @@ from pathlib import Path
 from types import SimpleNamespace
 
 import exits
+import storage
 import upkeep
 from cluster import Cluster
 from connection import Record
@@ -69,7 +70,7 @@ async def faults(cluster, load, nemeses, validators, seconds):
 FAULTS = SimpleNamespace(
     HUBS=[{"replicas": 3}, {"replicas": 5}], VALIDATORS=4, RELAYS=2, TERMS={"lease_s": LEASE_S}, story=faults
 )
-STORIES = {"faults": FAULTS, "exits": exits, "upkeep": upkeep}
+STORIES = {"faults": FAULTS, "exits": exits, "upkeep": upkeep, "storage": storage}
 
 
 async def play(cluster, rng, story, seconds):

@@ -284,10 +284,15 @@ UPKEEP = {
     "a_damaged_checkpoint_is_kept_until_it_is_replaced": [lambda: doctor(having("kept"), put(kept=False), "damaged")],
     "the_story_tested_what_it_is_for": [lambda: without("quorum was away")],
 }
+STORAGE = {
+    "damaged_files_go_once_the_group_is_whole": [lambda: doctor(having("is_tidy"), put(is_tidy=False), "tidied")],
+    "a_group_that_is_damaged_everywhere_does_not_serve": [lambda: doctor(having("at"), put(served=True), "stranded")],
+    "the_story_tested_what_it_is_for": [lambda: without("interrupted")],
+}
 
 
 def doctored():
-    return {"faults": FAULTS, "exits": EXITS, "upkeep": UPKEEP}[genuine()[0]["story"]]
+    return {"faults": FAULTS, "exits": EXITS, "upkeep": UPKEEP, "storage": STORAGE}[genuine()[0]["story"]]
 
 
 def objects(case):
@@ -297,11 +302,12 @@ def objects(case):
 
 class Doctored(unittest.TestCase):
     def test_every_check_is_tried(self):
-        self.assertEqual({check.__name__ for check in checker.CHECKS}, {*FAULTS, *EXITS, *UPKEEP})
+        self.assertEqual({check.__name__ for check in checker.CHECKS}, {*FAULTS, *EXITS, *UPKEEP, *STORAGE})
 
     def test_every_check_objects_to_a_doctored_record(self):
         cases = [(check, n) for check in checker.CHECKS for n in range(len(doctored().get(check.__name__, ())))]
-        some_payment()  # worked out once, before the workers fork, as are the verdicts on signatures
+        if doctored() is FAULTS:
+            some_payment()  # worked out once, before the workers fork, as are the verdicts on signatures
         list(checker.hub.only_genuine_vouchers_are_receipted(Model(genuine())))
         with ProcessPoolExecutor(4, multiprocessing.get_context("fork")) as workers:
             missed = [case for case, caught in zip(cases, workers.map(objects, cases)) if not caught]

@@ -125,11 +125,21 @@ def upkeep_situations(h):
     yield "a provider's key replaced", bool(h.effects("ProviderKeyReplaced"))
 
 
+def storage_situations(h):
+    relayed = {event["connection"] for event in h.events["opened"] if "relay" in event}
+    held = {event["connection"] for event in h.events["received"] if event["message"].get("is") == "HoldBack"}
+    yield "a payer that a hub held back", bool(held - relayed)
+    yield "a payer that a relay held back", bool(held & relayed)
+    yield "a checkpoint that was interrupted", any(event["found"] for event in h.events["interrupted"])
+    yield "a transfer that resumed", any(event["resumed"] for event in h.events["transferred"])
+
+
+SITUATIONS = dict(faults=fault_situations, exits=exit_situations, upkeep=upkeep_situations, storage=storage_situations)
+
+
 @check
 def the_story_tested_what_it_is_for(h):
     seen = Counter()
-    for what, happened in {"faults": fault_situations, "exits": exit_situations, "upkeep": upkeep_situations}[h.story](
-        h
-    ):
+    for what, happened in SITUATIONS[h.story](h):
         seen[what] += happened
     return (f"there was never {what}" for what, count in seen.items() if not count)

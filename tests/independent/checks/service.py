@@ -87,6 +87,16 @@ def a_damaged_checkpoint_is_kept_until_it_is_replaced(h):
 
 
 @check
+def damaged_files_go_once_the_group_is_whole(h):
+    return (event for event in h.events["tidied"] if not event["is_tidy"])
+
+
+@check
+def a_group_that_is_damaged_everywhere_does_not_serve(h):
+    return (event for event in h.events["stranded"] if event["served"])
+
+
+@check
 def nodes_recover_with_no_operator(h):
     healed = {event["fault"] for event in h.events["healed"]}
     yield from (f"never healed: {event}" for event in h.events["fault"] if event["fault"] not in healed)
