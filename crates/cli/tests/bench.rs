@@ -107,7 +107,7 @@ mod faults {
 
     #[test]
     fn every_action_on_the_validators() {
-        survives("validators", 10);
+        survives("validators", 14);
     }
 
     #[test]
