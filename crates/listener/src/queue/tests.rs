@@ -3,6 +3,8 @@ use std::{collections::BTreeMap, time::Duration};
 use meterline_protocol::{
     AccountId, Amount, HubId, ProviderId, Signature, Voucher, rules::RatesPage,
 };
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
 use tokio::time::Instant;
 
 use super::*;
@@ -195,4 +197,65 @@ fn junk_in_a_payers_name_does_not_delay_that_payer_at_another_provider_on_a_shar
     let mut out = Vec::new();
     queue.next_turn(256, allowances, &mut out);
     assert_eq!(out, [(honest, ())]);
+}
+
+/// Bursts, turns of any size, allowances that run out and grow back, and senders that leave.
+#[test]
+fn every_voucher_leaves_once_and_in_its_pairs_order_whatever_happens() {
+    const SENDERS: u64 = 3;
+    for seed in 0..50 {
+        let mut dice = ChaCha8Rng::seed_from_u64(seed);
+        let rates = rates_of([0, 5, 200].into_iter());
+        let mut queue = FairQueue::new(dice.random_range(0..100));
+        let mut now = Instant::now();
+        // How many vouchers of each sender, payer and provider have been queued, and have left.
+        let mut queued = BTreeMap::new();
+        let mut left = BTreeMap::new();
+        let mut leave = |id: SenderId, out: Vec<(Submission, ())>| {
+            for (Submission { voucher, .. }, ()) in out {
+                let count: &mut u32 =
+                    left.entry((id, voucher.account.index.0, voucher.provider)).or_default();
+                assert_eq!(voucher.total, Amount(u64::from(*count)), "seed {seed}");
+                *count += 1;
+            }
+        };
+        for _ in 0..1000 {
+            now += Duration::from_millis(dice.random_range(0..20));
+            let allowances = rates.allowances(now);
+            let id = dice.random_range(0..SENDERS);
+            let mut out = Vec::new();
+            match dice.random_range(0..100) {
+                0 => leave(id, queue.remove(id)),
+                1..50 => {
+                    let share = Share { rate: 100.0, parties: 1.0, is_shared: id == 0 };
+                    let payer = dice.random_range(0..20);
+                    let provider = ProviderId(dice.random_range(0..3));
+                    let count: &mut u32 = queued.entry((id, payer, provider)).or_default();
+                    let burst = if payer == 0 {
+                        dice.random_range(1..200)
+                    } else {
+                        dice.random_range(1..8)
+                    };
+                    let items = (*count..*count + burst).map(|total| {
+                        let mut item = submission(payer, total);
+                        item.voucher.provider = provider;
+                        (item, ())
+                    });
+                    *count += queue.push(id, share, items, allowances, 300).taken as u32;
+                }
+                _ => {
+                    if let Some(turn) =
+                        queue.next_turn(dice.random_range(1..16), allowances, &mut out)
+                    {
+                        queue.answered(if turn.is_spare { out.len() } else { 0 }, now);
+                        leave(turn.sender, out);
+                    }
+                }
+            }
+        }
+        (0..SENDERS).for_each(|id| leave(id, queue.remove(id)));
+        queued.retain(|_, count| *count > 0);
+        assert_eq!(left, queued, "seed {seed}");
+        assert!(queue.is_empty() && !queue.has_turn(), "seed {seed}");
+    }
 }
