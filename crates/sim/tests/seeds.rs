@@ -1,11 +1,20 @@
 //! The seeds that every change is checked with.
 
-use std::{collections::BTreeMap, process::Command};
+use std::{collections::BTreeMap, process::Command, sync::LazyLock};
 
 fn sim(arguments: &[&str]) -> (bool, String) {
     let output =
         Command::new(env!("CARGO_BIN_EXE_meterline-sim")).args(arguments).output().unwrap();
     (output.status.success(), String::from_utf8(output.stdout).unwrap())
+}
+
+/// These two runs are each judged by more than one test.
+static FAULTS: LazyLock<(bool, String)> = LazyLock::new(|| sim(&["run", "200"]));
+static GRAY: LazyLock<(bool, String)> = LazyLock::new(|| sim(&["run", "80", "--story", "gray"]));
+
+/// How often each kind of thing happened, which a run prints last.
+fn counts_in(printed: &str) -> BTreeMap<String, u64> {
+    serde_json::from_str(printed.lines().last().unwrap()).unwrap()
 }
 
 /// Runs a story's first seeds, which must pass, and must see each of `kinds` at least five times.
@@ -15,8 +24,7 @@ fn run(story: &str, seeds: &str, kinds: &str) {
         passed,
         "replay with `cargo run -p meterline-sim replay SEED --story {story}`\n{printed}"
     );
-    let counts: BTreeMap<String, u64> =
-        serde_json::from_str(printed.lines().last().unwrap()).unwrap();
+    let counts = counts_in(&printed);
     for kind in kinds.split_whitespace() {
         assert!(counts.get(kind) >= Some(&5), "too little of {kind} in {counts:?}");
     }
@@ -30,13 +38,12 @@ const VALIDATOR_HARMS: &str = "ValidatorHungDisk ValidatorFirewall ValidatorMtuH
 
 #[test]
 fn every_promise_holds_and_everything_is_tried() {
-    let (passed, printed) = sim(&["run", "200"]);
+    let (passed, printed) = FAULTS.clone();
     assert!(
         passed,
         "replay with `RUST_LOG=info cargo run -p meterline-sim replay SEED`\n{printed}"
     );
-    let counts: BTreeMap<String, u64> =
-        serde_json::from_str(printed.lines().last().unwrap()).unwrap();
+    let counts = counts_in(&printed);
     let answers = "Read Receipted Superseded Early Underpaid OverLimit BadSignature \
                    AllowanceUsed HubFull OddSignature";
     let effects = "AccountOpened Deposited WithdrawalRequested RootPosted Claimed Withdrawn \
@@ -117,11 +124,18 @@ fn a_replica_that_forgets_loses_no_receipt() {
 
 #[test]
 fn a_sick_leader_costs_less_than_ten_seconds_even_between_distant_replicas() {
-    let (passed, printed) = sim(&["run", "80", "--story", "gray"]);
+    let (passed, printed) = GRAY.clone();
     assert!(passed, "replay with `cargo run -p meterline-sim replay SEED --story gray`\n{printed}");
     for duty in ["connect", "apply", "ledger", "sync", "cpu"] {
         assert!(printed.contains(&format!("handover-{duty}")), "no handover for {duty}\n{printed}");
     }
+}
+
+#[test]
+fn a_transfer_of_the_lead_fails_often_enough_to_test_what_follows() {
+    let failures_in = |(_, printed): &(bool, String)| counts_in(printed)["transfer-failed"];
+    let failures = failures_in(&FAULTS) + failures_in(&GRAY);
+    assert!(failures >= 20, "only {failures} transfers failed");
 }
 
 #[test]
