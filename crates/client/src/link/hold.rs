@@ -111,14 +111,16 @@ impl<T> Holds<T> {
     }
 
     /// Takes a held payer's submission, unless that payer is too far behind, or held payers have
-    /// filled their `room`.
+    /// filled their `room` and this one has its share of it.
     pub fn push(&mut self, sent: Sent<T>, room: usize, now: Instant) -> Result<(), Sent<T>> {
+        let share = room / self.payers.len();
         let Hold { waiting, lately, .. } = self.payers.get_mut(&sent.payer()).expect("it is held");
         // The count is halved in each period, so it holds about two periods' worth.
         let in_time = *lately * MAX_DELAY.div_duration_f64(2 * LATELY) as usize;
         let is_behind = waiting.len() >= BURST + in_time && now - waiting[0].0 > FAR_BEHIND;
         let is_excused = self.outage.is_some_and(|outage| now - outage < CATCHING_UP);
-        if (is_behind || self.len >= room) && !is_excused {
+        let is_out_of_room = self.len >= room && waiting.len() >= share;
+        if (is_behind || is_out_of_room) && !is_excused {
             return Err(sent);
         }
         waiting.push_back((now, sent));
