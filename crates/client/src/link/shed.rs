@@ -191,7 +191,7 @@ mod tests {
     fn idle_time_is_not_taken_for_slow_answers() {
         let idle = (3000, 0, 20);
         let burst = [(1, 20, 1), (10, 0, 20)];
-        let busy = [(3, 20, 1), (300, 10, 20)];
+        let busy = [(3, 40, 1), (300, 10, 20)];
         let bursts = [&[idle][..], &burst, &[idle], &busy].concat();
         assert_eq!(run(&bursts).0, 0, "two bursts");
         let overload = [(3000, 60, 10), idle];
