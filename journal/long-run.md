@@ -89,3 +89,12 @@ The simulated intruder was wrong, and now reads on to the real reply.
 
 Two tails are still close to their limits. When half of the flows of every relay are dead, a client can wait 5 s at a relay that answers probes, and an early voucher is then held for 3 s.
 One `relays` seed in another 1,000 took 9.1 s. And a hub whose lease has run out, and whose validators all need a refill, took up to 17.8 s in an earlier run.
+
+## A fourth run
+
+At `23a0ea2`, which has layered checkpoints and the fair queue, **20,520 fresh seeds of the ten older stories all passed.** They ran in blocks from 2,500,020,000 up.
+The longest latencies that we collected were 9.3 s in `gray` and in `relays`, of the 10 allowed, and 19.4 s in `faults` (2514020021), of the 20 allowed if a lease can have run out.
+
+**Of 304 seeds of the new story `overload`, seven failed.** None gave a wrong answer. In each, a voucher of the flooded provider's usual payer was shed exactly 10 s after the leader's death.
+For those 10 s a link lets held payers queue without a limit, so the flooding payer filled their room. When that time ended, the link refused every held payer.
+`66614c0` refuses only a payer that has its share of the room. That cures 2500010005, 2507010000, 2526010006, 2530010002 and 2539010003. **2502010007 and 2515010003 still fail.** The 20,520 were not run again after that change.

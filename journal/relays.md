@@ -85,7 +85,7 @@ We suspect that another process on that shared machine removed files under `/dev
 
 ## Measured
 
-[docs/performance.md](../docs/performance.md#with-40000-separate-providers-through-relays) has ten runs of `f3225d2` on separate machines. These six came first, on a build from just before the shared listener.
+[docs/results/earlier.md](../docs/results/earlier.md#through-relays-at-f3225d2) has ten runs of `f3225d2` on separate machines. These six came first, on a build from just before the shared listener.
 None had a violation or an unserved voucher. The last four ran two at a time, and the two fleets then took cores from each other.
 
 | Hubs | Way | p50 ms | p99 | Median second's p99 | A relay's packets a second, in and out | Most cores stolen from a replica |
@@ -109,3 +109,28 @@ At 8,000, direct connections had a p99 of 1.7 s and relays 0.1 s. Each of those 
 - No aim has its three runs. On one machine, `market.toml` and `headline.toml` each [missed in their only run](../docs/performance.md#with-40000-separate-providers-through-relays). One run of `market-failover.toml` on an overloaded machine [broke the 10 s](separate-senders.md#a-failure-that-is-still-open), and that is unexplained.
 - A provider that has no trouble learns of new relays only after up to two hours.
 - A gateway behind a relay counts a dead hub as connected, because its channel is still open.
+
+# A second sitting on separate machines
+
+[docs/performance.md](../docs/performance.md#with-40000-separate-providers-through-relays) has three runs of each row. This part has the other runs, and what we learned.
+
+## A link shed vouchers after a rest
+
+We began the rows of four hubs at `6343fce`, and stopped them when a run with no fault left three vouchers unserved:
+
+| Way | Seed | Receipts/s | Unserved | p50 ms | p99 | Median second's p99 | Most cores stolen from a replica |
+|---|---|---|---|---|---|---|---|
+| relays, with faults | 540693223 | 2,039,485 | 0 | 28 | 130 | 84 | 2.2 |
+| control | 446475145 | 2,039,415 | 0 | 16 | 52 | 48 | 1.8 |
+| relays | 69356869 | 2,039,540 | **3** | 26 | 80 | 68 | 1.5 |
+| relays, with faults | 196212712 | 2,039,457 | 0 | 27 | 154 | 110 | 1.1 |
+
+The run's seconds showed 4,484 more in the warm-up, which the totals leave out. Two earlier runs of one hub had 512 and 536 there, and we had not looked.
+Our first guesses were that a relay's queue had changed a pair's order, or that a resident pair's first voucher had been lost. Reading the code supported neither.
+
+The cause was the link's shedder. It divides a period's answers by the period's length, and a period included any time in which the link was idle. A benchmark's sender makes its resident pairs, rests for half a minute, and starts.
+So it seemed to be 8 s behind twice in a row, and shed for a second. We take the three later vouchers for those of pairs whose payers had started again from a stale total, but we did not trace them.
+A real provider with bursts of traffic would have met the same bug. Since `23a0ea2`, a link that has caught up is not falling behind, and after a second's rest it is judged afresh.
+A unit test reproduces the shedding. After the fix, the failed seed and the five other runs through relays left nothing unserved, in their warm-ups either.
+
+**Still open: a link stays with a starved replica that answers.** That is our reading of the control that left 419,770 vouchers unserved. We did not record which replica each link used.
