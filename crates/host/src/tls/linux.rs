@@ -7,10 +7,9 @@ use tokio::net::TcpSocket;
 
 /// Since Linux 6.15.
 const TCP_RTO_MIN_US: i32 = 45;
-const TCP_DELACK_MAX_US: i32 = 46;
 /// A small frame often travels alone, so only a timer can tell that it was lost. Linux waits 200 ms
-/// beyond the round trip. We shorten that, and also the 40 ms for which it may delay an acknowledgement.
-const TIMER_US: i32 = 8_000;
+/// beyond the round trip. This is just above the 40 ms for which it may delay an acknowledgement.
+const RESEND_AFTER_US: i32 = 50_000;
 /// Bytes that are on their way do not count, so this limits no connection's speed.
 const MAX_UNSENT: u32 = 64 << 10;
 
@@ -20,8 +19,7 @@ pub fn tune(socket: &TcpSocket) {
     // Reno is the one that any user may ask for.
     let choose = |name| SockRef::from(socket).set_tcp_congestion(name);
     let _ = choose(b"cubic").or_else(|_| choose(b"reno"));
-    set_timer(socket, TCP_RTO_MIN_US, TIMER_US);
-    set_timer(socket, TCP_DELACK_MAX_US, TIMER_US);
+    resend_after(socket, RESEND_AFTER_US);
 }
 
 /// Keeps what a caller does not take out of the kernel, where no budget of bytes would count it. By
@@ -31,10 +29,10 @@ pub fn limit_unsent(socket: &std::net::TcpStream) {
 }
 
 #[expect(unsafe_code, reason = "no safe wrapper has this option")]
-fn set_timer(socket: &TcpSocket, option: i32, us: i32) {
+fn resend_after(socket: &TcpSocket, us: i32) {
     let (value, size) = ((&raw const us).cast(), size_of_val(&us) as libc::socklen_t);
     // SAFETY: the kernel only reads `us`, which has this size and outlives the call.
-    unsafe { libc::setsockopt(socket.as_raw_fd(), libc::IPPROTO_TCP, option, value, size) };
+    unsafe { libc::setsockopt(socket.as_raw_fd(), libc::IPPROTO_TCP, TCP_RTO_MIN_US, value, size) };
 }
 
 #[cfg(test)]
@@ -63,7 +61,7 @@ mod tests {
             assert!(control.starts_with(b"cubic") || control.starts_with(b"reno"));
             // The kernel rounds up to its tick.
             let us = resends_after_us(&end);
-            assert!(us.is_none_or(|us| (8_000..18_000).contains(&us)), "{us:?}");
+            assert!(us.is_none_or(|us| (50_000..60_000).contains(&us)), "{us:?}");
         }
     }
 }
