@@ -105,6 +105,8 @@ At 8,000, direct connections had a p99 of 1.7 s and relays 0.1 s. Each of those 
 
 ## Not done
 
+The second sitting, below, has since done the first of these, and the runs on separate machines.
+
 - Direct TCP with shorter timers was not measured, and nor were 100 or 40,000 direct connections on this code.
 - No aim has its three runs. On one machine, `market.toml` and `headline.toml` each [missed in their only run](../docs/performance.md#with-40000-separate-providers-through-relays). One run of `market-failover.toml` on an overloaded machine [broke the 10 s](separate-senders.md#a-failure-that-is-still-open), and that is unexplained.
 - A provider that has no trouble learns of new relays only after up to two hours.
@@ -134,3 +136,61 @@ A real provider with bursts of traffic would have met the same bug. Since `23a0e
 A unit test reproduces the shedding. After the fix, the failed seed and the five other runs through relays left nothing unserved, in their warm-ups either.
 
 **Still open: a link stays with a starved replica that answers.** That is our reading of the control that left 419,770 vouchers unserved. We did not record which replica each link used.
+
+## The missed aims
+
+Through relays, the median second's p99 was about 25 ms above a calm control's, for one hub and for four. The aims allow 10 and 25.
+
+**The profile** is of 8 s of the third run of four hubs at `23a0ea2`. The figures are shares of all the machine's cores.
+
+| Machine | Idle | Our code | The kernel, for our threads | The network's tunnel | Our largest functions |
+|---|---|---|---|---|---|
+| A replica, of 8 cores | 67% | about 16% | about 4% | 5% | checking signatures 4.5%, applying vouchers 1.9% |
+| A relay, of 4 | 62% | 9% | 7% | 15% | none reaches 0.9% |
+| A generator, of 4 | 19% | 41% | 16% | 18% | polling its calls 2.2%, reading channels 1.6% |
+
+One hub at `898742e` looked alike: its relay was 46% idle, and its generator 29%. So no server is short of CPU, and a relay has no hot function. The generators are the busiest machines.
+They handed vouchers over 3 to 10 ms late at p99, against 2 in the control, and that counts as latency. The rest is probably the second trip through the tunnel, on machines that carry 50,000 to 60,000 packets a second.
+
+**The attempts** are one run each, of 20 or 25 s, on experimental builds. None had a violation or an unserved voucher.
+
+| Hubs, and the commit | Attempt | p50 ms | p99 | Median second's p99 | A relay's packets a second, in and out |
+|---|---|---|---|---|---|
+| 1, `898742e` | None: the three full runs | 17 to 22 | 54 to 70 | 46 to 56 | 60,000 and 46,000 |
+| | None, under the profiler | 26 | 87 | 73 | 56,000 and 43,000 |
+| | The gap between frames is the whole queueing delay, and not half | 21 | 50 | 42 | 57,000 and 43,000 |
+| | A relay polls every 0.5 ms, and not every 1 ms | 21 | 48 | 44 | 60,000 and 46,000 |
+| 4, `23a0ea2` | None: the three full runs | 24 to 30 | 72 to 83 | 70 to 73 | 50,000 and 42,000 |
+| | A relay polls every 0.5 ms | 31 | 82 | 79 | 50,000 and 44,000 |
+| | A relay has two links to each hub, and not one | 25 | 78 | 74 | 51,000 and 43,000 |
+
+No attempt reached an aim, or gained more than the runs differ by, so we kept none. The gap has since been made to open earlier, for [other reasons](pacing.md). At four hubs that saved an eighth of a relay's packets.
+
+## Relays against direct TCP with shorter timers
+
+The rival sets both TCP's shortest retransmission timeout and its longest delayed acknowledgement to 8 ms. Today only the first is set, to 50 ms. It is `a2a294b`, and the next commit removes it.
+
+Each row is one run of 20 s, of `market.toml` with that many providers and one connection each. Relays had 8 machines and their generators 8, and direct generators had all 16.
+Cores are all that the machines used, with the kernel and the tunnel. No run had a violation. The rows of 8,000 are of `898742e`, which had the shedder's bug, and the others are of `23a0ea2`.
+
+| Providers | Way | Receipts/s | Unserved | p50 ms | Median second's p99 | Cores: replicas + relays + generators | Packets sent a second: by a replica; by all | Segments resent a second |
+|---|---|---|---|---|---|---|---|---|
+| 100 | direct, 8 ms | 509,290 | 0 | 17 | 35 | 10.7 + 0 + 10.8 = 21.5 | 15,000; 72,000 | 2 |
+| | relays | 509,012 | 0 | 18 | 35 | 9.6 + 5.6 + 8.5 = 23.7 | 9,000; 88,000 | 9 |
+| 1,000 | direct, 8 ms | 510,442 | 0 | 74 | 157 | 11.4 + 0 + 17.3 = 28.7 | 37,000; 207,000 | 396 |
+| | relays | 508,940 | 0 | 21 | 56 | 9.9 + 11.6 + 12.3 = 33.8 | 9,000; 291,000 | 158 |
+| 8,000 | direct, 8 ms | 328,189 | **3,357,394** | 298 | endless | 11.0 + 0 + 22.8 = 33.8 | 63,000; 374,000 | 9,789 |
+| | direct, today's timers | 400,970 | **2,266,848** | 166 | endless | 12.3 + 0 + 21.0 = 33.3 | 59,000; 347,000 | 2,600 |
+| | relays | 509,032 | 0 | 22 | 47 | 9.9 + 15.8 + 18.9 = 44.6 | 11,000; 712,000 | 12 |
+| 40,000, at a fifth of the rate | direct, 8 ms | 101,966 | 0 | 39 | 97 | 10.1 + 0 + 14.9 = 25.0 | 46,000; 269,000 | 1,220 |
+| | relays | 101,788 | 0 | 16 | 35 | 6.3 + 8.5 + 8.8 = 23.6 | 6,000; 230,000 | 8 |
+
+**Where each way wins.** At 100 providers, direct connections are as fast, and need fewer cores and no more machines. At 1,000 they still save a seventh of the cores, but took three times as long.
+At 8,000 they cannot carry the full rate on these machines. At 40,000, relays are faster and no dearer even at a fifth of the rate.
+
+**Shorter timers lose.** A replica lacks packets, and they add to them. In our one comparison with today's timers, they resent nearly four times as many segments and served 18% less.
+The row of 1,000 may owe its latency to them too, since an earlier run with today's timers tied with relays at 69 ms.
+
+**Direct connections did worse at 8,000 than at `f3225d2`,** where they had a p99 of 1.7 s and nothing unserved. The workload differs a little, as it had 40,000 providers on those connections. The pacing, the hub's queue and the shedder all changed in between, and we do not know which matters.
+
+Not measured: 40,000 direct connections at the full rate, and 8,000 after the changes to the pacing and the shedder.

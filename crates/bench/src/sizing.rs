@@ -1,6 +1,7 @@
 //! How many relays and generator processes a run needs. Both are limited by their sockets.
 
-/// Up to this many senders, a hub's replicas take them directly.
+/// Up to this many senders, a hub's replicas take them directly. That suits one machine, where packets
+/// are cheap. On separate machines, a hub at its full rate needs relays from about 1,000 senders.
 const MAX_DIRECT: u32 = 8_000;
 /// The most senders on one relay. It leaves room under a limit of 20,000 descriptors.
 const SENDERS_A_RELAY: u32 = 17_000;
@@ -11,7 +12,7 @@ pub fn relays_needed(senders: u32) -> usize {
     senders.div_ceil(SENDERS_A_RELAY) as usize
 }
 
-/// What the documents recommend: none for a small deployment, and otherwise one to spare.
+/// The fewest that the documents allow: none for a small deployment, and otherwise one to spare.
 pub fn recommended_relays(senders: u32) -> usize {
     if senders <= MAX_DIRECT { 0 } else { MIN_RELAYS.max(relays_needed(senders) + 1) }
 }
