@@ -98,7 +98,7 @@ async fn the_watcher_freezes_a_silent_hub_presents_without_validators_and_retire
     let keeper = shop.keeper(Policy::default());
     until("retirement", async || keeper.store().receipts(HUB).await.unwrap().is_empty()).await;
     assert!(matches!(keeper.accept(shop.sign(1, 11), None).await, Ok(Outcome::Refused(_))));
-    // The watcher is another process, and a keeper reads its changes from the store once a second.
+    // The watcher is another process, and a keeper reads the takings from the store once a second.
     until("the keeper to forget the hub", async || keeper.exposure().is_empty()).await;
 }
 

@@ -40,6 +40,11 @@ impl Batch {
         Self { began, submissions, runs, spare, refused: Vec::new() }
     }
 
+    #[cfg(test)]
+    pub fn of(submissions: Vec<Submission>) -> Self {
+        Self { began: Instant::now(), submissions, runs: Vec::new(), spare: 0, refused: Vec::new() }
+    }
+
     pub fn len(&self) -> usize {
         self.submissions.len()
     }

@@ -6,10 +6,11 @@
 use std::{collections::VecDeque, sync::Arc};
 
 use bytes::Bytes;
+use futures_util::{StreamExt, stream::FuturesOrdered};
 use meterline_host::Priority;
 use meterline_verify::Verifier;
 use parking_lot::Mutex;
-use tokio::sync::oneshot;
+use tokio::sync::oneshot::{self, error::RecvError};
 
 use super::batch::Batch;
 use crate::Hub;
@@ -65,6 +66,26 @@ impl Checkers {
     }
 }
 
+/// One intake thread's batches that are being checked. They come back in the order in which they were
+/// cut, whoever checks them, or a pair's later voucher could reach the log first.
+#[derive(Default)]
+pub struct Checking(FuturesOrdered<oneshot::Receiver<Checked>>);
+
+impl Checking {
+    pub fn len(&self) -> usize {
+        self.0.len()
+    }
+
+    pub fn push(&mut self, checked: oneshot::Receiver<Checked>) {
+        self.0.push_back(checked);
+    }
+
+    /// Waits for the oldest batch. It returns `None` if there is none, and an error if its checker has gone.
+    pub async fn next(&mut self) -> Option<Result<Checked, RecvError>> {
+        self.0.next().await
+    }
+}
+
 /// Matches errands with checkers.
 struct Pool<E> {
     /// The one that finished last is on top, with the warmest caches.
@@ -110,7 +131,32 @@ fn run(hub: &Hub, (mut batch, done): Errand, verifier: &mut Verifier) {
 
 #[cfg(test)]
 mod tests {
+    use futures_util::FutureExt;
+    use meterline_protocol::{Amount, ProviderId};
+
     use super::*;
+    use crate::testing::TestHub;
+
+    #[tokio::test]
+    async fn a_batch_that_is_checked_at_once_does_not_overtake_one_that_was_lent() {
+        let (mut test, _seals) = TestHub::new().await;
+        let (submission, _) = test.pay(ProviderId(0), Amount(10));
+        let checkers = Checkers { pool: Mutex::new(Pool::new(1)), worth_lending: 2 };
+        let mut verifier = Verifier::new();
+        let mut checking = Checking::default();
+        for size in [2, 1] {
+            let batch = Batch::of(vec![submission; size]);
+            checking.push(checkers.check(&test.hub, batch, &mut verifier));
+        }
+        assert!(checking.next().now_or_never().is_none(), "the small batch went first");
+
+        let errand = checkers.pool.lock().offer();
+        run(&test.hub, errand.await.unwrap(), &mut verifier);
+        for size in [2, 1] {
+            let (batch, _) = checking.next().await.unwrap().unwrap();
+            assert_eq!(batch.len(), size);
+        }
+    }
 
     #[test]
     fn errands_go_to_the_idle_then_wait_one_for_each_checker_and_then_come_back() {

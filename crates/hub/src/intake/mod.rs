@@ -20,7 +20,6 @@ mod ports;
 
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
-use futures_util::{StreamExt, stream::FuturesOrdered};
 use meterline_host::Priority;
 use meterline_listener::Runner;
 use meterline_protocol::hub::Goodbye;
@@ -29,7 +28,12 @@ use meterline_verify::Verifier;
 use tokio::{sync::mpsc, task::JoinSet, time::Instant};
 
 pub use self::ports::Ports;
-use self::{batch::Batch, checkers::Checkers, desk::Desk, ports::Arrival};
+use self::{
+    batch::Batch,
+    checkers::{Checkers, Checking},
+    desk::Desk,
+    ports::Arrival,
+};
 use crate::{Hub, Phase};
 
 /// A busy thread works once in this long. That is what makes batches, and small ones are dear:
@@ -83,7 +87,7 @@ async fn work(hub: Arc<Hub>, checkers: Arc<Checkers>, desk: Arc<Desk>) {
 /// Returns if the lane breaks. What was in flight is then unknown, and clients will resend it.
 async fn pump(hub: &Hub, checkers: &Checkers, desk: &Desk) {
     let (mut lane, mut verifier) = (hub.replica.lane(), Verifier::new());
-    let (mut checking, mut in_flight) = (FuturesOrdered::new(), VecDeque::<Batch>::new());
+    let (mut checking, mut in_flight) = (Checking::default(), VecDeque::<Batch>::new());
     let mut kept_up_at = Instant::now();
     loop {
         let ahead = checking.len() + in_flight.len();
@@ -109,7 +113,7 @@ async fn pump(hub: &Hub, checkers: &Checkers, desk: &Desk) {
                     hub.view.load.note_overload();
                 }
                 let simulated_work = hub.host.system.charge_checks(batch.len());
-                checking.push_back(checkers.check(hub, batch, &mut verifier));
+                checking.push(checkers.check(hub, batch, &mut verifier));
                 if !simulated_work.is_zero() {
                     tokio::time::sleep(simulated_work).await;
                 } else if was_full {
