@@ -52,7 +52,7 @@ impl Sink for Tell {
         let _ = tell.send((sent.resent, outcome.map(|verified| verified.statement)));
     }
 
-    /// Answers out of order show like this. The link would carry on elsewhere, and hide it.
+    /// An answer with the wrong number shows like this. The link would carry on elsewhere, and hide it.
     fn trouble(&mut self, trouble: &Trouble) {
         if matches!(trouble, Trouble::BadReceipt(_) | Trouble::Nonsense(_)) {
             self.record.lock().violations.push(format!("wrong answer: {trouble}"));
