@@ -106,3 +106,10 @@ takes 7%, and the store's threads 12%. The last two rows are too noisy to say ho
 
 In the middle runs, later tokens are no slower with 200 streams, and 20% slower with 1,000, at both p50 and p99. The aim was at most 25%. The margin is small
 beside the spread: in the third turn, p99 was 54% higher. A first token costs 1.3 ms more with 200 streams, and 3.5 ms more with 1,000. Peak memory with 1,000 streams rose from 137 MB to 194.
+
+`809182b` later took three turns with `47f7921` on a Zen 5, with 1,000 streams. **The middle run's p50 was then 34% higher, which misses the aim,** and its p99 21% higher. The third turn was faster than the old code.
+
+| Commit | Any token, p50 | Any token, p99 | First token, p50 | CPU µs a token |
+|---|---|---|---|---|
+| `47f7921` | 9.4, 10.5, 11.7 | 30, 39, 48 | 3.2, 3.4, 3.5 | 12.5, 12.9, 12.9 |
+| `809182b` | 16.5, 14.1, 10.2 | 69, 47, 34 | 7.0, 6.0, 5.1 | 13.2, 13.4, 13.3 |
