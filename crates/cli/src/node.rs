@@ -97,7 +97,10 @@ impl Command {
     pub async fn hub(self, open: Open) -> Result<()> {
         let mut config: meterline_hub::Config = self.enter()?;
         match self {
-            Self::Found { .. } => meterline_cluster::found(&config.folder, &config.replica).await,
+            Self::Found { .. } => {
+                let group = config.replica.of_hub(config.network.ledger, config.hub);
+                meterline_cluster::found(&config.folder, &group).await
+            }
             Self::Run { http, unsafe_skip_restart_barrier, .. } => {
                 config.replica.unsafe_skip_restart_barrier = unsafe_skip_restart_barrier;
                 let (probe, host) = (http.open().await?, open(&config.folder)?);
@@ -109,7 +112,10 @@ impl Command {
     pub async fn ledger(self, open: Open) -> Result<()> {
         let mut config: meterline_ledger::Config = self.enter()?;
         match self {
-            Self::Found { .. } => meterline_cluster::found(&config.folder, &config.replica).await,
+            Self::Found { .. } => {
+                let ledger = config.read_genesis()?.id();
+                meterline_cluster::found(&config.folder, &config.replica.of_ledger(ledger)).await
+            }
             Self::Run { http, unsafe_skip_restart_barrier, .. } => {
                 config.replica.unsafe_skip_restart_barrier = unsafe_skip_restart_barrier;
                 let (probe, host) = (http.open().await?, open(&config.folder)?);

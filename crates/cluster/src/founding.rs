@@ -297,7 +297,12 @@ impl Plan {
             merge(&mut config, &self.ledger_tuning);
         }
         write_synced(&folder.join(CONFIG), toml::to_string_pretty(&config)?.as_bytes())?;
-        found(&folder.join(DATA), &config["replica"].clone().try_into()?).await
+        let replica: meterline_replica::Config = config["replica"].clone().try_into()?;
+        let replica = match replicas.group {
+            Group::Hub(hub) => replica.of_hub(network.ledger, hub),
+            _ => replica.of_ledger(network.ledger),
+        };
+        found(&folder.join(DATA), &replica).await
     }
 
     /// The network as hubs and validators see it, with the ledger's addresses for admitted keys.

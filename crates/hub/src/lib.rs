@@ -111,8 +111,8 @@ pub async fn run_with(
     config.check().map_err(Error::Config)?;
     let ports = intake::Ports::open(&host, &config, &keys.hub).await?;
     let (machine, view, seals) = Machine::new(host.system.clone());
-    let replica =
-        Replica::start(host.clone(), config.replica.clone(), keys.replica, machine).await?;
+    let group = config.replica.clone().of_hub(config.network.ledger, config.hub);
+    let replica = Replica::start(host.clone(), group, keys.replica, machine).await?;
     let ledger = Remote::connect_admitted(
         host.net.clone(),
         host.system.clone(),

@@ -41,10 +41,14 @@ impl Config {
     pub(crate) fn read_files(&self) -> Result<(Identity, Genesis), Error> {
         let (key, replica_key) =
             (keyfile::read(&self.key_file)?, keyfile::read(&self.replica_key_file)?);
+        Ok((Identity { key, replica_key }, self.read_genesis()?))
+    }
+
+    pub fn read_genesis(&self) -> Result<Genesis, Error> {
         let bytes = fs::read(&self.genesis_file).map_err(|error| {
             let path = self.genesis_file.display();
             io::Error::new(error.kind(), format!("genesis file {path}: {error}"))
         })?;
-        Ok((Identity { key, replica_key }, Genesis::from_bytes(&bytes)?))
+        Ok(Genesis::from_bytes(&bytes)?)
     }
 }

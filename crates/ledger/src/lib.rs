@@ -70,8 +70,8 @@ pub async fn run_with(
     let (id, ledger) = (config.replica.id, view.chain().book().ledger());
     let public_socket = host.net.listen(&config.listen, &identity.key).await?;
     let admitted_socket = host.net.listen(&config.admitted_listen, &identity.key).await?;
-    let replica =
-        Replica::start(host.clone(), config.replica, identity.replica_key, machine).await?;
+    let group = config.replica.of_ledger(ledger);
+    let replica = Replica::start(host.clone(), group, identity.replica_key, machine).await?;
     tracing::info!(%ledger, listen = config.listen, "the ledger replica has started");
 
     let node = |audience, threads| {

@@ -93,7 +93,8 @@ impl Group {
         for n in 0..size.into() {
             let config = &group.configs[n];
             let host = Host::os(&config.folder).unwrap();
-            meterline_replica::create(&host, &config.replica).await.unwrap();
+            let founding = config.replica.clone().of_ledger(group.network.ledger);
+            meterline_replica::create(&host, &founding).await.unwrap();
             group.run(n, host);
         }
         group

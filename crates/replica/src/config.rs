@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, fmt, time::Duration};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use meterline_protocol::PublicKey;
+use meterline_protocol::{Hash, HubId, LedgerId, PublicKey};
 use serde::{Deserialize, Serialize};
 
 use crate::Error;
@@ -32,6 +32,10 @@ pub struct Member {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Config {
+    /// The group's name. A replica refuses a folder or a peer that bears another. It follows from
+    /// the rest of the node's file (see [`Config::of_hub`] and [`Config::of_ledger`]).
+    #[serde(skip)]
+    pub group: String,
     pub id: ReplicaId,
     /// Where to take connections from fellow replicas, as `host:port`.
     pub listen: String,
@@ -102,7 +106,22 @@ impl Tuning {
 
 impl Config {
     pub fn new(id: ReplicaId, listen: String, members: Vec<Member>) -> Self {
-        Self { id, listen, members, unsafe_skip_restart_barrier: false, tuning: Tuning::default() }
+        let (group, tuning) = Default::default();
+        Self { group, id, listen, members, unsafe_skip_restart_barrier: false, tuning }
+    }
+
+    /// Names the group as the one that runs this ledger.
+    pub fn of_ledger(self, ledger: LedgerId) -> Self {
+        Self { group: format!("ledger-{ledger}"), ..self }
+    }
+
+    /// Names the group as the one that runs this hub.
+    pub fn of_hub(self, ledger: LedgerId, hub: HubId) -> Self {
+        Self { group: format!("hub-{hub}-on-ledger-{ledger}"), ..self }
+    }
+
+    pub(crate) fn group_hash(&self) -> [u8; 8] {
+        *Hash::of(&[self.group.as_bytes()]).0.first_chunk().expect("a hash is longer")
     }
 
     pub(crate) fn check(&self) -> Result<(), Error> {

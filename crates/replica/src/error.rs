@@ -32,6 +32,16 @@ pub enum Error {
         "this folder is in {found}, and this program knows only {known}: run the version that wrote it"
     )]
     Format { found: String, known: &'static str },
+    #[error(
+        "this folder belongs to {found}, and the configuration is that of {wanted}: correct the \
+         configuration, or give it that replica's folder or an empty one. Nothing was changed"
+    )]
+    WrongFolder { found: String, wanted: String },
+    #[error(
+        "this folder holds a replica's data, but no file that says whose: if you are sure that it \
+         is this replica's, create the empty file {wanted} in it. Nothing was changed"
+    )]
+    UnmarkedFolder { wanted: String },
     #[error("Raft stopped: {0}")]
     Raft(String),
 }

@@ -12,6 +12,7 @@
 //!
 //! - `lanes`: ordered, exactly-once proposals from any replica, whoever leads.
 //! - `log`, `checkpoint`, `recover`, `quarantine`: what is on disk, and what to do when that is damaged.
+//! - `format`, `identity`: which version wrote a folder, and which replica of which group.
 //! - `scrub`: finds damage while the replica runs.
 //! - `apply`: the machine's thread.
 //! - `net`: authenticated links between replicas.
@@ -30,6 +31,7 @@ mod error;
 mod format;
 #[cfg(test)]
 mod fuzz;
+mod identity;
 mod incarnation;
 mod lanes;
 mod leadership;

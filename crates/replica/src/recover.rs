@@ -13,7 +13,7 @@ use crate::{
     Config, Error, Machine,
     checkpoint::{self, Checkpoint, Folder},
     error::invalid,
-    format,
+    format, identity,
     log::{self, Found},
     quarantine::Quarantine,
     raft::Kind,
@@ -33,7 +33,10 @@ pub async fn create(host: &Host, config: &Config) -> Result<(), Error> {
     if names.iter().any(|name| is_state(name) || name == LOST) {
         return Err(Error::AlreadyCreated);
     }
+    identity::check(config, &names, false)?;
     format::mark(&*host.disk, &names)?;
+    identity::mark(&*host.disk, config, &names)?;
+    host.disk.sync().await?;
     Ok(log::found(host, config.ids().collect()).await?)
 }
 
@@ -53,6 +56,7 @@ pub async fn recover(
     let disk = &*folder.disk;
     let names = disk.list()?;
     format::check(&names)?;
+    identity::check(config, &names, names.iter().any(|name| is_state(name)))?;
     let has = |wanted| names.iter().any(|name| name == wanted);
     let log = log::scan(disk)?;
     let usable = if has(DIVERGED) {
@@ -89,6 +93,7 @@ pub async fn recover(
     let lost_data = loss.is_some() || has(LOST);
     clear_away(disk, checkpoint.as_deref(), lost_data, &quarantine).await?;
     format::mark(disk, &names)?;
+    identity::mark(disk, config, &names)?;
     disk.sync().await?;
     if has(DIVERGED) {
         remove_note(disk, DIVERGED).await?;

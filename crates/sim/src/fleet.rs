@@ -52,6 +52,10 @@ impl Fleet {
                 let (id, members) = (ReplicaId(replica as u8), members.clone());
                 let mut config = meterline_replica::Config::new(id, address(replica), members);
                 config.tuning = scenario.tuning.clone();
+                let config = match group {
+                    Group::Hub(hub) => config.of_hub(scenario.ledger, hub),
+                    Group::Ledger => config.of_ledger(scenario.ledger),
+                };
                 let (machine, founding) = (world.add(&group.machine(replica)), config.clone());
                 world.start(machine, async move |host| {
                     meterline_replica::create(&host, &founding).await.expect("the disk is empty");

@@ -71,7 +71,8 @@ async fn a_group_restarted_under_a_wrong_name_stops_and_comes_to_no_harm() {
                 }
             };
             let error = timeout(EVER, stopped).await.expect("a replica stops");
-            assert!(error.contains(&format!("must be 0 and `network.ledger` {ledger}")), "{error}");
+            assert!(error.contains(&format!("-of-hub-0-on-ledger-{ledger}-")), "{error}");
+            assert!(error.contains("this folder belongs to replica-"), "{error}");
             rewrite(wrong, right);
             rig.fleet.ready().await.unwrap();
         }

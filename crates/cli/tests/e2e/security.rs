@@ -131,7 +131,8 @@ async fn a_stranger_cannot_speak_to_a_group_or_take_a_place_in_it() {
         fs::write(&node.config, &config).unwrap();
         fs::remove_dir_all(&node.data).unwrap();
         fs::create_dir(&node.data).unwrap();
-        let replica = config_of(node)["replica"].clone().try_into().unwrap();
+        let hub: meterline_hub::Config = config_of(node).try_into().unwrap();
+        let replica = hub.replica.of_hub(hub.network.ledger, hub.hub);
         meterline_cluster::found(&node.data, &replica).await.unwrap();
         node.start().unwrap();
     }

@@ -145,10 +145,16 @@ impl Peers {
         purpose: Purpose,
     ) -> io::Result<Link> {
         let link = self.system.random();
-        let count = streams.len() as u8;
+        let (count, group) = (streams.len() as u8, self.config.group_hash());
         for (index, stream) in (0..).zip(&mut streams) {
-            let hello =
-                Hello { version: Hello::VERSION, purpose, link, stream: index, streams: count };
+            let hello = Hello {
+                version: Hello::VERSION,
+                purpose,
+                link,
+                stream: index,
+                streams: count,
+                group,
+            };
             stream.write_all(&borsh::to_vec(&hello)?).await?;
             stream.flush().await?;
         }

@@ -104,11 +104,18 @@ async fn greet(
         let peer = config.others().find(|id| config.member(*id).map(|member| member.key) == key);
         let peer = peer.ok_or(io::ErrorKind::PermissionDenied)?;
         let mut hello = [0; Hello::BYTES];
-        stream.read_exact(&mut hello).await?;
-        let hello: Hello = borsh::from_slice(&hello)?;
-        if hello.version != Hello::VERSION {
+        // Another version's greeting may have another length.
+        stream.read_exact(&mut hello[..1]).await?;
+        if hello[0] != Hello::VERSION {
             tracing::warn!(%peer, "a replica speaks another version: run the same one on all");
             return Err(invalid("another version"));
+        }
+        stream.read_exact(&mut hello[1..]).await?;
+        let hello: Hello = borsh::from_slice(&hello)?;
+        if hello.group != config.group_hash() {
+            let ours = &config.group;
+            tracing::warn!(%peer, "a replica is not of {ours}: check its configuration and ours");
+            return Err(invalid("another group"));
         }
         if hello.stream >= hello.streams || hello.streams > MAX_STREAMS {
             return Err(invalid("too many streams"));

@@ -79,6 +79,7 @@ impl Group {
         let mut nodes = Vec::new();
         for ((id, key), Member { address, .. }) in (0..).zip(keys).zip(&members) {
             let mut config = Config::new(ReplicaId(id), address.clone(), members.clone());
+            config.group = "tape".into();
             config.tuning = Tuning {
                 deadline_ms: PATIENCE.as_millis() as u64,
                 streams: 3,

@@ -1,7 +1,7 @@
 //! Only members get a word in.
 
 use meterline_host::{Net, Tls, keyfile};
-use meterline_protocol::SecretKey;
+use meterline_protocol::{Hash, SecretKey};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::TcpStream,
@@ -9,16 +9,17 @@ use tokio::{
 
 use crate::harness::{Group, soon};
 
-/// Version 12, for calls, link 0, stream 0 of 1.
-const HELLO: [u8; 12] = [12, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 1];
+/// Version 13, for calls, link 0, stream 0 of 1. A hash of the group's name follows.
+const HELLO: [u8; 12] = [13, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 1];
 const POLL: [u8; 5] = [1, 0, 0, 0, 0];
 
 /// Whether replica 0 answers, rather than hanging up.
 async fn is_answered(group: &Group, key: Option<&SecretKey>, frame: &[u8]) -> bool {
     let member = &group.nodes[0].config.members[0];
+    let name = Hash::of(&[group.nodes[0].config.group.as_bytes()]);
     let exchange = async {
         let mut stream = Tls::default().dial(&member.address, member.key, key).await?;
-        stream.write_all(&[&HELLO, frame].concat()).await?;
+        stream.write_all(&[&HELLO, &name.0[..8], frame].concat()).await?;
         stream.flush().await?;
         stream.read_u8().await
     };
