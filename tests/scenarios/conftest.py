@@ -1,0 +1,33 @@
+"""Each scenario has a fleet of its own. With CONTROL=1 it leaves its trigger out, and must then pass."""
+
+import os
+import resource
+
+import pytest
+
+from fleet import Fleet
+
+
+def pytest_configure():
+    most = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
+    resource.setrlimit(resource.RLIMIT_NOFILE, (most, most))
+
+
+def pytest_collection_modifyitems(items):
+    """A known bug excuses only a scenario's assertions, and no error on the way to them."""
+    for item in items:
+        if mark := item.get_closest_marker("xfail"):
+            item.add_marker(pytest.mark.xfail(**mark.kwargs, raises=AssertionError), append=False)
+
+
+@pytest.fixture
+def trigger():
+    return not os.environ.get("CONTROL")
+
+
+@pytest.fixture
+def fleet(tmp_path):
+    fleet = Fleet(tmp_path)
+    print(f"The logs are in {tmp_path}")
+    yield fleet
+    fleet.close()

@@ -1,0 +1,52 @@
+"""Small file systems that can fill up or lose power."""
+
+import fcntl
+import os
+import shutil
+import signal
+import struct
+import subprocess
+
+import pytest
+
+from fleet import until
+
+
+def mount(*arguments):
+    if subprocess.run(["mount", *arguments], capture_output=True).returncode != 0:
+        pytest.skip("this process may not mount a file system")
+
+
+class Disk:
+    """An ext4 file system in a file."""
+
+    #: EXT4_IOC_SHUTDOWN with EXT4_GOING_FLAGS_NOLOGFLUSH: nothing more is written, as in a power cut.
+    SHUTDOWN, NO_FLUSH = 0x8004587D, 2
+
+    def __init__(self, fleet, name):
+        self.fleet, self.name = fleet, name
+        self.image, self.path = fleet.folder / f"{name}.img", fleet.folder / f"{name}-data"
+
+    def __enter__(self):
+        self.path.mkdir()
+        if not shutil.which("mkfs.ext4"):
+            pytest.skip("mkfs.ext4 is not installed")
+        subprocess.run(["mkfs.ext4", "-q", self.image, "64M"], check=True, capture_output=True)
+        mount("-o", "loop", self.image, self.path)
+        self.handle = os.open(self.path, os.O_RDONLY)
+        return self
+
+    def __exit__(self, *_):
+        if self.name in self.fleet.processes:
+            self.fleet.kill(self.name)
+        os.close(self.handle)
+        until("the disk", lambda: subprocess.run(["umount", self.path], capture_output=True).returncode == 0)
+
+    def crash(self, loses_power):
+        """Ends the process, and with `loses_power` all that it had not synced."""
+        self.fleet.kill(self.name, how=signal.SIGSTOP)
+        if loses_power:
+            fcntl.ioctl(self.handle, self.SHUTDOWN, struct.pack("I", self.NO_FLUSH))
+        self.__exit__()
+        subprocess.run(["mount", "-o", "loop", self.image, self.path], check=True)
+        self.handle = os.open(self.path, os.O_RDONLY)

@@ -1,0 +1,296 @@
+"""A small fleet of real processes, driven only through the program's commands, HTTP and signals."""
+
+import base64
+import json
+import os
+import random
+import signal
+import subprocess
+import threading
+import time
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from typing import NamedTuple
+from urllib.error import HTTPError
+from urllib.request import ProxyHandler, Request, build_opener
+
+from proxies import Proxy
+
+PROGRAM = os.environ["METERLINE"]
+PRICE = 250
+FEE = 1000
+#: A presentation window of 40 s. Silence is still a day.
+SHORT_WINDOW = "lease_s = 36\npresentation = 20\nbacklog = 2"
+VALIDATORS = [f"validator-{index}" for index in range(4)]
+
+
+class SetupError(Exception):
+    """The scenario did not get as far as its promise. This fails even a test that is expected to fail."""
+
+
+def require(condition, what=""):
+    if not condition:
+        raise SetupError(what)
+
+
+def within(seconds, condition):
+    """The first true value of the condition, or its last value when the time is up."""
+    deadline = time.monotonic() + seconds
+    while not (found := condition()) and time.monotonic() < deadline:
+        time.sleep(0.3)
+    return found
+
+
+def until(what, condition, seconds=90):
+    require(found := within(seconds, condition), f"waited in vain for {what}")
+    return found
+
+
+def get(url, payment=None, timeout=60):
+    request = Request(url, headers={"PAYMENT-SIGNATURE": payment} if payment else {})
+    try:
+        return build_opener(ProxyHandler({})).open(request, timeout=timeout)
+    except HTTPError as refusal:
+        return refusal
+
+
+def tables(rows):
+    return "[" + ", ".join("{ " + ", ".join(f'{k} = "{v}"' for k, v in it.items()) + " }" for it in rows) + "]"
+
+
+class Said(NamedTuple):
+    code: int
+    out: str
+    err: str
+
+    def __str__(self):
+        return f"exit code {self.code}: {' '.join((self.out + self.err).split())[:400]}"
+
+
+class Api(BaseHTTPRequestHandler):
+    """`/work` answers at once. `/work?crash=N` sends N bytes of a longer answer, and then closes."""
+
+    def do_GET(self):
+        self.server.on_work()
+        sent = int(self.path.partition("crash=")[2] or 0)
+        self.send_response(200)
+        self.send_header("content-length", str(2 * sent or 4))
+        self.end_headers()
+        self.wfile.write(b"x" * sent or b"work")
+
+    def log_message(self, *_):
+        pass
+
+
+class Fleet:
+    """One ledger, four validators and some hubs. shop.key is provider 0, and payer.key has account 0/0."""
+
+    def __init__(self, folder):
+        self.folder, self.network = folder, "out/network.toml"
+        # All of 127/8 is loopback, so no other test has this address.
+        self.host = f"127.{random.randint(1, 250)}.{random.randint(0, 250)}.{random.randint(1, 250)}"
+        self.ports = iter(range(12000, 13000))
+        self.processes, self.folders, self.monitors, self.api = {}, {}, {}, None
+
+    def launch(self, terms="", hubs=1, replicas=1, relays=0, epoch_ms=500, one_owner=False):
+        self.terms, self.epoch_ms, self.hubs = terms, epoch_ms, []
+        self.keys = {name: self.new_key(name) for name in ("shop", "payee", "payer", "other", "owner")}
+        self.ledger = [self.site("clients", "admitted", "peers")]
+        self.validators = [self.site("hubs", "proofs") for _ in VALIDATORS]
+        self.relays = [self.site("address") for _ in range(relays)]
+        for _ in range(hubs):
+            self.plan_hub(replicas, one_owner)
+        self.write_file()
+        written = self.run("fleet write fleet.toml out")
+        require(written.code == 0, written)
+        self.start_folders(written.out.split())
+        self.json(f"register --key shop.key --payee {self.keys['payee']}")
+        self.json("deposit 1000000 --hub 0 --key payer.key")
+
+    def close(self):
+        self.kill(*self.processes)
+        if self.api:
+            self.api.shutdown()
+
+    # The fleet file
+
+    def address(self):
+        return f"{self.host}:{next(self.ports)}"
+
+    def site(self, *names):
+        return {name: self.address() for name in names}
+
+    def plan_hub(self, replicas, has_owner):
+        self.hubs.append(([self.site("clients", "private", "peers") for _ in range(replicas)], has_owner))
+
+    def write_file(self):
+        balances = [[self.keys[name], 10**10] for name in ("shop", "payer", "other")]
+        text = f"epoch_ms = {self.epoch_ms}\nbalances = {json.dumps(balances)}\nledger = {tables(self.ledger)}\n"
+        text += f"validators = {tables(self.validators)}\nrelays = {tables(self.relays)}\n[terms]\n{self.terms}\n"
+        for sites, has_owner in self.hubs:
+            text += f"[[hub]]\nreplicas = {tables(sites)}\n" + f'owner = "{self.keys["owner"]}"\n' * has_owner
+        (self.folder / "fleet.toml").write_text(text)
+
+    # Processes
+
+    def command(self, line):
+        return [PROGRAM, "--network", self.network, *line.split()]
+
+    def spawn(self, name, line, **options):
+        """Call it from the main thread, since the process ends with the thread that started it."""
+        command = ["setpriv", "--pdeathsig", "KILL", *self.command(line)]
+        with open(self.folder / f"{name}.log", "a") as log:
+            self.processes[name] = subprocess.Popen(command, cwd=self.folder, stdout=log, stderr=log, **options)
+        return self.processes[name]
+
+    def log(self, name):
+        return (self.folder / f"{name}.log").read_text()
+
+    def monitor(self, name):
+        return self.monitors.setdefault(name, self.address())
+
+    def start_folders(self, folders):
+        for folder in folders:
+            self.folders[os.path.basename(folder)] = folder
+            self.start(os.path.basename(folder))
+
+    def start(self, *nodes):
+        for node in nodes:
+            kind = node.split("-")[0].rstrip("0123456789")
+            self.spawn(node, f"{kind} run {self.folders[node]}/node.toml --http {self.monitor(node)}")
+
+    def kill(self, *names, how=signal.SIGKILL):
+        for name in names:
+            self.processes[name].send_signal(how)
+            if how in (signal.SIGKILL, signal.SIGTERM):
+                self.processes[name].wait()
+
+    def look(self, name, path):
+        try:
+            answer = get(f"http://{self.monitors[name]}{path}", timeout=5)
+            return answer.status, answer.read().decode().strip()
+        except OSError as error:
+            return 0, str(error)
+
+    def is_ready(self, name):
+        return self.look(name, "/readyz")[0] == 200
+
+    def metrics(self, name):
+        rows = [it.rsplit(" ", 1) for it in self.look(name, "/metrics")[1].splitlines() if it.startswith("meterline_")]
+        return {key.removeprefix("meterline_"): float(value) for key, value in rows}
+
+    # Commands
+
+    def run(self, line, text=None, seconds=150):
+        options = {"cwd": self.folder, "capture_output": True, "text": True, "timeout": seconds, "input": text}
+        try:
+            done = subprocess.run(self.command(line), **options)
+        except subprocess.TimeoutExpired:
+            return Said(-1, "", f"still running after {seconds} s")
+        return Said(done.returncode, done.stdout, done.stderr)
+
+    def do(self, line):
+        said = self.run(line)
+        require(said.code == 0, f"{line}: {said}")
+        return said.out.strip()
+
+    def json(self, line):
+        return json.loads(self.do(f"{line} --json"))
+
+    def new_key(self, name):
+        return self.json(f"keys new {name}.key")["public"]
+
+    def balance(self, name):
+        return int(self.json(f"status --key {name}.key")["balance"])
+
+    def spent(self):
+        """What payer.key has been charged, on its hub's word."""
+        return self.json("status --key payer.key")["account"]["spent"]
+
+    def status(self):
+        return json.loads(self.run("status --json").out)
+
+    def height(self):
+        return self.status()["ledger"]["replicas"][0]["status"]["newest"]["height"]
+
+    def reach(self, height):
+        until(f"block {height}", lambda: self.height() >= height)
+
+    def voucher(self, amount, payer="payer"):
+        return self.do(f"pay {amount} --to 0 --key {payer}.key")
+
+    def accept(self, amount):
+        self.do(f"accept {self.voucher(amount)} --key shop.key")
+
+    def claim(self, store=None):
+        """Waits for a root that holds all that is receipted, and claims it."""
+        self.do("claim --wait --key shop.key" + (f" --receipts {store}" if store else ""))
+
+    def as_owner(self, hub=0):
+        return f"--hub {hub} --key " + ("owner.key" if self.hubs[hub][1] else f"out/cold-keys/hub{hub}-owner.key")
+
+    def freeze(self):
+        """Freezes hub 0. Returns the last block of the window."""
+        return self.json(f"hub freeze {self.as_owner()}")["freeze"]["closes"]
+
+    def lose_the_hub(self, sell):
+        """Hub 0 dies with what `sell` took in no root."""
+        self.kill(*VALIDATORS)
+        sell()
+        self.kill("hub0-0")
+        self.start(*VALIDATORS)
+
+    def proxy_hub(self, kind=Proxy):
+        """Has all clients reach hub 0 through a proxy."""
+        address = self.address()
+        proxy = kind(address, self.hubs[0][0][0]["clients"])
+        self.do(f"hub set-addresses {address} {self.as_owner()}")
+        return proxy
+
+    # Gateways
+
+    def gate(self, name="gate", port=8402, settings="", price=PRICE, **options):
+        if not self.api:
+            self.api = ThreadingHTTPServer((self.host, 8000), Api)
+            self.api.on_work = lambda: None
+            threading.Thread(target=self.api.serve_forever, daemon=True).start()
+        (self.folder / f"{name}.toml").write_text(f"""
+            listen = "{self.host}:{port}"
+            upstream = "http://{self.host}:8000"
+            network_file = "out/network.toml"
+            key_file = "shop.key"
+            folder = "{name}-data"
+            route = [{{ path = "/work", per_request = {price} }}]
+            {settings}
+        """)
+        (self.folder / f"{name}.log").write_text("")
+        self.spawn(name, f"gate {name}.toml --http {self.monitor(name)}", **options)
+        until("the gateway", lambda: "listening on" in self.log(name))
+        return f"http://{self.host}:{port}"
+
+    def store(self, name="gate"):
+        return next(self.folder.glob(f"{name}-data/*/provider.receipts"))
+
+    def received(self, name="gate"):
+        """All that a gateway has turned into work or credit."""
+        sales = self.json(f"sales --key shop.key --receipts {self.store(name)}")
+        return sum(int(day["amount"]) for day in sales["received"])
+
+    def get(self, url, payment=None, timeout=60):
+        answer = get(url, payment, timeout)
+        return answer.status, answer.read().decode()
+
+    def offer(self, gate):
+        return json.loads(self.get(f"{gate}/work")[1])["accepts"][0]
+
+    def payment(self, gate, step=PRICE, origin=None, payer="payer"):
+        payload = self.json(f"pay {step} --to 0 --origin {origin or gate} --key {payer}.key")
+        payment = {"x402Version": 2, "accepted": self.offer(gate), "payload": payload}
+        return base64.b64encode(json.dumps(payment).encode())
+
+    def buy(self, gate, payment=None):
+        return self.get(f"{gate}/work", payment or self.payment(gate))
+
+    def sell(self, gate, payment=None):
+        """A purchase that the scenario needs to succeed."""
+        answer = self.buy(gate, payment)
+        require(answer[0] == 200, answer)

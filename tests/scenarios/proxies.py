@@ -1,0 +1,87 @@
+"""TCP proxies that lose or hold what passes between a client and a hub."""
+
+import queue
+import socket
+import threading
+from contextlib import suppress
+
+
+def parse(address):
+    host, port = address.rsplit(":", 1)
+    return host, int(port)
+
+
+def in_background(job, *arguments):
+    threading.Thread(target=job, args=arguments, daemon=True).start()
+
+
+class Listener:
+    def __init__(self, address, target):
+        self.target = parse(target)
+        in_background(self.serve, socket.create_server(parse(address)))
+
+    def serve(self, listener):
+        while True:
+            client = listener.accept()[0]
+            try:
+                self.join(client, socket.create_connection(self.target))
+            except OSError:
+                client.close()
+
+
+class Proxy(Listener):
+    """While `mutes_after` is set, a connection loses all answers once its client has spoken that many times.
+
+    With 3, the handshake and the greeting pass, and the answer to the voucher does not."""
+
+    mutes_after = None
+
+    def join(self, client, server):
+        state = {"turns": 0, "last": None}
+        in_background(self.pump, client, server, True, state)
+        in_background(self.pump, server, client, False, state)
+
+    def pump(self, source, sink, is_up, state):
+        with suppress(OSError):
+            while data := source.recv(65536):
+                state["turns"] += is_up and state["last"] is not True
+                state["last"] = is_up
+                if is_up or self.mutes_after is None or state["turns"] < self.mutes_after:
+                    sink.sendall(data)
+        sink.close()
+
+
+class Delay(Listener):
+    """After `stall`, the connections that are open keep what their clients send until `release`."""
+
+    def __init__(self, address, target):
+        self.gates = []
+        super().__init__(address, target)
+
+    def stall(self):
+        for gate in self.gates:
+            gate.clear()
+
+    def release(self):
+        for gate in self.gates:
+            gate.set()
+
+    def join(self, client, server):
+        gate, sent = threading.Event(), queue.Queue()
+        gate.set()
+        self.gates.append(gate)
+        in_background(self.read, client, sent.put)
+        in_background(self.write, sent, gate, server)
+        in_background(self.read, server, client.sendall)
+
+    def read(self, source, deliver):
+        with suppress(OSError):
+            while data := source.recv(65536):
+                with suppress(OSError):
+                    deliver(data)
+
+    def write(self, sent, gate, server):
+        with suppress(OSError):
+            while data := sent.get():
+                gate.wait()
+                server.sendall(data)

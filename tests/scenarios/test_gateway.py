@@ -1,0 +1,151 @@
+"""A gateway serves through faults, and says truly whether it can."""
+
+import base64
+import json
+import resource
+import signal
+import socket
+import time
+from contextlib import suppress
+from http.client import HTTPException
+
+import pytest
+
+from fleet import PRICE, SHORT_WINDOW, VALIDATORS, get, within
+
+
+@pytest.mark.xfail(reason="known bug: journal/bug-k2-cut-off-from-the-ledger.md")
+def test_an_idle_gateway_serves_without_the_ledger(fleet, trigger):
+    """Trigger: the gateway has had no payment for 16 s when the ledger stops."""
+    fleet.launch(epoch_ms=2000)
+    gate = fleet.gate()
+    fleet.sell(gate)
+    fleet.claim()
+    time.sleep(16 if trigger else 0)
+    payment = fleet.payment(gate)
+    fleet.kill("ledger-0")
+    status, body = fleet.buy(gate, payment)
+    fleet.start("ledger-0")
+    assert status == 200, f"status {status}, the payer was charged {fleet.spent()} for two calls; {body[:200]}"
+
+
+@pytest.mark.xfail(reason="known bug: journal/bug-c9-short-of-descriptors.md")
+def test_a_gateway_outlasts_a_shortage_of_descriptors(fleet, trigger):
+    """Trigger: strangers hold 1,100 idle connections to a gateway that may have 1,024 files open."""
+    fleet.launch("lease_s = 40\nsilence = 40")
+    gate = fleet.gate()
+    resource.prlimit(fleet.processes["gate"].pid, resource.RLIMIT_NOFILE, (1024, 1024))
+    # A root that is late makes the watcher read the store, as compaction and recovery do.
+    fleet.kill(*VALIDATORS[:2])
+    fleet.sell(gate)
+    time.sleep(14)
+    strangers = [socket.create_connection((fleet.host, 8402)) for _ in range(1100 if trigger else 100)]
+    time.sleep(16)
+    for stranger in strangers:
+        stranger.close()
+    code = fleet.processes["gate"].poll()
+    assert code is None, f"exit code {code}: {fleet.log('gate').strip().splitlines()[-1][:260]}"
+
+
+@pytest.mark.xfail(reason="known bug: journal/bug-c8-work-and-credit.md")
+def test_an_answer_that_was_served_on_a_full_disk_is_not_also_credit(fleet, trigger):
+    """Trigger: the gateway's files can grow no more, as on a full disk, from the moment that the API works."""
+    fleet.launch()
+    gate = fleet.gate(preexec_fn=lambda: signal.signal(signal.SIGXFSZ, signal.SIG_IGN))
+    process, served = fleet.processes["gate"], 0
+
+    def fill_the_disk():
+        size = fleet.store().with_name("provider.receipts-wal").stat().st_size
+        resource.prlimit(process.pid, resource.RLIMIT_FSIZE, (size, size))
+
+    if trigger:
+        fleet.api.on_work = fill_the_disk
+    with suppress(OSError, HTTPException):
+        served += fleet.buy(gate) == (200, "work")
+    fleet.api.on_work = lambda: None
+    time.sleep(1)
+    fleet.kill("gate")
+    fleet.gate()
+    served += fleet.buy(gate, fleet.payment(gate, step=1)) == (200, "work")
+    assert served * PRICE <= fleet.spent(), f"{served} whole answers at {PRICE} each, for {fleet.spent()}"
+
+
+@pytest.mark.xfail(reason="known bug: journal/bug-k4-large-broken-answer.md")
+def test_a_large_answer_that_the_api_breaks_off_is_credit(fleet, trigger):
+    """Trigger: the API crashes after 20 MB, and not after 100 KB. The payer reads at 100 Mbit/s."""
+    fleet.launch()
+    gate, size = fleet.gate(), 20_000_000 if trigger else 100_000
+    answer = get(f"{gate}/work?crash={size}", fleet.payment(gate))
+    with suppress(HTTPException, OSError):
+        while answer.read(125_000):
+            time.sleep(0.01)
+    time.sleep(1)
+    settlement = get(f"{gate}/work", fleet.payment(gate)).headers["PAYMENT-RESPONSE"]
+    assert int(json.loads(base64.b64decode(settlement))["extra"]["credit"]) == PRICE
+
+
+@pytest.mark.xfail(reason="known bug: journal/bug-k9-cap-says-stop.md")
+def test_the_default_cap_does_not_tell_a_steady_providers_agents_to_stop(fleet, trigger):
+    """Trigger: no cap is set. The provider takes 40.00 a second at a hub that is new to it, with epochs of 30 s."""
+    fleet.launch(epoch_ms=30_000)
+    price = 40_000_000
+    gate = fleet.gate(price=price, settings="" if trigger else "cap = 10_000_000_000")
+    fleet.do("deposit 1800000000 --key payer.key")
+    fleet.sell(gate, fleet.payment(gate, price))
+    fleet.claim()  # The load then begins with an epoch.
+    began, answers = time.monotonic(), []
+    for second in range(35):
+        time.sleep(max(0, began + second - time.monotonic()))
+        answers.append(fleet.buy(gate, fleet.payment(gate, price)))
+    assert not [body for status, body in answers if status != 200 and "meterline_busy" not in body]
+
+
+@pytest.mark.xfail(reason="known bug: journal/bug-o4-added-addresses.md")
+def test_a_running_gateway_learns_of_addresses_that_were_added(fleet, trigger):
+    """Trigger: the hub had one address on the ledger when the gateway started. That replica later dies."""
+    fleet.launch(replicas=3, epoch_ms=2000)
+    addresses = [site["clients"] for site in fleet.hubs[0][0]]
+    fleet.do(f"hub set-addresses {' '.join(addresses[:1] if trigger else addresses)} {fleet.as_owner()}")
+    gate = fleet.gate()
+    fleet.sell(gate)
+    fleet.do(f"hub set-addresses {' '.join(addresses)} {fleet.as_owner()}")
+    time.sleep(20)
+    fleet.sell(gate)
+    payment = fleet.payment(gate)
+    fleet.kill("hub0-0")
+    began = time.monotonic()
+    assert within(10, lambda: fleet.buy(gate, payment)[0] == 200) and time.monotonic() - began < 10
+
+
+def assert_ready_only_if_it_can_be_paid(fleet, gate, payment):
+    status, ready = fleet.buy(gate, payment)[0], fleet.look("gate", "/readyz")
+    assert (status == 200) == (ready[0] == 200), f"a payment gets {status}, and /readyz says {ready}"
+
+
+@pytest.mark.xfail(reason="known bug: journal/bug-o10-gateway-ready-but-unpayable.md")
+def test_a_gateway_whose_only_hub_is_drained_is_not_ready(fleet, trigger):
+    """Trigger: the hub is drained, and not only closed."""
+    fleet.launch(epoch_ms=2000)
+    gate = fleet.gate()
+    fleet.sell(gate)
+    fleet.do(f"hub close {fleet.as_owner()}")
+    if trigger:
+        time.sleep(2)
+        fleet.do(f"hub drain {fleet.as_owner()}")
+    for _ in range(15):
+        fleet.buy(gate)
+        time.sleep(1)
+    assert_ready_only_if_it_can_be_paid(fleet, gate, fleet.payment(gate))
+
+
+@pytest.mark.xfail(reason="known bug: journal/bug-o10-gateway-ready-but-unpayable.md")
+def test_a_gateway_whose_only_hub_is_frozen_is_not_ready(fleet, trigger):
+    """Trigger: the window for presenting has closed."""
+    fleet.launch(SHORT_WINDOW, epoch_ms=2000)
+    gate = fleet.gate()
+    fleet.sell(gate)
+    payment = fleet.payment(gate)
+    fleet.freeze()
+    fleet.buy(gate, payment)
+    time.sleep(58 if trigger else 10)
+    assert_ready_only_if_it_can_be_paid(fleet, gate, payment)

@@ -1,0 +1,120 @@
+"""A payer's commands move money once, and say truly what they moved."""
+
+import json
+import signal
+import time
+
+import pytest
+
+from fleet import until
+
+SHORT_TERMS = "lease_s = 30\nsilence = 15\npresentation = 16\nbacklog = 1"
+
+
+@pytest.mark.xfail(reason="known bug: journal/bug-m4-deposit-reported-as-failed.md")
+def test_a_deposit_at_a_hub_that_is_down_is_not_reported_as_failed(fleet, trigger):
+    """Trigger: the hub is down. A script repeats the command once, because it has failed."""
+    fleet.launch()
+    if trigger:
+        fleet.kill("hub0-0")
+    said = fleet.run("deposit 300000 --hub 0 --key other.key")
+    if trigger:
+        fleet.start("hub0-0")
+    if said.code == 1:
+        fleet.json("deposit 300000 --hub 0 --key other.key")
+    locked = fleet.json("status --key other.key")["account"]["deposited"]
+    assert locked == 300_000, f"{locked} is locked; the first try: {said}"
+
+
+@pytest.mark.xfail(reason="known bug: journal/bug-m4-deposit-reported-as-failed.md")
+def test_a_top_up_is_not_reported_as_failed_if_the_hub_dies_meanwhile(fleet, trigger):
+    """Trigger: the hub dies between the top-up's start and its block."""
+    fleet.launch()
+    fleet.json(f"transfer 1 --to {fleet.keys['other']} --key shop.key")  # It returns just after a block.
+    topping = fleet.spawn("top-up", "deposit 300000 --key payer.key")
+    time.sleep(0.8)
+    if trigger:
+        fleet.kill("hub0-0")
+    code = topping.wait()
+    if trigger:
+        fleet.start("hub0-0")
+    added = fleet.json("status --key payer.key")["account"]["deposited"] - 1_000_000
+    assert code != 1 or added == 0, f"{added} was added; exit code {code}: {fleet.log('top-up').strip()}"
+
+
+@pytest.mark.xfail(reason="known bug: journal/bug-m3-failed-then-executed.md")
+def test_a_transfer_that_outlasts_the_ledgers_pause_is_not_reported_as_failed(fleet, trigger):
+    """Trigger: the ledger is paused for over 30 s, and not for 5, just after it has queued the transfer."""
+    fleet.launch()
+    fleet.json(f"transfer 1 --to {fleet.keys['other']} --key shop.key")  # It returns just after a block.
+    transfer = fleet.spawn("transfer", f"transfer 7000 --to {fleet.keys['payee']} --key payer.key")
+    time.sleep(0.8)
+    fleet.kill("ledger-0", how=signal.SIGSTOP)
+    time.sleep(40 if trigger else 5)
+    fleet.kill("ledger-0", how=signal.SIGCONT)
+    code = transfer.wait()
+    time.sleep(6)
+    moved = fleet.balance("payee")
+    assert code != 1 or moved == 0, f"{moved} was moved; exit code {code}: {fleet.log('transfer').strip()}"
+
+
+@pytest.mark.xfail(reason="known bug: journal/bug-c17-one-account-in-a-statement.md")
+def test_a_statement_shows_every_account(fleet, trigger):
+    """Trigger: the second deposit goes to another hub."""
+    fleet.launch(hubs=2)
+    fleet.json(f"deposit 5000 --hub {int(trigger)} --key payer.key")
+    said = fleet.run("statement --key payer.key --json")
+    shown = sum(line["deposited"] for line in json.loads(said.out)["lines"])
+    assert shown == 1_005_000, f"it shows deposits of {shown}, of 1005000; exit code {said.code}"
+
+
+@pytest.mark.xfail(reason="known bug: journal/bug-m7-collect-needs-the-hub.md")
+def test_a_released_withdrawal_is_collected_without_the_hub(fleet, trigger):
+    """Trigger: the hub dies after a root has released the withdrawal."""
+    fleet.launch()
+    withdrawing = fleet.spawn("withdraw", "withdraw 4000 --key payer.key")
+    until("the request", lambda: "Waiting" in fleet.log("withdraw"))
+    time.sleep(0.5)
+    withdrawing.kill()
+    until("the release", lambda: fleet.json("statement --key payer.key")["lines"][0]["claimable"] == 4000)
+    if trigger:
+        fleet.kill("hub0-0")
+    before = fleet.balance("payer")
+    said = fleet.run("withdraw --collect --key payer.key")
+    assert fleet.balance("payer") > before, said
+
+
+@pytest.mark.xfail(reason="known bug: journal/bug-l13-one-account-refunded.md")
+def test_exit_refunds_every_account_at_the_hub(fleet, trigger):
+    """Trigger: the payer's second deposit at the hub has a signer of its own."""
+    fleet.launch("lease_s = 20\npresentation = 12\nbacklog = 2")
+    fleet.json("keys new agent.key")
+    fleet.json("deposit 5000 --key payer.key" + " --signer agent.key" * trigger)
+    fleet.freeze()
+    said = [fleet.run(f"exit {it} --key payer.key --json") for it in ("--hub 0", "")]
+    refunds = [json.loads(it.out)["payer"] for it in said if it.code == 0]
+    back = sum(it["refunded"] for it in refunds)
+    assert back == 1_005_000 or not refunds, f"{back} of 1005000 came back, from two runs that succeeded: {refunds}"
+
+
+@pytest.mark.xfail(reason="known bug: journal/bug-o5-move-twice.md")
+def test_two_moves_deposit_the_money_once(fleet, trigger):
+    """Trigger: the payer runs `move` again while the first still waits for the frozen hub's window."""
+    fleet.launch(SHORT_TERMS, hubs=2)
+    fleet.do("deposit 5 --hub 1 --key payer.key")
+    fleet.freeze()
+    moves = [fleet.spawn(f"move-{it}", "move --to 1 --account 0/0 --key payer.key") for it in range(1 + trigger)]
+    codes = [it.wait(120) for it in moves]
+    moved = fleet.json("status --key payer.key")["account"]["deposited"] - 5
+    assert moved == 1_000_000, f"exit codes {codes}: 1000000 was taken out, and {moved} was deposited"
+
+
+@pytest.mark.xfail(reason="known bug: journal/bug-o13-move-takes-the-wrong-account.md")
+def test_move_takes_the_frozen_deposit_and_not_the_working_one(fleet, trigger):
+    """Trigger: to keep paying after the freeze of hub 0, the payer has first deposited at hub 1."""
+    fleet.launch(SHORT_TERMS, hubs=3)
+    fleet.freeze()
+    if trigger:
+        fleet.do("deposit 5000 --hub 1 --key payer.key")
+    said = fleet.run("move --to 2 --key payer.key --json")
+    assert json.loads(said.out)["from"] == "0/0" if said.code == 0 else trigger, said

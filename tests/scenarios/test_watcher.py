@@ -1,0 +1,111 @@
+"""A provider's watcher gets every receipt paid when a hub ends."""
+
+import signal
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from callers import Signer
+from fleet import FEE, PRICE, VALIDATORS, require
+
+
+@pytest.mark.xfail(reason="known bug: journal/bug-l3-presenting-again.md")
+def test_a_watcher_does_not_spend_its_fees_on_rows_that_are_paid(fleet, trigger):
+    """Trigger: one of two payers is newer than the frozen root, so its receipt needs no proof.
+
+    The validators are away for the first two thirds of the window. The hot key has three fees, and needs two."""
+    fleet.launch("lease_s = 120\npresentation = 90\nbacklog = 2")
+    gate = fleet.gate()
+    fleet.sell(gate)
+    if not trigger:
+        fleet.json("deposit 1000 --key other.key")
+    fleet.claim()
+    fleet.kill(*VALIDATORS)
+    time.sleep(4)
+    if trigger:
+        fleet.json("deposit 1000 --key other.key")
+    terms = fleet.offer(gate)
+    fleet.sell(gate, Signer(fleet, terms, gate, "other", 1).header(PRICE))
+    fleet.sell(gate)
+    fleet.kill("hub0-0")
+    fleet.json(f"transfer {fleet.balance('shop') - 4 * FEE} --to {fleet.keys['other']} --key shop.key")
+    closes = fleet.freeze()
+    time.sleep(120)
+    fees = fleet.balance("shop")
+    fleet.start(*VALIDATORS)
+    require(fleet.height() < closes - 15, "the validators came too late")
+    fleet.reach(closes + 1)
+    paid = fleet.balance("payee")
+    assert paid == 3 * PRICE, f"paid {paid} of {3 * PRICE}; {fees} of 3000 was left when the validators returned"
+
+
+@pytest.mark.xfail(reason="known bug: journal/bug-l2-freeze-without-proofs.md")
+def test_a_watcher_does_not_freeze_a_sound_hub_while_it_has_no_proofs(fleet, trigger):
+    """Trigger: the gateway runs while all validators are away for a silence and a window. The hub is sound."""
+    fleet.launch("lease_s = 20\nsilence = 14\npresentation = 12\nbacklog = 2")
+    gate = fleet.gate()
+    fleet.sell(gate)
+    fleet.claim()
+    fleet.kill(*VALIDATORS)
+    for _ in range(4):
+        fleet.sell(gate)
+    if not trigger:
+        fleet.kill("gate", how=signal.SIGTERM)
+    # The watcher freezes late, since it first waits for the validators.
+    time.sleep(100)
+    froze = "freezing it" in fleet.log("gate")
+    fleet.start(*VALIDATORS)
+    time.sleep(8)
+    fleet.run("claim --wait --key shop.key")
+    if froze:
+        fleet.run(f"exit --hub 0 --key shop.key --receipts {fleet.store()}")
+    refunded = fleet.json("exit --key payer.key")["payer"]["refunded"] if froze else 0
+    paid = fleet.balance("payee")
+    assert paid == 5 * PRICE, f"paid {paid} of {5 * PRICE}; its watcher froze the hub: {froze}; refunded {refunded}"
+
+
+@pytest.mark.xfail(reason="known bug: journal/bug-l3-presenting-again.md")
+def test_exit_does_not_pay_again_for_rows_that_are_paid(fleet, trigger):
+    """Trigger: the hot key gets four fees one at a time, and not all at once. Presenting takes three."""
+    fleet.launch("lease_s = 120\npresentation = 62\nbacklog = 2")
+    with ThreadPoolExecutor(24) as threads:
+
+        def open_account(index):
+            fleet.json(f"keys new signer{index}.key")
+            account = fleet.json(f"deposit 1000 --signer signer{index}.key --key other.key")["account"]
+            return fleet.run(f"pay 100 --to 0 --account {account} --key signer{index}.key").out.strip()
+
+        vouchers = list(threads.map(open_account, range(70)))
+        fleet.json(f"accept {fleet.voucher(1)} --key shop.key")
+        fleet.claim()
+        fleet.kill(*VALIDATORS)
+        list(threads.map(lambda it: fleet.json(f"accept {it} --key shop.key"), vouchers))
+        fleet.kill("hub0-0")
+        fleet.start(*VALIDATORS)
+        fleet.json(f"transfer {fleet.balance('shop') - FEE} --to {fleet.keys['other']} --key shop.key")
+        closes, codes = fleet.freeze(), []
+        for fees in [FEE] * 4 if trigger else [4 * FEE]:
+            fleet.json(f"transfer {fees} --to {fleet.keys['shop']} --key other.key")
+            said = fleet.run("exit --hub 0 --key shop.key")
+            codes.append((said.code, fleet.balance("payee") - 1))
+        require(fleet.height() < closes, "the window closed too soon")
+        paid, left = fleet.balance("payee") - 1, fleet.balance("shop")
+        assert paid == 7000, f"paid {paid} of 7000; {left} of 4000 is left for fees; (exit code, paid): {codes}"
+
+
+@pytest.mark.xfail(reason="known bug: journal/bug-c11-member-without-its-holder.md")
+def test_a_member_that_restarts_without_the_holder_guards_its_receipts(fleet, trigger):
+    """Trigger: the holder is away when a member restarts. A dead hub owes that member a root."""
+    fleet.launch("lease_s = 20\nsilence = 14\npresentation = 12\nbacklog = 2")
+    count = f"{fleet.host}:8404"
+    fleet.gate("holder", 8402, f'count_listen = "{count}"')
+    member = fleet.gate("member", 8403, f'count_address = "{count}"')
+    fleet.lose_the_hub(lambda: fleet.sell(member))
+    fleet.kill("member", *["holder"] * trigger)
+    fleet.gate("member", 8403, f'count_address = "{count}"')
+    deadline = time.monotonic() + 70
+    while fleet.balance("payee") == 0 and time.monotonic() < deadline:
+        time.sleep(1)
+    paid = fleet.balance("payee")
+    assert paid == PRICE, f"paid {paid} of {PRICE}, after up to 70 s with a silence of 28 s"
