@@ -2,7 +2,7 @@
 //!
 //! Nothing here has a deadline: a frozen peer makes a call wait for ever, so callers set their own.
 
-use std::io;
+use std::{io, net::IpAddr};
 
 use async_trait::async_trait;
 use meterline_protocol::{PublicKey, SecretKey};
@@ -38,6 +38,11 @@ pub trait Listener: Send {
 /// A connection from nobody in particular yet. It can be handed to another thread.
 #[async_trait]
 pub trait Incoming: Send {
+    /// The address that it comes from, if the network has addresses.
+    fn source(&self) -> Option<IpAddr> {
+        None
+    }
+
     /// Shakes hands. Also returns the key that the caller proved it holds, if any.
     async fn secure(self: Box<Self>) -> io::Result<(Stream, Option<PublicKey>)>;
 }

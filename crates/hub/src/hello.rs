@@ -63,7 +63,7 @@ pub async fn admit(
 }
 
 /// Puts a connection in the class of its party, which must have been proved.
-pub fn identify(hub: &Hub, place: &Place, party: Party, key: Option<PublicKey>) {
+fn identify(hub: &Hub, place: &Place, party: Party, key: Option<PublicKey>) {
     match (party, key) {
         (Party::Provider(provider), _) => place.identify_provider(provider, &hub.view.load.rates),
         (Party::Payer(account), _) => place.identify(Class::Registered, Caller::Payer(account)),

@@ -6,7 +6,10 @@
 
 use std::{
     convert::Infallible,
-    sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, AtomicU32, Ordering::Relaxed},
+    },
     time::Duration,
 };
 
@@ -25,7 +28,7 @@ const LEARNING_PERIODS: u32 = 8;
 /// What one replica knows about the hub's load.
 #[derive(Default)]
 pub struct Load {
-    pub rates: Rates,
+    pub rates: Arc<Rates>,
     has_unlogged_overload: AtomicBool,
     counted_periods: AtomicU32,
 }

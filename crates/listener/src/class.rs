@@ -1,6 +1,9 @@
 //! Who callers are, and what share of a listener each kind is guaranteed.
 
-use std::fmt;
+use std::{
+    fmt,
+    net::{IpAddr, Ipv6Addr},
+};
 
 use meterline_protocol::{AccountIndex, ProviderId, PublicKey};
 
@@ -43,18 +46,30 @@ impl Class {
 /// Whom a connection's costs are charged to.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Caller {
-    /// All anonymous connections count as one caller.
+    /// The anonymous connections of a network that has no addresses, such as the simulator's.
     Anonymous,
+    /// The anonymous connections from one address, or in IPv6 from one prefix of 64 bits.
+    Source(IpAddr),
     Provider(ProviderId),
     Payer(AccountIndex),
     /// Anyone can make a key, so use this only for one that the ledger knows.
     Key(PublicKey),
 }
 
+impl Caller {
+    pub(crate) fn at(address: IpAddr) -> Self {
+        Self::Source(match address.to_canonical() {
+            IpAddr::V6(address) => Ipv6Addr::from_bits(address.to_bits() >> 64 << 64).into(),
+            address => address,
+        })
+    }
+}
+
 impl fmt::Display for Caller {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Self::Anonymous => f.write_str("anonymous"),
+            Self::Source(address) => write!(f, "anonymous at {address}"),
             Self::Provider(provider) => write!(f, "provider {}", provider.0),
             Self::Payer(account) => write!(f, "payer {}", account.0),
             Self::Key(key) => write!(f, "key {key}"),

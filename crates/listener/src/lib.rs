@@ -7,7 +7,7 @@
 //!
 //! ```text
 //! Listener::accept --> Place --> Runner::spawn --> the node's own code for a connection
-//!   (places.rs evicts)   ^        (schedule.rs gives turns)       |
+//!   (places.rs evicts)   ^        (schedule gives turns)          |
 //!                        '------ identify, buffer ----------------'
 //! ```
 //!
@@ -168,7 +168,11 @@ impl Listener {
         socket: &mut dyn meterline_host::Listener,
     ) -> (Box<dyn Incoming>, Place) {
         let incoming = socket.accept().await;
-        (incoming, self.take_place().await)
+        let place = self.take_place().await;
+        if let Some(address) = incoming.source() {
+            place.identify(Class::Anonymous, Caller::at(address));
+        }
+        (incoming, place)
     }
 
     /// Finds a place for one more connection. It waits only if the one to evict is very young.
@@ -362,6 +366,15 @@ mod tests {
         }
         let ended = Vec::from_iter(connections.iter_mut().map(has_ended));
         assert_eq!(ended, [true, false, false, true]);
+    }
+
+    #[test]
+    fn an_ipv6_prefix_is_one_caller_and_a_mapped_address_is_its_ipv4_one() {
+        let at = |address: &str| Caller::at(address.parse().unwrap());
+        assert_eq!(at("2001:db8::1"), at("2001:db8::ffff:2"));
+        assert_ne!(at("2001:db8::1"), at("2001:db8:0:1::1"));
+        assert_eq!(at("::ffff:192.0.2.1"), at("192.0.2.1"));
+        assert_ne!(at("::ffff:192.0.2.1"), at("::ffff:192.0.2.2"));
     }
 
     #[tokio::test]

@@ -2,7 +2,7 @@
 
 use std::sync::{
     Arc,
-    atomic::{AtomicBool, AtomicU32, AtomicUsize, Ordering::Relaxed},
+    atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
 };
 
 use borsh::BorshDeserialize;
@@ -43,8 +43,6 @@ struct Inner {
     id: Id,
     signals: Arc<Signals>,
     identity: Mutex<Identity>,
-    /// Callers in one class get time in proportion to their weights.
-    weight: AtomicU32,
     bytes: AtomicUsize,
 }
 
@@ -53,6 +51,8 @@ struct Identity {
     caller: Caller,
     /// Each of the caller's connections holds one reference, and the listener holds a weak one.
     connections: Arc<()>,
+    /// For a provider, where its class and its weight come from.
+    rates: Option<Arc<Rates>>,
 }
 
 impl Place {
@@ -61,20 +61,23 @@ impl Place {
             class: Class::Anonymous,
             caller: Caller::Anonymous,
             connections: Arc::new(()),
+            rates: None,
         };
         Self(Arc::new(Inner {
             listener,
             id,
             signals,
             identity: Mutex::new(identity),
-            weight: AtomicU32::new(1),
             bytes: AtomicUsize::new(0),
         }))
     }
 
     /// Charges the connection to `caller` from now on. This is cheap if nothing has changed.
     pub fn identify(&self, class: Class, caller: Caller) {
-        let mut identity = self.0.identity.lock();
+        self.assign(&mut self.0.identity.lock(), class, caller);
+    }
+
+    fn assign(&self, identity: &mut Identity, class: Class, caller: Caller) {
         if (identity.class, identity.caller) == (class, caller) {
             return;
         }
@@ -88,16 +91,14 @@ impl Place {
         identity.caller = caller;
     }
 
-    /// As [`Self::identify`], for a provider. Its rate decides its class and its weight.
-    pub fn identify_provider(&self, provider: ProviderId, rates: &Rates) {
-        let rate = rates.per_second(provider);
-        let class = match rate {
-            _ if rates.is_refused(provider) => Class::Anonymous,
-            0 => Class::Registered,
-            _ => Class::Established,
-        };
-        self.identify(class, Caller::Provider(provider));
-        self.0.weight.store(rate.max(1), Relaxed);
+    /// As [`Self::identify`], for a provider. From now on its class and its weight follow `rates`,
+    /// whatever the connection is used for.
+    pub fn identify_provider(&self, provider: ProviderId, rates: &Arc<Rates>) {
+        let mut identity = self.0.identity.lock();
+        if !identity.rates.as_ref().is_some_and(|known| Arc::ptr_eq(known, rates)) {
+            identity.rates = Some(rates.clone());
+        }
+        self.assign(&mut identity, standing(provider, rates).0, Caller::Provider(provider));
     }
 
     /// Fails if the operator refuses the vouchers of `provider`, which this connection has sent.
@@ -130,7 +131,7 @@ impl Place {
         }
     }
 
-    /// How many connections the caller has to this listener. It is 1 for an anonymous caller.
+    /// How many connections the caller has to this listener.
     pub fn connections(&self) -> usize {
         Arc::strong_count(&self.0.identity.lock().connections)
     }
@@ -163,16 +164,21 @@ impl Place {
         Frames { reader: frame::Reader::new(limit), buffer: self.buffer() }
     }
 
-    /// The class that pays for its time, and its weight there. A caller's weight is divided between
-    /// its connections, so opening more of them gains nothing.
-    pub(crate) fn time_share(&self) -> (Class, f64) {
-        let identity = self.0.identity.lock();
-        let class = match identity.class {
+    /// The class and the caller that pay for its time now, and its weight there. A caller's weight is
+    /// divided between its connections, so opening more of them gains nothing.
+    pub(crate) fn time_share(&self) -> (Class, Caller, f64) {
+        let mut identity = self.0.identity.lock();
+        let caller = identity.caller;
+        let (class, weight) = match (caller, &identity.rates) {
+            (Caller::Provider(provider), Some(rates)) => standing(provider, rates),
+            _ => (identity.class, 1),
+        };
+        self.assign(&mut identity, class, caller);
+        let class = match class {
             Class::Anonymous => self.0.listener.0.handshake_class,
             class => class,
         };
-        let connections = Arc::strong_count(&identity.connections);
-        (class, f64::from(self.0.weight.load(Relaxed)) / connections as f64)
+        (class, caller, f64::from(weight) / Arc::strong_count(&identity.connections) as f64)
     }
 
     pub(crate) fn signals(&self) -> &Signals {
@@ -181,6 +187,15 @@ impl Place {
 
     pub(crate) fn listener(&self) -> &Listener {
         &self.0.listener
+    }
+}
+
+/// A provider's class, and its weight there.
+fn standing(provider: ProviderId, rates: &Rates) -> (Class, u32) {
+    match rates.per_second(provider) {
+        _ if rates.is_refused(provider) => (Class::Anonymous, 1),
+        0 => (Class::Registered, 1),
+        rate => (Class::Established, rate),
     }
 }
 

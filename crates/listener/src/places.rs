@@ -51,8 +51,13 @@ struct Members {
     callers: BTreeMap<Caller, BTreeMap<u64, Id>>,
     /// Callers by how many connections they have, and then by how long one has been unexamined.
     by_connections: BTreeSet<(usize, Reverse<u64>, Caller)>,
-    /// The connections that hold any bytes.
-    by_bytes: BTreeSet<(usize, Reverse<Id>)>,
+    /// Each connection's caller, by the connection's position.
+    by_position: BTreeMap<u64, Caller>,
+    /// The connections that hold any bytes, by caller and then by size.
+    by_bytes: BTreeSet<(Caller, usize, Reverse<Id>)>,
+    /// What each caller that has such connections holds, and those callers in that order.
+    bytes_of: BTreeMap<Caller, usize>,
+    callers_by_bytes: BTreeSet<(usize, Caller)>,
 }
 
 impl Members {
@@ -69,6 +74,23 @@ impl Members {
         match rank(theirs) {
             Some(new) => _ = self.by_connections.insert(new),
             None => _ = self.callers.remove(&caller),
+        }
+    }
+
+    /// One of the caller's connections holds `new` bytes in place of `old`.
+    fn set_bytes(&mut self, caller: Caller, id: Id, old: usize, new: usize) {
+        if old == new {
+            return;
+        }
+        self.bytes = self.bytes - old + new;
+        self.by_bytes.remove(&(caller, old, Reverse(id)));
+        self.by_bytes.extend((new > 0).then_some((caller, new, Reverse(id))));
+        let before = self.bytes_of.remove(&caller).unwrap_or(0);
+        self.callers_by_bytes.remove(&(before, caller));
+        let after = before - old + new;
+        if after > 0 {
+            self.bytes_of.insert(caller, after);
+            self.callers_by_bytes.insert((after, caller));
         }
     }
 }
@@ -119,13 +141,8 @@ impl<T> Places<T> {
 
     pub fn set_bytes(&mut self, id: Id, bytes: usize) {
         let Some(entry) = self.entries.get_mut(&id) else { return };
-        let members = &mut self.classes[entry.class as usize];
-        members.by_bytes.remove(&(entry.bytes, Reverse(id)));
-        members.bytes = members.bytes - entry.bytes + bytes;
+        self.classes[entry.class as usize].set_bytes(entry.caller, id, entry.bytes, bytes);
         entry.bytes = bytes;
-        if bytes > 0 {
-            members.by_bytes.insert((bytes, Reverse(id)));
-        }
     }
 
     pub fn close(&mut self, id: Id) {
@@ -144,8 +161,8 @@ impl<T> Places<T> {
         is_silent: impl Fn(&T) -> bool,
     ) -> Result<Evicted<T>, Instant> {
         let class = self.furthest_over_share(|members| members.connections);
-        let members = &self.classes[class as usize];
-        let &(count, _, caller) = members.by_connections.last().expect("the listener is full");
+        let caller = self.caller_to_evict(class, now);
+        let count = self.classes[class as usize].callers[&caller].len();
         let mut first_spared = None;
         for _ in 0..count.min(IDLE_SEARCH) {
             let theirs = &self.classes[class as usize].callers[&caller];
@@ -169,6 +186,19 @@ impl<T> Places<T> {
         Ok(self.evict(first_spared.expect("a listed caller has a connection")))
     }
 
+    /// The caller that has the most connections. But an address whose connections are all young is
+    /// waited for only if it has half of the class, or two connections could hold up every newcomer.
+    fn caller_to_evict(&self, class: Class, now: Instant) -> Caller {
+        let members = &self.classes[class as usize];
+        let &(count, Reverse(position), largest) =
+            members.by_connections.last().expect("the listener is full");
+        let is_young = now < self.entries[&members.callers[&largest][&position]].opened + MIN_AGE;
+        if matches!(largest, Caller::Source(_)) && is_young && 2 * count < members.connections {
+            return *members.by_position.values().next().expect("the listener is full");
+        }
+        largest
+    }
+
     /// Frees the first place in a caller's order of eviction, if it has more than `most`.
     pub fn evict_beyond(
         &mut self,
@@ -181,11 +211,13 @@ impl<T> Places<T> {
         Some(self.evict(id))
     }
 
-    /// Frees the bytes of the connection that holds the most. Some connection must hold bytes.
+    /// Frees the largest connection of the caller that holds the most. Some connection must hold bytes.
     pub fn evict_for_bytes(&mut self) -> Evicted<T> {
         let class = self.furthest_over_share(|members| members.bytes);
-        let largest = self.classes[class as usize].by_bytes.last();
-        let &(_, Reverse(id)) = largest.expect("the budget is spent");
+        let members = &self.classes[class as usize];
+        let &(_, caller) = members.callers_by_bytes.last().expect("the budget is spent");
+        let largest = members.by_bytes.range(..=(caller, usize::MAX, Reverse(0))).next_back();
+        let &(_, _, Reverse(id)) = largest.expect("a listed caller holds bytes");
         self.evict(id)
     }
 
@@ -203,6 +235,7 @@ impl<T> Places<T> {
     fn insert(&mut self, id: Id, entry: Entry<T>) {
         let members = &mut self.classes[entry.class as usize];
         members.connections += 1;
+        members.by_position.insert(entry.position, entry.caller);
         members.edit(entry.caller, |theirs| _ = theirs.insert(entry.position, id));
         let bytes = entry.bytes;
         self.entries.insert(id, Entry { bytes: 0, ..entry });
@@ -213,8 +246,8 @@ impl<T> Places<T> {
         let entry = self.entries.remove(&id)?;
         let members = &mut self.classes[entry.class as usize];
         members.connections -= 1;
-        members.bytes -= entry.bytes;
-        members.by_bytes.remove(&(entry.bytes, Reverse(id)));
+        members.by_position.remove(&entry.position);
+        members.set_bytes(entry.caller, id, entry.bytes, 0);
         members.edit(entry.caller, |theirs| _ = theirs.remove(&entry.position));
         Some(entry)
     }
@@ -276,8 +309,24 @@ mod tests {
     }
 
     #[test]
+    fn a_few_young_connections_from_one_address_hold_up_no_newcomer() {
+        let mut places = Places::default();
+        let now = Instant::now();
+        let later = now + MIN_AGE;
+        for (opened, address) in [(now, 1), (now, 2), (now, 3), (later, 4), (later, 4)] {
+            let id = places.open(opened, address);
+            places.identify(id, Anonymous, Caller::at([192, 0, 2, address].into()));
+        }
+        let mut evict = |now| places.evict_for_place(now, |_| false, |_| false).map(|it| it.handle);
+        assert_eq!(evict(later), Ok(1));
+        assert!(evict(later).is_err());
+        assert_eq!(evict(later + MIN_AGE), Ok(4));
+    }
+
+    #[test]
     fn bytes_are_taken_from_the_largest_holder_of_the_class_furthest_over_its_share() {
-        let cases: [(&[Holder], u32); 3] = [
+        let cases: [(&[Holder], u32); 4] = [
+            (&[(Operator, 1, 25), (Operator, 2, 50), (Operator, 1, 25), (Operator, 1, 25)], 1),
             (&[(Registered, 1, 10), (Registered, 2, 30), (Anonymous, 3, 35)], 2),
             (&[(Established, 1, 70), (Anonymous, 2, 20)], 2),
             (&[(Established, 1, 90), (Anonymous, 2, 20), (Anonymous, 3, 0)], 1),

@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use tokio::{sync::Notify, task::JoinSet, time::Instant};
 
 use crate::{
-    Class, Place, Reason,
+    Caller, Class, Place, Reason,
     schedule::{Schedule, Usage},
 };
 
@@ -57,11 +57,13 @@ impl Runner {
     /// Runs `connection` until it ends or is evicted, and charges its time to `place`.
     pub fn spawn<T>(&mut self, place: Place, connection: impl Future<Output = T> + Send + 'static) {
         while self.tasks.try_join_next().is_some() {}
-        let (class, _) = place.time_share();
+        let (class, caller, weight) = place.time_share();
         let mut meter = Meter {
             shared: self.shared.clone(),
             place,
-            usage: Usage::new(class),
+            class,
+            caller,
+            usage: self.shared.schedule.lock().join(class, caller, weight),
             has_read: false,
             waiting_since: None,
             ran: Duration::ZERO,
@@ -90,6 +92,9 @@ async fn start_rounds(shared: Arc<Shared>) {
 struct Meter {
     shared: Arc<Shared>,
     place: Place,
+    /// Who pays for its time.
+    class: Class,
+    caller: Caller,
     usage: Usage,
     has_read: bool,
     waiting_since: Option<Instant>,
@@ -115,7 +120,7 @@ impl Meter {
         }
 
         let began = Instant::now();
-        let limit = turn_bytes(self.usage.class());
+        let limit = turn_bytes(self.class);
         let (polled, bytes_read) = with_read_limit(limit, || connection.poll(context));
         let took = began.elapsed();
         if bytes_read > 0 {
@@ -124,14 +129,17 @@ impl Meter {
         }
         signals.is_silent.store(!self.has_read, Relaxed);
 
-        let (class, weight) = self.place.time_share();
+        let (class, caller, weight) = self.place.time_share();
         if self.shared.schedule.lock().charge(&mut self.usage, took.as_nanos() as u64, weight) {
             self.shared.round_is_due.notify_one();
         }
         self.record(began, took);
-        if class != self.usage.class() {
+        if (class, caller) != (self.class, self.caller) {
             self.report();
-            self.usage = Usage::new(class);
+            let mut schedule = self.shared.schedule.lock();
+            schedule.leave(&mut self.usage);
+            self.usage = schedule.join(class, caller, weight);
+            (self.class, self.caller) = (class, caller);
         }
         polled.map(drop)
     }
@@ -153,7 +161,7 @@ impl Meter {
 
     fn report(&mut self) {
         let mut state = self.place.listener().0.state.lock();
-        let totals = &mut state.report.classes[self.usage.class() as usize];
+        let totals = &mut state.report.classes[self.class as usize];
         totals.ran += std::mem::take(&mut self.ran);
         totals.waited += std::mem::take(&mut self.waited);
     }
@@ -161,7 +169,7 @@ impl Meter {
 
 impl Drop for Meter {
     fn drop(&mut self) {
-        self.shared.schedule.lock().cancel(&mut self.usage);
+        self.shared.schedule.lock().leave(&mut self.usage);
         self.report();
     }
 }

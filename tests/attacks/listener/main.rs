@@ -5,8 +5,10 @@
 
 mod attacker;
 mod attacks;
+mod callers;
 mod honest;
 mod rekey;
+mod trusting;
 mod world;
 
 use std::time::Duration;

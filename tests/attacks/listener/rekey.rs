@@ -3,19 +3,17 @@
 use std::{io::Write, sync::Arc};
 
 use anyhow::{Result, ensure};
-use rustls::{
-    ClientConfig, ClientConnection, DigitallySignedStruct, Error, SignatureScheme,
-    client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier},
-    pki_types::{CertificateDer, ServerName, UnixTime},
-};
+use rustls::{ClientConfig, ClientConnection, pki_types::ServerName};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::TcpStream,
 };
 use tokio_rustls::TlsConnector;
 
+use crate::trusting::Trusting;
+
 /// rustls allows this many key updates between two records of data.
-const UPDATES_A_BYTE: usize = 31;
+pub const UPDATES_A_BYTE: usize = 31;
 /// About this many bytes of requests are prepared, and then sent together.
 const BYTES_A_WRITE: usize = 100;
 
@@ -60,43 +58,5 @@ pub async fn flood(address: &str, hello: &[u8], request: &[u8], on_begun: impl F
         // Unread replies would get the connection dropped.
         let _ = tcp.try_read(&mut [0; 16 << 10]);
         tokio::task::yield_now().await;
-    }
-}
-
-#[derive(Debug)]
-struct Trusting;
-
-impl ServerCertVerifier for Trusting {
-    fn verify_server_cert(
-        &self,
-        _: &CertificateDer,
-        _: &[CertificateDer],
-        _: &ServerName,
-        _: &[u8],
-        _: UnixTime,
-    ) -> Result<ServerCertVerified, Error> {
-        Ok(ServerCertVerified::assertion())
-    }
-
-    fn verify_tls12_signature(
-        &self,
-        _: &[u8],
-        _: &CertificateDer,
-        _: &DigitallySignedStruct,
-    ) -> Result<HandshakeSignatureValid, Error> {
-        Ok(HandshakeSignatureValid::assertion())
-    }
-
-    fn verify_tls13_signature(
-        &self,
-        _: &[u8],
-        _: &CertificateDer,
-        _: &DigitallySignedStruct,
-    ) -> Result<HandshakeSignatureValid, Error> {
-        Ok(HandshakeSignatureValid::assertion())
-    }
-
-    fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
-        vec![SignatureScheme::ED25519]
     }
 }

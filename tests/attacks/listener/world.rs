@@ -25,6 +25,7 @@ const SMALL_BUFFER_MIB: u64 = 16;
 const OTHER_GROWTH_MIB: u64 = 256;
 /// With this many descriptors, a node has about a thousand places, which a test can fill.
 const LIMIT_DESCRIPTORS: &str = r#"ulimit -n 4096 && exec "$0" "$@""#;
+const MANY_DESCRIPTORS: &str = r#"ulimit -n 20000 && exec "$0" "$@""#;
 
 pub struct World {
     pub fleet: Fleet,
@@ -72,14 +73,30 @@ pub fn account(party: u32) -> AccountId {
 
 impl World {
     pub async fn start() -> Self {
-        Self::start_with(false).await
+        Self::start_with(false, LIMIT_DESCRIPTORS, |_| {}).await
     }
 
     pub async fn with_small_budgets() -> Self {
-        Self::start_with(true).await
+        Self::start_with(true, LIMIT_DESCRIPTORS, |_| {}).await
     }
 
-    async fn start_with(has_small_budgets: bool) -> Self {
+    /// The hub and the ledger have one replica each, and all nodes have their default budgets and
+    /// 17,000 places. It needs a hard limit of 20,000 descriptors.
+    pub async fn with_many_places(epoch_ms: u64) -> Self {
+        let adjust = |plan: &mut Plan| {
+            plan.epoch_ms = epoch_ms;
+            plan.ledger.truncate(1);
+            plan.hubs[0].replicas.truncate(1);
+            plan.hub_tuning.remove("listener");
+        };
+        Self::start_with(false, MANY_DESCRIPTORS, adjust).await
+    }
+
+    async fn start_with(
+        has_small_budgets: bool,
+        wrapper: &str,
+        adjust: impl FnOnce(&mut Plan),
+    ) -> Self {
         // Each test tries to use up the machine, so they take turns.
         static TURNS: Mutex<()> = Mutex::const_new(());
         let turn = TURNS.lock().await;
@@ -109,10 +126,11 @@ impl World {
             let deposit = Amount(1 << 40);
             plan.hubs[0].accounts.push(GenesisAccount { owner, signer: owner, deposit, pairs: 10 });
         }
+        adjust(&mut plan);
 
         let program = env::var("METERLINE").unwrap_or(env!("CARGO_BIN_EXE_meterline").into());
         let mut launch = Launch::new("sh");
-        launch.leading_args = vec!["-c".into(), LIMIT_DESCRIPTORS.into(), program];
+        launch.leading_args = vec!["-c".into(), wrapper.into(), program];
         let folder = tempfile::tempdir().unwrap();
         let private = plan.hubs[0].replicas.iter().filter_map(|it| it.private.clone()).collect();
         let layout = plan.write(folder.path()).await.unwrap();
@@ -134,6 +152,11 @@ impl World {
             _ => DEFAULT_BUFFER_MIB,
         };
         budget_mib + OTHER_GROWTH_MIB
+    }
+
+    /// The first node of that kind.
+    pub fn target(&self, kind: Kind) -> Target {
+        self.targets(&[kind]).swap_remove(0)
     }
 
     pub fn targets(&self, kinds: &[Kind]) -> Vec<Target> {

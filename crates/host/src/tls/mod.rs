@@ -5,7 +5,7 @@ mod linux;
 mod pin;
 mod tcp;
 
-use std::{io, sync::Arc, time::Duration};
+use std::{io, net::IpAddr, sync::Arc, time::Duration};
 
 use async_trait::async_trait;
 use meterline_protocol::{PublicKey, SecretKey};
@@ -73,8 +73,10 @@ struct Door {
 impl Listener for Door {
     async fn accept(&mut self) -> Box<dyn Incoming> {
         loop {
-            match self.tcp.accept().await.and_then(|(tcp, _)| tcp.into_std()) {
-                Ok(tcp) => return Box::new(Caller { tcp, tls: self.tls.clone() }),
+            match self.tcp.accept().await.and_then(|(tcp, from)| Ok((tcp.into_std()?, from.ip()))) {
+                Ok((tcp, source)) => {
+                    return Box::new(Caller { tcp, source, tls: self.tls.clone() });
+                }
                 Err(error) => {
                     tracing::warn!(%error, "cannot accept a connection; is ulimit -n too low?");
                     tokio::time::sleep(Duration::from_millis(100)).await;
@@ -86,11 +88,16 @@ impl Listener for Door {
 
 struct Caller {
     tcp: std::net::TcpStream,
+    source: IpAddr,
     tls: TlsAcceptor,
 }
 
 #[async_trait]
 impl Incoming for Caller {
+    fn source(&self) -> Option<IpAddr> {
+        Some(self.source)
+    }
+
     async fn secure(self: Box<Self>) -> io::Result<(Stream, Option<PublicKey>)> {
         self.tcp.set_nodelay(true)?;
         // So that a caller whose machine vanished does not hold its place for ever.

@@ -22,6 +22,8 @@ use rustls::{
 /// What RFC 8410 puts before the 32 bytes of a public key, and of a private one.
 const PUBLIC_PREFIX: &[u8] = b"\x30\x2a\x30\x05\x06\x03\x2b\x65\x70\x03\x21\x00";
 const PRIVATE_PREFIX: &[u8] = b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x04\x22\x04\x20";
+/// Ours have about 300 bytes.
+const MAX_CERTIFICATE: usize = 4 << 10;
 
 static PROVIDER: LazyLock<Arc<CryptoProvider>> = LazyLock::new(|| {
     use aws_lc_rs::{cipher_suite::*, kx_group::X25519};
@@ -58,7 +60,11 @@ pub fn key_in(certificate: &CertificateDer<'_>) -> Option<PublicKey> {
 pub struct Pin(pub Option<PublicKey>);
 
 impl Pin {
-    fn check(&self, certificate: &CertificateDer<'_>) -> Result<(), Error> {
+    fn check(&self, certificate: &CertificateDer, others: &[CertificateDer]) -> Result<(), Error> {
+        // rustls keeps the whole chain for as long as the connection lives, and no budget counts it.
+        if !others.is_empty() || certificate.len() > MAX_CERTIFICATE {
+            return Err(Error::General("send one certificate, of at most 4 KiB".into()));
+        }
         match (key_in(certificate), self.0) {
             (None, _) => Err(Error::General("the certificate must hold an Ed25519 key".into())),
             (Some(held), Some(wanted)) if held != wanted => Err(Error::General(format!(
@@ -105,12 +111,12 @@ impl ServerCertVerifier for Pin {
     fn verify_server_cert(
         &self,
         certificate: &CertificateDer<'_>,
-        _: &[CertificateDer<'_>],
+        others: &[CertificateDer<'_>],
         _: &ServerName<'_>,
         _: &[u8],
         _: UnixTime,
     ) -> Result<ServerCertVerified, Error> {
-        self.check(certificate).map(|()| ServerCertVerified::assertion())
+        self.check(certificate, others).map(|()| ServerCertVerified::assertion())
     }
 
     check_handshake_signatures!();
@@ -120,10 +126,10 @@ impl ClientCertVerifier for Pin {
     fn verify_client_cert(
         &self,
         certificate: &CertificateDer<'_>,
-        _: &[CertificateDer<'_>],
+        others: &[CertificateDer<'_>],
         _: UnixTime,
     ) -> Result<ClientCertVerified, Error> {
-        self.check(certificate).map(|()| ClientCertVerified::assertion())
+        self.check(certificate, others).map(|()| ClientCertVerified::assertion())
     }
 
     fn client_auth_mandatory(&self) -> bool {
