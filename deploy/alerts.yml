@@ -6,7 +6,9 @@ groups:
       - alert: GroupNotServing
         expr: |
           max by (group) (up{job="meterline"})
-            unless on (group) (max by (group) (meterline_serving or meterline_validator_healthy) == 1)
+            unless on (group) (
+              max by (group) (meterline_serving or meterline_validator_healthy or meterline_relay_healthy) == 1
+            )
         for: 30s
         labels: { severity: page }
         annotations:

@@ -141,3 +141,9 @@ def test_a_node_says_why_it_is_not_ready_and_counts_what_it_answers(dev):
 
     exported = {name for name, *_ in [*sheets[0], *scrape(ledger), *scrape(validator), *scrape(relay)]}
     assert set(re.findall(r"meterline_\w+", (ROOT / "deploy/alerts.yml").read_text())) <= exported
+
+    # `GroupNotServing` pages for a group unless one of these is 1 at one of its nodes.
+    rule = (ROOT / "deploy/alerts.yml").read_text().split("alert: GroupNotServing")[1].split("for:")[0]
+    signs = re.findall(r"meterline_\w+", rule)
+    for url in hub[0], ledger, validator, relay:
+        until(lambda url=url: any(scrape(url).get((sign,)) == 1 for sign in signs), f"a sign of health at {url}")

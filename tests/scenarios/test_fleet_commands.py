@@ -1,26 +1,39 @@
 """The commands that change a fleet list the keys that the operator means."""
 
-import pytest
+import tomllib
+
 from borsh import a
 
 from callers import Ledger
 from fleet import require, until, within
 
 
+def change(fleet, line):
+    """Runs a command on a fleet file that lacks the first nodes' keys, and adds them if it asks for one."""
+    fleet.write_file()
+    said = fleet.run(line)
+    if said.code != 0 and "`key`" in said.err:
+        written = tomllib.loads((fleet.folder / "out/fleet.toml").read_text())
+        for role in "validators", "relays":
+            for site, named in zip(getattr(fleet, role), written[role], strict=False):
+                site.setdefault("key", named["key"])
+        fleet.write_file()
+        said = fleet.run(line)
+    return said
+
+
 def add_hub(fleet):
     """Follows "Adding a hub". Returns what `add-hub` said, having started the hub if it succeeded."""
     fleet.plan_hub(1, has_owner=True)
-    fleet.write_file()
     fleet.new_key("hot")
-    said = fleet.run("fleet add-hub fleet.toml more --key hot.key --admin out/cold-keys/admin.key")
+    said = change(fleet, "fleet add-hub fleet.toml more --key hot.key --admin out/cold-keys/admin.key")
     if said.code == 0:
         fleet.start_folders(said.out.split())
     return said
 
 
 def set_relays(fleet, folder):
-    fleet.write_file()
-    return fleet.run(f"fleet set-relays fleet.toml {folder} {fleet.as_owner()}")
+    return change(fleet, f"fleet set-relays fleet.toml {folder} {fleet.as_owner()}")
 
 
 def public(fleet, file):
@@ -31,7 +44,6 @@ def listed(fleet, hub, role):
     return [it["key"] for it in fleet.status()["hubs"][hub][role]]
 
 
-@pytest.mark.xfail(reason="known bug: journal/bug-o1-stolen-validators-seated.md")
 def test_add_hub_does_not_seat_stolen_validator_keys(fleet, trigger):
     """Trigger: a thief has registered the keys of validators 0 and 1 at the addresses of 2 and 3.
 
@@ -51,14 +63,11 @@ def test_add_hub_does_not_seat_stolen_validator_keys(fleet, trigger):
             fleet.do(f"fleet add-validator fleet.toml more --index {index} --key new-{index}.key").split()
         )
     said = add_hub(fleet)
-    if said.code != 0:
-        assert trigger, said
-        return
+    assert said.code == 0, said
     assert not set(listed(fleet, 1, "validators")) & set(stolen)
     assert within(20, lambda: fleet.status()["hubs"][1]["newest"]), "the new hub has no root"
 
 
-@pytest.mark.xfail(reason="known bug: journal/bug-o2-relay-of-another-owner.md")
 def test_set_relays_does_not_list_another_owners_key(fleet, trigger):
     """Trigger: hub 1's owner has listed a key of its own, for its own hub, at the address of hub 0's relay."""
     fleet.launch(hubs=2, relays=1)
@@ -69,10 +78,9 @@ def test_set_relays_does_not_list_another_owners_key(fleet, trigger):
     fleet.relays.append(fleet.site("address"))
     said = set_relays(fleet, "more")
     keys = listed(fleet, 0, "relays")
-    assert ours in keys and theirs not in keys, said
+    assert said.code == 0 and ours in keys and theirs not in keys, said
 
 
-@pytest.mark.xfail(reason="known bug: journal/bug-o3-relay-key-comes-back.md")
 def test_set_relays_does_not_list_a_key_again_that_was_taken_off(fleet, trigger):
     """Trigger: the rebuilt relay is listed with the document's command, which names the same folder as before."""
     fleet.launch()
@@ -87,7 +95,6 @@ def test_set_relays_does_not_list_a_key_again_that_was_taken_off(fleet, trigger)
     assert stolen not in listed(fleet, 0, "relays"), said
 
 
-@pytest.mark.xfail(reason="known bug: journal/bug-o6-new-hub-without-relays.md")
 def test_a_hub_that_is_added_after_a_freeze_gets_the_relays(fleet, trigger):
     """Trigger: the only other hub was frozen first, as "Never restore a hub" says."""
     fleet.launch(relays=2)
@@ -97,7 +104,6 @@ def test_a_hub_that_is_added_after_a_freeze_gets_the_relays(fleet, trigger):
     assert said.code == 0 and len(listed(fleet, 1, "relays")) == 2, said
 
 
-@pytest.mark.xfail(reason="known bug: journal/bug-o14-set-relays-half-done.md")
 def test_set_relays_changes_all_the_hubs_that_it_names_or_none(fleet, trigger):
     """Trigger: each hub has an owner of its own, as `fleet write` makes them."""
     fleet.launch(hubs=2, one_owner=not trigger)

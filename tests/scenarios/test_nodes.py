@@ -114,7 +114,6 @@ def test_a_validator_that_no_hub_reaches_is_not_ready(fleet, trigger):
     assert within(20, lambda: epoch() > before), "no root was posted in 20 s"
 
 
-@pytest.mark.xfail(reason="known bug: journal/bug-o7-dev-after-a-freeze.md")
 def test_dev_starts_again_after_a_freeze(fleet, trigger):
     """Trigger: hub 1 was frozen with nothing in its pool."""
     fleet.network = ".meterline/network.toml"

@@ -2,10 +2,10 @@
 
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use clap::Subcommand;
 use meterline_client::{Client, Network};
-use meterline_cluster::{Group, NodeId, Plan};
+use meterline_cluster::{FleetFile, Group, NodeId, Plan, RelaySite};
 use meterline_host::keyfile;
 use meterline_protocol::{
     Amount, HubId, PublicKey, SecretKey,
@@ -36,7 +36,7 @@ pub enum Command {
         #[arg(long, value_name = "FILE")]
         key: PathBuf,
     },
-    /// Make folders for the file's new relays, and list exactly the file's relays for some hubs
+    /// Make keys and folders for the file's relays that have no `key`, and list exactly the file's relays for some hubs
     SetRelays {
         file: PathBuf,
         folder: PathBuf,
@@ -68,11 +68,7 @@ pub struct AddHub {
 impl Command {
     pub async fn run(self, network: &Whereabouts) -> Result<()> {
         let (nodes, folder) = match self {
-            Self::Write { file, folder } => {
-                let layout = Plan::read(&file)?.write(&folder).await?;
-                eprintln!("Any keys in {} belong on no node.", folder.join("cold-keys").display());
-                (layout.nodes, folder)
-            }
+            Self::Write { file, folder } => (write(&file, &folder).await?, folder),
             Self::AddHub(args) => {
                 let plan = Plan::read(&args.file)?;
                 let key = keyfile::read(&args.key)?;
@@ -82,18 +78,42 @@ impl Command {
             }
             Self::AddValidator { file, folder, index, key } => {
                 let node = NodeId { group: Group::Validators, replica: index };
-                add_validator(&Plan::read(&file)?, node, &key, &network.read()?, &folder).await?;
+                add_validator(&file, node, &key, &network.read()?, &folder).await?;
                 (vec![node], folder)
             }
             Self::SetRelays { file, folder, hubs, key } => {
                 let owner = keyfile::read(&key)?;
-                let plan = Plan::read(&file)?;
-                (set_relays(&plan, &hubs, &owner, &network.read()?, &folder).await?, folder)
+                return set_relays(&file, &hubs, &owner, &network.read()?, &folder).await;
             }
         };
         nodes.iter().for_each(|node| println!("{}", folder.join(node.to_string()).display()));
         Ok(())
     }
+}
+
+async fn write(file: &Path, folder: &Path) -> Result<Vec<NodeId>> {
+    let (plan, mut text) = (Plan::read(file)?, FleetFile::read(file)?);
+    let copy = folder.join("fleet.toml");
+    ensure!(
+        !copy.exists()
+            || folder.join("network.toml").exists()
+            || copy.canonicalize()? == file.canonicalize()?,
+        "{} would be overwritten: choose another folder",
+        copy.display()
+    );
+    let layout = plan.write(folder).await?;
+    for (node, validator) in
+        Group::Validators.nodes(layout.validators.len()).zip(&layout.validators)
+    {
+        text.name(node, validator.key);
+    }
+    for (node, relay) in Group::Relays.nodes(layout.relays.len()).zip(&layout.relays) {
+        text.name(node, relay.key);
+    }
+    text.write(&copy)?;
+    eprintln!("Keep {}, which names the new keys, and use it for every change.", copy.display());
+    eprintln!("Any keys in {} belong on no node.", folder.join("cold-keys").display());
+    Ok(layout.nodes)
 }
 
 /// The last hub of a plan, with the keys that admitting it takes.
@@ -126,10 +146,8 @@ impl NewHub<'_> {
                     !hubs.iter().any(is_taken),
                     "the file's last hub is admitted already: add the new [[hub]] after it"
                 );
-                let validators = validator_keys(plan, &hubs)?;
-                let relays =
-                    plan.relays.iter().filter_map(|site| listed_relay(&site.address, &hubs));
-                let relays = Vec::from_iter(relays);
+                let validators = plan.validators.iter().map(|it| named(it.key, &it.hubs));
+                let (validators, relays) = (validators.collect::<Result<Vec<_>>>()?, relays(plan)?);
                 let admission = plan.admission(hub, key.public(), owner, &validators, &relays);
                 match ledger.submit(&admin, Action::AdmitHub(admission)).await?.outcome {
                     Ok(Effect::HubAdmitted { hub }) => hub,
@@ -149,73 +167,87 @@ impl NewHub<'_> {
     }
 }
 
-/// The keys of the plan's validators. One that the plan does not name is found by its address
-/// among the validators of the newest hubs.
-fn validator_keys(plan: &Plan, hubs: &[HubInfo]) -> Result<Vec<PublicKey>> {
-    let mut keys = Vec::new();
-    for site in &plan.validators {
-        let mut known = hubs.iter().rev().flat_map(|hub| &hub.validators);
-        let found = known.find(|validator| validator.address == site.hubs).map(|it| it.key);
-        let unknown = || format!("no hub uses the validator at {}: give its `key`", site.hubs);
-        keys.push(site.key.or(found).with_context(unknown)?);
-    }
-    Ok(keys)
+/// A node is never looked up by its address, which anyone can claim on the ledger.
+fn named(key: Option<PublicKey>, address: &str) -> Result<PublicKey> {
+    key.with_context(|| {
+        format!(
+            "give the line for {address} its `key`, as in the fleet.toml that `fleet write` made"
+        )
+    })
 }
 
-/// The relay that the newest live hub lists at `address`.
-fn listed_relay(address: &str, hubs: &[HubInfo]) -> Option<RelayInfo> {
-    let live = hubs.iter().rev().filter(|hub| hub.frozen.is_none());
-    live.flat_map(|hub| &hub.relays).find(|relay| relay.address == address).cloned()
+fn relays(plan: &Plan) -> Result<Vec<RelayInfo>> {
+    let info = |site: &RelaySite| {
+        Ok(RelayInfo { key: named(site.key, &site.address)?, address: site.address.clone() })
+    };
+    plan.relays.iter().map(info).collect()
 }
 
-/// Returns the relays that no hub listed yet. This can be repeated until it succeeds, since a
-/// relay whose folder exists keeps the key that is in it.
+fn record(file: &Path, node: NodeId, key: PublicKey) -> Result<()> {
+    let mut text = FleetFile::read(file)?;
+    text.name(node, key);
+    text.write(file)
+}
+
+/// This can be repeated until it succeeds, since each new key is in the file before it is listed.
 async fn set_relays(
-    plan: &Plan,
+    file: &Path,
     hubs: &[HubId],
     owner: &SecretKey,
     network: &Network,
     folder: &Path,
-) -> Result<Vec<NodeId>> {
+) -> Result<()> {
+    let plan = Plan::read(file)?;
     let client = Client::connect(network);
-    let known = client.ledger().hubs().await?;
-    let mut relays = Vec::new();
-    let mut new_nodes = Vec::new();
-    for (node, site) in Group::Relays.nodes(plan.relays.len()).zip(&plan.relays) {
-        if let Some(relay) = listed_relay(&site.address, &known) {
-            relays.push(relay);
-            continue;
-        }
-        let key_file = folder.join(node.to_string()).join("relay.key");
-        if !key_file.exists() {
-            plan.write_relay(node, &keyfile::generate(), network, folder)?;
-        }
-        // The folder may be that of a relay which was taken off the list because its key was stolen.
+    let mut listed = Vec::new();
+    for &hub in hubs {
+        let info = client.hub(hub).await?;
         ensure!(
-            plan.is_folder_of_relay(node, folder)?,
-            "{} holds another relay's key: give a new folder for the relay at {}",
-            key_file.display(),
-            site.address
+            info.owner == owner.public(),
+            "this is not the key of hub {hub}'s owner: run the command once for each owner"
         );
-        let key = keyfile::read(&key_file)?.public();
-        relays.push(RelayInfo { key, address: site.address.clone() });
-        new_nodes.push(node);
+        ensure!(info.frozen.is_none(), "hub {hub} is frozen: leave it out");
+        listed.extend(info.relays);
     }
+    let lines = Group::Relays.nodes(plan.relays.len()).zip(&plan.relays);
+    let new = Vec::from_iter(lines.filter(|(_, site)| site.key.is_none()));
+    for (node, RelaySite { address, .. }) in &new {
+        if let Some(RelayInfo { key, .. }) = listed.iter().find(|it| it.address == *address) {
+            bail!(
+                "the relay at {address} is listed with {key}: give its line that `key`, or first take it off the list"
+            );
+        }
+        // It may be that of a relay which was taken off the list because its key was stolen.
+        let place = folder.join(node.to_string());
+        ensure!(
+            !place.exists(),
+            "{} holds another relay's key: give a new folder for the relay at {address}",
+            place.display()
+        );
+    }
+    for (node, _) in new {
+        let key = keyfile::generate();
+        plan.write_relay(node, Some(&key), network, folder)?;
+        record(file, node, key.public())?;
+        println!("{}", folder.join(node.to_string()).display());
+    }
+    let relays = relays(&Plan::read(file)?)?;
     for &hub in hubs {
         let action = Action::SetHubRelays { hub, relays: relays.clone() };
         let listed = client.ledger().execute(owner, action).await;
         listed.with_context(|| format!("cannot list the relays for hub {hub}"))?;
     }
-    Ok(new_nodes)
+    Ok(())
 }
 
 async fn add_validator(
-    plan: &Plan,
+    file: &Path,
     node: NodeId,
     key: &Path,
     network: &Network,
     folder: &Path,
 ) -> Result<()> {
+    let plan = Plan::read(file)?;
     let site = plan.validators.get(usize::from(node.replica));
     let site = site.with_context(|| format!("the file has no {node}: add it to `validators`"))?;
     let key = keyfile::read(key)?;
@@ -223,6 +255,9 @@ async fn add_validator(
         site.key.is_none_or(|listed| listed == key.public()),
         "the file lists another key for {node}"
     );
+    if site.key.is_none() {
+        record(file, node, key.public())?;
+    }
     let action = Action::RegisterValidator {
         address: site.hubs.clone(),
         proof_address: site.proofs.clone(),

@@ -202,6 +202,11 @@ fn a_hub_joins_a_running_fleet_and_takes_a_payment() {
     list_hubs(1);
     assert!(ask(add).unwrap_err().contains("admitted already"));
     list_hubs(2);
+    assert!(ask(add).unwrap_err().contains("its `key`"));
+    let new_hub = fs::read_to_string(folder.join("f")).unwrap();
+    let new_hub = &new_hub[new_hub.rfind("[[hub]]").unwrap()..];
+    let with_keys = fs::read_to_string(folder.join("fleet.toml")).unwrap();
+    fs::write(folder.join("f"), with_keys + new_hub).unwrap();
     assert!(ask("fleet add-hub f . --key hub --admin payer").unwrap_err().contains("admin key"));
     assert_eq!(ask(add).unwrap(), "./hub1-0\n");
     let _newcomer = start(folder, "hub1-0");
@@ -243,6 +248,8 @@ async fn relays_come_and_go_and_a_running_provider_follows() {
     // The old relay's key may be stolen, so the new one must not inherit it.
     assert!(set_relays(".").unwrap_err().contains("another relay's"));
     assert_eq!(set_relays("more").unwrap(), "more/relay-0\n");
+    // The file now names the new key, so a repeat changes nothing.
+    assert_eq!(set_relays("more").unwrap(), "");
     let http = &plan.relays[2].address;
     let mut relay = meterline(folder, &format!("relay run more/relay-0/node.toml --http {http}"));
     let _relay = Running(relay.stderr(Stdio::null()).spawn().unwrap());

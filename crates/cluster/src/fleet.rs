@@ -6,7 +6,7 @@ use anyhow::{Context, Result, bail};
 use futures_util::{StreamExt, stream::FuturesUnordered};
 use meterline_client::{Client, Ledger, Network, Route, ledger};
 use meterline_host::{Os, Tls};
-use meterline_protocol::HubId;
+use meterline_protocol::{HubId, ledger::HubInfo};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::{Group, Launch, Layout, Node, NodeId};
@@ -122,6 +122,12 @@ impl Fleet {
         Ok(self.node(leader.with_context(|| format!("{group} has no leader after {ELECTION:?}"))?))
     }
 
+    /// This fleet's hubs, as the ledger has them.
+    async fn hubs(&self) -> Option<impl Iterator<Item = HubInfo>> {
+        let all = timeout(ANSWER, self.client.ledger().hubs()).await.ok()?.ok()?;
+        Some(all.into_iter().take(self.routes.len()))
+    }
+
     async fn standing(&self, NodeId { group, replica }: NodeId) -> Option<Standing> {
         let (leader, serving) = match group {
             Group::Ledger => {
@@ -132,10 +138,10 @@ impl Fleet {
                 (status.leader, status.serving)
             }
             Group::Validators => {
-                // A validator serves once it holds the newest root of every hub.
+                // A validator serves once it holds the newest root of every hub that has money left.
                 let validator = &self.layout.validators[usize::from(replica)];
-                for route in &self.routes {
-                    let status = self.client.validator_status(validator, route.hub());
+                for hub in self.hubs().await?.filter(|hub| !hub.has_paid_out()) {
+                    let status = self.client.validator_status(validator, hub.id);
                     let status = timeout(ANSWER, status).await.ok()?.ok()?;
                     if status.held < status.newest {
                         return Some(Standing { leading: false, serving: false });
@@ -144,13 +150,10 @@ impl Fleet {
                 (None, true)
             }
             Group::Relays => {
-                // A relay serves once it reaches every hub.
+                // A relay serves once it reaches every hub that is not frozen.
                 let relay = &self.layout.relays[usize::from(replica)];
-                for route in &self.routes {
-                    timeout(ANSWER, self.client.check_relay(relay, route.hub()))
-                        .await
-                        .ok()?
-                        .ok()?;
+                for hub in self.hubs().await?.filter(|hub| hub.frozen.is_none()) {
+                    timeout(ANSWER, self.client.check_relay(relay, hub.id)).await.ok()?.ok()?;
                 }
                 (None, true)
             }

@@ -32,9 +32,9 @@ pub struct Founding {
     pub genesis: Genesis,
     plan: Plan,
     groups: BTreeMap<Group, ReplicaGroup>,
-    /// The validators' keys. One is `None` if its operator holds it.
+    /// The validators' and the relays' keys. One is `None` if its operator holds it.
     validator_keys: Vec<Option<SecretKey>>,
-    relay_keys: Vec<SecretKey>,
+    relay_keys: Vec<Option<SecretKey>>,
     /// The admin's and owners' keys that were made here, by name.
     cold_keys: Vec<(String, SecretKey)>,
 }
@@ -106,8 +106,11 @@ impl Plan {
         let mut relays = Vec::new();
         for (node, site) in Group::Relays.nodes(self.relays.len()).zip(&self.relays) {
             let made = key(&node.to_string());
-            relays.push(RelayInfo { key: made.public(), address: site.address.clone() });
-            relay_keys.push(made);
+            relays.push(RelayInfo {
+                key: site.key.unwrap_or(made.public()),
+                address: site.address.clone(),
+            });
+            relay_keys.push(site.key.is_none().then_some(made));
         }
 
         let mut groups = BTreeMap::new();
@@ -213,18 +216,20 @@ impl Plan {
         write_synced(&folder.join(CONFIG), toml::to_string_pretty(&config)?.as_bytes())
     }
 
+    /// Writes a relay's folder. Without `key`, its operator must put `relay.key` there.
     pub fn write_relay(
         &self,
         node: NodeId,
-        key: &SecretKey,
+        key: Option<&SecretKey>,
         network: &Network,
         parent: &Path,
     ) -> Result<()> {
         let site = &self.relays[usize::from(node.replica)];
         let folder = parent.join(node.to_string());
         fs::create_dir_all(folder.join(DATA))?;
-        write_synced(&folder.join(RELAY_ADDRESS), site.address.as_bytes())?;
-        keyfile::write(&folder.join("relay.key"), key)?;
+        if let Some(key) = key {
+            keyfile::write(&folder.join("relay.key"), key)?;
+        }
         let mut config = toml! {
             folder = DATA
             key_file = "relay.key"
@@ -240,13 +245,6 @@ impl Plan {
         config.insert("private_addresses".into(), private_addresses.into());
         merge(&mut config, &self.relay_tuning);
         write_synced(&folder.join(CONFIG), toml::to_string_pretty(&config)?.as_bytes())
-    }
-
-    /// Whether the folder of this name was made for the relay that the plan now has in that place.
-    pub fn is_folder_of_relay(&self, node: NodeId, parent: &Path) -> Result<bool> {
-        let file = parent.join(node.to_string()).join(RELAY_ADDRESS);
-        let address = fs::read_to_string(&file).with_context(|| file.display().to_string())?;
-        Ok(address == self.relays[usize::from(node.replica)].address)
     }
 
     async fn write_replica(
@@ -312,9 +310,6 @@ impl Plan {
     }
 }
 
-/// The file that says which public address a relay's folder was made for.
-const RELAY_ADDRESS: &str = "address";
-
 /// What a node binds to in order to be reached at `address`.
 fn bound(host: Option<IpAddr>, address: &str) -> Result<String> {
     let Some(host) = host else { return Ok(address.into()) };
@@ -336,7 +331,7 @@ impl Founding {
             }
             if node.group == Group::Relays {
                 let key = self.relay_keys.get(index).with_context(unknown)?;
-                self.plan.write_relay(node, key, &self.network, folder)?;
+                self.plan.write_relay(node, key.as_ref(), &self.network, folder)?;
                 continue;
             }
             let replicas = self.groups.get(&node.group).filter(|it| index < it.members.len());
@@ -357,7 +352,7 @@ pub async fn found(data: &Path, config: &meterline_replica::Config) -> Result<()
 }
 
 /// A node that loses power just after it was laid out must still find its files.
-fn write_synced(path: &Path, bytes: &[u8]) -> Result<()> {
+pub(crate) fn write_synced(path: &Path, bytes: &[u8]) -> Result<()> {
     let written = fs::write(path, bytes).and_then(|()| fs::File::open(path)?.sync_all());
     written.with_context(|| format!("cannot write {}", path.display()))
 }

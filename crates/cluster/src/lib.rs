@@ -12,12 +12,14 @@
 //! ```
 
 mod fleet;
+mod fleet_file;
 mod founding;
 mod layout;
 mod node;
 mod plan;
 
 pub use fleet::Fleet;
+pub use fleet_file::FleetFile;
 pub use founding::{Founding, found};
 pub use layout::{Group, Layout, NodeId};
 pub use node::{Launch, Node};

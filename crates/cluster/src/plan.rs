@@ -118,11 +118,13 @@ pub struct ValidatorSite {
     pub store: Option<String>,
 }
 
-/// Where one relay accepts providers, as `host:port`.
 #[derive(Clone, Debug, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct RelaySite {
+    /// Where it accepts providers, as `host:port`.
     pub address: String,
+    /// The public half of its key. By default, one is made.
+    pub key: Option<PublicKey>,
 }
 
 impl HubPlan {
@@ -200,7 +202,7 @@ impl Plan {
     pub fn add_local_relays(&mut self, count: usize) -> Result<()> {
         for _ in 0..count {
             let address = free_addresses().next().context("there is no free port on loopback")?;
-            self.relays.push(RelaySite { address });
+            self.relays.push(RelaySite { address, key: None });
         }
         Ok(())
     }

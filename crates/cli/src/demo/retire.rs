@@ -81,7 +81,11 @@ async fn admit(plan: &Plan, layout: &Layout) -> Result<Fleet> {
     let mut grown = layout.clone();
     grown.hubs.push((key.public(), plan.hubs[1].addresses()));
     let admin = keyfile::read(&layout.admin_key_file())?;
-    let new_hub = NewHub { plan, key, admin, fee_money: Amount(100_000_000) };
+    let mut plan = plan.clone();
+    for (site, validator) in plan.validators.iter_mut().zip(&layout.validators) {
+        site.key = Some(validator.key);
+    }
+    let new_hub = NewHub { plan: &plan, key, admin, fee_money: Amount(100_000_000) };
     grown.nodes = new_hub.add(&layout.network, &layout.folder).await?;
     let replicas = Fleet::start(grown, Launch::this_program()?).await?;
     seen(format!("hub {NEW} is admitted, and the same four validators certify its first root"));
