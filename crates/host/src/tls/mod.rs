@@ -2,6 +2,7 @@
 
 #[cfg(target_os = "linux")]
 mod linux;
+mod names;
 mod pin;
 mod tcp;
 

@@ -5,17 +5,23 @@ use std::{
     net::SocketAddr,
     pin::Pin,
     task::{Context, Poll},
+    time::Duration,
 };
 
 use tokio::{
     io::{AsyncRead, AsyncWrite, ReadBuf},
     net::{TcpListener, TcpSocket, TcpStream},
+    task::JoinSet,
+    time::sleep,
 };
 
+use super::names::NAMES;
 use crate::turn;
 
 /// After a failover, thousands of clients arrive at once.
 const BACKLOG: u32 = 16_384;
+/// If one of a name's addresses is silent for this long, the next is tried beside it (RFC 8305).
+const NEXT_ADDRESS_AFTER: Duration = Duration::from_millis(250);
 
 pub async fn bind(address: &str) -> io::Result<TcpListener> {
     let address = tokio::net::lookup_host(address).await?.next();
@@ -35,14 +41,30 @@ pub fn reserve(address: SocketAddr) -> io::Result<TcpSocket> {
 }
 
 pub async fn connect(address: &str) -> io::Result<TcpStream> {
+    match address.parse() {
+        Ok(address) => connect_to(address).await,
+        Err(_) => connect_to_any(NAMES.addresses(address).await?).await,
+    }
+}
+
+async fn connect_to(address: SocketAddr) -> io::Result<TcpStream> {
+    socket(address)?.connect(address).await
+}
+
+async fn connect_to_any(addresses: Vec<SocketAddr>) -> io::Result<TcpStream> {
     let mut failure = io::ErrorKind::AddrNotAvailable.into();
-    for address in tokio::net::lookup_host(address).await? {
-        match async { socket(address)?.connect(address).await }.await {
-            Ok(tcp) => return Ok(tcp),
-            Err(error) => failure = error,
+    let (mut untried, mut tries) = (addresses.into_iter(), JoinSet::new());
+    loop {
+        tries.extend(untried.next().map(connect_to));
+        tokio::select! {
+            ended = tries.join_next() => match ended.transpose()? {
+                Some(Ok(tcp)) => return Ok(tcp),
+                Some(Err(error)) => failure = error,
+                None => return Err(failure),
+            },
+            () = sleep(NEXT_ADDRESS_AFTER), if untried.len() > 0 => {}
         }
     }
-    Err(failure)
 }
 
 fn socket(address: SocketAddr) -> io::Result<TcpSocket> {
@@ -103,5 +125,24 @@ impl AsyncWrite for Tcp {
 
     fn poll_shutdown(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
         Pin::new(&mut self.0).poll_shutdown(cx)
+    }
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use tokio::time::timeout;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_silent_address_does_not_hide_the_next() {
+        let listen =
+            |backlog| reserve(([127, 0, 0, 1], 0).into()).unwrap().listen(backlog).unwrap();
+        let listeners = [listen(0), listen(8)];
+        let [silent, sound] = listeners.each_ref().map(|it| it.local_addr().unwrap());
+        // Linux drops further connections to a listener whose queue is full.
+        let _queued = connect_to(silent).await.unwrap();
+        let connected = timeout(Duration::from_secs(30), connect_to_any(vec![silent, sound])).await;
+        assert_eq!(connected.unwrap().unwrap().peer_addr().unwrap(), sound);
     }
 }
