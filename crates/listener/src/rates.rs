@@ -20,13 +20,13 @@ use tokio::time::Instant;
 
 /// How often rates are updated.
 pub const PERIOD: Duration = Duration::from_secs(1);
-/// A rate is an exponentially weighted moving average. It rises over about this many periods, and
-/// falls over that many.
-const RISING_PERIODS: u64 = 2;
-const FALLING_PERIODS: u64 = 16;
-/// Rates are stored in units of one voucher in this many periods. A provider that was paid once
+/// A rate is the larger of two exponentially weighted moving averages, over about these many periods.
+/// So it rises soon and outlasts a pause. Each average adds up, over all providers, to no more than
+/// the hub has served, so names that take turns earn at most twice its capacity together.
+const AVERAGED_PERIODS: [u64; 2] = [2, 16];
+/// Averages are stored in units of one voucher in this many periods. A provider that was paid once
 /// therefore stays established for over a minute.
-const SCALE: u64 = 4096;
+const SCALE: u64 = 32_768;
 /// How many vouchers any established provider may send in a period, beyond twice its rate.
 const BURST: u64 = 16;
 const PERIOD_NS: u64 = PERIOD.as_nanos() as u64;
@@ -46,7 +46,7 @@ pub struct Rates {
 struct Rate {
     served_this_period: AtomicU32,
     served_last_period: AtomicU32,
-    scaled_average: AtomicU64,
+    scaled_averages: [AtomicU64; 2],
     /// Whether the operator has fixed its rate, which is then `weight`.
     has_rule: AtomicBool,
     weight: AtomicU32,
@@ -219,8 +219,8 @@ impl Rates {
     /// Raises to the value in `page` each rate that is below it.
     pub fn raise(&self, page: &RatesPage) {
         for &(provider, earned) in &page.rates {
-            if let Some(rate) = self.get(provider) {
-                rate.set_earned(earned.max(rate.earned()));
+            if let Some(rate) = self.get(provider).filter(|rate| rate.earned() < earned) {
+                rate.set_earned(earned);
             }
         }
     }
@@ -245,22 +245,21 @@ impl Rate {
     }
 
     fn earned(&self) -> u32 {
-        self.scaled_average.load(Relaxed).div_ceil(SCALE) as u32
+        let [short, long] = self.scaled_averages.each_ref().map(|average| average.load(Relaxed));
+        short.max(long).div_ceil(SCALE) as u32
     }
 
     fn set_earned(&self, per_second: u32) {
-        self.scaled_average.store(u64::from(per_second) * SCALE, Relaxed);
+        for average in &self.scaled_averages {
+            average.store(u64::from(per_second) * SCALE, Relaxed);
+        }
     }
 
     fn average_in(&self, served: u32) {
-        let served = u64::from(served) * SCALE;
-        let average = self.scaled_average.load(Relaxed);
-        let average = if served > average {
-            average + (served - average) / RISING_PERIODS
-        } else {
-            average - (average - served).div_ceil(FALLING_PERIODS)
-        };
-        self.scaled_average.store(average, Relaxed);
+        for (average, periods) in self.scaled_averages.iter().zip(AVERAGED_PERIODS) {
+            let sum = average.load(Relaxed) * (periods - 1) + u64::from(served) * SCALE;
+            average.store(sum / periods, Relaxed);
+        }
     }
 
     fn set_rule(&self, rule: Option<&ProviderRule>) {
@@ -329,6 +328,19 @@ mod tests {
             assert_eq!(rates.per_second(PROVIDER), expected, "{stretches:?}");
             let allowed = if expected == 0 { 0 } else { 2 * u64::from(expected) + BURST };
             assert_eq!(allowance(&rates), allowed);
+        }
+    }
+
+    #[test]
+    fn names_that_take_turns_earn_at_most_twice_what_was_served() {
+        const NAMES: u32 = 64;
+        const SERVED: u32 = 10_000;
+        let rates = rates_for(NAMES as usize);
+        for period in 0..3 * NAMES {
+            (0..SERVED).for_each(|_| rates.count_served(ProviderId(period % NAMES)));
+            rates.end_period();
+            // Each rate is rounded up.
+            assert!(rates.total() <= u64::from(2 * SERVED + NAMES), "{}", rates.total());
         }
     }
 
