@@ -33,6 +33,14 @@ class Group:
     relays: list = field(default_factory=list)
     admitted_addresses: list = field(default_factory=list)  # of the ledger's listener for hubs and validators
     kept: dict = field(default_factory=lambda: defaultdict(dict))  # each receipt, by (index, provider) and by total
+    voids: int = 0  # the most that the hub has told any of our connections of
+    attempts: set = field(default_factory=set)  # all that have been sent
+
+    def stamp(self, submission):
+        """A copy to send now."""
+        is_repeat = submission["attempt"] in self.attempts
+        self.attempts.add(submission["attempt"])
+        return {**submission, "voids": self.voids, "is_repeat": is_repeat}
 
     def keep(self, submissions, reply):
         answered = [each for each in zip(submissions, reply["answers"]) if each[1]["is"] == "Receipted"]
@@ -101,13 +109,15 @@ class Validator:
                     return (await connection.receive()).get("value")
 
 
-async def hear(connection):
+async def hear(connection, hub=None):
     while True:
         async with asyncio.timeout(SILENCE_S):
             reply = await connection.receive()
         if reply["is"] == "Goodbye":
             raise ConnectionResetError(reply["why"]["is"])
-        if reply["is"] not in ("SlowDown", "HoldBack", "CutOff", "Pong"):
+        if reply["is"] == "Voids" and hub:
+            hub.voids = max(hub.voids, reply["count"])
+        if reply["is"] not in ("SlowDown", "HoldBack", "CutOff", "Pong", "Voids"):
             return reply
 
 
@@ -132,7 +142,7 @@ class HubLink:
                 awaited = dict(enumerate(places, self.next_number))
                 self.send([submissions[place] for place in places], per_frame)
                 while awaited:
-                    reply = await hear(connection)
+                    reply = await hear(connection, self.group)
                     answered = [awaited.pop(reply["first"] + offset) for offset in range(len(reply["answers"]))]
                     self.group.keep([submissions[place] for place in answered], reply)
                     for place, answer in zip(answered, reply["answers"]):
@@ -149,8 +159,9 @@ class HubLink:
             delegation = protocol.delegate(self.provider_keys[provider], self.group.ledger, provider, self.key.public)
             self.connection.send(a("Delegate", delegations=[delegation]))
             self.delegated.add(provider)
-        for first in range(0, len(submissions), per_frame):
-            self.connection.send(a("Submit", submissions=submissions[first : first + per_frame]))
+        copies = [self.group.stamp(submission) for submission in submissions]
+        for first in range(0, len(copies), per_frame):
+            self.connection.send(a("Submit", submissions=copies[first : first + per_frame]))
         self.next_number += len(submissions)
 
     async def ask(self, query):

@@ -75,7 +75,6 @@ async def dead_hub(cluster, load, nemesis, payers, odd, seconds):
         await nemesis.crash(cluster.nodes["validators"][4:])
         await load.ledger.reach(load.ledger.height + 1)
         await asyncio.gather(top_up_and_spend_it_all(), open_and_spend(), withdraw_and_spend(), pay_oddly(load, odd, 9))
-        await load.resolve_doubts([hub])
         load.record.write("doomed", hub=hub.hub, alive=False, cause="Silence")
         await nemesis.crash(nemesis.nodes)
     await load.ledger.execute(load.bank, a("Deposit", account=trader.account, amount=55))
@@ -115,7 +114,7 @@ async def comeback(load, nemesis, payer):
         await node.start()
     newest, _ = hub.evidence(pair, max(hub.kept[pair]))
     fresh = load.offer(payer, 0, newest["voucher"]["total"] + 10_000)
-    requests = [a("Submit", submissions=[each]) for each in (newest, load.hand_over(newest["voucher"]), fresh)]
+    requests = [a("Submit", submissions=[hub.stamp(each)]) for each in (newest, load.hand_over(newest["voucher"]), fresh)]
     requests.append(a("Ask", id=0, query=a("Pair", index=pair[0], provider=0)))
 
     async def knock(replica, request):

@@ -49,7 +49,6 @@ class Load:
         self.providers, self.payees = {}, {}  # the hot and the cold key of each
         self.payers = []
         self.other_keys = []  # that may hold money at the end
-        self.doubtful = []  # (hub, submission) that were refused once, though a lost copy might yet be accepted
         self.stopping = False
 
     # Small steps
@@ -89,7 +88,6 @@ class Load:
         for submission, verdict in zip(submissions, verdicts):
             provider, total = submission["voucher"]["provider"], submission["voucher"]["total"]
             if verdict["is"] == "Refused":
-                self.doubtful.append((link.group, submission))
                 total = verdict["refusal"].get("total", 0)
             if total > payer.totals.get(provider, total):
                 payer.totals[provider] = total
@@ -253,7 +251,8 @@ class Load:
                 connection = await link.connect()
                 self.record.write("eavesdropping", connection=connection.id)
                 connection.send(a("Delegate", delegations=self.rng.sample(false_delegations, self.rng.randrange(2))))
-                connection.send(a("Submit", submissions=[own, self.offer(payer, victim, 1), own]))
+                copies = [hub.stamp(each) for each in (own, self.offer(payer, victim, 1), own)]
+                connection.send(a("Submit", submissions=copies))
                 await hear(connection)
 
     async def spendthrift(self, payer):
@@ -388,12 +387,6 @@ class Load:
             ]
         return cast + [self.claimant(provider) for provider in range(0, PROVIDERS, 2)]
 
-    async def resolve_doubts(self, hubs):
-        """Sends again all that was refused, so that every statement a hub has made is in the record."""
-        for hub in hubs:
-            with contextlib.closing(self.link(hub)) as link:
-                await link.submit([submission for group, submission in self.doubtful if group is hub])
-
     async def flood(self):
         """Offers the ledger more than a block holds, just after a block."""
         link = self.ledger
@@ -406,14 +399,12 @@ class Load:
 
     async def wind_up(self):
         """Everyone takes out all that is theirs, during a flood."""
-        await self.resolve_doubts(self.hubs)
         # Each withdrawal waits for a root sealed after its request, and so after the last receipt.
         await asyncio.gather(self.flood(), *(self.withdraw(payer, 2 * RICH) for payer in self.payers))
         await asyncio.gather(*map(self.claim, self.providers))
 
     async def cash_out(self, hub):
         """Everyone takes out all that is theirs at one live hub."""
-        await self.resolve_doubts([hub])
         await asyncio.gather(*(self.withdraw(payer, 2 * RICH) for payer in self.payers_at(hub).values()))
         await asyncio.gather(*(self.claim(provider, hubs=[hub]) for provider in self.providers))
 

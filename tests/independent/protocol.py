@@ -12,12 +12,12 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey,
 import zip215
 from borsh import Bool, Choice, List, Option, Result, String, Struct, Type, fixed, u8, u16, u32, u64
 
-VERSION = 3
+VERSION = 4
 Hash, PublicKey, Signature, LedgerId, AttemptId = fixed(32), fixed(32), fixed(64), fixed(8), fixed(8)
 AccountId = Struct(hub=u16, index=u32)
 
 Voucher = Struct(account=AccountId, provider=u32, total=u64, signature=Signature)
-Submission = Struct(voucher=Voucher, attempt=AttemptId, price=Option(u64))
+Submission = Struct(voucher=Voucher, attempt=AttemptId, price=Option(u64), voids=u64, is_repeat=Bool)
 Statement = Struct(
     ledger=LedgerId, account=AccountId, provider=u32, previous=u64, total=u64, epoch=u32, attempt=AttemptId
 )
@@ -313,6 +313,7 @@ Reply = Choice(
     HoldBack={"index": u32, "ms": u16},
     Pong={},
     CutOff={},
+    Voids={"count": u64},
 )
 
 # Talking to a relay

@@ -91,6 +91,15 @@ def superseded_by(rise):
     return put(**a("Refused", refusal=a("Superseded", total=total)))
 
 
+def refused_and_charged():
+    """The record with a refusal in place of a receipt that a query has shown too."""
+    model = Model(genuine())
+    newest = (found["newest"] for _, _, found in model.hub_findings("Pair"))
+    attempt = next(each for each in newest if each)["receipt"]["statement"]["attempt"]
+    refusal = a("Refused", refusal=a("OverLimit", available=0))
+    return doctor(lambda part: part.get("is") == "Receipted" and part["attempt"] == attempt, replace(refusal), every=True)
+
+
 def replace(value):
     return lambda part: (part.clear(), part.update(value))
 
@@ -159,6 +168,7 @@ FAULTS = {
         lambda: doctor(kind("Superseded"), put(total=0), every=True),
         lambda: doctor(kind("Answers"), put(resent=True), every=True),
     ],
+    "a_refused_attempt_is_never_charged": [refused_and_charged],
     "refusals_are_true": [
         lambda: doctor(its_answer, superseded_by(0)),
         lambda: doctor(its_answer, put(**a("Refused", refusal=a("BadSignature")))),

@@ -49,10 +49,11 @@ class Payments(unittest.TestCase):
 
     def test_requests(self):
         submission = {"voucher": self.voucher, "attempt": GROUP[1]["attempt"], "price": 100}
+        repeat = {**submission, "voids": 9, "is_repeat": True}
         provider = a("Provider", provider=7)
         for name, request in {
             "hello as provider 7": a("Hello", version=p.VERSION, ledger=LEDGER, hub=2, party=provider),
-            "submit the voucher, attempt 1001, price 100": a("Submit", submissions=[submission]),
+            "submit the voucher, attempt 1001, price 100, a repeat after 9 voids": a("Submit", submissions=[repeat]),
             "ask 4: balance of account 5": a("Ask", id=4, query=a("Balance", index=5)),
         }.items():
             self.assertEqual(p.Request.encode(request).hex(), PAYMENTS["messages"][name], name)
@@ -67,6 +68,7 @@ class Payments(unittest.TestCase):
     def test_replies(self):
         found = decode(p.Reply, PAYMENTS["messages"]["found 4: not yours"])
         self.assertEqual(found, a("Found", id=4, result=a("Err", error=a("NotYours"))))
+        self.assertEqual(decode(p.Reply, PAYMENTS["messages"]["10 voids"]), a("Voids", count=10))
         held = decode(p.Reply, PAYMENTS["messages"]["hold back account 5 for 40 ms"])
         self.assertEqual(held, a("HoldBack", index=5, ms=40))
         name = "answers from 6: statement 1, over limit with 9 left, again, statement 2"

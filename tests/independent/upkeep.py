@@ -126,7 +126,6 @@ async def retire(cluster, load, nemesis, payers):
         while not (found := await operator.ask(a("Drain"))) or found["status"]["retirement"] != a("Drained"):
             await asyncio.sleep(0.3)
         await failover
-    await load.resolve_doubts([hub])
     await ledger.execute(owner, a("Freeze", hub=hub.hub))
     await load.pay_once(await load.open_account(successor, 500), 0, 100)
     return asyncio.create_task(Rescue(load, hub).get_everyone_out())

@@ -215,7 +215,6 @@ def test_a_success_that_is_lost_on_its_way_to_the_middleware_is_repeated_or_cred
         assert paid == answers.count("success") * PRICE + credit, f"{answers}; paid {paid}, with credit {credit}"
 
 
-@pytest.mark.xfail(reason="known bug: journal/bug-l10-too-many-doubts.md")
 def test_late_copies_of_many_refused_payments_cost_their_payers_nothing(fleet, trigger):
     """Trigger: 600 payers, and not 400, are refused for want of funds while a first copy is held up in the network."""
     count = 600 if trigger else 400

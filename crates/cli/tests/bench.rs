@@ -118,6 +118,18 @@ mod faults {
     }
 
     #[test]
+    fn a_follower_that_wakes_with_copies_of_refused_vouchers() {
+        survives("late-copies", 1);
+    }
+
+    #[test]
+    fn a_relay_that_returns_with_copies_of_refused_vouchers() {
+        let report =
+            super::settles_exactly_with("faults/late-copies-relay.toml", &["--relays", "2"]);
+        assert!(report["streams"]["short"]["unfunded"].as_u64() > Some(0));
+    }
+
+    #[test]
     fn a_loss_of_power_on_every_replica() {
         survives("blackout", 5);
     }

@@ -1,6 +1,6 @@
 //! Why a payer or a provider could not do what it was asked.
 
-use meterline_protocol::{AccountId, Amount, Epoch, Height, HubId, PublicKey};
+use meterline_protocol::{AccountId, Amount, Epoch, Height, HubId, PublicKey, Refusal};
 
 use crate::{Trouble, ledger};
 
@@ -21,6 +21,11 @@ pub enum Error {
     FeeReserve { most: Amount },
     #[error("hub {hub}: {trouble}")]
     Hub { hub: HubId, trouble: Trouble },
+    /// Its `refusal` of one copy of a voucher says nothing of an earlier copy.
+    #[error(
+        "hub {hub} can no longer tell whether it took this payment, so do not ask it again ({refusal})"
+    )]
+    Inconclusive { hub: HubId, refusal: Refusal },
     #[error("the ledger knows no hub {0}: list the hubs to find its id")]
     UnknownHub(HubId),
     #[error("the ledger knows no account {0}: check its id, or open it first")]

@@ -7,7 +7,7 @@ use meterline_protocol::{
     ledger::Closed,
 };
 
-use crate::{Account, Escrow};
+use crate::{Account, Escrow, Provider};
 
 impl Escrow {
     /// Applies a page only if it starts at the cursor, so each event counts once, whoever leads.
@@ -25,10 +25,10 @@ impl Escrow {
             Event::Block { .. } => {}
             Event::ProviderRegistered { provider, key } => {
                 assert_eq!(provider.0, self.providers.len(), "the ledger skipped a provider");
-                self.providers.push(key.0);
+                self.providers.push(Provider { key: key.0, floor: self.voids.newcomers_floor() });
             }
             Event::ProviderKeyReplaced { provider, key } => {
-                *self.providers.change(provider.0) = key.0;
+                self.providers.change(provider.0).key = key.0;
             }
             Event::AccountOpened { account, owner, signer, deposit, pairs } => {
                 assert_eq!(account.0, self.accounts.len(), "the ledger skipped an account");

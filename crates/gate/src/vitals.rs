@@ -133,7 +133,6 @@ impl meterline_monitor::Vitals for Vitals {
             ("till_owed", "Receipted, and not yet worked for", totals.owed.0 as f64),
             ("till_undecided", "Payments whose outcome is not known yet", totals.undecided as f64),
             ("till_recovering", "Of those, the ones that no hub can answer", recovering as f64),
-            ("till_doubts", "Refused payments of which a copy may yet land", totals.doubts as f64),
         ])?;
         if let Some(balance) = self.till.keeper.fee_balance() {
             sheet.gauges(&[(

@@ -67,7 +67,9 @@ fn payments() -> Value {
         "receipt": both(&Receipt { statement: statements[2], proof: group.prove(2..3) }),
         "messages": {
             "hello as provider 7": bytes(&Request::Hello(hello)),
-            "submit the voucher, attempt 1001, price 100": bytes(&Request::Submit(vec![submission])),
+            "submit the voucher, attempt 1001, price 100, a repeat after 9 voids":
+                bytes(&Request::Submit(vec![(submission, Stamp { voids: 9, is_repeat: true })])),
+            "10 voids": bytes(&Reply::Voids(10)),
             "answers from 6: statement 1, over limit with 9 left, again, statement 2":
                 bytes(&Reply::Answers(Answers { first: 6, resent: false, answers, proof: Some(group.prove(1..3)) })),
             "delegate: provider 7, whose hot key is the signer's here, to the hub's key":

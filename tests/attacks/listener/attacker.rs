@@ -96,7 +96,7 @@ impl Attacker {
         let mut peer = self.greet().await?;
         if matches!(self.target.kind, Kind::Hub | Kind::Relay) {
             // A query for a pair that exists makes the hub sign.
-            peer.write(&self.request(Request::Submit(vec![self.payment(1)]))).await?;
+            peer.write(&self.request(Request::submit(vec![self.payment(1)]))).await?;
         }
         loop {
             peer.write(&request.repeat(BURST)).await?;
@@ -125,7 +125,7 @@ impl Attacker {
         let mut peer = self.greet().await?;
         let requests = match self.target.kind {
             Kind::Hub | Kind::Relay => {
-                let submit = self.request(Request::Submit(vec![self.payment(1); 512]));
+                let submit = self.request(Request::submit(vec![self.payment(1); 512]));
                 [self.request(Request::Resume), submit].concat()
             }
             Kind::Validator | Kind::Ledger => self.query(false).repeat(64),
@@ -142,7 +142,7 @@ impl Attacker {
         let mut peer = self.greet().await?;
         let mut junk = self.payment(1);
         junk.voucher.account.hub = HubId(1);
-        peer.write(&self.request(Request::Submit(vec![junk; 512])).repeat(FRAMES)).await?;
+        peer.write(&self.request(Request::submit(vec![junk; 512])).repeat(FRAMES)).await?;
         peer.take_answers(512 * FRAMES).await?;
         self.shared.bloated.fetch_add(1, Relaxed);
         drop(turn);
@@ -171,7 +171,7 @@ impl Attacker {
                     *submission = self.payment(total);
                 }
             }
-            let submit = self.request(Request::Submit(submissions.clone()));
+            let submit = self.request(Request::submit(submissions.clone()));
             peer.write(&[self.request(Request::Resume), submit].concat()).await?;
             peer.take_answers(BURST).await?;
         }

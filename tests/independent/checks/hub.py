@@ -166,6 +166,16 @@ def refusals_are_true(h):
 
 
 @check
+def a_refused_attempt_is_never_charged(h):
+    """Every call is repeated until it has a verdict. So one of them has the receipt, unless the hub was frozen."""
+    for payment in h.payments:
+        verdicts = [call.reply for call in payment.offers if call.reply and call.reply["is"] != "Again"]
+        reasons = [verdict.get("refusal", {}).get("is") for verdict in verdicts]
+        if reasons and None not in reasons and "Frozen" not in reasons:
+            yield f"{payment.statement} was only ever refused: {verdicts}"
+
+
+@check
 def no_payer_spends_more_than_its_deposit(h):
     """Neither at any moment, nor in any root once what was released is counted."""
     spent = Counter()

@@ -47,7 +47,7 @@ async fn a_hub_names_what_is_wrong_with_a_voucher() {
     for (first, (submission, refusal)) in (0..).zip(cases) {
         let answers = vec![Answer::Refused(refusal)];
         let expected = Reply::Answers(Answers { first, resent: false, answers, proof: None });
-        assert_eq!(raw.call::<Reply>(&Request::Submit(vec![submission])).await, expected);
+        assert_eq!(raw.call::<Reply>(&Request::submit(vec![submission])).await, expected);
     }
     for (voucher, reason) in [
         (rig.sign(far, 0, 30), Reason::UnknownHub(HubId(9))),
@@ -66,7 +66,7 @@ async fn a_hub_names_what_is_wrong_with_a_frame() {
     let (party, key) = (Party::Provider(ProviderId(0)), Some(&rig.providers[0]));
     let hello = |hello| framed(&Request::Hello(hello));
     let good = rig.hello(party);
-    let submit = |count| framed(&Request::Submit(vec![plain(rig.sign(account(0), 0, 5)); count]));
+    let submit = |count| framed(&Request::submit(vec![plain(rig.sign(account(0), 0, 5)); count]));
     let cases = [
         (false, u32::MAX.to_le_bytes().to_vec(), "over the limit"),
         (false, framed(&[0xff_u8; 9]), "malformed"),

@@ -44,6 +44,28 @@ async fn one_voucher_buys_work_once_through_instances_that_share_nothing() {
     rig.assert_paid(Amount(630)).await;
 }
 
+#[tokio::test]
+async fn a_retry_that_the_hub_can_no_longer_judge_is_unknown_and_not_refused() {
+    let mut plan = Plan::local(1, 1).unwrap();
+    plan.hub_tuning = toml::toml! {
+        [limits]
+        retry_horizon = 2
+    };
+    let rig = Rig::start_with(plan, Launch::new(PROGRAM)).await;
+    let (payer, provider) = (rig.payer(0).await, rig.provider(0));
+    let voucher = payer.pay(provider.id(), PRICE).await.unwrap();
+    let submission = provider.attempt(voucher, Some(PRICE));
+    assert!(matches!(provider.submit_new(submission).await, Outcome::Paid(_)));
+    for _ in 0..5 {
+        buy(&payer, &provider).await;
+    }
+    let refusal = Refusal::Superseded { total: Amount(60) };
+    let why = Error::Inconclusive { hub: HubId(0), refusal };
+    assert_eq!(provider.submit(submission).await, Outcome::Unknown { submission, why });
+    // A new attempt has no earlier copy, so its refusal is certain.
+    assert_eq!(provider.accept(voucher, Some(PRICE)).await, Outcome::Refused(Reason::Hub(refusal)));
+}
+
 /// Only a relay, or an instance of the provider, could send the first copy.
 #[tokio::test]
 async fn a_payer_that_knows_the_attempt_id_still_pays_the_price() {
@@ -51,7 +73,7 @@ async fn a_payer_that_knows_the_attempt_id_still_pays_the_price() {
     let (voucher, attempt) = (rig.sign(account(0), 0, 1), 7.into());
     let unpriced = Submission { voucher, attempt, price: None };
     let mut first = rig.greet(Party::Provider(ProviderId(0)), Some(&rig.providers[0])).await;
-    let reply: Reply = first.call(&Request::Submit(vec![unpriced])).await;
+    let reply: Reply = first.call(&Request::submit(vec![unpriced])).await;
     assert!(matches!(reply, Reply::Answers(Answers { proof: Some(_), .. })), "{reply:?}");
 
     let outcome = rig.provider(0).submit(Submission { price: Some(PRICE), ..unpriced }).await;

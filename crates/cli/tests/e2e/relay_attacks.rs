@@ -24,7 +24,7 @@ use crate::{
 
 fn submit(rig: &Rig, provider: u32, total: u64) -> Request {
     let voucher = rig.sign(account(0), provider, total);
-    Request::Submit(vec![Submission { voucher, attempt: total.into(), price: None }])
+    Request::submit(vec![Submission { voucher, attempt: total.into(), price: None }])
 }
 
 /// Pings until the server ends the conversation.

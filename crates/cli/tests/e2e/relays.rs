@@ -3,6 +3,7 @@
 use std::{
     io,
     sync::{Arc, Mutex},
+    time::Duration,
 };
 
 use async_trait::async_trait;
@@ -11,8 +12,9 @@ use meterline_client::{Client, Identity, Inquirer, Outcome, Payer, Provider};
 use meterline_cluster::{Group, Launch, Plan};
 use meterline_host::{Listener, Net, Os, Stream, Tls};
 use meterline_protocol::{
-    Amount, Delegation, HubId, ProviderId, PublicKey, SecretKey, Submission,
-    hub::{Answer, Denied, Finding, Goodbye, Party, Query, Reply, Request},
+    Amount, Delegation, HubId, ProviderId, PublicKey, Refusal, SecretKey, Submission,
+    hub::{Answer, Denied, Finding, Goodbye, Party, Query, Reply, Request, Stamp},
+    ledger::Action,
     relay::Envelope,
 };
 
@@ -122,6 +124,15 @@ impl Conversation {
             self.raw.next().await.unwrap()
         }
     }
+
+    /// The next answer to a submission.
+    async fn answer(&mut self, mut requests: &[Request]) -> Answer {
+        loop {
+            if let Reply::Answers(frame) = self.call(std::mem::take(&mut requests)).await {
+                return frame.answers[0];
+            }
+        }
+    }
 }
 
 #[tokio::test]
@@ -140,7 +151,8 @@ async fn a_new_providers_backlog_waits_at_the_relay_in_order_while_the_hub_is_aw
 
     let hub = rig.fleet.members(HUB).next().unwrap();
     hub.pause().unwrap();
-    let mut requests = Vec::from_iter(submissions.chunks(100).map(|it| Request::Submit(it.into())));
+    let mut requests =
+        Vec::from_iter(submissions.chunks(100).map(|it| Request::submit(it.to_vec())));
     requests.push(Request::Ping);
     // The relay has read every frame by now, and has put none of them off.
     assert_eq!(conversation.call(&requests).await, Reply::Pong);
@@ -161,6 +173,40 @@ async fn a_new_providers_backlog_waits_at_the_relay_in_order_while_the_hub_is_aw
         }
     }
     rig.assert_paid(Amount(BACKLOG)).await;
+}
+
+/// The relay cannot know whether the copy's sender still waits for it.
+#[tokio::test]
+async fn a_relay_does_not_renew_the_stamp_of_a_copy_that_it_sends_again() {
+    let rig = rig_with_relays(1, 1, 1).await;
+    let voucher = rig.sign(account(0), 0, DEPOSIT.0 + 1);
+    let submission = Submission { voucher, attempt: 1.into(), price: None };
+    let copy = |voids, is_repeat| Request::Submit(vec![(submission, Stamp { voids, is_repeat })]);
+    let raw = rig.dial(Group::Relays, Some(&rig.providers[0])).await;
+    let mut conversation = Conversation { raw, is_relayed: true };
+    let hello = Request::Hello(rig.hello(Party::Provider(ProviderId(0))));
+    assert_eq!(conversation.call(&[hello]).await, Reply::Welcome);
+    let Reply::Voids(heard) = conversation.call(&[copy(0, true)]).await else { panic!() };
+    assert!(matches!(conversation.answer(&[]).await, Answer::Refused(Refusal::OverLimit { .. })));
+    let top_up = Action::Deposit { account: account(0), amount: DEPOSIT };
+    rig.client().ledger().execute(&rig.payers[0], top_up).await.unwrap();
+    rig.client().settled(HubId(0)).await.unwrap();
+
+    let hub = rig.fleet.members(HUB).next().unwrap();
+    hub.kill();
+    let mut requests = vec![copy(0, false), Request::Ping];
+    while conversation.call(&requests).await != Reply::CutOff {
+        requests = vec![Request::Ping];
+        tokio::time::sleep(Duration::from_millis(50)).await;
+    }
+    hub.start().unwrap();
+    assert_eq!(conversation.answer(&[]).await, Answer::Again);
+    // It was put off for its stamp alone.
+    let mut renewed = conversation.answer(&[Request::Resume, copy(heard, true)]).await;
+    while renewed == Answer::Again {
+        renewed = conversation.answer(&[Request::Resume, copy(heard, true)]).await;
+    }
+    assert!(matches!(renewed, Answer::Receipted(_)), "{renewed:?}");
 }
 
 #[tokio::test]
@@ -185,7 +231,7 @@ async fn nobody_but_its_provider_can_submit_a_voucher() {
     let rig = rig_with_relays(1, 1, 1).await;
     let provider = ProviderId(0);
     let voucher = rig.sign(account(0), 0, PRICE.0);
-    let submit = Request::Submit(vec![Submission { voucher, attempt: 1.into(), price: None }]);
+    let submit = Request::submit(vec![Submission { voucher, attempt: 1.into(), price: None }]);
     let [victim, thief] = &rig.providers;
     let delegate = |by: &SecretKey, to: &SecretKey| {
         Request::Delegate(vec![Delegation::sign(by, rig.ledger_id(), provider, to.public())])

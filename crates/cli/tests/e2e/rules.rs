@@ -74,7 +74,7 @@ async fn request(rig: &Rig, group: Group, request: Request) -> Option<(Reply, Ra
 async fn is_refused_at(rig: &Rig, group: Group) -> Option<bool> {
     let voucher = rig.sign(account(0), PROVIDER.0, 1);
     let submission = Submission { voucher, attempt: AttemptId::from(0), price: None };
-    let (reply, _) = request(rig, group, Request::Submit(vec![submission])).await?;
+    let (reply, _) = request(rig, group, Request::submit(vec![submission])).await?;
     Some(reply == Reply::Goodbye(Goodbye::Refused { provider: PROVIDER }))
 }
 

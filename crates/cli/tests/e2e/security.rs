@@ -180,7 +180,7 @@ async fn silent_slow_and_flooding_connections_do_not_exhaust_memory() {
         }
     }
     let voucher = rig.sign(account(0), 0, PRICE.0);
-    let replays = Request::Submit(vec![Submission { voucher, attempt: 1.into(), price: None }]);
+    let replays = Request::submit(vec![Submission { voucher, attempt: 1.into(), price: None }]);
     let pair = Query::Pair { account: AccountIndex(0), provider: ProviderId(1) };
     let asks = [Query::Status, pair].map(|query| Request::Ask { id: 0, query });
     for request in asks.iter().chain([&replays]) {

@@ -29,7 +29,7 @@ use meterline_protocol::{
 };
 use tokio::{net::TcpListener, time::Instant};
 
-use self::{book::Attempt, lookup::Lookup};
+use self::lookup::Lookup;
 pub(crate) use self::{book::Book, decider::Decider, funds::Funds};
 use crate::{
     Vitals,
@@ -290,25 +290,11 @@ impl Till {
         loop {
             tokio::select! {
                 _ = ticks.tick() => {
-                    open.extend(self.decider.book.adopt(GRACE).into_iter().map(|it| self.look_into(it)));
+                    open.extend(self.decider.book.adopt(GRACE).into_iter().map(|it| self.decider.decide(it)));
                 }
-                Some(()) = open.next() => {}
+                Some(_) = open.next() => {}
             }
         }
-    }
-
-    /// A doubt's payer was told no, so it is submitted again only once that can take nothing.
-    async fn look_into(&self, attempt: Attempt) {
-        let Voucher { account, provider, total, .. } = attempt.submission().voucher;
-        let objection = self.decider.keeper.objection(&attempt.submission()).await;
-        let is_frozen = matches!(objection, Ok(Some(Reason::Hub(Refusal::Frozen))));
-        if attempt.is_doubt() && !is_frozen {
-            let newest = self.lookup.newest(account, provider).await.flatten();
-            if newest.is_none_or(|newest| newest.total < total) {
-                return;
-            }
-        }
-        let _ = self.decider.decide(attempt).await;
     }
 }
 

@@ -13,8 +13,6 @@ use crate::sales::{Day, Item, Totals};
 pub enum Change {
     /// A voucher is about to be sent to its hub.
     Attempted(Attempt),
-    /// The attempt was refused, but a copy of it may still land. `number` orders such attempts.
-    Doubted { attempt: AttemptId, number: u64 },
     /// The attempt ended with no payment.
     Refused(AttemptId),
     /// The attempt got no receipt, but we are paid this much for it, which becomes credit.
@@ -40,7 +38,6 @@ pub struct Batch {
     pub day: Day,
     pub signers: Vec<(AccountId, PublicKey)>,
     pub attempts: Vec<Attempt>,
-    pub doubts: Vec<(AttemptId, u64)>,
     pub runs: Vec<Run>,
     pub recoveries: Vec<(AttemptId, Amount)>,
     pub refusals: Vec<AttemptId>,
@@ -51,7 +48,6 @@ impl Batch {
     pub fn push(&mut self, change: Change) {
         match change {
             Change::Attempted(attempt) => self.attempts.push(attempt),
-            Change::Doubted { attempt, number } => self.doubts.push((attempt, number)),
             Change::Refused(attempt) => self.refusals.push(attempt),
             Change::Recovered(attempt, amount) => self.recoveries.push((attempt, amount)),
             Change::Signer(account, key) => self.signers.push((account, key)),

@@ -33,8 +33,6 @@ pub struct Accounts {
     pub credit: HashMap<PublicKey, Amount>,
     /// The open attempts, by their ids.
     pub attempts: HashMap<[u8; 8], Attempt>,
-    /// The numbers of those attempts that are in doubt.
-    pub doubts: HashMap<[u8; 8], u64>,
 }
 
 /// A receipt that no root is known to hold yet.
@@ -146,9 +144,6 @@ impl Replay {
         for attempt in batch.attempts {
             accounts.attempts.insert(attempt.submission.attempt.0, attempt);
         }
-        for (attempt, number) in batch.doubts {
-            accounts.doubts.insert(attempt.0, number);
-        }
         for run in &batch.runs {
             self.apply_run(run, batch.day, log_id)?;
         }
@@ -248,7 +243,6 @@ impl Replay {
 
 impl Accounts {
     fn close(&mut self, attempt: AttemptId) -> Option<Attempt> {
-        self.doubts.remove(&attempt.0);
         self.attempts.remove(&attempt.0)
     }
 }

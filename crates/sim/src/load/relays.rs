@@ -60,7 +60,7 @@ pub async fn keep_intruding(market: &Market, mut dice: Dice) -> Result<Infallibl
         return std::future::pending().await;
     }
     let provider = ProviderId(1);
-    let submit = Request::Submit(vec![forgery(market, provider)]);
+    let submit = Request::submit(vec![forgery(market, provider)]);
     let ask = Request::Ask { id: 0, query: Query::Pair { account: ACCOUNT.index, provider } };
     loop {
         sleep(Duration::from_millis(dice.roll(0..=5000))).await;
@@ -104,7 +104,7 @@ async fn overfill(market: &Market, relay: &RelayInfo) -> Result<Vec<Answer>> {
     let mut answers = BTreeMap::new();
     for count in [12, 1] {
         let expected = answers.len() + count;
-        channel.send(&Request::Submit(vec![forgery(market, ProviderId(0)); count])).await?;
+        channel.send(&Request::submit(vec![forgery(market, ProviderId(0)); count])).await?;
         while answers.len() < expected {
             if let Reply::Answers(frame) = channel.next().await? {
                 answers.extend((frame.first..).zip(frame.answers));

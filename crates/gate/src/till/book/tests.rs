@@ -10,7 +10,7 @@ use meterline_protocol::{
 };
 
 use super::{
-    super::bounds::{MAX_DOUBTS, MAX_PER_ACCOUNT, MAX_PER_HUB, RESERVED_PER_ACCOUNT},
+    super::bounds::{MAX_PER_ACCOUNT, MAX_PER_HUB, RESERVED_PER_ACCOUNT},
     *,
 };
 
@@ -127,23 +127,6 @@ async fn an_undecided_attempt_has_one_heir_and_an_unsent_one_has_none() {
     let adopted = restarted.adopt(Duration::ZERO);
     assert_eq!(adopted.iter().map(id).collect::<Vec<_>>(), [1]);
     assert!(restarted.adopt(Duration::ZERO).is_empty());
-}
-
-#[tokio::test]
-async fn doubts_outlive_the_process_and_only_their_own_payers_newer_ones_push_them_out() {
-    let folder = tempfile::tempdir().unwrap();
-    let book = open(folder.path()).await;
-    let others = [submission(account(1, 1), 7777, 7777), submission(account(0, 2), 6666, 6666)];
-    let most = MAX_DOUBTS as u64;
-    let falling = (1..=most + 2).rev().map(|total| submission(account(0, 1), total, total));
-    for submission in others.into_iter().chain(falling) {
-        send(&book, submission).await.doubted();
-    }
-    let restarted = after_a_crash(&book, folder.path()).await;
-    let totals = restarted.totals();
-    assert_eq!((totals.owed, totals.undecided, totals.doubts), (Amount::ZERO, 0, MAX_DOUBTS + 1));
-    let kept = restarted.adopt(Duration::ZERO).into_iter().filter(Attempt::is_doubt);
-    assert!(kept.map(|doubt| id(&doubt)).eq((1..most).chain([6666, 7777])));
 }
 
 #[tokio::test]
