@@ -76,7 +76,7 @@ impl Peer {
     async fn earn(&mut self, payments: &[Submission]) {
         let mut owed = 0;
         for frame in payments.chunks(256) {
-            self.send(&[Request::Submit(frame.to_vec())]).await.unwrap();
+            self.send(&[Request::submit(frame.to_vec())]).await.unwrap();
             owed += frame.len();
             while owed > 512 {
                 if let Reply::Answers(answers) = self.next().await.unwrap() {
@@ -88,7 +88,7 @@ impl Peer {
 
     /// Keeps a hub's queue full of forgeries.
     async fn keep_forging(mut self, forgery: Submission) -> Option<()> {
-        let frame = [Request::Submit(vec![forgery; 256])];
+        let frame = [Request::submit(vec![forgery; 256])];
         let mut owed = 0;
         loop {
             while owed < 2048 {
@@ -115,7 +115,7 @@ impl Peer {
         let send = |channel, message| requests.send(Envelope { channel, message }).unwrap();
         let submit = |channel, count| {
             send(channel, Some(Request::Resume));
-            send(channel, Some(Request::Submit(vec![forgery; count])));
+            send(channel, Some(Request::submit(vec![forgery; count])));
         };
         let read = async {
             send(0, None);
