@@ -11,7 +11,6 @@ from fleet import until
 SHORT_TERMS = "lease_s = 30\nsilence = 15\npresentation = 16\nbacklog = 1"
 
 
-@pytest.mark.xfail(reason="known bug: journal/bug-m4-deposit-reported-as-failed.md")
 def test_a_deposit_at_a_hub_that_is_down_is_not_reported_as_failed(fleet, trigger):
     """Trigger: the hub is down. A script repeats the command once, because it has failed."""
     fleet.launch()
@@ -26,7 +25,6 @@ def test_a_deposit_at_a_hub_that_is_down_is_not_reported_as_failed(fleet, trigge
     assert locked == 300_000, f"{locked} is locked; the first try: {said}"
 
 
-@pytest.mark.xfail(reason="known bug: journal/bug-m4-deposit-reported-as-failed.md")
 def test_a_top_up_is_not_reported_as_failed_if_the_hub_dies_meanwhile(fleet, trigger):
     """Trigger: the hub dies between the top-up's start and its block."""
     fleet.launch()
@@ -42,7 +40,6 @@ def test_a_top_up_is_not_reported_as_failed_if_the_hub_dies_meanwhile(fleet, tri
     assert code != 1 or added == 0, f"{added} was added; exit code {code}: {fleet.log('top-up').strip()}"
 
 
-@pytest.mark.xfail(reason="known bug: journal/bug-m3-failed-then-executed.md")
 def test_a_transfer_that_outlasts_the_ledgers_pause_is_not_reported_as_failed(fleet, trigger):
     """Trigger: the ledger is paused for over 30 s, and not for 5, just after it has queued the transfer."""
     fleet.launch()
@@ -68,7 +65,6 @@ def test_a_statement_shows_every_account(fleet, trigger):
     assert shown == 1_005_000, f"it shows deposits of {shown}, of 1005000; exit code {said.code}"
 
 
-@pytest.mark.xfail(reason="known bug: journal/bug-m7-collect-needs-the-hub.md")
 def test_a_released_withdrawal_is_collected_without_the_hub(fleet, trigger):
     """Trigger: the hub dies after a root has released the withdrawal."""
     fleet.launch()

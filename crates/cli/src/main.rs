@@ -65,6 +65,8 @@ enum Command {
     Keys(Reported<keys::Args>),
     /// Move money on the ledger to another key
     Transfer(Reported<keys::Transfer>),
+    /// Learn what became of a transaction whose outcome was unknown. It is never executed twice
+    Resend(Reported<commands::resend::Args>),
     /// As a payer: open an account, or top it up
     Deposit(Reported<payer::Deposit>),
     /// As a payer: sign a voucher, for its provider to accept
@@ -174,13 +176,15 @@ fn main() -> ExitCode {
     let runtime = builder().enable_all().build();
     let ran = runtime.map_err(Into::into).and_then(|runtime| runtime.block_on(run(cli)));
     ran.unwrap_or_else(|error| {
+        let report = Report::of_error(&error);
+        let message = report.text();
         match log {
-            LogFormat::Json => tracing::error!("{error:#}"),
+            LogFormat::Json => tracing::error!("{message}"),
             LogFormat::Text => {
-                eprintln!("{} {error:#}", console::style("error:").for_stderr().red().bold());
+                eprintln!("{} {message}", console::style("error:").for_stderr().red().bold());
             }
         }
-        ExitCode::FAILURE
+        report.code()
     })
 }
 
@@ -195,6 +199,7 @@ async fn run(Cli { network, command, .. }: Cli) -> Result<ExitCode> {
         Command::Fleet(command) => command.run(network).await.map(done),
         Command::Keys(it) => it.run(async |args| args.run()).await,
         Command::Transfer(it) => it.run(async |args| args.run(&network.client()?).await).await,
+        Command::Resend(it) => it.run(async |args| args.run(network.client()).await).await,
         Command::Deposit(it) => it.run(async |args| args.run(&network.client()?).await).await,
         Command::Pay(it) => it.run(async |args| args.run(&network.client()?).await).await,
         Command::Withdraw(it) => it.run(async |args| args.run(&network.client()?).await).await,

@@ -1,12 +1,18 @@
 //! A command's result, in words and as JSON.
+//!
+//! One rule decides the exit code (R3). Once a command has sent anything, only an answer that can
+//! never stop being true is a failure. All else is unknown, and says how to ask again safely. What
+//! the ledger has executed is reported as done, whatever fails afterwards.
 
 use std::{
+    fmt,
     io::{self, Write},
     process::ExitCode,
 };
 
-use anyhow::Result;
-use meterline_protocol::Amount;
+use anyhow::{Error, Result};
+use meterline_client::ledger::Undecided;
+use meterline_protocol::{Amount, encode, ledger::Action};
 use serde_json::{Value, json};
 
 pub struct Report {
@@ -28,15 +34,81 @@ impl Report {
     pub fn unknown(self) -> Self {
         Self { code: 3, ..self }
     }
+
+    /// Adds the error that stopped a command to the report of what it had done by then.
+    pub fn stopped_by(mut self, error: &Error) -> Self {
+        let undecided = error.chain().find_map(|cause| cause.downcast_ref::<Box<Undecided>>());
+        let is_unknown = undecided.is_some()
+            || error.is::<Unfinished>()
+            || error.downcast_ref().is_some_and(meterline_client::Error::is_unknown);
+        let mut message = format!("{error:#}");
+        if let Some(transaction) = undecided.map(|undecided| &undecided.transaction) {
+            let encoded = hex::encode(encode(transaction));
+            message += &if is_safe_to_repeat(&transaction.body.action) {
+                ".\nRun the command again. That pays nothing twice.".into()
+            } else {
+                format!(
+                    ".\nDo not run the command again. Find out with: meterline resend {encoded}"
+                )
+            };
+            self.json["transaction"] = json!(encoded);
+        }
+        self.text += &message;
+        self.json["error"] = json!(message);
+        if !is_unknown {
+            return self.failed();
+        }
+        self.json["outcome"] = json!("unknown");
+        self.unknown()
+    }
+
+    pub fn of_error(error: &Error) -> Self {
+        Self::new("", json!({})).stopped_by(error)
+    }
+
+    pub fn text(&self) -> &str {
+        &self.text
+    }
+
+    pub fn code(&self) -> ExitCode {
+        self.code.into()
+    }
+}
+
+/// The context of an error that came after a command may have changed something. It makes the
+/// outcome unknown, and its words say what to do next.
+#[derive(Debug)]
+pub struct Unfinished(pub &'static str);
+
+impl fmt::Display for Unfinished {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(self.0)
+    }
+}
+
+/// Whether the action proves what is due, so that a second one finds nothing left to pay. These
+/// are also the actions that may be too long to print.
+fn is_safe_to_repeat(action: &Action) -> bool {
+    matches!(
+        action,
+        Action::Claim { .. }
+            | Action::Present { .. }
+            | Action::Refund { .. }
+            | Action::Freeze { .. }
+            | Action::ProveFraud(_)
+    )
 }
 
 pub fn print(report: Result<Report>, as_json: bool) -> Result<ExitCode> {
     let report = match report {
-        Err(error) if as_json => Report::new("", json!({ "error": format!("{error:#}") })).failed(),
+        Err(error) if as_json => Report::of_error(&error),
         report => report?,
     };
     let text = if as_json { report.json.to_string() } else { report.text };
-    writeln!(io::stdout(), "{}", text.trim_end())?;
+    // What is done stays done if nobody reads of it, as when the other end of a pipe has closed.
+    if let Err(error) = writeln!(io::stdout(), "{}", text.trim_end()) {
+        let _ = writeln!(io::stderr(), "cannot print the result ({error}): {text}");
+    }
     Ok(report.code.into())
 }
 

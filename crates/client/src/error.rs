@@ -50,9 +50,24 @@ pub enum Error {
     Frozen(HubId),
     #[error("hub {0} has rules for as many parties as it can hold: reset some first")]
     TooManyRules(HubId),
+    /// The request is on the ledger, so making it again would withdraw twice as much.
+    #[error("the withdrawal is requested, and not known to be paid ({why}): collect it later")]
+    Uncollected { why: Box<Error> },
+    #[error("the old account has paid its owner, who has yet to deposit that money ({why})")]
+    NotRedeposited { why: Box<Error> },
 }
 
 impl Error {
+    /// Whether the call has moved money, or may yet, so that it must not be taken for a failure (R3).
+    pub fn is_unknown(&self) -> bool {
+        matches!(
+            self,
+            Self::Ledger(ledger::Error::Undecided(_))
+                | Self::Uncollected { .. }
+                | Self::NotRedeposited { .. }
+        )
+    }
+
     pub(crate) fn at(hub: HubId) -> impl Fn(Trouble) -> Self {
         move |trouble| Self::Hub { hub, trouble }
     }

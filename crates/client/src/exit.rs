@@ -1,7 +1,10 @@
 //! Getting a payer's money out of a hub: by withdrawal while the hub lives, and by refund once it
 //! is frozen (R12). None of this contacts the hub.
 //!
-//! Every step can be repeated, and then pays nothing more. So after any error, begin again.
+//! Collecting, freezing and refunding can be repeated, and then pay nothing more. A request for a
+//! withdrawal and a deposit cannot, so look at [`Error::is_unknown`] before beginning again.
+
+use std::future::pending;
 
 use meterline_protocol::{
     AccountId, Amount, Height, HubId, Proof, SecretKey,
@@ -55,16 +58,40 @@ impl Client {
         }
     }
 
-    /// Requests a withdrawal, waits for a root that has seen the request, and collects.
+    /// Requests a withdrawal, waits for a root that has seen the request, and collects. After
+    /// [`Error::Uncollected`], finish with [`Self::collect`].
     pub async fn withdraw(
         &self,
         owner: &SecretKey,
         account: AccountId,
         amount: Amount,
     ) -> Result<Amount, Error> {
+        self.withdraw_until(owner, account, amount, pending()).await
+    }
+
+    /// As [`Self::withdraw`], but it stops waiting for the root once `give_up` resolves, such as
+    /// [`Self::outage`]. Dropping the call instead would lose track of what it has sent.
+    pub async fn withdraw_until(
+        &self,
+        owner: &SecretKey,
+        account: AccountId,
+        amount: Amount,
+        give_up: impl Future<Output = Error>,
+    ) -> Result<Amount, Error> {
         let asked = self.request_withdrawal(owner, account, amount).await?;
-        self.await_root(account.hub, |root| root.seen >= asked).await?;
-        self.collect(owner, account).await
+        let collected = async {
+            tokio::select! {
+                biased;
+                root = self.await_root(account.hub, |root| root.seen >= asked) => root?,
+                why = give_up => return Err(why),
+            };
+            self.collect(owner, account).await
+        };
+        collected.await.map_err(|why| match why {
+            // A frozen hub pays no withdrawal, so this one has failed for good.
+            _ if is_frozen(&why) => why,
+            _ => Error::Uncollected { why: Box::new(why) },
+        })
     }
 
     /// Waits until the hub is silent, and freezes it unless someone else has. It fails if the hub
@@ -122,6 +149,17 @@ impl Client {
         account: AccountId,
         to: HubId,
     ) -> Result<Moved, Error> {
+        self.move_account_until(owner, account, to, pending()).await
+    }
+
+    /// As [`Self::move_account`], with the `give_up` of [`Self::withdraw_until`].
+    pub async fn move_account_until(
+        &self,
+        owner: &SecretKey,
+        account: AccountId,
+        to: HubId,
+        give_up: impl Future<Output = Error>,
+    ) -> Result<Moved, Error> {
         let old = self.account(account).await?;
         if old.owner != owner.public() {
             return Err(ledger::Error::Failed(Failure::NotOwner).into());
@@ -130,15 +168,14 @@ impl Client {
         if to == account.hub || target.closed.is_some() || target.frozen.is_some() {
             return Err(ledger::Error::Failed(Failure::BadSuccessor).into());
         }
-        match self.withdraw(owner, account, Amount::MAX).await {
-            Err(Error::Frozen(_) | Error::Ledger(ledger::Error::Failed(Failure::Frozen))) => {
-                self.refund(owner, account).await?
-            }
+        match self.withdraw_until(owner, account, Amount::MAX, give_up).await {
+            Err(why) if is_frozen(&why) => self.refund(owner, account).await?,
             withdrawn => withdrawn?,
         };
-        // Anyone may send the payout, so our own transaction need not be the one that paid.
-        let recovered = self.account(account).await?.withdrawn - old.withdrawn;
-        self.redeposit(owner, &old, to, recovered).await
+        self.redeposit(owner, &old, to).await.map_err(|why| match why {
+            _ if why.is_unknown() => why,
+            _ => Error::NotRedeposited { why: Box::new(why) },
+        })
     }
 
     /// Opens an account like `old` at the hub `to`, or tops up the one that is there.
@@ -147,8 +184,9 @@ impl Client {
         owner: &SecretKey,
         old: &AccountInfo,
         to: HubId,
-        recovered: Amount,
     ) -> Result<Moved, Error> {
+        // Anyone may send the payout, so our own transaction need not be the one that paid.
+        let recovered = self.account(old.id).await?.withdrawn - old.withdrawn;
         let terms = self.terms().await?;
         let owned = self.ledger().accounts_of(old.owner).await?;
         let existing = owned.iter().find(|it| it.id.hub == to && it.signer == old.signer);
@@ -168,4 +206,8 @@ impl Client {
             _ => Err(ledger::Error::Nonsense.into()),
         }
     }
+}
+
+fn is_frozen(error: &Error) -> bool {
+    matches!(error, Error::Frozen(_) | Error::Ledger(ledger::Error::Failed(Failure::Frozen)))
 }

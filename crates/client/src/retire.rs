@@ -4,7 +4,7 @@
 //! root holds every receipt. The owner freezes it, and after the window anyone pays out the rest
 //! of its pool. Closing and freezing are plain ledger actions; the other two steps are here.
 
-use futures_util::future::try_join_all;
+use futures_util::future::join_all;
 use meterline_protocol::{
     AccountId, AccountIndex, Amount, Height, HubId, Proof, ProviderId, SecretKey,
     hub::{Finding, Party, Query, Retirement},
@@ -61,7 +61,7 @@ impl Client {
                     break;
                 }
                 let batches = round.chunks(MAX_PROOFS).map(|it| self.claim_for(key, &hub, it));
-                paid.claimed += try_join_all(batches).await?.into_iter().sum();
+                paid.claimed += total(join_all(batches).await)?;
             }
         }
         let accounts = Vec::from_iter((0..hub.accounts).map(AccountIndex));
@@ -70,7 +70,7 @@ impl Client {
                 break;
             }
             let batches = round.chunks(MAX_PROOFS).map(|it| self.refund_for(key, &hub, it));
-            paid.refunded += try_join_all(batches).await?.into_iter().sum();
+            paid.refunded += total(join_all(batches).await)?;
         }
         Ok(paid)
     }
@@ -120,14 +120,19 @@ impl Client {
     }
 
     async fn pay_out(&self, key: &SecretKey, actions: Vec<Action>) -> Result<Amount, Error> {
-        let sent = actions.into_iter().map(|action| self.ledger().execute(key, action));
-        let mut sum = Amount::ZERO;
-        for effect in try_join_all(sent).await? {
-            match effect {
-                Effect::Claimed { paid, .. } | Effect::Refunded { paid, .. } => sum += paid,
-                _ => return Err(ledger::Error::Nonsense.into()),
-            }
-        }
-        Ok(sum)
+        let send = async |action| match self.ledger().execute(key, action).await? {
+            Effect::Claimed { paid, .. } | Effect::Refunded { paid, .. } => Ok(paid),
+            _ => Err(ledger::Error::Nonsense.into()),
+        };
+        total(join_all(actions.into_iter().map(send)).await)
+    }
+}
+
+/// Adds up payouts that were sent together. One's failure must not hide another's unknown outcome.
+fn total(payouts: Vec<Result<Amount, Error>>) -> Result<Amount, Error> {
+    let errors = payouts.iter().filter_map(|payout| payout.as_ref().err());
+    match errors.max_by_key(|error| error.is_unknown()) {
+        Some(error) => Err(error.clone()),
+        None => Ok(payouts.into_iter().flatten().sum()),
     }
 }

@@ -16,8 +16,6 @@ pub enum Trouble {
     Silent,
     #[error("too many vouchers are waiting for it already: try again")]
     Backlog,
-    #[error("the ledger has it, but the hub has not caught up yet: wait, and do not repeat it")]
-    Behind,
     #[error(transparent)]
     Goodbye(#[from] Goodbye),
     #[error(transparent)]

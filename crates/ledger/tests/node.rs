@@ -303,3 +303,30 @@ async fn a_client_leaves_a_replica_that_freezes_and_sends_again() {
     assert!(ledger.send(&transfer).await.unwrap().outcome.is_ok());
     assert_eq!(ledger.balance(to).await, Ok(Amount(1)));
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_transaction_whose_answer_never_comes_is_undecided_and_can_be_sent_again() {
+    let group = Group::start(1, 64).await;
+    let direct = group.client(group.network.addresses.clone());
+    direct.reach(Height(1)).await.unwrap();
+    // This relay carries one connection. Once it is told to, it passes on no more of the replies.
+    let relay = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let addresses = vec![relay.local_addr().unwrap().to_string()];
+    let network = Network { addresses, ..group.network.clone() };
+    let ledger =
+        Remote::with_patience(Arc::new(Tls::default()), Arc::new(Os), &network, Duration::ZERO);
+    let (mut near, _) = relay.accept().await.unwrap();
+    let mut far = tokio::net::TcpStream::connect(&group.network.addresses[0]).await.unwrap();
+    drop(relay);
+    tokio::select! {
+        _ = tokio::io::copy_bidirectional(&mut near, &mut far) => panic!("the connection ended"),
+        height = ledger.reach(Height(0)) => height.unwrap(),
+    };
+
+    let (payer, to) = (key(1), key(2).public());
+    let transfer = ledger.execute(&payer, Action::Transfer { to, amount: Amount(5) });
+    let (result, _) = tokio::join!(transfer, tokio::io::copy(&mut near, &mut far));
+    let Err(Error::Undecided(undecided)) = result else { panic!("{result:?}") };
+    assert!(direct.send(&undecided.transaction).await.unwrap().outcome.is_ok());
+    assert_eq!(direct.balance(to).await, Ok(Amount(5)));
+}

@@ -56,7 +56,10 @@ impl Args {
             );
         }
         if let Some(account) = account {
-            let paid = client.refund(&key, account).await?;
+            let paid = match client.refund(&key, account).await {
+                Ok(paid) => paid,
+                Err(error) => return Ok(Report::new(text, json).stopped_by(&error.into())),
+            };
             json["payer"] = json!({ "account": account, "refunded": paid });
             text += &format!("Account {account} is refunded {}.\n", units(paid));
         }

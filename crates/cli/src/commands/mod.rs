@@ -6,6 +6,7 @@ pub mod operator;
 pub mod overload;
 pub mod payer;
 pub mod provider;
+pub mod resend;
 pub mod sales;
 pub mod statement;
 pub mod status;

@@ -5,7 +5,7 @@ use clap::Subcommand;
 use meterline_client::{Client, WoundUp};
 use meterline_protocol::{
     Attestation, Height, HubId, LedgerId, PublicKey,
-    ledger::{Action, Effect, Replacement},
+    ledger::{Action, Effect, Failure, Freeze, Replacement, ValidatorInfo},
 };
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use serde_json::json;
@@ -13,7 +13,7 @@ use serde_json::json;
 use super::{KeyFile, overload};
 use crate::{
     Reported,
-    report::{Report, units},
+    report::{Report, Unfinished, units},
 };
 
 #[derive(Subcommand)]
@@ -73,12 +73,14 @@ impl Target {
         if client.hub(hub).await?.frozen.is_none() {
             self.execute(client, Action::Freeze { hub }).await?;
         }
-        let freeze = client.ledger().freeze(hub).await?.context("the hub is not frozen")?;
+        let freeze = client.ledger().freeze(hub).await.ok().flatten();
+        let details = freeze.as_ref().map_or_else(String::new, |Freeze { cause, closes, .. }| {
+            format!(", as {cause}. Receipts may be presented up to block {closes}, and refunds follow")
+        });
         Ok(Report::new(
             format!(
-                "Hub {hub} is frozen, as {}. Receipts may be presented up to block {}, and refunds \
-                 follow. Stop its replicas, and keep its validators running until its pool is empty.",
-                freeze.cause, freeze.closes
+                "Hub {hub} is frozen{details}. Stop its replicas, and keep its validators running \
+                 until its pool is empty."
             ),
             json!({ "hub": hub, "freeze": freeze }),
         ))
@@ -86,17 +88,20 @@ impl Target {
 
     pub async fn wind_up(self, client: &Client) -> Result<Report> {
         let hub = self.hub;
-        if let Some(freeze) = client.ledger().freeze(hub).await? {
-            eprintln!("Refunds begin after block {}...", freeze.closes);
-        }
-        let WoundUp { claimed, refunded } = client.wind_up(&self.key.read()?, hub).await?;
-        let pool = client.hub(hub).await?.pool;
+        let key = self.key.read()?;
+        let freeze = client.ledger().freeze(hub).await?.ok_or(Failure::NotFrozen)?;
+        eprintln!("Refunds begin after block {}...", freeze.closes);
+        let unfinished =
+            || Unfinished("some payouts may have been made, so run it again for the rest");
+        let WoundUp { claimed, refunded } =
+            client.wind_up(&key, hub).await.with_context(unfinished)?;
+        let pool = client.hub(hub).await.ok().map(|info| info.pool);
         Ok(Report::new(
             format!(
                 "Paid {} to providers and {} to payers. The pool of hub {hub} now holds {}.",
                 units(claimed),
                 units(refunded),
-                units(pool)
+                pool.map_or_else(|| "an unknown amount".into(), units)
             ),
             json!({ "hub": hub, "claimed": claimed, "refunded": refunded, "pool": pool }),
         ))
@@ -244,9 +249,13 @@ pub struct RegisterValidator {
 impl RegisterValidator {
     pub async fn run(self, client: &Client) -> Result<Report> {
         let key = self.key.read()?;
+        let info = ValidatorInfo {
+            key: key.public(),
+            address: self.hubs.clone(),
+            proof_address: self.proofs.clone(),
+        };
         let action = Action::RegisterValidator { address: self.hubs, proof_address: self.proofs };
         client.ledger().execute(&key, action).await?;
-        let info = client.ledger().validator(key.public()).await?;
         Ok(Report::new(format!("Validator {} is registered.", key.public()), json!(info)))
     }
 }

@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use meterline_client::{Client, Error, Keys, Moved, Payer, Provider};
 use meterline_gate::{
     Binding, Origin,
@@ -94,23 +94,27 @@ impl Deposit {
         let fits = |account: &AccountInfo| {
             account.id.hub == hub && named_signer.is_none_or(|signer| signer == account.signer)
         };
-        let (payer, verb) = match newest_account(client, owner, fits).await? {
-            None => (Payer::open(client, keys, hub, self.amount).await?, "new account"),
+        let (account, leaf, which) = match newest_account(client, owner, fits).await? {
+            None => {
+                let payer = Payer::open(client, keys, hub, self.amount).await?;
+                (payer.account(), payer.last_balance(), "new account")
+            }
             Some(account) => {
                 let payer = Payer::manage(client, keys.owner, account.id).await?;
-                payer.deposit(self.amount).await?;
-                (payer, "account")
+                (account.id, payer.deposit(self.amount).await?, "account")
             }
         };
-        let account = payer.account();
-        let leaf = payer.balance().await?;
+        let available = leaf.map(|leaf| leaf.available());
+        let standing = match available {
+            Some(available) => format!(", which can now spend {}.", units(available)),
+            None => format!(". Hub {hub} has not confirmed it yet: do not deposit it again."),
+        };
         Ok(Report::new(
-            format!(
-                "Deposited {} in {verb} {account}, which can now spend {}.",
-                units(self.amount),
-                units(leaf.available())
-            ),
-            json!({ "account": account, "deposited": leaf.deposited, "available": leaf.available() }),
+            format!("Deposited {} in {which} {account}{standing}", units(self.amount)),
+            json!({
+                "account": account, "amount": self.amount,
+                "deposited": leaf.map(|leaf| leaf.deposited), "available": available,
+            }),
         ))
     }
 }
@@ -127,15 +131,15 @@ pub struct BuyPairs {
 impl BuyPairs {
     pub async fn run(self, client: &Client) -> Result<Report> {
         let (owner, account) = self.account.find(client).await?;
-        client.ledger().execute(&owner, Action::BuyPairs { account, pairs: self.pairs }).await?;
         let price = client.terms().await?.price_of_pairs(self.pairs);
-        let allowance = client.account(account).await?.pairs;
+        client.ledger().execute(&owner, Action::BuyPairs { account, pairs: self.pairs }).await?;
+        let allowance = client.account(account).await.ok().map(|info| info.pairs);
+        let pairs = match allowance {
+            Some(allowance) => grouped(allowance.into()),
+            None => format!("{} more", grouped(self.pairs.into())),
+        };
         Ok(Report::new(
-            format!(
-                "That cost {}. Account {account} may now have {} pairs.",
-                units(price),
-                grouped(allowance.into())
-            ),
+            format!("That cost {}. Account {account} may now have {pairs} pairs.", units(price)),
             json!({ "account": account, "price": price, "allowance": allowance }),
         ))
     }
@@ -203,25 +207,30 @@ pub struct Withdraw {
 impl Withdraw {
     pub async fn run(self, client: &Client) -> Result<Report> {
         let (owner, account) = self.account.find(client).await?;
-        let payer = Payer::manage(client, owner, account).await?;
+        let ask_hub = async || Payer::manage(client, owner.clone(), account).await;
         let paid = if self.collect {
-            payer.collect().await?
+            client.collect(&owner, account).await?
         } else {
+            // No request is left waiting at a hub that is known to be down.
+            ask_hub().await?;
             eprintln!("Waiting for a root that releases it...");
-            tokio::select! {
-                paid = payer.withdraw(self.amount.unwrap_or(Amount::MAX)) => paid?,
-                why = client.outage(account.hub) => {
-                    bail!("{why}\nIf the hub comes back, finish with `withdraw --collect`")
+            let amount = self.amount.unwrap_or(Amount::MAX);
+            match client.withdraw_until(&owner, account, amount, client.outage(account.hub)).await {
+                Err(error) if error.is_unknown() => {
+                    return Err(error)
+                        .context("do not run it again, but finish with `withdraw --collect`");
                 }
+                paid => paid?,
             }
         };
-        let available = payer.balance().await?.available();
+        let leaf = ask_hub().await.ok().and_then(|payer| payer.last_balance());
+        let available = leaf.map(|leaf| leaf.available());
+        let standing = match available {
+            Some(available) => format!("Account {account} can still spend {}.", units(available)),
+            None => format!("Its hub has not said what account {account} can still spend."),
+        };
         Ok(Report::new(
-            format!(
-                "Withdrew {}. Account {account} can still spend {}.",
-                units(paid),
-                units(available)
-            ),
+            format!("Withdrew {}. {standing}", units(paid)),
             json!({ "account": account, "paid": paid, "available": available }),
         ))
     }
@@ -254,10 +263,13 @@ impl Move {
                 why => why,
             }
         };
-        let Moved { recovered, account, deposited } = tokio::select! {
-            moved = client.move_account(&owner, old, to) => moved?,
-            why = outage => bail!("{why}\nRun `move` again once the hub is back, or is frozen"),
+        let moved = match client.move_account_until(&owner, old, to, outage).await {
+            Err(error @ Error::Uncollected { .. }) => {
+                return Err(error).context("run `move` again once the hub is back, or is frozen");
+            }
+            moved => moved?,
         };
+        let Moved { recovered, account, deposited } = moved;
         if recovered == Amount::ZERO {
             eprintln!(
                 "Account {old} was empty. If someone else had sent its refund, that money is on \

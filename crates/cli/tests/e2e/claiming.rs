@@ -97,7 +97,8 @@ async fn waiting_for_a_dead_hub_ends_with_advice() {
     let (claim, withdraw, moved) = tokio::join!(
         terminal.run("claim --wait --key shop", 1),
         terminal.run("withdraw --key agent", 1),
-        terminal.run("move --to 1 --key agent", 1)
+        // Its request for a withdrawal is on the ledger, and the hub may yet honour it.
+        terminal.run("move --to 1 --key agent", 3)
     );
     assert!(moved.contains("hub 0 is down"), "{moved}");
     assert!(claim.contains("hub 0 is down"), "{claim}");

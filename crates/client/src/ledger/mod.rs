@@ -43,7 +43,6 @@ pub struct ProofSource {
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Error {
-    /// If this ends a submission, its outcome is unknown.
     #[error("cannot reach the ledger ({0}): check that it is running, and the network file")]
     Unreachable(String),
     #[error(transparent)]
@@ -55,6 +54,18 @@ pub enum Error {
     Failed(#[from] Failure),
     #[error("the ledger's answer does not fit the question: tell its operator")]
     Nonsense,
+    /// The only error after which a transaction may have been executed, or may yet be.
+    #[error("the outcome is unknown ({})", .0.why)]
+    Undecided(#[source] Box<Undecided>),
+}
+
+/// A transaction that was sent, and got no final answer (R3). Give it to [`Ledger::send`] to learn
+/// its outcome. Signing the same action again would make a second transaction.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("transaction {} may have been executed, or may yet be", transaction.id())]
+pub struct Undecided {
+    pub transaction: Transaction,
+    pub why: Error,
 }
 
 /// Calls may overlap by the thousand, and then take effect in any order. A lookup shows the end
@@ -67,12 +78,14 @@ pub trait Ledger: Send + Sync {
     async fn reach(&self, height: Height) -> Result<Height, Error>;
 
     /// Signs `action`, and sees it into a block exactly once, through failovers and full queues.
+    /// After any error but [`Error::Undecided`], it was not executed and never will be.
     async fn submit(&self, sender: &SecretKey, action: Action) -> Result<Executed, Error>;
 
     /// Signs `action` and sends nothing, for those who save a transaction before they send it.
     async fn sign(&self, sender: &SecretKey, action: Action) -> Result<Transaction, Error>;
 
     /// Sees a transaction into a block. A repeat does nothing, and gets the first outcome.
+    /// Since others may have sent it too, only a rejection that is final is reported as one.
     async fn send(&self, transaction: &Transaction) -> Result<Executed, Error>;
 
     /// As [`Self::submit`], with failure as an error.

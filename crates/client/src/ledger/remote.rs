@@ -9,7 +9,7 @@ use meterline_protocol::{
     feed::{Cursor, Page},
     ledger::{
         AccountInfo, Action, Block, Executed, Freeze, HubInfo, MAX_LIFETIME, MAX_TRANSACTION,
-        PostedRoot, ProviderInfo, Rejection, Status, Transaction, ValidatorInfo,
+        PostedRoot, ProviderInfo, Rejection, Status, Transaction, TransactionId, ValidatorInfo,
         wire::{
             Admitted, Finding, MAX_ENTRIES, MAX_LISTED_HUBS, MAX_UNANSWERED, Query, Reply, Request,
         },
@@ -17,7 +17,7 @@ use meterline_protocol::{
 };
 use tokio::sync::Semaphore;
 
-use super::{Error, Ledger, Network, session::Line};
+use super::{Error, Ledger, Network, Undecided, session::Line};
 
 /// Three times the longest failover.
 const PATIENCE: Duration = Duration::from_secs(30);
@@ -102,16 +102,29 @@ impl Remote {
         if matches!(action, Action::Claim { .. }) { &self.claims } else { &self.others }
     }
 
-    async fn see_through(&self, transaction: &Transaction) -> Result<Executed, Error> {
-        let mut after = loop {
-            match self.offer(transaction).await? {
-                Ok(Admitted::Executed(executed)) => return Ok(executed),
-                Ok(Admitted::Queued { after }) => break after,
-                Err(Rejection::QueueFull) => self.back_off().await?,
-                Err(rejection) => return Err(rejection.into()),
-            }
+    /// Sends a transaction until it is executed or rejected. `open_copies` counts the copies that
+    /// were sent and not rejected. While there is one, only a final rejection is a failure (R3).
+    async fn see_through(
+        &self,
+        transaction: &Transaction,
+        mut open_copies: u64,
+    ) -> Result<Executed, Error> {
+        let result = match self.offer(transaction, &mut open_copies).await {
+            Ok(Admitted::Executed(executed)) => Ok(executed),
+            Ok(Admitted::Queued { after }) => self.await_outcome(transaction.id(), after).await,
+            Err(error) => Err(error),
         };
-        let (id, queued) = (transaction.id(), after);
+        result.map_err(|why| match why {
+            Error::Rejected(rejection) if rejection.is_final() => why,
+            // The ledger cannot tell whether it executed the transaction, but we can.
+            Error::Rejected(Rejection::Forgotten) if open_copies == 0 => Rejection::Expired.into(),
+            _ if open_copies == 0 => why,
+            _ => Error::Undecided(Box::new(Undecided { transaction: transaction.clone(), why })),
+        })
+    }
+
+    async fn await_outcome(&self, id: TransactionId, queued: Height) -> Result<Executed, Error> {
+        let mut after = queued;
         loop {
             self.reach(Height(after.0 + 1)).await?;
             let _turn = self.requests.acquire().await;
@@ -127,15 +140,33 @@ impl Remote {
         }
     }
 
-    async fn offer(&self, transaction: &Transaction) -> Result<Result<Admitted, Rejection>, Error> {
-        let _turn = self.requests.acquire().await;
-        let bytes = encode(transaction);
-        if bytes.len() > MAX_TRANSACTION {
-            return Ok(Err(Rejection::TooLarge));
-        }
-        match self.line.call(|id| Request::Submit { id, transaction: bytes.clone() }).await? {
-            Reply::Submitted { result, .. } => Ok(result),
-            _ => Err(Error::Nonsense),
+    /// Offers a transaction until the ledger admits it, or rejects it for more than a full queue.
+    async fn offer(
+        &self,
+        transaction: &Transaction,
+        open_copies: &mut u64,
+    ) -> Result<Admitted, Error> {
+        loop {
+            let turn = self.requests.acquire().await;
+            let bytes = encode(transaction);
+            if bytes.len() > MAX_TRANSACTION {
+                return Err(Rejection::TooLarge.into());
+            }
+            let copy = |id| {
+                *open_copies += 1;
+                Request::Submit { id, transaction: bytes.clone() }
+            };
+            let rejection = match self.line.call(copy).await? {
+                Reply::Submitted { result: Ok(admitted), .. } => return Ok(admitted),
+                Reply::Submitted { result: Err(rejection), .. } => rejection,
+                _ => return Err(Error::Nonsense),
+            };
+            *open_copies -= 1;
+            if rejection != Rejection::QueueFull {
+                return Err(rejection.into());
+            }
+            drop((turn, bytes));
+            self.back_off().await?;
         }
     }
 
@@ -170,7 +201,7 @@ impl Ledger for Remote {
         let _place = self.gate(&action).acquire().await;
         loop {
             let transaction = self.sign(sender, action).await?;
-            match self.see_through(&transaction).await {
+            match self.see_through(&transaction, 0).await {
                 // It is certain never to be executed, so a new one is no repeat.
                 Err(Error::Rejected(Rejection::Expired)) => action = transaction.body.action,
                 result => return result,
@@ -185,7 +216,8 @@ impl Ledger for Remote {
 
     async fn send(&self, transaction: &Transaction) -> Result<Executed, Error> {
         let _place = self.gate(&transaction.body.action).acquire().await;
-        self.see_through(transaction).await
+        // The caller may have sent a copy before.
+        self.see_through(transaction, 1).await
     }
 
     async fn block(&self, height: Height) -> Result<Option<Block>, Error> {

@@ -122,7 +122,7 @@ impl Line {
     }
 
     /// Sends the request, on one connection after another, until it is answered.
-    pub async fn call(&self, request: impl Fn(u32) -> Request) -> Result<Reply, Error> {
+    pub async fn call(&self, mut request: impl FnMut(u32) -> Request) -> Result<Reply, Error> {
         self.patiently(async {
             loop {
                 let (id, (reply, replied)) =

@@ -2,6 +2,8 @@
 
 mod purse;
 
+use std::sync::Arc;
+
 use meterline_protocol::{
     AccountId, AccountLeaf, Amount, Height, HubId, ProviderId, PublicKey, SecretKey, Voucher,
     hub::{Finding, Party, Query},
@@ -11,7 +13,7 @@ use parking_lot::Mutex;
 use tokio::time::{Duration, Instant, sleep};
 
 use self::purse::Purse;
-use crate::{Client, Error, Identity, Inquirer, PATIENCE, Trouble, ledger};
+use crate::{Client, Error, Identity, Inquirer, PATIENCE, Route, ledger};
 
 /// An account's two keys. One key may be both.
 #[derive(Clone, Debug)]
@@ -41,8 +43,11 @@ pub struct Payer {
 }
 
 impl Payer {
-    /// Opens an account at `hub`, and waits until the hub has it. The owner's balance pays for the
-    /// deposit, the fees and the first allowance of pairs.
+    /// Opens an account at `hub`. The owner's balance pays for the deposit, the fees and the first
+    /// allowance of pairs.
+    ///
+    /// It waits for the hub to learn of the account. Once the ledger has opened that, the call
+    /// succeeds even if the hub does not answer.
     pub async fn open(
         client: &Client,
         keys: impl Into<Keys>,
@@ -52,11 +57,17 @@ impl Payer {
         let keys: Keys = keys.into();
         keep_fee_reserve(client, &keys.owner, deposit, client.terms().await?.opening_cost())
             .await?;
-        let action = Action::OpenAccount { hub, signer: keys.signer.public(), deposit };
-        match client.ledger().execute(&keys.owner, action).await? {
-            Effect::AccountOpened { account, .. } => Self::attach(client, keys, account).await,
-            _ => Err(ledger::Error::Nonsense.into()),
-        }
+        let route = client.route(hub).await?;
+        let signer = keys.signer.public();
+        let action = Action::OpenAccount { hub, signer, deposit };
+        let Effect::AccountOpened { account, .. } =
+            client.ledger().execute(&keys.owner, action).await?
+        else {
+            return Err(ledger::Error::Nonsense.into());
+        };
+        let payer = Self::new(client, route, keys, account, signer);
+        payer.await_deposits().await;
+        Ok(payer)
     }
 
     /// Carries on with the owner's newest account for this signer.
@@ -95,13 +106,21 @@ impl Payer {
     }
 
     async fn connect(client: &Client, keys: Keys, info: AccountInfo) -> Result<Self, Error> {
-        let AccountInfo { id: account, signer, .. } = info;
-        let identity = Identity::new(Party::Payer(account.index), keys.signer.clone());
-        let hub = Inquirer::new(client.route(account.hub).await?, identity).into();
-        let (client, purse) = (client.clone(), Purse::new().into());
-        let payer = Self { client, account, keys, signer, purse, hub };
+        let payer = Self::new(client, client.route(info.id.hub).await?, keys, info.id, info.signer);
         payer.balance().await?;
         Ok(payer)
+    }
+
+    fn new(
+        client: &Client,
+        route: Arc<Route>,
+        keys: Keys,
+        account: AccountId,
+        signer: PublicKey,
+    ) -> Self {
+        let identity = Identity::new(Party::Payer(account.index), keys.signer.clone());
+        let hub = Inquirer::new(route, identity).into();
+        Self { client: client.clone(), account, keys, signer, purse: Purse::new().into(), hub }
     }
 
     pub fn account(&self) -> AccountId {
@@ -109,7 +128,8 @@ impl Payer {
     }
 
     /// Signs the pair's next voucher, `price` above the last. Only the first call for a provider
-    /// waits for the hub. Calls may overlap, and their vouchers may arrive in any order (R5).
+    /// waits for the hub, and one that the deposit does not seem to cover. Calls may overlap, and
+    /// their vouchers may arrive in any order (R5).
     pub async fn pay(&self, provider: ProviderId, price: Amount) -> Result<Voucher, Error> {
         if self.keys.signer.public() != self.signer {
             return Err(Error::WrongSigner(self.signer));
@@ -121,6 +141,10 @@ impl Payer {
             if !purse.knows(provider) {
                 purse.learn_total(provider, total);
             }
+        }
+        if self.purse.lock().needs_funds(provider, price) {
+            // The owner may have topped up since we last asked.
+            self.balance().await?;
         }
         let total = {
             let mut purse = self.purse.lock();
@@ -159,23 +183,33 @@ impl Payer {
         Ok(leaf)
     }
 
-    /// Tops up from the owner's balance, and waits until the hub has seen it.
-    pub async fn deposit(&self, amount: Amount) -> Result<AccountLeaf, Error> {
+    /// What the hub last said of the account. `None` if it has not answered since [`Self::open`].
+    pub fn last_balance(&self) -> Option<AccountLeaf> {
+        self.purse.lock().standing()
+    }
+
+    /// Tops up from the owner's balance, and waits until the hub has seen it. `None` means that
+    /// the deposit is made, and that the hub has not confirmed it yet.
+    pub async fn deposit(&self, amount: Amount) -> Result<Option<AccountLeaf>, Error> {
         let fee = self.client.terms().await?.fee;
         keep_fee_reserve(&self.client, &self.keys.owner, amount, fee).await?;
         let action = Action::Deposit { account: self.account, amount };
         self.client.ledger().execute(&self.keys.owner, action).await?;
-        let deposited = self.client.account(self.account).await?.deposited;
+        Ok(self.await_deposits().await)
+    }
+
+    /// The account's standing, once its hub has seen all that the ledger shows as deposited.
+    async fn await_deposits(&self) -> Option<AccountLeaf> {
+        let deposited = self.client.account(self.account).await.ok()?.deposited;
         let deadline = Instant::now() + PATIENCE;
-        loop {
-            match self.balance().await? {
-                leaf if leaf.deposited >= deposited => return Ok(leaf),
-                _ if Instant::now() > deadline => {
-                    return Err(Error::at(self.account.hub)(Trouble::Behind));
-                }
-                _ => sleep(Duration::from_millis(50)).await,
+        while Instant::now() < deadline {
+            let leaf = self.balance().await.ok()?;
+            if leaf.deposited >= deposited {
+                return Some(leaf);
             }
+            sleep(Duration::from_millis(50)).await;
         }
+        None
     }
 
     /// Raises the account's allowance of pairs, at the owner's expense (S8). The hub honours it
@@ -189,10 +223,10 @@ impl Payer {
     /// Takes back up to `amount` of what is unspent, and returns what was paid out. This waits
     /// for a root. If it is interrupted, finish with [`Self::collect`].
     pub async fn withdraw(&self, amount: Amount) -> Result<Amount, Error> {
-        let asked = self.request_withdrawal(amount).await?;
-        self.client.await_root(self.account.hub, |root| root.seen >= asked).await?;
-        self.balance().await?;
-        self.collect().await
+        let paid = self.client.withdraw(&self.keys.owner, self.account, amount).await?;
+        // The money is paid, whether or not the hub now tells us what is left.
+        let _ = self.balance().await;
+        Ok(paid)
     }
 
     /// As [`Client::request_withdrawal`].

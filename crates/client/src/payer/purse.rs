@@ -8,8 +8,8 @@ use std::collections::BTreeMap;
 use meterline_protocol::{AccountLeaf, Amount, ProviderId};
 
 pub struct Purse {
-    /// What the deposit allows in all.
-    funds: Amount,
+    /// The account as its hub last showed it.
+    standing: Option<AccountLeaf>,
     budget: Amount,
     /// The most that all vouchers together can cost, those of pairs not met yet included.
     signed: Amount,
@@ -24,12 +24,20 @@ struct Pair {
 
 impl Purse {
     pub fn new() -> Self {
-        let (funds, signed) = (Amount::ZERO, Amount::ZERO);
-        Self { funds, budget: Amount::MAX, signed, pairs: BTreeMap::new() }
+        Self { standing: None, budget: Amount::MAX, signed: Amount::ZERO, pairs: BTreeMap::new() }
+    }
+
+    pub fn standing(&self) -> Option<AccountLeaf> {
+        self.standing
+    }
+
+    /// What the deposit allows in all.
+    fn funds(&self) -> Amount {
+        self.standing.map_or(Amount::ZERO, |leaf| leaf.deposited.saturating_sub(leaf.released))
     }
 
     pub fn left(&self) -> Amount {
-        self.funds.min(self.budget).saturating_sub(self.signed)
+        self.funds().min(self.budget).saturating_sub(self.signed)
     }
 
     /// Allows only `more` from now on, however large the deposit.
@@ -42,7 +50,7 @@ impl Purse {
     }
 
     pub fn learn_balance(&mut self, leaf: AccountLeaf) {
-        self.funds = leaf.deposited.saturating_sub(leaf.released);
+        self.standing = Some(leaf);
         self.signed = self.signed.max(leaf.spent);
     }
 
@@ -53,6 +61,14 @@ impl Purse {
         let unseen = total.saturating_sub(pair.highest);
         self.signed = self.signed.checked_add(unseen).unwrap_or(Amount::MAX);
         *pair = Pair { last: total, highest: pair.highest.max(total) };
+    }
+
+    /// Whether the budget allows the pair's next step, and the deposit as last seen does not.
+    pub fn needs_funds(&self, provider: ProviderId, price: Amount) -> bool {
+        let pair = &self.pairs[&provider];
+        let more = pair.last.checked_add(price).map(|total| total.saturating_sub(pair.highest));
+        let signed = more.and_then(|more| self.signed.checked_add(more));
+        signed.is_some_and(|signed| self.funds() < signed && signed <= self.budget)
     }
 
     /// The pair's next total, if it is affordable. The pair must be known.

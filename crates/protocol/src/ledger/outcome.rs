@@ -246,3 +246,22 @@ pub enum Rejection {
     #[error("the queue for this kind of transaction is full: send it again after the next block")]
     QueueFull,
 }
+
+impl Rejection {
+    /// Whether it shows that no copy of the transaction was executed, or ever will be. Any other
+    /// rejection speaks only of the copy that it answers.
+    pub fn is_final(&self) -> bool {
+        match self {
+            Self::TooLarge
+            | Self::Malformed
+            | Self::WrongLedger { .. }
+            | Self::BadSignature
+            | Self::WeakKey
+            | Self::Expired => true,
+            Self::CannotPayFee { .. }
+            | Self::TooEarly { .. }
+            | Self::Forgotten
+            | Self::QueueFull => false,
+        }
+    }
+}
