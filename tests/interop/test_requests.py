@@ -22,7 +22,7 @@ def test_an_agent_pays_and_goes_on_after_losing_its_state(world, agent, account,
     assert world.charged(account) == agent.spent == 2 * PRICE
 
     # The other instance has never seen this agent, so the total can only have come from the hub.
-    assert agent.begin(account, budget=PRICE).get(urls[1])[0].served
+    assert agent.begin(account, budget=PRICE, exclusive=True).get(urls[1])[0].served
     assert agent.spent == PRICE
     assert (world.charged(account), world.work(tag)["calls"]) == (3 * PRICE, 3)
 

@@ -2,12 +2,15 @@
 
 import json
 from collections import defaultdict
+from contextlib import suppress
 from pathlib import Path
 
 import pytest
 
 from meterline import PaymentError, Signer, Wallet
-from meterline.messages import Settlement, Terms
+from meterline.call import Call, Reply
+from meterline.messages import Settlement, Terms, encode_header
+from meterline.offers import OfferCache
 
 SDK = Path(__file__).parents[2]
 VECTORS = json.loads((SDK.parent / "docs/vectors.json").read_text())
@@ -36,7 +39,7 @@ def test_rules(case):
                 per_call = int(options["per_call"]) if "per_call" in options else None
                 origins = options["origins"].split(",") if "origins" in options else None
                 limits = {"budget": int(budget), "per_provider": int(per_provider), "per_call": per_call}
-                wallet = Wallet(SIGNER, origins=origins, **limits)
+                wallet = Wallet(SIGNER, origins=origins, exclusive="exclusive" in options, **limits)
             case ["spent", amount]:
                 assert wallet.spent == int(amount)
             case ["sign", name, price, *_, expected]:
@@ -56,6 +59,20 @@ def settlement(answer, extra):
         if option in extra:
             extra["voucher"] = signer.sign(LEDGER, 7, int(extra[option])).to_json()
     return Settlement.parse({"success": answer == "paid", "errorReason": answer, "extra": extra})
+
+
+def test_a_site_with_many_providers_cannot_renew_two_wallets_budgets():
+    """The wallets share an account. At each provider, the site shows each the other's higher voucher."""
+    first, second = Wallet(SIGNER, budget=1000), Wallet(SIGNER, budget=1000)
+    kept = {}
+    for provider in range(20):
+        for wallet, price in [(first, 900), (second, 901), (first, 1), (first, 1), (second, 1)]:
+            with suppress(PaymentError):
+                step = wallet.sign(Terms(f"meterline:{LEDGER.hex()}", provider, price, {}), "")
+                best = kept[provider] = max(kept.get(provider, step.voucher), step.voucher, key=lambda it: it.total)
+                refusal = settlement("meterline_superseded", {"voucher": best.to_json()})
+                wallet.close(step, None if best is step.voucher else refusal)
+    assert sum(voucher.total for voucher in kept.values()) <= first.spent + second.spent <= 2000
 
 
 def test_a_wallet_for_one_ledger_signs_for_no_other():
@@ -94,3 +111,22 @@ def test_a_bad_key_file_or_account_is_explained(tmp_path, digits, mode, account,
 def test_a_limit_that_would_not_hold_is_refused(options, complaint):
     with pytest.raises((TypeError, ValueError), match=complaint):
         Wallet(SIGNER, budget=1, **options)
+
+
+@pytest.mark.parametrize("refusal", ["meterline_frozen", "meterline_refused", "insufficient_funds"])
+def test_a_refusal_says_nothing_of_a_copy_that_was_pending(refusal):
+    def told_after(*reasons):
+        statuses = []
+        wallet = Wallet(SIGNER, budget=1000, on_payment=lambda payment: statuses.append(payment.status))
+        flow = Call(wallet, OfferCache(), ("GET", "http://api.example", "/"), "http://api.example/", b"").start()
+        next(flow)
+        terms = {"scheme": "batch-settlement", "network": f"meterline:{LEDGER.hex()}", "asset": "meterline"}
+        offer = {"accepts": [{**terms, "amount": "250", "payTo": "7"}]}
+        flow.send(Reply(402, {"payment-required": encode_header(offer)}))
+        with pytest.raises(PaymentError) as raised:
+            for reason in reasons:
+                flow.send(Reply(402, {"payment-response": encode_header({"success": False, "errorReason": reason})}))
+        return statuses, raised.value.code
+
+    assert told_after(refusal) == (["refused"], refusal)
+    assert told_after("settlement_pending", refusal) == (["unknown"], "settlement_pending")

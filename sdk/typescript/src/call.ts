@@ -91,6 +91,8 @@ export class Call {
   #paid = 0n;
   /** The credit that its first payment counted on. */
   #creditUsed = 0n;
+  /** Whether the last voucher that was answered may have been charged, although that answer does not say so. */
+  #isInDoubt = false;
 
   constructor({ wallet, offers, approved }: Payer, method: string, url: URL, body: Uint8Array) {
     this.#wallet = wallet;
@@ -140,7 +142,7 @@ export class Call {
       const { reply, settlement } = await this.#pay(exchange, { path, method: "POST" }, amount);
       if (!settlement)
         throw new PaymentError("bad_response", `a payment got status ${reply.status}, and no settlement`);
-      if (settlement.error) throw settlement.error;
+      if (settlement.error) throw this.#failure(settlement.error);
       return { reply, settlement };
     } catch (error) {
       if (!(error instanceof PaymentError)) throw error;
@@ -192,7 +194,7 @@ export class Call {
       ({ reply, settlement } = await this.#pay(exchange, { path: settlement?.again }, last.terms.price));
     }
 
-    if (settlement?.error) throw settlement.error;
+    if (settlement?.error) throw this.#failure(settlement.error);
     if (namesTerms(reply)) {
       throw new PaymentError("invalid_payment_requirements", "the provider refuses the terms that it offered");
     }
@@ -245,7 +247,9 @@ export class Call {
         const settlement = settlementOf(reply);
         const isUndecided = SEND_AGAIN.includes(codeOf(settlement) ?? "") || Boolean(reply.error);
         if (!isUndecided) {
-          this.#close(step, settlement, backoffMs > 0);
+          const status = statusOf(settlement, backoffMs > 0);
+          this.#close(step, settlement, status);
+          this.#isInDoubt = status === "unknown";
           step = undefined;
         }
         const isCurable = isUndecided || SIGN_AGAIN.includes(codeOf(settlement) ?? "");
@@ -253,8 +257,15 @@ export class Call {
         backoffMs = isUndecided ? BACKOFF_MS * tries : 0;
       }
     } finally {
-      if (step) this.#close(step);
+      if (step) this.#close(step, undefined, "unknown");
     }
+  }
+
+  /** What the caller is told of a refusal, which says nothing of an earlier copy of the voucher. */
+  #failure(error: PaymentError): PaymentError {
+    if (!this.#isInDoubt) return error;
+    const detail = `a voucher may have been charged before it was refused (${error.message})`;
+    return new PaymentError("settlement_pending", detail);
   }
 
   async #sign(amount?: bigint): Promise<Step> {
@@ -276,7 +287,7 @@ export class Call {
     return step;
   }
 
-  #close(step: Step, settlement?: Settlement, wasResent = false): void {
+  #close(step: Step, settlement: Settlement | undefined, status: Payment["status"]): void {
     this.#wallet.close(step, settlement);
     if (settlement && !settlement.error) {
       this.#paid += step.amount;
@@ -284,7 +295,6 @@ export class Call {
     }
     const { onPayment } = this.#wallet;
     if (!onPayment) return;
-    const status = statusOf(settlement, wasResent);
     const receipt = status === "paid" ? settlement?.receipt : undefined;
     const { provider } = step.terms;
     const payment = { url: this.#url.href, provider, amount: step.amount, status, reason: codeOf(settlement), receipt };
@@ -321,9 +331,8 @@ function statusOf(settlement: Settlement | undefined, wasResent: boolean): Payme
   const code = codeOf(settlement);
   if (!settlement) return "unknown";
   if (code === undefined || code === "meterline_short") return "paid";
-  // An earlier copy of the voucher may have been accepted, and its answer lost.
-  if (wasResent && (code === "meterline_replay" || code === "meterline_superseded")) return "unknown";
-  return "refused";
+  // An earlier copy of the voucher may have been accepted, and a refusal speaks only of this one.
+  return wasResent ? "unknown" : "refused";
 }
 
 function isWithin(terms: Terms, approved: Terms): boolean {

@@ -33,6 +33,8 @@ export interface WalletOptions {
   origins?: Iterable<string>;
   /** Such as "meterline:6c65646765723031". With this, it signs for no other ledger. */
   network?: string;
+  /** True if no other wallet signs for the account while this one lives. Guesses after a restart then cost nothing. */
+  exclusive?: boolean;
   /** Asked before each voucher is signed. Credit may make the voucher smaller than the amount that was approved. */
   approve?: (payment: Payment) => boolean | Promise<boolean>;
   /** Told of each voucher, once its outcome is known or the wallet has given up on it. */
@@ -69,8 +71,11 @@ class Pair {
   highest = 0n;
   /** How much of `highest` is this wallet's doing. */
   spent = 0n;
-  /** Until the first word of where the pair stands. */
-  fresh = true;
+  /**
+   * Whether a voucher that is shown to us next must be an earlier run's or our own. Another live wallet's would look
+   * the same, so this holds only in an exclusive wallet, until the first word of where the pair stands.
+   */
+  fresh: boolean;
   /** The totals that were signed while it was fresh. */
   readonly guesses = new Set<bigint>();
   /** An earlier run had signed up to this total, so guesses count towards a ceiling only above it. */
@@ -79,6 +84,10 @@ class Pair {
   open: Step[] = [];
   /** Our estimate of our credit at each origin, over all of its instances. */
   readonly credit = new Map<string, bigint>();
+
+  constructor(isExclusive: boolean) {
+    this.fresh = isExclusive;
+  }
 
   nextStart(): bigint {
     const ends = new Map(this.open.map((step) => [step.start, step.voucher.total]));
@@ -104,8 +113,7 @@ class Pair {
 
   /** Moves on to a total that bears our signature. */
   adopt(total: bigint): void {
-    // An earlier run had signed past all that this one has, so ours cost nothing. This is granted
-    // once only, or a provider could renew two agents' budgets with each other's vouchers.
+    // An earlier run had signed past all that this one has, so ours cost nothing.
     if (this.fresh && total > this.highest) this.spent = 0n;
     // A total that we did not guess is an earlier run's. One that we did may be our own voucher, sent back.
     if (this.fresh && !this.guesses.has(total)) this.voidUpTo = min(total, this.highest);
@@ -131,6 +139,7 @@ export class Wallet {
   perCall: bigint;
   readonly origins?: ReadonlySet<string>;
   readonly network?: string;
+  readonly exclusive: boolean;
   readonly approve: WalletOptions["approve"];
   readonly onPayment: WalletOptions["onPayment"];
   readonly #signer: Signer;
@@ -140,7 +149,7 @@ export class Wallet {
   #spent = 0n;
 
   constructor(signer: Signer, options: WalletOptions) {
-    const { budget, perProvider, perCall, origins, network, approve, onPayment, ...others } = options;
+    const { budget, perProvider, perCall, origins, network, exclusive, approve, onPayment, ...others } = options;
     const [unknown] = Object.keys(others);
     if (unknown) throw new TypeError(`a wallet has no option "${unknown}"`);
     this.budget = limit("budget", budget);
@@ -148,6 +157,7 @@ export class Wallet {
     this.perCall = limit("perCall", perCall ?? DEFAULT_CEILING);
     this.origins = origins == null ? undefined : new Set(Array.from(origins, canonicalOrigin));
     this.network = network;
+    this.exclusive = exclusive === true;
     this.approve = approve;
     this.onPayment = onPayment;
     this.#signer = signer;
@@ -192,7 +202,7 @@ export class Wallet {
       throw new PaymentError("unsupported_terms", `the provider is on ${terms.network}, not ${this.network}`);
     }
     this.checkOrigin(origin);
-    const pair = this.#pairs.get(pairKey(terms)) ?? new Pair();
+    const pair = this.#pairs.get(pairKey(terms)) ?? new Pair(this.exclusive);
     const credit = amount ? 0n : min(pair.spareCredit(origin), terms.price - 1n);
     const start = pair.nextStart();
     const total = start + (amount ?? terms.price - credit);

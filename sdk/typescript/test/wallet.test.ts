@@ -5,8 +5,10 @@ import { chmodSync, mkdtempSync, readFileSync, rmSync, writeFileSync } from "nod
 import { tmpdir } from "node:os";
 import { test } from "node:test";
 
+import { Call } from "../src/call.js";
 import { PaymentError, Signer, Wallet } from "../src/index.js";
-import { type Json, parseSettlement, type Terms } from "../src/messages.js";
+import { encodeHeader, type Json, parseSettlement, type Terms } from "../src/messages.js";
+import { OfferCache } from "../src/offers.js";
 import type { Step } from "../src/wallet.js";
 
 const read = (path: string) => readFileSync(new URL(`../../../../${path}`, import.meta.url), "utf8");
@@ -33,12 +35,13 @@ for (const rules of read("sdk/wallet-cases.txt").trim().split("\n\n").slice(1)) 
   const [title, limits, ...lines] = rules.split("\n");
   test(title!.slice(2), () => {
     const [, budget, perProvider, ...more] = limits!.split(" ");
-    const { per_call, origins } = optionsIn(more);
+    const { per_call, origins, exclusive } = optionsIn(more);
     const wallet = new Wallet(signer, {
       budget: Number(budget),
       perProvider: Number(perProvider),
       perCall: per_call && Number(per_call),
       origins: origins?.split(","),
+      exclusive: Boolean(exclusive),
     });
     const steps = new Map<string, Step[]>();
     for (const words of lines.map((line) => line.split(" "))) {
@@ -111,5 +114,26 @@ test("a limit that would not hold is refused", () => {
     [{ per_call: 5 }, /no option "per_call"/],
   ] as const) {
     assert.throws(() => new Wallet(signer, { budget: 1, ...options }), complaint);
+  }
+});
+
+test("a refusal says nothing of a copy that was pending", async () => {
+  async function toldAfter(...reasons: string[]) {
+    const statuses: string[] = [];
+    const wallet = new Wallet(signer, { budget: 1000, onPayment: (payment) => statuses.push(payment.status) });
+    const call = new Call({ wallet, offers: new OfferCache() }, "GET", new URL("http://api.example"), new Uint8Array());
+    const accepted = { scheme: "batch-settlement", network: `meterline:${vectors.ledger}`, asset: "meterline" };
+    const replies = [
+      new Headers({ "payment-required": encodeHeader({ accepts: [{ ...accepted, amount: "250", payTo: "7" }] }) }),
+      ...reasons.map(
+        (errorReason) => new Headers({ "payment-response": encodeHeader({ success: false, errorReason }) }),
+      ),
+    ];
+    const error = await call.start(async () => ({ status: 402, headers: replies.shift()! })).catch((error) => error);
+    return [statuses, error.code];
+  }
+  for (const refusal of ["meterline_frozen", "meterline_refused", "insufficient_funds"]) {
+    assert.deepEqual(await toldAfter(refusal), [["refused"], refusal]);
+    assert.deepEqual(await toldAfter("settlement_pending", refusal), [["unknown"], "settlement_pending"]);
   }
 });

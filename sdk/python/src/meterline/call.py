@@ -108,6 +108,8 @@ class Call:
         self._paid = 0
         #: The credit that its first payment counted on.
         self._credit_used = 0
+        #: Whether the last voucher that was answered may have been charged, although that answer does not say so.
+        self._is_in_doubt = False
 
     def start(self) -> Flow[None]:
         """Makes the caller's request, and pays for it. The last response is the caller's."""
@@ -147,7 +149,7 @@ class Call:
             if not settlement:
                 raise PaymentError("bad_response", f"a payment got status {reply.status}, and no settlement")
             if settlement.error:
-                raise settlement.error
+                raise self._failure(settlement.error)
         except PaymentError as error:
             self.declined = error
             # If this is lost too, the gateway ends the call at its timeout.
@@ -193,7 +195,7 @@ class Call:
             reply, settlement = yield from self._pay(Send(settlement.again), whole_price)
 
         if settlement and settlement.error:
-            raise settlement.error
+            raise self._failure(settlement.error)
         if reply.names_terms:
             raise PaymentError("invalid_payment_requirements", "the provider refuses the terms that it offered")
         return reply, settlement
@@ -242,14 +244,22 @@ class Call:
                     backoff_s = BACKOFF_S * tries
                     continue
                 answered, step = step, None
-                self._close(answered, settlement, was_resent=backoff_s > 0)
+                status = _status(settlement, was_resent=backoff_s > 0)
+                self._close(answered, settlement, status)
+                self._is_in_doubt = status == "unknown"
                 backoff_s = 0
                 if _code(settlement) not in SIGN_AGAIN:
                     break
             return reply, settlement
         finally:
             if step:
-                self._close(step, None)
+                self._close(step, None, "unknown")
+
+    def _failure(self, error: PaymentError) -> PaymentError:
+        """What the caller is told of a refusal, which says nothing of an earlier copy of the voucher."""
+        if not self._is_in_doubt:
+            return error
+        return PaymentError("settlement_pending", f"a voucher may have been charged before it was refused ({error})")
 
     def _sign(self, amount: int | None) -> Step:
         assert self._terms
@@ -265,14 +275,13 @@ class Call:
         self.signed.append(step)
         return step
 
-    def _close(self, step: Step, settlement: Settlement | None, was_resent: bool = False) -> None:
+    def _close(self, step: Step, settlement: Settlement | None, status: str) -> None:
         self._wallet.close(step, settlement)
         if settlement and not settlement.error:
             self._paid += step.amount
             self._credit_used += step.credit
         if not self._wallet.on_payment:
             return
-        status = _status(settlement, was_resent)
         receipt = settlement.receipt if settlement and status == "paid" else None
         payment = Payment(self._url, step.terms.provider, step.amount, status, _code(settlement), receipt)
         try:
@@ -307,10 +316,8 @@ def _status(settlement: Settlement | None, was_resent: bool) -> str:
         return "unknown"
     if _code(settlement) in (None, "meterline_short"):
         return "paid"
-    # An earlier copy of the voucher may have been accepted, and its answer lost.
-    if was_resent and _code(settlement) in ("meterline_replay", "meterline_superseded"):
-        return "unknown"
-    return "refused"
+    # An earlier copy of the voucher may have been accepted, and a refusal speaks only of this one.
+    return "unknown" if was_resent else "refused"
 
 
 def _is_within(terms: Terms, approved: Terms) -> bool:

@@ -47,6 +47,8 @@ class WalletOptions(TypedDict):
     origins: NotRequired[Iterable[str] | None]
     #: Such as "meterline:6c65646765723031". With this, it signs for no other ledger.
     network: NotRequired[str | None]
+    #: True if no other wallet signs for the account while this one lives. Guesses after a restart then cost nothing.
+    exclusive: NotRequired[bool | None]
     #: Asked before each voucher is signed. Credit may make the voucher smaller than the amount that was approved.
     approve: NotRequired[Callable[[Payment], bool] | None]
     #: Told of each voucher, once its outcome is known or the wallet has given up on it.
@@ -83,8 +85,9 @@ class _Pair:
     highest: int = 0
     #: How much of `highest` is this wallet's doing.
     spent: int = 0
-    #: Until the first word of where the pair stands.
-    fresh: bool = True
+    #: Whether a voucher that is shown to us next must be an earlier run's or our own. Another live wallet's would
+    #: look the same, so this holds only in an exclusive wallet, until the first word of where the pair stands.
+    fresh: bool = False
     #: The totals that were signed while it was fresh.
     guesses: set[int] = field(default_factory=set)
     #: An earlier run had signed up to this total, so guesses count towards a ceiling only above it.
@@ -115,8 +118,7 @@ class _Pair:
 
     def adopt(self, total: int) -> None:
         """Moves on to a total that bears our signature."""
-        # An earlier run had signed past all that this one has, so ours cost nothing. This is granted
-        # once only, or a provider could renew two agents' budgets with each other's vouchers.
+        # An earlier run had signed past all that this one has, so ours cost nothing.
         if self.fresh and total > self.highest:
             self.spent = 0
         # A total that we did not guess is an earlier run's. One that we did may be our own voucher, sent back.
@@ -148,6 +150,7 @@ class Wallet:
         origins = options.get("origins")
         self.origins = None if origins is None else frozenset(map(_canonical_origin, origins))
         self.network = options.get("network")
+        self.exclusive = options.get("exclusive") is True
         self.approve = options.get("approve")
         self.on_payment = options.get("on_payment")
         self._signer = signer
@@ -189,7 +192,7 @@ class Wallet:
             raise PaymentError("unsupported_terms", f"the provider is on {terms.network}, not {self.network}")
         self.check_origin(origin)
         with self._lock:
-            pair = self._pairs.get((terms.network, terms.provider), _Pair())
+            pair = self._pairs.get((terms.network, terms.provider), _Pair(fresh=self.exclusive))
             credit = 0 if amount else min(pair.spare_credit(origin), terms.price - 1)
             start = pair.next_start()
             total = start + (amount or terms.price - credit)
