@@ -29,7 +29,7 @@ use crate::{
     node::Node,
     policy::{self, Lag, Standing},
     raft::{Raft, next_index},
-    rejoin,
+    rejoin, timeouts,
 };
 
 /// A replica that has had work for this many ticks, and has finished none, stops serving. That is
@@ -161,6 +161,8 @@ impl Monitor {
             leaders_report,
         };
 
+        note_quorum_store_time(node, &view);
+
         let is_own_majority = view.is_leader && node.config.majority() == 1;
         let (_, heard_at) = election::last_contact(raft);
         let contact = (*node.contact.lock()).max(heard_at).max(is_own_majority.then_some(view.now));
@@ -196,6 +198,9 @@ impl Monitor {
             let reaches_us = report.reaches & (1 << node.config.id.0) != 0;
             report.is_voter && reaches_us && node.reaches(*id)
         };
+        if node.log.leader().is_none() {
+            self.apply_lag.forget_above(view.committed);
+        }
         let seen = Observation {
             is_voter: node.barrier.lock().is_open(),
             is_connected: 1 + view.reports.iter().filter(is_linked).count()
@@ -204,6 +209,7 @@ impl Monitor {
             committing_from: view.committing_from,
             syncing_from: node.log.syncing_from(),
             slow_syncs: node.log.slow_for(),
+            sync_time: node.log.sync_time().unwrap_or(Duration::MAX),
             read_stall: node.reader_probed_at.lock().map_or(Duration::ZERO, |at| at.elapsed()),
         };
         let owner = node.owner_reports.lock();
@@ -234,7 +240,9 @@ impl Monitor {
             None => self.leader_unreached.is_running(),
         };
         let unreached = self.leader_unreached.look(view.now, is_unreached.then_some(()));
-        log.max(own_commands) >= timeouts.ticks(STALLED_TICKS) || unreached >= timeouts.link()
+        // An election stores a vote, and then its winner stores the entries.
+        let limit = timeouts.ticks(STALLED_TICKS) + timeouts.storing() * 2;
+        log.max(own_commands) >= limit || unreached >= timeouts.link()
     }
 
     fn hand_over_if_outdone(
@@ -265,6 +273,15 @@ impl Monitor {
     }
 }
 
+fn note_quorum_store_time(node: &Node, view: &View) {
+    let peers = view.reports.iter();
+    let peers =
+        peers.map(|(id, report)| (report.store_time(), report.is_voter && node.reaches(*id)));
+    let replicas = peers.chain([(node.store_time(), true)]);
+    let store_time = timeouts::quorum_store_time(replicas, node.config.majority());
+    *node.peers.quorum_store_time.lock() = store_time;
+}
+
 /// Clients are sent away if this replica lacks a quorum of working links, or has a slow disk, while a
 /// peer does not. A leader with a slow disk hands over first, and if it cannot, it keeps serving,
 /// because its owner's duties wait for that.
@@ -283,7 +300,7 @@ fn expects_election(node: &Node) -> bool {
         let silence = Duration::from_millis(report.silence_ms).saturating_add(*age);
         (report.ballot == node.log.ballot()).then_some(silence)
     });
-    policy::expects_election(timeouts.ticks(1), node.config.majority(), node.silence(), peers)
+    policy::expects_election(timeouts, node.config.majority(), node.silence(), peers)
 }
 
 /// The next index that each follower needs. Empty unless we lead.

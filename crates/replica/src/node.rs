@@ -98,7 +98,13 @@ impl Node {
             able: health.able(),
             reaches: self.config.others().filter(|id| self.reaches(*id)).map(|id| 1 << id.0).sum(),
             loss_mark: self.loss_mark.load(Ordering::Relaxed),
+            store_ms: self.store_time().map(|time| time.as_millis().try_into().unwrap_or(u32::MAX)),
         }
+    }
+
+    /// See `timeouts`. It is `None` while the disk is hung.
+    pub fn store_time(&self) -> Option<Duration> {
+        Some(self.log.sync_time()? + self.peers.receive_time())
     }
 
     /// Whether large messages have lately got to this peer and back, on a link that we dialled.
@@ -112,6 +118,8 @@ impl Node {
     }
 
     pub fn note_report(&self, peer: ReplicaId, asked: Instant, report: Option<Report>) {
+        let store_time = report.and_then(|report| report.store_time());
+        self.peers.note_store_time(peer, store_time.unwrap_or_default());
         match report {
             Some(report) => self.reports.lock().insert(peer, (asked, report)),
             None => self.reports.lock().remove(&peer),

@@ -5,7 +5,7 @@ use std::{collections::VecDeque, time::Duration};
 
 use tokio::time::Instant;
 
-use crate::{Config, Duty, ReplicaId, log::Index, net::Report};
+use crate::{Config, Duty, ReplicaId, log::Index, net::Report, timeouts::Timeouts};
 
 /// Tells whether the machine has fallen behind what is committed.
 #[derive(Default)]
@@ -26,6 +26,11 @@ impl Lag {
         }
         while self.owed.pop_front_if(|(index, _)| *index <= applied).is_some() {}
         self.owed.front().map_or(Duration::ZERO, |(_, since)| now - *since)
+    }
+
+    /// Entries above this index cannot be applied until a new leader has committed them again.
+    pub fn forget_above(&mut self, committed: u64) {
+        self.owed.retain(|(index, _)| *index <= committed);
     }
 }
 
@@ -60,14 +65,14 @@ pub fn stragglers(config: &Config, reports: &[(ReplicaId, Report)]) -> Vec<Repli
 /// If a majority has lost the leader together, an election is at hand and there is nowhere better
 /// to go. `peers` are those just heard from: each one's own silence, unless it has voted since.
 pub fn expects_election(
-    tick: Duration,
+    timeouts: Timeouts,
     majority: usize,
     silence: Duration,
     peers: impl Iterator<Item = Option<Duration>>,
 ) -> bool {
-    let still_hears_it = |theirs: Duration| theirs.saturating_add(3 * tick) < silence;
+    let still_hears_it = |theirs: Duration| theirs.saturating_add(timeouts.ticks(3)) < silence;
     let bereft = peers.filter(|theirs| !theirs.is_some_and(still_hears_it)).count();
-    silence < 30 * tick && 1 + bereft >= majority
+    silence < timeouts.ticks(30) + timeouts.storing() && 1 + bereft >= majority
 }
 
 /// Whether commits can count on this follower to answer promptly.
@@ -113,7 +118,7 @@ mod tests {
 
     use super::*;
     use crate::{
-        Member,
+        Member, Tuning,
         raft::{Head, Kind, Position},
     };
 
@@ -181,9 +186,10 @@ mod tests {
             ("three of five did", 3, 400, &[Some(400), Some(100), Some(350)], true),
         ];
         let ms = Duration::from_millis;
+        let timeouts = Timeouts::new(&Tuning::default(), Duration::ZERO);
         for (case, majority, silence, peers, keeps) in cases {
             let peers = peers.iter().map(|theirs: &Option<u64>| theirs.map(ms));
-            assert_eq!(expects_election(ms(50), majority, ms(silence), peers), keeps, "{case}");
+            assert_eq!(expects_election(timeouts, majority, ms(silence), peers), keeps, "{case}");
         }
     }
 

@@ -5,11 +5,12 @@ use std::{convert::Infallible, io, sync::Arc};
 
 use bytes::Bytes;
 use meterline_host::note_rare;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use super::{Item, Lanes};
 use crate::{
     ReplicaId,
+    leadership::health::Stall,
     net::{Link, Purpose},
     node::Node,
     raft,
@@ -32,7 +33,7 @@ pub async fn run<O>(node: Arc<Node>, lanes: Arc<Lanes<O>>) {
                 Err(error) = send_to(&node, leader, &lanes) => {
                     tracing::debug!(%leader, %error, "forwarding starts over");
                 }
-                () = stalled(&node, &lanes) => {}
+                () = stalled(&node, leader, &lanes) => {}
             }
             sleep(node.config.tuning.heartbeats(1)).await;
         };
@@ -69,14 +70,15 @@ async fn send_to<O>(node: &Node, leader: ReplicaId, lanes: &Lanes<O>) -> io::Res
 }
 
 /// Resolves once commands have waited for a while and none has been applied.
-async fn stalled<O>(node: &Node, lanes: &Lanes<O>) {
+async fn stalled<O>(node: &Node, leader: ReplicaId, lanes: &Lanes<O>) {
     const LOOKS: u32 = 4;
-    let (mut before, mut unchanged) = (None, 0);
-    while unchanged < LOOKS {
+    let mut stall = Stall::default();
+    loop {
         sleep(node.peers.timeouts().link() / LOOKS).await;
-        let now = lanes.progress();
-        unchanged = if now.is_some() && now == before { unchanged + 1 } else { 0 };
-        before = now;
+        let limit = node.peers.timeouts_for(leader).stored_answer();
+        if stall.look(Instant::now(), lanes.progress()) >= limit {
+            return;
+        }
     }
 }
 

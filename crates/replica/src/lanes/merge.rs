@@ -105,7 +105,7 @@ pub async fn receive(node: &Node, peer: ReplicaId, mut link: Link) -> io::Result
         let ((), piece) = tokio::select! {
             biased;
             () = inlet.closed() => return Ok(()),
-            frame = link.reader.receive() => frame?,
+            frame = link.reader.receive_timed(|took| node.peers.note_receive_time(took)) => frame?,
         };
         if piece.is_empty() {
             return Err(invalid("a replica forwarded nothing"));

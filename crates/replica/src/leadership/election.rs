@@ -31,7 +31,7 @@ const ELECTION_TICKS: u32 = 4;
 /// one's pre-vote to return and for its request for a vote to arrive.
 const TURN_TICKS: u32 = 5;
 /// Those waits grow with each election that gives no leader, up to this factor, so that an election
-/// ends even if storing a vote takes longer than the first wait.
+/// ends even if it takes longer than the replicas have measured.
 const LONGEST_BACKOFF: u32 = 4;
 /// A leader falls silent for long enough that three candidates can have their turns.
 const SILENCE_TICKS: u32 = 30;
@@ -54,7 +54,28 @@ pub async fn run(node: Arc<Node>, raft: Raft) {
             changed = votes.changed() => if changed.is_err() { return },
             () = keep_time(&node, &raft, elections) => {}
         }
+        canvass_early(&node);
         elections = if node.log.leader().is_some() { 0 } else { elections + 1 };
+    }
+}
+
+/// Raft asks for votes only once the candidate's own is on its disk. Asking at once lets the voters
+/// sync meanwhile, and so saves the time of one sync. Only Raft's own requests are counted.
+fn canvass_early(node: &Node) {
+    let ballot = node.log.ballot();
+    if ballot.candidate == node.config.id
+        && node.log.is_storing_vote()
+        && node.barrier.lock().is_open()
+    {
+        tell_peers(node, &Call::Vote(Candidacy { ballot, last: node.log.last(), sponsor: None }));
+    }
+}
+
+/// Calls every peer, and ignores the replies.
+fn tell_peers(node: &Node, call: &Call) {
+    for peer in node.config.others() {
+        let (peers, call) = (node.peers.clone(), call.clone());
+        tokio::spawn(async move { peers.call(peer, &call).await });
     }
 }
 
@@ -65,13 +86,18 @@ async fn keep_time(node: &Node, raft: &Raft, elections: u32) {
     let mut waiting_since = voted_at;
     loop {
         let timeouts = node.peers.timeouts();
+        // Raft hears nobody while it stores a vote, so that time says nothing of the others.
+        if node.log.is_storing_vote() {
+            waiting_since = Instant::now();
+        }
         let (is_leader, heard_at) = last_contact(raft);
         let lease = timeouts.lease();
         let lease_end = if node.log.leader().is_some() {
             followed_lease_end(node, heard_at.unwrap_or(voted_at))
         } else if elections > 0 {
-            // The candidate that has this vote gets a lease in which to win, and to say so.
-            voted_at + lease
+            // The candidate that has this vote gets time for a majority to store it, and then a lease
+            // in which to say that it has won.
+            voted_at + timeouts.storing() + lease
         } else {
             voted_at
         };
@@ -201,12 +227,7 @@ fn resign(node: &Node, successor: ReplicaId) {
     note_rare("resigned");
     let ranked = candidates::rank(&node.reports(), node.config.majority());
     let to = ranked.first().copied().unwrap_or(successor);
-    let transfer = Call::Transfer { from: node.log.ballot(), to, last: None };
-    for peer in node.config.others() {
-        let peers = node.peers.clone();
-        let transfer = transfer.clone();
-        tokio::spawn(async move { peers.call(peer, &transfer).await });
-    }
+    tell_peers(node, &Call::Transfer { from: node.log.ballot(), to, last: None });
 }
 
 /// Sends no Raft messages until this returns or is dropped.

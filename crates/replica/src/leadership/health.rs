@@ -56,6 +56,8 @@ pub struct Observation {
     pub syncing_from: Option<u64>,
     /// The time that it has spent in slow syncs since its last prompt one.
     pub slow_syncs: Duration,
+    /// The longest of its recent syncs, and of the one under way.
+    pub sync_time: Duration,
     /// How long the thread that reads its log has left a probe unanswered.
     pub read_stall: Duration,
 }
@@ -120,7 +122,10 @@ impl SelfCheck {
         // The stall also catches a log thread that hangs before it reaches the sync.
         let sync_stall = self.sync.look(now, seen.syncing_from);
         let is_disk_hung = sync_stall >= commit_limit;
-        let sync = Condition::of_delay(sync_stall.max(seen.slow_syncs), SYNC_SLOW, SYNC_FAILING);
+        // If commits wait as long for the majority's disks, it helps nobody to move away from this one.
+        let is_outlier = sync_stall.max(seen.sync_time) >= timeouts.storing();
+        let failing_from = if is_outlier { SYNC_FAILING } else { Duration::MAX };
+        let sync = Condition::of_delay(sync_stall.max(seen.slow_syncs), SYNC_SLOW, failing_from);
         // Whatever is not cached must be read before it can be applied, or sent to a follower.
         let apply = Condition::of_delay(
             seen.apply_lag.max(seen.read_stall),

@@ -4,6 +4,8 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 
+use crate::timeouts::{LONGEST_SYNC, RecentLongest};
+
 /// A sync that takes longer than this is slow.
 const SLOW: Duration = Duration::from_millis(100);
 /// A disk that has been left alone for this long gets another chance.
@@ -14,6 +16,7 @@ pub struct Meter {
     began: Option<Instant>,
     /// When the latest sync ended, and the time in the unbroken run of slow ones up to it.
     run: Option<(Instant, Duration)>,
+    longest: RecentLongest,
 }
 
 impl Meter {
@@ -22,9 +25,21 @@ impl Meter {
     }
 
     pub fn end(&mut self, now: Instant) {
-        let was_slow = self.began.is_some_and(|began| now - began > SLOW);
-        self.run = was_slow.then(|| (now, self.slow_for(now)));
+        let took = self.under_way_for(now);
+        if took < LONGEST_SYNC {
+            self.longest.record(now, took);
+        }
+        self.run = (took > SLOW).then(|| (now, self.slow_for(now)));
         self.began = None;
+    }
+
+    fn under_way_for(&self, now: Instant) -> Duration {
+        self.began.map_or(Duration::ZERO, |began| now - began)
+    }
+
+    /// The longest of the recent syncs and the one under way. `None` while the disk is hung.
+    pub fn sync_time(&self, now: Instant) -> Option<Duration> {
+        Some(self.longest.get(now).max(self.under_way_for(now))).filter(|it| *it < LONGEST_SYNC)
     }
 
     /// The time spent in slow syncs since the last prompt one, counting one still under way.

@@ -227,6 +227,11 @@ impl Log {
         self.shared.state.lock().meter.slow_for(Instant::now())
     }
 
+    /// How long a sync takes at present. `None` while the disk is hung.
+    pub fn sync_time(&self) -> Option<Duration> {
+        self.shared.state.lock().meter.sync_time(Instant::now())
+    }
+
     pub fn wanted_from(&self) -> u64 {
         self.shared.state.lock().wanted_from
     }
@@ -262,18 +267,27 @@ impl Log {
     }
 
     pub async fn store_vote(&self, vote: Vote) -> io::Result<()> {
-        self.shared.vote.send_replace(Some(vote));
+        let before = self.shared.vote.send_replace(Some(vote));
+        // The disk holds only the ballot, so it does not change when the candidate has won. Raft
+        // stands still until this returns, and a second sync would delay the new leader's first commit.
+        if before == Some(Ballot::of(&vote).vote(false)) && vote.committed {
+            return Ok(());
+        }
         self.shared.state.lock().is_storing_vote = true;
         self.write_and_wait(vec![(Record::Vote(Ballot::of(&vote)), Bytes::new())]).await?;
         self.shared.state.lock().is_storing_vote = false;
         Ok(())
     }
 
+    /// Raft stands still meanwhile.
+    pub fn is_storing_vote(&self) -> bool {
+        self.shared.state.lock().is_storing_vote
+    }
+
     /// The index that follows the synced entries, if an entry or a vote is waiting for its sync.
     pub fn syncing_from(&self) -> Option<u64> {
         let synced = *self.shared.synced.borrow();
-        let is_storing_vote = self.shared.state.lock().is_storing_vote;
-        (synced < self.last() || is_storing_vote).then_some(next_index(synced))
+        (synced < self.last() || self.is_storing_vote()).then_some(next_index(synced))
     }
 
     /// Waits until every change so far is synced.

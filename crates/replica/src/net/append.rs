@@ -19,12 +19,11 @@ use super::{
     Link, Peers, Purpose,
     link::Writer,
     message::{Append, Appended},
-    within,
 };
 use crate::{
     ReplicaId,
-    lanes::CommandCheck,
     log::Log,
+    node::Node,
     raft::{Entry, Head, Raft, Types},
     threads::stopping,
 };
@@ -84,7 +83,7 @@ impl Pipeline {
         let write = async { self.write(requests, &mut writer, window).await.map_err(Err) };
         let read = async {
             while unanswered.recv().await.is_some() {
-                let frame = within(self.peers.timeouts().link(), reader.receive()).await;
+                let frame = self.peers.once_stored(self.peer, reader.receive()).await;
                 let (appended, _): (Appended, _) = frame.map_err(Err)?;
                 let synced = AppendResult::from(appended).map_err(|refusal| Ok(Err(refusal)))?;
                 answers.send(Ok(Ok(synced))).await.map_err(|_| Err(stopping()))?;
@@ -133,7 +132,7 @@ impl Pipeline {
                 writer.send(&frame, &batches).await?;
                 self.peers.rest(self.peer, batches.iter().map(|batch| batch.len()).sum()).await;
             } else {
-                within(self.peers.timeouts().link(), writer.send(&frame, &[])).await?;
+                self.peers.once_stored(self.peer, writer.send(&frame, &[])).await?;
             }
         }
         Ok(())
@@ -169,17 +168,19 @@ fn size_of_entries(request: &Request) -> usize {
 }
 
 /// The follower's end.
-pub async fn receive(raft: &Raft, link: Link, is_well_formed: CommandCheck) -> io::Result<()> {
+pub async fn receive(node: &Node, raft: &Raft, link: Link) -> io::Result<()> {
     let Link { mut reader, mut writer } = link;
     let (requests, mut received) = mpsc::channel(1);
     let answers_wanted = Mutex::new(VecDeque::new());
     let read = async {
-        while let Ok(((wants_answer, append), batches)) = reader.receive::<(bool, Append)>().await {
+        let note = |took| node.peers.note_receive_time(took);
+        while let Ok((frame, batches)) = reader.receive_timed(note).await {
+            let (wants_answer, append): (bool, Append) = frame;
             // After a refusal nobody takes these. We read on until the leader hangs up, since
             // closing first could reset the connection before the refusal has reached it.
             if let Ok(place) = requests.reserve().await {
                 answers_wanted.lock().push_back(wants_answer);
-                place.send(append.join(batches, is_well_formed)?);
+                place.send(append.join(batches, node.is_well_formed)?);
             }
         }
         io::Result::<()>::Err(io::ErrorKind::ConnectionAborted.into())

@@ -8,6 +8,7 @@ use meterline_host::Stream;
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt, ReadHalf, WriteHalf},
     sync::mpsc,
+    time::Instant,
 };
 
 use super::multipath;
@@ -77,15 +78,24 @@ pub enum Reader {
 impl Reader {
     /// The next frame's message, and the raw bytes after it.
     pub async fn receive<T: BorshDeserialize>(&mut self) -> io::Result<(T, Bytes)> {
-        let length = raft::take::<u32>(&mut self.read(4).await?)? as usize;
+        self.receive_timed(|_| ()).await
+    }
+
+    /// The same. Whenever more of the frame has come, `on_progress` is told how long that has taken.
+    pub async fn receive_timed<T: BorshDeserialize>(
+        &mut self,
+        on_progress: impl Fn(Duration),
+    ) -> io::Result<(T, Bytes)> {
+        let length = raft::take::<u32>(&mut self.read(4, || ()).await?)? as usize;
         if length > MAX_FRAME_BYTES {
             return Err(invalid(format!("a frame of {length} bytes")));
         }
-        let mut frame = self.read(length).await?;
+        let began = Instant::now();
+        let mut frame = self.read(length, || on_progress(began.elapsed())).await?;
         Ok((raft::take(&mut frame)?, frame))
     }
 
-    async fn read(&mut self, length: usize) -> io::Result<Bytes> {
+    async fn read(&mut self, length: usize, on_progress: impl Fn()) -> io::Result<Bytes> {
         if let Self::Multipath { unread, .. } = self
             && unread.len() >= length
         {
@@ -107,6 +117,7 @@ impl Reader {
                     bytes.put_slice(&unread.split_to(wanted));
                 }
             }
+            on_progress();
         }
         Ok(bytes.into_inner().into())
     }

@@ -20,6 +20,7 @@ mod transfer;
 use std::{
     collections::BTreeMap,
     io,
+    pin::pin,
     sync::{Arc, Weak},
     time::Duration,
 };
@@ -29,7 +30,7 @@ use meterline_protocol::SecretKey;
 use parking_lot::Mutex;
 use tokio::{
     io::AsyncWriteExt,
-    time::{Instant, sleep_until},
+    time::{Instant, sleep_until, timeout_at},
 };
 
 pub use self::{
@@ -41,7 +42,7 @@ use self::{dial::Hedger, message::Hello, throttle::Throttle};
 use crate::{
     Config, ReplicaId,
     error::invalid,
-    timeouts::{RoundTrip, Timeouts},
+    timeouts::{RecentLongest, RoundTrip, Timeouts},
 };
 
 /// One for TCP, and one for TLS 1.3.
@@ -59,6 +60,11 @@ pub struct Peers {
     checkpoints_sent: Mutex<BTreeMap<ReplicaId, u64>>,
     pub throttle: Mutex<Throttle>,
     round_trips: Mutex<BTreeMap<ReplicaId, RoundTrip>>,
+    /// Each peer's store time, as it last reported it, and the quickest majority's.
+    store_times: Mutex<BTreeMap<ReplicaId, Duration>>,
+    pub quorum_store_time: Mutex<Duration>,
+    /// How long frames of entries or commands take to arrive here.
+    receive_times: Mutex<RecentLongest>,
     hedgers: BTreeMap<ReplicaId, Hedger>,
     /// Raft sends nothing while this is alive.
     silence: Mutex<Weak<()>>,
@@ -76,6 +82,9 @@ impl Peers {
             key,
             idle: Mutex::default(),
             round_trips: Mutex::default(),
+            store_times: Mutex::default(),
+            quorum_store_time: Mutex::default(),
+            receive_times: Mutex::default(),
             silence: Mutex::default(),
             checkpoints_sent: Mutex::default(),
         }
@@ -84,6 +93,43 @@ impl Peers {
     pub fn timeouts(&self) -> Timeouts {
         let farthest = self.round_trips.lock().values().filter_map(RoundTrip::estimate).max();
         Timeouts::new(&self.config.tuning, farthest.unwrap_or_default())
+            .with_store_time(*self.quorum_store_time.lock())
+    }
+
+    /// The timeouts for what this peer must store, even if the others could do without it.
+    pub fn timeouts_for(&self, peer: ReplicaId) -> Timeouts {
+        let theirs = self.store_times.lock().get(&peer).copied().unwrap_or_default();
+        let store_time = theirs.max(*self.quorum_store_time.lock());
+        self.timeouts().with_store_time(store_time)
+    }
+
+    pub fn note_store_time(&self, peer: ReplicaId, store_time: Duration) {
+        self.store_times.lock().insert(peer, store_time);
+    }
+
+    pub fn note_receive_time(&self, took: Duration) {
+        self.receive_times.lock().record(Instant::now(), took);
+    }
+
+    pub fn receive_time(&self) -> Duration {
+        self.receive_times.lock().get(Instant::now())
+    }
+
+    /// Waits for an answer that the peer gives once it has stored something. The limit is looked at
+    /// again when it is reached, since the peer may have reported meanwhile that it is still at work.
+    async fn once_stored<T>(
+        &self,
+        peer: ReplicaId,
+        answer: impl Future<Output = io::Result<T>>,
+    ) -> io::Result<T> {
+        let (began, mut answer) = (Instant::now(), pin!(answer));
+        let deadline = || began + self.timeouts_for(peer).stored_answer();
+        loop {
+            match timeout_at(deadline(), &mut answer).await {
+                Err(_) if Instant::now() < deadline() => {}
+                outcome => return outcome?,
+            }
+        }
     }
 
     /// How long a call or a handshake may take before it counts as late.
@@ -172,7 +218,13 @@ impl Peers {
         let attempt = || {
             let peers = self.clone();
             let call = call.clone();
-            async move { within(limit, peers.call_once(peer, &call)).await }
+            async move {
+                let reply = peers.call_once(peer, &call);
+                match call {
+                    Call::Vote(_) | Call::Floor { .. } => peers.once_stored(peer, reply).await,
+                    _ => within(limit, reply).await,
+                }
+            }
         };
         let hedger = self.hedgers.get(&peer).ok_or_else(|| invalid("no such peer"))?;
         hedger.first_of(self.hedge_delay(peer), attempt).await

@@ -129,7 +129,7 @@ async fn serve(node: Arc<Node>, peer: ReplicaId, purpose: Purpose, link: Link) {
     let served = match (purpose, node.raft.get()) {
         (Purpose::Calls, _) => answer_calls(&node, peer, link).await,
         (_, None) => Ok(()),
-        (Purpose::Append, Some(raft)) => append::receive(raft, link, node.is_well_formed).await,
+        (Purpose::Append, Some(raft)) => append::receive(&node, raft, link).await,
         (Purpose::Forward, Some(_)) => merge::receive(&node, peer, link).await,
         (Purpose::Checkpoint, Some(raft)) => transfer::receive(&node, raft, link).await,
     };
