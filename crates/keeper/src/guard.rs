@@ -23,11 +23,18 @@ const LATE_ROOT_BLOCKS: u64 = 150;
 
 impl Keeper {
     /// As [`meterline_client::Provider::exit`], with the receipts and proofs in the store.
+    ///
+    /// A store that has been replaced still presents the receipts that it has open, since no other
+    /// can. It then fails as [`Self::check_store`] does, because the newer ones are elsewhere.
     pub async fn exit(&self, hub: HubId) -> Result<Exit, Error> {
+        if self.store().receipts(hub).await?.is_empty() {
+            self.check_store().await?;
+        }
         self.provider().freeze(hub).await?;
         let receipts = self.store().receipts(hub).await?;
         let proofs = self.store().exit_proofs(hub).await?;
         let exit = self.provider().exit(hub, &receipts, &proofs).await?;
+        self.check_store().await?;
         // The store has dropped the receipts that a root holds, but its takings include them.
         let taken = self.store().takings().await?.get(&hub).map_or(Amount::ZERO, |it| it.total);
         let unpaid = taken.saturating_sub(exit.claimed).saturating_sub(exit.presented);

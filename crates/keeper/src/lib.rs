@@ -116,11 +116,15 @@ pub enum Error {
     #[error("cannot share the count of exposure at {address}: {why}")]
     Count { address: String, why: String },
     #[error(
-        "another store counts this provider's payments. To run beside it, set `count_listen` on that \
-         instance and `count_address` on this one. If that store will take no more payments, run \
-         `meterline forget-store`"
+        "another store counts this provider's payments: the ledger names store {named:016x}, and {} \
+         {}. Use that store: a gateway keeps it in its `folder`, `accept` keeps it beside the key \
+         file that it was given, and commands take it as `--receipts`. To sell beside it, set \
+         `count_listen` on that instance and `count_address` on this one. If it is lost, or will \
+         take no more payments, run `meterline forget-store`",
+        file.display(),
+        found.map_or("does not exist".into(), |it| format!("is store {it:016x}"))
     )]
-    OtherStore,
+    OtherStore { file: PathBuf, named: u64, found: Option<u64> },
     #[error("that is not a hub's receipt for a payer's voucher to this provider: do not serve")]
     NoEvidence,
     #[error("this step may have become credit already: do not serve, and ask `Keeper::recover`")]
@@ -169,9 +173,19 @@ impl Keeper {
     /// Opens or creates the store, and follows the ledger on the calling Tokio runtime.
     ///
     /// Its first payment names it on the ledger as the provider's one store, which takes a block and
-    /// a fee. If another store is named, every payment fails with [`Error::OtherStore`].
+    /// a fee. If another store is named, every payment fails with [`Error::OtherStore`], and so do
+    /// the watcher and a statement.
     pub fn open(provider: Provider, file: &Path, policy: Policy) -> Result<Self, Error> {
-        let (hubs, tasks) = start(provider, file, policy, Role::AsBefore)?;
+        let store = open_store(&provider, file, policy)?;
+        let (hubs, tasks) = start(provider, store, policy, Role::AsBefore);
+        Ok(Self { hubs, policy, fee_balance: Arc::default(), _tasks: tasks.into() })
+    }
+
+    /// As [`Self::open`], but it asks the ledger first. If that names another store, it creates no
+    /// file, and opens only a store that is a member of the count or has taken payments before.
+    pub async fn resume(provider: Provider, file: &Path, policy: Policy) -> Result<Self, Error> {
+        let store = naming::open_known_store(&provider, file, policy).await?;
+        let (hubs, tasks) = start(provider, store, policy, Role::AsBefore);
         Ok(Self { hubs, policy, fee_balance: Arc::default(), _tasks: tasks.into() })
     }
 
@@ -191,7 +205,11 @@ impl Keeper {
                 Role::Member(Holder::new(address.clone(), key.clone()).into())
             }
         };
-        let (hubs, mut tasks) = start(provider, file, policy, role)?;
+        let store = match role {
+            Role::Member(_) => open_store(&provider, file, policy)?,
+            _ => naming::open_named_store(&provider, file, policy).await?,
+        };
+        let (hubs, mut tasks) = start(provider, store, policy, role);
         hubs.become_named().await?;
         if let Sharing::Hold(address) = sharing {
             let failed = |why: std::io::Error| Error::Count {
@@ -247,15 +265,13 @@ impl Keeper {
     }
 }
 
-/// Opens the store and starts the tasks that every keeper needs. They end if the store fails,
-/// which the next payment and the watcher report.
-fn start(
-    provider: Provider,
-    file: &Path,
-    policy: Policy,
-    role: Role,
-) -> Result<(Arc<Hubs>, JoinSet<()>), Error> {
-    let store = Store::open(file, provider.client().ledger().id(), provider.id(), policy.sync)?;
+fn open_store(provider: &Provider, file: &Path, policy: Policy) -> Result<Store, Error> {
+    Store::open(file, provider.client().ledger().id(), provider.id(), policy.sync)
+}
+
+/// Starts the tasks that every keeper needs. They end if the store fails, which the next payment
+/// and the watcher report.
+fn start(provider: Provider, store: Store, policy: Policy, role: Role) -> (Arc<Hubs>, JoinSet<()>) {
     let hubs = Arc::new(Hubs::new(provider, store.clone(), role, policy.cap));
     let mut tasks = JoinSet::new();
     let following = hubs.clone().follow();
@@ -272,5 +288,5 @@ fn start(
             }
         }
     });
-    Ok((hubs, tasks))
+    (hubs, tasks)
 }

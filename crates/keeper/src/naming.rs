@@ -3,19 +3,92 @@
 //! Two stores that knew nothing of each other would each take the other's earnings for its own. A
 //! dishonest hub could then pass the cap, and a payer could get credit for work that the other
 //! store sold. So a store takes no payment unless it is named, or is a member of the one that is.
+//!
+//! Receipts can be presented only from the store that took them, and any other would report that
+//! nothing is unpaid. So the watcher, a statement and an exit check the name too.
 
-use meterline_client::ledger;
+use std::path::Path;
+
+use meterline_client::{Provider, ledger};
 use meterline_protocol::{
     Amount,
     ledger::{Failure, ProviderInfo},
 };
 
 use crate::{
-    Error,
+    Error, Keeper, Policy,
     exposure::Count,
     hubs::{Hubs, Role},
-    store::HubView,
+    open_store,
+    store::{HubView, Store},
 };
+
+/// Opens the store that the ledger names, or any store if it names none.
+pub async fn open_named_store(
+    provider: &Provider,
+    file: &Path,
+    policy: Policy,
+) -> Result<Store, Error> {
+    let us = provider.info().await?;
+    let store = open_unless_missing(provider, &us, file, policy)?;
+    check_name(&store, &us)?;
+    Ok(store)
+}
+
+/// As [`open_named_store`], but it also opens a member's store, and one that has been replaced.
+pub async fn open_known_store(
+    provider: &Provider,
+    file: &Path,
+    policy: Policy,
+) -> Result<Store, Error> {
+    let us = provider.info().await?;
+    let store = open_unless_missing(provider, &us, file, policy)?;
+    if store.takings().await?.values().all(|takings| takings.total == Amount::ZERO) {
+        check_part_of_count(&store, &us).await?;
+    }
+    Ok(store)
+}
+
+fn open_unless_missing(
+    provider: &Provider,
+    us: &ProviderInfo,
+    file: &Path,
+    policy: Policy,
+) -> Result<Store, Error> {
+    match us.store {
+        Some(named) if matches!(file.try_exists(), Ok(false)) => {
+            Err(Error::OtherStore { file: file.into(), named, found: None })
+        }
+        _ => open_store(provider, file, policy),
+    }
+}
+
+/// Fails if the ledger names another store.
+fn check_name(store: &Store, us: &ProviderInfo) -> Result<(), Error> {
+    match us.store {
+        Some(named) if named != store.instance() => {
+            let (file, found) = (store.file().into(), Some(store.instance()));
+            Err(Error::OtherStore { file, named, found })
+        }
+        _ => Ok(()),
+    }
+}
+
+/// Fails if the ledger names another store, unless this one has joined a shared count.
+async fn check_part_of_count(store: &Store, us: &ProviderInfo) -> Result<(), Error> {
+    match check_name(store, us) {
+        Err(_) if store.is_member().await? => Ok(()),
+        checked => checked,
+    }
+}
+
+impl Keeper {
+    /// Fails with [`Error::OtherStore`] if the provider's new receipts go to another store than
+    /// this one: the ledger names another, and this one is no member of a shared count.
+    pub async fn check_store(&self) -> Result<(), Error> {
+        self.hubs.check_store(&self.provider().info().await?).await
+    }
+}
 
 impl Hubs {
     /// Has the ledger name this store, unless it does already or this store is a member.
@@ -27,23 +100,27 @@ impl Hubs {
         Box::pin(self.named.get_or_try_init(|| self.ask_to_be_named())).await.map(drop)
     }
 
-    /// Whether this store was named, and the provider has since removed its name.
-    pub fn is_replaced(&self, us: &ProviderInfo) -> bool {
-        self.named.initialized() && us.store.is_some_and(|store| store != self.store.instance())
+    /// As [`Keeper::check_store`], with the ledger's record of the provider.
+    pub async fn check_store(&self, us: &ProviderInfo) -> Result<(), Error> {
+        match self.role {
+            Role::Member(_) => Ok(()),
+            Role::Holder => check_name(&self.store, us),
+            Role::AsBefore => check_part_of_count(&self.store, us).await,
+        }
     }
 
     async fn ask_to_be_named(&self) -> Result<(), Error> {
-        let instance = self.store.instance();
-        match self.provider.info().await?.store {
-            Some(store) if store == instance => return Ok(()),
-            Some(_) => return Err(Error::OtherStore),
-            None => {}
+        let mut us = self.provider.info().await?;
+        while us.store.is_none() {
+            self.start_new_count().await?;
+            match self.provider.name_store(Some(self.store.instance())).await {
+                Err(ledger::Error::Failed(Failure::OtherStore)) => {
+                    us = self.provider.info().await?
+                }
+                named => return Ok(named?),
+            }
         }
-        self.start_new_count().await?;
-        match self.provider.name_store(Some(instance)).await {
-            Err(ledger::Error::Failed(Failure::OtherStore)) => Err(Error::OtherStore),
-            named => Ok(named?),
-        }
+        check_name(&self.store, &us)
     }
 
     /// Another store may have taken payments since this one last counted.

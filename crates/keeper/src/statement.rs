@@ -47,8 +47,9 @@ impl Keeper {
     /// A line for each hub.
     pub async fn statement(&self) -> Result<Vec<Earned>, Error> {
         let ledger = self.client().ledger();
-        let us = ledger.provider(self.provider().id()).await?;
-        let paid = |hub| us.as_ref().map_or(Amount::ZERO, |us| us.paid_by(hub));
+        let us = self.provider().info().await?;
+        self.hubs.check_store(&us).await?;
+        let paid = |hub| us.paid_by(hub);
         let hubs = ledger.hubs().await?;
         let mut takings = self.store().takings().await?;
         let line = |hub: &HubInfo| (hub.clone(), takings.remove(&hub.id).unwrap_or_default());

@@ -37,8 +37,8 @@ impl Claims {
 }
 
 impl Keeper {
-    /// Runs until the store fails or is replaced. Trouble with a hub or the ledger is logged, and
-    /// outlasted.
+    /// Runs until the store fails, or the ledger names [another](Self::check_store). Trouble with a
+    /// hub or the ledger is logged, and outlasted.
     pub async fn watch(&self) -> Error {
         tokio::select! {
             error = self.store().failed() => error,
@@ -57,9 +57,7 @@ impl Keeper {
     async fn keep_reading_our_record(&self) -> Result<Infallible, Error> {
         loop {
             if let Ok(us) = self.provider().info().await {
-                if self.hubs.is_replaced(&us) {
-                    return Err(Error::OtherStore);
-                }
+                self.hubs.check_store(&us).await?;
                 if let Ok(balance) = self.client().ledger().balance(us.key).await {
                     *self.fee_balance.lock() = Some(balance);
                 }

@@ -33,19 +33,26 @@ impl Args {
             is_provider || account.is_some(),
             "this key is no provider, and owns no account at hub {hub}: name one with --account"
         );
+        let keeper = match is_provider {
+            true => Some(self.files.open(client, Policy::default()).await?),
+            false => None,
+        };
         if client.hub(hub).await?.frozen.is_none() {
             let blocks = client.terms().await?.silence;
             eprintln!(
                 "Waiting until hub {hub} has been silent for {blocks} blocks, to freeze it..."
             );
         }
+        // A provider's keeper does the freezing, because it must first be able to present.
+        let exit = match &keeper {
+            Some(keeper) => Some((keeper.exit(hub).await?, keeper.store().is_member().await?)),
+            None => None,
+        };
         let freeze = client.freeze(&key, hub).await?;
         let mut text = format!("Hub {hub} is frozen, as {}.\n", freeze.cause);
         let (mut json, mut whole) = (json!({ "hub": hub, "freeze": freeze }), true);
         eprintln!("Receipts count up to block {}. Refunds come after.", freeze.closes);
-        if is_provider {
-            let keeper = self.files.open(client, Policy::default()).await?;
-            let Exit { claimed, presented, unpaid } = keeper.exit(hub).await?;
+        if let Some((Exit { claimed, presented, unpaid }, is_member)) = exit {
             json["provider"] =
                 json!({ "claimed": claimed, "presented": presented, "unpaid": unpaid });
             whole = unpaid == Amount::ZERO;
@@ -54,6 +61,10 @@ impl Args {
                 "It has paid {claimed} for claims, and {presented} for newer receipts. Of the kept \
                  receipts, {unpaid} is unpaid.\n"
             );
+            if is_member {
+                text +=
+                    "The other instances keep their own receipts: exit with each one's store.\n";
+            }
         }
         if let Some(account) = account {
             let paid = match client.refund(&key, account).await {

@@ -40,7 +40,8 @@ impl KeyFile {
 pub struct ProviderFiles {
     #[command(flatten)]
     key: KeyFile,
-    /// Where a provider's receipts are kept [default: the key's file, ending in .receipts]
+    /// The provider's store. A gateway's is in its folder, as */provider.receipts [default: the
+    /// key's file, ending in .receipts]
     #[arg(long, value_name = "FILE", env = "METERLINE_RECEIPTS")]
     receipts: Option<PathBuf>,
 }
@@ -49,7 +50,7 @@ impl ProviderFiles {
     async fn open(&self, client: &Client, policy: Policy) -> Result<Keeper> {
         let provider = Provider::resume(client, self.key.read()?).await?;
         let file = self.receipts.clone().unwrap_or_else(|| self.key.key.with_extension("receipts"));
-        Ok(Keeper::open(provider, &file, policy)?)
+        Ok(Keeper::resume(provider, &file, policy).await?)
     }
 }
 

@@ -184,6 +184,7 @@ impl Claim {
         let interrupted = process::interrupted()?;
         let keeper =
             self.files.open(client, Policy { threshold, age, ..Policy::default() }).await?;
+        keeper.check_store().await?;
         eprintln!("Watching every hub for provider {}. Ctrl-C stops.", keeper.provider().id());
         tokio::select! {
             error = keeper.watch() => Err(error.into()),

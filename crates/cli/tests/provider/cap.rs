@@ -5,17 +5,14 @@ use std::time::Duration;
 use futures_util::future::join_all;
 use meterline_client::{Error as ClientError, Outcome, Provider, Reason};
 use meterline_cluster::Group;
-use meterline_host::{Os, System, keyfile};
+use meterline_host::keyfile;
 use meterline_keeper::{
     Error, Keeper, Policy, Sharing,
     store::{Attempt, Change, Purpose},
 };
-use meterline_protocol::{
-    Amount, Epoch, ProviderId, Statement, Submission,
-    ledger::{Action, Terms},
-};
+use meterline_protocol::{Amount, Epoch, ProviderId, Statement, Submission, ledger::Terms};
 
-use crate::shop::{HUB, Shop, until};
+use crate::shop::{HUB, Shop, until, unused_address};
 
 const PRICE: u64 = 10;
 
@@ -138,8 +135,7 @@ async fn a_receipt_that_arrives_after_the_news_of_a_freeze_is_credit_and_is_paid
         }
         in_flight.push((submission, receipt));
     }
-    let owner = keyfile::read(&shop.fleet.layout().owner_key_file(HUB)).unwrap();
-    shop.fleet.ledger().execute(&owner, Action::Freeze { hub: HUB }).await.unwrap();
+    shop.freeze().await;
     keeper.expect_news(HUB).await;
     let has_news = async || {
         let exposure = keeper.exposure()[0];
@@ -182,8 +178,7 @@ async fn a_payment_must_fit_to_the_unit_at_a_plausible_epoch_of_a_live_hub() {
     assert_eq!(objection(None).await, over(0));
 
     // With a higher cap there is room again, so only the freeze is in the way.
-    let owner = keyfile::read(&shop.fleet.layout().owner_key_file(HUB)).unwrap();
-    shop.fleet.ledger().execute(&owner, Action::Freeze { hub: HUB }).await.unwrap();
+    shop.freeze().await;
     let keeper = shop.keeper(capped(1000));
     let voucher = shop.sign(1, PRICE);
     let kept = keeper.keep(voucher, &thief.false_receipt(voucher, Epoch(1)), Purpose::Work).await;
@@ -194,9 +189,7 @@ async fn a_payment_must_fit_to_the_unit_at_a_plausible_epoch_of_a_live_hub() {
 async fn instances_share_one_cap_across_a_restart_of_the_one_that_holds_the_count() {
     let shop = Shop::start(Terms::default()).await;
     shop.kill(Group::Validators);
-    // All of 127/8 is loopback, so no other test has this address.
-    let [a, b, c, ..] = Os.random().to_le_bytes();
-    let address = format!("127.{}.{b}.{}:9403", a.max(1), c.clamp(1, 254));
+    let address = unused_address();
     let hold =
         async || shop.instance("a", capped(300), Sharing::Hold(address.clone()), &shop.key).await;
     let join = async |name, key| {

@@ -1,5 +1,6 @@
 //! A provider's keeper and watcher, against real processes.
 
 mod cap;
+mod commands;
 mod shop;
 mod watcher;

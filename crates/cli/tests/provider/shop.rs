@@ -2,19 +2,19 @@
 
 use std::{
     path::PathBuf,
-    process::{Child, Command, Stdio},
-    sync::Arc,
+    process::{Child, Command, Output, Stdio},
+    sync::{Arc, Mutex},
     time::Duration,
 };
 
 use meterline_client::{Outcome, Provider};
 use meterline_cluster::{Fleet, Group, Launch, NodeId, Plan};
-use meterline_host::{Tls, keyfile};
+use meterline_host::{Os, System, Tls, keyfile};
 use meterline_keeper::{Keeper, Policy, Sharing};
 use meterline_liar::Thief;
 use meterline_protocol::{
     AccountId, AccountIndex, Amount, Height, HubId, ProviderId, SecretKey, Voucher,
-    ledger::{GenesisAccount, GenesisProvider, Terms},
+    ledger::{Action, GenesisAccount, GenesisProvider, Terms},
 };
 use tempfile::TempDir;
 use tokio::time::{sleep, timeout};
@@ -47,6 +47,12 @@ impl Drop for Running {
 
 pub fn account(index: u32) -> AccountId {
     AccountId { hub: HUB, index: AccountIndex(index) }
+}
+
+/// All of 127/8 is loopback, so no other test has this address.
+pub fn unused_address() -> String {
+    let [a, b, c, ..] = Os.random().to_le_bytes();
+    format!("127.{}.{b}.{}:9403", a.max(1), c.clamp(1, 254))
 }
 
 /// Waits until `condition` holds.
@@ -152,6 +158,17 @@ impl Shop {
         self.fleet.members(group).for_each(|node| node.start().unwrap());
     }
 
+    /// Has the owner freeze the hub.
+    pub async fn freeze(&self) {
+        let owner = keyfile::read(&self.fleet.layout().owner_key_file(HUB)).unwrap();
+        self.fleet.ledger().execute(&owner, Action::Freeze { hub: HUB }).await.unwrap();
+    }
+
+    /// What the hot key has for fees.
+    pub async fn fee_money(&self) -> Amount {
+        self.fleet.ledger().balance(self.key.public()).await.unwrap()
+    }
+
     pub async fn earnings(&self) -> Amount {
         self.fleet.ledger().balance(self.payee.public()).await.unwrap()
     }
@@ -168,11 +185,26 @@ impl Shop {
 
     /// Runs the program as the provider, and returns its standard output.
     pub async fn run(&self, line: &str) -> String {
-        let mut command = self.command(line);
-        let output = tokio::task::spawn_blocking(move || command.output().unwrap());
-        let output = timeout(EVER, output).await.unwrap().unwrap();
+        let output = self.output(line).await;
         assert!(output.status.success(), "{line}: {}", String::from_utf8_lossy(&output.stderr));
         String::from_utf8(output.stdout).unwrap()
+    }
+
+    /// As [`Self::run`], but returns its exit code, and all that it said.
+    pub async fn try_run(&self, line: &str) -> (i32, String) {
+        let Output { status, stdout, stderr } = self.output(line).await;
+        (status.code().unwrap(), String::from_utf8([stdout, stderr].concat()).unwrap())
+    }
+
+    async fn output(&self, line: &str) -> Output {
+        let [stdout, stderr] = [(); 2].map(|()| tempfile::NamedTempFile::new().unwrap());
+        let mut command = self.command(line);
+        command.stdout(stdout.reopen().unwrap()).stderr(stderr.reopen().unwrap());
+        let running = Mutex::new(Running(command.spawn().unwrap()));
+        let status = || running.lock().unwrap().0.try_wait().unwrap();
+        until(line, async || status().is_some()).await;
+        let read = |file| std::fs::read(file).unwrap();
+        Output { status: status().unwrap(), stdout: read(stdout), stderr: read(stderr) }
     }
 
     pub fn spawn(&self, line: &str) -> Running {

@@ -114,9 +114,7 @@ impl Hubs {
 
     /// Returns how many payments it decided.
     async fn run_round(&self, undecided: BTreeMap<HubId, Vec<Unanswered>>) -> Result<usize, Error> {
-        if self.is_replaced(&self.provider.info().await?) {
-            return Err(Error::OtherStore);
-        }
+        self.check_store(&self.provider.info().await?).await?;
         let prepare = async |(hub, payments)| {
             match timeout(FACTS_TIMEOUT, self.prepare(hub, payments)).await {
                 Ok(Ok(case)) => return case,

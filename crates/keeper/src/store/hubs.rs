@@ -1,6 +1,9 @@
 //! The records that the keeper's background work reads and changes, outside the log.
 
-use std::collections::{BTreeMap, btree_map::Entry};
+use std::{
+    collections::{BTreeMap, btree_map::Entry},
+    path::Path,
+};
 
 use meterline_client::ExitProof;
 use meterline_protocol::HubId;
@@ -27,6 +30,24 @@ pub(crate) struct HubView {
 impl Store {
     pub(crate) fn instance(&self) -> u64 {
         self.shared.owner.instance
+    }
+
+    pub(crate) fn file(&self) -> &Path {
+        &self.shared.file
+    }
+
+    /// Whether this store has joined a count that another one holds.
+    pub async fn is_member(&self) -> Result<bool, Error> {
+        self.blocking(|shared| {
+            let db = shared.writer.lock();
+            for hub in Head::load(&db)?.takings.into_keys() {
+                if db::get::<HubRecord>(&db, Table::Hubs, hub.0.into())?.is_member {
+                    return Ok(true);
+                }
+            }
+            Ok(false)
+        })
+        .await
     }
 
     pub(crate) async fn takings(&self) -> Result<BTreeMap<HubId, Takings>, Error> {
