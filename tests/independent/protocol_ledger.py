@@ -194,6 +194,7 @@ Query = Choice(
     Validator={"key": PublicKey},
     Freeze={"hub": u16},
     Recovered={"hub": u16, "provider": u32},
+    Presented={"account": AccountId, "provider": u32},
 )
 Finding = Choice(
     Outcome={"value": Option(Executed)},
@@ -209,6 +210,7 @@ Finding = Choice(
     Validator={"value": Option(ValidatorInfo)},
     Freeze={"value": Option(Freeze)},
     Recovered={"value": u64},
+    Presented={"value": Option(u64)},
 )
 
 Request = Choice(

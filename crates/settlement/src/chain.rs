@@ -140,6 +140,9 @@ impl Chain {
             Query::Validator(key) => Finding::Validator(book.validator(&key)),
             Query::Freeze(hub) => Finding::Freeze(book.freeze(hub).map(Box::new)),
             Query::Recovered { hub, provider } => Finding::Recovered(book.recovered(hub, provider)),
+            Query::Presented { account, provider } => {
+                Finding::Presented(book.presented(account, provider))
+            }
         }
     }
 

@@ -56,10 +56,13 @@ async fn kill_the_hub_with_receipts_open(shop: &Shop) {
 async fn exit_pays_a_provider_exactly_and_only_once() {
     let shop = Shop::start(short_terms()).await;
     kill_the_hub_with_receipts_open(&shop).await;
+    let mut fee_money = Vec::new();
     for _ in 0..2 {
         let exit: Value = serde_json::from_str(&shop.run("exit --hub 0 --json").await).unwrap();
         assert_eq!(exit["provider"], json!({ "claimed": 86, "presented": 711, "unpaid": 0 }));
+        fee_money.push(shop.fee_money().await);
     }
+    assert_eq!(fee_money[0], fee_money[1], "the second exit paid for rows again");
     assert_eq!(shop.earnings().await, Amount(797));
     let statement = shop.run("statement --csv").await;
     assert!(statement.ends_with("provider,0,,790,86,0,797\nprovider,1,,0,0,0,0\n"), "{statement}");

@@ -114,6 +114,12 @@ pub trait Ledger: Send + Sync {
     async fn validator(&self, key: PublicKey) -> Result<Option<ValidatorInfo>, Error>;
     /// What a provider was paid for the receipts that it presented at a frozen hub.
     async fn recovered(&self, hub: HubId, provider: ProviderId) -> Result<Amount, Error>;
+    /// The highest total that was presented for a pair, if that was above its leaf.
+    async fn presented(
+        &self,
+        account: AccountId,
+        provider: ProviderId,
+    ) -> Result<Option<Amount>, Error>;
     /// The terms, the queue and who leads.
     async fn status(&self) -> Result<Status, Error>;
 }

@@ -299,6 +299,14 @@ impl Ledger for Remote {
         Ok(find!(self, Query::Recovered { hub, provider }, Recovered))
     }
 
+    async fn presented(
+        &self,
+        account: AccountId,
+        provider: ProviderId,
+    ) -> Result<Option<Amount>, Error> {
+        Ok(find!(self, Query::Presented { account, provider }, Presented))
+    }
+
     async fn status(&self) -> Result<Status, Error> {
         match self.line.call(|id| Request::Status { id }).await? {
             Reply::Status { status, .. } => Ok(status),

@@ -148,7 +148,7 @@ impl Provider {
     }
 
     /// Presents each pair's highest receipt, if the frozen root lacks it and the window is open.
-    /// Returns what that paid.
+    /// Returns what that paid. It leaves out what has been presented, so a repeat pays no fee twice.
     ///
     /// Receipts for which `saved` has proofs go first, without asking any validator. If some
     /// proofs cannot be had, all other receipts are presented before this fails.
@@ -159,20 +159,20 @@ impl Provider {
         kept: &[Kept],
         saved: &[ExitProof],
     ) -> Result<Amount, Error> {
-        let newest = highest(kept, hub);
-        if newest.is_empty() || self.client.ledger().reach(Height(0)).await? >= freeze.closes {
+        if kept.is_empty() || self.client.ledger().reach(Height(0)).await? >= freeze.closes {
             return Ok(Amount::ZERO);
         }
+        let newest = self.unpresented(hub, kept).await?;
         let hub = self.client.hub(hub).await?;
         let saved = saved.iter().filter(|proof| Some(proof.root) == freeze.root);
         let saved = BTreeMap::from_iter(saved.map(|proof| (proof.account, proof)));
         let infos =
-            newest.values().map(|(voucher, _)| self.client.ledger().account(voucher.account));
+            newest.iter().map(|((voucher, _), _)| self.client.ledger().account(voucher.account));
         let infos = try_join_all(infos).await?;
 
         let mut ready = Vec::new();
         let mut unproven = Vec::new();
-        for (&(voucher, receipt), info) in newest.values().zip(infos) {
+        for (((voucher, receipt), _), info) in newest.into_iter().zip(infos) {
             // Only a hub that lies gives a receipt for an account that does not exist.
             let Some(info) = info else { continue };
             let row = PresentedRow {
@@ -191,6 +191,22 @@ impl Provider {
         let fetched = unproven.chunks(MAX_PROOFS).map(|rows| self.fetch_and_present(&hub, rows));
         let (ready, fetched) = tokio::join!(self.present_rows(&hub, ready), join_all(fetched));
         fetched.into_iter().chain([ready]).sum()
+    }
+
+    /// Each pair's highest receipt, unless one as high has been presented. With it comes the lower
+    /// total that was presented, if any was.
+    async fn unpresented<'a>(
+        &self,
+        hub: HubId,
+        kept: &'a [Kept],
+    ) -> Result<Vec<(&'a Kept, Option<Amount>)>, Error> {
+        let newest = highest(kept, hub);
+        let ledger = self.client.ledger();
+        let totals = newest.values().map(|(voucher, _)| ledger.presented(voucher.account, self.id));
+        let totals = try_join_all(totals).await?;
+        let mut pairs = Vec::from_iter(newest.into_values().zip(totals));
+        pairs.retain(|((voucher, _), presented)| *presented < Some(voucher.total));
+        Ok(pairs)
     }
 
     async fn fetch_and_present(

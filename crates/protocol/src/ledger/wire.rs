@@ -146,6 +146,11 @@ pub enum Query {
         hub: HubId,
         provider: ProviderId,
     },
+    /// The highest total that was presented for a pair, if that was above its leaf.
+    Presented {
+        account: AccountId,
+        provider: ProviderId,
+    },
 }
 
 /// `None` means that the ledger has no such thing.
@@ -165,4 +170,5 @@ pub enum Finding {
     Validator(Option<ValidatorInfo>),
     Freeze(Option<Box<Freeze>>),
     Recovered(Amount),
+    Presented(Option<Amount>),
 }

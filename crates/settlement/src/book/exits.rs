@@ -91,6 +91,11 @@ impl Book {
         self.exits.recovered.get(&(hub, provider)).copied().unwrap_or_default()
     }
 
+    /// The highest total that was presented for the pair, if that was above its leaf.
+    pub fn presented(&self, account: AccountId, provider: ProviderId) -> Option<Amount> {
+        self.exits.presented.get(&(account, provider)).copied()
+    }
+
     fn frozen(&self, hub: HubId) -> Result<Freeze, Failure> {
         self.hubs.get(&hub).ok_or(Failure::UnknownHub)?;
         self.freeze(hub).ok_or(Failure::NotFrozen)
