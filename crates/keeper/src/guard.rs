@@ -24,13 +24,15 @@ const LATE_ROOT_BLOCKS: u64 = 150;
 impl Keeper {
     /// As [`meterline_client::Provider::exit`], with the receipts and proofs in the store.
     ///
+    /// It freezes the hub only once it can present, and so fails while no validator answers.
+    ///
     /// A store that has been replaced still presents the receipts that it has open, since no other
     /// can. It then fails as [`Self::check_store`] does, because the newer ones are elsewhere.
     pub async fn exit(&self, hub: HubId) -> Result<Exit, Error> {
         if self.store().receipts(hub).await?.is_empty() {
             self.check_store().await?;
         }
-        self.provider().freeze(hub).await?;
+        self.await_freeze(hub).await?;
         let receipts = self.store().receipts(hub).await?;
         let proofs = self.store().exit_proofs(hub).await?;
         let exit = self.provider().exit(hub, &receipts, &proofs).await?;
@@ -39,6 +41,65 @@ impl Keeper {
         let taken = self.store().takings().await?.get(&hub).map_or(Amount::ZERO, |it| it.total);
         let unpaid = taken.saturating_sub(exit.claimed).saturating_sub(exit.presented);
         Ok(Exit { unpaid: unpaid.max(exit.unpaid), ..exit })
+    }
+
+    /// As [`meterline_client::Client::freeze`], by [`Hubs::freeze_if_silent`].
+    async fn await_freeze(&self, hub: HubId) -> Result<(), Error> {
+        let first_epoch = self.client().hub(hub).await?.newest_epoch();
+        let mut next = Height(0);
+        loop {
+            next = Height(self.client().ledger().reach(next).await?.0 + 1);
+            let info = self.client().hub(hub).await?;
+            if info.frozen.is_some() {
+                return Ok(());
+            }
+            if info.newest_epoch() > first_epoch.next() {
+                return Err(ClientError::Alive(hub).into());
+            }
+            self.hubs.freeze_if_silent(&info, next).await?;
+        }
+    }
+}
+
+impl Hubs {
+    /// Freezes a silent hub, but only if its receipts can be presented. A freeze starts their
+    /// deadline, and a hub may be silent only because its validators are away.
+    async fn freeze_if_silent(&self, info: &HubInfo, now: Height) -> Result<(), Error> {
+        let terms = self.provider.client().terms().await?;
+        if info.frozen.is_some() || now < info.silent_from(&terms) {
+            return Ok(());
+        }
+        if info.newest.is_some() {
+            let has_receipts = self.save_exit_proofs(info).await?;
+            let is_shared = |view: &mut HubView| {
+                view.record.is_member || view.record.count.members().next().is_some()
+            };
+            // Other stores may lack their proofs, so a validator must be answering now.
+            if !has_receipts || self.store.update_hub(info.id, is_shared).await? {
+                self.provider.leaf(info).await?;
+            }
+        }
+        tracing::warn!(hub = %info.id, "the hub is silent: freezing it");
+        Ok(self.provider.try_freeze(info.id).await?)
+    }
+
+    /// Makes sure that the store has the proofs of all its open receipts, under the hub's newest
+    /// root. Returns whether there are any such receipts.
+    async fn save_exit_proofs(&self, info: &HubInfo) -> Result<bool, Error> {
+        let mut proofs = self.store.exit_proofs(info.id).await?;
+        proofs.retain(|proof| Some(proof.root) == info.newest.map(|newest| newest.root));
+        let receipts = self.store.receipts(info.id).await?;
+        let mut missing = BTreeSet::from_iter(receipts.iter().map(|it| it.0.account.index));
+        for proof in &proofs {
+            missing.remove(&proof.account);
+        }
+        if !missing.is_empty() {
+            proofs.extend(self.provider.exit_proofs(info, &Vec::from_iter(missing)).await?);
+            let pairs = proofs.len();
+            self.store.save_exit_proofs(info.id, proofs).await?;
+            tracing::info!(hub = %info.id, pairs, "a root is late: saved proofs");
+        }
+        Ok(!receipts.is_empty())
     }
 }
 
@@ -132,31 +193,13 @@ impl Guard {
                 return Ok(());
             }
         }
-        let Hubs { provider, store, .. } = &*self.hubs;
-        let mut proofs = store.exit_proofs(info.id).await?;
-        proofs.retain(|proof| proof.root == newest.root);
-        let receipts = store.receipts(info.id).await?;
-        let mut missing = BTreeSet::from_iter(receipts.iter().map(|it| it.0.account.index));
-        for proof in &proofs {
-            missing.remove(&proof.account);
-        }
-        if missing.is_empty() {
-            return Ok(());
-        }
-        proofs.extend(provider.exit_proofs(info, &Vec::from_iter(missing)).await?);
-        tracing::info!(hub = %info.id, pairs = proofs.len(), "a root is late: saved proofs");
-        store.save_exit_proofs(info.id, proofs).await
+        self.hubs.save_exit_proofs(info).await.map(drop)
     }
 
     async fn freeze_if_silent(&self, now: Height) -> Result<(), Error> {
-        let hub = self.hubs.look_up(self.hub.id).await?;
-        let info = hub.standing.lock().info.clone();
-        if info.frozen.is_none() && now >= info.silent_from(&self.terms) {
-            tracing::warn!(hub = %hub.id, "the hub is silent and owes us a root: freezing it");
-            self.hubs.provider.freeze(hub.id).await?;
-            self.hubs.look_up(hub.id).await?;
-        }
-        Ok(())
+        let info = self.hubs.look_up(self.hub.id).await?.standing.lock().info.clone();
+        self.hubs.freeze_if_silent(&info, now).await?;
+        self.hubs.look_up(info.id).await.map(drop)
     }
 
     /// Presents the open receipts while the window lasts, and then retires the hub.

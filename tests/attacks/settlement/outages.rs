@@ -51,8 +51,8 @@ async fn an_outage_of_every_validator_beyond_every_window_costs_at_most_the_cap(
     }
     let beyond = keeper.accept(shop.sign(1, CAP + 10), Some(Amount(10))).await.unwrap();
     assert_eq!(beyond, Outcome::Refused(Reason::OverCap { room: Amount::ZERO }));
-    until("the watcher to freeze the hub", async || shop.hub().await.frozen.is_some()).await;
-    let closes = shop.fleet.ledger().freeze(HUB).await.unwrap().unwrap().closes;
+    // The watcher has no proofs, so it leaves the hub alone. But anyone may freeze a silent hub.
+    let closes = shop.fleet.client().freeze(&shop.owner(), HUB).await.unwrap().closes;
     shop.fleet.ledger().reach(Height(closes.0 + 1)).await.unwrap();
 
     // What was in no root is lost to the provider, and goes back to its payer. Nothing is locked.

@@ -124,3 +124,41 @@ async fn the_watcher_proves_that_a_root_is_short_and_is_paid_from_the_deposit() 
     assert_eq!(ledger.freeze(HUB).await.unwrap().unwrap().cause, Cause::Fraud);
     assert_eq!(ledger.freeze(HubId(1)).await, Ok(None), "the honest hub is left alone");
 }
+
+/// A root holds 1, and 90 more is receipted after all the validators have gone. The hub is sound.
+async fn take_a_receipt_without_validators(shop: &Shop) {
+    let keeper = shop.keeper(Policy::default());
+    shop.pay(&keeper, 0, 1).await;
+    shop.fleet.client().settled(HUB).await.unwrap();
+    shop.kill(Group::Validators);
+    shop.pay(&keeper, 1, 90).await;
+}
+
+#[tokio::test]
+async fn neither_the_watcher_nor_exit_freezes_a_hub_without_the_proofs_for_presenting() {
+    let shop = Shop::start(short_terms()).await;
+    take_a_receipt_without_validators(&shop).await;
+    let _watcher = shop.spawn("claim --watch --threshold 1");
+    let (code, said) = shop.try_run("exit --hub 0").await;
+    assert!(code == 1 && said.contains("no validator"), "{code}: {said}");
+    shop.await_blocks(5).await;
+    assert_eq!(shop.fleet.ledger().freeze(HUB).await, Ok(None));
+
+    shop.restart(Group::Validators);
+    shop.await_earnings(91).await;
+}
+
+#[tokio::test]
+#[ignore = "known bug: journal/bug-new-frozen-without-validators.md"]
+async fn receipts_are_paid_though_no_validator_answers_after_somebody_elses_freeze() {
+    let shop = Shop::start(short_terms()).await;
+    take_a_receipt_without_validators(&shop).await;
+    let _watcher = shop.spawn("claim --watch");
+    shop.freeze().await;
+    let ledger = shop.fleet.ledger();
+    ledger.reach(ledger.freeze(HUB).await.unwrap().unwrap().closes).await.unwrap();
+
+    shop.restart(Group::Validators);
+    let (_, said) = shop.try_run("exit --hub 0").await;
+    assert_eq!(shop.earnings().await, Amount(91), "{said}");
+}

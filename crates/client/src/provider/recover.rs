@@ -147,6 +147,12 @@ impl Provider {
         self.client.freeze(&self.key, hub).await
     }
 
+    /// Asks once for a silent hub to be frozen. If a root or another freeze comes first, that does
+    /// nothing.
+    pub async fn try_freeze(&self, hub: HubId) -> Result<(), Error> {
+        Ok(self.client.ledger().submit(&self.key, Action::Freeze { hub }).await.map(drop)?)
+    }
+
     /// Presents each pair's highest receipt, if the frozen root lacks it and the window is open.
     /// Returns what that paid. It leaves out what has been presented, so a repeat pays no fee twice.
     ///
