@@ -99,6 +99,8 @@ pub struct HubRecord {
     checked_log_end: u64,
     /// The hub is frozen and has paid all that it ever will, so it needs no more attention.
     pub is_retired: bool,
+    /// What it had left unpaid then. The receipts that showed it are dropped.
+    pub lost: Amount,
 }
 
 impl HubRecord {
@@ -110,8 +112,9 @@ impl HubRecord {
 
     /// Notes that the hub has paid all that it ever will. The count stays, because an instance that
     /// was away may yet have to recover a payment.
-    pub fn retire(&mut self, takings: &mut Takings) {
+    pub fn retire(&mut self, takings: &mut Takings, lost: Amount) {
         self.is_retired = true;
+        self.lost = self.lost.max(lost);
         self.count.samples.clear();
         takings.checked = takings.total;
     }
@@ -337,6 +340,20 @@ impl Count {
         self.base
     }
 
+    /// By how much a root falls short of what all instances took up to its epoch.
+    pub fn shortfall(&self, root: Earnings, own: &Takings) -> Amount {
+        self.due(root.epoch, own).saturating_sub(self.since_base(root.earned))
+    }
+
+    /// What all instances have taken beyond a frozen root's earnings and the presented receipts.
+    pub fn unpaid(&self, earned: Amount, presented: Amount, own: &Takings) -> Amount {
+        self.taken(own).saturating_sub(self.since_base(earned)).saturating_sub(presented)
+    }
+
+    fn since_base(&self, earned: Amount) -> Amount {
+        earned.saturating_sub(self.base.unwrap_or_default())
+    }
+
     fn taken(&self, own: &Takings) -> Amount {
         let members = self.members.values();
         own.total + sum(members.map(|member| member.takings.total.saturating_sub(member.before)))
@@ -358,8 +375,8 @@ impl Count {
     fn check(&self, own: &Takings) -> RootCheck {
         // Members report a moment late. With the root before the newest, all reports are in.
         let root = if self.members.is_empty() { self.newest } else { self.previous };
-        let (Some(root), Some(base)) = (root, self.base) else { return RootCheck::Unknown };
-        let is_short = root.earned.saturating_sub(base) < self.due(root.epoch, own);
+        let (Some(root), Some(_)) = (root, self.base) else { return RootCheck::Unknown };
+        let is_short = self.shortfall(root, own) > Amount::ZERO;
         if is_short || self.assumed == Some(root.epoch) {
             RootCheck::Suspect(root.epoch)
         } else {

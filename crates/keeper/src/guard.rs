@@ -37,9 +37,7 @@ impl Keeper {
         let proofs = self.store().exit_proofs(hub).await?;
         let exit = self.provider().exit(hub, &receipts, &proofs).await?;
         self.check_store().await?;
-        // The store has dropped the receipts that a root holds, but its takings include them.
-        let taken = self.store().takings().await?.get(&hub).map_or(Amount::ZERO, |it| it.total);
-        let unpaid = taken.saturating_sub(exit.claimed).saturating_sub(exit.presented);
+        let unpaid = self.hubs.unpaid(&self.client().hub(hub).await?, exit.claimed).await?;
         Ok(Exit { unpaid: unpaid.max(exit.unpaid), ..exit })
     }
 
@@ -235,8 +233,16 @@ impl Guard {
         if let Some((_, error)) = claim.missed.pop() {
             return Err(error.into());
         }
+        let claimed = self.hubs.provider.info().await?.paid_by(info.id);
+        let unpaid = self.hubs.unpaid(info, claimed).await?;
+        if unpaid > Amount::ZERO {
+            tracing::error!(hub = %info.id, %unpaid, "the frozen hub will never pay some receipts");
+        }
         self.hubs.store.save_exit_proofs(info.id, Vec::new()).await?;
-        self.hubs.store.update_hub(info.id, |view| view.record.retire(&mut view.takings)).await?;
+        self.hubs
+            .store
+            .update_hub(info.id, move |view| view.record.retire(&mut view.takings, unpaid))
+            .await?;
         self.hub.standing.lock().is_retired = true;
         Ok(())
     }

@@ -3,14 +3,16 @@
 //! Sealed and claimable amounts are proven under the ledger's newest root. One that cannot be had
 //! just now is `None`, and the line says why.
 
+use std::fmt;
+
 use futures_util::future::try_join_all;
 use meterline_client::{Client, Payer};
 use meterline_protocol::{
-    AccountLeaf, Amount, Epoch, HubId, SecretKey,
+    AccountLeaf, Amount, Height, HubId, SecretKey,
     ledger::{AccountInfo, HubInfo},
 };
 
-use crate::{Error, Keeper, exposure::Takings};
+use crate::{Error, Keeper, exposure::Earnings, hubs::Hubs, store::HubView};
 
 /// A provider's standing at one hub.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -43,40 +45,60 @@ pub struct Spent {
     pub trouble: Option<String>,
 }
 
+/// Receipts that a frozen hub has not paid, and that no claim will pay.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Unpaid {
+    pub hub: HubId,
+    pub amount: Amount,
+    /// The last block in which they can be presented. It is `None` once that is too late.
+    pub deadline: Option<Height>,
+}
+
+impl fmt::Display for Unpaid {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { hub, amount, deadline } = self;
+        write!(f, "hub {hub} is frozen, and {amount} is unpaid: ")?;
+        match deadline {
+            Some(block) => write!(f, "run `exit --hub {hub}` with each store before block {block}"),
+            None => write!(f, "the time for presenting it is over"),
+        }
+    }
+}
+
 impl Keeper {
     /// A line for each hub.
     pub async fn statement(&self) -> Result<Vec<Earned>, Error> {
-        let ledger = self.client().ledger();
         let us = self.provider().info().await?;
         self.hubs.check_store(&us).await?;
-        let paid = |hub| us.paid_by(hub);
-        let hubs = ledger.hubs().await?;
-        let mut takings = self.store().takings().await?;
-        let line = |hub: &HubInfo| (hub.clone(), takings.remove(&hub.id).unwrap_or_default());
-        let hubs = Vec::from_iter(hubs.iter().map(line));
-        try_join_all(hubs.iter().map(|(hub, takings)| self.line(hub, paid(hub.id), takings))).await
+        let hubs = self.client().ledger().hubs().await?;
+        try_join_all(hubs.iter().map(|hub| self.line(hub, us.paid_by(hub.id)))).await
     }
 
-    async fn line(
-        &self,
-        info: &HubInfo,
-        claimed: Amount,
-        takings: &Takings,
-    ) -> Result<Earned, Error> {
-        let earned = self.earned(info, claimed).await;
-        let trouble = match &earned {
-            Err(error) => Some(error.to_string()),
-            Ok((epoch, earned)) if *earned < takings.due(*epoch) && info.frozen.is_none() => {
-                let short = takings.due(*epoch) - *earned;
-                Some(format!("hub {}: its newest root is {short} short of our receipts", info.id))
-            }
-            Ok(_) => None,
+    /// What a frozen hub has yet to pay for the receipts of this store, and of its members.
+    pub async fn unpaid(&self, info: &HubInfo) -> Result<Option<Unpaid>, Error> {
+        let hub = info.id;
+        if info.frozen.is_none() || self.store().view(hub).await?.is_none() {
+            return Ok(None);
+        }
+        let earned = self.hubs.earnings(info).await?.earned;
+        let amount = self.hubs.unpaid(info, earned).await?;
+        let closes = self.provider().freeze(hub).await?.closes;
+        let deadline = (self.client().ledger().reach(Height(0)).await? < closes).then_some(closes);
+        Ok((amount > Amount::ZERO).then_some(Unpaid { hub, amount, deadline }))
+    }
+
+    async fn line(&self, info: &HubInfo, claimed: Amount) -> Result<Earned, Error> {
+        let view = self.store().view(info.id).await?.unwrap_or_default();
+        let root = self.hubs.earnings(info).await;
+        let sealed = root.as_ref().ok().map(|root| root.earned);
+        let trouble = match async { self.trouble(info, root?, &view).await }.await {
+            Err(Error::Client(error)) => Some(error.to_string()),
+            trouble => trouble?,
         };
-        let sealed = earned.ok().map(|(_, earned)| earned);
         let presented = self.client().ledger().recovered(info.id, self.provider().id()).await?;
         Ok(Earned {
             hub: info.id,
-            receipted: takings.total,
+            receipted: view.takings.total,
             sealed,
             claimable: sealed.map(|earned| earned.saturating_sub(claimed)),
             paid: claimed + presented,
@@ -84,17 +106,34 @@ impl Keeper {
         })
     }
 
-    async fn earned(
+    async fn trouble(
         &self,
         info: &HubInfo,
-        claimed: Amount,
-    ) -> Result<(Epoch, Amount), meterline_client::Error> {
-        // A hub that has paid out has no leaves any more, and all that they showed was claimed.
-        if info.newest.is_none() || info.has_paid_out() {
-            return Ok((info.newest_epoch(), claimed));
+        root: Earnings,
+        view: &HubView,
+    ) -> Result<Option<String>, Error> {
+        if info.frozen.is_some() {
+            return Ok(self.unpaid(info).await?.map(|unpaid| unpaid.to_string()));
         }
-        let (root, proven) = self.provider().leaf(info).await?;
-        Ok((root.epoch, proven.leaf.map_or(Amount::ZERO, |leaf| leaf.earned())))
+        let (hub, short) = (info.id, view.record.count.shortfall(root, &view.takings));
+        let says = || format!("hub {hub}: its newest root is {short} short of our receipts");
+        Ok((short > Amount::ZERO).then(says))
+    }
+}
+
+impl Hubs {
+    /// What a frozen hub owes beyond `earned` and the receipts that were presented.
+    ///
+    /// The count also covers the members, and the receipts that the store has dropped, but other
+    /// earnings can hide a loss in it. So the open receipts are compared pair by pair as well.
+    pub async fn unpaid(&self, info: &HubInfo, earned: Amount) -> Result<Amount, Error> {
+        let Self { provider, store, .. } = self;
+        let HubView { takings, record, .. } = store.view(info.id).await?.unwrap_or_default();
+        let presented = provider.client().ledger().recovered(info.id, provider.id()).await?;
+        let (receipts, proofs) =
+            (store.receipts(info.id).await?, store.exit_proofs(info.id).await?);
+        let by_pair = provider.unpaid(info, &receipts, &proofs).await?;
+        Ok(by_pair.max(record.lost).max(record.count.unpaid(earned, presented, &takings)))
     }
 }
 

@@ -5,9 +5,10 @@ use std::{collections::BTreeMap, path::PathBuf, time::Duration};
 use anyhow::Result;
 use futures_util::future::join_all;
 use meterline_client::{Client, Earnings, Error, Inclusion, Provider, keyfile};
-use meterline_keeper::Policy;
+use meterline_keeper::{Keeper, Policy};
 use meterline_protocol::{
-    AccountId, Amount, AttemptId, Attestation, HubId, ProviderId, PublicKey, Submission, Voucher,
+    AccountId, Amount, AttemptId, Attestation, Height, HubId, ProviderId, PublicKey, Submission,
+    Voucher,
     ledger::{Action, provider_key_message},
 };
 use serde_json::json;
@@ -151,6 +152,9 @@ impl Claim {
             return self.keep_claiming(client).await;
         }
         let provider = Provider::resume(client, self.files.key.read()?).await?;
+        if self.files.receipts.is_some() {
+            self.open_store(client).await?;
+        }
         let unsettled = if self.wait { await_roots(client).await? } else { Vec::new() };
         let claim = provider.claim().await?;
         let mut lines = vec![format!("Provider {} was paid {}.", provider.id(), units(claim.paid))];
@@ -169,6 +173,10 @@ impl Claim {
             lines.push(format!("  Claim again later for hub {hub}. {error}"));
             missed.push(json!({ "hub": hub, "error": error.to_string() }));
         }
+        for (hub, warning) in self.frozen_hubs(client).await? {
+            lines.push(format!("  Not all may be paid. {warning}"));
+            missed.push(json!({ "hub": hub, "error": warning }));
+        }
         if claim.rows.is_empty() && !self.wait {
             lines.push(
                 "A receipt can be claimed once it is in a root; --wait waits for that.".into(),
@@ -176,15 +184,48 @@ impl Claim {
         }
         let json = json!({ "paid": claim.paid, "rows": rows, "missed": missed });
         let report = Report::new(lines.join("\n"), json);
-        Ok(if troubles.is_empty() { report } else { report.failed() })
+        Ok(if missed.is_empty() { report } else { report.failed() })
     }
 
-    async fn keep_claiming(self, client: &Client) -> Result<Report> {
+    /// The frozen hubs that owe more than a claim can get, or of which that is not known. Once it is
+    /// too late to present, only `--wait` still reports them, since it vouches for every receipt.
+    async fn frozen_hubs(&self, client: &Client) -> Result<Vec<(HubId, String)>> {
+        let ledger = client.ledger();
+        let mut hubs = ledger.hubs().await?;
+        hubs.retain(|hub| hub.frozen.is_some());
+        if hubs.is_empty() {
+            return Ok(Vec::new());
+        }
+        let keeper = self.open_store(client).await;
+        let mut warnings = Vec::new();
+        for hub in hubs {
+            let now = ledger.reach(Height(0)).await?;
+            let is_open = ledger.freeze(hub.id).await?.is_some_and(|it| now < it.closes);
+            let unknown = |why: String| format!("hub {} is frozen, and {why}", hub.id);
+            let warning = match &keeper {
+                Ok(keeper) if is_open || self.wait => match keeper.unpaid(&hub).await {
+                    Ok(unpaid) => unpaid.map(|unpaid| unpaid.to_string()),
+                    Err(error) => Some(unknown(error.to_string())),
+                },
+                Err(error) if is_open => Some(unknown(error.to_string())),
+                Ok(_) | Err(_) => None,
+            };
+            warnings.extend(warning.map(|warning| (hub.id, warning)));
+        }
+        Ok(warnings)
+    }
+
+    async fn open_store(&self, client: &Client) -> Result<Keeper> {
         let (threshold, age) = (self.threshold, Duration::from_secs(self.age_s));
-        let interrupted = process::interrupted()?;
         let keeper =
             self.files.open(client, Policy { threshold, age, ..Policy::default() }).await?;
         keeper.check_store().await?;
+        Ok(keeper)
+    }
+
+    async fn keep_claiming(self, client: &Client) -> Result<Report> {
+        let interrupted = process::interrupted()?;
+        let keeper = self.open_store(client).await?;
         eprintln!("Watching every hub for provider {}. Ctrl-C stops.", keeper.provider().id());
         tokio::select! {
             error = keeper.watch() => Err(error.into()),

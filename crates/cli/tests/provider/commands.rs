@@ -1,10 +1,11 @@
 //! A provider's commands never say that all is well when it is not.
 
+use meterline_client::Outcome;
 use meterline_cluster::Group;
 use meterline_keeper::{Error, Keeper, Policy, Sharing};
 use meterline_protocol::{Amount, ledger::Terms};
 
-use crate::shop::{HUB, Shop, unused_address};
+use crate::shop::{HUB, Shop, until, unused_address};
 
 /// The store takes 90, which no root will hold, and the hub dies.
 async fn lose_the_hub_with_a_receipt_open(shop: &Shop, keeper: Keeper) {
@@ -63,4 +64,73 @@ async fn a_member_and_a_store_that_was_replaced_can_still_present_their_receipts
     assert_eq!(shop.earnings().await, Amount(7));
     assert!(shop.run("exit --hub 0 --receipts member").await.contains("other instances"));
     assert_eq!(shop.earnings().await, Amount(97));
+}
+
+#[tokio::test]
+async fn claim_and_statement_fail_while_a_frozen_hub_has_receipts_to_be_presented() {
+    let shop = Shop::start(Terms::default()).await;
+    let gateway = shop.instance("gate", Policy::default(), Sharing::Alone, &shop.key).await;
+    // More is earned beside the store than it will lose, so its sums show no loss.
+    shop.pay(&gateway, 2, 1).await;
+    assert!(matches!(shop.provider().accept(shop.sign(0, 500), None).await, Outcome::Paid(_)));
+    shop.fleet.client().settled(HUB).await.unwrap();
+    lose_the_hub_with_a_receipt_open(&shop, gateway).await;
+    shop.freeze().await;
+
+    let commands = ["claim", "claim --wait", "statement"].map(|it| format!("{it} --receipts gate"));
+    for command in &commands {
+        let (code, said) = shop.try_run(command).await;
+        assert!(code == 1 && said.contains("90 is unpaid: run `exit"), "{command}: {code}: {said}");
+    }
+    let (code, said) = shop.try_run("claim").await;
+    assert!(code == 1 && said.contains("--receipts"), "{code}: {said}");
+
+    shop.run("exit --hub 0 --receipts gate").await;
+    assert_eq!(shop.earnings().await, Amount(591));
+    for command in &commands {
+        shop.run(command).await;
+    }
+}
+
+#[tokio::test]
+async fn a_loss_is_reported_whatever_was_earned_before_the_store_began() {
+    let terms = Terms { lease_s: 20, presentation: 12, backlog: 2, ..Terms::default() };
+    let shop = Shop::start(terms).await;
+    assert!(matches!(shop.provider().accept(shop.sign(0, 500), None).await, Outcome::Paid(_)));
+    shop.fleet.client().settled(HUB).await.unwrap();
+    let keeper = shop.keeper(Policy::default());
+    shop.pay(&keeper, 2, 1).await;
+    shop.fleet.client().settled(HUB).await.unwrap();
+    lose_the_hub_with_a_receipt_open(&shop, keeper).await;
+    shop.freeze().await;
+    let ledger = shop.fleet.ledger();
+    ledger.reach(ledger.freeze(HUB).await.unwrap().unwrap().closes).await.unwrap();
+
+    let report_the_loss = async || {
+        for command in ["exit --hub 0", "statement", "claim --wait"] {
+            let (code, said) = shop.try_run(command).await;
+            assert!(code == 1 && said.contains("90 is unpaid"), "{command}: {code}: {said}");
+        }
+    };
+    report_the_loss().await;
+    // The watcher retires the hub, which drops its receipts.
+    let (_watcher, keeper) = (shop.spawn("claim --watch"), shop.keeper(Policy::default()));
+    until("retirement", async || keeper.store().receipts(HUB).await.unwrap().is_empty()).await;
+    report_the_loss().await;
+    assert_eq!(shop.earnings().await, Amount(501));
+}
+
+#[tokio::test]
+async fn a_statement_reports_a_short_root_whatever_was_earned_before_the_store_began() {
+    let (shop, mut thief) = Shop::with_a_thief(Terms::default()).await;
+    thief.receipt(shop.sign(0, 500));
+    thief.post().await.unwrap();
+    let keeper = shop.keeper(Policy::default());
+    let voucher = shop.sign(1, 90);
+    keeper.add(voucher, &thief.false_receipt(voucher, thief.open_epoch())).await.unwrap();
+    thief.catch_up().await.unwrap();
+    thief.post().await.unwrap();
+
+    let (code, said) = shop.try_run("statement --csv").await;
+    assert!(code == 1 && said.contains("90 short"), "{code}: {said}");
 }

@@ -199,6 +199,39 @@ impl Provider {
         fetched.into_iter().chain([ready]).sum()
     }
 
+    /// What the kept receipts come to beyond the frozen root and all that has been presented. It
+    /// compares them pair by pair, so no other earnings can hide it. Once the hub has paid out, its
+    /// leaves are gone, and a pair that needs one is left out.
+    pub async fn unpaid(
+        &self,
+        hub: &HubInfo,
+        kept: &[Kept],
+        saved: &[ExitProof],
+    ) -> Result<Amount, Error> {
+        let root = hub.newest.map(|newest| newest.root);
+        let saved = saved.iter().filter(|proof| Some(proof.root) == root);
+        let leaf = |it: &ExitProof| it.pair.verify(&it.root, it.account, self.id).ok();
+        let leaves = BTreeMap::from_iter(saved.filter_map(|it| Some((it.account, leaf(it)?))));
+        let mut unpaid = Amount::ZERO;
+        let mut add =
+            |total: Amount, paid| unpaid = unpaid.saturating_add(total.saturating_sub(paid));
+        let mut unproven = Vec::new();
+        for ((voucher, _), presented) in self.unpresented(hub.id, kept).await? {
+            match presented.or(leaves.get(&voucher.account.index).copied()) {
+                Some(paid) => add(voucher.total, paid),
+                None if root.is_none() => add(voucher.total, Amount::ZERO),
+                None if hub.has_paid_out() => {}
+                None => unproven.push(voucher),
+            }
+        }
+        for vouchers in unproven.chunks(MAX_PROOFS) {
+            let accounts = Vec::from_iter(vouchers.iter().map(|it| it.account.index));
+            let leaves = self.pair_leaves(hub, &accounts).await?.items;
+            vouchers.iter().zip(leaves).for_each(|(voucher, leaf)| add(voucher.total, leaf.total));
+        }
+        Ok(unpaid)
+    }
+
     /// Each pair's highest receipt, unless one as high has been presented. With it comes the lower
     /// total that was presented, if any was.
     async fn unpresented<'a>(

@@ -20,7 +20,7 @@ use crate::{
 };
 
 /// What the store holds about one hub, as of one commit.
-#[derive(Clone)]
+#[derive(Clone, Default)]
 pub(crate) struct HubView {
     pub takings: Takings,
     pub record: HubRecord,
@@ -54,6 +54,11 @@ impl Store {
         self.blocking(|shared| Ok(Head::load(&shared.writer.lock())?.takings)).await
     }
 
+    /// What the store holds about a hub, if it has ever dealt with it.
+    pub(crate) async fn view(&self, hub: HubId) -> Result<Option<HubView>, Error> {
+        self.blocking(move |shared| read_view(&mut shared.writer.lock(), hub)).await
+    }
+
     /// Changes what the store holds about a hub, atomically. It writes only if something changed.
     pub(crate) async fn update_hub<T: Send + 'static>(
         &self,
@@ -62,21 +67,13 @@ impl Store {
     ) -> Result<T, Error> {
         self.blocking(move |shared| {
             let mut db = shared.writer.lock();
-            let reading = db.transaction()?;
-            let head = Head::load(&reading)?;
-            if let Some(takings) = head.takings.get(&hub) {
-                let record: HubRecord = db::get(&reading, Table::Hubs, hub.0.into())?;
-                let mut view = HubView {
-                    takings: takings.clone(),
-                    record: record.clone(),
-                    log_end: head.log_end,
-                };
+            if let Some(before) = read_view(&mut db, hub)? {
+                let mut view = before.clone();
                 let value = change(&mut view);
-                if view.takings == *takings && view.record == record {
+                if view.takings == before.takings && view.record == before.record {
                     return Ok(value);
                 }
             }
-            drop(reading);
             let (value, _) = db::commit(&mut db, |db, head| change_view(db, head, hub, change))?;
             Ok(value)
         })
@@ -143,6 +140,14 @@ impl Store {
         .await?;
         self.synced().await
     }
+}
+
+fn read_view(db: &mut Connection, hub: HubId) -> db::Result<Option<HubView>> {
+    let reading = db.transaction()?;
+    let mut head = Head::load(&reading)?;
+    let Some(takings) = head.takings.remove(&hub) else { return Ok(None) };
+    let record = db::get(&reading, Table::Hubs, hub.0.into())?;
+    Ok(Some(HubView { takings, record, log_end: head.log_end }))
 }
 
 fn change_view<T>(
