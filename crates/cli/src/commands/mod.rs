@@ -85,8 +85,9 @@ fn report_outcome(voucher: Voucher, outcome: Outcome) -> Report {
         }
         Outcome::Unknown { submission, why } => Report::new(
             format!(
-                "The outcome is unknown: {why}.\nThe provider can find out with: accept --attempt {} '{}'",
+                "The outcome is unknown: {why}.\nThe provider can find out with: accept --attempt {}{} '{}'",
                 submission.attempt,
+                submission.price.map_or(String::new(), |price| format!(" --price {price}")),
                 json!(voucher)
             ),
             json!({ "outcome": "unknown", "error": why.to_string(), "submission": submission }),

@@ -4,6 +4,7 @@ use meterline_client::Outcome;
 use meterline_cluster::Group;
 use meterline_keeper::{Error, Keeper, Policy, Sharing};
 use meterline_protocol::{Amount, ledger::Terms};
+use serde_json::json;
 
 use crate::shop::{HUB, Shop, until, unused_address};
 
@@ -28,7 +29,7 @@ async fn whatever_is_given_the_wrong_store_names_the_right_one_and_changes_nothi
 
     let named = format!("{:016x}", shop.provider().info().await.unwrap().store.unwrap());
     let fee_money = shop.fee_money().await;
-    let accept = format!("accept {}", serde_json::json!(shop.sign(2, 1)));
+    let accept = format!("accept {}", json!(shop.sign(2, 1)));
     for command in ["exit --hub 0", "claim --watch", "statement", "sales", &accept] {
         for store in ["", " --receipts empty"] {
             let (code, said) = shop.try_run(&format!("{command}{store}")).await;
@@ -133,4 +134,23 @@ async fn a_statement_reports_a_short_root_whatever_was_earned_before_the_store_b
 
     let (code, said) = shop.try_run("statement --csv").await;
     assert!(code == 1 && said.contains("90 short"), "{code}: {said}");
+}
+
+/// Runs `accept`, whose outcome must be unknown, and returns the retry that it suggests.
+async fn suggested_retry(shop: &Shop, accept: &str) -> String {
+    let (code, said) = shop.try_run(accept).await;
+    assert_eq!(code, 3, "{said}");
+    said.split_once("find out with: ").unwrap().1.lines().next().unwrap().replace('\'', "")
+}
+
+#[tokio::test]
+async fn the_retry_that_accept_suggests_keeps_its_price() {
+    let shop = Shop::start(Terms::default()).await;
+    shop.kill(Group::Hub(HUB));
+    let retry =
+        suggested_retry(&shop, &format!("accept {} --price 100", json!(shop.sign(0, 1)))).await;
+    shop.restart(Group::Hub(HUB));
+    shop.fleet.client().settled(HUB).await.unwrap();
+    let (code, said) = shop.try_run(&retry).await;
+    assert_eq!(code, 1, "a step of 1 does not pay a price of 100: {said}");
 }
