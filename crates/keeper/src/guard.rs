@@ -207,7 +207,7 @@ impl Guard {
             None => *self.freeze.insert(self.hubs.provider.freeze(self.hub.id).await?),
         };
         if now >= freeze.closes {
-            return self.retire(&standing.info).await;
+            return self.retire().await;
         }
         if self.presented == Some(standing.takings.total) || now < self.present_from {
             return Ok(());
@@ -228,7 +228,9 @@ impl Guard {
     }
 
     /// Claims the last of what a frozen hub owes. After that it is never looked at again.
-    async fn retire(&self, info: &HubInfo) -> Result<(), Error> {
+    async fn retire(&self) -> Result<(), Error> {
+        // A frozen hub is not followed, but its pool still changes.
+        let info = &self.hubs.provider.client().hub(self.hub.id).await?;
         let mut claim = self.hubs.provider.claim_from(std::slice::from_ref(info)).await?;
         if let Some((_, error)) = claim.missed.pop() {
             return Err(error.into());

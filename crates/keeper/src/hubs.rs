@@ -1,7 +1,7 @@
 //! Keeps each hub's [`Standing`] up to date, from the ledger, the store and a shared count.
 //!
-//! Only hubs at which we have open receipts are followed, and of each root only our own leaf is
-//! read. A payment waits for none of it, except for the first payment at a hub.
+//! Only hubs at which we have open receipts or unanswered payments are followed, and of each root
+//! only our own leaf is read. A payment waits for none of it, except for the first payment at a hub.
 
 use std::{
     collections::BTreeMap,
@@ -157,11 +157,11 @@ impl Hubs {
         if !is_plausible() {
             let look_again = async {
                 let _turn = hub.looking.lock().await;
-                if !is_plausible() {
-                    let _ = self.look_up(hub.id).await;
-                }
+                is_plausible() || self.look_up(hub.id).await.is_ok()
             };
-            let _ = Box::pin(timeout(PAYMENT_TIMEOUT, look_again)).await;
+            if Box::pin(timeout(PAYMENT_TIMEOUT, look_again)).await != Ok(true) {
+                hub.standing.lock().note_no_news();
+            }
         }
         is_plausible()
     }
@@ -212,7 +212,9 @@ impl Hubs {
             for hub in self.all() {
                 let standing = hub.standing.lock();
                 let has_changed = stored.get(&hub.id).is_some_and(|it| *it != standing.takings);
-                let is_waiting = standing.takings.is_open() || standing.is_behind();
+                // A dead hub cannot say that it is frozen.
+                let is_silent = standing.expects_an_answer() && !self.provider.is_answering(hub.id);
+                let is_waiting = standing.takings.is_open() || standing.is_behind() || is_silent;
                 if !standing.is_retired && (has_changed || is_waiting || standing.is_wanted) {
                     due.push(hub.id);
                 }
@@ -233,13 +235,20 @@ impl Hubs {
         if hub.standing.lock().is_retired {
             return Ok(());
         }
-        let news = timeout(LOOKUP_TIMEOUT, self.read_news(&hub)).await;
+        let news = timeout(LOOKUP_TIMEOUT, self.look_up_if_due(&hub)).await;
+        let leaf = match news {
+            Ok(Ok(())) => timeout(LOOKUP_TIMEOUT, self.read_leaf(&hub)).await,
+            unanswered => {
+                hub.standing.lock().note_no_news();
+                unanswered
+            }
+        };
         let _turn = hub.counting.lock().await;
         self.recount(&hub, Amount::ZERO).await?;
-        news.unwrap_or(Ok(()))
+        leaf.unwrap_or(Ok(()))
     }
 
-    async fn read_news(&self, hub: &Hub) -> Result<(), Error> {
+    async fn look_up_if_due(&self, hub: &Hub) -> Result<(), Error> {
         let now = self.provider.client().ledger().reach(Height(0)).await?;
         let is_due = {
             let mut standing = hub.standing.lock();
@@ -249,7 +258,7 @@ impl Hubs {
         if is_due {
             self.look_up(hub.id).await?;
         }
-        self.read_leaf(hub).await
+        Ok(())
     }
 
     pub async fn look_up(&self, id: HubId) -> Result<Arc<Hub>, Error> {
@@ -316,12 +325,8 @@ impl Hubs {
         let view = self.store.update_hub(hub.id, finish).await?;
 
         let mut standing = hub.standing.lock();
-        standing.earnings = standing.earnings.max(view.record.count.newest);
         standing.allowance = allowance;
-        standing.used = view.takings.used();
-        standing.takings = view.takings;
-        standing.is_retired = view.record.is_retired;
-        standing.is_counted = true;
+        standing.note_count(&view);
         // A member that has fallen idle needs one more recount, to give its allowance back.
         if view.record.is_member && !standing.takings.is_open() {
             standing.is_wanted |= standing.unused() > Amount::ZERO;

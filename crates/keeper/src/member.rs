@@ -67,9 +67,11 @@ impl Hubs {
         let takings = view.takings.clone();
         let report = Report { instance: self.store.instance(), takings, need: Some(need) };
         let grant = holder.report(hub.id, &report).await.inspect_err(|_| {
+            // The holder's figures grow old, but the watcher must still see our own receipts.
             let mut standing = hub.standing.lock();
             standing.allowance.spare = Amount::ZERO;
-            standing.is_counted = true;
+            standing.allowance.exposure = standing.exposure();
+            standing.note_count(&view);
             standing.is_wanted = true;
         })?;
         let catch_up = move |view: &mut HubView| {

@@ -1,19 +1,38 @@
 //! What a keeper has in memory about one hub, and the decisions that it takes from that alone.
+//!
+//! It is as old as the last lookup, and a lookup that failed says nothing about the hub.
 
-use meterline_protocol::{Amount, Epoch, Height, ledger::HubInfo};
+use std::time::Duration;
 
-use crate::exposure::{Allowance, Earnings, Takings};
+use meterline_protocol::{
+    Amount, Epoch, Height,
+    ledger::{BLOCK_INTERVAL, HubInfo},
+};
+use tokio::time::Instant;
+
+use crate::{
+    exposure::{Allowance, Earnings, Takings},
+    store::HubView,
+};
 
 /// How far a receipt's epoch may be ahead of the newest root. One epoch may be sealed and one
 /// open, and two more allow for our view of the ledger being a little old.
 const MAX_EPOCHS_AHEAD: u32 = 4;
 /// The longest that we go without looking up a hub at which we have open receipts, in blocks.
 const MAX_LOOKUP_GAP: u64 = 15;
+/// A payment counts as under way for this long after it was offered. That is longer than a gateway
+/// takes to try an unanswered one again.
+const PAYMENT_LIFETIME: Duration = Duration::from_secs(60);
 
 #[derive(Clone, Debug)]
 pub struct Standing {
     /// The ledger's record of the hub, when we last looked.
     pub info: HubInfo,
+    learned: Instant,
+    /// Whether a lookup has gone unanswered since then.
+    is_cut_off: bool,
+    /// When a payment at this hub was last offered to us.
+    offered: Option<Instant>,
     /// Our leaf in the newest root that we have read.
     pub earnings: Option<Earnings>,
     /// The allowance as of the last recount, and the store's takings at that time.
@@ -34,6 +53,9 @@ impl Standing {
     pub fn new(info: HubInfo) -> Self {
         Self {
             info,
+            learned: Instant::now(),
+            is_cut_off: false,
+            offered: None,
             earnings: None,
             allowance: Allowance::default(),
             takings: Takings::default(),
@@ -62,6 +84,24 @@ impl Standing {
             self.quiet_until = Height(new.posted.0 + gap);
         }
         self.info = info;
+        self.learned = Instant::now();
+        self.is_cut_off = false;
+    }
+
+    /// Notes that the ledger did not answer. The hub is looked up again until it does.
+    pub fn note_no_news(&mut self) {
+        self.is_cut_off = true;
+        self.want_news();
+    }
+
+    pub fn note_offer(&mut self) {
+        self.offered = Some(Instant::now());
+    }
+
+    /// Whether a payment may be waiting for the hub's answer.
+    pub fn expects_an_answer(&self) -> bool {
+        let is_recent = self.offered.is_some_and(|offered| offered.elapsed() < PAYMENT_LIFETIME);
+        is_recent && self.info.frozen.is_none()
     }
 
     /// The epoch of the hub's newest root.
@@ -74,9 +114,14 @@ impl Standing {
         self.earnings.is_none_or(|earnings| earnings.epoch < self.rooted())
     }
 
-    /// A receipt dated far ahead could not be held against any root until then.
+    /// A receipt dated far ahead could not be held against any root until then. While we cannot see
+    /// the ledger, the hub may have posted a root in every block, and the cap alone protects us.
     pub fn is_plausible(&self, epoch: Epoch) -> bool {
-        epoch.0 <= self.rooted().0.saturating_add(MAX_EPOCHS_AHEAD)
+        let mut unseen = 0;
+        if self.is_cut_off {
+            unseen = self.learned.elapsed().div_duration_f64(BLOCK_INTERVAL) as u32;
+        }
+        epoch.0 <= self.rooted().0.saturating_add(MAX_EPOCHS_AHEAD).saturating_add(unseen)
     }
 
     /// The part of the allowance that is not used yet.
@@ -91,6 +136,15 @@ impl Standing {
 
     pub fn exposure(&self) -> Amount {
         self.allowance.exposure + self.used.saturating_sub(self.takings.used())
+    }
+
+    /// Takes what the store holds about the hub, at a recount.
+    pub fn note_count(&mut self, view: &HubView) {
+        self.earnings = self.earnings.max(view.record.count.newest);
+        self.used = view.takings.used();
+        self.takings = view.takings.clone();
+        self.is_retired = view.record.is_retired;
+        self.is_counted = true;
     }
 
     pub fn note_used(&mut self, used: Amount) {

@@ -3,7 +3,12 @@
 //! Every step can be done twice, and what is left to do follows from the ledger and the store.
 //! So a restart needs no recovery, and two watchers do no harm.
 
-use std::{collections::BTreeMap, convert::Infallible, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    convert::Infallible,
+    sync::Arc,
+    time::Duration,
+};
 
 use meterline_client::STRAGGLERS;
 use meterline_host::{Os, System};
@@ -25,14 +30,17 @@ const BALANCE_INTERVAL: Duration = Duration::from_secs(60);
 /// What the watcher knows of its claims.
 #[derive(Default)]
 struct Claims {
-    /// The earnings at each hub, when `paid` was last read from the ledger.
+    /// The earnings at each hub, when what it has paid was last read from the ledger.
     earned: BTreeMap<HubId, Amount>,
-    paid: BTreeMap<HubId, Amount>,
+    /// What a claim at each of those hubs would pay.
+    owed: BTreeMap<HubId, Amount>,
+    /// The hubs whose pool has been found to hold less than they owe.
+    short: BTreeSet<HubId>,
 }
 
 impl Claims {
-    fn owed(&self) -> impl Iterator<Item = (HubId, Amount)> {
-        self.earned.iter().map(|(hub, earned)| (*hub, earned.saturating_sub(self.paid[hub])))
+    fn due(&self) -> Amount {
+        sum(self.owed.values().copied())
     }
 }
 
@@ -136,9 +144,10 @@ impl Keeper {
             }
         }
         if earned != claims.earned {
-            *claims = self.read_claims(earned).await?;
+            claims.owed = self.read_owed(&earned).await?;
+            claims.earned = earned;
         }
-        let due = sum(claims.owed().map(|(_, owed)| owed));
+        let due = claims.due();
         // After a restart, a hub that has not been heard from may still owe.
         if due == Amount::ZERO && (claims.earned.is_empty() || !has_heard_all) {
             return Ok(());
@@ -148,30 +157,43 @@ impl Keeper {
         let age = Duration::from_millis(now_ms.abs_diff(since_ms));
         let is_gathering = age < STRAGGLERS
             && is_expecting_more
-            && claims.owed().any(|(_, owed)| owed == Amount::ZERO);
+            && claims.owed.values().any(|&owed| owed == Amount::ZERO);
         let is_time = due >= self.policy.threshold || age >= self.policy.age;
         if due == Amount::ZERO || is_gathering || !is_time {
             return Ok(());
         }
 
-        let owing = Vec::from_iter(claims.owed().filter(|(_, owed)| *owed > Amount::ZERO));
-        let mut hubs = self.hubs.all();
-        hubs.retain(|hub| owing.iter().any(|(id, _)| *id == hub.id));
-        let hubs = Vec::from_iter(hubs.iter().map(|hub| hub.standing.lock().info.clone()));
+        // A false root can show more than its pool holds. What is there goes to whoever claims first,
+        // so we do that once. After that, only what the pool holds counts towards a claim.
+        let mut hubs = Vec::new();
+        for (&hub, owed) in claims.owed.iter_mut().filter(|(_, owed)| **owed > Amount::ZERO) {
+            let info = self.client().hub(hub).await?;
+            if info.pool < *owed && !claims.short.insert(hub) {
+                *owed = info.pool;
+            }
+            hubs.push(info);
+        }
+        if claims.due() < due {
+            return Ok(());
+        }
         let claim = self.provider().claim_from(&hubs).await?;
         tracing::info!(paid = %claim.paid, hubs = claim.rows.len(), "claimed");
         for (hub, error) in &claim.missed {
             tracing::warn!(%hub, %error, "cannot claim from a hub; its earnings stay due");
         }
-        *claims = Claims::default();
+        claims.earned.clear();
+        claims.owed.clear();
         self.store().note_due(false, now_ms).await.map(drop)
     }
 
-    async fn read_claims(&self, earned: BTreeMap<HubId, Amount>) -> Result<Claims, Error> {
+    async fn read_owed(
+        &self,
+        earned: &BTreeMap<HubId, Amount>,
+    ) -> Result<BTreeMap<HubId, Amount>, Error> {
         let us = self.client().ledger().provider(self.provider().id()).await?;
         let paid_by = |hub| us.as_ref().map_or(Amount::ZERO, |us| us.paid_by(hub));
-        let paid = earned.keys().map(|&hub| (hub, paid_by(hub))).collect();
-        Ok(Claims { earned, paid })
+        let owed = earned.iter().map(|(&hub, earned)| (hub, earned.saturating_sub(paid_by(hub))));
+        Ok(owed.collect())
     }
 }
 

@@ -2,5 +2,6 @@
 
 mod cap;
 mod commands;
+mod outages;
 mod shop;
 mod watcher;

@@ -2,11 +2,14 @@
 
 use futures_util::future::join_all;
 use meterline_client::Outcome;
-use meterline_cluster::Group;
+use meterline_cluster::{Group, NodeId};
+use meterline_host::{Net, Tls, frame};
 use meterline_keeper::Policy;
+use meterline_liar::Books;
 use meterline_protocol::{
-    AccountIndex, Amount, HubId, ProviderId,
+    AccountIndex, Amount, Attestation, HubId, ProviderId, Root, SecretKey,
     ledger::{Cause, Terms},
+    validator::proofs::{Finding, MAX_REQUEST, Reply, Request},
 };
 use serde_json::{Value, json};
 
@@ -161,4 +164,43 @@ async fn receipts_are_paid_though_no_validator_answers_after_somebody_elses_free
     shop.restart(Group::Validators);
     let (_, said) = shop.try_run("exit --hub 0").await;
     assert_eq!(shop.earnings().await, Amount(91), "{said}");
+}
+
+/// A validator of a dishonest quorum, which proves the provider's leaf in a false root.
+async fn serve_proofs(address: String, key: SecretKey, root: Root, books: Books) {
+    let mut listener = Tls::default().listen(&address, &key).await.unwrap();
+    loop {
+        let incoming = listener.accept().await;
+        let proofs = vec![books.provider_tree().prove(0)];
+        let reply: Reply = Ok(Finding::Providers { root, proofs });
+        tokio::spawn(async move {
+            let (mut stream, _) = incoming.secure().await.ok()?;
+            let mut frames = frame::Reader::new(MAX_REQUEST);
+            while frames.next::<Request>(&mut stream).await.is_ok() {
+                frame::send(&mut stream, &reply).await.ok()?;
+            }
+            Some(())
+        });
+    }
+}
+
+#[tokio::test]
+async fn a_root_that_its_pool_cannot_pay_does_not_drain_the_fees_of_every_watcher() {
+    let (shop, mut thief) = Shop::with_a_thief(Terms::default()).await;
+    shop.kill(Group::Validators);
+    let keys = [0, 1, 2].map(|replica| shop.key_of(NodeId { group: Group::Validators, replica }));
+    // The provider has never dealt with this hub.
+    thief.books.set(AccountIndex(0), ProviderId(0), Amount(1_000_000_000));
+    let root = thief.root();
+    let signatures = keys.iter().map(|key| Attestation::sign(key, &root.message()));
+    thief.post_with(root, signatures.collect()).await.unwrap();
+    let address = shop.fleet.layout().validators[0].proof_address.clone();
+    tokio::spawn(serve_proofs(address, keys[0].clone(), root, thief.books.clone()));
+
+    let _watcher = shop.spawn("claim --watch");
+    shop.await_earnings(DEPOSIT.0 * u64::from(PAYERS)).await;
+    let before = shop.fee_money().await;
+    shop.await_blocks(8).await;
+    let claims = (before - shop.fee_money().await).0 / Terms::default().fee.0;
+    assert!(claims == 0, "it paid for {claims} claims from an empty pool");
 }
