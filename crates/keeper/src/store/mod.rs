@@ -17,6 +17,7 @@ mod compact;
 mod db;
 mod hubs;
 mod mark;
+mod reader;
 mod run;
 mod state;
 mod tally;
@@ -24,7 +25,7 @@ mod writer;
 
 use std::{
     collections::BTreeMap,
-    fs::{File, TryLockError},
+    fs::File,
     ops::RangeBounds,
     os::unix::fs::OpenOptionsExt,
     path::{Path, PathBuf},
@@ -48,6 +49,7 @@ pub use self::{
 use self::{
     db::{Fault, Head, Owner, Singleton},
     mark::Mark,
+    reader::Reader,
     writer::{Queue, Waiter},
 };
 use crate::{
@@ -67,6 +69,8 @@ pub struct Store {
 struct Shared {
     file: PathBuf,
     owner: Owner,
+    /// It is dropped before the writer, because only the last connection to close tidies the log.
+    reader: Mutex<Reader>,
     writer: Mutex<Connection>,
     queue: Mutex<Queue>,
     queue_changed: Condvar,
@@ -99,6 +103,7 @@ impl Store {
         let shared = Arc::new(Shared {
             file: file.into(),
             owner,
+            reader: Reader::open(file)?.into(),
             writer: db.into(),
             queue: Mutex::default(),
             queue_changed: Condvar::new(),
@@ -188,12 +193,8 @@ impl Store {
             if !compact::is_due(&shared.writer.lock())? {
                 return Ok(());
             }
-            let mark = Mark::open(&shared.file)?;
-            match mark.file.try_lock() {
-                Ok(()) => compact::run(&db::connect(&shared.file)?, &shared.writer, Day::today()),
-                Err(TryLockError::WouldBlock) => Ok(()),
-                Err(TryLockError::Error(error)) => Err(error.into()),
-            }
+            let Some(reader) = shared.reader.try_lock() else { return Ok(()) };
+            reader.try_alone(|db| compact::run(db, &shared.writer, Day::today()))
         })
         .await
     }
@@ -212,12 +213,7 @@ impl Store {
         &self,
         read: impl FnOnce(&Connection) -> db::Result<T> + Send + 'static,
     ) -> Result<T, Error> {
-        self.blocking(|shared| {
-            let mark = Mark::open(&shared.file)?;
-            mark.file.lock_shared()?;
-            read(&db::connect(&shared.file)?)
-        })
-        .await
+        self.blocking(|shared| shared.reader.lock().read(read)).await
     }
 
     async fn blocking<T: Send + 'static>(

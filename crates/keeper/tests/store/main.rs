@@ -209,3 +209,22 @@ async fn a_backup_of_a_running_store_can_be_opened() {
     db.execute("VACUUM INTO ?", [backup.path().join("store").to_str()]).unwrap();
     assert_eq!(contents(&open(backup.path()).unwrap()).await.unwrap(), expected);
 }
+
+/// A limit on descriptors would hold for the other tests too. A folder that has moved likewise
+/// fails every call that opens one of the store's files.
+#[tokio::test]
+async fn a_running_store_opens_no_file_to_read_or_to_compact() {
+    let folder = tempfile::tempdir().unwrap();
+    let [before, after] = ["before", "after"].map(|name| folder.path().join(name));
+    fs::create_dir(&before).unwrap();
+    let store = open(&before).unwrap();
+    fs::rename(before, after).unwrap();
+
+    let payers = payers(&store, 400);
+    for round in 1..=100 {
+        play(&store, &payers, round).await;
+        store.compact_if_due().await.unwrap();
+    }
+    store.synced().await.unwrap();
+    assert_eq!(contents(&store).await.unwrap().payments(), 100 * 400);
+}
