@@ -209,6 +209,8 @@ impl Keeper {
             Role::Member(_) => open_store(&provider, file, policy)?,
             _ => naming::open_named_store(&provider, file, policy).await?,
         };
+        // The first sync is slow, and no payment should wait for it.
+        store.synced().await?;
         let (hubs, mut tasks) = start(provider, store, policy, role);
         hubs.become_named().await?;
         if let Sharing::Hold(address) = sharing {

@@ -5,16 +5,26 @@
 //! covers its table and its id. Every record is named by another one, starting from the [`Head`]
 //! and the [`Manifest`], so a record that has vanished is noticed too.
 
-use std::{collections::BTreeMap, io, ops::Range, path::Path, time::Duration};
+use std::{
+    collections::BTreeMap,
+    io,
+    ops::Range,
+    path::Path,
+    thread,
+    time::{Duration, Instant},
+};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use meterline_protocol::{HubId, LedgerId, ProviderId};
+use parking_lot::Mutex;
 use rusqlite::{Connection, ErrorCode, Transaction, TransactionBehavior, config::DbConfig};
 
 use crate::{exposure::Takings, sales::Day};
 
 /// How long another process may hold SQLite's write lock before we report an error.
 const BUSY_TIMEOUT: Duration = Duration::from_secs(60);
+/// How long [`empty_wal`] may hold up other writers while it waits for a reader.
+const CHECKPOINT_PATIENCE: Duration = Duration::from_millis(100);
 /// A commit writes about three pages even for one payment, so small pages suit a quiet provider.
 const PAGE_BYTES: u32 = 2048;
 /// SQLite copies its write-ahead log into the main file when the log reaches this size.
@@ -163,6 +173,24 @@ pub fn connect(file: &Path) -> Result<Connection> {
     db.pragma_update(None, "synchronous", "NORMAL")?;
     db.pragma_update(None, "wal_autocheckpoint", WAL_BYTES / PAGE_BYTES)?;
     Ok(db)
+}
+
+/// Copies the whole write-ahead log into the main file, syncs that, and empties the log.
+pub fn empty_wal(db: &Mutex<Connection>) -> Result<()> {
+    let deadline = Instant::now() + BUSY_TIMEOUT;
+    while Instant::now() < deadline {
+        let db = db.lock();
+        db.busy_timeout(CHECKPOINT_PATIENCE)?;
+        let is_busy =
+            db.query_one("PRAGMA wal_checkpoint(TRUNCATE)", [], |row| row.get::<_, bool>(0));
+        db.busy_timeout(BUSY_TIMEOUT)?;
+        drop(db);
+        if !is_busy? {
+            return Ok(());
+        }
+        thread::sleep(CHECKPOINT_PATIENCE);
+    }
+    Err(Fault::Other("another process is holding it".into()))
 }
 
 pub fn is_empty(db: &Connection) -> Result<bool> {

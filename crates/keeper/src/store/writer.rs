@@ -207,12 +207,17 @@ fn decide(
 
 /// Syncs SQLite's write-ahead log, which is all that its `synchronous = FULL` would add to a
 /// commit, and then raises the mark.
+///
+/// The first time, it empties that log. An earlier process may have had a sync fail, after which
+/// Linux goes on showing the lost pages and never writes them. Every commit that followed those
+/// pages in the log would be lost with them.
 pub fn sync(
     shared: &Arc<Shared>,
     wal: &File,
     mark: &Mark,
     commits: &mpsc::Receiver<Unsynced>,
 ) -> Result<()> {
+    let mut is_first = true;
     while let Ok(mut unsynced) = commits.recv() {
         let deadline = Instant::now() + SYNC_INTERVAL;
         loop {
@@ -224,6 +229,9 @@ pub fn sync(
             unsynced.replies.extend(later.replies);
         }
         *shared.syncing_since.lock() = Some(Instant::now());
+        if std::mem::take(&mut is_first) {
+            db::empty_wal(&shared.writer)?;
+        }
         wal.sync_data()?;
         mark.write(unsynced.commits)?;
         mark.file.sync_data()?;

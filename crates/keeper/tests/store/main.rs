@@ -1,5 +1,6 @@
 //! The store keeps what it confirmed, through compactions, power cuts and damage.
 
+mod failed_sync;
 mod power;
 mod traffic;
 
