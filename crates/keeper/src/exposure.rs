@@ -238,9 +238,10 @@ impl Count {
 
     /// Samples the takings for the default cap, and forgets the samples that no longer bear on it.
     pub fn note_time(&mut self, unix_ms: u64, own: &Takings) {
-        if self.samples.back().is_some_and(|last| last.unix_ms > unix_ms) {
-            self.samples.clear();
-        }
+        // If the clock has gone back, or this reading is late, no time counts as having passed.
+        let back = self.samples.back().map_or(0, |last| last.unix_ms.saturating_sub(unix_ms));
+        self.samples.retain(|sample| sample.unix_ms >= back);
+        self.samples.iter_mut().for_each(|sample| sample.unix_ms -= back);
         if self.samples.back().is_none_or(|last| unix_ms - last.unix_ms >= SAMPLE_INTERVAL_MS) {
             self.samples.push_back(Sample { unix_ms, taken: self.taken(own) });
         }
