@@ -175,9 +175,6 @@ async fn measure(
     let watcher = keeper.clone();
     tokio::spawn(async move { panic!("{}", watcher.watch().await) });
     for hub in (0..options.hubs).map(HubId) {
-        // A first payment at a hub waits for these two, which is not what is measured.
-        keeper.provider().connect(hub).await.unwrap();
-        keeper.expect_news(hub).await;
         for (index, signer) in (0..).zip(signers).filter(|_| options.as_gateway) {
             let account = AccountId { hub, index: AccountIndex(index) };
             keeper.store().append(Change::Signer(account, signer.public()));

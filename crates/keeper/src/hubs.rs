@@ -20,13 +20,14 @@ use meterline_protocol::{
 };
 use parking_lot::{Mutex, RwLock};
 use tokio::{
-    sync::{Notify, OnceCell},
+    sync::OnceCell,
     time::{sleep, timeout},
 };
 
 use crate::{
     Error,
     exposure::{Allowance, Checked, Earnings, Grant, Report, RootCheck},
+    line::Lines,
     recovery::Recovery,
     share::Holder,
     standing::Standing,
@@ -53,8 +54,6 @@ pub struct Hub {
     pub standing: Mutex<Standing>,
     /// Recounts take turns, so that an older result never replaces a newer one.
     pub counting: tokio::sync::Mutex<()>,
-    /// Wakes the payments that wait for the first count.
-    counted: Notify,
     /// Payments that need a lookup take turns, so that one lookup serves many.
     looking: tokio::sync::Mutex<()>,
 }
@@ -65,6 +64,7 @@ pub struct Hubs {
     pub role: Role,
     pub cap: Option<Amount>,
     pub recovery: Recovery,
+    pub lines: Lines,
     /// It is set once the ledger is known to name this store.
     pub named: OnceCell<()>,
     /// A member that has left reports nothing, until it is offered another payment.
@@ -80,6 +80,7 @@ impl Hubs {
             role,
             cap,
             recovery: Recovery::default(),
+            lines: Lines::default(),
             named: OnceCell::new(),
             has_left: AtomicBool::new(false),
             known: RwLock::default(),
@@ -97,7 +98,6 @@ impl Hubs {
                 id: info.id,
                 standing: Standing::new(info.clone()).into(),
                 counting: tokio::sync::Mutex::default(),
-                counted: Notify::new(),
                 looking: tokio::sync::Mutex::default(),
             })
         };
@@ -120,25 +120,20 @@ impl Hubs {
         Ok(hub)
     }
 
-    /// One caller counts, and the others are then woken together. If they took the lock in turn,
-    /// a busy provider's first payments would wait for seconds while later ones overtook them.
+    /// Whether a payment at this hub has nothing to wait for.
+    pub fn is_ready(&self, id: HubId) -> bool {
+        self.is_named()
+            && self.known.read().get(&id).is_some_and(|it| it.standing.lock().is_counted)
+    }
+
     async fn count_first(&self, hub: &Hub) -> Result<(), Error> {
-        let counted = hub.counted.notified();
-        if hub.standing.lock().is_counted {
-            return Ok(());
-        }
-        let _turn = tokio::select! {
-            biased;
-            () = counted => return Ok(()),
-            turn = hub.counting.lock() => turn,
-        };
+        let _turn = hub.counting.lock().await;
         if !hub.standing.lock().is_counted {
             let is_essential = self.needs_first_leaf(hub.id).await?;
             let limit = if is_essential { LOOKUP_TIMEOUT } else { PAYMENT_TIMEOUT };
             let _ = timeout(limit, self.read_leaf(hub)).await;
             outlast_holder(self.recount(hub, Amount::ZERO).await)?;
         }
-        hub.counted.notify_waiters();
         Ok(())
     }
 

@@ -23,6 +23,7 @@
 mod exposure;
 mod guard;
 mod hubs;
+mod line;
 mod member;
 mod naming;
 mod recovery;

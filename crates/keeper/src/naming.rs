@@ -91,9 +91,14 @@ impl Keeper {
 }
 
 impl Hubs {
+    /// Whether the ledger is known to name this store, or need not because it is a member.
+    pub fn is_named(&self) -> bool {
+        self.named.initialized() || matches!(self.role, Role::Member(_))
+    }
+
     /// Has the ledger name this store, unless it does already or this store is a member.
     pub async fn become_named(&self) -> Result<(), Error> {
-        if self.named.initialized() || matches!(self.role, Role::Member(_)) {
+        if self.is_named() {
             return Ok(());
         }
         // It is boxed, or the state of this rare step would be part of every payment.

@@ -2,6 +2,7 @@
 
 mod cap;
 mod commands;
+mod order;
 mod outages;
 mod shop;
 mod watcher;
