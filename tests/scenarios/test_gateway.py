@@ -14,7 +14,6 @@ import pytest
 from fleet import PRICE, SHORT_WINDOW, VALIDATORS, get, within
 
 
-@pytest.mark.xfail(reason="known bug: journal/bug-k2-cut-off-from-the-ledger.md")
 def test_an_idle_gateway_serves_without_the_ledger(fleet, trigger):
     """Trigger: the gateway has had no payment for 16 s when the ledger stops."""
     fleet.launch(epoch_ms=2000)
@@ -29,7 +28,6 @@ def test_an_idle_gateway_serves_without_the_ledger(fleet, trigger):
     assert status == 200, f"status {status}, the payer was charged {fleet.spent()} for two calls; {body[:200]}"
 
 
-@pytest.mark.xfail(reason="known bug: journal/bug-c9-short-of-descriptors.md")
 def test_a_gateway_outlasts_a_shortage_of_descriptors(fleet, trigger):
     """Trigger: strangers hold 1,100 idle connections to a gateway that may have 1,024 files open."""
     fleet.launch("lease_s = 40\nsilence = 40")

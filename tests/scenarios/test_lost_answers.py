@@ -58,7 +58,6 @@ def test_a_lost_answer_does_not_wait_for_a_member_that_was_stopped(fleet, trigge
     assert paid == received, f"the payer paid {paid}, and has work or credit for {received} after up to 100 s"
 
 
-@pytest.mark.xfail(reason="known bug: journal/bug-c21-dead-and-frozen.md")
 def test_a_lost_answer_at_a_dead_hub_is_decided_soon_after_the_freeze(fleet, trigger):
     """Trigger: the frozen hub is dead too, so that only the ledger can tell the gateway of the freeze."""
     fleet.launch()

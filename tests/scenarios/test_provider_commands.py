@@ -18,7 +18,6 @@ def stopped_gateway_with_a_receipt(fleet):
     return fleet.freeze()
 
 
-@pytest.mark.xfail(reason="known bug: journal/bug-c1-wrong-store.md")
 def test_exit_does_not_succeed_on_another_store_than_the_gateways(fleet, trigger):
     """Trigger: `exit` as docs/claiming.md gives it, without --receipts."""
     fleet.launch(SHORT_WINDOW)
@@ -29,7 +28,6 @@ def test_exit_does_not_succeed_on_another_store_than_the_gateways(fleet, trigger
     assert said.code != 0 or paid == PRICE, f"paid {paid} of {PRICE}, the payer got {refunded} back; {said}"
 
 
-@pytest.mark.xfail(reason="known bug: journal/bug-c1-wrong-store.md")
 def test_a_watcher_does_not_guard_another_store_than_the_gateways_in_silence(fleet, trigger):
     """Trigger: `claim --watch` as docs/claiming.md gives it, without --receipts."""
     fleet.launch(SHORT_WINDOW)
@@ -40,7 +38,6 @@ def test_a_watcher_does_not_guard_another_store_than_the_gateways_in_silence(fle
     assert paid == PRICE or "--receipts" in log, f"paid {paid} of {PRICE}; it said: {' '.join(log.split())}"
 
 
-@pytest.mark.xfail(reason="known bug: journal/bug-c1-wrong-store.md")
 def test_exit_does_not_succeed_on_the_empty_store_of_a_new_key(fleet, trigger):
     """Trigger: the provider has replaced its hot key, and the default store is named after the key's file."""
     fleet.launch(epoch_ms=600_000)
@@ -57,7 +54,6 @@ def test_exit_does_not_succeed_on_the_empty_store_of_a_new_key(fleet, trigger):
     assert paid == 900 or (trigger and said.code != 0), f"{paid} of 900 was paid; {said}"
 
 
-@pytest.mark.xfail(reason="known bug: journal/bug-c2-success-at-a-frozen-hub.md")
 def test_claim_does_not_succeed_while_a_receipt_at_a_frozen_hub_is_unpaid(fleet, trigger):
     """Trigger: the dead hub is frozen, so that the receipt has a deadline."""
     fleet.launch(SHORT_WINDOW)
@@ -69,7 +65,6 @@ def test_claim_does_not_succeed_while_a_receipt_at_a_frozen_hub_is_unpaid(fleet,
     assert said[0].code != 0 or paid == 90, f"paid {paid} of 90; claim: {said[0]}; statement: {said[1]}"
 
 
-@pytest.mark.xfail(reason="known bug: journal/bug-c10-loss-behind-earlier-earnings.md")
 def test_earlier_earnings_do_not_hide_an_unpaid_receipt(fleet, trigger):
     """Trigger: the provider had earned 500 from another payer before its store began."""
     fleet.launch(SHORT_WINDOW)
@@ -98,7 +93,6 @@ def test_exit_succeeds_at_a_hub_that_has_paid_everything(fleet, trigger):
     assert said.code == 0, said
 
 
-@pytest.mark.xfail(reason="known bug: journal/bug-c4-retry-without-its-price.md")
 def test_the_retry_that_accept_suggests_keeps_the_price(fleet, trigger):
     """Trigger: the hub is down at the first try, and the provider runs the command that `accept` suggests."""
     fleet.launch()

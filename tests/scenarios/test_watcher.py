@@ -4,13 +4,10 @@ import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-import pytest
-
 from callers import Signer
 from fleet import FEE, PRICE, VALIDATORS, require
 
 
-@pytest.mark.xfail(reason="known bug: journal/bug-l3-presenting-again.md")
 def test_a_watcher_does_not_spend_its_fees_on_rows_that_are_paid(fleet, trigger):
     """Trigger: one of two payers is newer than the frozen root, so its receipt needs no proof.
 
@@ -40,7 +37,6 @@ def test_a_watcher_does_not_spend_its_fees_on_rows_that_are_paid(fleet, trigger)
     assert paid == 3 * PRICE, f"paid {paid} of {3 * PRICE}; {fees} of 3000 was left when the validators returned"
 
 
-@pytest.mark.xfail(reason="known bug: journal/bug-l2-freeze-without-proofs.md")
 def test_a_watcher_does_not_freeze_a_sound_hub_while_it_has_no_proofs(fleet, trigger):
     """Trigger: the gateway runs while all validators are away for a silence and a window. The hub is sound."""
     fleet.launch("lease_s = 20\nsilence = 14\npresentation = 12\nbacklog = 2")
@@ -65,7 +61,6 @@ def test_a_watcher_does_not_freeze_a_sound_hub_while_it_has_no_proofs(fleet, tri
     assert paid == 5 * PRICE, f"paid {paid} of {5 * PRICE}; its watcher froze the hub: {froze}; refunded {refunded}"
 
 
-@pytest.mark.xfail(reason="known bug: journal/bug-l3-presenting-again.md")
 def test_exit_does_not_pay_again_for_rows_that_are_paid(fleet, trigger):
     """Trigger: the hot key gets four fees one at a time, and not all at once. Presenting takes three."""
     fleet.launch("lease_s = 120\npresentation = 62\nbacklog = 2")
@@ -94,7 +89,6 @@ def test_exit_does_not_pay_again_for_rows_that_are_paid(fleet, trigger):
         assert paid == 7000, f"paid {paid} of 7000; {left} of 4000 is left for fees; (exit code, paid): {codes}"
 
 
-@pytest.mark.xfail(reason="known bug: journal/bug-c11-member-without-its-holder.md")
 def test_a_member_that_restarts_without_the_holder_guards_its_receipts(fleet, trigger):
     """Trigger: the holder is away when a member restarts. A dead hub owes that member a root."""
     fleet.launch("lease_s = 20\nsilence = 14\npresentation = 12\nbacklog = 2")
