@@ -43,7 +43,7 @@ pub struct RequestPrice {
 }
 
 pub struct Route {
-    /// `None` matches any method.
+    /// `None` matches any method but `TRACE` and `TRACK`.
     method: Option<Method>,
     /// The pattern as it was configured.
     pub path: String,
@@ -100,6 +100,10 @@ impl Routes {
 
     pub fn find(&self, method: &Method, path: &str) -> Result<Option<&Route>, &'static str> {
         let segments = segments(path)?;
+        // Some APIs take `get` for `GET`, and others do not.
+        if method.as_str().bytes().any(|byte| byte.is_ascii_lowercase()) {
+            return Ok(None);
+        }
         Ok(self
             .0
             .iter()
@@ -165,9 +169,11 @@ impl Route {
     }
 
     fn matches_method(&self, method: &Method) -> bool {
-        self.method
-            .as_ref()
-            .is_none_or(|ours| ours == method || (ours == Method::GET && method == Method::HEAD))
+        match &self.method {
+            Some(ours) => ours == method || (ours == Method::GET && method == Method::HEAD),
+            // The answer to these repeats the request, and with it the `upstream_headers`.
+            None => !matches!(method.as_str(), "TRACE" | "TRACK"),
+        }
     }
 
     fn matches_path(&self, segments: &[Vec<u8>]) -> bool {
@@ -266,6 +272,8 @@ mod tests {
             ("GET /rowset", Ok(Some("/*"))),
             ("GET /", Ok(Some("/*"))),
             ("POST /rows/1", Ok(None)),
+            ("post /v1/chat", Ok(None)),
+            ("TRACE /v1/chat", Ok(None)),
             ("POST /v1/chat/more", Ok(None)),
             ("GET /x/../v1/chat", Err(())),
             ("GET /x/%2e%2E/v1/chat", Err(())),

@@ -27,6 +27,15 @@ use crate::{
 /// Tells the API who is paying. An agent cannot set it.
 const PAYER: HeaderName = HeaderName::from_static("meterline-payer");
 
+/// Frameworks let these replace a request's method or path, after the gateway has priced it.
+const OVERRIDES: [&str; 5] = [
+    "x-http-method",
+    "x-http-method-override",
+    "x-method-override",
+    "x-original-url",
+    "x-rewrite-url",
+];
+
 pub struct Upstream {
     lines: Lines,
     /// What goes before every path, with no slash at its end.
@@ -101,9 +110,10 @@ impl Upstream {
     /// the next request, which would then run unpaid, and with any `meterline-payer` that it names.
     pub async fn pass_on(
         &self,
-        request: hyper::Request<Body>,
+        mut request: hyper::Request<Body>,
         payer: Option<AccountId>,
     ) -> Result<hyper::Response<Answer>, Silence> {
+        strip_ambiguous(request.headers_mut());
         let is_safe = self.drains_bodies || request.body().is_end_stream();
         let reuse = if is_safe { Reuse::Allowed } else { Reuse::Forbidden };
         self.send(request, payer, reuse).await
@@ -149,6 +159,19 @@ impl From<Silence> for Response {
             "upstream_failed"
         };
         http::error(status, code, "the API did not answer; any payment is now credit")
+    }
+}
+
+/// Removes a client's headers that could make the API read its request otherwise than we did.
+///
+/// Like nginx, it keeps only names of letters, digits and hyphens. Servers take others for CGI
+/// variables: `SCRIPT_NAME` changes which path Gunicorn serves, and `Meterline_Payer` names a payer.
+fn strip_ambiguous(headers: &mut HeaderMap) {
+    let is_plain = |name: &str| name.bytes().all(|it| it.is_ascii_alphanumeric() || it == b'-');
+    let is_ambiguous = |name: &str| !is_plain(name) || OVERRIDES.contains(&name);
+    let names = Vec::from_iter(headers.keys().filter(|it| is_ambiguous(it.as_str())).cloned());
+    for name in names {
+        headers.remove(name);
     }
 }
 
