@@ -129,8 +129,13 @@ impl Upstream {
         let uri = format!("{}{target}", self.base).parse();
         *request.uri_mut() = uri.map_err(|_| Silence(StatusCode::URI_TOO_LONG))?;
         *request.version_mut() = Version::HTTP_11;
+        let is_chunked = request.body().size_hint().exact().is_none();
         let headers = request.headers_mut();
         strip_hop(headers);
+        if is_chunked {
+            // Without this, hyper leaves out the body of a GET.
+            headers.insert(header::TRANSFER_ENCODING, HeaderValue::from_static("chunked"));
+        }
         for name in [header::EXPECT, x402::SIGNATURE, PAYER] {
             headers.remove(name);
         }
