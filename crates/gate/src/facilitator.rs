@@ -59,7 +59,7 @@ impl Facilitator {
                 return http::error(StatusCode::NOT_FOUND, "no_route", message);
             }
         };
-        let body = http::read(request.into_body(), http::BUFFER).await;
+        let body = http::read(request.into_body(), http::BUFFER, drop).await;
         let call = body.and_then(|body| serde_json::from_slice(&body).map_err(|it| it.to_string()));
         let status = if call.is_ok() { StatusCode::OK } else { StatusCode::BAD_REQUEST };
         let order = call.map_err(Failure::Malformed).and_then(|call| self.order(call));

@@ -105,12 +105,30 @@ fn tune(stream: TcpStream) -> std::io::Result<TcpStream> {
     Ok(stream)
 }
 
+/// Reads a whole body of at most `most` bytes, and tells `on_growth` how much memory it holds.
+///
+/// Each piece is copied, since even a piece of one byte keeps its whole read buffer alive.
 pub async fn read(
-    body: impl hyper::body::Body<Error = hyper::Error>,
+    body: Incoming,
     most: usize,
+    mut on_growth: impl FnMut(usize),
 ) -> Result<Bytes, String> {
-    match timeout(SLOWEST, Limited::new(body, most).collect()).await {
-        Ok(Ok(body)) => Ok(body.to_bytes()),
+    let copy = async {
+        let mut body = Limited::new(body, most);
+        let mut whole = Vec::new();
+        while let Some(frame) = body.frame().await {
+            let piece = frame?.into_data().unwrap_or_default();
+            let size = whole.len() + piece.len();
+            if size > whole.capacity() {
+                whole.reserve_exact(size.next_power_of_two().min(most) - whole.len());
+                on_growth(whole.capacity());
+            }
+            whole.extend_from_slice(&piece);
+        }
+        Ok::<_, BodyError>(whole)
+    };
+    match timeout(SLOWEST, copy).await {
+        Ok(Ok(body)) => Ok(body.into()),
         Ok(Err(error)) => Err(format!("cannot read the body, of at most {most} bytes: {error}")),
         Err(_) => Err(format!("the body did not arrive within {SLOWEST:?}")),
     }

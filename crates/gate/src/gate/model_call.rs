@@ -94,13 +94,8 @@ impl Gate {
     }
 
     async fn read_prompt(&self, body: Incoming, memory: &Reservation) -> Result<Bytes, Response> {
-        let mut size = 0;
-        let body = body.map_frame(|frame| {
-            size += frame.data_ref().map_or(0, Bytes::len);
-            memory.resize(size);
-            frame
-        });
-        let body = http::read(body, self.config.max_prompt_bytes.get()).await;
+        let most = self.config.max_prompt_bytes.get();
+        let body = http::read(body, most, |size| memory.resize(size)).await;
         body.map_err(|why| http::error(StatusCode::PAYLOAD_TOO_LARGE, "bad_body", &why))
     }
 
