@@ -12,6 +12,7 @@ use tokio::net::TcpListener;
 use crate::{
     Origin, Till,
     binding::BindingChecker,
+    descriptors,
     failure::Failure,
     http::{self, Request, Response},
     till::Item,
@@ -46,7 +47,7 @@ impl Facilitator {
         let this = Arc::new(self);
         let till = &this.clone().till;
         let answer = move |request| this.clone().answer(request);
-        till.serve(on, MOST_CONNECTIONS, answer, shutdown).await
+        till.serve(on, descriptors::fit_connections(MOST_CONNECTIONS, 1), answer, shutdown).await
     }
 
     async fn answer(self: Arc<Self>, request: Request) -> Response {

@@ -14,6 +14,7 @@
 
 mod billing;
 mod binding;
+mod descriptors;
 mod facilitator;
 mod failure;
 mod gate;

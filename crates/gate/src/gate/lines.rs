@@ -12,7 +12,7 @@ use std::{
     time::Duration,
 };
 
-use anyhow::Result;
+use anyhow::{Context as _, Result};
 use bytes::Bytes;
 use hyper::{
     Request, Response, Uri,
@@ -23,7 +23,11 @@ use hyper::{
 use hyper_rustls::{HttpsConnector, MaybeHttpsStream};
 use hyper_util::{client::legacy::connect::HttpConnector, rt::TokioIo};
 use parking_lot::Mutex;
-use tokio::{net::TcpStream, time::Instant};
+use tokio::{
+    net::TcpStream,
+    sync::{OwnedSemaphorePermit, Semaphore},
+    time::Instant,
+};
 use tower_service::Service;
 
 use crate::http::{self, Body};
@@ -39,12 +43,15 @@ pub struct Lines {
     connector: HttpsConnector<HttpConnector>,
     origin: Uri,
     idle: Idle,
+    /// A call can outlive its client's connection, so the limit on those does not bound these.
+    descriptors: Arc<Semaphore>,
 }
 
 struct Line {
     sender: SendRequest<Body>,
     /// `None` once it has closed.
     connection: Option<Box<Connection<MaybeHttpsStream<TokioIo<TcpStream>>, Body>>>,
+    _descriptor: OwnedSemaphorePermit,
 }
 
 /// The body of the API's answer.
@@ -65,8 +72,9 @@ pub enum Reuse {
 }
 
 impl Lines {
-    pub fn new(connector: HttpsConnector<HttpConnector>, origin: Uri) -> Self {
-        Self { connector, origin, idle: Idle::default() }
+    pub fn new(connector: HttpsConnector<HttpConnector>, origin: Uri, most: usize) -> Self {
+        let descriptors = Arc::new(Semaphore::new(most.min(Semaphore::MAX_PERMITS)));
+        Self { connector, origin, idle: Idle::default(), descriptors }
     }
 
     pub async fn send(&self, mut request: Request<Body>, reuse: Reuse) -> Result<Response<Answer>> {
@@ -103,6 +111,8 @@ impl Lines {
     }
 
     async fn connect(&self) -> Result<Line> {
+        let descriptor = self.descriptors.clone().try_acquire_owned();
+        let _descriptor = descriptor.context("`ulimit -n` allows no more connections to it")?;
         let mut connector = self.connector.clone();
         poll_fn(|context| connector.poll_ready(context))
             .await
@@ -111,7 +121,7 @@ impl Lines {
             connector.call(self.origin.clone()).await.map_err(anyhow::Error::from_boxed)?;
         let (sender, connection) =
             Builder::new().max_buf_size(http::BUFFER).handshake(stream).await?;
-        Ok(Line { sender, connection: Some(connection.into()) })
+        Ok(Line { sender, connection: Some(connection.into()), _descriptor })
     }
 }
 

@@ -42,6 +42,7 @@ use self::{
 use crate::{
     Origin, Till, Vitals,
     binding::BindingChecker,
+    descriptors,
     failure::Failure,
     http::{self, Connection, Protection, Request, Response},
     till::{Funds, Sale},
@@ -105,6 +106,9 @@ impl Gate {
             !config.origins.is_empty(),
             "set `origins` to where agents reach this gateway, such as [\"https://api.example.com\"]"
         );
+        // Each client's connection may need one to the API.
+        let connections = descriptors::fit_connections(config.max_connections.get(), 2);
+        config.max_connections = connections.try_into()?;
         let routes = config.routes()?;
         let figures = Arc::<GateFigures>::default();
         let upstream = Upstream::new(&config, figures.silences.clone())?;

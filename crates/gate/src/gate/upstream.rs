@@ -20,6 +20,7 @@ use super::{
     lines::{Answer, Lines, Reuse},
 };
 use crate::{
+    descriptors,
     http::{self, Body, Response},
     x402,
 };
@@ -79,9 +80,10 @@ impl Upstream {
             config.upstream_headers.iter().map(header).collect::<Result<_>>()?;
         let host = uri.authority().and_then(|it| it.as_str().rsplit('@').next()).context(advice)?;
         headers.entry(header::HOST).or_insert(host.parse()?);
+        let most_lines = descriptors::spare().saturating_sub(config.max_connections.get());
         Ok(Self {
             base: uri.path().trim_end_matches('/').into(),
-            lines: Lines::new(connector, uri),
+            lines: Lines::new(connector, uri, most_lines),
             headers,
             drains_bodies: config.upstream_drains_bodies,
             silences,
