@@ -185,7 +185,12 @@ struct Choice {
 impl<'a> Event<'a> {
     pub fn parse(data: &'a [u8]) -> Option<Self> {
         // Checking all of the text at once is faster than checking each string.
-        serde_json::from_str(str::from_utf8(data).ok()?).ok()
+        let text = str::from_utf8(data).ok()?;
+        // Serde would take a list for the fields in their order, and those have no keys.
+        if !text.starts_with('{') {
+            return None;
+        }
+        serde_json::from_str(text).ok()
     }
 
     pub fn kind(&self) -> EventKind {
