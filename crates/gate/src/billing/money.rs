@@ -30,6 +30,31 @@ impl FromStr for Money {
     }
 }
 
+impl Money {
+    /// Reads a cost that an API has worked out, perhaps in floating point: `122.5`, `$0.0001225` or
+    /// `$1.225e-04`. A fraction of a unit is rounded up, and a cost that is too large saturates.
+    pub fn rounded_up(text: &str) -> Option<Self> {
+        let (number, decimals) = match text.trim().strip_prefix('$') {
+            Some(dollars) => (dollars, DECIMALS as i64),
+            None => (text.trim(), 0),
+        };
+        let (mantissa, exponent) = number.split_once(['e', 'E']).unwrap_or((number, "0"));
+        let (whole, fraction) = mantissa.split_once('.').unwrap_or((mantissa, ""));
+        let digits = [whole, fraction].concat();
+        if digits.is_empty() || !digits.bytes().all(|byte| byte.is_ascii_digit()) {
+            return None;
+        }
+        // How many digits come before the decimal point, once the number is written in units.
+        let point = whole.len() as i64 + decimals + i64::from(exponent.parse::<i16>().ok()?);
+        let point = usize::try_from(point).unwrap_or(0);
+        let digits = format!("0{digits}{}", "0".repeat(point.saturating_sub(digits.len())));
+        let (units, rest) = digits.split_at(1 + point);
+        let has_fraction = rest.bytes().any(|digit| digit != b'0');
+        let units: u64 = units.parse().unwrap_or(u64::MAX);
+        Some(Self(Amount(units.saturating_add(has_fraction.into()))))
+    }
+}
+
 impl FromStr for Rate {
     type Err = String;
 
@@ -115,6 +140,28 @@ mod tests {
         for (text, amount, rate) in cases {
             assert_eq!(text.parse().ok().map(|Money(it)| it.0), amount, "{text}");
             assert_eq!(text.parse().ok().map(|Rate(it)| it), rate, "{text}");
+        }
+    }
+
+    #[test]
+    fn an_apis_cost_is_rounded_up_to_a_unit() {
+        let cases = [
+            ("123", Some(123)),
+            ("123.0", Some(123)),
+            ("122.5", Some(123)),
+            ("$0.000123", Some(123)),
+            ("$0.0001225", Some(123)),
+            ("$.5", Some(500_000)),
+            ("$1e-05", Some(10)),
+            ("$1.225E-4", Some(123)),
+            ("1e+3", Some(1000)),
+            ("1e-300", Some(1)),
+            ("0e300", Some(0)),
+            ("1e300", Some(u64::MAX)),
+        ];
+        let unreadable = ["", "$", ".", "-1", "NaN", "1e", "1.2.3", "1,000", "3 USD"];
+        for (text, cost) in cases.into_iter().chain(unreadable.map(|text| (text, None))) {
+            assert_eq!(Money::rounded_up(text).map(|Money(it)| it.0), cost, "{text}");
         }
     }
 

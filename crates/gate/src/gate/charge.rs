@@ -18,7 +18,7 @@ use bytes::Bytes;
 use hyper::{
     HeaderMap, Method, StatusCode, Uri,
     body::{Body as _, Frame, Incoming, SizeHint},
-    header::{self, HeaderName},
+    header::{self, HeaderName, HeaderValue},
 };
 use meterline_protocol::Amount;
 use tokio::time::Instant;
@@ -140,11 +140,10 @@ impl Charge {
         let cost = match &mut answer {
             Ok(answer) => {
                 let named = cost_header.as_ref().and_then(|name| answer.headers_mut().remove(name));
-                let named = named.and_then(|value| value.to_str().ok()?.parse().ok());
                 let did_no_work = answer.status().as_u16() >= 400
                     || gate.redirects_to_priced_route(answer.status(), answer.headers());
                 match named {
-                    Some(Money(cost)) => cost.min(most),
+                    Some(cost) => read_cost(&cost).min(most),
                     None if did_no_work => Amount::ZERO,
                     None => most,
                 }
@@ -180,6 +179,15 @@ impl Charge {
             broken: None,
         })
     }
+}
+
+/// A cost that cannot be read is the provider's mistake, so the payer is charged nothing.
+fn read_cost(value: &HeaderValue) -> Amount {
+    let Some(Money(cost)) = value.to_str().ok().and_then(Money::rounded_up) else {
+        tracing::warn!(?value, "the API's `cost_header` is not a cost, so the request is free");
+        return Amount::ZERO;
+    };
+    cost
 }
 
 impl Drop for Charge {
