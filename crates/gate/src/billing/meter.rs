@@ -216,8 +216,8 @@ impl Meter {
         if self.call.model.earned_at_first_byte && unreported_text > 0 {
             return self.worst_usage(self.released.arrived);
         }
-        let Call { body_bytes, quote, .. } = self.call;
-        let input = (body_bytes / BYTES_PER_TOKEN).min(quote.input_bound);
+        let Call { text_bytes, quote, .. } = self.call;
+        let input = (text_bytes / BYTES_PER_TOKEN).min(quote.input_bound);
         let known = self.report.map(|report| report.usage).or(self.known_input);
         let usage = known.unwrap_or(Usage { input, ..Usage::default() });
         let output = usage.output.saturating_add(unreported_text / BYTES_PER_TOKEN);

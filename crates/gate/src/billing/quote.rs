@@ -111,6 +111,43 @@ pub fn input_bound(model: &Model, format: Format, body: &Map<String, Value>, byt
     (bytes + tools).saturating_add(model.template_tokens).saturating_add(image_tokens).min(context)
 }
 
+/// About the size of a request as compact JSON, without its images, files and sounds. Their bytes
+/// say nothing of their tokens, so only this size gives an estimate of the input.
+pub fn text_size(format: Format, body: &Map<String, Value>) -> u64 {
+    size_of_members(body, |name| name == format.prompt_field() || name == "system")
+}
+
+/// `has_parts` says which members hold the parts of a prompt.
+fn size_of_members(members: &Map<String, Value>, has_parts: impl Fn(&str) -> bool) -> u64 {
+    let size = |(name, value): (&String, _)| name.len() as u64 + 4 + size(value, has_parts(name));
+    1 + members.iter().map(size).sum::<u64>()
+}
+
+fn size(value: &Value, is_part: bool) -> u64 {
+    match value {
+        Value::Object(part) if is_part && !is_text(part, true) => 0,
+        Value::Object(members) => size_of_members(members, |name| {
+            is_part && ["content", "output", "audio"].contains(&name)
+        }),
+        Value::Array(items) => 1 + items.iter().map(|it| 1 + size(it, is_part)).sum::<u64>(),
+        Value::String(text) => text.len() as u64 + 2,
+        // As many as `true` has.
+        _ => 4,
+    }
+}
+
+fn is_text(part: &Map<String, Value>, is_message: bool) -> bool {
+    match part.get("type").unwrap_or(&Value::Null) {
+        Value::String(kind) => TEXT_PARTS.contains(&kind.as_str()),
+        Value::Null => is_message && part.contains_key("role"),
+        _ => false,
+    }
+}
+
+pub(super) fn is_image(part: &Map<String, Value>) -> bool {
+    part.get("type").and_then(Value::as_str).is_some_and(|kind| IMAGE_PARTS.contains(&kind))
+}
+
 /// Counts the images in a prompt. `None` means that it has some other part that is not text.
 fn count_images(part: &Value, is_message: bool) -> Option<u64> {
     let part = match part {
@@ -123,13 +160,10 @@ fn count_images(part: &Value, is_message: bool) -> Option<u64> {
     if !field("audio").is_null() || !field("uuid").is_null() {
         return None;
     }
-    let is_text = match field("type") {
-        Value::String(kind) if IMAGE_PARTS.contains(&kind.as_str()) => return Some(1),
-        Value::String(kind) => TEXT_PARTS.contains(&kind.as_str()),
-        Value::Null => is_message && part.contains_key("role"),
-        _ => false,
-    };
-    if !is_text {
+    if is_image(part) {
+        return Some(1);
+    }
+    if !is_text(part, is_message) {
         return None;
     }
     Some(count_images(field("content"), false)? + count_images(field("output"), false)?)
@@ -180,6 +214,18 @@ mod tests {
             assert_eq!(endpoint.table(), &prices, "{name}");
             assert_eq!(endpoint.check(body.as_bytes()).unwrap().0.quote, call, "{name}");
         }
+    }
+
+    #[test]
+    fn the_size_of_text_leaves_out_media_wherever_they_stand() {
+        let data = "A".repeat(10_000);
+        let image = json!({"type": "image", "source": {"type": "base64", "data": data}});
+        let result = json!({"type": "tool_result", "content": [image]});
+        let file = json!({"type": "file", "file": {"file_data": data}});
+        let text = json!({"type": "text", "text": "a".repeat(1000)});
+        let message = json!({"role": "user", "content": [text, image, result, file]});
+        let body = json!({"messages": [message], "system": [image]});
+        assert!((1000..1200).contains(&text_size(Format::Messages, body.as_object().unwrap())));
     }
 
     #[test]

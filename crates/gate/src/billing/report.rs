@@ -43,7 +43,7 @@ impl Call {
     pub(crate) fn prepaid_outcome(&self) -> Outcome {
         let share = |tokens: u64| tokens.saturating_mul(self.model.prepay_percent) / 100;
         let bound = self.quote.input_bound;
-        let input = (self.body_bytes / BYTES_PER_TOKEN).max(share(bound)).min(bound);
+        let input = (self.text_bytes / BYTES_PER_TOKEN).max(share(bound)).min(bound);
         let usage = Usage { input, output: share(self.quote.output_bound), ..Usage::default() };
         Outcome { basis: Basis::Estimated, usage }
     }

@@ -77,7 +77,8 @@ pub struct Call {
     pub format: Format,
     pub quote: Quote,
     pub streams: bool,
-    pub(super) body_bytes: u64,
+    /// The size of the request without its images, files and sounds.
+    pub(super) text_bytes: u64,
     /// How many answers were asked for.
     pub(super) answers: u64,
     pub(super) running_counts: Option<RunningCounts>,
@@ -164,7 +165,7 @@ impl Endpoint {
             model,
             format: self.format,
             streams,
-            body_bytes,
+            text_bytes: quote::text_size(self.format, &fields).min(body_bytes),
             answers,
             running_counts,
             counts_input_at_start: self.server.counts_input_at_start(),

@@ -15,7 +15,9 @@ fn meter(server: Server, format: Format, settings: &str, wants_usage: bool) -> M
     if wants_usage {
         body["stream_options"] = json!({"include_usage": true});
     }
-    let body = format!("{:<100}", body.to_string());
+    body["metadata"] = "".into();
+    body["metadata"] = "x".repeat(100 - body.to_string().len()).into();
+    let body = body.to_string();
     Meter::new(endpoint(server, format, settings).check(body.as_bytes()).unwrap().0)
 }
 
