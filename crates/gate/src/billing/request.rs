@@ -133,6 +133,7 @@ impl Endpoint {
             return Err(BadRequest::UnknownField(name.clone()));
         }
         check_tools(fields.get("tools"))?;
+        check_messages(fields.get(self.format.prompt_field()))?;
 
         let streams = match fields.get("stream") {
             None => false,
@@ -253,6 +254,18 @@ fn positive_number(fields: &Map<String, Value>, name: &str) -> Result<Option<u64
         Some(Some(number @ 1..)) => Ok(Some(number)),
         Some(_) => Err(BadRequest::Invalid(format!("`{name}` must be a whole number above 0"))),
     }
+}
+
+/// Refuses a message that calls itself an image. The bound would count it as one, while a server
+/// goes by its `role` and its `content`.
+fn check_messages(prompt: Option<&Value>) -> Result<(), BadRequest> {
+    let items = prompt.and_then(Value::as_array).into_iter().flatten();
+    let is_message =
+        |it: &Map<_, _>| ["role", "content", "output"].iter().any(|&key| it.contains_key(key));
+    if items.filter_map(Value::as_object).any(|it| quote::is_image(it) && is_message(it)) {
+        return Err(BadRequest::Invalid("a message's `type` may not be that of an image".into()));
+    }
+    Ok(())
 }
 
 /// Refuses tools that the server runs, such as web search. They add input and fees during the call.
