@@ -303,12 +303,12 @@ impl Meter {
             return None;
         }
         self.report = Some(Report { usage, arrived: now, text: self.received_text });
-        Some(self.call.model.price(usage))
+        Some(self.call.price(usage))
     }
 
     /// The cover of an event with no count. It is `None` if the event must wait for the next count.
     fn cover_by_time(&self, now: Duration) -> Option<Amount> {
-        (!self.is_counted).then(|| self.call.model.price(self.worst_usage(now)))
+        (!self.is_counted).then(|| self.call.price(self.worst_usage(now)))
     }
 
     /// Notes that no event so far can have cost more than `price`.
@@ -354,7 +354,7 @@ impl Meter {
         self.awaiting_count += usize::from(cover.is_none());
         if self.awaiting_count >= MAX_EVENTS_WITHOUT_COUNT {
             self.is_counted = false;
-            self.cover_held_events(self.call.model.price(self.worst_usage(now)));
+            self.cover_held_events(self.call.price(self.worst_usage(now)));
         }
     }
 
@@ -363,7 +363,7 @@ impl Meter {
         let Some(report) = self.report.filter(|report| report.text == self.received_text) else {
             return self.fail("it did not report its usage");
         };
-        let price = self.call.model.price(report.usage);
+        let price = self.call.price(report.usage);
         self.cover_held_events(price);
         self.hold(&[], Some(price), report.arrived);
         self.end = Some(End::Done(Bytes::copy_from_slice(last)));

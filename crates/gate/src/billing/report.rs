@@ -6,7 +6,7 @@ use meterline_protocol::Amount;
 use serde::{Deserialize, Serialize, de::IgnoredAny};
 use serde_json::value::RawValue;
 
-use super::{BYTES_PER_TOKEN, Call, Format, Model, Usage, json::TextBytes};
+use super::{BYTES_PER_TOKEN, Call, Format, Model, Quote, Usage, json::TextBytes};
 
 /// Where the usage on a bill comes from.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -39,6 +39,21 @@ impl Outcome {
 }
 
 impl Call {
+    /// The part of a usage that can be charged. The payer was promised the quote's bounds, whatever
+    /// the server reports.
+    pub(crate) fn bounded(&self, usage: Usage) -> Usage {
+        let Quote { input_bound, output_bound, .. } = self.quote;
+        let cached = usage.cached.min(input_bound);
+        let written = usage.written.min(input_bound - cached);
+        let input = usage.input.min(input_bound - cached - written);
+        Usage { input, cached, written, output: usage.output.min(output_bound) }
+    }
+
+    /// What the payer owes for a usage. It is never above the quote's `most`.
+    pub(crate) fn price(&self, usage: Usage) -> Amount {
+        self.model.price(self.bounded(usage))
+    }
+
     /// An estimate for work whose report cannot be read: about what the first payment was for.
     pub(crate) fn prepaid_outcome(&self) -> Outcome {
         let share = |tokens: u64| tokens.saturating_mul(self.model.prepay_percent) / 100;

@@ -75,7 +75,8 @@ impl CallFunds {
     /// Charges the outcome, as far as the funds and the payer's credit reach. A shortfall is written
     /// off: a debt would not stop a cheat, who can open another account, and could lock an honest
     /// payer out. The rest of the funds is credit, and is on disk when the bill is returned.
-    pub fn close(mut self, outcome: Outcome) -> impl Future<Output = Bill> + Send {
+    pub fn close(mut self, work: Outcome) -> impl Future<Output = Bill> + Send {
+        let outcome = Outcome { usage: self.call.bounded(work.usage), ..work };
         let cost = outcome.cost(&self.call.model);
         let unpaid = self.draw(cost);
         let charged = cost - unpaid;
@@ -84,15 +85,15 @@ impl CallFunds {
         } else {
             self.funds.refund(self.charged - charged, &self.item);
         }
-        if unpaid > Amount::ZERO {
-            self.funds.write_off(unpaid, &self.item);
-        }
+        // The provider's books also show the work that was beyond the bounds.
+        let lost = work.cost(&self.call.model) - charged;
+        self.funds.write_off(lost, &self.item);
         let Self { gate, call, funds, .. } = self;
-        gate.figures.count_call(&outcome, unpaid);
-        if outcome.usage.all_input() > call.quote.input_bound {
+        gate.figures.count_call(&outcome, lost);
+        if work.usage.all_input() > call.quote.input_bound {
             tracing::warn!(
                 model = call.model.name,
-                tokens = outcome.usage.all_input(),
+                tokens = work.usage.all_input(),
                 bound = call.quote.input_bound,
                 "a prompt had more tokens than its bound: raise `template_tokens`, `image_tokens` or `context`"
             );

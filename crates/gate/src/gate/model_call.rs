@@ -260,7 +260,7 @@ struct HeldAnswer {
 impl HeldAnswer {
     /// Draws on the payer's credit, and returns what is still missing.
     fn draw(&mut self) -> Amount {
-        self.funds.draw(self.outcome.cost(&self.funds.call.model))
+        self.funds.draw(self.funds.call.price(self.outcome.usage))
     }
 
     async fn release(self) -> Served {
