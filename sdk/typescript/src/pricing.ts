@@ -23,6 +23,8 @@ const TEXT_PARTS = [
   ...["function_call", "function_call_output", "tool_use", "tool_result"],
 ];
 const IMAGE_PARTS = ["image_url", "input_image", "image"];
+/** The most bytes that a server adds to one tool, by filling in what it leaves out. */
+const TOOL_BYTES = 256;
 
 const TOKEN_KINDS = ["input", "cached", "written", "output"] as const;
 const MODEL_FIELDS = [...TOKEN_KINDS, "fee", "context", "maxOutput", "templateTokens", "prepayPercent"] as const;
@@ -139,7 +141,8 @@ function boundOnInput(model: Model, api: string, body: Json, size: bigint): bigi
   const images = countImages(prompt, true) + countImages(body.system, false);
   const isUnbounded = images === Infinity || REFERENCE_FIELDS.some((name) => name in body);
   if (isUnbounded || (images > 0 && model.imageTokens === undefined)) return byContext;
-  const tools = BigInt("tools" in body ? indentedSize(body.tools, 0) : 0);
+  const toolCount = Array.isArray(body.tools) ? body.tools.length : 0;
+  const tools = BigInt("tools" in body ? indentedSize(body.tools, 0) + TOOL_BYTES * toolCount : 0);
   return min(byContext, size + tools + model.templateTokens + BigInt(images) * (model.imageTokens ?? 0n));
 }
 

@@ -27,6 +27,8 @@ const IMAGE_PARTS: [&str; 3] = ["image_url", "input_image", "image"];
 const REFERENCE_FIELDS: [&str; 3] = ["previous_response_id", "conversation", "prompt"];
 /// The most bytes that a number, `true`, `false` or `null` takes when it is written out.
 const SCALAR_BYTES: u64 = 24;
+/// The most bytes that a server and its template add to one tool, by filling in what it leaves out.
+const TOOL_BYTES: u64 = 256;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "camelCase")]
@@ -107,7 +109,8 @@ pub fn input_bound(model: &Model, format: Format, body: &Map<String, Value>, byt
         _ => None,
     };
     let Some(image_tokens) = image_tokens else { return context };
-    let tools = body.get("tools").map_or(0, |tools| indented_size(tools, 0));
+    let tool_count = field("tools").as_array().map_or(0, |tools| tools.len() as u64);
+    let tools = body.get("tools").map_or(0, |it| indented_size(it, 0) + TOOL_BYTES * tool_count);
     (bytes + tools).saturating_add(model.template_tokens).saturating_add(image_tokens).min(context)
 }
 

@@ -8,7 +8,7 @@ import math
 from dataclasses import dataclass
 from typing import Any, Self
 
-from .messages import Json, fields, parse_json, text, whole
+from .messages import Json, fields, items, parse_json, text, whole
 
 MILLION = 1_000_000
 #: The first payment covers at least this much output.
@@ -28,6 +28,8 @@ TEXT_PARTS = {
     *("function_call", "function_call_output", "tool_use", "tool_result"),
 }
 IMAGE_PARTS = {"image_url", "input_image", "image"}
+#: The most bytes that a server adds to one tool, by filling in what it leaves out.
+TOOL_BYTES = 256
 
 
 @dataclass(frozen=True)
@@ -149,6 +151,7 @@ def _input_bound(model: Model, api: str, body: Json, size: int) -> int:
     if is_unbounded or (images > 0 and model.image_tokens is None):
         return by_context
     tools = _indented_size(body["tools"], depth=0) if "tools" in body else 0
+    tools += TOOL_BYTES * len(items(body.get("tools")))
     return min(by_context, size + tools + model.template_tokens + int(images) * (model.image_tokens or 0))
 
 
