@@ -8,7 +8,8 @@ import { ANY_LEDGER, ServerScheme } from "meterline/x402";
 // The facilitator knows which ledger and which provider this is.
 const facilitator = new HTTPFacilitatorClient({ url: process.env.FACILITATOR ?? "http://127.0.0.1:8403" });
 const [{ scheme, network, extra }] = (await facilitator.getSupported()).kinds;
-const routes = { "GET /search": { accepts: { scheme, network, payTo: extra.payTo, price: "$0.00025" } } };
+// The route names no method, since HEAD runs the handler too.
+const routes = { "/search": { accepts: { scheme, network, payTo: extra.payTo, price: "$0.00025" } } };
 
 const app = express();
 app.use(paymentMiddleware(routes, new x402ResourceServer(facilitator).register(ANY_LEDGER, new ServerScheme())));

@@ -17,7 +17,8 @@ price = PaymentOption(scheme=kind.scheme, network=kind.network, pay_to=kind.extr
 
 app = FastAPI()
 server = x402ResourceServer(facilitator).register(ANY_LEDGER, ServerScheme())
-app.add_middleware(PaymentMiddlewareASGI, routes={"GET /search": RouteConfig(accepts=price)}, server=server)
+# The route names no method, since HEAD may run the handler too.
+app.add_middleware(PaymentMiddlewareASGI, routes={"/search": RouteConfig(accepts=price)}, server=server)
 
 
 @app.get("/search")
