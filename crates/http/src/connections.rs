@@ -33,6 +33,8 @@ struct Standing {
     unprotected_since: Instant,
     /// Since when the peer has kept us waiting, in each [`Direction`].
     stalled_since: [Option<Instant>; 2],
+    /// Whether the peer would take an orderly close for the end of an answer.
+    is_close_delimited: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -80,6 +82,14 @@ impl Connection {
         self.standing().stalled_since[direction as usize] = since;
     }
 
+    pub(crate) fn set_close_delimited(&self) {
+        self.standing().is_close_delimited = true;
+    }
+
+    pub(crate) fn is_close_delimited(&self) -> bool {
+        self.standing().is_close_delimited
+    }
+
     fn standing(&self) -> MutexGuard<'_, Standing> {
         self.0.lock().expect("nothing panics while it holds this lock")
     }
@@ -110,6 +120,7 @@ impl Connections {
             was_protected: false,
             unprotected_since: Instant::now(),
             stalled_since: [None; 2],
+            is_close_delimited: false,
         };
         let connection = Connection(Arc::new(Mutex::new(standing)));
         let task = self.tasks.spawn(serve(connection.clone()));

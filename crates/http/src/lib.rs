@@ -1,14 +1,23 @@
 //! Serving HTTP/1.1 within bounds, and the few shapes of answer that we make ourselves.
 
 mod connections;
+mod socket;
 mod stall;
 
-use std::{convert::Infallible, pin::pin, time::Duration};
+use std::{
+    convert::Infallible,
+    pin::pin,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use bytes::Bytes;
 use http_body_util::{BodyExt, Full, Limited, combinators::UnsyncBoxBody};
 use hyper::{
-    StatusCode,
+    StatusCode, Version,
     body::Incoming,
     header::{CONTENT_TYPE, HeaderValue},
     server::conn::http1,
@@ -25,7 +34,7 @@ use tokio::{
     time::{MissedTickBehavior, interval, sleep, timeout},
 };
 
-use self::{connections::Connections, stall::Watched};
+use self::{connections::Connections, socket::Socket};
 pub use self::{
     connections::{Connection, Protection},
     stall::Stall,
@@ -64,6 +73,7 @@ pub async fn serve<F: Future<Output = Response> + Send + 'static>(
     let mut evictions = interval(EVICTION_INTERVAL);
     evictions.set_missed_tick_behavior(MissedTickBehavior::Delay);
     let mut shutdown = pin!(shutdown);
+    let is_stopping = Arc::new(AtomicBool::new(false));
     loop {
         let is_full = connections.tasks.len() >= most;
         let accepted = tokio::select! {
@@ -78,8 +88,11 @@ pub async fn serve<F: Future<Output = Response> + Send + 'static>(
         match accepted.and_then(|(stream, _)| tune(stream)) {
             Ok(stream) => connections.spawn(|connection| {
                 let answer = answer.clone();
-                let stream = Watched::new(stream, connection.clone());
+                let stream = Socket::new(stream, connection.clone(), is_stopping.clone());
                 let service = service_fn(move |mut request: Request| {
+                    if request.version() < Version::HTTP_11 {
+                        connection.set_close_delimited();
+                    }
                     request.extensions_mut().insert(connection.clone());
                     let response = answer(request);
                     async { Ok::<_, Infallible>(response.await) }
@@ -93,6 +106,7 @@ pub async fn serve<F: Future<Output = Response> + Send + 'static>(
         }
     }
     drop(listener);
+    is_stopping.store(true, Relaxed);
     let _ = timeout(DRAIN, graceful.shutdown()).await;
     connections.tasks
 }

@@ -3,18 +3,9 @@
 //! A peer could hide a stall by moving a byte now and then. So waits add up, and only bytes pay
 //! them off, at a minimum data rate.
 
-use std::{
-    io,
-    pin::Pin,
-    task::{Context, Poll},
-    time::Duration,
-};
+use std::time::Duration;
 
-use tokio::{
-    io::{AsyncRead, AsyncWrite, ReadBuf},
-    net::TcpStream,
-    time::Instant,
-};
+use tokio::time::Instant;
 
 use crate::{Connection, connections::Direction};
 
@@ -56,51 +47,5 @@ impl Stall {
 impl Drop for Stall {
     fn drop(&mut self) {
         self.note_progress(0);
-    }
-}
-
-/// A socket that notes when its peer does not read.
-pub(crate) struct Watched {
-    stream: TcpStream,
-    stall: Stall,
-}
-
-impl Watched {
-    pub fn new(stream: TcpStream, connection: Connection) -> Self {
-        Self { stream, stall: Stall::new(connection, Direction::Download) }
-    }
-}
-
-impl AsyncRead for Watched {
-    fn poll_read(
-        mut self: Pin<&mut Self>,
-        context: &mut Context,
-        buffer: &mut ReadBuf,
-    ) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.stream).poll_read(context, buffer)
-    }
-}
-
-impl AsyncWrite for Watched {
-    fn poll_write(
-        mut self: Pin<&mut Self>,
-        context: &mut Context,
-        bytes: &[u8],
-    ) -> Poll<io::Result<usize>> {
-        let written = Pin::new(&mut self.stream).poll_write(context, bytes);
-        match written {
-            Poll::Ready(Ok(count)) => self.stall.note_progress(count),
-            Poll::Ready(Err(_)) => {}
-            Poll::Pending => self.stall.note_waiting(),
-        }
-        written
-    }
-
-    fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.stream).poll_flush(context)
-    }
-
-    fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.stream).poll_shutdown(context)
     }
 }
