@@ -93,6 +93,8 @@ export class Call {
   #creditUsed = 0n;
   /** Whether the last voucher that was answered may have been charged, although that answer does not say so. */
   #isInDoubt = false;
+  #declinedAmount = 0n;
+  #declines = 0;
 
   constructor({ wallet, offers, approved }: Payer, method: string, url: URL, body: Uint8Array) {
     this.#wallet = wallet;
@@ -134,7 +136,8 @@ export class Call {
   async topUp(exchange: Exchange, { path, amount }: Need): Promise<Outcome> {
     const most = this.#quote?.most ?? this.#terms!.price;
     try {
-      if (this.declined) throw this.declined;
+      // A stream's first need may be far above its true price, which the gateway then asks for once.
+      if (this.declined && (this.#declines > 1 || amount >= this.#declinedAmount)) throw this.declined;
       if (this.#paid + amount > most) {
         const message = `the provider asks ${amount} more after ${this.#paid}, for a call worth ${most} at most`;
         throw new PaymentError("overcharged", message);
@@ -143,10 +146,13 @@ export class Call {
       if (!settlement)
         throw new PaymentError("bad_response", `a payment got status ${reply.status}, and no settlement`);
       if (settlement.error) throw this.#failure(settlement.error);
+      this.declined = undefined;
       return { reply, settlement };
     } catch (error) {
       if (!(error instanceof PaymentError)) throw error;
       this.declined = error;
+      this.#declinedAmount = amount;
+      this.#declines++;
       // If this is lost too, the gateway ends the call at its timeout.
       await deliver(exchange, { path, method: "DELETE" });
       throw error;

@@ -142,14 +142,29 @@ async fn a_stream_without_running_counts_is_covered_ahead_and_charged_its_report
     reader.read_to(10).await;
     assert_eq!(figures(reader.end().await), (10, 15, most - 15, "[DONE]".into()));
 
-    // A payer that declines is told so at once, and billed when the server has reported.
+    // A payer that declines gets nothing before the report, and then an answer that its funds cover.
     let agent = shop.agent(1);
+    let decline = async |need: Need| {
+        agent.call(&format!("DELETE {}{}", gate.url, need.url), None, &Null).await;
+    };
     let mut reader = agent.chat(&gate.url, &terms, prompt(40)).await;
     let Event::Need(need) = reader.next().await else { panic!("a token came first") };
-    agent.call(&format!("DELETE {}{}", gate.url, need.url), None, &Null).await;
-    assert!(matches!(reader.next().await, Event::Stopped(_)));
+    decline(need).await;
+    assert!(timeout(Duration::from_secs(1), reader.next()).await.is_err());
     let_server_run(&reader, 40);
-    assert_eq!(figures(reader.end().await), (40, 60, 90, "payment_declined".into()));
+    reader.read_to(40).await;
+    assert_eq!(figures(reader.end().await), (40, 60, 90, "[DONE]".into()));
+
+    // If they do not, it is asked for the true price, and gets no more than it has paid for.
+    let mut reader = agent.chat(&gate.url, &terms, prompt(400)).await;
+    let Event::Need(need) = reader.next().await else { panic!("a token came first") };
+    decline(need).await;
+    let_server_run(&reader, 400);
+    let Event::Need(need) = reader.next().await else { panic!("a token came first") };
+    assert_eq!(need.amount.0.0, 600 - 90 - UNIT_PRICE);
+    decline(need).await;
+    reader.read_to(160).await;
+    assert_eq!(figures(reader.end().await), (400, 90 + UNIT_PRICE, 0, "payment_declined".into()));
 
     // A stock x402 client pays the most at once, and is not asked again.
     let mut stock_terms = terms.clone();
@@ -162,7 +177,7 @@ async fn a_stream_without_running_counts_is_covered_ahead_and_charged_its_report
     let (bill, end) = reader.end().await;
     assert_eq!((bill.call.unwrap().outcome.basis, &*end), (Basis::Estimated, "upstream_failed"));
     assert_eq!(bill.charged.0.0 + bill.credit.0.0, most);
-    shop.assert_earned(2 * most + UNIT_PRICE).await;
+    shop.assert_earned(2 * most + 2 * UNIT_PRICE).await;
 }
 
 #[tokio::test]

@@ -5,7 +5,8 @@
 //! - With running counts, it is the price of the count. An event with no count waits for the next one.
 //! - Without them, it is the bound on input plus what the server can write in the time so far. Time
 //!   is the one measure that a payer cannot shrink.
-//! - A report lowers the cover of all events before it to the true price.
+//! - A report lowers the cover of all events before it to the true price. The last one lowers each
+//!   further, by a token for every later event that has text.
 //!
 //! Every time in this module is the time since the call began.
 
@@ -26,6 +27,9 @@ use crate::x402::NOTE_PREFIX;
 /// If this many events in a row lack the running count that was asked for, the server is taken to
 /// have none, and the stream is covered by time instead.
 const MAX_EVENTS_WITHOUT_COUNT: usize = 64;
+
+/// Events are released only while fewer bytes than this wait for the payer to read them.
+pub const MAX_BUFFERED: usize = 1 << 20;
 
 /// How the server's stream ended.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -124,15 +128,17 @@ impl Meter {
     /// Notes that nothing more will be released. The meter still reads the server's reports.
     pub fn abandon(&mut self) {
         self.is_abandoned = true;
-        self.held.clear();
-        self.held_bytes.clear();
+        self.held = VecDeque::new();
+        self.held_bytes = BytesMut::new();
         self.awaiting_count = 0;
     }
 
-    /// Appends to `out` the events that `funds` cover.
+    /// Appends to `out` the events that `funds` cover, until it has [`MAX_BUFFERED`] bytes.
     pub fn release(&mut self, funds: Amount, out: &mut Vec<u8>) {
         let mut length = 0;
-        while let Some(&event) = self.next_covered().filter(|event| event.cover <= funds) {
+        while out.len() + length < MAX_BUFFERED
+            && let Some(&event) = self.next_covered().filter(|event| event.cover <= funds)
+        {
             self.held.pop_front();
             self.released = event;
             length += event.length;
@@ -147,7 +153,12 @@ impl Meter {
         with_cover.map(|event| event.cover).max().unwrap_or_default()
     }
 
-    /// When the oldest event arrived that waits for money.
+    /// Whether the next event needs more than `funds`.
+    pub fn is_short_of(&self, funds: Amount) -> bool {
+        self.next_covered().is_some_and(|event| event.cover > funds)
+    }
+
+    /// When the oldest event arrived that waits for money, or for the payer to read.
     pub fn waiting_since(&self) -> Option<Duration> {
         self.next_covered().map(|event| event.arrived)
     }
@@ -320,6 +331,17 @@ impl Meter {
         self.awaiting_count = 0;
     }
 
+    /// Lowers each cover by a token for every later event with text. So a payer whose money does not
+    /// reach the whole of an answer without running counts still gets the part that it has paid for.
+    fn discount_later_text(&mut self, mut usage: Usage) {
+        let mut later_text = self.received_text;
+        for event in self.held.iter_mut().rev() {
+            usage.output = usage.output.saturating_sub((event.text < later_text).into());
+            later_text = event.text;
+            event.cover = event.cover.min(self.call.price(usage));
+        }
+    }
+
     /// Holds a chat event without the counts that only the gateway asked for. LangChain would add
     /// running counts up.
     fn hold_without_counts(
@@ -365,6 +387,9 @@ impl Meter {
         };
         let price = self.call.price(report.usage);
         self.cover_held_events(price);
+        if !self.is_counted {
+            self.discount_later_text(report.usage);
+        }
         self.hold(&[], Some(price), report.arrived);
         self.end = Some(End::Done(Bytes::copy_from_slice(last)));
     }

@@ -22,7 +22,7 @@ mod request;
 mod server;
 
 pub use self::{
-    meter::{End, Meter},
+    meter::{End, MAX_BUFFERED, Meter},
     model::{Model, Usage},
     money::{Money, dollars},
     quote::Quote,

@@ -8,7 +8,7 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use parking_lot::Mutex;
-use tokio::sync::Notify;
+use tokio::sync::watch;
 
 use crate::http;
 
@@ -23,14 +23,14 @@ struct Reservations {
     used: usize,
     next_id: u64,
     /// The size of each large body and the signal that evicts it, oldest first.
-    large: BTreeMap<u64, (usize, Arc<Notify>)>,
+    large: BTreeMap<u64, (usize, watch::Sender<bool>)>,
 }
 
 /// One body's share of the budget, which is given back when this is dropped.
 pub struct Reservation {
     budget: MemoryBudget,
     id: u64,
-    evicted: Arc<Notify>,
+    evicted: watch::Sender<bool>,
 }
 
 impl MemoryBudget {
@@ -42,14 +42,14 @@ impl MemoryBudget {
     pub fn reserve(&self) -> Reservation {
         let mut all = self.0.lock();
         all.next_id += 1;
-        Reservation { budget: self.clone(), id: all.next_id, evicted: Arc::default() }
+        Reservation { budget: self.clone(), id: all.next_id, evicted: watch::Sender::new(false) }
     }
 }
 
 impl Reservation {
     /// Notes that the body now has `size` bytes, and evicts the oldest bodies until all fit.
     pub fn resize(&self, size: usize) {
-        if size <= SMALL_BODY {
+        if size <= SMALL_BODY || self.is_evicted() {
             return;
         }
         let mut all = self.budget.0.lock();
@@ -58,13 +58,17 @@ impl Reservation {
         while all.used > all.capacity {
             let (_, (size, evicted)) = all.large.pop_first().expect("some body uses the memory");
             all.used -= size;
-            evicted.notify_one();
+            evicted.send_replace(true);
         }
     }
 
     /// Completes when the owner must drop its body.
     pub async fn evicted(&self) {
-        self.evicted.notified().await;
+        let _ = self.evicted.subscribe().wait_for(|is_evicted| *is_evicted).await;
+    }
+
+    pub fn is_evicted(&self) -> bool {
+        *self.evicted.borrow()
     }
 }
 

@@ -6,6 +6,10 @@
 //!
 //! The server is read ahead of the money. So one request for money covers all the work done so far,
 //! and no payer can keep a server working unpaid for longer than the payment timeout.
+//!
+//! Without running counts a cover can be far above the true price, and the server finishes its answer
+//! whatever the payer does. So if the payer declines, the events are kept until the report, and it
+//! is then asked once more, for no more than the true price.
 
 use std::{
     future::poll_fn,
@@ -27,18 +31,19 @@ use super::{
     call_funds::CallFunds,
     calls::{Inbox, Message, STREAMS},
     lines::Answer,
+    memory::Reservation,
     turns::Turn,
 };
 use crate::{
-    billing::{End, Meter, STEP_TOKENS},
+    billing::{End, MAX_BUFFERED, Meter, STEP_TOKENS},
     http::{self, Body, BodyError},
     x402::{Need, Note, StreamError, Text},
 };
 
 /// How often a call checks its timeouts.
 pub const TICK: Duration = Duration::from_millis(250);
-/// The server is not read while this many bytes wait for money, or for the payer to read them.
-const MAX_BUFFERED: usize = 1 << 20;
+/// The most that is kept of a declined stream until its report. It is some 100,000 events.
+const MAX_AWAITING_REPORT: usize = 32 << 20;
 
 /// Starts a stream whose request went to the server at `began`, and returns the payer's body.
 pub fn start(funds: CallFunds, upstream: Answer, began: Instant) -> Body {
@@ -54,6 +59,10 @@ pub fn start(funds: CallFunds, upstream: Answer, began: Instant) -> Body {
         last_read: Instant::now(),
         out: Vec::new(),
         asked: Amount::ZERO,
+        asked_at: Duration::ZERO,
+        lag: Duration::ZERO,
+        last_taken: Instant::now(),
+        memory: None,
         is_declined: false,
         is_paused: false,
         stopped: None,
@@ -78,7 +87,16 @@ struct Stream {
     out: Vec<u8>,
     /// The total that the funds will reach when the last request for money is paid.
     asked: Amount,
+    /// When that request was made, as a time since `began`.
+    asked_at: Duration,
+    /// For how long the payer's slow reading has kept us from the server, less the time since.
+    lag: Duration,
+    /// When the payer's connection last took what was released.
+    last_taken: Instant,
+    /// Counts the events of a declined stream that are kept until its report.
+    memory: Option<Reservation>,
     is_declined: bool,
+    /// Whether the next event waits for money.
     is_paused: bool,
     /// Why nothing more is released, if the payer is the cause.
     stopped: Option<StreamError>,
@@ -107,14 +125,22 @@ impl Stream {
         }
     }
 
+    /// The server is not read while too many bytes wait for money, or for the payer to read them.
     fn wants_input(&self) -> bool {
-        let unpaid = if self.is_paused { self.meter.held_bytes() } else { 0 };
-        let is_full = self.stopped.is_none() && self.out.len() + unpaid >= MAX_BUFFERED;
+        let is_waiting = self.meter.waiting_since().is_some();
+        let held = if is_waiting { self.meter.held_bytes() } else { 0 };
+        let most = if self.awaits_report() { MAX_AWAITING_REPORT } else { MAX_BUFFERED };
+        let is_full = self.stopped.is_none() && self.out.len() + held >= most;
         self.meter.end().is_none() && !is_full
     }
 
+    fn awaits_report(&self) -> bool {
+        let has_more = !self.meter.has_running_counts() && self.meter.end().is_none();
+        self.is_paused && self.is_declined && has_more
+    }
+
     fn has_ended(&self) -> bool {
-        self.meter.end().is_some() && !self.is_paused
+        self.meter.end().is_some() && self.meter.waiting_since().is_none()
     }
 
     /// Reads about one buffer's worth from the server.
@@ -139,17 +165,33 @@ impl Stream {
 
     fn release(&mut self) {
         if self.meter.waiting_since().is_some() {
-            self.provide_for(self.meter.cover());
+            let cover = self.meter.cover();
+            if self.is_declined && self.meter.end().is_some() && cover < self.asked {
+                // The payer declined more than the answer has turned out to cost.
+                self.is_declined = false;
+                self.asked = Amount::ZERO;
+            }
+            self.provide_for(cover);
             self.meter.release(self.funds.total(), &mut self.out);
         }
-        let is_paused = self.meter.waiting_since().is_some();
+        let is_paused = self.meter.is_short_of(self.funds.total());
         if is_paused && !self.is_paused {
             self.funds.gate.figures.pauses.inc();
         }
         self.is_paused = is_paused;
-        if is_paused && self.is_declined {
+        if is_paused && self.is_declined && !self.keep_until_report() {
             self.stop("payment_declined", "its next tokens were not paid for");
         }
+    }
+
+    /// Finds memory for the events of a declined stream. Returns whether they are still kept.
+    fn keep_until_report(&mut self) -> bool {
+        if !self.awaits_report() || !self.wants_input() {
+            return false;
+        }
+        let memory = self.memory.get_or_insert_with(|| self.funds.gate.unpaid_answers.reserve());
+        memory.resize(self.meter.held_bytes());
+        true
     }
 
     /// Finds the money for `cover` and a little more: first from credit, and then from the payer.
@@ -172,6 +214,7 @@ impl Stream {
         let missing = self.funds.draw(target);
         if self.funds.total() < wanted && !self.is_declined {
             self.asked = target;
+            self.asked_at = self.began.elapsed();
             Note::Need(Need { url: self.inbox.url.clone(), amount: Text(missing) })
                 .write(&mut self.out);
         }
@@ -184,6 +227,7 @@ impl Stream {
         }
         let error = StreamError { code, message: format!("the stream stops here: {why}") };
         self.meter.abandon();
+        self.memory = None;
         self.is_paused = false;
         // The bill may now be minutes away, and the wallet should not keep its reader waiting.
         if self.meter.end().is_none() && !self.meter.has_running_counts() {
@@ -201,22 +245,22 @@ impl Stream {
             self.funds.draw(self.asked);
         }
         let waker = self.waker.clone();
-        // A stream that is flowing is left to its connection, which reads more at a time.
-        if self.is_paused || self.last_read.elapsed() >= TICK {
-            self.advance(&mut Context::from_waker(&waker));
-        }
+        self.advance(&mut Context::from_waker(&waker));
+        let is_unread = self.out.len() >= MAX_BUFFERED;
+        self.lag = if is_unread { self.lag + TICK } else { self.lag.saturating_sub(TICK) };
 
-        let silence = self.last_read.elapsed();
         let seconds = payment_timeout.as_secs();
-        if self
-            .meter
-            .waiting_since()
-            .is_some_and(|since| self.began.elapsed() >= since + payment_timeout)
-        {
+        if self.is_overdue(payment_timeout) {
             self.stop("payment_timeout", &format!("no payment came within {seconds} s"));
-        } else if self.out.len() >= MAX_BUFFERED && silence >= payment_timeout {
+        } else if is_unread && self.last_taken.elapsed() >= payment_timeout {
             self.stop("payment_timeout", &format!("it was not read for {seconds} s"));
-        } else if self.wants_input() && silence >= self.funds.gate.upstream.patience {
+        } else if self.is_server_far_ahead() {
+            self.stop("payment_timeout", "it was read too slowly");
+        } else if self.memory.as_ref().is_some_and(Reservation::is_evicted) {
+            self.stop("payment_declined", "there was no memory to keep its next tokens");
+        } else if self.wants_input()
+            && self.last_read.elapsed() >= self.funds.gate.upstream.patience
+        {
             self.meter.fail("it fell silent");
         }
         let step = self.funds.call.model.price_of_output(STEP_TOKENS);
@@ -225,6 +269,25 @@ impl Stream {
         if self.stopped.is_some() || self.has_ended() || !self.out.is_empty() {
             waker.wake();
         }
+    }
+
+    /// The payer has `time_to_pay` from when it was asked, which is short at a busy gateway. And no
+    /// server works on for longer than the usual timeout after an event that is not paid for.
+    fn is_overdue(&self, time_to_pay: Duration) -> bool {
+        let Some(since) = self.meter.waiting_since() else { return false };
+        if !self.is_paused || self.awaits_report() {
+            return false;
+        }
+        let now = self.began.elapsed();
+        let usual = self.funds.gate.config.payment_timeout();
+        let is_working = self.meter.end().is_none();
+        now >= since.max(self.asked_at) + time_to_pay || (is_working && now >= since + usual)
+    }
+
+    /// A server works on while it is not read. One with running counts has been paid nothing for that.
+    fn is_server_far_ahead(&self) -> bool {
+        let is_working = self.meter.has_running_counts() && self.meter.end().is_none();
+        is_working && self.lag >= self.funds.gate.config.payment_timeout()
     }
 
     /// Bills the call. Gives the stream's last bytes, and whether the answer is whole.
@@ -335,6 +398,7 @@ impl BodyState {
                     if stream.meter.has_released_text() {
                         turn.be_patient();
                     }
+                    stream.last_taken = Instant::now();
                     if stream.wants_input() {
                         turn.await_news();
                     }

@@ -93,6 +93,8 @@ class Call:
         self.is_metered_stream = False
         #: Why the wallet stopped paying. A stream reports it in place of the gateway's bare `payment_declined`.
         self.declined: PaymentError | None = None
+        self._declined_amount = 0
+        self._declines = 0
         #: All that counts towards the ceiling.
         self.signed = list(earlier)
         self._wallet = wallet
@@ -140,7 +142,8 @@ class Call:
         assert self._terms
         most = self._quote.most if self._quote else self._terms.price
         try:
-            if self.declined:
+            # A stream's first need may be far above its true price, which the gateway then asks for once.
+            if self.declined and (self._declines > 1 or need.amount >= self._declined_amount):
                 raise self.declined
             if self._paid + need.amount > most:
                 message = f"the provider asks {need.amount} more after {self._paid}, for a call worth {most} at most"
@@ -152,9 +155,12 @@ class Call:
                 raise self._failure(settlement.error)
         except PaymentError as error:
             self.declined = error
+            self._declined_amount = need.amount
+            self._declines += 1
             # If this is lost too, the gateway ends the call at its timeout.
             yield from _deliver(Send(need.path, "DELETE"))
             raise
+        self.declined = None
         return reply, settlement
 
     def check_bill(self, bill: Json) -> None:
