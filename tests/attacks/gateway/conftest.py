@@ -19,6 +19,9 @@ def world(tmp_path_factory):
     print(f"The logs are in {world.folder}")
     try:
         world.start_cluster()
+        # The spare key alone has too little for so many accounts.
+        spare = world.run("keys", "show", ".meterline/spare.key")["public"]
+        world.run("transfer", 900_000_000, "--to", spare, "--key", ".meterline/payer.key")
         yield world
     finally:
         world.stop()
