@@ -1,11 +1,13 @@
-# One payment is served twice, spent credit comes back, and a step is taken for nothing
+# After a power cut a payment was served twice, spent credit came back, and a step was taken for nothing
 
-State: open
+State: fixed
 Found by: a trial of the other reviews' leads
+Cost: COST
 
-It was shown on the real programs, and takes a power cut. No fix has been tried yet.
+A facilitator said `success`, lost power, and said it again for the same payment. A gateway likewise gave two answers. Credit that had been spent came back. A gateway that was cut while its API worked had charged the payer at the hub, and knew nothing of it.
 
-`test_a_payment_succeeds_once` in `tests/scenarios/test_power_cuts.py` shows it.
-`test_credit_is_spent_once` in `tests/scenarios/test_power_cuts.py` shows it.
-`test_a_step_that_bought_no_work_becomes_credit` in `tests/scenarios/test_power_cuts.py` shows it.
-`test_a_payment_buys_one_answer` in `tests/scenarios/test_power_cuts.py` shows it.
+The till waited until its records were written, which survives a kill, and not until they were synced.
+
+It now syncs an attempt before its voucher leaves, a receipt before it buys any work, and a charge before an answer's last byte or a `success`. There is no setting to turn that off. If a middleware hangs up while its charge is being synced, the facilitator takes the charge back.
+
+The tests are the four in `tests/scenarios/test_power_cuts.py` on a gateway and a facilitator.

@@ -45,7 +45,6 @@ def test_a_gateway_outlasts_a_shortage_of_descriptors(fleet, trigger):
     assert code is None, f"exit code {code}: {fleet.log('gate').strip().splitlines()[-1][:260]}"
 
 
-@pytest.mark.xfail(reason="known bug: journal/bug-c8-work-and-credit.md")
 def test_an_answer_that_was_served_on_a_full_disk_is_not_also_credit(fleet, trigger):
     """Trigger: the gateway's files can grow no more, as on a full disk, from the moment that the API works."""
     fleet.launch()
@@ -68,7 +67,6 @@ def test_an_answer_that_was_served_on_a_full_disk_is_not_also_credit(fleet, trig
     assert served * PRICE <= fleet.spent(), f"{served} whole answers at {PRICE} each, for {fleet.spent()}"
 
 
-@pytest.mark.xfail(reason="known bug: journal/bug-k4-large-broken-answer.md")
 def test_a_large_answer_that_the_api_breaks_off_is_credit(fleet, trigger):
     """Trigger: the API crashes after 20 MB, and not after 100 KB. The payer reads at 100 Mbit/s."""
     fleet.launch()

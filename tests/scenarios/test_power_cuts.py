@@ -8,14 +8,11 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from http.client import HTTPException
 
-import pytest
-
 from callers import ORIGIN, Facilitator, Signer, signer_for, told
 from disks import Disk
 from fleet import PRICE, require, within
 
 
-@pytest.mark.xfail(reason="known bug: journal/bug-l1-power-cut-at-a-gateway.md")
 def test_a_payment_succeeds_once(fleet, trigger):
     """Trigger: the facilitator's machine loses power just after a success. Else only its process is killed."""
     fleet.launch()
@@ -36,7 +33,6 @@ def test_a_payment_succeeds_once(fleet, trigger):
         assert answers.count("success") == 1, f"one payment got {answers}, and was charged {fleet.spent() - PRICE}"
 
 
-@pytest.mark.xfail(reason="known bug: journal/bug-l1-power-cut-at-a-gateway.md")
 def test_credit_is_spent_once(fleet, trigger):
     """Trigger: as above, after a success that was paid from credit. The payer tries to spend that credit again."""
     fleet.launch()
@@ -52,7 +48,6 @@ def test_credit_is_spent_once(fleet, trigger):
         assert answers.count("success") * PRICE <= fleet.spent(), f"{answers} at {PRICE} each, for {fleet.spent()}"
 
 
-@pytest.mark.xfail(reason="known bug: journal/bug-l1-power-cut-at-a-gateway.md")
 def test_a_step_that_bought_no_work_becomes_credit(fleet, trigger):
     """Trigger: the gateway's machine loses power as the API gets a request. Else only its process is killed."""
     fleet.launch()
@@ -75,7 +70,6 @@ def test_a_step_that_bought_no_work_becomes_credit(fleet, trigger):
         assert paid == received, f"paid {paid}, with work or credit for {received}; the retry got {reason}"
 
 
-@pytest.mark.xfail(reason="known bug: journal/bug-l1-power-cut-at-a-gateway.md")
 def test_a_payment_buys_one_answer(fleet, trigger):
     """Trigger: the gateway's machine loses power 10 ms after a whole answer. Else only its process is killed."""
     fleet.launch()

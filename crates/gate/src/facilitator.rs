@@ -1,13 +1,13 @@
 //! The three calls by which an x402 middleware hands its payments to us.
 
-use std::sync::Arc;
+use std::{future::pending, sync::Arc};
 
 use anyhow::Result;
 use hyper::{Method, StatusCode};
 use meterline_protocol::Amount;
 use serde::Deserialize;
 use serde_json::json;
-use tokio::net::TcpListener;
+use tokio::{net::TcpListener, sync::oneshot};
 
 use crate::{
     Origin, Till,
@@ -15,7 +15,7 @@ use crate::{
     descriptors,
     failure::Failure,
     http::{self, Request, Response},
-    till::Item,
+    till::{Funds, Item},
     x402::{self, Payload, Payment, Requirements, Settlement},
 };
 
@@ -92,21 +92,32 @@ impl Facilitator {
         Ok((payload, price))
     }
 
-    async fn settle(&self, order: Result<(Payload, Amount), Failure>) -> Settlement {
+    async fn settle(self: &Arc<Self>, order: Result<(Payload, Amount), Failure>) -> Settlement {
         let (payload, price) = match order {
             Ok(order) => order,
             Err(failure) => return self.till.refusal(&failure, None),
         };
         match self.till.buy(payload, price).await {
-            Ok((mut funds, sale)) => {
+            Ok((funds, sale)) => {
                 self.bindings.remember(payload.signer);
-                funds.charge(price, &self.item);
-                drop(funds);
-                // The work follows our answer, so a crash must not give its price back.
-                self.till.written().await;
+                let (middleware, charged) = oneshot::channel();
+                tokio::spawn(self.clone().charge(funds, middleware));
+                // Only the end of the process cancels that task.
+                let Ok(()) = charged.await else { return pending().await };
                 self.till.settlement(&sale)
             }
             Err(failure) => self.till.refusal(&failure, Some(payload)),
+        }
+    }
+
+    /// The work follows our answer, so that waits until no power cut can give its price back. If the
+    /// middleware has hung up by then, no work will follow, and the price is credit.
+    async fn charge(self: Arc<Self>, mut funds: Funds, middleware: oneshot::Sender<()>) {
+        let price = funds.amount();
+        funds.charge(price, &self.item);
+        self.till.saved().await;
+        if middleware.send(()).is_err() {
+            funds.refund(price, &self.item);
         }
     }
 

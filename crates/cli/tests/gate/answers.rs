@@ -107,9 +107,14 @@ async fn an_answer_is_released_only_when_its_reported_cost_is_paid() {
     assert_eq!(figures(&paid), (200, Basis::Reported, 1500, 0));
     assert!(paid.text().await.contains("the answer"));
 
+    // That response may have been lost. Only its payer can have it again, and is not charged again.
     let again = agent.buy(&url, &terms, 7, &Null).await;
-    assert_eq!((again.status(), again.credit()), (410, 7));
-    shop.assert_earned(17 + 1500 + 7 + 2000).await;
+    assert_eq!(figures(&again), (200, Basis::Reported, 1500, 7));
+    assert!(again.text().await.contains("the answer"));
+    let stranger = shop.agent(2).buy(&url, &terms, 5, &Null).await;
+    assert_eq!((stranger.status(), stranger.credit()), (410, 5));
+    shop.await_metric(&gate, "till_owed", 7 + 5 + 2000).await;
+    shop.assert_earned(17 + 1500 + 7 + 5 + 2000).await;
 }
 
 #[tokio::test]

@@ -25,7 +25,7 @@ pub use self::{
     meter::{End, MAX_BUFFERED, Meter},
     model::{Model, Usage},
     money::{Money, dollars},
-    quote::Quote,
+    quote::{Quote, percent},
     report::{Basis, Outcome, usage_of_answer},
     request::{BadRequest, Call, Endpoint},
     server::{Format, Server},

@@ -2,9 +2,9 @@
 
 use std::{sync::Arc, time::Duration};
 
-use meterline_protocol::Amount;
+use meterline_protocol::{Amount, PublicKey};
 
-use super::{Gate, fairness::Place};
+use super::{Gate, charge::Charge, fairness::Place};
 use crate::{
     billing::{Call, Outcome},
     till::{Funds, Item},
@@ -44,6 +44,10 @@ impl CallFunds {
         if self.has_met_outage { usual } else { self.gate.open_calls.payment_timeout(usual) }
     }
 
+    pub fn signer(&self) -> PublicKey {
+        self.funds.signer()
+    }
+
     /// All that the call has been given.
     pub fn total(&self) -> Amount {
         self.charged + self.funds.amount()
@@ -72,23 +76,30 @@ impl CallFunds {
         }
     }
 
-    /// Charges the outcome, as far as the funds and the payer's credit reach. A shortfall is written
+    /// Bills the work and earns the charge, which is on disk when the bill is returned.
+    pub fn close(self, work: Outcome) -> impl Future<Output = Bill> + Send {
+        let (bill, charge) = self.bill(work);
+        let earned = charge.earn();
+        async move {
+            earned.await;
+            bill
+        }
+    }
+
+    /// Bills the work, as far as the funds and the payer's credit reach. A shortfall is written
     /// off: a debt would not stop a cheat, who can open another account, and could lock an honest
-    /// payer out. The rest of the funds is credit, and is on disk when the bill is returned.
-    pub fn close(mut self, work: Outcome) -> impl Future<Output = Bill> + Send {
+    /// payer out. The rest of the funds is credit. The charge is what no checkpoint has taken.
+    pub fn bill(mut self, work: Outcome) -> (Bill, Charge) {
         let outcome = Outcome { usage: self.call.bounded(work.usage), ..work };
         let cost = outcome.cost(&self.call.model);
         let unpaid = self.draw(cost);
         let charged = cost - unpaid;
-        if charged >= self.charged {
-            self.funds.charge(charged - self.charged, &self.item);
-        } else {
-            self.funds.refund(self.charged - charged, &self.item);
-        }
+        let rest = charged.saturating_sub(self.charged);
+        self.funds.refund(self.charged.saturating_sub(charged), &self.item);
         // The provider's books also show the work that was beyond the bounds.
         let lost = work.cost(&self.call.model) - charged;
         self.funds.write_off(lost, &self.item);
-        let Self { gate, call, funds, .. } = self;
+        let Self { gate, call, funds, item, .. } = self;
         gate.figures.count_call(&outcome, lost);
         if work.usage.all_input() > call.quote.input_bound {
             tracing::warn!(
@@ -99,15 +110,12 @@ impl CallFunds {
             );
         }
         let signer = funds.signer();
-        drop(funds);
+        let charge = Charge::new(gate.clone(), funds, rest, item);
         let bill = Bill {
             call: Some(CallBill { model: call.model.name.clone(), outcome, unpaid: Text(unpaid) }),
             charged: Text(charged),
             credit: Text(gate.till.credit(signer)),
         };
-        async move {
-            gate.till.saved().await;
-            bill
-        }
+        (bill, charge)
     }
 }

@@ -4,14 +4,20 @@ mod call_funds;
 mod calls;
 mod charge;
 mod config;
+mod download;
 mod fairness;
 mod lines;
 mod memory;
 mod model_call;
 mod offer;
+mod paid_answer;
+mod pieces;
+mod priced_request;
 mod routes;
+mod spool;
 mod stream;
 mod turns;
+mod upload;
 mod upstream;
 
 use std::{net::SocketAddr, sync::Arc, time::Duration};
@@ -36,6 +42,7 @@ use self::{
     memory::MemoryBudget,
     offer::Offer,
     routes::{Price, Routes},
+    spool::SpoolBudget,
     turns::Turns,
     upstream::Upstream,
 };
@@ -54,6 +61,8 @@ use crate::{
 const LARGE_ANSWERS: usize = 4;
 /// The memory for large requests that are not paid for yet, and the same again for such answers.
 const UNPAID_BYTES: usize = 256 << 20;
+/// The memory for whole answers that are paid for, and are being read or kept for a retry.
+const PAID_BYTES: usize = 512 << 20;
 /// How many large requests are parsed at once. Parsed JSON can take 16 times its size.
 const PARSERS: usize = 2;
 
@@ -68,9 +77,15 @@ pub struct Gate {
     protected_connections: Places,
     /// A call can outlive its connection, so the limit on connections does not bound calls.
     open_calls: Places,
+    /// So can a request. Its payer can stall it cheaply, so these places are apart from the calls'.
+    open_requests: Places,
     parser_slots: Arc<Semaphore>,
     unpaid_requests: MemoryBudget,
     unpaid_answers: MemoryBudget,
+    paid_answers: MemoryBudget,
+    /// Anyone can fill the first for a moment, so the two are apart.
+    upload_spools: SpoolBudget,
+    download_spools: SpoolBudget,
     /// One permit for each large answer that may be read from the model server at once.
     large_answer_slots: Semaphore,
     turns: Turns,
@@ -80,7 +95,15 @@ pub struct Gate {
 /// A payment that has its receipt, and the connection that it came on.
 struct Paid {
     sale: Sale,
-    connection: Option<(Protection, Place)>,
+    protection: Protection,
+    place: Option<Place>,
+}
+
+impl Paid {
+    /// Whether it may begin new work. If not, the gateway or this payer has too many connections.
+    fn has_place(&self) -> bool {
+        self.place.is_some()
+    }
 }
 
 /// The response to a payment that was taken, and what its settlement should say of the money.
@@ -126,9 +149,13 @@ impl Gate {
             calls: Calls::new(config.instance.as_deref()),
             protected_connections: Places::new(config.max_connections.get()),
             open_calls: Places::new(config.max_connections.get()),
+            open_requests: Places::new(config.max_connections.get()),
             parser_slots: Arc::new(Semaphore::new(PARSERS)),
             unpaid_requests: MemoryBudget::new(UNPAID_BYTES.max(config.max_prompt_bytes.get())),
             unpaid_answers: MemoryBudget::new(UNPAID_BYTES),
+            paid_answers: MemoryBudget::new(PAID_BYTES),
+            upload_spools: SpoolBudget::new(),
+            download_spools: SpoolBudget::new(),
             large_answer_slots: Semaphore::new(LARGE_ANSWERS),
             turns: Turns::start(),
             figures,
@@ -261,10 +288,9 @@ impl Gate {
     fn paid(&self, sale: Sale, payload: &Payload, request: &Extensions) -> Paid {
         self.bindings.remember(payload.signer);
         let connection: &Connection = request.get().expect("the server gives every request one");
-        // Even a connection that gets no place is now evicted after all that have never paid.
         let protection = connection.protect();
         let place = self.protected_connections.take(payload.signer);
-        Paid { sale, connection: place.map(|place| (protection, place)) }
+        Paid { sale, protection, place }
     }
 
     fn with_settlement(&self, served: Served, paid: Paid) -> Response {
@@ -277,7 +303,7 @@ impl Gate {
         // A shared cache in front of the gateway would give the answer away.
         headers.append(header::CACHE_CONTROL, HeaderValue::from_static("private"));
         // The body owns the connection's protection, so that it lasts until the response has ended.
-        let protection = paid.connection;
+        let protection = (paid.protection, paid.place);
         let keep_protection = move |error| {
             let _ = &protection;
             error
@@ -300,6 +326,10 @@ async fn detached(work: impl Future<Output = Served> + Send + 'static) -> Served
         // Only the end of the process cancels a task.
         Err(_) => std::future::pending().await,
     }
+}
+
+fn busy(why: &str) -> Response {
+    http::error(StatusCode::SERVICE_UNAVAILABLE, "gateway_busy", &format!("{why}: try again"))
 }
 
 /// A request's path and query.

@@ -17,12 +17,13 @@ use tokio::{
 };
 
 use super::{
-    Gate, Paid, Served,
+    Gate, Paid, Served, busy,
     call_funds::CallFunds,
     calls::{ANSWERS, Inbox, Message},
     detached,
     memory::{Reservation, SMALL_BODY},
     offer::Offer,
+    paid_answer::PaidAnswer,
     stream,
 };
 use crate::{
@@ -52,7 +53,7 @@ impl Gate {
         path: &str,
         endpoint: &Arc<Endpoint>,
     ) -> Response {
-        let memory = self.unpaid_requests.reserve();
+        let memory = self.unpaid_requests.reserve(None);
         let admitted = tokio::select! {
             admitted = self.admit(request, path, endpoint, &memory) => admitted,
             () = memory.evicted() => Err(busy("too many large requests are arriving")),
@@ -62,7 +63,11 @@ impl Gate {
             Ok(admitted) => admitted,
             Err(refusal) => return refusal,
         };
-        let served = detached(run(funds, request, payer)).await;
+        let served = if funds.has_place() && paid.has_place() {
+            detached(run(funds, request, payer)).await
+        } else {
+            give_for_free(funds, busy("too many calls are under way")).await
+        };
         self.with_settlement(served, paid)
     }
 
@@ -124,10 +129,6 @@ impl From<BadRequest> for Response {
     }
 }
 
-fn busy(why: &str) -> Response {
-    http::error(StatusCode::SERVICE_UNAVAILABLE, "gateway_busy", &format!("{why}: try again"))
-}
-
 fn headers_for_server(head: &request::Parts, call: &Call) -> Result<HeaderMap, BadRequest> {
     let mut headers = HeaderMap::new();
     for (name, value) in &head.headers {
@@ -142,9 +143,6 @@ fn headers_for_server(head: &request::Parts, call: &Call) -> Result<HeaderMap, B
 
 /// Sends a call to the model server, and makes the payer's response from its answer.
 async fn run(funds: CallFunds, request: hyper::Request<http::Body>, payer: AccountId) -> Served {
-    if !funds.has_place() {
-        return give_for_free(funds, busy("too many calls are under way")).await;
-    }
     let gate = funds.gate.clone();
     let began = Instant::now();
     let (mut head, body) = match gate.upstream.call(request, Some(payer)).await {
@@ -184,7 +182,7 @@ async fn run(funds: CallFunds, request: hyper::Request<http::Body>, payer: Accou
     let mut answer = HeldAnswer { funds, head, body, outcome: Outcome::reported(usage) };
     let missing = answer.draw();
     if missing == Amount::ZERO {
-        return answer.release().await;
+        return answer.release().serve().await;
     }
     let inbox = gate.calls.open(ANSWERS);
     let due = payment_due(&inbox, missing);
@@ -263,15 +261,13 @@ impl HeldAnswer {
         self.funds.draw(self.funds.call.price(self.outcome.usage))
     }
 
-    async fn release(self) -> Served {
-        let bill = self.funds.close(self.outcome).await;
-        let response = Response::from_parts(self.head, http::full(self.body));
-        Served { response, bill: Some(bill), due: None }
+    fn release(self) -> Arc<PaidAnswer> {
+        PaidAnswer::new(self.funds, self.outcome, self.head, self.body)
     }
 
     /// If the payment does not come, the answer is dropped and the call is charged its funds.
     async fn wait_for_payment(mut self, mut inbox: Inbox) {
-        let memory = self.funds.gate.unpaid_answers.reserve();
+        let memory = self.funds.gate.unpaid_answers.reserve(Some(self.funds.signer()));
         memory.resize(self.body.len());
         let began = Instant::now();
         while began.elapsed() < self.funds.payment_timeout() {
@@ -284,12 +280,34 @@ impl HeldAnswer {
             self.funds.add(payment);
             let missing = self.draw();
             if missing == Amount::ZERO {
-                let _ = reply.send(self.release().await);
+                drop(memory);
+                let kept_for = self.funds.gate.config.payment_timeout();
+                let answer = self.release();
+                let _ = reply.send(answer.serve().await);
+                let _ = timeout(kept_for, serve_again(answer, inbox)).await;
                 return;
             }
             let _ = reply.send(payment_due(&inbox, missing));
         }
         self.funds.close(self.outcome).await;
+    }
+}
+
+/// The response to the last payment may be lost. Its payer then pays again, and that is credit.
+async fn serve_again(answer: Arc<PaidAnswer>, mut inbox: Inbox) {
+    answer.keep();
+    loop {
+        let message = tokio::select! {
+            biased;
+            () = answer.memory.evicted() => None,
+            message = inbox.messages.recv() => message,
+        };
+        let Some(Message::Paid(payment, reply)) = message else { return };
+        let is_its_payer = payment.signer() == answer.signer;
+        drop(payment);
+        if is_its_payer {
+            let _ = reply.send(answer.serve().await);
+        }
     }
 }
 

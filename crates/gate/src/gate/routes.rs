@@ -34,6 +34,7 @@ pub enum Price {
     PerToken(Arc<Endpoint>),
 }
 
+#[derive(Clone)]
 pub struct RequestPrice {
     /// What is paid first. It is also the charge, unless the API names a lower one.
     pub amount: Amount,

@@ -189,7 +189,8 @@ impl Stream {
         if !self.awaits_report() || !self.wants_input() {
             return false;
         }
-        let memory = self.memory.get_or_insert_with(|| self.funds.gate.unpaid_answers.reserve());
+        let reserve = || self.funds.gate.unpaid_answers.reserve(Some(self.funds.signer()));
+        let memory = self.memory.get_or_insert_with(reserve);
         memory.resize(self.meter.held_bytes());
         true
     }

@@ -75,8 +75,8 @@ impl Till {
         let own = folder.join(format!("{}-{}", client.ledger().id(), provider.id()));
         fs::create_dir_all(&own).with_context(about)?;
         File::open(folder).and_then(|folder| folder.sync_all()).with_context(about)?;
-        // A sync would add to every first token, and a receipt is also on the hub's disks.
-        let policy = Policy { threshold: Amount::MAX, age: claim_every, cap, sync: false };
+        // A receipt closes its attempt. If a power cut opened that again, a replay would be served.
+        let policy = Policy { threshold: Amount::MAX, age: claim_every, cap, sync: true };
         let identity = Identity::new(Party::Provider(provider.id()), key.clone());
         let file = own.join("provider.receipts");
         let keeper = Keeper::open_shared(provider, &file, policy, sharing, &key).await?;
@@ -168,7 +168,6 @@ impl Till {
         funds.fill(price);
         if funds.amount() < price {
             drop(funds);
-            self.saved().await;
             let standing =
                 Standing { voucher: Some(payload.voucher), ..self.settlement(&sale).extra };
             return Err(Failure::Short(price, standing.into()));
@@ -196,15 +195,7 @@ impl Till {
         self.decider.book.credit(signer)
     }
 
-    /// Waits until all charges so far would survive the end of the process.
-    pub(crate) async fn written(&self) {
-        if self.decider.keeper.store().written().await.is_err() {
-            // The server is stopping, and must promise nothing meanwhile.
-            std::future::pending().await
-        }
-    }
-
-    /// Waits until all credit so far would survive a cut in power.
+    /// Waits until all charges so far would survive a cut in power.
     pub(crate) async fn saved(&self) {
         if self.decider.keeper.store().synced().await.is_err() {
             // The server is stopping, and must promise nothing meanwhile.

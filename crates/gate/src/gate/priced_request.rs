@@ -1,0 +1,164 @@
+//! Sells one request at a fixed price, or at the cost that the API names in a header.
+//!
+//! Once it is passed on, a request runs in a task of its own. So its charge goes by what the API does,
+//! whether or not the payer waits for that.
+
+use std::sync::Arc;
+
+use hyper::{
+    HeaderMap, Method, StatusCode, Uri,
+    header::{self, HeaderValue},
+};
+use meterline_protocol::Amount;
+
+use super::{
+    Gate, Served, busy,
+    charge::Charge,
+    detached,
+    download::Download,
+    fairness::Place,
+    lines::Answer,
+    offer::Offer,
+    routes::{Price, RequestPrice},
+    upload::{End, Upload},
+};
+use crate::{
+    billing::Money,
+    http::{self, Connection, Request, Response},
+    till::{Funds, Item},
+    x402::{Bill, Text},
+};
+
+/// A request whose payment has its receipt.
+struct Admitted {
+    request: hyper::Request<Upload>,
+    funds: Funds,
+    price: RequestPrice,
+    item: Item,
+    place: Place,
+}
+
+impl Gate {
+    /// `path` is the route's pattern, under which the sale is recorded.
+    pub(super) async fn sell_request(
+        self: &Arc<Self>,
+        request: Request,
+        path: &str,
+        price: &RequestPrice,
+    ) -> Response {
+        let (head, body) = request.into_parts();
+        let connection: &Connection = head.extensions.get().expect("every request has one");
+        let mut upload = Upload::new(body, self.upload_spools.spool(), connection.watch_upload());
+        let offer = Offer::Fixed(price.amount);
+        let taken = tokio::select! {
+            biased;
+            taken = self.take_first_payment(&head, &offer) => taken,
+            never = upload.read_ahead() => match never {},
+        };
+        let (funds, paid) = match taken {
+            Ok(taken) => taken,
+            Err(refusal) => return refusal,
+        };
+        let served = match self.open_requests.take(funds.signer()).filter(|_| paid.has_place()) {
+            _ if upload.end.get() == Some(&End::Broken) => {
+                drop(funds);
+                broken_upload("the payment is now credit").into()
+            }
+            None => {
+                drop(funds);
+                busy("too many requests are under way, and the payment is now credit").into()
+            }
+            Some(place) => {
+                let request = hyper::Request::from_parts(head, upload);
+                let item = Item::new(path, None);
+                let admitted = Admitted { request, funds, price: price.clone(), item, place };
+                detached(self.clone().forward(admitted)).await
+            }
+        };
+        self.with_settlement(served, paid)
+    }
+
+    /// Passes the request on, with both bodies streamed, and settles what it costs.
+    async fn forward(self: Arc<Self>, admitted: Admitted) -> Served {
+        let Admitted { request, funds, price, item, place } = admitted;
+        let signer = funds.signer();
+        let upload = request.body().end.clone();
+        let mut answer =
+            self.upstream.pass_on(request.map(http::boxed), Some(funds.account())).await;
+        let cost = match &mut answer {
+            Ok(answer) => self.take_cost(answer, &price),
+            // The payer broke its own request off, and the API may be working on it.
+            Err(_) if upload.get() == Some(&End::Broken) => price.amount,
+            Err(_) => Amount::ZERO,
+        };
+        let charge = Charge::new(self.clone(), funds, cost, item);
+        let credit = Text(self.till.credit(signer));
+        let bill = price.cost_header.map(|_| Bill { call: None, charged: Text(cost), credit });
+        let response = match answer {
+            answer if cost == Amount::ZERO => {
+                charge.waive();
+                answer.map_or_else(Into::into, |answer| answer.map(http::boxed))
+            }
+            Err(_) => {
+                charge.earn().await;
+                broken_upload("the API had begun on the request, so it is charged")
+            }
+            Ok(answer) => {
+                let (head, body) = answer.into_parts();
+                let spool = self.download_spools.spool();
+                let download = Download::new(body, spool, upload, price.earned_at_first_byte);
+                Response::from_parts(
+                    head,
+                    download.start(charge, place, self.upstream.patience).await,
+                )
+            }
+        };
+        Served { response, bill, due: None }
+    }
+
+    /// What an answer costs if it does not break off. It removes the header that names the cost.
+    fn take_cost(&self, answer: &mut hyper::Response<Answer>, price: &RequestPrice) -> Amount {
+        let named = price.cost_header.as_ref().and_then(|name| answer.headers_mut().remove(name));
+        let did_no_work = answer.status().as_u16() >= 400
+            || self.redirects_to_priced_route(answer.status(), answer.headers());
+        match named {
+            Some(cost) => read_cost(&cost).min(price.amount),
+            None if did_no_work => Amount::ZERO,
+            None => price.amount,
+        }
+    }
+
+    /// Whether an answer only sends the payer to another priced route here, as FastAPI does for a
+    /// trailing slash. A redirect to anywhere else, such as a signed download, may be the work itself.
+    fn redirects_to_priced_route(&self, status: StatusCode, headers: &HeaderMap) -> bool {
+        if !matches!(status.as_u16(), 301 | 307 | 308) {
+            return false;
+        }
+        let location = headers.get(header::LOCATION);
+        let Some(url) = location.and_then(|it| Uri::try_from(it.as_bytes()).ok()) else {
+            return false;
+        };
+        let is_ours = self.config.origins.iter().any(|origin| origin.contains(&url));
+        let Some(path) = (if is_ours { Some(url.path()) } else { self.upstream.own_path(&url) })
+        else {
+            return false;
+        };
+        let routes = [Method::GET, Method::POST]
+            .map(|method| self.routes.find(&method, path).ok().flatten());
+        let is_free = routes.iter().flatten().any(|route| matches!(route.price, Price::Free));
+        routes.iter().any(Option::is_some) && !is_free
+    }
+}
+
+/// A cost that cannot be read is the provider's mistake, so the payer is charged nothing.
+fn read_cost(value: &HeaderValue) -> Amount {
+    let Some(Money(cost)) = value.to_str().ok().and_then(Money::rounded_up) else {
+        tracing::warn!(?value, "the API's `cost_header` is not a cost, so the request is free");
+        return Amount::ZERO;
+    };
+    cost
+}
+
+fn broken_upload(outcome: &str) -> Response {
+    http::error(StatusCode::BAD_REQUEST, "bad_body", &format!("the body broke off; {outcome}"))
+}

@@ -1,0 +1,96 @@
+//! The body of a request that is priced as a whole, and what the payer has done with it.
+
+use std::{
+    convert::Infallible,
+    future::pending,
+    pin::Pin,
+    sync::{Arc, OnceLock},
+    task::{Context, Poll},
+};
+
+use bytes::Bytes;
+use http_body_util::BodyExt;
+use hyper::body::{Body, Frame, Incoming, SizeHint};
+
+use super::spool::Spool;
+use crate::http::Stall;
+
+/// How a body ended.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum End {
+    Whole,
+    Broken,
+}
+
+/// How an upload has ended, once all of it has reached the gateway or its payer has broken it off.
+pub type UploadEnd = Arc<OnceLock<End>>;
+
+pub struct Upload {
+    body: Incoming,
+    ahead: Spool,
+    stall: Stall,
+    pub end: UploadEnd,
+}
+
+impl Upload {
+    pub fn new(body: Incoming, ahead: Spool, stall: Stall) -> Self {
+        let end = if body.is_end_stream() { End::Whole.into() } else { OnceLock::new() };
+        Self { body, ahead, stall, end: end.into() }
+    }
+
+    /// Reads while the payment is being decided. A hang-up shows only behind all that was sent.
+    pub async fn read_ahead(&mut self) -> Infallible {
+        while self.end.get().is_none() && self.ahead.make_room() {
+            let frame = self.body.frame().await;
+            if let Ok(bytes) = self.note(frame) {
+                self.ahead.push(&bytes);
+            }
+        }
+        pending().await
+    }
+
+    /// Notes whether this is the end of the upload. Returns its bytes, which may be none.
+    fn note(&self, frame: Option<hyper::Result<Frame<Bytes>>>) -> hyper::Result<Bytes> {
+        let frame = frame.transpose().inspect_err(|_| _ = self.end.set(End::Broken))?;
+        let bytes = frame.and_then(|frame| frame.into_data().ok());
+        if bytes.is_none() || self.body.is_end_stream() {
+            let _ = self.end.set(End::Whole);
+        }
+        Ok(bytes.unwrap_or_default())
+    }
+}
+
+impl Body for Upload {
+    type Data = Bytes;
+    type Error = hyper::Error;
+
+    fn poll_frame(
+        mut self: Pin<&mut Self>,
+        context: &mut Context,
+    ) -> Poll<Option<hyper::Result<Frame<Bytes>>>> {
+        if let Some(bytes) = self.ahead.pop() {
+            return Poll::Ready(Some(Ok(Frame::data(bytes))));
+        }
+        if self.is_end_stream() {
+            return Poll::Ready(None);
+        }
+        let Poll::Ready(frame) = Pin::new(&mut self.body).poll_frame(context) else {
+            self.stall.note_waiting();
+            return Poll::Pending;
+        };
+        let bytes = self.note(frame)?;
+        self.stall.note_progress(bytes.len());
+        Poll::Ready(Some(Ok(Frame::data(bytes))))
+    }
+
+    fn is_end_stream(&self) -> bool {
+        self.ahead.pieces() == 0 && self.end.get() == Some(&End::Whole)
+    }
+
+    fn size_hint(&self) -> SizeHint {
+        let rest = if self.end.get().is_some() { Some(0) } else { self.body.size_hint().exact() };
+        rest.map_or_else(SizeHint::new, |rest| {
+            SizeHint::with_exact(rest + self.ahead.bytes() as u64)
+        })
+    }
+}
