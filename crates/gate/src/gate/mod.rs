@@ -92,6 +92,9 @@ pub struct Gate {
     figures: Arc<GateFigures>,
 }
 
+/// What became of a payment.
+type Taken = Result<(Funds, Sale), Failure>;
+
 /// A payment that has its receipt, and the connection that it came on.
 struct Paid {
     sale: Sale,
@@ -219,11 +222,13 @@ impl Gate {
         }
     }
 
-    /// Takes the payment that comes with a request. The error is the response to give instead.
+    /// Takes the payment that comes with a request, unless that was done `early`. The error is the
+    /// response to give instead.
     async fn take_first_payment(
         &self,
         head: &Parts,
         offer: &Offer<'_>,
+        early: Option<Taken>,
     ) -> Result<(Funds, Paid), Response> {
         let Some(header) = head.headers.get(x402::SIGNATURE) else {
             return Err(offer.payment_required(&self.till, head));
@@ -243,10 +248,16 @@ impl Gate {
         let payment = Payment::from_header(header).map_err(|failure| refuse(failure, None))?;
         let payload =
             self.bindings.verify(&payment.payload).map_err(|failure| refuse(failure, None))?;
-        let bought =
-            async { self.till.buy(payload, offer.check(&self.till, &payment.accepted)?).await };
-        let (funds, sale) = bought.await.map_err(|failure| refuse(failure, Some(payload)))?;
-        Ok((funds, self.paid(sale, &payload, &head.extensions)))
+        let bought = match (early, offer.check(&self.till, &payment.accepted)) {
+            // It is too late to refuse an amount that is too low, so the payment may come up short.
+            (Some(taken), price) => {
+                taken.and_then(|taken| self.till.make_up(taken, price.unwrap_or(offer.least())))
+            }
+            (None, Ok(price)) => self.till.buy(payload, price).await,
+            (None, Err(failure)) => Err(failure),
+        };
+        let (funds, sale) = bought.map_err(|failure| refuse(failure, Some(payload)))?;
+        Ok((funds, self.paid(sale, &head.extensions)))
     }
 
     /// Handles a payer's reply to a call that asked for money.
@@ -271,7 +282,7 @@ impl Gate {
             Ok(taken) => taken,
             Err(failure) => return self.refuse(&failure, Some(payload)),
         };
-        let paid = self.paid(sale, &payload, request.extensions());
+        let paid = self.paid(sale, request.extensions());
         let (reply, served) = oneshot::channel();
         self.calls.send(url, Message::Paid(funds, reply));
         let served = if wants_answer {
@@ -285,11 +296,12 @@ impl Gate {
         self.with_settlement(served, paid)
     }
 
-    fn paid(&self, sale: Sale, payload: &Payload, request: &Extensions) -> Paid {
-        self.bindings.remember(payload.signer);
+    fn paid(&self, sale: Sale, request: &Extensions) -> Paid {
+        let signer = sale.payload.signer;
+        self.bindings.remember(signer);
         let connection: &Connection = request.get().expect("the server gives every request one");
         let protection = connection.protect();
-        let place = self.protected_connections.take(payload.signer);
+        let place = self.protected_connections.take(signer);
         Paid { sale, protection, place }
     }
 

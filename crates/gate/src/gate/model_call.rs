@@ -1,6 +1,6 @@
 //! Sells one call to a model: checks it, takes its first payment, and runs it.
 
-use std::{sync::Arc, time::Duration};
+use std::{pin::pin, sync::Arc, time::Duration};
 
 use bytes::{Bytes, BytesMut};
 use http_body_util::BodyExt;
@@ -17,12 +17,12 @@ use tokio::{
 };
 
 use super::{
-    Gate, Paid, Served, busy,
+    Gate, Paid, Served, Taken, busy,
     call_funds::CallFunds,
     calls::{ANSWERS, Inbox, Message},
     detached,
     memory::{Reservation, SMALL_BODY},
-    offer::Offer,
+    offer::{Offer, check_prices},
     paid_answer::PaidAnswer,
     stream,
 };
@@ -30,11 +30,15 @@ use crate::{
     billing::{BadRequest, Call, Endpoint, Outcome, usage_of_answer},
     http::{self, Request, Response},
     till::Item,
-    x402::{Need, Text},
+    x402::{self, Need, Payment, Text},
 };
 
 /// The largest answer that is not streamed. A full batch of embeddings takes about half of it.
 const MAX_ANSWER_BYTES: usize = 64 << 20;
+
+/// The payer's later payments wait for this one, and only for 3 s. So if a prompt takes longer than
+/// this to arrive, its payment is taken meanwhile. It is credit if the request is then refused.
+const SLOW_UPLOAD: Duration = Duration::from_secs(1);
 
 /// A call whose first payment has its receipt.
 struct Admitted {
@@ -79,15 +83,30 @@ impl Gate {
         memory: &Reservation,
     ) -> Result<Admitted, Response> {
         let (head, body) = request.into_parts();
-        let body = self.read_prompt(body, memory).await?;
-        let (call, body) = self.check_prompt(endpoint, body).await?;
-        let mut request = hyper::Request::new(http::full(body));
-        *request.method_mut() = Method::POST;
-        *request.uri_mut() = path.parse().expect("a route's path was checked at the start");
-        *request.headers_mut() = headers_for_server(&head, &call)?;
+        let mut upload = pin!(self.read_prompt(body, memory));
+        let (body, early) = match timeout(SLOW_UPLOAD, &mut upload).await {
+            Ok(body) => (body, None),
+            Err(_) => tokio::join!(upload, self.take_early(&head, endpoint)),
+        };
+        let checked = async {
+            let (call, body) = self.check_prompt(endpoint, body?).await?;
+            let mut request = hyper::Request::new(http::full(body));
+            *request.method_mut() = Method::POST;
+            *request.uri_mut() = path.parse().expect("a route's path was checked at the start");
+            *request.headers_mut() = headers_for_server(&head, &call)?;
+            Ok::<_, Response>((call, request))
+        };
+        let (call, request) = match checked.await {
+            Ok(checked) => checked,
+            Err(refusal) => {
+                let Some(Ok((funds, sale))) = early else { return Err(refusal) };
+                drop(funds);
+                return Err(self.with_settlement(refusal.into(), self.paid(sale, &head.extensions)));
+            }
+        };
 
-        let (funds, paid) =
-            self.take_first_payment(&head, &Offer::Call(endpoint, call.quote)).await?;
+        let offer = Offer::Call(endpoint, call.quote);
+        let (funds, paid) = self.take_first_payment(&head, &offer, early).await?;
         let payer = funds.account();
         let item = Item::new(path, Some(&call.model.name));
         Ok(Admitted {
@@ -96,6 +115,14 @@ impl Gate {
             payer,
             request,
         })
+    }
+
+    /// Takes a request's payment before its price is known, unless it would be refused at any price.
+    async fn take_early(&self, head: &request::Parts, endpoint: &Endpoint) -> Option<Taken> {
+        let payment = Payment::from_header(head.headers.get(x402::SIGNATURE)?).ok()?;
+        let payload = self.bindings.verify(&payment.payload).ok()?;
+        check_prices(&self.till, endpoint, &payment.accepted).ok()?;
+        Some(self.till.take(payload).await)
     }
 
     async fn read_prompt(&self, body: Incoming, memory: &Reservation) -> Result<Bytes, Response> {

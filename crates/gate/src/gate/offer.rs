@@ -19,7 +19,26 @@ pub enum Offer<'a> {
     Call(&'a Endpoint, Quote),
 }
 
+/// Checks the terms of a model call that do not depend on its body, which is all but the amount.
+/// The payer chooses that. A stock x402 client cannot pay again, so it leaves the most.
+pub fn check_prices(
+    till: &Till,
+    endpoint: &Endpoint,
+    accepted: &Requirements,
+) -> Result<(), Failure> {
+    let prices_id = Some(endpoint.prices_id().into());
+    Requirements::new(till.ledger(), till.provider(), accepted.amount.0, prices_id).check(accepted)
+}
+
 impl Offer<'_> {
+    /// The least that the request can start with.
+    pub fn least(&self) -> Amount {
+        match self {
+            Self::Fixed(price) => *price,
+            Self::Call(_, quote) => quote.first.0,
+        }
+    }
+
     fn requirements(&self, till: &Till) -> Requirements {
         let (amount, prices_id) = match self {
             Self::Fixed(price) => (*price, None),
@@ -31,12 +50,11 @@ impl Offer<'_> {
     /// Checks the terms that a payment accepted. Returns the funds that the request starts with.
     pub fn check(&self, till: &Till, accepted: &Requirements) -> Result<Amount, Failure> {
         let ours = self.requirements(till);
-        let Self::Call(_, quote) = self else {
+        let Self::Call(endpoint, quote) = self else {
             ours.check(accepted)?;
             return Ok(ours.amount.0);
         };
-        // The payer chooses the amount. A stock x402 client cannot pay again, so it leaves the most.
-        Requirements { amount: accepted.amount, ..ours }.check(accepted)?;
+        check_prices(till, endpoint, accepted)?;
         if accepted.amount.0 < quote.first.0 {
             return Err(Failure::Terms(format!("`amount` must be at least {}", quote.first.0)));
         }

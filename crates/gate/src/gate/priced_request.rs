@@ -52,7 +52,7 @@ impl Gate {
         let offer = Offer::Fixed(price.amount);
         let taken = tokio::select! {
             biased;
-            taken = self.take_first_payment(&head, &offer) => taken,
+            taken = self.take_first_payment(&head, &offer, None) => taken,
             never = upload.read_ahead() => match never {},
         };
         let (funds, paid) = match taken {

@@ -54,7 +54,7 @@ pub struct Till {
 
 /// A payment that was receipted.
 pub(crate) struct Sale {
-    payload: Payload,
+    pub payload: Payload,
     receipt: Receipt,
 }
 
@@ -157,19 +157,27 @@ impl Till {
         }
     }
 
-    /// Takes a payment, and makes it up to `price` from credit. Credit is touched only after a
-    /// receipt, which shows that this is the payer and not a copy of its header.
+    /// Takes a payment, and makes it up to `price` from credit.
     pub(crate) async fn buy(
         &self,
         payload: Payload,
         price: Amount,
     ) -> Result<(Funds, Sale), Failure> {
-        let (mut funds, sale) = self.take(payload).await?;
+        self.make_up(self.take(payload).await?, price)
+    }
+
+    /// Makes a payment up to `price` from credit. Credit is touched only after a receipt, which shows
+    /// that this is the payer and not a copy of its header.
+    pub(crate) fn make_up(
+        &self,
+        (mut funds, sale): (Funds, Sale),
+        price: Amount,
+    ) -> Result<(Funds, Sale), Failure> {
         funds.fill(price);
         if funds.amount() < price {
             drop(funds);
             let standing =
-                Standing { voucher: Some(payload.voucher), ..self.settlement(&sale).extra };
+                Standing { voucher: Some(sale.payload.voucher), ..self.settlement(&sale).extra };
             return Err(Failure::Short(price, standing.into()));
         }
         funds.trim(price);
