@@ -63,6 +63,11 @@ impl Splitter {
         None
     }
 
+    /// Takes the bytes of the event that was too long.
+    pub fn take_unfinished(&mut self) -> Vec<u8> {
+        std::mem::take(self).buffer
+    }
+
     /// Completes the last event, for a server that ends its stream without a blank line.
     pub fn end(&mut self) {
         if self.start < self.buffer.len() {

@@ -19,8 +19,9 @@ use super::{
     BYTES_PER_TOKEN, Basis, Call, Format, Outcome, Usage,
     events::{self, Splitter},
     quote::percent,
-    report::{Counts, Event, EventKind, member_span},
+    report::{Counts, Event, EventKind, counts_of_usage, member_span},
     server::RunningCounts,
+    skim::Skimmer,
 };
 use crate::x402::NOTE_PREFIX;
 
@@ -42,6 +43,8 @@ pub enum End {
 pub struct Meter {
     call: Call,
     splitter: Splitter,
+    /// It reads the rest of a stream that has had an event which was too long.
+    skimmer: Option<Skimmer>,
     /// The events that are not released yet, oldest first, and their bytes end to end.
     held: VecDeque<Held>,
     held_bytes: BytesMut,
@@ -83,6 +86,7 @@ impl Meter {
             is_counted: call.running_counts.is_some(),
             call,
             splitter: Splitter::default(),
+            skimmer: None,
             held: VecDeque::new(),
             held_bytes: BytesMut::new(),
             awaiting_count: 0,
@@ -98,8 +102,8 @@ impl Meter {
 
     /// Takes in bytes of the server's stream.
     pub fn receive(&mut self, bytes: &[u8], now: Duration) {
-        if self.splitter.push(bytes).is_err() {
-            return self.fail("it sent an event of more than 4 MiB");
+        if self.skimmer.is_some() || self.splitter.push(bytes).is_err() {
+            return self.skim(bytes, now);
         }
         // The events borrow from the splitter, so it is set aside while the rest of the meter changes.
         let mut splitter = std::mem::take(&mut self.splitter);
@@ -253,6 +257,30 @@ impl Meter {
 
     fn next_covered(&self) -> Option<&Held> {
         self.held.front().filter(|_| self.held.len() > self.awaiting_count)
+    }
+
+    /// Nothing can be released after an event that is too long. But a payer that has had text must
+    /// not be able to lose the report that way, so the stream is read on until that comes.
+    fn skim(&mut self, bytes: &[u8], now: Duration) {
+        const WHY: &str = "it sent an event of more than 4 MiB";
+        if self.is_counted || self.received_text == 0 {
+            return self.fail(WHY);
+        }
+        let skimmer = self.skimmer.get_or_insert_default();
+        skimmer.push(&self.splitter.take_unfinished());
+        skimmer.push(bytes);
+        let format = self.call.format;
+        let Some(counts) = skimmer.usage.take().and_then(|it| counts_of_usage(format, &it)) else {
+            return;
+        };
+        self.counts.update(counts);
+        if let Some(usage) = self.counts.usage(format) {
+            self.report = Some(Report { usage, arrived: now, text: self.received_text });
+            let price = self.call.price(usage);
+            self.cover_held_events(price);
+            self.hold(&[], Some(price), now);
+            self.fail(WHY);
+        }
     }
 
     fn receive_event(&mut self, bytes: &[u8], now: Duration) {

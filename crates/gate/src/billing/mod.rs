@@ -20,6 +20,7 @@ mod quote;
 mod report;
 mod request;
 mod server;
+mod skim;
 
 pub use self::{
     meter::{End, MAX_BUFFERED, Meter},

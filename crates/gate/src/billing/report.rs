@@ -160,6 +160,11 @@ pub fn usage_of_answer(format: Format, body: &[u8]) -> Option<Usage> {
     usage?.counts(format).usage(format)
 }
 
+/// The counts in a `usage` object by itself.
+pub fn counts_of_usage(format: Format, usage: &[u8]) -> Option<Counts> {
+    Some(serde_json::from_slice::<WireUsage>(usage).ok()?.counts(format))
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum EventKind {
     /// Anthropic's `message_start`, whose usage counts the input alone.
