@@ -47,7 +47,9 @@ impl Facilitator {
         let this = Arc::new(self);
         let till = &this.clone().till;
         let answer = move |request| this.clone().answer(request);
-        till.serve(on, descriptors::fit_connections(MOST_CONNECTIONS, 1), answer, shutdown).await
+        till.serve(on, descriptors::fit_connections(MOST_CONNECTIONS, 1), answer, shutdown, async {
+        })
+        .await
     }
 
     async fn answer(self: Arc<Self>, request: Request) -> Response {

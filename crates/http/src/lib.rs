@@ -31,7 +31,7 @@ use serde::Serialize;
 use tokio::{
     net::{TcpListener, TcpStream},
     task::JoinSet,
-    time::{MissedTickBehavior, interval, sleep, timeout},
+    time::{Instant, MissedTickBehavior, interval, sleep, timeout, timeout_at},
 };
 
 use self::{connections::Connections, socket::Socket};
@@ -51,7 +51,7 @@ pub const BUFFER: usize = 64 << 10;
 /// How long a peer may take to send a head or a body that we wait for, or to accept our bytes.
 const SLOWEST: Duration = Duration::from_secs(60);
 /// How long answers that are under way may go on after a shutdown.
-const DRAIN: Duration = Duration::from_secs(10);
+pub const DRAIN: Duration = Duration::from_secs(10);
 /// How often a full server looks for connections to close.
 const EVICTION_INTERVAL: Duration = Duration::from_millis(50);
 
@@ -64,6 +64,20 @@ pub async fn serve<F: Future<Output = Response> + Send + 'static>(
     answer: impl Fn(Request) -> F + Clone + Send + 'static,
     shutdown: impl Future<Output = ()>,
 ) -> JoinSet<hyper::Result<()>> {
+    let deadline = async {
+        shutdown.await;
+        Instant::now() + DRAIN
+    };
+    serve_until(listener, most, answer, deadline).await
+}
+
+/// As [`serve`], but `shutdown` gives the time until which answers that are under way may go on.
+pub async fn serve_until<F: Future<Output = Response> + Send + 'static>(
+    listener: TcpListener,
+    most: usize,
+    answer: impl Fn(Request) -> F + Clone + Send + 'static,
+    shutdown: impl Future<Output = Instant>,
+) -> JoinSet<hyper::Result<()>> {
     let mut builder = http1::Builder::new();
     builder.timer(TokioTimer::new()).header_read_timeout(SLOWEST).max_buf_size(BUFFER);
     // Tokens are small, so copying them together costs less than a vectored write.
@@ -74,10 +88,10 @@ pub async fn serve<F: Future<Output = Response> + Send + 'static>(
     evictions.set_missed_tick_behavior(MissedTickBehavior::Delay);
     let mut shutdown = pin!(shutdown);
     let is_stopping = Arc::new(AtomicBool::new(false));
-    loop {
+    let deadline = loop {
         let is_full = connections.tasks.len() >= most;
         let accepted = tokio::select! {
-            () = &mut shutdown => break,
+            deadline = &mut shutdown => break deadline,
             Some(()) = connections.reap() => continue,
             _ = evictions.tick(), if is_full => {
                 connections.evict();
@@ -104,10 +118,10 @@ pub async fn serve<F: Future<Output = Response> + Send + 'static>(
                 sleep(Duration::from_millis(50)).await;
             }
         }
-    }
+    };
     drop(listener);
     is_stopping.store(true, Relaxed);
-    let _ = timeout(DRAIN, graceful.shutdown()).await;
+    let _ = timeout_at(deadline, graceful.shutdown()).await;
     connections.tasks
 }
 

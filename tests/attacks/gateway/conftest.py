@@ -92,7 +92,8 @@ def start_gateway(world, provider_keys, request):
 
     yield start
     for gateway in started:
-        gateway.process.stop()
+        # If it were told to stop, it would wait for the calls that an attack has left open.
+        gateway.crash()
 
 
 @pytest.fixture

@@ -47,6 +47,10 @@ impl Places {
         usual.mul_f64(part).max(MIN_PAYMENT_TIMEOUT.min(usual))
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.counts.lock().total == 0
+    }
+
     /// Call this only after a payment's receipt, so that a stranger with no money can hold no place.
     pub fn take(&self, signer: PublicKey) -> Option<Place> {
         let mut counts = self.counts.lock();

@@ -33,6 +33,7 @@ use meterline_client::{Client, Network, keyfile};
 use tokio::{
     net::TcpListener,
     sync::{Semaphore, oneshot},
+    time::sleep,
 };
 
 pub use self::config::Config;
@@ -182,9 +183,15 @@ impl Gate {
 
     pub async fn serve(self, on: TcpListener, shutdown: impl Future<Output = ()>) -> Result<()> {
         let this = Arc::new(self);
-        let Self { till, config, .. } = &*this.clone();
+        let Self { till, config, open_calls, .. } = &*this.clone();
         let answer = move |request| this.clone().answer(request);
-        till.serve(on, config.max_connections.get(), answer, shutdown).await
+        // A call that is under way pays through a second connection.
+        let calls_ended = async {
+            while !open_calls.is_empty() {
+                sleep(stream::TICK).await;
+            }
+        };
+        till.serve(on, config.max_connections.get(), answer, shutdown, calls_ended).await
     }
 
     async fn answer(self: Arc<Self>, mut request: Request) -> Response {
@@ -201,6 +208,9 @@ impl Gate {
             }
             // The request is being sent again, to the instance that holds its payer's credit.
             *request.uri_mut() = target.parse().expect("the end of a valid target is valid");
+        }
+        if self.till.is_stopping() {
+            return busy("the gateway is stopping");
         }
         let method = request.method();
         let path = request.uri().path();

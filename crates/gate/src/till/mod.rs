@@ -27,7 +27,10 @@ use meterline_protocol::{
     Amount, HubId, LedgerId, ProviderId, PublicKey, Receipt, Refusal, SecretKey, Submission,
     Voucher, encode, hub::Party,
 };
-use tokio::{net::TcpListener, time::Instant};
+use tokio::{
+    net::TcpListener,
+    time::{Instant, timeout_at},
+};
 
 use self::lookup::Lookup;
 pub(crate) use self::{book::Book, decider::Decider, funds::Funds};
@@ -103,16 +106,22 @@ impl Till {
     }
 
     /// As [`http::serve`], with the till's chores beside it. Fails if the disk does.
+    ///
+    /// After `shutdown` it still takes connections until `no_payments_expected`, within the same 10 s.
     pub(crate) async fn serve<F: Future<Output = Response> + Send + 'static>(
         &self,
         on: TcpListener,
         most: usize,
         answer: impl Fn(Request) -> F + Clone + Send + 'static,
         shutdown: impl Future<Output = ()>,
+        no_payments_expected: impl Future<Output = ()>,
     ) -> Result<()> {
-        let mut serving = pin!(http::serve(on, most, answer, async {
+        let mut serving = pin!(http::serve_until(on, most, answer, async {
             shutdown.await;
             self.decider.figures.stopping.store(true, Relaxed);
+            let deadline = Instant::now() + http::DRAIN;
+            let _ = timeout_at(deadline, no_payments_expected).await;
+            deadline
         }));
         let keeper = &self.decider.keeper;
         let ended = tokio::select! {
@@ -135,6 +144,11 @@ impl Till {
     /// As [`Provider::is_answering`].
     pub(crate) fn is_answering(&self, hub: HubId) -> bool {
         self.decider.keeper.provider().is_answering(hub)
+    }
+
+    /// Whether the server has had the signal to stop.
+    pub(crate) fn is_stopping(&self) -> bool {
+        self.decider.figures.stopping.load(Relaxed)
     }
 
     /// Whether it is we who are cutting off the requests under way.
