@@ -96,19 +96,20 @@ def test_a_request_that_reaches_the_wrong_instance_is_repeated_by_the_wallet_alo
     assert provider.books(account)[0] == sum(map(price, provider.reports(account)))
 
 
-def test_a_reader_is_told_at_once_though_the_gateway_must_read_on_for_a_report(
+def test_a_stream_that_passes_the_ceiling_gives_what_was_paid_for_and_then_raises(
     world, providers, streamer, account, tag
 ):
     provider = providers["stand-in"]
-    call = provider.call("openai chat stream", f"tag={tag} batch=8 hold=1000")
-    [result] = streamer.begin(account, per_call=5000).call(call)
-    # The server has not finished, because it is held.
+    [result] = streamer.begin(account, per_call=5000).call(provider.call("openai chat stream", f"tag={tag}"))
     assert result.error.startswith("over_ceiling")
+    assert result.text and numbered(MAX_OUTPUT).startswith(result.text)
 
     # The whole answer costs more than was paid, so all of that is charged, and the rest is written off.
-    world.http.get(f"{world.upstream}/release", params={"tag": tag})
     until(lambda: world.work(tag)["tokens"] == MAX_OUTPUT, "the server to finish")
     assert provider.books(account) == (streamer.spent, [0, 0])
+    [usage] = provider.reports(account)
+    released = result.text.count("é")
+    assert price({**usage, "output": released}) <= streamer.spent < price({**usage, "output": released + 1})
 
 
 @pytest.mark.parametrize(
