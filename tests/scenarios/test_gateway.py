@@ -80,7 +80,6 @@ def test_a_large_answer_that_the_api_breaks_off_is_credit(fleet, trigger):
     assert int(json.loads(base64.b64decode(settlement))["extra"]["credit"]) == PRICE
 
 
-@pytest.mark.xfail(reason="known bug: journal/bug-k9-cap-says-stop.md")
 def test_the_default_cap_does_not_tell_a_steady_providers_agents_to_stop(fleet, trigger):
     """Trigger: no cap is set. The provider takes 40.00 a second at a hub that is new to it, with epochs of 30 s."""
     fleet.launch(epoch_ms=30_000)

@@ -28,6 +28,10 @@ pub enum Failure {
     Pending(Box<meterline_client::Error>),
     #[error("no payment can be taken just now, and this one was not: send it again later")]
     Busy,
+    #[error(
+        "the provider can take no more through this hub before its next root: send it again later"
+    )]
+    AtCap,
 }
 
 impl From<Refusal> for Failure {
@@ -47,7 +51,7 @@ impl Failure {
             Self::BadBinding => "meterline_bad_binding",
             Self::Short(..) => "meterline_short",
             Self::Pending(_) => "settlement_pending",
-            Self::Busy => "meterline_busy",
+            Self::Busy | Self::AtCap => "meterline_busy",
             Self::Refused(reason, _) => match **reason {
                 Reason::Replay(_) => "meterline_replay",
                 Reason::Hub(Refusal::Superseded { .. }) => "meterline_superseded",
@@ -71,7 +75,7 @@ impl Failure {
             Self::NoBinding | Self::WrongOrigin(_) | Self::BadBinding => {
                 StatusCode::PAYMENT_REQUIRED
             }
-            Self::Pending(_) | Self::Busy => StatusCode::SERVICE_UNAVAILABLE,
+            Self::Pending(_) | Self::Busy | Self::AtCap => StatusCode::SERVICE_UNAVAILABLE,
         }
     }
 
