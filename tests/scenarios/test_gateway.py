@@ -117,7 +117,6 @@ def assert_ready_only_if_it_can_be_paid(fleet, gate, payment):
     assert (status == 200) == (ready[0] == 200), f"a payment gets {status}, and /readyz says {ready}"
 
 
-@pytest.mark.xfail(reason="known bug: journal/bug-o10-gateway-ready-but-unpayable.md")
 def test_a_gateway_whose_only_hub_is_drained_is_not_ready(fleet, trigger):
     """Trigger: the hub is drained, and not only closed."""
     fleet.launch(epoch_ms=2000)
@@ -133,7 +132,6 @@ def test_a_gateway_whose_only_hub_is_drained_is_not_ready(fleet, trigger):
     assert_ready_only_if_it_can_be_paid(fleet, gate, fleet.payment(gate))
 
 
-@pytest.mark.xfail(reason="known bug: journal/bug-o10-gateway-ready-but-unpayable.md")
 def test_a_gateway_whose_only_hub_is_frozen_is_not_ready(fleet, trigger):
     """Trigger: the window for presenting has closed."""
     fleet.launch(SHORT_WINDOW, epoch_ms=2000)

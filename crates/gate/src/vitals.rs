@@ -86,9 +86,11 @@ impl Default for Figures {
 impl Vitals {
     /// Why no payment through this hub can be taken just now, if none can.
     fn obstacle(&self, exposure: &Exposure) -> Option<&'static str> {
-        let Decider { keeper, book, .. } = &*self.till;
+        let Decider { keeper, book, closed_hubs, .. } = &*self.till;
         if exposure.is_frozen {
             Some("is frozen")
+        } else if let Some(why) = closed_hubs.all().remove(&exposure.hub) {
+            Some(why)
         } else if exposure.room.0 <= exposure.cap.0 / CAP_PARTS {
             Some("has no room under the cap")
         } else if keeper.provider().is_unreachable(exposure.hub) {
@@ -104,20 +106,24 @@ impl Vitals {
 impl meterline_monitor::Vitals for Vitals {
     /// An instance is ready while the payers of at least one hub can pay it.
     fn hindrance(&self) -> Option<String> {
-        let Decider { keeper, figures, .. } = &*self.till;
+        let Decider { keeper, figures, closed_hubs, .. } = &*self.till;
         if figures.stopping.load(Relaxed) {
             return Some("is stopping".into());
         }
         if keeper.store().sync_delay() > STALLED_SYNC {
             return Some("is waiting for its disk".into());
         }
-        let mut reasons = Vec::new();
+        let closed = closed_hubs.all();
+        let mut obstacles = closed.clone();
         for exposure in keeper.exposure() {
-            reasons.push(format!("hub {} {}", exposure.hub, self.obstacle(&exposure)?));
+            obstacles.insert(exposure.hub, self.obstacle(&exposure)?);
         }
-        if reasons.is_empty() {
+        let are_all_closed = obstacles.len() == closed.len();
+        if obstacles.is_empty() || (are_all_closed && closed_hubs.has_alternative()) {
             return None;
         }
+        let mut reasons =
+            Vec::from_iter(obstacles.iter().map(|(hub, why)| format!("hub {hub} {why}")));
         reasons.extend(keeper.sharing_trouble());
         Some(format!("can take no payment: {}", reasons.join("; ")))
     }

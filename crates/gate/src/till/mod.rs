@@ -2,6 +2,7 @@
 
 mod book;
 mod bounds;
+mod closed;
 mod decider;
 mod funds;
 mod lookup;
@@ -127,6 +128,7 @@ impl Till {
         let ended = tokio::select! {
             unfinished = &mut serving => Ok(unfinished),
             () = self.keep_adopting() => unreachable!("it never ends"),
+            () = self.decider.closed_hubs.keep_looking(keeper) => unreachable!("it never ends"),
             error = keeper.watch() => Err(error),
         };
         self.closed.store(true, Relaxed);
@@ -159,7 +161,7 @@ impl Till {
     /// Takes a payment. The funds are its step.
     pub(crate) async fn take(&self, payload: Payload) -> Result<(Funds, Sale), Failure> {
         let began = Instant::now();
-        let voucher = payload.voucher.into();
+        let voucher = Voucher::from(payload.voucher);
         self.screen(&payload).await?;
         let fresh =
             Submission { voucher, attempt: Os.random().into(), price: Some(payload.step.0) };
@@ -167,7 +169,10 @@ impl Till {
         self.decider.figures.waits.observe(began.elapsed().as_secs_f64());
         match decided? {
             Ok((funds, receipt)) => Ok((funds, Sale { payload, receipt })),
-            Err(reason) => Err(self.correct(&payload, reason).await),
+            Err(reason) => {
+                self.decider.closed_hubs.note(voucher.account.hub, &reason);
+                Err(self.correct(&payload, reason).await)
+            }
         }
     }
 
