@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use hyper::{
-    HeaderMap, Method, StatusCode, Uri,
+    Method, StatusCode, Uri,
     header::{self, HeaderValue},
 };
 use meterline_protocol::Amount;
@@ -82,11 +82,12 @@ impl Gate {
     async fn forward(self: Arc<Self>, admitted: Admitted) -> Served {
         let Admitted { request, funds, price, item, place } = admitted;
         let signer = funds.signer();
+        let target = request.uri().clone();
         let upload = request.body().end.clone();
         let mut answer =
             self.upstream.pass_on(request.map(http::boxed), Some(funds.account())).await;
         let cost = match &mut answer {
-            Ok(answer) => self.take_cost(answer, &price),
+            Ok(answer) => self.take_cost(&target, answer, &price),
             // The payer broke its own request off, and the API may be working on it.
             Err(_) if upload.get() == Some(&End::Broken) => price.amount,
             Err(_) => Amount::ZERO,
@@ -117,10 +118,15 @@ impl Gate {
     }
 
     /// What an answer costs if it does not break off. It removes the header that names the cost.
-    fn take_cost(&self, answer: &mut hyper::Response<Answer>, price: &RequestPrice) -> Amount {
+    fn take_cost(
+        &self,
+        target: &Uri,
+        answer: &mut hyper::Response<Answer>,
+        price: &RequestPrice,
+    ) -> Amount {
         let named = price.cost_header.as_ref().and_then(|name| answer.headers_mut().remove(name));
-        let did_no_work = answer.status().as_u16() >= 400
-            || self.redirects_to_priced_route(answer.status(), answer.headers());
+        let did_no_work =
+            answer.status().as_u16() >= 400 || self.redirects_to_priced_route(target, answer);
         match named {
             Some(cost) => read_cost(&cost).min(price.amount),
             None if did_no_work => Amount::ZERO,
@@ -130,24 +136,51 @@ impl Gate {
 
     /// Whether an answer only sends the payer to another priced route here, as FastAPI does for a
     /// trailing slash. A redirect to anywhere else, such as a signed download, may be the work itself.
-    fn redirects_to_priced_route(&self, status: StatusCode, headers: &HeaderMap) -> bool {
-        if !matches!(status.as_u16(), 301 | 307 | 308) {
+    fn redirects_to_priced_route(&self, from: &Uri, answer: &hyper::Response<Answer>) -> bool {
+        if !matches!(answer.status().as_u16(), 301 | 307 | 308) {
             return false;
         }
-        let location = headers.get(header::LOCATION);
-        let Some(url) = location.and_then(|it| Uri::try_from(it.as_bytes()).ok()) else {
-            return false;
-        };
-        let is_ours = self.config.origins.iter().any(|origin| origin.contains(&url));
-        let Some(path) = (if is_ours { Some(url.path()) } else { self.upstream.own_path(&url) })
-        else {
+        let location = answer.headers().get(header::LOCATION).and_then(|it| it.to_str().ok());
+        let Some(path) = location.and_then(|location| self.path_of(from, location)) else {
             return false;
         };
         let routes = [Method::GET, Method::POST]
-            .map(|method| self.routes.find(&method, path).ok().flatten());
+            .map(|method| self.routes.find(&method, &path).ok().flatten());
         let is_free = routes.iter().flatten().any(|route| matches!(route.price, Price::Free));
         routes.iter().any(Option::is_some) && !is_free
     }
+
+    /// The path at this gateway that `location` names in an answer to `from`, if it names one.
+    fn path_of(&self, from: &Uri, location: &str) -> Option<String> {
+        let location = location.split(['?', '#']).next()?;
+        let has_scheme = location.split('/').next()?.contains(':');
+        if !has_scheme && !location.starts_with('/') {
+            return Some(resolve(from.path(), location));
+        }
+        let schemes: &[_] = if location.starts_with("//") { &["http:", "https:"] } else { &[""] };
+        schemes.iter().find_map(|scheme| {
+            let url: Uri = format!("{scheme}{location}").parse().ok()?;
+            let is_ours = self.config.origins.iter().any(|origin| origin.contains(&url));
+            (if is_ours { Some(url.path()) } else { self.upstream.own_path(&url) }).map(Into::into)
+        })
+    }
+}
+
+/// Resolves a relative path against a request's, as RFC 3986 does but for a last slash.
+fn resolve(base: &str, relative: &str) -> String {
+    if relative.is_empty() {
+        return base.into();
+    }
+    let mut segments = Vec::from_iter(base.split('/').skip(1));
+    segments.pop();
+    for segment in relative.split('/') {
+        match segment {
+            "." => {}
+            ".." => drop(segments.pop()),
+            _ => segments.push(segment),
+        }
+    }
+    format!("/{}", segments.join("/"))
 }
 
 /// A cost that cannot be read is the provider's mistake, so the payer is charged nothing.
