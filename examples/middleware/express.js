@@ -12,8 +12,9 @@ const [{ scheme, network, extra }] = (await facilitator.getSupported()).kinds;
 const routes = { "/search": { accepts: { scheme, network, payTo: extra.payTo, price: "$0.00025" } } };
 
 const app = express();
-app.use(paymentMiddleware(routes, new x402ResourceServer(facilitator).register(ANY_LEDGER, new ServerScheme())));
-app.get("/search", (request, response) => response.json({ asked: request.query.q }));
+const payment = paymentMiddleware(routes, new x402ResourceServer(facilitator).register(ANY_LEDGER, new ServerScheme()));
+// It charges before the handler runs, so it goes on the route, where it sees only requests that have a handler.
+app.get("/search", payment, (request, response) => response.json({ asked: request.query.q }));
 
 const server = app.listen(Number(process.env.PORT ?? 8404), "127.0.0.1", (error) => {
   if (error) throw error;

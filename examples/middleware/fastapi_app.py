@@ -3,7 +3,8 @@
 import os
 
 import uvicorn
-from fastapi import FastAPI
+from fastapi import FastAPI, Response
+from starlette.routing import Match
 from x402 import x402ResourceServer
 from x402.http import FacilitatorConfig, HTTPFacilitatorClient, PaymentOption, RouteConfig
 from x402.http.middleware.fastapi import PaymentMiddlewareASGI
@@ -19,6 +20,14 @@ app = FastAPI()
 server = x402ResourceServer(facilitator).register(ANY_LEDGER, ServerScheme())
 # The route names no method, since HEAD may run the handler too.
 app.add_middleware(PaymentMiddlewareASGI, routes={"/search": RouteConfig(accepts=price)}, server=server)
+
+
+@app.middleware("http")
+async def refuse_what_has_no_handler(request, call_next):
+    """This runs first. The payment middleware would charge for /Search or /search/, which FastAPI does not serve."""
+    if not any(route.matches(request.scope)[0] == Match.FULL for route in app.routes):
+        return Response(status_code=404)
+    return await call_next(request)
 
 
 @app.get("/search")

@@ -66,3 +66,12 @@ def test_an_example_says_why_it_stopped(world, providers, example):
     run = command(f"agents/{example}")
     done = subprocess.run(run, cwd=world.folder, env=env, timeout=PATIENCE_S, capture_output=True, text=True)
     assert done.returncode == 1 and done.stderr.strip().endswith("(budget_spent)"), done.stderr
+
+
+@pytest.mark.parametrize("provider", ["express", "fastapi"])
+def test_an_example_service_names_a_price_only_for_what_it_serves(world, providers, provider):
+    """Express serves every spelling of a path, and FastAPI only one."""
+    other_spellings = 402 if provider == "express" else 404
+    for line, status in [("GET /search", 402), ("GET /search/", other_spellings), ("POST /search", 404)]:
+        method, path = line.split()
+        assert world.http.request(method, providers[provider] + path).status_code == status, line
