@@ -69,7 +69,7 @@ export class ClientScheme implements SchemeNetworkClient {
 /**
  * `new x402ResourceServer(facilitator).register(ANY_LEDGER, new ServerScheme())`
  *
- * It offers the `upfront` flow alone, so a handler runs only once its receipt exists.
+ * It offers the `upfront` flow alone, so an HTTP middleware runs a handler only once its receipt exists.
  */
 export class ServerScheme implements SchemeNetworkServer {
   readonly scheme = SCHEME;

@@ -6,7 +6,7 @@ from decimal import Decimal
 from typing import TYPE_CHECKING
 
 from x402.interfaces import PaymentFlowConfig
-from x402.schemas import AssetAmount, Network, PaymentRequirements, Price, SupportedKind
+from x402.schemas import AbortResult, AssetAmount, Network, PaymentRequirements, Price, SupportedKind, VerifyContext
 
 from .messages import ASSET, DECIMALS, SCHEME, Json, PaymentError, Terms, fields
 from .wallet import Wallet
@@ -68,12 +68,22 @@ class ClientScheme:
 class ServerScheme:
     """`x402ResourceServer(facilitator).register(ANY_LEDGER, ServerScheme())`.
 
-    It offers the `upfront` flow alone, so a handler runs only once its receipt exists.
+    It offers the `upfront` flow alone, so an HTTP middleware runs a handler only once its receipt exists.
     """
 
     scheme = SCHEME
     default_asset_transfer_method = "default"
     payment_flows: Mapping[str, PaymentFlowConfig] = {"default": {"supported": ["upfront"], "default": "upfront"}}
+
+    def before_verify(self, context: VerifyContext) -> AbortResult | None:
+        """Refuses a caller that may take a verdict as leave to work, such as `x402.mcp.create_payment_wrapper`.
+
+        In the `upfront` flow nothing is verified, and the verdict is always "valid". The callers that know this, and
+        settle first, all name their transport.
+        """
+        if context.transport_context is None:
+            return AbortResult("Meterline payments must be settled before the work: use an HTTP middleware")
+        return None
 
     def parse_price(self, price: Price, network: Network) -> AssetAmount:
         """As everywhere in x402, "$0.00025" is in the currency, and an `AssetAmount` in millionths."""
