@@ -1,6 +1,9 @@
 """Sites that try to take more than they earn from an agent, or to act as it. tests/interop has more of their lies."""
 
 import asyncio
+import json
+import threading
+from contextlib import suppress
 
 import httpx
 import openai
@@ -12,6 +15,7 @@ from x402.http.clients import x402_httpx_transport
 from meterline import Wallet, async_paying_client, paying_client
 from meterline.x402 import ANY_LEDGER, ClientScheme
 from parties import Gateway, Payer
+from props import serving
 from receipts import decode, encode
 from world import HERE, PRICE, Account
 
@@ -98,3 +102,52 @@ def test_a_captured_payment_cannot_be_bound_anew(world, start_gateway, stand_in,
         settlement = decode(response.headers["payment-response"])
         assert (settlement["errorReason"], settlement["extra"]) == (code, {}), "it learns nothing of the account"
     assert (world.charged(account), gateway.metric("till_owed"), world.work(tag)["calls"]) == (PRICE, PRICE, 0)
+
+
+def read_one_event_blocking(wallet, url):
+    with paying_client(wallet).stream("POST", url, json={"model": "tiny"}) as stream:
+        next(stream.iter_lines())
+
+
+def read_one_event_async(wallet, url):
+    async def read():
+        async with async_paying_client(wallet).stream("POST", url, json={"model": "tiny"}) as stream:
+            await anext(stream.aiter_lines())
+
+    asyncio.run(read())
+
+
+@pytest.mark.parametrize("read", [read_one_event_blocking, read_one_event_async])
+@pytest.mark.parametrize("endless", ["head", "body"])
+def test_a_stream_can_be_closed_whatever_the_site_answers_to_its_payment(world, wallet, monkeypatch, read, endless):
+    if endless == "head":
+        monkeypatch.setattr("meterline.transport.PAYMENT_WAIT_S", 0.5, raising=False)
+    model = dict.fromkeys(["input", "cached", "written", "fee", "templateTokens", "prepayPercent"], 0)
+    model |= {"output": 1_000_000, "context": 1000, "maxOutput": 1000}
+    terms = {"scheme": "batch-settlement", "network": world.network, "asset": "meterline", "payTo": "0"}
+    terms |= {"amount": "1000", "extra": {"pricesId": "1"}}
+    is_over = threading.Event()
+
+    def answer(handler):
+        handler.read_body()
+        is_payment = handler.path.startswith("/.meterline/")
+        if not handler.headers["payment-signature"]:
+            handler.begin(status=402, payment_required=encode({"accepts": [terms]}))
+            return handler.wfile.write(json.dumps({"prices": {"format": "chat", "models": {"tiny": model}}}).encode())
+        if is_payment and endless == "head":
+            handler.wfile.write(b"HTTP/1.1 200 OK\r\nslow: ")
+        else:
+            handler.begin("text/event-stream", payment_response=encode({"success": True}))
+        if not is_payment:
+            handler.wfile.write(b': meterline {"need":{"url":"/.meterline/a","amount":"1"}}\n\n')
+        with suppress(ConnectionError):
+            while not is_over.wait(0.1):
+                handler.wfile.write(b"a" if is_payment else b": still here\n\n")
+
+    with serving(answer) as site:
+        reader = threading.Thread(target=read, args=[wallet, site])
+        reader.start()
+        reader.join(20)
+        is_stuck = reader.is_alive()
+        is_over.set()
+    assert not is_stuck

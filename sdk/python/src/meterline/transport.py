@@ -6,16 +6,16 @@ its next read, because some clients ignore the one and some the other.
 """
 
 import asyncio
+import threading
 import time
 from collections.abc import AsyncIterator, Iterator
-from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import closing, suppress
 from typing import Any, ClassVar
 
 import httpx2
 
 from .call import Call, Flow, Reply, Send
-from .messages import Need, PaymentError, Terms
+from .messages import Need, PaymentError, Terms, whole
 from .offers import OfferCache
 from .stream import StreamReader, error_event
 from .wallet import Step, Wallet
@@ -26,7 +26,10 @@ TIMEOUT = httpx2.Timeout(600, connect=5)
 LIMITS = httpx2.Limits(max_connections=None, max_keepalive_connections=100)
 #: The most that is read of a 402's body, which holds the price table.
 MAX_OFFER_BYTES = 4 << 20
+#: The longest that a stream waits for a payment of its own, however slowly a site answers it.
+PAYMENT_WAIT_S = 30
 _PAYMENT_TIMEOUT = httpx2.Timeout(30, connect=5)
+_SLOW_PAYMENT = "the provider asks for more before it has answered the last payment"
 #: The key under which a request carries `signed_before`.
 SIGNED_BEFORE = "meterline.signed_before"
 
@@ -163,8 +166,7 @@ class _Stream(httpx2.SyncByteStream):
         self._request = request
         self._response = response
         self._reader = StreamReader(call)
-        self._payer = ThreadPoolExecutor(1, "meterline")
-        self._payment: Future[None] | None = None
+        self._payment: threading.Thread | None = None
 
     def __iter__(self) -> Iterator[bytes]:
         try:
@@ -182,9 +184,11 @@ class _Stream(httpx2.SyncByteStream):
                         yield event
                         continue
                     # One payment at a time, so that a provider cannot fill our memory with needs.
-                    if self._payment:
-                        self._payment.result()
-                    self._payment = self._payer.submit(self._pay, event)
+                    if not self._finish_payment():
+                        raise PaymentError("bad_response", _SLOW_PAYMENT)
+                    # A site can keep this thread for ever, so it must not keep the program from ending.
+                    self._payment = threading.Thread(target=self._pay, args=[event], name="meterline", daemon=True)
+                    self._payment.start()
         except httpx2.RequestError as error:
             self._reader.finish(repr(error))
         self._reader.finish()
@@ -192,12 +196,21 @@ class _Stream(httpx2.SyncByteStream):
     def _pay(self, need: Need) -> None:
         # The call remembers a failure, and the reader reports it after the output that was paid for.
         with suppress(PaymentError, httpx2.RequestError):
-            self._transport.run(self._call.top_up(need), self._request).read()
+            with closing(self._transport.run(self._call.top_up(need), self._request)) as response:
+                if _is_short(response):
+                    response.read()
+
+    def _finish_payment(self) -> bool:
+        """Returns whether the payment under way, if any, has ended in time. It is waited for only once."""
+        payment, self._payment = self._payment, None
+        if payment:
+            payment.join(PAYMENT_WAIT_S)
+        return not (payment and payment.is_alive())
 
     def close(self) -> None:
         self._response.close()
         # This waits for a payment under way. Cut off, it would leave a gap for the pair's other calls to wait at.
-        self._payer.shutdown()
+        self._finish_payment()
 
 
 class AsyncPayingTransport(_Transport, httpx2.AsyncBaseTransport):
@@ -290,7 +303,8 @@ class AsyncStream(httpx2.AsyncByteStream):
                     if not isinstance(event, Need):
                         yield event
                         continue
-                    await self._finish_payment()
+                    if not await self._finish_payment():
+                        raise PaymentError("bad_response", _SLOW_PAYMENT)
                     self._payment = asyncio.create_task(self._pay(event))
         except self._transport.httpx.RequestError as error:
             self._reader.finish(repr(error))
@@ -300,15 +314,34 @@ class AsyncStream(httpx2.AsyncByteStream):
         # The call remembers a failure, and the reader reports it after the output that was paid for.
         with suppress(PaymentError, self._transport.httpx.RequestError):
             response = await self._transport.run(self._call.top_up(need), self._request)
-            await response.aread()
+            try:
+                if _is_short(response):
+                    await response.aread()
+            finally:
+                await response.aclose()
 
-    async def _finish_payment(self) -> None:
-        if self._payment:
-            await asyncio.shield(self._payment)
+    async def _finish_payment(self) -> bool:
+        """Returns whether the payment under way, if any, has ended in time. If not, it is cancelled."""
+        if not (payment := self._payment):
+            return True
+        _, late = await asyncio.wait([payment], timeout=PAYMENT_WAIT_S)
+        self._payment = None
+        if late:
+            payment.cancel()
+        else:
+            payment.result()
+        return not late
 
     async def aclose(self) -> None:
         await self._response.aclose()
         await self._finish_payment()
+
+
+def _is_short(response: httpx2.Response) -> bool:
+    """Whether a body that nobody wants is worth reading, to keep its connection. A site could send one without end."""
+    length = whole(response.headers.get("content-length"))
+    is_plain = "content-encoding" not in response.headers and "transfer-encoding" not in response.headers
+    return is_plain and length is not None and length <= 4096
 
 
 def _origin(request: httpx2.Request) -> str:
