@@ -37,8 +37,10 @@ class _SigningAdapter(HTTPAdapter):
         converted.extensions[SIGNED_BEFORE] = signed_before
         paid = PayingTransport(self.wallet, network, self.offers).pay_for(converted, approved)
         raw = urllib3.HTTPResponse(headers=dict(paid.headers), status=paid.status_code)
+        # This is where `requests` looks for cookies.
+        raw._original_response = network.original_response
         response = self.build_response(request, raw)
-        response.raw = _Raw(paid)
+        response.raw = _Raw(paid, network.original_response)
         return response
 
 
@@ -50,16 +52,35 @@ class PayingAdapter(x402HTTPAdapter, _SigningAdapter):
         self.wallet = wallet
         self.offers = OfferCache()
 
+    def send(self, request: Any, **options: Any) -> requests.Response:  # type: ignore[override]
+        # The request that learns the price would use up a file or a generator, and the paid one would have no body.
+        if not isinstance(request.body, bytes | str | None):
+            pieces = [request.body.read()] if hasattr(request.body, "read") else _pieces_of(request.body)
+            request.body = b"".join(it.encode() if isinstance(it, str) else it for it in pieces)
+            request.headers.pop("transfer-encoding", None)
+            request.headers["content-length"] = str(len(request.body))
+            # Otherwise `requests` would try to rewind these bytes for a redirect.
+            request._body_position = None
+        return super().send(request, **options)
+
+
+def _pieces_of(body: Any) -> Any:
+    return [body] if isinstance(body, bytearray | memoryview) else body
+
 
 class _Network(httpx2.BaseTransport):
     """Sends through `requests`, so that the caller's timeout, proxies and TLS settings apply."""
 
     def __init__(self, send: Callable[[requests.PreparedRequest], requests.Response]) -> None:
         self._send = send
+        #: The `http.client` response to the caller's own request, and not to a payment during it.
+        self.original_response: Any = None
 
     def handle_request(self, request: httpx2.Request) -> httpx2.Response:
         converted = requests.Request(request.method, str(request.url), dict(request.headers), data=request.read())
         response = self._send(converted.prepare())
+        if request.extensions.get(SIGNED_BEFORE) is not None:
+            self.original_response = getattr(response.raw, "_original_response", None)
         return httpx2.Response(response.status_code, headers=dict(response.headers), stream=_Body(response))
 
 
@@ -80,12 +101,27 @@ class _Body(httpx2.SyncByteStream):
 class _Raw:
     """The part of urllib3's response through which `requests` reads a body."""
 
-    def __init__(self, response: httpx2.Response) -> None:
+    def __init__(self, response: httpx2.Response, original_response: Any) -> None:
         self._response = response
+        self._original_response = original_response
+        self._chunks = response.iter_bytes()
+        self._unread = b""
 
     def stream(self, *_: object, **__: object) -> Iterator[bytes]:
+        while chunk := self._next_chunk():
+            yield chunk
+
+    def read(self, amt: int | None = None, **_: object) -> bytes:
+        if amt is None:
+            return b"".join(self.stream())
+        chunk = self._next_chunk()
+        self._unread = chunk[amt:]
+        return chunk[:amt]
+
+    def _next_chunk(self) -> bytes:
+        unread, self._unread = self._unread, b""
         try:
-            yield from self._response.iter_bytes()
+            return unread or next(filter(None, self._chunks), b"")
         except httpx2.RequestError as error:
             raise requests.ConnectionError(str(error)) from error
 
