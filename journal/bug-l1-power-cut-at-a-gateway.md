@@ -2,7 +2,7 @@
 
 State: fixed
 Found by: a trial of the other reviews' leads
-Cost: COST
+Cost: Three syncs for each paid request, two of them before its first token. In turn on an overloaded machine, with debug builds and an `fdatasync` of 0.4 ms, the median request went from 12.0 to 18.4 ms and from 8.3 to 14.1 ms. Throughput was not measured.
 
 A facilitator said `success`, lost power, and said it again for the same payment. A gateway likewise gave two answers. Credit that had been spent came back. A gateway that was cut while its API worked had charged the payer at the hub, and knew nothing of it.
 
