@@ -109,4 +109,4 @@ within one unit of the truth, and two gross lies. Liveness shows that a way out 
 States are compared by 64-bit hashes.
 
 Some sentences have no switch, because no promise in the model depends on them: that `seen` never falls, the upper bound on
-`released`, the notice before a replacement, the fraud proof, closing, and keeping more than one root.
+`released`, the fraud proof, closing, and keeping more than one root.

@@ -151,7 +151,7 @@ class Books:
         require(replacement["earlier"] == 0, "StaleReplacement", earlier=0)
         require(self.height <= replacement["expires"], "ApprovalExpired")
         hub.require_quorum(validators)
-        hub.replacement = {**replacement, "due": self.height + self.terms["silence"] + 1}
+        hub.replacement = {**replacement, "due": self.height + 2 * self.terms["silence"] + 1}
         return a("ReplacementAnnounced", hub=replacement["hub"], due=hub.replacement["due"])
 
     def CloseHub(self, sender, hub, successor):

@@ -19,6 +19,8 @@ clauses! {
     OperatorsApprove,
     /// S1. An approval of a replacement expires.
     ApprovalExpires,
+    /// S1. The notice of a replacement is twice `silence`, and not once.
+    NoticeOutlastsSilence,
     /// S1. A new validator's key differs from the keys that the hub already has.
     NewKeyIsDistinct,
     /// S1. A former validator's signature does not count.

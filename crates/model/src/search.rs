@@ -14,6 +14,7 @@ pub enum Violation {
     PoolNeverEmpties,
     PayerLosesMoreThanSigned,
     WithdrawalPutOffForEver,
+    PayerCannotLeaveDuringNotice,
     RootedEarningsUnpaid,
     ProviderLosesMoreThanCap,
     /// This and the next six are promised only for an honest hub.

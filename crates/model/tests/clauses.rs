@@ -26,6 +26,7 @@ const TABLE: &[(Clause, Model, Violation)] = {
         (ReplacementNeedsRoot, Settlement("replacement"), NobodyServesProofs),
         (OperatorsApprove, Settlement("thief and a replacement"), NobodyServesProofs),
         (ApprovalExpires, Settlement("thief and a replacement"), NobodyServesProofs),
+        (NoticeOutlastsSilence, Settlement("thief and the notice"), PayerCannotLeaveDuringNotice),
         (NewKeyIsDistinct, Settlement("replacement"), NobodyServesProofs),
         (FormerKeysDoNotCount, Settlement("thief and a replacement"), NobodyServesProofs),
         (ValidatorSetsOwnAddress, Settlement("slow hub"), NobodyServesProofs),

@@ -140,7 +140,7 @@ impl World {
             && rules.passes(Clause::NewKeyIsDistinct, !ledger.committee.seats.contains(&new))
             && rules.passes(Clause::ApprovalExpires, ledger.now < expires);
         if is_accepted {
-            let due = ledger.now + scenario.silence;
+            let due = ledger.now + scenario.notice();
             ledger.committee.pending = Some(Replacement { old, new, due });
             self.approval = None;
         }

@@ -31,7 +31,7 @@ pub enum Event {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Ledger {
-    pub feed: ArrayVec<[Event; 56]>,
+    pub feed: ArrayVec<[Event; 68]>,
     pub now: u8,
     pub chain: ArrayVec<[RootId; 16]>,
     pub committee: Committee,

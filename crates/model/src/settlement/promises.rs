@@ -40,6 +40,7 @@ impl Scenario {
     }
 
     /// Within `silence` of a request, either a root has released the money or the hub can be frozen.
+    /// For a request within `silence` of an announcement, that is a tick before the replacement is due.
     fn check_withdrawals(&self, world: &World) -> Result<(), Violation> {
         let ledger = &world.ledger;
         if ledger.frozen_at.is_some() || world.is_silent(self) {
@@ -51,8 +52,14 @@ impl Scenario {
             let unsigned =
                 ledger.deposited_at(account, height).saturating_sub(self.signed_by(account));
             let is_met = world.newest().leaves.accounts[account].released >= amount.min(unsigned);
-            let is_overdue = ledger.now >= ledger.time_at(height) + self.silence;
+            let asked = ledger.time_at(height);
+            let is_overdue = ledger.now >= asked + self.silence;
             require(is_met || !is_overdue, WithdrawalPutOffForEver)?;
+            let is_last_chance = ledger.committee.pending.is_some_and(|pending| {
+                let announced = pending.due - self.notice();
+                asked < announced + self.silence && ledger.now + 1 >= pending.due
+            });
+            require(is_met || !is_last_chance, PayerCannotLeaveDuringNotice)?;
         }
         Ok(())
     }

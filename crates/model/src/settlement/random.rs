@@ -71,7 +71,7 @@ fn random_scenario(rng: &mut ChaCha8Rng) -> Scenario {
         cap: rng.random_range(1..6),
         roots: 12,
         admitted_at: rng.random_range(0..3),
-        ticks: 12,
+        ticks: 24,
         lease,
         silence: lease + rng.random_range(0..3),
         presentation: lease + rng.random_range(0..2),
@@ -92,7 +92,7 @@ fn random_action(world: &World, scenario: &Scenario, rng: &mut ChaCha8Rng) -> Op
             kinds.push(*action);
         }
     }
-    let kind = kinds.choose_weighted(rng, |kind| weight(*kind)).ok()?;
+    let kind = kinds.choose_weighted(rng, |kind| weight(*kind, world)).ok()?;
     actions.retain(|action| discriminant(action) == discriminant(kind));
     // Old roots are mostly dead, so most draws among them would be wasted.
     if rng.random_ratio(3, 4) {
@@ -107,10 +107,12 @@ fn random_action(world: &World, scenario: &Scenario, rng: &mut ChaCha8Rng) -> Op
 }
 
 /// Actions that end or stall a hub are rare, so that most runs get far.
-fn weight(kind: Action) -> u32 {
+fn weight(kind: Action, world: &World) -> u32 {
     use Action::*;
     match kind {
         ReplaceWithoutRoot | MisdirectValidators | ValidatorsLeave | PowerCut => 0,
+        // A notice is long, and must pass before the run has used up its roots.
+        Tick if world.ledger.committee.pending.is_some_and(|it| world.ledger.now < it.due) => 200,
         FreezeByOwner | Close | StealKey { .. } => 1,
         FreezeForSilence | FreezeForFraud | Failover | Backup | Restore => 5,
         Tick | Wipe { .. } | Rewind { .. } | ApproveReplacement { .. } | BuyPair { .. } => 20,

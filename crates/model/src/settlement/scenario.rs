@@ -72,6 +72,11 @@ impl Scenario {
             _ => self.lease,
         }
     }
+
+    /// The ticks from the announcement of a replacement until it is due.
+    pub(super) fn notice(&self) -> u8 {
+        if self.rules.has(Clause::NoticeOutlastsSilence) { 2 * self.silence } else { self.silence }
+    }
 }
 
 /// The smallest scenario with an honest hub, from which the others are derived.
@@ -131,8 +136,8 @@ pub const ALL: &[Scenario] = &[
     Scenario { name: "all stores lost", lost_stores: 4, faulty_at_once: 4, hub_stays_up: true, roots: 1, ..HONEST_APART },
     Scenario { name: "three liars", liars: 3, hub_stays_up: true, roots: 3, ..HONEST_APART },
     Scenario { name: "restored hub", restore: true, signed: [[2, 2], [0, 0]], ticks: 1, roots: 3, ..HONEST },
-    Scenario { name: "replacement", liars: 1, replacements: 1, lost_stores: 1, ticks: 1, roots: 1, signed: [[0; 2]; 2], ..HONEST_APART },
-    Scenario { name: "two replacements", replacements: 2, ticks: 2, roots: 3, signed: [[0; 2]; 2], ..HONEST },
+    Scenario { name: "replacement", liars: 1, replacements: 1, lost_stores: 1, ticks: 2, roots: 1, signed: [[0; 2]; 2], ..HONEST_APART },
+    Scenario { name: "two replacements", replacements: 2, ticks: 4, roots: 3, signed: [[0; 2]; 2], ..HONEST },
 
     Scenario { name: "thief and the cap", prices: &[1, 2], cap: 2, signed: BOTH_PAY, opening: [2, 2], pair_limit: 2, ..THIEF },
     Scenario { name: "thief and time", requests: 1, ticks: 3, silence: 2, roots: 3, signed: [[0; 2]; 2], ..THIEF },
@@ -143,7 +148,8 @@ pub const ALL: &[Scenario] = &[
     Scenario { name: "thief, lost stores and a liar", liars: 1, lost_stores: 2, ..THIEF_APART },
     Scenario { name: "thief and two liars", liars: 2, cap: 1, roots: 3, ..THIEF_APART },
     Scenario { name: "thief and three liars", liars: 3, opening: [2, 2], ticks: 1, payouts: true, roots: 1, ..THIEF },
-    Scenario { name: "thief and a replacement", liars: 2, replacements: 1, unused_keys_leak: true, ticks: 2, signed: [[0; 2]; 2], ..THIEF_APART },
+    Scenario { name: "thief and a replacement", liars: 2, replacements: 1, unused_keys_leak: true, ticks: 3, signed: [[0; 2]; 2], ..THIEF_APART },
+    Scenario { name: "thief and the notice", replacements: 1, requests: 1, ticks: 4, silence: 2, signed: [[0; 2]; 2], ..THIEF },
 ];
 
 pub fn named(name: &str) -> Scenario {

@@ -13,7 +13,7 @@ use meterline_settlement::{Book, Operation};
 
 use crate::translate::*;
 
-/// The blocks in a tick. A run has far fewer than half as many events.
+/// The blocks in a tick. A run has fewer than a third as many events.
 const TICK: u32 = 200;
 
 pub struct Ledger {
@@ -26,8 +26,9 @@ pub struct Ledger {
 }
 
 fn genesis(scenario: &Scenario) -> Genesis {
-    // Half a tick less, so that a window ends between two ticks wherever in a tick it began.
-    let window = |ticks: u8| u32::from(ticks) * TICK - TICK / 2;
+    // A third of a tick less, so that a window ends between two ticks wherever in a tick it began.
+    // So does the notice of a replacement, which is two windows.
+    let window = |ticks: u8| u32::from(ticks) * TICK - TICK / 3;
     let validators = KEY.validators.each_ref().map(SecretKey::public);
     let registered = |key| ValidatorInfo {
         key,

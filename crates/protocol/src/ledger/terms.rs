@@ -16,8 +16,7 @@ pub struct Terms {
     /// For how many seconds a hub may return receipts after the seal of its newest root on the
     /// ledger (R14).
     pub lease_s: u32,
-    /// Anyone may freeze a hub whose roots have seen none of this many newest blocks. It is also
-    /// the notice period for replacing a validator.
+    /// Anyone may freeze a hub whose roots have seen none of this many newest blocks.
     pub silence: u32,
     /// For how many blocks after a freeze providers may present receipts.
     pub presentation: u32,
@@ -61,6 +60,12 @@ pub struct BadTerms {
 impl Terms {
     pub fn lease(&self) -> Duration {
         Duration::from_secs(self.lease_s.into())
+    }
+
+    /// The blocks of notice for replacing a validator (S1). A hub can ignore a request for a
+    /// withdrawal for `silence` blocks, so this leaves payers as long again to ask and to collect.
+    pub fn notice(&self) -> u64 {
+        2 * u64::from(self.silence)
     }
 
     /// The price of an allowance of `pairs`. It saturates, and no balance can pay that much.

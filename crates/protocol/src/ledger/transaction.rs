@@ -28,7 +28,7 @@ pub enum Action {
     AdmitHub(Admission),
     /// Changes where a hub's replicas accept clients. The sender must be the hub's owner.
     SetHubAddresses { hub: HubId, addresses: Vec<String> },
-    /// Announces the replacement of a validator, with a notice of `silence` blocks. The
+    /// Announces the replacement of a validator, with a notice of twice `silence`. The
     /// sender must be the hub's owner, and a quorum must have signed [`Replacement::message`].
     ReplaceValidator { replacement: Replacement, validators: Vec<Attestation> },
     /// Closes a hub to new accounts and deposits. The sender must be the hub's owner.

@@ -171,8 +171,8 @@ impl Book {
         Ok(Effect::HubRelaysSet { hub: id })
     }
 
-    /// Announces a replacement. The notice of `silence` blocks lets a payer who distrusts the new
-    /// validator withdraw first, or freeze a hub that will not let it.
+    /// Announces a replacement. The notice lets a payer who distrusts the new validator withdraw
+    /// first, or freeze a hub that will not let it.
     pub(super) fn replace_validator(
         &mut self,
         sender: PublicKey,
@@ -199,7 +199,7 @@ impl Book {
         self.check_registered(&new)?;
         hub.committee.check_quorum(signers)?;
 
-        let due = Height(self.head.now.0 + u64::from(self.head.terms.silence) + 1);
+        let due = Height(self.head.now.0 + self.head.terms.notice() + 1);
         let committee = &mut self.hubs[&id].committee;
         committee.pending = Some(Notice { old, new, due });
         committee.replacements += 1;

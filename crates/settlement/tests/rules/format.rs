@@ -74,7 +74,7 @@ fn the_bytes_of_transactions_and_checkpoints_never_change() {
         digests,
         [
             "7505af51645321a4b479f26f13a00fffa289dc872dbb6bc485595a2d946bd335",
-            "9741e101a724719d219b0dd771a01bdbc0dbf830fd5f2e702f9bb1effb0e3638"
+            "f6323bdf7c2497e0d04ef7e497a667f2dda49922ba9a3542c8e4a2e189f3e37a"
         ]
     );
 }

@@ -179,13 +179,13 @@ fn a_replacement_takes_effect_after_its_notice_with_a_root_that_the_new_set_cert
     };
     let first = |book: &Book| book.hub(HUB).unwrap().validators[0].key;
     let announced = act(&mut book, HUB_OWNER, approved(replacement(), &[b, c, d]));
-    let due = Height(1 + u64::from(SILENCE) + 1);
+    let due = Height(1 + 2 * u64::from(SILENCE) + 1);
     assert_eq!(announced, Ok(Effect::ReplacementAnnounced { hub: HUB, due }));
     assert!(book.is_admitted(&key(SPARE)), "it may refill itself during the notice");
     let second = approved(Replacement { old: key(b), earlier: 1, ..replacement() }, &VALIDATORS);
     assert_eq!(act(&mut book, HUB_OWNER, second), Err(Failure::ReplacementPending { due }));
 
-    pass(&mut book, SILENCE);
+    pass(&mut book, 2 * SILENCE);
     assert!(!post(&mut book, &[SPARE, b, c]), "the new key does not count during the notice");
     assert!(post(&mut book, &[b, c, d]));
     pass(&mut book, 1);
