@@ -237,7 +237,8 @@ class LedgerLink:
         while True:
             self.height = max(self.height, reply.get("height", 0))
             self.group.progress = max(self.group.progress, self.height)
-            if "id" in reply and not (answer := self.unanswered.pop(reply["id"])[1]).cancelled():
+            is_answer = "id" in reply and reply["is"] != "Waiting"
+            if is_answer and not (answer := self.unanswered.pop(reply["id"])[1]).cancelled():
                 answer.set_result(reply)
             reply = await hear(connection)
 

@@ -231,4 +231,5 @@ Reply = Choice(
     Found={"id": u32, "height": u64, "finding": Finding},
     NotYet={"id": u32},
     Status={"id": u32, "status": Status},
+    Waiting={"id": u32},
 )

@@ -70,7 +70,6 @@ def test_a_compaction_that_does_not_fit_does_not_stop_roots(fleet, trigger):
         assert paid == 90, f"paid {paid} of 90 in 60 s; a checkpoint is {checkpoint} bytes; free {free}; .tmp {waste}"
 
 
-@pytest.mark.xfail(reason="known bug: journal/bug-l15-one-fee-many-checks.md")
 def test_one_fee_does_not_buy_many_checks_of_a_transaction(fleet, trigger):
     """Trigger: 64 connections send the same costly transaction 4 times each. Else all 256 differ."""
     fleet.launch()

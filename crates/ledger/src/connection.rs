@@ -67,6 +67,7 @@ enum Ready {
     Submit { id: u32, verdict: Option<Verdict> },
     Ask { id: u32, query: Option<Query> },
     Status { id: u32 },
+    Waiting { id: u32 },
 }
 
 /// Why a connection ends, and so its last words.
@@ -170,7 +171,9 @@ impl Node {
             room.send(match ear.next().await? {
                 Request::Hello { .. } => Err(Goodbye::Malformed("say hello only once".into()))?,
                 Request::Submit { id, transaction } => {
-                    let decided = self.intake.offer(transaction).await;
+                    let notice = || std::future::ready(Ready::Waiting { id }).boxed();
+                    let still_waiting = || drop(requests.try_send(notice()));
+                    let decided = self.intake.offer(transaction, still_waiting).await;
                     decided.map(move |verdict| Ready::Submit { id, verdict: verdict.ok() }).boxed()
                 }
                 Request::Ask { id, at_least, query } => {
@@ -232,6 +235,7 @@ impl Node {
                 Reply::Found { id, height: chain.newest().height, finding: chain.find(query) }
             }
             Ready::Status { id } => Reply::Status { id, status: self.status() },
+            Ready::Waiting { id } => Reply::Waiting { id },
         })
     }
 

@@ -330,3 +330,31 @@ async fn a_transaction_whose_answer_never_comes_is_undecided_and_can_be_sent_aga
     assert!(direct.send(&undecided.transaction).await.unwrap().outcome.is_ok());
     assert_eq!(direct.balance(to).await, Ok(Amount(5)));
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_client_stays_while_its_transaction_is_waiting() {
+    let port = reserve(([127, 0, 0, 1], 0).into()).unwrap();
+    let address = port.local_addr().unwrap().to_string();
+    let mut socket = Tls::default().listen(&address, &key(99)).await.unwrap();
+    let (ledger, addresses) = (genesis().id(), vec![address]);
+    let network = Network { ledger, key: key(99).public(), addresses, proof_sources: Vec::new() };
+    let client = Remote::connect(Arc::new(Tls::default()), Arc::new(Os), &network);
+    // This replica serves one connection, and answers later than a client waits for a silent one.
+    let replica = async {
+        let (mut stream, _) = socket.accept().await.secure().await.unwrap();
+        let mut reader = frame::Reader::new(MAX_REQUEST);
+        let _hello: Request = reader.next(&mut stream).await.unwrap();
+        frame::send(&mut stream, &Reply::Welcome { height: Height(1) }).await.unwrap();
+        let Ok(Request::Submit { id, .. }) = reader.next(&mut stream).await else { panic!() };
+        for _ in 0..50 {
+            frame::send(&mut stream, &Reply::Waiting { id }).await.unwrap();
+            tokio::time::sleep(Duration::from_millis(200)).await;
+        }
+        let answer = Reply::Submitted { id, result: Err(Rejection::WeakKey) };
+        frame::send(&mut stream, &answer).await.unwrap();
+        stream
+    };
+    let sender = key(1);
+    let (result, _stream) = tokio::join!(client.submit(&sender, admission()), replica);
+    assert_eq!(result, Err(Rejection::WeakKey.into()));
+}

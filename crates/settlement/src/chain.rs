@@ -1,11 +1,11 @@
 //! The whole ledger: a mempool, the blocks made from it, and the book that they change.
 
-use std::io;
+use std::{collections::BTreeSet, io};
 
 use meterline_protocol::{
-    Hash, Height,
+    Amount, Hash, Height, PublicKey,
     ledger::{
-        BadGenesis, Entry, Genesis, Header, MAX_LIFETIME, Queued, Rejection,
+        BadGenesis, Entry, Genesis, Header, MAX_LIFETIME, Queued, Rejection, TransactionId,
         wire::{Admitted, Finding, MAX_ENTRIES, MAX_LISTED_HUBS, Query},
     },
 };
@@ -57,6 +57,24 @@ impl Chain {
             Some(admitted) => Some(Ok(admitted)),
             None => self.place(&envelope.summary).err().map(Err),
         }
+    }
+
+    /// Checks that `sender` can pay one more fee after those of `ahead`, which are its transactions
+    /// that are on their way to [`Self::admit`], or have just passed it.
+    pub fn can_pay_behind(
+        &self,
+        sender: &PublicKey,
+        ahead: &BTreeSet<TransactionId>,
+    ) -> Result<(), Rejection> {
+        let fee = self.book.terms().fee;
+        let left_after = |count: usize| {
+            self.book.balance(sender).saturating_sub(Amount(fee.0.saturating_mul(count as u64)))
+        };
+        if left_after(ahead.len()) >= fee {
+            return Ok(());
+        }
+        let balance = left_after(ahead.iter().filter(|id| !self.history.knows(id)).count());
+        if balance < fee { Err(Rejection::CannotPayFee { balance, fee }) } else { Ok(()) }
     }
 
     /// Charges a transaction's fee and queues it. It is then certain to be executed. A repeat does

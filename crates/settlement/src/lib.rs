@@ -21,5 +21,5 @@ mod table;
 
 pub use book::Book;
 pub use chain::Chain;
-pub use check::{Checked, Envelope, Operation, check};
+pub use check::{Authentic, Checked, Envelope, Operation, check};
 pub use table::Chunks;

@@ -31,8 +31,9 @@ use super::{Error, Network};
 
 /// A live replica speaks twice a second. One that is quiet for this long is frozen or cut off.
 const SILENCE: Duration = Duration::from_secs(2);
-/// A replica holds a query for at most 5 s. One that leaves its oldest call unanswered for this long
-/// has a thread that hangs, even if it still answers other calls.
+/// A replica holds a query for at most 5 s, and says as often that a transaction is still waiting.
+/// One that says nothing of its oldest call for this long has a thread that hangs, even if it
+/// still answers other calls.
 const CALL_TIMEOUT: Duration = Duration::from_secs(8);
 /// The pause before trying the next replica.
 const PAUSE: Duration = Duration::from_millis(50);
@@ -280,6 +281,13 @@ impl Open {
             }
             let id = match reply {
                 Reply::Tip { .. } => continue,
+                // Leaving would cost the transaction its place in the queue.
+                Reply::Waiting { id } => {
+                    if oldest_call == Some(id) {
+                        oldest_since = Instant::now();
+                    }
+                    continue;
+                }
                 Reply::Goodbye(goodbye) => return Err(goodbye.into()),
                 Reply::Welcome { .. } => return Err(Error::Nonsense),
                 Reply::Submitted { id, .. }

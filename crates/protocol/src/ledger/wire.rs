@@ -81,6 +81,10 @@ pub enum Reply {
         id: u32,
         status: Status,
     },
+    /// The transaction still waits to be verified, and the queue is moving. Its answer will follow.
+    Waiting {
+        id: u32,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, thiserror::Error)]

@@ -20,6 +20,11 @@ pub(crate) use self::{
 };
 use crate::mempool::TxClass;
 
+/// The sender's signature and key, and the one or two more that any action may have.
+const BASE_COST: u64 = 4;
+/// Hashing this many bytes of proofs takes about as long as checking a signature.
+const BYTES_PER_CHECK: u64 = 4096;
+
 /// What the mempool needs to know in order to take a transaction or reject it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Summary {
@@ -37,6 +42,10 @@ pub struct Envelope {
     pub(crate) summary: Summary,
     transaction: Transaction,
 }
+
+/// A transaction that its sender signed for this ledger, whose action has not been verified.
+#[derive(Debug)]
+pub struct Authentic(Envelope);
 
 /// A transaction that its sender signed for this ledger.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -72,22 +81,56 @@ impl Envelope {
         Ok(Self { summary, transaction })
     }
 
-    /// Verifies the sender's signature (R6), and then every signature and proof in the action.
-    pub fn verify(self) -> Result<Checked, Rejection> {
-        let Self { summary, transaction: Transaction { body, signature } } = self;
-        if !body.sender.verifies(&summary.id.message(), &signature) {
+    pub fn id(&self) -> TransactionId {
+        self.summary.id
+    }
+
+    pub fn sender(&self) -> PublicKey {
+        self.summary.sender
+    }
+
+    /// About how much work it takes to verify, in checks of a signature. Testing a key costs as
+    /// much as one.
+    pub fn cost(&self) -> u64 {
+        let in_action = match &self.transaction.body.action {
+            Action::AdmitHub(admission) => admission.relays.len() + admission.validators.len(),
+            Action::SetHubRelays { relays, .. } => relays.len(),
+            Action::Present { rows, .. } => 2 * rows.len(),
+            Action::PostRoot { certificate, .. } => certificate.validators.len(),
+            Action::ReplaceValidator { validators, .. } => validators.len(),
+            _ => 0,
+        };
+        BASE_COST + in_action as u64 + u64::from(self.summary.bytes) / BYTES_PER_CHECK
+    }
+
+    /// Verifies the sender's signature (R6), and nothing in the action.
+    pub fn authenticate(self) -> Result<Authentic, Rejection> {
+        let Transaction { body, signature } = &self.transaction;
+        if !body.sender.verifies(&self.summary.id.message(), signature) {
             return Err(Rejection::BadSignature);
         }
         if is_weak(&body.sender) {
             return Err(Rejection::WeakKey);
         }
-        Ok(Checked { summary, operation: Operation::of(body.ledger, body.action) })
+        Ok(Authentic(self))
+    }
+}
+
+impl Authentic {
+    pub fn envelope(&self) -> &Envelope {
+        &self.0
+    }
+
+    /// Verifies every signature and proof in the action.
+    pub fn verify(self) -> Checked {
+        let Envelope { summary, transaction: Transaction { body, .. } } = self.0;
+        Checked { summary, operation: Operation::of(body.ledger, body.action) }
     }
 }
 
 /// Decodes and verifies a transaction in one step.
 pub fn check(this: LedgerId, bytes: &[u8]) -> Result<Checked, Rejection> {
-    Envelope::decode(this, bytes)?.verify()
+    Ok(Envelope::decode(this, bytes)?.authenticate()?.verify())
 }
 
 /// How many proofs or signatures an action lists.

@@ -227,9 +227,10 @@ pub(crate) fn check_admission(admission: &Admission) -> Result<(), Failure> {
         return Err(Failure::BadQuorum);
     }
     check_relays(&admission.relays)?;
-    let relays = admission.relays.iter().map(|relay| &relay.key);
-    let own = [&admission.key, &admission.owner];
-    check_distinct_keys(own.into_iter().chain(&admission.validators).chain(relays))
+    let others = || [&admission.key, &admission.owner].into_iter().chain(&admission.validators);
+    check_distinct_keys(others())?;
+    let is_repeated = |relay: &RelayInfo| others().any(|key| *key == relay.key);
+    if admission.relays.iter().any(is_repeated) { Err(Failure::RepeatedKey) } else { Ok(()) }
 }
 
 fn certified(ledger: LedgerId, root: Box<Root>, certificate: &Certificate) -> Result<Op, Failure> {

@@ -1,0 +1,206 @@
+//! Threads that verify transactions, and propose the sound ones to the log in batches.
+//!
+//! A transaction is first screened against this replica's newest state. So a repeat, or one that
+//! is expired or cannot pay its fee, does not wait, and never reaches the log (S8). The others wait
+//! in a [`Queue`] that shares the threads by cost, and each is verified once ([`InFlight`]).
+
+mod in_flight;
+mod queue;
+
+use std::{collections::VecDeque, sync::Arc, time::Duration};
+
+use meterline_host::{Host, Priority};
+use meterline_protocol::{encode, ledger::TransactionId};
+use meterline_replica::{Lane, Replica};
+use meterline_settlement::{Checked, Envelope};
+use parking_lot::Mutex;
+use tokio::{
+    sync::{Notify, oneshot, watch},
+    time::timeout,
+};
+
+use self::{
+    in_flight::InFlight,
+    queue::{Queue, Ticket},
+};
+use crate::machine::{Command, Mock, Verdict, View};
+
+/// Entries that one thread has on their way through the log.
+const MAX_PROPOSED: usize = 16;
+/// How often a sender is told that its transaction is still waiting.
+const WAITING_INTERVAL: Duration = Duration::from_secs(3);
+
+struct Offer {
+    envelope: Envelope,
+    verdict: oneshot::Sender<Verdict>,
+    /// Dropped when the queue accepts the offer, which lets its connection send the next.
+    is_waiting: Option<oneshot::Sender<()>>,
+}
+
+impl Offer {
+    fn accept(&mut self) {
+        self.is_waiting = None;
+    }
+}
+
+struct Shared {
+    view: View,
+    queue: Mutex<Queue<Offer>>,
+    has_work: Notify,
+    in_flight: Mutex<InFlight>,
+}
+
+/// Its threads end when it is dropped.
+pub struct Intake {
+    shared: Arc<Shared>,
+    _running: watch::Sender<()>,
+}
+
+/// Takes an offer out of the queue if its connection ends while it waits.
+struct Place<'a>(&'a Shared, Ticket);
+
+impl Drop for Place<'_> {
+    fn drop(&mut self) {
+        self.0.queue.lock().withdraw(self.1);
+    }
+}
+
+impl Intake {
+    pub fn start(host: &Host, replica: &Replica<Mock>, view: &View, threads: usize) -> Self {
+        let shared = Arc::new(Shared {
+            view: view.clone(),
+            queue: Mutex::new(Queue::new(threads)),
+            has_work: Notify::new(),
+            in_flight: Mutex::default(),
+        });
+        let running = watch::Sender::new(());
+        for _ in 0..threads {
+            let thread = run(shared.clone(), replica.clone(), running.subscribe());
+            host.spawn("intake", Priority::Foreground, thread);
+        }
+        Self { shared, _running: running }
+    }
+
+    /// Waits for the transaction's turn, and calls `still_waiting` now and then while the queue
+    /// moves. If no verdict comes, the outcome is unknown.
+    pub async fn offer(
+        &self,
+        transaction: Vec<u8>,
+        still_waiting: impl Fn(),
+    ) -> oneshot::Receiver<Verdict> {
+        let shared = &*self.shared;
+        let (verdict, decided) = oneshot::channel();
+        let envelope = match shared.screen(transaction) {
+            Ok(envelope) => envelope,
+            Err(answer) => {
+                let _ = verdict.send(answer);
+                return decided;
+            }
+        };
+        let (is_waiting, mut accepted) = oneshot::channel();
+        let cost = envelope.cost();
+        let offer = Offer { envelope, verdict, is_waiting: Some(is_waiting) };
+        let _place = Place(shared, shared.queue.lock().push(cost, offer, Offer::accept));
+        shared.has_work.notify_one();
+        loop {
+            let before = shared.queue.lock().progress();
+            if timeout(WAITING_INTERVAL, &mut accepted).await.is_ok() {
+                return decided;
+            }
+            if shared.queue.lock().progress() > before {
+                still_waiting();
+            }
+        }
+    }
+}
+
+async fn run(shared: Arc<Shared>, replica: Replica<Mock>, mut running: watch::Receiver<()>) {
+    let mut lane = replica.lane();
+    let mut proposed = VecDeque::<Vec<TransactionId>>::new();
+    loop {
+        let room = proposed.len() < MAX_PROPOSED;
+        tokio::select! {
+            biased;
+            _ = running.changed() => return,
+            applied = lane.next(), if !proposed.is_empty() => match applied {
+                Ok(verdicts) => {
+                    let ids = proposed.pop_front().expect("each output has its proposal");
+                    shared.finish(ids, verdicts);
+                }
+                Err(_) => {
+                    lane = replica.lane();
+                    proposed.drain(..).for_each(|ids| shared.finish(ids, Vec::new()));
+                }
+            },
+            offers = shared.next_batch(), if room => {
+                proposed.extend(shared.propose(&mut lane, offers));
+                tokio::task::yield_now().await;
+            }
+        }
+    }
+}
+
+impl Shared {
+    /// Decodes a transaction, unless it can be answered without verifying anything.
+    fn screen(&self, transaction: Vec<u8>) -> Result<Envelope, Verdict> {
+        let chain = self.view.latest();
+        let envelope = Envelope::decode(chain.book().ledger(), &transaction).map_err(Err)?;
+        chain.screen(&envelope).map_or(Ok(envelope), Err)
+    }
+
+    /// Cancel-safe.
+    async fn next_batch(&self) -> Vec<Offer> {
+        loop {
+            let (batch, has_more) = {
+                let mut queue = self.queue.lock();
+                (queue.take_batch(Offer::accept), !queue.is_empty())
+            };
+            if has_more {
+                self.has_work.notify_one();
+            }
+            if !batch.is_empty() {
+                return batch;
+            }
+            self.has_work.notified().await;
+        }
+    }
+
+    /// Answers the offers that need no log entry, and proposes the rest. Returns their ids.
+    fn propose(
+        &self,
+        lane: &mut Lane<Vec<Verdict>>,
+        offers: Vec<Offer>,
+    ) -> Option<Vec<TransactionId>> {
+        let wanted = offers.into_iter().filter(|offer| !offer.verdict.is_closed());
+        let (ids, batch): (Vec<_>, Vec<_>) = wanted.filter_map(|offer| self.verify(offer)).unzip();
+        if !batch.is_empty() && lane.propose(encode(&Command::Admit(batch)).into()).is_ok() {
+            return Some(ids);
+        }
+        self.finish(ids, Vec::new());
+        None
+    }
+
+    /// Verifies a transaction, unless it can be answered without that.
+    fn verify(&self, Offer { envelope, verdict, .. }: Offer) -> Option<(TransactionId, Checked)> {
+        // An id leaves out the signature, so a forged copy must not stand in for the real one.
+        let authentic = match envelope.authenticate() {
+            Ok(authentic) => authentic,
+            Err(rejection) => {
+                let _ = verdict.send(Err(rejection));
+                return None;
+            }
+        };
+        let envelope = authentic.envelope();
+        // The chain is read under the lock, so that it has whatever has just been finished.
+        let is_first = self.in_flight.lock().begin(&self.view.latest(), envelope, verdict);
+        let id = envelope.id();
+        is_first.then(|| (id, authentic.verify()))
+    }
+
+    /// Ends these transactions. Those that have no verdict have an unknown outcome.
+    fn finish(&self, ids: Vec<TransactionId>, verdicts: Vec<Verdict>) {
+        let mut verdicts = verdicts.into_iter();
+        let mut in_flight = self.in_flight.lock();
+        ids.into_iter().for_each(|id| in_flight.finish(id, verdicts.next()));
+    }
+}
