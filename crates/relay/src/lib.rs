@@ -19,6 +19,7 @@ mod private_net;
 mod queries;
 mod rates;
 mod reach;
+mod senders;
 mod session;
 mod shared_link;
 mod upstream;

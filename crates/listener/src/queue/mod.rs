@@ -1,7 +1,7 @@
 //! Decides whose vouchers go next, at a hub's intake thread and at a relay's link to a hub. This is a
 //! pure state machine.
 //!
-//! Each sender, which is a connection or a channel, has a [backlog](backlog) of its own, so a flood
+//! Each sender, which is a connection, has a [backlog](backlog) of its own, so a flood
 //! lengthens only its senders' queues. Senders wait for turns in two [lines](line):
 //!
 //! - The **reserved** line serves the vouchers that established providers' allowances cover, in
@@ -241,14 +241,22 @@ impl<T> FairQueue<T> {
         !self.is_empty() && self.answered_at.is_some_and(|at| now - at < LATELY)
     }
 
-    /// Forgets a sender, and returns what it had waiting.
-    pub fn remove(&mut self, id: SenderId) -> Vec<(Submission, T)> {
+    /// Returns all that a sender has waiting. Its earlier turns still count against it.
+    pub fn take_all(&mut self, id: SenderId) -> Vec<(Submission, T)> {
         let mut waiting = Vec::new();
-        if let Some(mut sender) = self.senders.remove(&id) {
-            self.len -= sender.backlog.len();
-            sender.backlog.take(sender.backlog.len(), &mut waiting);
+        if let Some(sender) = self.senders.get_mut(&id) {
+            let mut backlog = std::mem::take(&mut sender.backlog);
+            self.len -= backlog.len();
+            backlog.take(backlog.len(), &mut waiting);
             sender.join(id, &mut self.reserved, &mut self.spare);
         }
+        waiting
+    }
+
+    /// Forgets a sender, and returns what it had waiting.
+    pub fn remove(&mut self, id: SenderId) -> Vec<(Submission, T)> {
+        let waiting = self.take_all(id);
+        self.senders.remove(&id);
         waiting
     }
 

@@ -310,13 +310,13 @@ async fn a_newcomer_gets_its_share_of_a_relay(channels: u32, renews: bool) {
 }
 
 #[tokio::test]
-#[ignore = "known bug: journal/bug-s8-many-channels.md"]
+#[ignore = "run by tests/attacks/run"]
 async fn a_provider_gains_nothing_by_many_channels_to_one_hub() {
     a_newcomer_gets_its_share_of_a_relay(MAX_CHANNELS as u32, false).await;
 }
 
 #[tokio::test]
-#[ignore = "known bug: journal/bug-s8-many-channels.md"]
+#[ignore = "run by tests/attacks/run"]
 async fn a_provider_gains_nothing_by_replacing_its_channels() {
     a_newcomer_gets_its_share_of_a_relay(MAX_CHANNELS as u32, true).await;
 }

@@ -27,9 +27,9 @@ use crate::{
     world::{World, account, payer_key, provider_key},
 };
 
-/// With each payer paying each provider, an epoch has a full frame of pairs, of about 290 KB.
+/// With each payer paying each provider, an offer has a full frame of 4,096 pairs, even if a seal falls among the payments.
 const PROVIDERS: u32 = 10;
-const PAYERS: u32 = 250;
+const PAYERS: u32 = 900;
 /// Six epochs.
 const PATIENCE: Duration = Duration::from_secs(30);
 
