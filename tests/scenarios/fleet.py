@@ -139,7 +139,8 @@ class Fleet:
         """Call it from the main thread, since the process ends with the thread that started it."""
         command = ["setpriv", "--pdeathsig", "KILL", *self.command(line)]
         with open(self.folder / f"{name}.log", "a") as log:
-            self.processes[name] = subprocess.Popen(command, cwd=self.folder, stdout=log, stderr=log, **options)
+            options = {"cwd": self.folder, "stdout": log, "stderr": log, **options}
+            self.processes[name] = subprocess.Popen(command, **options)
         return self.processes[name]
 
     def log(self, name):

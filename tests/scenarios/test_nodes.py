@@ -1,6 +1,8 @@
 """The ledger and the validators keep working, and say truly whether they do."""
 
+import fcntl
 import os
+import shutil
 import signal
 import subprocess
 import time
@@ -124,3 +126,43 @@ def test_dev_starts_again_after_a_freeze(fleet, trigger):
     time.sleep(2)
     fleet.spawn("again", "dev")
     assert within(90, lambda: "Ready." in fleet.log("again")), fleet.log("again")
+
+
+@pytest.mark.parametrize("reader", ["has died", "has stalled"])
+def test_a_node_serves_although_its_log_cannot_be_written(fleet, trigger, reader):
+    """Trigger: the hub's standard error is a pipe whose reader has died, or has let it fill up."""
+    fleet.launch()
+    fleet.kill("hub0-0")
+    ends = [open(end, mode, buffering=0) for end, mode in zip(os.pipe(), ["rb", "wb"], strict=True)]
+    with ends[0] as reading, ends[1] as writing:
+        if trigger and reader == "has died":
+            reading.close()
+        elif trigger:
+            writing.write(b"\n" * fcntl.fcntl(writing, fcntl.F_GETPIPE_SZ))
+        hub = fleet.spawn("hub0-0", "hub run out/hub0-0/node.toml", stderr=writing)
+        said = fleet.run("pay 1 --to 0 --key payer.key")
+        assert said.code == 0, said
+        hub.terminate()
+        assert hub.wait(30) == 0
+
+
+def test_a_copy_of_a_store_on_a_read_only_mount_serves_an_exit(fleet, trigger):
+    """Trigger: the copy is mounted read-only. The hub and all its validators are gone."""
+    fleet.launch("lease_s = 20\npresentation = 12\nbacklog = 2")
+    fleet.accept(100)
+    fleet.claim()
+    fleet.freeze()
+    time.sleep(6)
+    fleet.kill("hub0-0", *VALIDATORS)
+    copy = shutil.copytree(fleet.folder / "out/validator-0/data", fleet.folder / "copy")
+    key, address, network = fleet.new_key("copy"), fleet.address(), fleet.folder / fleet.network
+    settings = f'folder = "copy"\nkey_file = "copy.key"\nread_only = true\nproofs_listen = "{address}"\n'
+    (fleet.folder / "copy.toml").write_text(f'{settings}listen = "{fleet.address()}"\n[network]\n{network.read_text()}')
+    network.write_text(f'{network.read_text()}\n[[proof_sources]]\naddress = "{address}"\nkey = "{key}"\n')
+    with ExitStack() as mounts:
+        if trigger:
+            mount("--bind", "-o", "ro", copy, copy)
+            mounts.callback(subprocess.run, ["umount", "--lazy", copy])
+        fleet.spawn("copy", "validator run copy.toml")
+        said = fleet.run("exit --key payer.key")
+        assert said.code == 0, said

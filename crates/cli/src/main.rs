@@ -4,13 +4,14 @@ mod commands;
 mod demo;
 mod dev;
 mod fleet;
+mod log;
 mod memory;
 mod node;
 mod process;
 mod report;
 mod serve;
 
-use std::{path::PathBuf, process::ExitCode};
+use std::{io::Write, path::PathBuf, process::ExitCode};
 
 use anyhow::{Context, Result};
 use clap::{Parser, Subcommand};
@@ -20,7 +21,7 @@ use tokio::runtime::Builder;
 
 use crate::{
     commands::{exit, keys, operator, overload, payer, provider, statement, status, verify},
-    process::LogFormat,
+    log::LogFormat,
     report::Report,
 };
 
@@ -175,17 +176,20 @@ fn main() -> ExitCode {
     let log = cli.log;
     let runtime = builder().enable_all().build();
     let ran = runtime.map_err(Into::into).and_then(|runtime| runtime.block_on(run(cli)));
-    ran.unwrap_or_else(|error| {
+    let code = ran.unwrap_or_else(|error| {
         let report = Report::of_error(&error);
         let message = report.text();
         match log {
             LogFormat::Json => tracing::error!("{message}"),
             LogFormat::Text => {
-                eprintln!("{} {message}", console::style("error:").for_stderr().red().bold());
+                let label = console::style("error:").for_stderr().red().bold();
+                let _ = log::Lines.write_all(format!("{label} {message}\n").as_bytes());
             }
         }
         report.code()
-    })
+    });
+    log::finish();
+    code
 }
 
 async fn run(Cli { network, command, .. }: Cli) -> Result<ExitCode> {

@@ -1,36 +1,22 @@
-//! This process and its operating system: limits, logging and signals.
+//! This process and its operating system: limits and signals.
 
-use std::io::{self, IsTerminal};
+use std::io;
 
 use anyhow::Result;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::signal::unix::{SignalKind, signal};
-use tracing_subscriber::EnvFilter;
+
+use crate::log::{self, LogFormat};
 
 /// Where the hard limit on descriptors is endless, as on macOS, the kernel still wants a number.
 const MOST_DESCRIPTORS: u64 = 10_240;
 /// How many the table has room for from the start, at 8 bytes each.
 const READY_DESCRIPTORS: u64 = 1 << 16;
 
-#[derive(Clone, Copy, clap::ValueEnum)]
-pub enum LogFormat {
-    Text,
-    /// One object on each line
-    Json,
-}
-
-/// Sends the log to standard error, filtered by `RUST_LOG`, turns off core files, and allows as
-/// many sockets as we may.
+/// Starts the log, turns off core files, and allows as many sockets as we may.
 /// Call it before any thread is started.
 pub fn prepare(is_node: bool, format: LogFormat) {
-    let default = if is_node { "info,openraft=off" } else { "warn,meterline_keeper=info" };
-    let log = tracing_subscriber::fmt()
-        .with_env_filter(EnvFilter::try_from_default_env().unwrap_or_else(|_| default.into()))
-        .with_writer(io::stderr);
-    match format {
-        LogFormat::Text => log.with_ansi(io::stderr().is_terminal()).init(),
-        LogFormat::Json => log.json().flatten_event(true).init(),
-    }
+    log::collect(is_node, format);
     forbid_core_files();
     let limit = getrlimit(Resource::Nofile);
     let current = limit.maximum.or(limit.current.map(|current| current.max(MOST_DESCRIPTORS)));
@@ -42,6 +28,7 @@ pub fn prepare(is_node: bool, format: LogFormat) {
         let highest = current.unwrap_or(MOST_DESCRIPTORS).min(READY_DESCRIPTORS) - 1;
         let _ = rustix::io::fcntl_dupfd_cloexec(io::stderr(), highest as i32);
     }
+    log::start_writing();
 }
 
 /// A panic aborts the process, and a core file would then hold its secret keys.

@@ -24,6 +24,10 @@ pub trait Disk: Send + Sync {
     /// An empty file, in place of any of that name.
     fn create(&self, name: &str) -> io::Result<Arc<dyn File>>;
     fn open(&self, name: &str) -> io::Result<Arc<dyn File>>;
+    /// As [`Self::open`], but it needs no right to write, and a write may fail.
+    fn open_to_read(&self, name: &str) -> io::Result<Arc<dyn File>> {
+        self.open(name)
+    }
     /// Replaces `to` in one step, if it exists.
     fn rename(&self, from: &str, to: &str) -> io::Result<()>;
     /// Those who have the file open can go on reading it.
@@ -106,6 +110,10 @@ impl Disk for Folder {
 
     fn open(&self, name: &str) -> io::Result<Arc<dyn File>> {
         self.file(name, false)
+    }
+
+    fn open_to_read(&self, name: &str) -> io::Result<Arc<dyn File>> {
+        Ok(Arc::new(fs::File::open(self.path.join(name))?))
     }
 
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {

@@ -48,7 +48,7 @@ impl Store for OnDisk {
 }
 
 async fn read(disk: Arc<dyn Disk>, name: String) -> io::Result<Bytes> {
-    let file = disk.open(&name)?;
+    let file = disk.open_to_read(&name)?;
     let size = file.size()?;
     if size > MAX_OBJECT {
         return Err(io::ErrorKind::FileTooLarge.into());
