@@ -119,8 +119,10 @@ impl Log {
         let end = found.end();
         let on_disk = host.clone();
         let resume = async move {
+            // A segment is ended only once the next one exists, so that its absence shows damage.
+            let segment = Segment::prepare(&on_disk, number, None).await?;
             found.close(&*on_disk.disk).await?;
-            Ok((found, Segment::prepare(&on_disk, number, None).await?))
+            Ok((found, segment))
         };
         let (Found { index, vote, segments, .. }, segment) = disk.reader.run(resume).await?;
 
@@ -156,6 +158,7 @@ impl Log {
             offset: 0,
             vote,
             purged,
+            next_index: next_index(last),
         };
         let (alarm, supply) =
             (disk.alarm.clone(), segment::supply(host.clone(), number, prepared, retired));

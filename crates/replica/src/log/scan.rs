@@ -34,6 +34,8 @@ pub struct Found {
     tail: (u64, Vec<u8>),
     /// The length of the last segment's sound records, without its [`Record::End`].
     bytes_before_end: u64,
+    /// The index of the last truncation. If no entry is found, those below it were in older segments.
+    truncated_from: u64,
     /// Whether the last segment lacks its [`Record::End`].
     unfinished: bool,
     /// Segments past the end of the sound part.
@@ -45,7 +47,8 @@ pub struct Found {
 /// Changes nothing on disk.
 pub fn scan(disk: &dyn Disk) -> io::Result<Found> {
     let mut found = Found::default();
-    for name in disk.list()? {
+    let names = disk.list()?;
+    for name in names.iter().cloned() {
         let Some((number, salt)) = segment::parse(&name) else { continue };
         found.first_number.get_or_insert(number);
         let segment = Arc::new(Segment { number, salt, file: disk.open(&name)? });
@@ -71,6 +74,12 @@ pub fn scan(disk: &dyn Disk) -> io::Result<Found> {
             found.damage.get_or_insert(format!("the log breaks off at byte {offset} of {name}"));
         }
     }
+    if let Some(Filled { segment, .. }) = found.segments.last().filter(|_| !found.unfinished) {
+        let mut numbers = names.iter().filter_map(|name| Some(segment::parse(name)?.0));
+        if !numbers.any(|number| number == segment.number + 1) {
+            found.damage.get_or_insert(format!("the log file after {} is missing", segment.name()));
+        }
+    }
     Ok(found)
 }
 
@@ -94,7 +103,10 @@ impl Found {
                     }
                 }
                 Ok(Record::Vote(vote)) => self.vote = Some(vote),
-                Ok(Record::Truncate(from)) => self.index.truncate(from),
+                Ok(Record::Truncate(from)) => {
+                    self.index.truncate(from);
+                    self.truncated_from = from;
+                }
                 Ok(Record::Purge(upto)) => self.index.purge(upto),
                 Ok(Record::Synced(_)) => marked = offset,
                 Ok(Record::End) => self.unfinished = false,
@@ -125,7 +137,7 @@ impl Found {
 
     /// Whether the log goes back far enough to carry on from `checkpoint`.
     pub fn reaches(&self, checkpoint: Option<Position>) -> bool {
-        let first = self.first().map_or(0, |head| head.position.index);
+        let first = self.first().map_or(self.truncated_from, |head| head.position.index);
         first.max(next_index(self.index.purged())) <= next_index(checkpoint)
     }
 

@@ -32,7 +32,7 @@ pub enum Record {
     /// All that comes before this record had been synced when it was written. It tells damage
     /// from a torn tail. It repeats the salt, so that no command can pass for one.
     Synced(u64),
-    /// The log goes on in the next segment.
+    /// The log goes on in the next segment, whose file was there before this was written.
     End,
 }
 

@@ -56,6 +56,7 @@ pub struct Writer {
     /// As of the records written so far. Each segment repeats them, so that older ones can go.
     pub vote: Option<Ballot>,
     pub purged: Option<Position>,
+    pub next_index: u64,
 }
 
 impl Writer {
@@ -156,8 +157,10 @@ impl Writer {
     }
 
     fn begin_segment(&mut self) {
-        for record in [self.vote.map(Record::Vote), self.purged.map(Record::Purge)].iter().flatten()
-        {
+        // The truncation removes nothing. It shows how far the older segments reach.
+        let reach = Some(Record::Truncate(self.next_index));
+        let records = [self.vote.map(Record::Vote), self.purged.map(Record::Purge), reach];
+        for record in records.iter().flatten() {
             self.add(record, &[]);
         }
     }
@@ -168,14 +171,16 @@ impl Writer {
         record::put(&mut self.buffer, self.current.segment.salt, record, batch);
         match record {
             Record::Entry(head) => {
-                self.current.below = self.current.below.max(head.position.index + 1);
+                self.next_index = head.position.index + 1;
+                self.current.below = self.current.below.max(self.next_index);
                 let (offset, length) = (self.offset + start as u64, self.buffer.len() - start);
                 let segment = self.current.segment.clone();
                 return Some((head.position, Place { segment, offset, length }));
             }
             Record::Vote(vote) => self.vote = Some(*vote),
             Record::Purge(upto) => self.purged = Some(*upto),
-            Record::Truncate(_) | Record::Synced(_) | Record::End => {}
+            Record::Truncate(from) => self.next_index = self.next_index.min(*from),
+            Record::Synced(_) | Record::End => {}
         }
         None
     }
