@@ -21,7 +21,7 @@ silent loss. The alternatives we weighed:
 
 We took the third. A bad record with a mark anywhere after it is damage; without one it was never acknowledged. One gap is left:
 power lost within a second of the last commit, *and* that very commit damaged, reads as a torn tail. In a group of three or five
-the restart gate covers it. A test flips a bit in every byte of a log and demands either all entries or a report of damage.
+the restart gate covers it. (A group of one [now syncs the mark too](bug-k21-last-commit-of-one.md).) A test flips a bit in every byte of a log and demands either all entries or a report of damage.
 
 **A damaged log is cut, not patched.** Fetching just the bad entry from a peer would save some copying. But a log cut at the damage
 is only an old disk, and the gate must make those safe anyway.

@@ -303,6 +303,9 @@ async fn open_disk(
     let memory = witness_memory(host, config);
     let log =
         Log::open(host, &config.tuning, threads, disk.clone(), log, memory, lost_data).await?;
+    if config.majority() == 1 {
+        log.sync_marks();
+    }
     // A disk that matches its witness counts as current only once the peers agree (see `rejoin`).
     let disk_state = DiskState::new(false, lost_data);
     if let Some(last) = checkpoint.as_ref().and_then(|checkpoint| checkpoint.header.last) {

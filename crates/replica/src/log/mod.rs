@@ -85,6 +85,8 @@ struct State {
     /// Followers that still need entries below this index are to be sent a checkpoint instead.
     wanted_from: u64,
     is_storing_vote: bool,
+    /// See [`Log::sync_marks`].
+    syncs_marks: bool,
     /// The number of the segment that is being written, and how much of it is synced.
     synced_end: (u64, u64),
     /// The newest segment in which the scrub has found damage, and an index above all its entries.
@@ -133,6 +135,7 @@ impl Log {
                 meter: Meter::default(),
                 wanted_from: 0,
                 is_storing_vote: false,
+                syncs_marks: false,
                 synced_end: (number, 0),
                 damaged_segment: None,
                 damaged_below: 0,
@@ -170,6 +173,14 @@ impl Log {
             let _ = alarm.check(writer.run(&mut queue).await);
         });
         Ok(Self { shared, writes, disk, read_bytes: host.system.threshold(READ_BYTES) })
+    }
+
+    /// From now on a write is acknowledged only once the mark that follows it is synced too.
+    ///
+    /// Until then, a loss of power can make damage to that write look like a torn tail. The restart
+    /// barrier makes up for that in a larger group, but a group of one has nobody to ask.
+    pub fn sync_marks(&self) {
+        self.shared.state.lock().syncs_marks = true;
     }
 
     /// The log's writer waits for this lock, so hold it only briefly.

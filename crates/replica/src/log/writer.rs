@@ -65,18 +65,13 @@ impl Writer {
         let mut next = queue.recv().await;
         while let Some(first) = next {
             self.commit(first, queue).await?;
-            self.mark();
-            if queue.is_empty() {
+            if queue.is_empty() && !self.buffer.is_empty() {
                 self.write_buffer()?;
             }
             next = match timeout(IDLE, queue.recv()).await {
                 Ok(write) => write,
                 Err(_) => {
-                    // It is timed too, since it is the only sign of a disk that hangs while idle.
-                    let idle_sync_began = Instant::now();
-                    self.shared.state.lock().meter.begin(idle_sync_began);
-                    self.current.segment.file.sync().await?;
-                    self.shared.state.lock().meter.end(Instant::now());
+                    self.sync_mark().await?;
                     queue.recv().await
                 }
             };
@@ -114,7 +109,10 @@ impl Writer {
         // The witness must cover a write before anyone is told that it is synced.
         let next_segment = successor.as_ref().map(|segment| segment.salt);
         self.shared.witness.lock().update(|witness| witness.synced(end, next_segment))?;
-        waiting.into_iter().for_each(|on_synced| on_synced());
+        let syncs_marks = self.shared.state.lock().syncs_marks;
+        if !syncs_marks {
+            waiting.drain(..).for_each(|on_synced| on_synced());
+        }
 
         let synced_end = match &successor {
             Some(next) => (next.number, 0),
@@ -130,6 +128,21 @@ impl Writer {
             self.full.push_back(std::mem::replace(&mut self.current, fresh));
             self.offset = 0;
         }
+        self.mark();
+        if syncs_marks {
+            self.write_buffer()?;
+            self.sync_mark().await?;
+            waiting.into_iter().for_each(|on_synced| on_synced());
+        }
+        Ok(())
+    }
+
+    /// It is timed too, since it is the only sign of a disk that hangs while idle.
+    async fn sync_mark(&self) -> io::Result<()> {
+        let began = Instant::now();
+        self.shared.state.lock().meter.begin(began);
+        self.current.segment.file.sync().await?;
+        self.shared.state.lock().meter.end(Instant::now());
         Ok(())
     }
 
