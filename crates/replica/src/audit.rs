@@ -2,7 +2,7 @@
 //!
 //! Digests are rolling, so a difference shows at every later entry and sampling misses nothing.
 //! A replica that a majority contradicts stops. If replicas differ and no result has a majority,
-//! as when one of three is down, none of them serves until a majority agrees with it again.
+//! as when one of three is down or behind, none of them serves until a majority agrees with it again.
 
 use std::sync::{Arc, atomic::Ordering::Relaxed};
 
@@ -10,8 +10,8 @@ use futures_util::future::join_all;
 use tokio::time::sleep;
 
 use crate::{
-    Error,
-    net::{Call, Reply},
+    Error, ReplicaId,
+    net::{Call, Reply, Report},
     node::Node,
     recover,
 };
@@ -46,6 +46,8 @@ fn judge(ours: u64, theirs: &[u64], majority: usize) -> Verdict {
 
 pub async fn run(node: Arc<Node>) {
     let mut before = Verdict::Agreed;
+    // The newest entry at which this replica's result has been disputed.
+    let mut disputed_at = 0;
     loop {
         sleep(node.config.tuning.heartbeats(5)).await;
         let Some((index, verdict)) = compare(&node).await else { continue };
@@ -59,7 +61,12 @@ pub async fn run(node: Arc<Node>) {
             return node.disk.alarm.raise(Error::Diverged(index));
         }
         match verdict {
-            Verdict::Disputed => node.is_disputed.store(true, Relaxed),
+            Verdict::Disputed => {
+                disputed_at = index.max(disputed_at);
+                node.is_disputed.store(true, Relaxed);
+            }
+            // A peer that is behind agrees only about the time before the difference.
+            Verdict::Agreed | Verdict::Upheld if index < disputed_at => {}
             Verdict::Agreed | Verdict::Upheld => node.is_disputed.store(false, Relaxed),
             // A dispute does not end merely because the other side has fallen silent.
             Verdict::Unchallenged | Verdict::Outvoted => {}
@@ -71,12 +78,28 @@ pub async fn run(node: Arc<Node>) {
     }
 }
 
-/// Compares at the newest entry that we and a majority of the group, not counting us, have applied.
+/// Compares at the newest entry that a majority with us in it has applied, so that a peer which is
+/// behind hides nothing. To be outvoted takes a majority without us, which may have come less far.
 async fn compare(node: &Node) -> Option<(u64, Verdict)> {
-    let reports = node.reports();
+    let (reports, majority) = (node.reports(), node.config.majority());
+    let newest = compare_with(node, &reports, majority - 1).await;
+    if matches!(newest, Some((_, Verdict::Disputed)))
+        && let Some(older @ (_, Verdict::Outvoted)) = compare_with(node, &reports, majority).await
+    {
+        return Some(older);
+    }
+    newest
+}
+
+/// Compares at the newest entry that we and so many `peers` have applied.
+async fn compare_with(
+    node: &Node,
+    reports: &[(ReplicaId, Report)],
+    peers: usize,
+) -> Option<(u64, Verdict)> {
     let mut applied: Vec<_> = reports.iter().map(|(_, report)| report.applied).collect();
     applied.sort_unstable_by(|a, b| b.cmp(a));
-    applied.truncate(node.config.majority());
+    applied.truncate(peers);
     let index = node.progress.applied().min(*applied.last()?);
     let ours = node.progress.digest_at(index)?;
 
