@@ -3,6 +3,7 @@
 //! Digests are rolling, so a difference shows at every later entry and sampling misses nothing.
 //! A replica that a majority contradicts stops. If replicas differ and no result has a majority,
 //! as when one of three is down or behind, none of them serves until a majority agrees with it again.
+//! A checkpoint takes effect only once a majority has agreed, so a wrong state is never passed on.
 
 use std::sync::{Arc, atomic::Ordering::Relaxed};
 
@@ -67,7 +68,10 @@ pub async fn run(node: Arc<Node>) {
             }
             // A peer that is behind agrees only about the time before the difference.
             Verdict::Agreed | Verdict::Upheld if index < disputed_at => {}
-            Verdict::Agreed | Verdict::Upheld => node.is_disputed.store(false, Relaxed),
+            Verdict::Agreed | Verdict::Upheld => {
+                node.is_disputed.store(false, Relaxed);
+                node.agreed.send_modify(|agreed| *agreed = index.max(*agreed));
+            }
             // A dispute does not end merely because the other side has fallen silent.
             Verdict::Unchallenged | Verdict::Outvoted => {}
         }

@@ -57,6 +57,8 @@ pub struct Node {
     pub is_well_formed: CommandCheck,
     /// A peer's results differ from ours, and no majority has said which are right (R8).
     pub is_disputed: AtomicBool,
+    /// The newest entry at which a majority is known to have this replica's results.
+    pub agreed: watch::Sender<u64>,
     pub inlet: Inlet,
     /// When we last heard from a leader or, as one, from a majority.
     pub contact: Mutex<Option<Instant>>,
@@ -231,8 +233,9 @@ async fn assemble<M: Machine>(
     } = parts;
     let disk = DiskThreads::start(threads, alarm.clone());
     let (recovered, machine) = recover_into(machine, &host, &config, &disk).await?;
+    let agreed = watch::Sender::new(if config.majority() == 1 { u64::MAX } else { 0 });
     let (log, checkpoints, disk_state) =
-        open_disk(&host, &config, threads, &disk, recovered).await?;
+        open_disk(&host, &config, threads, &disk, agreed.subscribe(), recovered).await?;
     let listener = host.net.listen(&config.listen, &key).await;
     let listener = listener.map_err(|error| Error::Listen(error.to_string()))?;
 
@@ -268,6 +271,7 @@ async fn assemble<M: Machine>(
         reader_probed_at: Mutex::default(),
         is_stopping: false.into(),
         reports: Mutex::default(),
+        agreed,
         host,
         config,
         disk,
@@ -298,6 +302,7 @@ async fn open_disk(
     config: &Arc<Config>,
     threads: &Threads,
     disk: &DiskThreads,
+    agreed: watch::Receiver<u64>,
     Recovered { log, checkpoint, lost_data }: Recovered,
 ) -> Result<(Log, Arc<Checkpoints>, DiskState), Error> {
     let memory = witness_memory(host, config);
@@ -313,7 +318,8 @@ async fn open_disk(
     }
     log.flush().await?;
     let pace = config.tuning.checkpoint_bytes_per_s;
-    Ok((log, Arc::new(Checkpoints::new(host.clone(), disk.clone(), pace, checkpoint)), disk_state))
+    let checkpoints = Checkpoints::new(host.clone(), disk.clone(), pace, agreed, checkpoint);
+    Ok((log, Arc::new(checkpoints), disk_state))
 }
 
 /// The memory file is named after the replica's key and not its folder. If an operator moves the

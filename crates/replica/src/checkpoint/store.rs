@@ -14,13 +14,15 @@ use super::{
     CHUNKS_AHEAD, Checkpoint, ChunkSender, Chunks, Folder, Header, Layer, Layers, Manifest, NAME,
     UNFINISHED_PREFIX, appender::Appender,
 };
-use crate::{log::DiskThreads, record};
+use crate::{log::DiskThreads, record, threads::stopping};
 
 /// This replica's checkpoints.
 pub struct Checkpoints {
     host: Host,
     disk: DiskThreads,
     bytes_per_s: u64,
+    /// The newest entry at which a majority is known to have this replica's results.
+    agreed: watch::Receiver<u64>,
     /// What a restart would find. It may be ahead of what Raft has accepted.
     named: tokio::sync::Mutex<Option<Arc<Checkpoint>>>,
     /// The newest that Raft knows of.
@@ -48,12 +50,14 @@ impl Checkpoints {
         host: Host,
         disk: DiskThreads,
         bytes_per_s: u64,
+        agreed: watch::Receiver<u64>,
         found: Option<Arc<Checkpoint>>,
     ) -> Self {
         Self {
             host,
             disk,
             bytes_per_s,
+            agreed,
             named: found.clone().into(),
             current: found.into(),
             interrupted: Default::default(),
@@ -94,6 +98,10 @@ impl Checkpoints {
             };
             let bytes = layers.values().map(|layer| layer.bytes()).sum();
             layers.extend(kept);
+            // A peer that is rebuilt from a checkpoint takes its state on trust, and then sides with
+            // it (R8). So none takes effect before a majority has the same results.
+            let last = header.last.map_or(0, |last| last.index);
+            this.agreed.clone().wait_for(|agreed| *agreed >= last).await.map_err(|_| stopping())?;
             let checkpoint = Checkpoint::new(header, layers);
             this.name(&checkpoint).await?;
             tracing::debug!(written = bytes, total = checkpoint.bytes(), "saved a checkpoint");

@@ -82,7 +82,9 @@ impl StoreBuilder<Types, Log, Applier, Rig> for Stores {
     async fn build(&self) -> Result<(Rig, Log, Applier), StorageError<Types>> {
         let rig = Rig::new(200).await;
         let log = rig.log.clone();
-        let checkpoints = Checkpoints::new(rig.host.clone(), log.disk.clone(), u64::MAX, None);
+        let agreed = watch::channel(u64::MAX).1;
+        let checkpoints =
+            Checkpoints::new(rig.host.clone(), log.disk.clone(), u64::MAX, agreed, None);
         let (applier, mut jobs) = Applier::new(Arc::new(checkpoints));
         let lanes = Arc::new(Lanes::new(Origin { replica: ReplicaId(0), boot: 0 }, |_| true));
         let mut worker =
