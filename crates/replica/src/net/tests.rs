@@ -1,4 +1,4 @@
-//! Calls over a congested path, on a paused clock.
+//! Calls and transfers to peers that are played by the test.
 
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
@@ -8,11 +8,21 @@ use meterline_host::{Listener, keyfile};
 use meterline_protocol::PublicKey;
 use tokio::{
     io::{AsyncReadExt, duplex},
+    sync::{mpsc, watch},
     time::sleep,
 };
 
-use super::*;
-use crate::Member;
+use super::{
+    transfer::{Answer, Sent},
+    *,
+};
+use crate::{
+    Member,
+    checkpoint::{Checkpoints, Header, Manifest},
+    log::{DiskThreads, Found, Log},
+    raft::Ballot,
+    threads::Threads,
+};
 
 /// A peer whose every handshake and answer is late.
 #[derive(Default)]
@@ -70,4 +80,68 @@ async fn a_congested_path_gets_a_few_connections_and_then_no_more() {
     let dialled = net.dialled.load(Relaxed);
     println!("{dialled} connections");
     assert!(dialled <= 2 * CALLERS + 8, "{dialled} connections");
+}
+
+/// Hands the far end of each connection to the test.
+struct Loopback(mpsc::UnboundedSender<Stream>);
+
+#[async_trait]
+impl Net for Loopback {
+    async fn listen(&self, _: &str, _: &SecretKey) -> io::Result<Box<dyn Listener>> {
+        Err(io::ErrorKind::Unsupported.into())
+    }
+
+    async fn dial(&self, _: &str, _: PublicKey, _: Option<&SecretKey>) -> io::Result<Stream> {
+        let (near, far) = duplex(1 << 16);
+        let _ = self.0.send(Box::new(far));
+        Ok(Box::new(near))
+    }
+}
+
+/// Takes a checkpoint, and says that it is working as often as it would in a minute.
+async fn receive_for_long(mut dialled: mpsc::UnboundedReceiver<Stream>) -> io::Result<()> {
+    let mut streams = Vec::new();
+    while streams.len() < usize::from(crate::Tuning::default().streams) {
+        let mut stream = dialled.recv().await.unwrap();
+        if stream.read_exact(&mut [0; Hello::BYTES]).await.is_ok() {
+            streams.push(stream);
+        }
+    }
+    let Link { mut reader, mut writer } = Link::over(streams, || Duration::from_secs(60));
+    let ((leader, _), _): ((Ballot, Manifest), _) = reader.receive().await?;
+    writer.send(&Answer::Holds(BTreeMap::new()), &[]).await?;
+    for _ in 0..60 {
+        writer.send(&Answer::Working, &[]).await?;
+    }
+    while let (Sent::Chunk { .. }, _) = reader.receive().await? {}
+    writer.send(&Answer::Done(leader.vote(true).into()), &[]).await
+}
+
+#[tokio::test]
+async fn a_long_transfer_of_a_checkpoint_does_not_stall() {
+    let folder = tempfile::tempdir().unwrap();
+    let (far_ends, dialled) = mpsc::unbounded_channel();
+    let host = Host { net: Arc::new(Loopback(far_ends)), ..Host::os(folder.path()).unwrap() };
+    let member = |id| Member { address: String::new(), key: PublicKey([id; 32]) };
+    let config = Config::new(ReplicaId(0), String::new(), (0..3).map(member).collect());
+    let threads = Threads::new(host.clone());
+    let disk = DiskThreads::start(&threads, Default::default());
+    let log =
+        Log::open(&host, &config.tuning, &threads, disk.clone(), Found::default(), None, false);
+    let log = log.await.unwrap();
+
+    // It is larger than the window of a link.
+    let (chunks, to_save) = mpsc::channel(64);
+    (0..40).for_each(|_| chunks.try_send(Some((0, vec![0; 1 << 20].into()))).unwrap());
+    chunks.try_send(None).unwrap();
+    let checkpoints =
+        Checkpoints::new(host.clone(), disk.clone(), u64::MAX, watch::channel(0).1, None);
+    let saved = Arc::new(checkpoints).save(Header::default(), BTreeMap::new(), to_save).await;
+
+    let peers = Arc::new(Peers::new(&host, Arc::new(config), keyfile::generate()));
+    let (network, vote) = (Network { peers, log, disk }, Ballot::default().vote(true));
+    tokio::spawn(receive_for_long(dialled));
+    let sent = transfer::send(&network, ReplicaId(1), vote, saved.unwrap().unwrap()).await;
+    assert_eq!(sent.unwrap(), vote);
+    threads.join().await;
 }

@@ -22,7 +22,7 @@ use crate::{
 
 /// What follows the leader's ballot and the manifest.
 #[derive(BorshSerialize, BorshDeserialize)]
-enum Sent {
+pub(super) enum Sent {
     /// Followed by its bytes.
     Chunk {
         label: u64,
@@ -31,7 +31,7 @@ enum Sent {
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
-enum Answer {
+pub(super) enum Answer {
     /// By label, how many bytes of each layer the receiver has.
     Holds(BTreeMap<u64, u64>),
     /// Restoring gigabytes takes long, and must not look like a dead link.
@@ -61,24 +61,30 @@ pub async fn send(
         Answer::Done(vote) => return Ok(vote.into()),
         Answer::Working => return Err(invalid("a checkpoint's receiver answered out of turn")),
     };
-    for (&label, layer) in &checkpoint.layers {
-        let mut offset = held.get(&label).copied().unwrap_or(0);
-        while offset < layer.bytes() {
-            // If the layer is damaged, the monitor has a new checkpoint made for the next attempt.
-            let layer = layer.clone();
-            let (chunk, next) = disk.reader.run(async move { layer.chunk_at(offset) }).await?;
-            let bytes = chunk.len();
-            within(patience, writer.send(&Sent::Chunk { label }, &[chunk])).await?;
-            peers.rest(peer, bytes).await;
-            offset = next;
+    let write = async {
+        for (&label, layer) in &checkpoint.layers {
+            let mut offset = held.get(&label).copied().unwrap_or(0);
+            while offset < layer.bytes() {
+                // If the layer is damaged, the monitor has a new checkpoint made for the next attempt.
+                let layer = layer.clone();
+                let (chunk, next) = disk.reader.run(async move { layer.chunk_at(offset) }).await?;
+                let bytes = chunk.len();
+                within(patience, writer.send(&Sent::Chunk { label }, &[chunk])).await?;
+                peers.rest(peer, bytes).await;
+                offset = next;
+            }
         }
-    }
-    within(patience, writer.send(&Sent::End, &[])).await?;
-    loop {
-        if let (Answer::Done(vote), _) = within(patience, reader.receive()).await? {
-            return Ok(vote.into());
+        within(patience, writer.send(&Sent::End, &[])).await
+    };
+    // Answers are read throughout. A link with unread frames takes in no acknowledgements, and stalls.
+    let read = async {
+        loop {
+            if let (Answer::Done(vote), _) = within(patience, reader.receive()).await? {
+                return Ok(vote.into());
+            }
         }
-    }
+    };
+    Ok(tokio::try_join!(biased; write, read)?.1)
 }
 
 pub async fn receive(node: &Node, raft: &Raft, link: Link) -> io::Result<()> {
