@@ -79,8 +79,9 @@ impl Throttle {
             true => self.bytes_per_s.saturating_add(self.most / GAIN),
             false => self.bytes_per_s / 4 * 3,
         };
-        self.bytes_per_s =
-            pace.min(self.most).max(self.log_bytes_per_s + self.most.div_ceil(LEAST));
+        // They share the pace, and each of them needs the whole log.
+        let to_keep_up = self.log_bytes_per_s * stragglers.len().max(1) as u64;
+        self.bytes_per_s = pace.min(self.most).max(to_keep_up + self.most.div_ceil(LEAST));
         self.stragglers = stragglers;
     }
 
@@ -141,6 +142,25 @@ mod tests {
             let holds = expected.contains(&sent[second]) && longest_ms < 50;
             assert!(holds, "{case}: {sent:?}, {longest_ms}");
         }
+    }
+
+    #[test]
+    fn two_stragglers_each_get_more_than_the_log_grows_by() {
+        let tuning = Tuning { catch_up_bytes_per_s: 60 * MIB as u64, ..Tuning::default() };
+        let (mut throttle, peers) = (Throttle::new(&tuning), [ReplicaId(1), ReplicaId(2)]);
+        let (start, mut free_at, mut sent) = (Instant::now(), None, 0);
+        for ms in 0..60_000 {
+            let now = start + Duration::from_millis(ms);
+            throttle.committed(Duration::from_millis(5), 50 * MIB / 1000);
+            if ms % 50 == 0 {
+                throttle.adjust(now, peers.to_vec());
+            }
+            if free_at.is_none_or(|free_at| free_at <= now) {
+                free_at = throttle.sent(now, peers[sent % 2], MIB);
+                sent += 1;
+            }
+        }
+        assert!(sent / 2 > 60 * 50, "each got {} MiB in a minute", sent / 2);
     }
 
     #[test]
