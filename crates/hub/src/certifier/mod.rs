@@ -233,11 +233,11 @@ impl<'a> Certifier<'a> {
 
     /// Asks for the validator's status, and refills it if none of its peers can.
     async fn poll(&mut self) {
-        let began = Instant::now();
-        let may_refill = began >= self.next_refill;
+        let may_refill = Instant::now() >= self.next_refill;
+        let mut refill_began = None;
         let polled = tokio::select! {
             biased;
-            polled = refill::poll(self.hub, self.validator, may_refill) => polled,
+            polled = refill::poll(self.hub, self.validator, may_refill, &mut refill_began) => polled,
             never = self.note_if_slow() => match never {},
         };
         match polled {
@@ -255,8 +255,9 @@ impl<'a> Certifier<'a> {
             Err(error) => self.note(error.state(), None, error.to_string()),
         }
         // A lying validator could ask for refills without end. It gets half of this task's time.
+        // A poll that only waited, as during a cut, must not put off the refill that follows it.
         let now = Instant::now();
-        if may_refill {
+        if let Some(began) = refill_began {
             self.next_refill = now + (now - began);
         }
         self.next_poll = now + POLL_INTERVAL;
@@ -285,6 +286,25 @@ impl<'a> Certifier<'a> {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::testing::TestHub;
+
+    #[tokio::test]
+    async fn a_poll_that_gets_no_answer_does_not_put_off_the_next_refill() {
+        let (test, _seals) = TestHub::new().await;
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let validator = ValidatorInfo {
+            key: test.hub.key.public(),
+            address: listener.local_addr().unwrap().to_string(),
+            proof_address: String::new(),
+        };
+        let mut certifier = Certifier::new(&test.hub, &validator, Duration::ZERO);
+        let stay_silent = async move {
+            let _stream = listener.accept().await;
+            sleep(Duration::from_secs(1)).await;
+        };
+        tokio::join!(certifier.poll(), stay_silent);
+        assert!(certifier.next_refill <= Instant::now());
+    }
 
     #[test]
     fn validators_are_spread_evenly_and_each_replica_has_a_turn_at_each() {

@@ -13,6 +13,7 @@ use meterline_protocol::{
     validator::{Leaves, MAX_ACCOUNTS, PairTotals, Reply, Request, Status},
 };
 use meterline_sumtree::Tree;
+use tokio::time::Instant;
 
 use super::link::{self, Error, Requests};
 use crate::{Hub, sealer::Computed};
@@ -22,13 +23,20 @@ use crate::{Hub, sealer::Computed};
 const MAX_PASSES: usize = 8;
 
 /// Asks for a validator's status, and refills it first if it wants that and `may_refill` allows it.
-pub async fn poll(hub: &Hub, validator: &ValidatorInfo, may_refill: bool) -> Result<Status, Error> {
+/// `refill_began` is set once the validator has asked for leaves.
+pub async fn poll(
+    hub: &Hub,
+    validator: &ValidatorInfo,
+    may_refill: bool,
+    refill_began: &mut Option<Instant>,
+) -> Result<Status, Error> {
     let source = ledger_root(hub).filter(|_| may_refill);
     let first = if source.is_some() { Request::OfferRefill } else { Request::Status };
     let (mut requests, mut replies) = link::open(hub, validator, &first).await?;
     let mut reply = replies.next().await?;
     if let (Reply::SendRefill { have }, Some(source)) = (&reply, source) {
         tracing::info!(address = validator.address, %have, "refilling a validator");
+        *refill_began = Some(Instant::now());
         if replies.after(send_refill(hub, &mut requests, source)).await? != Reply::Refilled {
             return Err(Error::Unexpected);
         }
