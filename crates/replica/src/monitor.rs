@@ -258,6 +258,10 @@ impl Monitor {
         let mut followers = if may_hand_over { view.reports.clone() } else { Vec::new() };
         let purged = node.log.with_index(|log| log.purged());
         succession::discount_stragglers(&mut followers, purged);
+        if health.is_failing(Duty::COMMIT) {
+            let (id, majority) = (node.config.id, node.config.majority());
+            succession::keep_those_with_a_majority(&mut followers, id, majority);
+        }
         let timeouts = node.peers.timeouts();
         let Some(Handover { successor, duty }) =
             self.succession.look(view.now, timeouts, health, &followers, |id| node.asked_at(id))

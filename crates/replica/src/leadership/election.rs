@@ -113,7 +113,11 @@ async fn keep_time(node: &Node, raft: &Raft, elections: u32) {
             sleep(timeouts.ticks(2).min(due - now)).await;
         } else if is_leader {
             // Followers that still hear a leader without a quorum would refuse to elect another.
-            fall_silent(node).await;
+            tokio::select! {
+                biased;
+                () = fall_silent(node) => {}
+                () = until_quorum_is_heard(node, raft) => {}
+            }
             waiting_since = Instant::now();
         } else if node.barrier.lock().is_open() {
             end_lease(node, raft).await;
@@ -123,6 +127,13 @@ async fn keep_time(node: &Node, raft: &Raft, elections: u32) {
             // The restart barrier forbids standing.
             sleep(timeouts.ticks(1)).await;
         }
+    }
+}
+
+/// Heartbeats that left just before a silence may yet be answered. Nobody will then stand.
+async fn until_quorum_is_heard(node: &Node, raft: &Raft) {
+    while last_contact(raft).1.is_none_or(|at| at.elapsed() >= node.peers.timeouts().lease()) {
+        sleep(node.peers.timeouts().ticks(1)).await;
     }
 }
 

@@ -77,6 +77,23 @@ pub fn discount_stragglers(followers: &mut [(ReplicaId, Report)], purged: Option
     }
 }
 
+/// Leaves out the followers that could win only with the leader's vote.
+///
+/// A leader that cannot commit has a longer log than they have, and so would not give it. It would
+/// only fall silent, when what they need is its log.
+pub fn keep_those_with_a_majority(
+    followers: &mut Vec<(ReplicaId, Report)>,
+    leader: ReplicaId,
+    majority: usize,
+) {
+    let bits = |(id, _): &(ReplicaId, Report)| 1u8 << id.0;
+    let known = followers.iter().map(bits).sum::<u8>() | 1 << leader.0;
+    let electable: u8 = followers.iter().filter(|(_, it)| it.is_electable()).map(bits).sum();
+    // A peer that the leader cannot hear may still vote for one that can.
+    let voters = |report: &Report| (electable | report.reaches & !known).count_ones() as usize;
+    followers.retain(|(_, report)| voters(report) >= majority);
+}
+
 /// The electable follower that is able at the most important duties.
 pub fn best(followers: &[(ReplicaId, Report)]) -> Option<ReplicaId> {
     let electable = followers.iter().filter(|(_, report)| report.is_electable());
@@ -117,6 +134,22 @@ mod tests {
         discount_stragglers(&mut followers, at(9));
         let better = followers.map(|(_, report)| report.able.contains(Duty::CPU));
         assert_eq!(better, [false, true]);
+    }
+
+    #[test]
+    fn a_leader_that_cannot_commit_gives_way_only_to_one_that_can_win_without_it() {
+        let well = |reaches| Report { able: failing(&[]).able(), reaches, ..Report::default() };
+        let cases: [(_, &[_], _); 4] = [
+            ("both are well", &[well(0b101), well(0b011)], 2),
+            ("the other is behind the barrier", &[well(0b101), Report::default()], 0),
+            ("the other is dead", &[well(0b001)], 0),
+            ("only the leader cannot hear the other", &[well(0b101)], 1),
+        ];
+        for (case, reports, expected) in cases {
+            let mut followers = Vec::from_iter((1..).map(ReplicaId).zip(reports.iter().copied()));
+            keep_those_with_a_majority(&mut followers, ReplicaId(0), 2);
+            assert_eq!(followers.len(), expected, "{case}");
+        }
     }
 
     /// Runs the rule for 100 s on a group whose health at each millisecond is given. Replica 0 leads
