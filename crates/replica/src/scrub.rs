@@ -1,5 +1,5 @@
-//! Rereads the checkpoint and the log in the background, so that rot is found before a restart
-//! depends on them.
+//! Rereads the checkpoint and the log in the background, so that rot and missing files are found
+//! before a restart depends on them.
 //!
 //! A running replica has its whole state in memory, so it needs no peer for the repair. The scrub
 //! only marks what is damaged. The `monitor` then has a checkpoint written that shares nothing with
@@ -40,7 +40,13 @@ pub async fn run(
     loop {
         sleep_until(next_pass).await;
         next_pass = Instant::now() + interval;
+        let (newest, _) = log.synced_end();
         let segments = Vec::from_iter(disk.list()?.iter().filter_map(|name| segment::parse(name)));
+        let is_missing = |wanted: &u64| !segments.iter().any(|(number, _)| number == wanted);
+        if let Some(number) = (log.oldest_segment()..=newest).rev().find(is_missing) {
+            tracing::error!(number, "a log file is missing: check this replica's disk");
+            log.give_up_segment(number).await?;
+        }
         let mut bytes = log.with_index(|log| log.weight(0..u64::MAX));
         let mut layers = Vec::new();
         if let Some(checkpoint) = checkpoints.current() {
@@ -48,6 +54,7 @@ pub async fn run(
                 tracing::error!("the checkpoint's manifest is damaged: check this replica's disk");
                 checkpoint.is_manifest_damaged.store(true, Ordering::Relaxed);
             }
+            checkpoint.layers.values().for_each(|layer| layer.check_presence());
             bytes += checkpoint.bytes();
             // They are weak, so that a layer which is replaced meanwhile can go at once.
             layers.extend(checkpoint.layers.values().map(Arc::downgrade));
@@ -73,9 +80,9 @@ pub async fn run(
     }
 }
 
-/// A file that cannot be opened is not damaged: the usual cause is a limit on descriptors.
+/// A file that is there and cannot be opened is not damaged: the usual cause is a limit on descriptors.
 fn is_damage(error: io::Error) -> bool {
-    error.kind() == io::ErrorKind::InvalidData
+    matches!(error.kind(), io::ErrorKind::InvalidData | io::ErrorKind::NotFound)
 }
 
 /// A layer remembers by itself that a read has failed.

@@ -115,6 +115,16 @@ impl Layer {
         self.is_damaged.load(Relaxed)
     }
 
+    /// A file that has been removed can still be read through its descriptor, but a start would miss it.
+    pub fn check_presence(&self) {
+        let stage = self.stage.lock();
+        let name = file_name(self.id, *stage);
+        if self.folder.disk.open(&name).is_err_and(|error| error.kind() == io::ErrorKind::NotFound)
+        {
+            let _ = self.note_damage::<()>(Err(invalid(format!("{name} is missing"))));
+        }
+    }
+
     /// Returns how many bytes that took. `buffer` is scratch space.
     pub fn append(&self, chunk: &[u8], buffer: &mut Vec<u8>) -> io::Result<u64> {
         assert!(*self.stage.lock() == Stage::Unfinished, "a listed layer never changes");

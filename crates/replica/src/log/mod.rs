@@ -89,6 +89,8 @@ struct State {
     syncs_marks: bool,
     /// The number of the segment that is being written, and how much of it is synced.
     synced_end: (u64, u64),
+    /// The number of the oldest segment that a start would need.
+    oldest_segment: u64,
     /// The newest segment in which the scrub has found damage, and an index above all its entries.
     damaged_segment: Option<u64>,
     damaged_below: u64,
@@ -137,6 +139,7 @@ impl Log {
                 is_storing_vote: false,
                 syncs_marks: false,
                 synced_end: (number, 0),
+                oldest_segment: segments.first().map_or(number, |first| first.segment.number),
                 damaged_segment: None,
                 damaged_below: 0,
             }),
@@ -257,6 +260,11 @@ impl Log {
     /// The number of the segment that is being written, and how much of it is synced.
     pub fn synced_end(&self) -> (u64, u64) {
         self.shared.state.lock().synced_end
+    }
+
+    /// The number of the oldest segment that a start would need.
+    pub fn oldest_segment(&self) -> u64 {
+        self.shared.state.lock().oldest_segment
     }
 
     /// The entries below this index are to be purged as soon as a checkpoint can cover them.

@@ -116,7 +116,11 @@ async fn retire(
         disk.rename(&segment.name(), &spare)?;
         spares.push(spare);
     } else {
-        disk.remove(&segment.name())?;
+        match disk.remove(&segment.name()) {
+            // Its absence is the damage for which it was given up.
+            Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+            removed => removed?,
+        }
         tokio::time::sleep(REMOVAL_PAUSE).await;
     }
     // One at a time, oldest first: a gap in the numbers would look like damage.

@@ -120,6 +120,7 @@ impl Writer {
         };
         self.publish(places, last, synced_end);
         while let Some(old) = self.full.pop_front_if(|old| old.below <= next_index(self.purged)) {
+            self.shared.state.lock().oldest_segment = old.segment.number + 1;
             let is_reusable = Some(old.segment.number) > damaged_segment;
             let _ = self.retire.send(Purged { segment: old.segment, is_reusable });
         }
