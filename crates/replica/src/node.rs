@@ -233,11 +233,12 @@ async fn assemble<M: Machine>(
     } = parts;
     let disk = DiskThreads::start(threads, alarm.clone());
     let (recovered, machine) = recover_into(machine, &host, &config, &disk).await?;
+    // Opening the log adds a file, and a start that fails here may be repeated for days.
+    let listener = host.net.listen(&config.listen, &key).await;
+    let listener = listener.map_err(|error| Error::Listen(error.to_string()))?;
     let agreed = watch::Sender::new(if config.majority() == 1 { u64::MAX } else { 0 });
     let (log, checkpoints, disk_state) =
         open_disk(&host, &config, threads, &disk, agreed.subscribe(), recovered).await?;
-    let listener = host.net.listen(&config.listen, &key).await;
-    let listener = listener.map_err(|error| Error::Listen(error.to_string()))?;
 
     let (applier, mut jobs) = Applier::new(checkpoints.clone());
     let mut worker = Worker::new(machine, log.clone(), lanes.clone(), progress.clone(), peeks);
