@@ -21,8 +21,9 @@ use crate::{
     lanes::Lanes,
     leadership::{
         cpu_steal::CpuStealMonitor,
+        duty::Condition,
         election,
-        health::{Health, Observation, SelfCheck, Stall},
+        health::{Health, Observation, SelfCheck, Stall, misses_a_replica},
         succession::{self, Handover, Succession},
     },
     net::{Call, Report},
@@ -126,6 +127,8 @@ struct Monitor {
     leader_unreached: Stall<()>,
     /// How long this replica, as the leader, has committed none of its waiting entries.
     commit_stall: Stall<u64>,
+    /// How long some replica has been linked to a peer, and not to this one.
+    missing_link: Stall<()>,
 }
 
 /// What this replica knows of its group at one moment.
@@ -195,8 +198,7 @@ impl Monitor {
 
     fn check_health(&mut self, node: &Node, view: &View, applied: u64) -> Health {
         let is_linked = |(id, report): &&(ReplicaId, Report)| {
-            let reaches_us = report.reaches & (1 << node.config.id.0) != 0;
-            report.is_voter && reaches_us && node.reaches(*id)
+            report.is_voter && report.reaches(node.config.id) && node.reaches(*id)
         };
         if node.log.leader().is_none() {
             self.apply_lag.forget_above(view.committed);
@@ -212,10 +214,14 @@ impl Monitor {
             sync_time: node.log.sync_time().unwrap_or(Duration::MAX),
             read_stall: node.reader_probed_at.lock().map_or(Duration::ZERO, |at| at.elapsed()),
         };
+        let misses_one = misses_a_replica(node.config.id, &node.report(), &view.reports);
+        let missed_for = self.missing_link.look(view.now, misses_one.then_some(()));
         let owner = node.owner_reports.lock();
         let timeouts = node.peers.timeouts();
         let mut health = self.self_check.look(view.now, timeouts, seen, owner.conditions(view.now));
         health.conditions.push((Duty::CPU, self.cpu_steal.condition(view.now, view.is_leader)));
+        // Replicas notice a start or a death at different times, up to a link's timeout apart.
+        health.conditions.push((Duty::REACH, Condition::able_if(missed_for < timeouts.link() * 2)));
         health
     }
 

@@ -10,7 +10,8 @@ use super::cpu_steal;
 /// One thing that a leader must be able to do. See [`crate::Replica::report`].
 ///
 /// Duties are ordered by importance, the most important first. The three without which no command
-/// is answered come first, then the owner's, and last the two that only make a leader slow.
+/// is answered come first, then the owner's, and last the three without which a leader is
+/// only slow, or leaves a follower out.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Duty {
     rank: u8,
@@ -33,6 +34,9 @@ impl Duty {
     /// Getting CPU time from a virtual machine's host. A single window of steal time moves nothing.
     pub(crate) const CPU: Self =
         Self { grace: cpu_steal::WINDOW.saturating_mul(2), ..Self::built_in(12, "cpu") };
+    /// Being linked to every replica that a peer is linked to. A follower serves only while it is
+    /// linked to the leader.
+    pub(crate) const REACH: Self = Self::built_in(13, "reach");
 
     /// Defines a duty of the replica's owner. `rank` is below 8, differs between duties, and is
     /// lower for a duty that matters more. All replicas of a group must use the same ranks.

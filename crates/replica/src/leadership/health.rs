@@ -7,7 +7,7 @@ use std::time::Duration;
 use tokio::time::Instant;
 
 use super::duty::{Condition, Duty, DutySet};
-use crate::timeouts::Timeouts;
+use crate::{ReplicaId, net::Report, timeouts::Timeouts};
 
 const APPLY_ABLE_TICKS: u32 = 5;
 /// Only a leader can find out whether it is able to commit. So a replica that failed does not offer
@@ -60,6 +60,21 @@ pub struct Observation {
     pub sync_time: Duration,
     /// How long the thread that reads its log has left a probe unanswered.
     pub read_stall: Duration,
+}
+
+/// Whether some replica is linked to one of our peers, and not to us. `ours` is our own report.
+///
+/// One that does not answer us counts as linked to any peer that reaches it.
+pub fn misses_a_replica(me: ReplicaId, ours: &Report, peers: &[(ReplicaId, Report)]) -> bool {
+    let report_of = |wanted| peers.iter().find(|(id, _)| *id == wanted).map(|(_, report)| report);
+    let is_linked_to_us = |id| ours.reaches(id) && report_of(id).is_some_and(|it| it.reaches(me));
+    peers.iter().any(|(peer, report)| {
+        let mut others = (0..u8::BITS as u8).map(ReplicaId).filter(|id| *id != me);
+        others.any(|id| {
+            let answers_peer = report_of(id).is_none_or(|it| it.reaches(*peer));
+            report.reaches(id) && answers_peer && !is_linked_to_us(id)
+        })
+    })
 }
 
 /// A replica's condition at each duty, in order of importance.
@@ -167,6 +182,24 @@ mod tests {
             health = check.look(now, timeouts, story(ms), std::iter::empty());
         }
         health
+    }
+
+    #[test]
+    fn a_replica_misses_another_only_if_a_peer_is_linked_to_it() {
+        // Whom replica 0 reaches, and whom those that answer it do.
+        let cases: [(_, _, &[_], _); 6] = [
+            ("all is well", 0b110, &[0b101, 0b011], false),
+            ("the last is dead", 0b010, &[0b001], false),
+            ("it is cut off from us alone", 0b010, &[0b101], true),
+            ("it cannot call us", 0b110, &[0b101, 0b010], true),
+            ("it can call nobody", 0b110, &[0b101, 0b000], false),
+            ("only our peers are cut off from each other", 0b110, &[0b001, 0b001], false),
+        ];
+        let report = |reaches: &u8| Report { reaches: *reaches, ..Report::default() };
+        for (case, ours, theirs, expected) in cases {
+            let peers = Vec::from_iter((1..).map(ReplicaId).zip(theirs.iter().map(report)));
+            assert_eq!(misses_a_replica(ReplicaId(0), &report(&ours), &peers), expected, "{case}");
+        }
     }
 
     #[test]

@@ -104,3 +104,28 @@ async fn no_replica_serves_while_the_group_commits_nothing() {
     writer.makes_progress().await;
     group.expect(&[writer.finish().await]).await;
 }
+
+#[tokio::test]
+async fn the_lead_moves_to_the_replica_that_reaches_both_ends_of_a_cut_link() {
+    let (group, leader, writer) = busy_group(3).await;
+    let cut_off = (leader + 1) % 3;
+    *group.nodes[leader].faults.cut_from.lock() = Some(group.nodes[cut_off].key.public());
+    // It writes through the follower that is cut off.
+    writer.makes_progress().await;
+    for id in group.all() {
+        group.until_status(id, "serving", |status| status.serving).await;
+    }
+    group.expect(&[writer.finish().await]).await;
+}
+
+#[tokio::test]
+#[ignore = "known bug: journal/bug-new-several-cut-links.md"]
+async fn a_follower_serves_though_no_replica_of_five_reaches_all_the_others() {
+    let (group, leader, writer) = busy_group(5).await;
+    for (from, to) in [(0, 1), (2, 3), (3, 4)] {
+        let key = group.nodes[(leader + to) % 5].key.public();
+        *group.nodes[(leader + from) % 5].faults.cut_from.lock() = Some(key);
+    }
+    // It writes through the follower that is cut off from the leader.
+    writer.makes_progress().await;
+}
