@@ -3,15 +3,16 @@
 use std::time::Duration;
 
 use meterline_client::{Inquirer, Trouble};
-use meterline_protocol::hub::{Denied, Finding, Query};
+use meterline_protocol::hub::{Denied, Finding, MAX_RELAY_QUERIES, Query};
 use tokio::{
     sync::{mpsc, oneshot},
     time::timeout,
 };
 
-const MAX_QUEUED: usize = 1024;
+/// A longer queue would keep every query past its timeout, if the replicas are far apart.
+const MAX_QUEUED: usize = 2 * TURN;
 /// The most queries of one queue that are asked together. The other queue then has its turn.
-const TURN: usize = 32;
+const TURN: usize = MAX_RELAY_QUERIES;
 /// A provider leaves a relay that keeps a query for 2 s, so the relay gives up before that.
 const QUERY_TIMEOUT: Duration = Duration::from_millis(1500);
 

@@ -66,6 +66,31 @@ async fn a_retry_that_the_hub_can_no_longer_judge_is_unknown_and_not_refused() {
     assert_eq!(provider.accept(voucher, Some(PRICE)).await, Outcome::Refused(Reason::Hub(refusal)));
 }
 
+#[tokio::test]
+async fn a_sibling_that_the_hub_does_not_know_holds_up_no_other() {
+    let rig = Rig::start(1).await;
+    let (payer, provider) = (rig.payer(1).await, rig.provider(0));
+    let unknown = provider.sibling(ProviderId(77), keyfile::generate());
+    let voucher = rig.sign(account(0), unknown.id().0, 1);
+    let customers = async {
+        loop {
+            let unknown = unknown.clone();
+            tokio::spawn(async move { drop(unknown.accept(voucher, None).await) });
+            tokio::time::sleep(Duration::from_secs(1)).await;
+        }
+    };
+    let purchases = async {
+        for _ in 0..3 {
+            tokio::time::sleep(Duration::from_secs(1)).await;
+            buy(&payer, &provider).await;
+        }
+    };
+    tokio::select! {
+        () = customers => {}
+        () = purchases => {}
+    }
+}
+
 /// Only a relay, or an instance of the provider, could send the first copy.
 #[tokio::test]
 async fn a_payer_that_knows_the_attempt_id_still_pays_the_price() {
