@@ -94,9 +94,7 @@ impl Shedder {
     /// The hub has answered `count` submissions, which leaves `backlog`. Returns whether this ends
     /// an outage.
     pub fn answered(&mut self, count: usize, backlog: usize, now: Instant) -> bool {
-        let ends_outage = now - self.last_progress >= PERIOD
-            && self.excused_until.is_none()
-            && self.limit.is_none();
+        let ends_outage = self.may_be_in_outage(now);
         if ends_outage {
             self.note_outage(backlog, now);
         }
@@ -107,6 +105,11 @@ impl Shedder {
             self.end_period(now);
         }
         ends_outage
+    }
+
+    /// Whether the hub has been silent for a period, for the first time since the link last caught up.
+    pub fn may_be_in_outage(&self, now: Instant) -> bool {
+        now - self.last_progress >= PERIOD && self.excused_until.is_none() && self.limit.is_none()
     }
 
     pub fn note_outage(&mut self, backlog: usize, now: Instant) {
