@@ -95,7 +95,6 @@ def test_the_default_cap_does_not_tell_a_steady_providers_agents_to_stop(fleet, 
     assert not [body for status, body in answers if status != 200 and "meterline_busy" not in body]
 
 
-@pytest.mark.xfail(reason="known bug: journal/bug-o4-added-addresses.md")
 def test_a_running_gateway_learns_of_addresses_that_were_added(fleet, trigger):
     """Trigger: the hub had one address on the ledger when the gateway started. That replica later dies."""
     fleet.launch(replicas=3, epoch_ms=2000)

@@ -130,6 +130,21 @@ mod faults {
     }
 
     #[test]
+    fn three_silent_relays_and_two_silent_replicas() {
+        super::settles_exactly_with("faults/silent-zone.toml", &["--relays", "4"]);
+    }
+
+    #[test]
+    fn a_payer_that_is_held_back_while_its_hub_is_away() {
+        super::settles_exactly_with("faults/held-in-outage.toml", &["--relays", "2"]);
+    }
+
+    #[test]
+    fn replays_that_outlast_a_top_up() {
+        super::settles_exactly_with("faults/replayed-after-top-up.toml", &["--relays", "0"]);
+    }
+
+    #[test]
     fn a_loss_of_power_on_every_replica() {
         survives("blackout", 5);
     }

@@ -139,9 +139,7 @@ impl Client {
         let mut routes = self.routes.lock();
         if let Some(route) = routes.get(&hub.id) {
             route.update(hub);
-            if route.addresses().len() == hub.addresses.len() {
-                return route.clone();
-            }
+            return route.clone();
         }
         let new_key = || Arc::new(ReceiptKey::new(hub.key));
         let receipt_key = self.receipt_keys.lock().entry(hub.id).or_insert_with(new_key).clone();

@@ -20,10 +20,12 @@ pub struct Reach {
 }
 
 impl Reach {
-    pub fn failed(&mut self, trouble: &Trouble, now: Instant) {
+    /// A replica that cannot serve yet is a sign of a failover only if an election is possible. On
+    /// the small side of a split it is not, and the route `has_lost_majority`.
+    pub fn failed(&mut self, trouble: &Trouble, has_lost_majority: bool, now: Instant) {
         let first = self.failures.map_or(now, |(first, _)| first);
         self.failures = match trouble {
-            Trouble::Denied(_) | Trouble::Goodbye(Goodbye::Elsewhere) => None,
+            Trouble::Denied(_) | Trouble::Goodbye(Goodbye::Elsewhere) if !has_lost_majority => None,
             _ => Some((first, now)),
         };
     }
@@ -56,9 +58,17 @@ mod tests {
             let start = Instant::now();
             let mut reach = Reach::default();
             for (ms, trouble) in failures {
-                reach.failed(&trouble, start + Duration::from_millis(ms));
+                reach.failed(&trouble, false, start + Duration::from_millis(ms));
             }
             assert_eq!(reach.is_cut_off(), is_cut_off, "{name}");
         }
+    }
+
+    #[test]
+    fn the_small_side_of_a_split_is_cut_off_though_its_replica_answers() {
+        let (mut reach, start) = (Reach::default(), Instant::now());
+        reach.failed(&Trouble::Silent, true, start);
+        reach.failed(&Goodbye::Elsewhere.into(), true, start + FAILING_FOR);
+        assert!(reach.is_cut_off());
     }
 }

@@ -1,6 +1,7 @@
 //! Connecting to one endpoint, and how long that is waited for.
 
 use std::{
+    future::ready,
     sync::{Arc, atomic::Ordering::Relaxed},
     time::Duration,
 };
@@ -16,9 +17,11 @@ use tokio::time::{Instant, sleep};
 use super::{Endpoint, Route, WriteClock};
 use crate::{Identity, Trouble};
 
-/// How long the first try at a connection may take. It doubles after each silence, twice, so
-/// that a hub that is only slow to shake hands is reached in the end.
+/// How long a silent handshake is waited for before another endpoint is tried.
 pub(super) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(1);
+/// How much longer it may go on beside those tries, so that a hub that is only slow to shake hands
+/// is reached in the end.
+pub(super) const OVERTIME: Duration = Duration::from_secs(3);
 /// How long a handshake is waited for while the endpoint is heard from on other connections.
 const BUSY_HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(8);
 
@@ -56,8 +59,19 @@ impl Route {
         identity: &Identity,
         within: Duration,
     ) -> Result<Connection, Trouble> {
+        self.greet_until(endpoint, identity, within, ready(())).await
+    }
+
+    /// As [`Self::greet`], but once it is overdue it goes on until `overtime` has run to its end.
+    pub(super) async fn greet_until(
+        &self,
+        endpoint: usize,
+        identity: &Identity,
+        within: Duration,
+        overtime: impl Future<Output = ()>,
+    ) -> Result<Connection, Trouble> {
         let was_shunned = self.is_shunned(endpoint);
-        let _turn = self.endpoints[endpoint].handshakes.acquire().await;
+        let turn = self.endpoints[endpoint].handshakes.acquire().await;
         if !was_shunned && self.is_shunned(endpoint) {
             return Err(Trouble::Silent);
         }
@@ -80,10 +94,15 @@ impl Route {
                 _ => Err(Trouble::nonsense("a reply before its welcome")),
             }
         };
+        let give_up = async {
+            self.silence(endpoint, number, within).await;
+            drop(turn);
+            overtime.await;
+        };
         tokio::select! {
             biased;
             greeted = greet => greeted,
-            () = self.silence(endpoint, number, within) => Err(Trouble::Silent),
+            () = give_up => Err(Trouble::Silent),
         }
     }
 

@@ -1,7 +1,8 @@
 //! The endpoints through which one hub is reached, and what all connections learn about them together.
 //!
 //! An endpoint is one of the hub's replicas, or one of the few relays that this client prefers.
-//! Endpoints are numbered with the replicas first, in the order of the hub's addresses.
+//! Endpoints are numbered with the replicas first, in the order of the hub's addresses. There are
+//! numbers for as many replicas as the ledger allows, since addresses can be added later.
 
 mod handshake;
 mod multiplex;
@@ -16,7 +17,10 @@ use std::{
 };
 
 use meterline_host::{Net, System};
-use meterline_protocol::{HubId, LedgerId, PublicKey, ledger::HubInfo};
+use meterline_protocol::{
+    HubId, LedgerId, PublicKey,
+    ledger::{HubInfo, MAX_ADDRESSES},
+};
 use parking_lot::Mutex;
 use tokio::{
     sync::Semaphore,
@@ -51,7 +55,7 @@ pub struct Route {
     pub(crate) receipt_key: Arc<ReceiptKey>,
     relay_pool: Arc<RelayPool>,
     endpoints: Vec<Endpoint>,
-    replica_count: usize,
+    replica_count: AtomicUsize,
     next_home: AtomicUsize,
     /// Where to look the hub up again, and when that was last done.
     source: OnceLock<Arc<dyn Ledger>>,
@@ -59,12 +63,14 @@ pub struct Route {
 }
 
 struct Endpoint {
-    /// Its address and TLS key. A relay's is `None` while the hub lists too few relays.
+    /// Its address and TLS key. It is `None` while the hub lists too few of its kind.
     target: Mutex<Option<(String, PublicKey)>>,
     /// Rises as long as any connection hears from the endpoint.
     pulse: AtomicU64,
     /// When it was last found silent, and its pulse then.
     silent: Mutex<Option<(Instant, u64)>>,
+    /// Its pulse when it was last found silent or unreachable.
+    lost: Mutex<Option<u64>>,
     handshakes: Semaphore,
     visits: Arc<Semaphore>,
     /// Visits that found it silent, or not serving.
@@ -80,6 +86,7 @@ impl Endpoint {
             target: Mutex::new(None),
             pulse: 0.into(),
             silent: None.into(),
+            lost: None.into(),
             handshakes: Semaphore::new(HANDSHAKES),
             visits: Semaphore::new(VISITS).into(),
             begun: 0.into(),
@@ -127,8 +134,8 @@ impl Route {
         assert!(!addresses.is_empty(), "a hub has an address");
         let route = Self {
             next_home: usize::from(system.random() as u16).into(),
-            endpoints: (0..addresses.len() + RELAY_CHOICES).map(|_| Endpoint::new()).collect(),
-            replica_count: addresses.len(),
+            endpoints: (0..MAX_ADDRESSES + RELAY_CHOICES).map(|_| Endpoint::new()).collect(),
+            replica_count: 0.into(),
             source: OnceLock::new(),
             looked_up: Mutex::new(Instant::now()),
             net,
@@ -158,15 +165,19 @@ impl Route {
     /// The replicas' addresses.
     pub fn addresses(&self) -> impl ExactSizeIterator<Item = String> {
         let address = |replica: &Endpoint| replica.target.lock().clone().map(|target| target.0);
-        self.endpoints[..self.replica_count].iter().map(move |it| address(it).unwrap_or_default())
+        self.endpoints[..self.replica_count()].iter().map(move |it| address(it).unwrap_or_default())
     }
 
     pub fn is_relay(&self, endpoint: usize) -> bool {
-        endpoint >= self.replica_count
+        endpoint >= MAX_ADDRESSES
+    }
+
+    fn replica_count(&self) -> usize {
+        self.replica_count.load(Relaxed)
     }
 
     fn relay_endpoints(&self) -> impl Iterator<Item = usize> {
-        (self.replica_count..self.endpoints.len()).filter(|&relay| self.key_of(relay).is_some())
+        (MAX_ADDRESSES..self.endpoints.len()).filter(|&relay| self.key_of(relay).is_some())
     }
 
     fn key_of(&self, endpoint: usize) -> Option<PublicKey> {
@@ -174,7 +185,7 @@ impl Route {
     }
 
     fn next_home_replica(&self) -> usize {
-        self.next_home.fetch_add(1, Relaxed) % self.replica_count
+        self.next_home.fetch_add(1, Relaxed)
     }
 
     /// Makes the route look its hub up on `ledger` when endpoints cannot be reached, since the
@@ -187,17 +198,16 @@ impl Route {
     pub(crate) fn update(&self, hub: &HubInfo) {
         self.set_addresses(&hub.addresses);
         let mut relays = self.relay_pool.rank(&hub.relays).into_iter();
-        for endpoint in &self.endpoints[self.replica_count..] {
+        for endpoint in &self.endpoints[MAX_ADDRESSES..] {
             *endpoint.target.lock() = relays.next().map(|relay| (relay.address, relay.key));
         }
     }
 
-    /// The number of replicas stays as it was, so addresses are repeated or left out to fit it.
     fn set_addresses(&self, addresses: &[String]) {
-        let replicas = &self.endpoints[..self.replica_count];
-        for (replica, address) in replicas.iter().zip(addresses.iter().cycle()) {
-            *replica.target.lock() = Some((address.clone(), self.key()));
+        for (place, replica) in self.endpoints[..MAX_ADDRESSES].iter().enumerate() {
+            *replica.target.lock() = addresses.get(place).map(|it| (it.clone(), self.key()));
         }
+        self.replica_count.store(addresses.len().clamp(1, MAX_ADDRESSES), Relaxed);
     }
 
     /// Looks the hub up again, unless that was done less than `max_age` ago. It works in the
@@ -223,6 +233,18 @@ impl Route {
 
     pub(crate) fn heard_from(&self, endpoint: usize) {
         self.endpoints[endpoint].pulse.fetch_add(1, Relaxed);
+    }
+
+    fn note_lost(&self, endpoint: usize) {
+        *self.endpoints[endpoint].lost.lock() = Some(self.pulse(endpoint));
+    }
+
+    /// Whether so many replicas were lost, and not heard from since, that the rest cannot elect a leader.
+    pub(crate) fn has_lost_majority(&self) -> bool {
+        let is_lost =
+            |&replica: &usize| *self.endpoints[replica].lost.lock() == Some(self.pulse(replica));
+        let count = self.replica_count();
+        2 * (0..count).filter(is_lost).count() >= count
     }
 
     fn shun(&self, endpoint: usize) {

@@ -1,16 +1,20 @@
 //! Which endpoint a client tries next: when it has no connection, when its connection is stuck, and
 //! when it is not at the endpoint that it prefers.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeSet, future::pending, sync::Arc, time::Duration};
 
 use futures_util::{StreamExt, stream::FuturesUnordered};
 use meterline_protocol::{PublicKey, hub::Party};
 use tokio::{
-    sync::Notify,
+    sync::{Notify, oneshot},
+    task::JoinSet,
     time::{sleep, timeout},
 };
 
-use super::{Connection, Route, handshake::HANDSHAKE_TIMEOUT};
+use super::{
+    Connection, Route,
+    handshake::{HANDSHAKE_TIMEOUT, OVERTIME},
+};
 use crate::{Identity, Trouble};
 
 /// The backoff after a round of visits that found no replica.
@@ -30,14 +34,50 @@ const ROUTINE_LOOKUP_INTERVAL: Duration = Duration::from_secs(3600);
 pub(crate) struct Search {
     pub route: Arc<Route>,
     pub identity: Identity,
-    /// The replica that it prefers. A route deals these out in turn.
+    /// The replica that it prefers. A route deals these out in turn. It is taken modulo their number.
     home_replica: usize,
     /// The place in [`Self::candidates`] to try next.
     next: usize,
     failures: u32,
-    silences: u32,
+    /// Whether the last try has waited out a silence, which serves as its backoff.
+    was_silent: bool,
+    handshakes: Handshakes,
     /// Whether it has escaped from an endpoint since its last answer.
     has_escaped: bool,
+}
+
+/// The handshakes of [`Search::connect`] that are under way, at most one with each endpoint.
+#[derive(Default)]
+struct Handshakes {
+    tasks: JoinSet<(usize, Result<Connection, Trouble>)>,
+    endpoints: BTreeSet<usize>,
+}
+
+/// A copy of a search looks for connections of its own.
+impl Clone for Handshakes {
+    fn clone(&self) -> Self {
+        Self::default()
+    }
+}
+
+impl Handshakes {
+    async fn next(&mut self) -> (usize, Result<Connection, Trouble>) {
+        let Some(Ok((endpoint, greeted))) = self.tasks.join_next().await else {
+            return pending().await;
+        };
+        self.endpoints.remove(&endpoint);
+        (endpoint, greeted)
+    }
+
+    /// Waits until any succeeds, or until the one with `awaited` fails.
+    async fn outcome(&mut self, awaited: Option<usize>) -> Result<Connection, Trouble> {
+        loop {
+            let (endpoint, greeted) = self.next().await;
+            if greeted.is_ok() || awaited == Some(endpoint) {
+                return greeted;
+            }
+        }
+    }
 }
 
 impl Search {
@@ -49,7 +89,8 @@ impl Search {
             home_replica,
             next: 0,
             failures: 0,
-            silences: 0,
+            was_silent: false,
+            handshakes: Handshakes::default(),
             has_escaped: false,
         }
     }
@@ -62,38 +103,53 @@ impl Search {
 
     /// Every endpoint, best first. So a provider reaches the replicas even if all its relays are down.
     fn candidates(&self) -> Vec<usize> {
-        let count = self.route.replica_count;
+        let count = self.route.replica_count();
         let replicas = (0..count).map(|step| (self.home_replica + step) % count);
         self.relays().chain(replicas).collect()
     }
 
-    /// Tries one endpoint, after a backoff if the last tries failed.
+    /// Tries one endpoint, after a backoff if the last tries failed. A handshake that is overdue is
+    /// reported as a failure, but goes on for a while, and a later call takes it if it succeeds. So
+    /// each silent endpoint costs a second, however many there are.
     pub async fn connect(&mut self) -> Result<Connection, Trouble> {
-        if self.failures > 0 {
+        let connection = self.try_next().await?;
+        self.handshakes = Handshakes::default();
+        Ok(connection)
+    }
+
+    async fn try_next(&mut self) -> Result<Connection, Trouble> {
+        if self.failures > 0 && !self.was_silent {
             let most = Duration::from_millis((10 << self.failures.min(6)).min(400));
-            sleep(self.route.jitter(most)).await;
+            let backoff = self.route.jitter(most);
+            if let Ok(greeted) = timeout(backoff, self.handshakes.outcome(None)).await {
+                return greeted;
+            }
         }
-        let mut candidates = self.candidates();
-        let count = candidates.len();
-        if self.failures as usize >= count {
-            self.route.refresh(Duration::ZERO);
-        }
-        candidates.rotate_left(self.next % count);
-        // An endpoint that was silent may have recovered. If the others have refused us twice each, it
-        // gets its turn again, or we would ask only those that do not serve until it is forgiven.
-        let tries_all = self.failures as usize >= 2 * count;
-        let is_usable = |endpoint: &&usize| tries_all || !self.route.is_shunned(**endpoint);
-        let endpoint = *candidates.iter().find(is_usable).unwrap_or(&candidates[0]);
-        let within = HANDSHAKE_TIMEOUT * (1 << self.silences.min(2));
+        let Some(endpoint) = self.choose() else {
+            let (_, greeted) = self.handshakes.next().await;
+            return greeted;
+        };
+        let (say_overdue, overdue) = oneshot::channel();
+        let (route, identity) = (self.route.clone(), self.identity.clone());
+        self.handshakes.endpoints.insert(endpoint);
+        self.handshakes.tasks.spawn(async move {
+            let overtime = async {
+                let _ = say_overdue.send(());
+                sleep(OVERTIME).await;
+            };
+            (endpoint, route.greet_until(endpoint, &identity, HANDSHAKE_TIMEOUT, overtime).await)
+        });
         // An endpoint that others hear from is waited for longer. That makes sense while it works
         // through a queue of handshakes. If it answers none, our path to it may be dead.
+        let other = self.clone();
         let elsewhere = async {
-            self.route.handshakes_stall(endpoint, within + HANDSHAKE_TIMEOUT).await;
-            self.clone().escape(endpoint).await
+            other.route.handshakes_stall(endpoint, 2 * HANDSHAKE_TIMEOUT).await;
+            other.escape(endpoint).await
         };
         let greeted = tokio::select! {
             biased;
-            greeted = self.route.greet(endpoint, &self.identity, within) => greeted,
+            greeted = self.handshakes.outcome(Some(endpoint)) => greeted,
+            Ok(()) = overdue => Err(Trouble::Silent),
             connection = elsewhere => Ok(connection),
         };
         if let Err(trouble) = &greeted {
@@ -102,10 +158,25 @@ impl Search {
         greeted
     }
 
+    /// The next endpoint to try, unless all are being tried.
+    fn choose(&self) -> Option<usize> {
+        let mut candidates = self.candidates();
+        let count = candidates.len();
+        if self.failures as usize >= count {
+            self.route.refresh(Duration::ZERO);
+        }
+        candidates.rotate_left(self.next % count);
+        candidates.retain(|endpoint| !self.handshakes.endpoints.contains(endpoint));
+        // An endpoint that was silent may have recovered. If the others have refused us twice each, it
+        // gets its turn again, or we would ask only those that do not serve until it is forgiven.
+        let tries_all = self.failures as usize >= 2 * count;
+        let is_usable = |endpoint: &&usize| tries_all || !self.route.is_shunned(**endpoint);
+        candidates.iter().find(is_usable).or(candidates.first()).copied()
+    }
+
     /// The endpoint in use has answered, so the next failure is met promptly. Returns whether
     /// that ends a run of failures.
     pub fn served(&mut self) -> bool {
-        self.silences = 0;
         self.has_escaped = false;
         std::mem::take(&mut self.failures) > 0
     }
@@ -117,9 +188,12 @@ impl Search {
 
     pub fn failed(&mut self, endpoint: usize, trouble: &Trouble) {
         tracing::debug!(hub = %self.route.hub, endpoint, %trouble, "leaving an endpoint");
-        if *trouble == Trouble::Silent {
+        self.was_silent = *trouble == Trouble::Silent;
+        if self.was_silent {
             self.route.shun(endpoint);
-            self.silences = self.silences.saturating_add(u32::from(self.failures > 0));
+        }
+        if matches!(trouble, Trouble::Silent | Trouble::Unreachable(_)) {
+            self.route.note_lost(endpoint);
         }
         let candidates = self.candidates();
         let place = candidates.iter().position(|&candidate| candidate == endpoint).unwrap_or(0);
@@ -164,6 +238,8 @@ impl Search {
                     backoff = (backoff * 2).min(MAX_ESCAPE_BACKOFF);
                 }
             }
+            // The hub may have endpoints that we have not heard of.
+            self.route.refresh(Duration::ZERO);
             sleep(self.route.jitter(ESCAPE_BACKOFF)).await;
         }
     }
@@ -211,8 +287,9 @@ impl Search {
             }
             better.push(relay);
         }
-        if present != self.home_replica {
-            better.push(self.home_replica);
+        let home = self.home_replica % self.route.replica_count();
+        if present != home {
+            better.push(home);
         }
         better
     }
