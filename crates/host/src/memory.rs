@@ -9,15 +9,18 @@ use std::{
     fs, io,
     os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt, symlink},
     path::{Path, PathBuf},
+    time::Duration,
 };
 
 const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
 const LINK_EXTENSION: &str = "folder";
+/// A running replica writes to its file at every block of the ledger.
+const UNUSED_AFTER: Duration = Duration::from_secs(600);
 
 /// Opens the memory file `name`, which describes `folder`, and creates it if need be.
 pub(crate) fn open(folder: &Path, name: &str) -> io::Result<fs::File> {
     let directory = private_directory()?;
-    remove_where(&directory, |folder| matches!(folder.try_exists(), Ok(false)))?;
+    remove_where(&directory, is_abandoned)?;
 
     let boot_id = fs::read_to_string(BOOT_ID)?;
     let path = directory.join(format!("{}-{name}", boot_id.trim()));
@@ -32,7 +35,7 @@ pub fn forget(folder: &Path) -> io::Result<()> {
     let folder = folder.canonicalize()?;
     // Without the directory, `open` cannot have made any file.
     let Ok(directory) = private_directory() else { return Ok(()) };
-    remove_where(&directory, |described| described == folder)
+    remove_where(&directory, |described, _| described == folder)
 }
 
 /// Anyone can write to `/dev/shm`, so we refuse a directory that another user could change.
@@ -51,12 +54,20 @@ fn private_directory() -> io::Result<PathBuf> {
     Ok(directory)
 }
 
-/// Removes each memory file whose folder meets the condition.
-fn remove_where(directory: &Path, condition: impl Fn(&Path) -> bool) -> io::Result<()> {
+/// A container that shares `/dev/shm` cannot see another's folder, so a file that is in use stays.
+fn is_abandoned(folder: &Path, file: &Path) -> bool {
+    let written_at = fs::metadata(file).and_then(|metadata| metadata.modified());
+    let is_in_use = written_at.is_ok_and(|at| at.elapsed().unwrap_or_default() < UNUSED_AFTER);
+    matches!(folder.try_exists(), Ok(false)) && !is_in_use
+}
+
+/// Removes each memory file that meets the condition, which is given its folder and its own path.
+fn remove_where(directory: &Path, condition: impl Fn(&Path, &Path) -> bool) -> io::Result<()> {
     for entry in fs::read_dir(directory)? {
         let link = entry?.path();
-        if fs::read_link(&link).is_ok_and(|folder| condition(&folder)) {
-            remove_if_present(&link.with_extension(""))?;
+        let file = link.with_extension("");
+        if fs::read_link(&link).is_ok_and(|folder| condition(&folder, &file)) {
+            remove_if_present(&file)?;
             remove_if_present(&link)?;
         }
     }
@@ -68,5 +79,25 @@ fn remove_if_present(path: &Path) -> io::Result<()> {
     match fs::remove_file(path) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
         result => result,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::SystemTime;
+
+    use super::*;
+
+    #[test]
+    fn a_file_whose_folder_cannot_be_seen_is_removed_only_once_it_is_unused() {
+        let (ours, theirs) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+        let name = |whose| format!("test-{}-{whose}", std::process::id());
+        let file = open(theirs.path(), &name("theirs")).unwrap();
+        drop(theirs);
+        for (age, links) in [(Duration::ZERO, 1), (UNUSED_AFTER * 2, 0)] {
+            file.set_modified(SystemTime::now() - age).unwrap();
+            open(ours.path(), &name("ours")).unwrap();
+            assert_eq!(file.metadata().unwrap().nlink(), links, "after {age:?}");
+        }
     }
 }

@@ -109,6 +109,18 @@ impl WitnessFile {
         let previous = file.as_deref().and_then(read);
         let record = previous.map(|(record, _)| record);
         let witness = Witness::at_start(record, found, lost_data, next_segment);
+        match (witness.disk_is_current(), record) {
+            (true, _) => {}
+            (false, None) => tracing::info!(
+                "this machine's memory has no record of this replica, so it takes the restart \
+                 barrier. That is usual after a reboot, or in a container with its own /dev/shm"
+            ),
+            (false, Some(record)) => tracing::warn!(
+                ?record,
+                ?found,
+                "this disk is not as this machine last wrote it, so it takes the restart barrier"
+            ),
+        }
         let incarnations = match previous {
             Some((_, incarnations)) if witness.disk_is_current() => incarnations,
             // A segment's salt is random, so it can also name a new incarnation.
