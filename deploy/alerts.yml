@@ -72,6 +72,17 @@ groups:
         annotations:
           summary: "{{ $labels.group }} holds {{ $value | humanizePercentage }} of its limit on pairs. Admit a successor, and close it."
 
+      # A failed replica's connections move to the others, and those that find no room wait until it is back.
+      - alert: HubHasNoRoomForAFailure
+        expr: |
+          sum by (group) (meterline_listener_connections{port="public"})
+            > sum by (group) (meterline_listener_reserved_connections{port="public"})
+              * (1 - 1 / (count by (group) (meterline_hub_frozen) > 1))
+        for: 10m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.group }}'s connections would not fit on one replica fewer. Raise its limit on files, or add relays."
+
       # At one root in 30 s, 25,000 roots last over eight days.
       - alert: HubLowOnFees
         expr: |

@@ -29,6 +29,9 @@ const PATIENCE: Duration = Duration::from_secs(60);
 /// Long enough for several elections, if the barrier allowed any.
 pub const A_WHILE: Duration = Duration::from_secs(2);
 
+/// The promised limit on a failover.
+pub const PROMISED: Duration = Duration::from_secs(10);
+
 pub async fn soon<T>(what: &str, work: impl Future<Output = T>) -> T {
     tokio::time::timeout(PATIENCE, work).await.unwrap_or_else(|_| panic!("gave up on: {what}"))
 }

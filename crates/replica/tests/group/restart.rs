@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use meterline_replica::ReplicaId;
 use tokio::time::{sleep, timeout};
 
-use crate::harness::{A_WHILE, Group};
+use crate::harness::{A_WHILE, Group, PROMISED};
 
 #[tokio::test]
 async fn with_one_of_three_down_a_second_restarts_without_waiting_for_it() {
@@ -119,4 +119,15 @@ async fn a_deposed_leader_answers_no_read() {
     group.write((deposed + 1) % 3, 1, 5..10).await;
     let read = timeout(A_WHILE, group.replica(deposed).read(|tape| tape.of(1).len())).await;
     assert!(read.is_err(), "a stale read: {read:?}");
+}
+
+#[tokio::test]
+#[ignore = "known bug: journal/bug-k19-reboot-with-one-down.md"]
+async fn with_one_of_three_down_a_second_is_rebooted_without_waiting_for_it() {
+    let mut group = Group::serving(3).await;
+    group.write(0, 1, 0..5).await;
+    group.kill([1, 2]).await;
+    group.lose_memory(1);
+    group.start([1]).await;
+    tokio::time::timeout(PROMISED, group.write(0, 1, 5..6)).await.expect("a commit in time");
 }

@@ -1,0 +1,14 @@
+# With one of three replicas down, a reboot of a second stops the hub until the first is back
+
+State: open
+Found by: a search of the project's own records
+
+**How it shows.** The rebooted replica waits at the restart barrier for the one that is down, although its disk is sound. A container's restart does the same, unless it shares the host's `/dev/shm`. No data is lost.
+
+**The cause.** A reboot erases the only record that shows the disk to be current. The rebooted replica and its peer then see exactly what they would if that disk were an old copy, and the missing replica held the only other copy of a receipt.
+Going on would lose that receipt. So no rule that uses only these two replicas' disks can keep both this promise and the one about old disks.
+
+**What was done.** A replica now logs why it does not trust its record, and [a neighbour no longer erases it](bug-new-witness-removed-by-a-neighbour.md). Neither is a fix.
+A fix needs a record that outlives a reboot and is not rewound with the disk, such as a hardware counter. A group of five rides out both faults.
+
+**The test.** `with_one_of_three_down_a_second_is_rebooted_without_waiting_for_it`.
