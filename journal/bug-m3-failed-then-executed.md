@@ -7,7 +7,8 @@ Cost: There is one new command, `meterline resend`, and `withdraw`, `move` and `
 `meterline transfer` was queued, and the ledger was away for 40 s. It exited with 1, and the transfer was executed when the ledger returned.
 
 The client had one error for "cannot reach the ledger", before sending and after, and the program made every error a 1. A rejection such as
-`CannotPayFee` was also believed although an earlier copy, sent on another connection, had got no answer.
+`CannotPayFee` was also believed although an earlier copy, sent on another connection, had got no answer. A tester showed that with a stalled
+path to one replica: the stale copy was executed once the key had been funded.
 
 `Remote` now counts the copies that it has sent and not seen rejected. While there is one, only a rejection that holds for every copy is a failure.
 All else is `Error::Undecided`, which holds the signed transaction. The program finds that under any other error, exits with 3, and prints the

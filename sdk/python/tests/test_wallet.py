@@ -129,4 +129,6 @@ def test_a_refusal_says_nothing_of_a_copy_that_was_pending(refusal):
         return statuses, raised.value.code
 
     assert told_after(refusal) == (["refused"], refusal)
-    assert told_after("settlement_pending", refusal) == (["unknown"], "settlement_pending")
+    # The last two are what a middleware says when it has lost its facilitator.
+    for undecided in ["settlement_pending", "fetch failed", ""]:
+        assert told_after(undecided, refusal) == (["unknown"], "settlement_pending")

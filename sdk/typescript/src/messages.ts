@@ -10,6 +10,9 @@ export type Json = Record<string, unknown>;
 export const SIGN_AGAIN = ["replay", "superseded", "underpaid", "early"].map((name) => `meterline_${name}`);
 /** Answers that decided nothing. */
 export const SEND_AGAIN = ["settlement_pending", "meterline_busy"];
+/** The binding's own codes. A middleware that loses its facilitator gives its own error in their place, or none. */
+const OUR_CODES =
+  /^(meterline_[a-z_]+|settlement_pending|insufficient_funds|invalid_(payload|payment_requirements|x402_version))$/;
 
 /** A payment was not made. `code` is an `errorReason` of the binding, or one of docs/agents.md. */
 export class PaymentError extends Error {
@@ -92,10 +95,13 @@ export function parseSettlement(body: Json): Settlement | undefined {
   const extra = fields(body.extra);
   const voucher = fields(extra.voucher);
   const total = whole(voucher.total);
-  const code = text(body.errorReason) || "meterline_refused";
+  const code = text(body.errorReason);
   const message = text(body.errorMessage) || "no reason given";
+  const error = OUR_CODES.test(code)
+    ? new PaymentError(code, message)
+    : new PaymentError("settlement_pending", `the server could not settle the payment: ${code || message}`);
   return {
-    error: body.success ? undefined : new PaymentError(code, message),
+    error: body.success ? undefined : error,
     credit: whole(extra.credit),
     total: whole(extra.total),
     newest: total ? { total, signature: text(voucher.signature) } : undefined,

@@ -134,6 +134,9 @@ test("a refusal says nothing of a copy that was pending", async () => {
   }
   for (const refusal of ["meterline_frozen", "meterline_refused", "insufficient_funds"]) {
     assert.deepEqual(await toldAfter(refusal), [["refused"], refusal]);
-    assert.deepEqual(await toldAfter("settlement_pending", refusal), [["unknown"], "settlement_pending"]);
+    // The last two are what a middleware says when it has lost its facilitator.
+    for (const undecided of ["settlement_pending", "fetch failed", ""]) {
+      assert.deepEqual(await toldAfter(undecided, refusal), [["unknown"], "settlement_pending"]);
+    }
   }
 });

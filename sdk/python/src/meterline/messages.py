@@ -16,6 +16,10 @@ Json = dict[str, Any]
 SIGN_AGAIN = {f"meterline_{name}" for name in ("replay", "superseded", "underpaid", "early")}
 #: Answers that decided nothing.
 SEND_AGAIN = {"settlement_pending", "meterline_busy"}
+#: The binding's own codes. A middleware that loses its facilitator gives its own error in their place, or none.
+_OUR_CODES = re.compile(
+    "meterline_[a-z_]+|settlement_pending|insufficient_funds|invalid_(payload|payment_requirements|x402_version)"
+)
 
 
 class PaymentError(Exception):
@@ -111,8 +115,10 @@ class Settlement:
         extra = fields(body.get("extra"))
         voucher = fields(extra.get("voucher"))
         total = whole(voucher.get("total"))
-        code = text(body.get("errorReason")) or "meterline_refused"
+        code = text(body.get("errorReason"))
         message = text(body.get("errorMessage")) or "no reason given"
+        if not _OUR_CODES.fullmatch(code):
+            code, message = "settlement_pending", f"the server could not settle the payment: {code or message}"
         return cls(
             error=None if body["success"] else PaymentError(code, message),
             credit=whole(extra.get("credit")),
