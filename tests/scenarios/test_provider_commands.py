@@ -177,7 +177,6 @@ def test_accept_does_not_call_a_payment_refused_after_the_retry_horizon(fleet, t
     assert said.code != 1 or paid == 0, f"the payer paid {paid}; {said}"
 
 
-@pytest.mark.xfail(reason="known bug: journal/bug-l14-verify-a-replay.md")
 def test_verify_fails_for_a_replay_that_accept_refused(fleet, trigger):
     """Trigger: the voucher in the pipeline of docs/claiming.md is refused as a replay, and not as a forgery."""
     fleet.launch()
@@ -193,7 +192,6 @@ def test_verify_fails_for_a_replay_that_accept_refused(fleet, trigger):
     assert said.code != 0, f"`accept` refused, and the pipeline gave {said}"
 
 
-@pytest.mark.xfail(reason="known bug: journal/bug-c18-proof-for-a-receipt.md")
 def test_verify_does_not_take_a_proof_for_a_receipt(fleet, trigger):
     """Trigger: what is checked with another hub's key is a proof, and not a receipt."""
     fleet.launch()

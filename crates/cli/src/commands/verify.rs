@@ -43,6 +43,10 @@ impl Args {
             return self.receipt(&borsh::from_slice(&bytes).context("that is not a receipt")?);
         }
         let json: Value = serde_json::from_str(&text).context("that is neither JSON nor hex")?;
+        // The refusal of a replay comes with the first payment's receipt, which is a good one.
+        if let Some(outcome) = json.get("outcome").filter(|outcome| *outcome != "paid") {
+            bail!("the outcome of that payment is {outcome}: do not serve");
+        }
         let json = json.get("receipt").unwrap_or(&json);
         if json.get("statement").is_some() {
             self.receipt(&Receipt::deserialize(json).context("the receipt is malformed")?)
@@ -56,6 +60,7 @@ impl Args {
     fn receipt(&self, receipt: &Receipt) -> Result<Report> {
         let Statement { ledger, account, provider, total, epoch, .. } = receipt.statement;
         let hub = account.hub;
+        ensure!(self.root.is_none(), "that is a receipt, and --root checks only a proof");
         let key = self.hub_key.ok_or_else(|| {
             anyhow!("give hub {hub}'s key with --hub-key; `meterline status --json` lists it")
         })?;
@@ -72,6 +77,7 @@ impl Args {
 
     fn proof(&self, it: &Inclusion) -> Result<Report> {
         let &Inclusion { account, provider, total, root, .. } = it;
+        ensure!(self.hub_key.is_none(), "that is a proof, and --hub-key checks only a receipt");
         let id = root.id().to_string();
         ensure!(account.hub == root.hub, "the root is hub {}'s, and the account is not", root.hub);
         let shown = it.proof.verify(&root, account.index, provider);

@@ -81,6 +81,9 @@ async fn receipts_and_proofs_are_verified_with_everything_stopped() {
         (&proof, "", 0, "check that this one is on the ledger"),
         (&proof, " --root 00", 1, "another root"),
         (&more(&proof), "", 1, "does not lead to its root"),
+        (&proof, &ours, 1, "checks only a receipt"),
+        (&accepted, &format!("{ours} --root {}", root.id()), 1, "checks only a proof"),
+        (&accepted.replace("\"paid\"", "\"refused\""), &ours, 1, "do not serve"),
         (&"{}".into(), "", 1, "no receipt or proof"),
     ] {
         fs::write(terminal.path().join("it"), text).unwrap();
