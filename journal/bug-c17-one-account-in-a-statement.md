@@ -1,8 +1,11 @@
-# A payer's statement leaves out every account but the newest
+# A payer's statement left out every account but the newest
 
-State: open
+State: fixed
 Found by: the review of the provider's and payer's side
+Cost: None.
 
-It was shown on the real programs, and takes plain use. No fix has been tried yet.
+With 1,000,000 at one hub and 5,000 at another, `statement` showed 5,000 and exited with 0. It looked only at the key's newest account.
 
-`test_a_statement_shows_every_account` in `tests/scenarios/test_payer_commands.py` shows it.
+It now has a line for each account, and its JSON names the account. It asks the hub with the owner's key where the account's signer is not given.
+
+Test: the scenario `test_a_statement_shows_every_account`.

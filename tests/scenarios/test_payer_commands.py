@@ -55,7 +55,6 @@ def test_a_transfer_that_outlasts_the_ledgers_pause_is_not_reported_as_failed(fl
     assert code != 1 or moved == 0, f"{moved} was moved; exit code {code}: {fleet.log('transfer').strip()}"
 
 
-@pytest.mark.xfail(reason="known bug: journal/bug-c17-one-account-in-a-statement.md")
 def test_a_statement_shows_every_account(fleet, trigger):
     """Trigger: the second deposit goes to another hub."""
     fleet.launch(hubs=2)
@@ -80,7 +79,6 @@ def test_a_released_withdrawal_is_collected_without_the_hub(fleet, trigger):
     assert fleet.balance("payer") > before, said
 
 
-@pytest.mark.xfail(reason="known bug: journal/bug-l13-one-account-refunded.md")
 def test_exit_refunds_every_account_at_the_hub(fleet, trigger):
     """Trigger: the payer's second deposit at the hub has a signer of its own."""
     fleet.launch("lease_s = 20\npresentation = 12\nbacklog = 2")
@@ -90,7 +88,7 @@ def test_exit_refunds_every_account_at_the_hub(fleet, trigger):
     said = [fleet.run(f"exit {it} --key payer.key --json") for it in ("--hub 0", "")]
     refunds = [json.loads(it.out)["payer"] for it in said if it.code == 0]
     back = sum(it["refunded"] for it in refunds)
-    assert back == 1_005_000 or not refunds, f"{back} of 1005000 came back, from two runs that succeeded: {refunds}"
+    assert back == 1_005_000, f"{back} of 1005000 came back, from two runs that succeeded: {refunds}"
 
 
 @pytest.mark.xfail(reason="known bug: journal/bug-o5-move-twice.md")
@@ -105,7 +103,6 @@ def test_two_moves_deposit_the_money_once(fleet, trigger):
     assert moved == 1_000_000, f"exit codes {codes}: 1000000 was taken out, and {moved} was deposited"
 
 
-@pytest.mark.xfail(reason="known bug: journal/bug-o13-move-takes-the-wrong-account.md")
 def test_move_takes_the_frozen_deposit_and_not_the_working_one(fleet, trigger):
     """Trigger: to keep paying after the freeze of hub 0, the payer has first deposited at hub 1."""
     fleet.launch(SHORT_TERMS, hubs=3)
@@ -114,3 +111,13 @@ def test_move_takes_the_frozen_deposit_and_not_the_working_one(fleet, trigger):
         fleet.do("deposit 5000 --hub 1 --key payer.key")
     said = fleet.run("move --to 2 --key payer.key --json")
     assert json.loads(said.out)["from"] == "0/0" if said.code == 0 else trigger, said
+
+
+def test_status_does_not_show_a_refunded_deposit_as_available(fleet, trigger):
+    """Trigger: the money leaves by a refund, from a frozen hub whose replicas still run, and not by a withdrawal."""
+    fleet.launch("lease_s = 20\npresentation = 12\nbacklog = 2")
+    if trigger:
+        fleet.freeze()
+    fleet.do(f"{'exit' if trigger else 'withdraw'} --key payer.key")
+    account = fleet.json("status --key payer.key")["account"]
+    assert (account["withdrawn"], account.get("available", 0)) == (1_000_000, 0), account

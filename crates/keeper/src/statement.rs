@@ -137,10 +137,11 @@ impl Hubs {
     }
 }
 
+/// `key` is the account's owner or its signer.
 pub async fn of_payer(
     client: &Client,
     account: &AccountInfo,
-    signer: SecretKey,
+    key: SecretKey,
 ) -> Result<Spent, meterline_client::Error> {
     let info = client.hub(account.id.hub).await?;
     let leaf = async {
@@ -158,7 +159,7 @@ pub async fn of_payer(
         if !live {
             return Ok(None);
         }
-        Payer::attach(client, signer, account.id).await?.balance().await.map(|it| Some(it.spent))
+        Payer::manage(client, key, account.id).await?.balance().await.map(|it| Some(it.spent))
     };
     let (now, sealed) = tokio::join!(now, leaf);
     let trouble = now.as_ref().err().or(sealed.as_ref().err());

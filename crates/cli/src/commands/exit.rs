@@ -1,20 +1,22 @@
 //! `meterline exit`: gets a key's money out of a hub that is dead or frozen.
 
-use anyhow::{Context, Result, ensure};
+use std::collections::BTreeSet;
+
+use anyhow::{Context, Result, bail, ensure};
 use meterline_client::{Client, Exit};
 use meterline_keeper::Policy;
-use meterline_protocol::{AccountId, Amount, HubId, ledger::AccountInfo};
+use meterline_protocol::{AccountId, Amount, HubId, PublicKey};
 use serde_json::json;
 
-use super::{ProviderFiles, payer::newest_account};
+use super::{ProviderFiles, payer::owned_accounts};
 use crate::report::{Report, units};
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// The hub to leave [default: that of the key's account]
+    /// The hub to leave [default: that of the key's accounts, if only one such hub holds money]
     #[arg(long)]
     hub: Option<HubId>,
-    /// The account to refund, such as 0/17, if it is not the key's newest
+    /// The one account to refund, such as 0/17 [default: all of the key's at that hub]
     #[arg(long, conflicts_with = "hub")]
     account: Option<AccountId>,
     #[command(flatten)]
@@ -22,15 +24,34 @@ pub struct Args {
 }
 
 impl Args {
+    /// The hub to leave, and the accounts to refund there.
+    async fn choose(&self, client: &Client, owner: PublicKey) -> Result<(HubId, Vec<AccountId>)> {
+        if let Some(account) = self.account {
+            return Ok((account.hub, vec![account]));
+        }
+        let owned = owned_accounts(client, owner).await?;
+        let hubs = owned.iter().map(|(_, hub)| hub);
+        let newest = hubs.clone().next_back().map(|hub| hub.id);
+        let funded = BTreeSet::from_iter(hubs.filter(|hub| !hub.has_paid_out()).map(|hub| hub.id));
+        if self.hub.is_none() && funded.len() > 1 {
+            let ids = Vec::from_iter(funded.iter().map(HubId::to_string));
+            bail!(
+                "the key has accounts at hubs {}: name the one to leave with --hub",
+                ids.join(", ")
+            );
+        }
+        let hub =
+            self.hub.or(funded.first().copied()).or(newest).context("name the hub with --hub")?;
+        let ids = owned.iter().map(|(account, _)| account.id);
+        Ok((hub, ids.filter(|id| id.hub == hub).collect()))
+    }
+
     pub async fn run(self, client: &Client) -> Result<Report> {
         let (key, ledger) = (self.files.key.read()?, client.ledger());
-        let is_there = |it: &AccountInfo| self.hub.is_none_or(|hub| hub == it.id.hub);
-        let newest = newest_account(client, key.public(), is_there).await?;
-        let account = self.account.or(newest.map(|it| it.id));
-        let hub = self.hub.or(account.map(|it| it.hub)).context("name the hub with --hub")?;
+        let (hub, accounts) = self.choose(client, key.public()).await?;
         let is_provider = ledger.provider_of(key.public()).await?.is_some();
         ensure!(
-            is_provider || account.is_some(),
+            is_provider || !accounts.is_empty(),
             "this key is no provider, and owns no account at hub {hub}: name one with --account"
         );
         let keeper = match is_provider {
@@ -66,12 +87,16 @@ impl Args {
                     "The other instances keep their own receipts: exit with each one's store.\n";
             }
         }
-        if let Some(account) = account {
+        let (mut refunded, mut refunds) = (Amount::ZERO, Vec::new());
+        for account in accounts {
             let paid = match client.refund(&key, account).await {
                 Ok(paid) => paid,
                 Err(error) => return Ok(Report::new(text, json).stopped_by(&error.into())),
             };
-            json["payer"] = json!({ "account": account, "refunded": paid });
+            refunded += paid;
+            refunds.push(json!({ "account": account, "refunded": paid }));
+            json["refunds"] = json!(refunds);
+            json["payer"] = json!({ "account": account, "refunded": refunded });
             text += &format!("Account {account} is refunded {}.\n", units(paid));
         }
         let report = Report::new(text, json);

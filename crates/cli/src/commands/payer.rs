@@ -2,7 +2,8 @@
 
 use std::path::PathBuf;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
+use futures_util::future::try_join_all;
 use meterline_client::{Client, Error, Keys, Moved, Payer, Provider};
 use meterline_gate::{
     Binding, Origin,
@@ -11,7 +12,7 @@ use meterline_gate::{
 use meterline_host::keyfile;
 use meterline_protocol::{
     AccountId, Amount, HubId, ProviderId, PublicKey, SecretKey,
-    ledger::{AccountInfo, Action},
+    ledger::{AccountInfo, Action, HubInfo},
 };
 use serde_json::json;
 
@@ -55,6 +56,17 @@ impl OwnedAccount {
         let account = newest.ok_or(Error::NoAccount(owner.public()))?.id;
         Ok((owner, account))
     }
+}
+
+/// The accounts that `owner` owns, oldest first, each with its hub.
+pub async fn owned_accounts(
+    client: &Client,
+    owner: PublicKey,
+) -> Result<Vec<(AccountInfo, HubInfo)>> {
+    let mut owned = client.ledger().accounts_of(owner).await?;
+    owned.sort_by_key(|account| (account.opened, account.id));
+    let hubs = try_join_all(owned.iter().map(|account| client.hub(account.id.hub))).await?;
+    Ok(owned.into_iter().zip(hubs).collect())
 }
 
 /// The most recently opened of the accounts that `owner` owns and that are `wanted`.
@@ -241,13 +253,40 @@ pub struct Move {
     /// The hub to move to [default: the successor that the old hub's owner has named]
     #[arg(long, value_name = "HUB")]
     to: Option<HubId>,
+    /// The account, such as 0/17 [default: the key's only one, or its only one at a hub that is
+    /// closed or frozen]
+    #[arg(long)]
+    account: Option<AccountId>,
     #[command(flatten)]
-    account: OwnedAccount,
+    owner: KeyFile,
+}
+
+/// The account that a move is meant for, if that is beyond doubt. The newest is often the one that
+/// the payer has opened elsewhere in order to keep paying.
+async fn account_to_move(client: &Client, owner: PublicKey) -> Result<AccountId> {
+    let mut owned = owned_accounts(client, owner).await?;
+    let is_ending =
+        |hub: &HubInfo| (hub.closed.is_some() || hub.frozen.is_some()) && !hub.has_paid_out();
+    if owned.iter().any(|(_, hub)| is_ending(hub)) {
+        owned.retain(|(_, hub)| is_ending(hub));
+    }
+    match &owned[..] {
+        [] => Err(Error::NoAccount(owner).into()),
+        [(account, _)] => Ok(account.id),
+        several => {
+            let ids = Vec::from_iter(several.iter().map(|(account, _)| account.id.to_string()));
+            bail!("say with --account which one to move: {}", ids.join(", "))
+        }
+    }
 }
 
 impl Move {
     pub async fn run(self, client: &Client) -> Result<Report> {
-        let (owner, old) = self.account.find(client).await?;
+        let owner = self.owner.read()?;
+        let old = match self.account {
+            Some(account) => account,
+            None => account_to_move(client, owner.public()).await?,
+        };
         let hub = client.hub(old.hub).await?;
         let to = self.to.or(hub.closed.and_then(|closed| closed.successor));
         let to =

@@ -6,7 +6,7 @@ use anyhow::{Result, ensure};
 use meterline_client::Client;
 use meterline_host::keyfile;
 use meterline_keeper::{Policy, statement};
-use meterline_protocol::{Amount, HubId};
+use meterline_protocol::{AccountId, Amount, HubId};
 use serde_json::{Value, json};
 
 use super::ProviderFiles;
@@ -29,6 +29,7 @@ pub struct Args {
 struct Line {
     role: &'static str,
     hub: HubId,
+    account: Option<AccountId>,
     amounts: [Option<Amount>; COLUMNS.len()],
     trouble: Option<String>,
 }
@@ -48,21 +49,35 @@ impl Args {
     async fn lines(&self, client: &Client) -> Result<Vec<Line>> {
         let (key, mut lines) = (self.files.key.read()?, Vec::new());
         let provider = client.ledger().provider_of(key.public()).await?;
-        let account = super::payer::newest_account(client, key.public(), |_| true).await?;
-        let known = provider.is_some() || account.is_some();
+        let accounts = super::payer::owned_accounts(client, key.public()).await?;
+        let known = provider.is_some() || !accounts.is_empty();
         ensure!(known, "this key is no provider and owns no account: register, or deposit");
         if provider.is_some() {
             for it in self.files.open(client, Policy::default()).await?.statement().await? {
                 let amounts = [None, Some(it.receipted), it.sealed, it.claimable, Some(it.paid)];
-                lines.push(Line { role: "provider", hub: it.hub, amounts, trouble: it.trouble });
+                lines.push(Line {
+                    role: "provider",
+                    hub: it.hub,
+                    account: None,
+                    amounts,
+                    trouble: it.trouble,
+                });
             }
         }
-        if let Some(account) = account {
-            let signer = self.signer.as_deref().map(keyfile::read).transpose()?.unwrap_or(key);
-            let it = statement::of_payer(client, &account, signer).await?;
+        let signer = self.signer.as_deref().map(keyfile::read).transpose()?;
+        for (account, _) in accounts {
+            let its_signer = signer.as_ref().filter(|signer| signer.public() == account.signer);
+            let it =
+                statement::of_payer(client, &account, its_signer.unwrap_or(&key).clone()).await?;
             let amounts =
                 [Some(it.deposited), it.receipted, it.sealed, it.claimable, Some(it.paid)];
-            lines.push(Line { role: "payer", hub: it.hub, amounts, trouble: it.trouble });
+            lines.push(Line {
+                role: "payer",
+                hub: it.hub,
+                account: Some(account.id),
+                amounts,
+                trouble: it.trouble,
+            });
         }
         Ok(lines)
     }
@@ -70,6 +85,9 @@ impl Args {
 
 fn object(line: &Line) -> Value {
     let mut object = json!({ "role": line.role, "hub": line.hub, "trouble": line.trouble });
+    if let Some(account) = line.account {
+        object["account"] = json!(account);
+    }
     for (column, amount) in COLUMNS.iter().zip(line.amounts) {
         object[column] = json!(amount);
     }

@@ -60,7 +60,10 @@ async fn of_key(client: &Client, file: &Path) -> Result<Report> {
         let mut account = json!(info);
         let identity = Identity::new(Party::Payer(id.index), key.clone());
         let mut hub = Inquirer::new(client.route(id.hub).await?, identity);
-        if let Ok(Finding::Balance(leaf)) =
+        // A frozen hub hears of no refund, so what it says is available may be gone.
+        if client.hub(id.hub).await?.frozen.is_some() {
+            text += "; its hub is frozen, and `exit` takes back what is left\n";
+        } else if let Ok(Finding::Balance(leaf)) =
             hub.ask(Query::Balance { account: id.index }, ANSWER).await
         {
             text +=
