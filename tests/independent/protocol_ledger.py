@@ -69,6 +69,7 @@ Action = Choice(
     Refund={"account": AccountId, "proof": ACCOUNTS.Proof},
     SetHubRelays={"hub": u16, "relays": Relays},
     NameStore={"store": Option(u64)},
+    Redeposit={"from": AccountId, "since": u64, "hub": u16, "amount": u64},
 )
 Body = Struct(ledger=LedgerId, sender=PublicKey, expires=u64, nonce=u64, action=Action)
 Transaction = Struct(body=Body, signature=Signature)
@@ -138,6 +139,7 @@ Failure = Choice(
     WrongPrevious={}, WrongSeen={"least": u64}, NotValidator={}, StaleReplacement={"earlier": u32},
     ReplacementPending={"due": u64}, ApprovalExpired={}, Row={"row": BadRow}, NotSilent={"start": u64}, NoFraud={},
     NotFrozen={}, WindowClosed={"closes": u64}, WindowOpen={"closes": u64}, BadRelays={}, OtherStore={},
+    AlreadyMoved={},
 )  # fmt: skip
 Rejection = Choice(
     TooLarge={}, Malformed={}, WrongLedger={"this": LedgerId}, BadSignature={}, WeakKey={},

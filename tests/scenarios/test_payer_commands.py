@@ -4,8 +4,6 @@ import json
 import signal
 import time
 
-import pytest
-
 from fleet import until
 
 SHORT_TERMS = "lease_s = 30\nsilence = 15\npresentation = 16\nbacklog = 1"
@@ -91,7 +89,6 @@ def test_exit_refunds_every_account_at_the_hub(fleet, trigger):
     assert back == 1_005_000, f"{back} of 1005000 came back, from two runs that succeeded: {refunds}"
 
 
-@pytest.mark.xfail(reason="known bug: journal/bug-o5-move-twice.md")
 def test_two_moves_deposit_the_money_once(fleet, trigger):
     """Trigger: the payer runs `move` again while the first still waits for the frozen hub's window."""
     fleet.launch(SHORT_TERMS, hubs=2)
@@ -121,3 +118,13 @@ def test_status_does_not_show_a_refunded_deposit_as_available(fleet, trigger):
     fleet.do(f"{'exit' if trigger else 'withdraw'} --key payer.key")
     account = fleet.json("status --key payer.key")["account"]
     assert (account["withdrawn"], account.get("available", 0)) == (1_000_000, 0), account
+
+
+def test_a_move_that_finds_the_money_on_the_key_does_not_report_success(fleet, trigger):
+    """Trigger: the old account has paid out already, as after a move that was cut short."""
+    fleet.launch(hubs=2)
+    if trigger:
+        fleet.do("withdraw --key payer.key")
+    said = fleet.run("move --to 1 --key payer.key")
+    deposited = fleet.json("status --key payer.key")["account"]["deposited"]
+    assert (said.code, deposited) == ((3, 0) if trigger else (0, 1_000_000)), said

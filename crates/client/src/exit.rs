@@ -142,7 +142,8 @@ impl Client {
     /// Takes all that is unspent out of `account`, and deposits it at the hub `to` (S6).
     ///
     /// At a live hub that takes one root. At a frozen hub it waits for the refund. If it is
-    /// interrupted, the money is either still in the old account or on the owner's key.
+    /// interrupted, the money is either still in the old account or on the owner's key. Of two
+    /// moves that wait for the same payout, one fails with [`Failure::AlreadyMoved`].
     pub async fn move_account(
         &self,
         owner: &SecretKey,
@@ -173,6 +174,7 @@ impl Client {
             withdrawn => withdrawn?,
         };
         self.redeposit(owner, &old, to).await.map_err(|why| match why {
+            Error::Ledger(ledger::Error::Failed(Failure::AlreadyMoved)) => why,
             _ if why.is_unknown() => why,
             _ => Error::NotRedeposited { why: Box::new(why) },
         })
@@ -192,13 +194,11 @@ impl Client {
         let existing = owned.iter().find(|it| it.id.hub == to && it.signer == old.signer);
         let cost = if existing.is_some() { terms.fee } else { terms.opening_cost() };
         let deposited = recovered.min(self.depositable(old.owner, cost).await?);
-        let action = match existing {
-            Some(existing) if deposited == Amount::ZERO => {
-                return Ok(Moved { recovered, account: existing.id, deposited });
-            }
-            Some(existing) => Action::Deposit { account: existing.id, amount: deposited },
-            None => Action::OpenAccount { hub: to, signer: old.signer, deposit: deposited },
-        };
+        if let Some(existing) = existing.filter(|_| deposited == Amount::ZERO) {
+            return Ok(Moved { recovered, account: existing.id, deposited });
+        }
+        let action =
+            Action::Redeposit { from: old.id, since: old.withdrawn, hub: to, amount: deposited };
         match self.ledger().execute(owner, action).await? {
             Effect::AccountOpened { account, .. } | Effect::Deposited { account, .. } => {
                 Ok(Moved { recovered, account, deposited })

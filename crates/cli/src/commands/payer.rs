@@ -309,20 +309,22 @@ impl Move {
             moved => moved?,
         };
         let Moved { recovered, account, deposited } = moved;
-        if recovered == Amount::ZERO {
-            eprintln!(
-                "Account {old} was empty. If someone else had sent its refund, that money is on \
-                 the owner's key: put it in the new account with `deposit`."
-            );
-        }
-        Ok(Report::new(
-            format!(
+        let json = json!({ "from": old, "recovered": recovered, "account": account, "deposited": deposited });
+        if recovered > Amount::ZERO {
+            let text = format!(
                 "Took {} out of account {old}, and deposited {} in account {account}. It has the \
                  same signer, so give your agents the new account's id.",
                 units(recovered),
                 units(deposited)
-            ),
-            json!({ "from": old, "recovered": recovered, "account": account, "deposited": deposited }),
-        ))
+            );
+            return Ok(Report::new(text, json));
+        }
+        let text = format!(
+            "Account {old} was empty, so nothing went into account {account}. If it had been refunded, \
+             or an earlier move was cut short, its money is on the owner's key: use `deposit`."
+        );
+        let is_funded = client.account(account).await.is_ok_and(|it| it.deposited > Amount::ZERO);
+        let report = Report::new(text, json);
+        Ok(if is_funded { report } else { report.unknown() })
     }
 }

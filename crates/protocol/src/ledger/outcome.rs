@@ -214,6 +214,8 @@ pub enum Failure {
     BadRelays,
     #[error("another store counts this provider's payments: share its count, or remove its name")]
     OtherStore,
+    #[error("another move has deposited what this account paid out: this one deposits nothing")]
+    AlreadyMoved,
 }
 
 fn successor_name(successor: Option<HubId>) -> String {

@@ -73,6 +73,10 @@ pub enum Action {
     /// Names the store that counts all of a provider's payments (S5), unless another is named.
     /// `None` removes the name. The sender must be the provider's hot key.
     NameStore { store: Option<u64> },
+    /// Deposits `amount` at `hub`, for the signer of `from`. It fails if that has been done since
+    /// the `withdrawn` of `from` rose above `since`, so two moves deposit one payout once. The
+    /// sender must be the owner of `from`.
+    Redeposit { from: AccountId, since: Amount, hub: HubId, amount: Amount },
 }
 
 /// What a key signs to agree to become the hot key of `provider`.

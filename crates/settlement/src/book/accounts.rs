@@ -86,6 +86,34 @@ impl Book {
         Ok(Effect::Deposited { account: id, amount })
     }
 
+    /// Tops up the owner's account at `hub` that has the signer of `from`, or opens one.
+    pub(super) fn redeposit(
+        &mut self,
+        sender: PublicKey,
+        from: AccountId,
+        since: Amount,
+        hub: HubId,
+        amount: Amount,
+    ) -> Outcome {
+        let &AccountInfo { owner, signer, withdrawn, .. } =
+            self.accounts.get(&from).ok_or(Failure::UnknownAccount)?;
+        if owner != sender {
+            return Err(Failure::NotOwner);
+        }
+        if self.moved.get(&from).is_some_and(|moved| *moved > since) {
+            return Err(Failure::AlreadyMoved);
+        }
+        let effect = match self.account_ids.get(&(owner, hub, signer)) {
+            Some(&account) => self.deposit(owner, account, amount)?,
+            None => self.open(owner, hub, signer, amount)?,
+        };
+        // A move that found nothing to deposit must not stop one that has.
+        if amount > Amount::ZERO {
+            self.moved.insert(from, withdrawn);
+        }
+        Ok(effect)
+    }
+
     /// Raises an account's allowance. The price goes to the hub's owner, outside the pool.
     pub(super) fn buy_pairs(&mut self, from: PublicKey, id: AccountId, pairs: u32) -> Outcome {
         let allowance = self.owned_account(from, id)?.pairs;

@@ -42,6 +42,8 @@ pub struct Book {
     accounts: OrdMap<AccountId, AccountInfo>,
     /// The accounts by owner, hub and signer.
     account_ids: OrdMap<(PublicKey, HubId, PublicKey), AccountId>,
+    /// For each account whose money was moved to another hub, what it had paid out by then.
+    moved: OrdMap<AccountId, Amount>,
     /// Each hub's newest roots.
     roots: OrdMap<(HubId, Epoch), PostedRoot>,
     /// What claims have been paid. A provider's rows are neighbours, as one claim touches them all.
@@ -103,6 +105,9 @@ impl Book {
             Op::NameStore { store } => self.name_store(sender, store),
             Op::OpenAccount { hub, signer, deposit } => self.open(sender, hub, signer, deposit),
             Op::Deposit { account, amount } => self.deposit(sender, account, amount),
+            Op::Redeposit { from, since, hub, amount } => {
+                self.redeposit(sender, from, since, hub, amount)
+            }
             Op::BuyPairs { account, pairs } => self.buy_pairs(sender, account, pairs),
             Op::RequestWithdrawal { account, amount } => self.request(sender, account, amount),
             Op::PostRoot { ref root, hub_key, ref signers } => {
@@ -173,6 +178,7 @@ impl Book {
             &mut self.roots,
             &mut self.paid,
             self.feed.table(),
+            &mut self.moved,
         ];
         tables.into_iter().chain(self.exits.tables())
     }

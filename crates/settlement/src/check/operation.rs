@@ -110,6 +110,12 @@ pub(crate) enum Op {
     NameStore {
         store: Option<u64>,
     },
+    Redeposit {
+        from: AccountId,
+        since: Amount,
+        hub: HubId,
+        amount: Amount,
+    },
 }
 
 impl Operation {
@@ -143,6 +149,9 @@ fn reduce(ledger: LedgerId, action: Action) -> Result<Op, Failure> {
         Action::NameStore { store } => Op::NameStore { store },
         Action::OpenAccount { hub, signer, deposit } => Op::OpenAccount { hub, signer, deposit },
         Action::Deposit { account, amount } => Op::Deposit { account, amount },
+        Action::Redeposit { from, since, hub, amount } => {
+            Op::Redeposit { from, since, hub, amount }
+        }
         Action::BuyPairs { account, pairs } => Op::BuyPairs { account, pairs },
         Action::RequestWithdrawal { account, amount } => Op::RequestWithdrawal { account, amount },
         Action::PostRoot { root, certificate } => certified(ledger, root, &certificate)?,

@@ -218,3 +218,26 @@ fn a_genesis_that_breaks_a_rule_is_refused() {
     assert_eq!(Genesis::from_bytes(&bytes[1..]), Err(BadGenesis::NotGenesis));
     assert!(matches!(Genesis::from_bytes(&bytes[..99]), Err(BadGenesis::Damaged(_))));
 }
+
+#[test]
+fn one_payout_is_deposited_at_another_hub_once() {
+    let (mut book, from, owner) = (book(), account(0, 0), OWNERS[0][0]);
+    act(&mut book, RICH, Action::Transfer { to: key(owner), amount: Amount(BALANCE) }).unwrap();
+    let leaves = Leaves::at_genesis().release(0, 7);
+    let root = certified(leaves.root(&book, 0, 0));
+    act(&mut book, HUBS[0], root).unwrap();
+    act(&mut book, STRANGER, leaves.withdrawal(from, 1)).unwrap();
+
+    let account = account(1, 2);
+    for (sender, since, amount, outcome) in [
+        (RICH, 0, 7, Err(Failure::NotOwner)),
+        (owner, 7, 0, Ok(Effect::AccountOpened { account, deposit: Amount::ZERO })),
+        (owner, 0, 7, Ok(Effect::Deposited { account, amount: Amount(7) })),
+        (owner, 0, 7, Err(Failure::AlreadyMoved)),
+    ] {
+        let (since, amount) = (Amount(since), Amount(amount));
+        let action = Action::Redeposit { from, since, hub: HubId(1), amount };
+        assert_eq!(act(&mut book, sender, action), outcome);
+        assert_eq!(money(&book), SUPPLY);
+    }
+}

@@ -11,7 +11,7 @@ use crate::{
 };
 
 const PAYER: usize = OWNERS[0][0];
-const TABLES: u8 = 19;
+const TABLES: u8 = 20;
 
 /// A hub's life and end, block by block, with every kind of action.
 fn story() -> Vec<Vec<(usize, Action)>> {
@@ -32,6 +32,10 @@ fn story() -> Vec<Vec<(usize, Action)>> {
         (RICH, Action::ReplaceProviderKey { provider: ProviderId(3), new_key }),
         (RICH, Action::OpenAccount { hub: HubId(1), signer: key(RICH), deposit: amount }),
         (RICH, Action::Deposit { account: account(1, 0), amount }),
+        (
+            RICH,
+            Action::Redeposit { from: account(1, 2), since: Amount::ZERO, hub: HubId(1), amount },
+        ),
         (PAYER, Action::BuyPairs { account: mine, pairs: 2 }),
         (PAYER, Action::RequestWithdrawal { account: mine, amount }),
         (HUB_OWNER, Action::CloseHub { hub: HUB, successor: Some(HubId(1)) }),
@@ -73,8 +77,8 @@ fn the_bytes_of_transactions_and_checkpoints_never_change() {
     assert_eq!(
         digests,
         [
-            "7505af51645321a4b479f26f13a00fffa289dc872dbb6bc485595a2d946bd335",
-            "f6323bdf7c2497e0d04ef7e497a667f2dda49922ba9a3542c8e4a2e189f3e37a"
+            "5c98d22b5799cde318ef310505e496828b4b26ada03a35aabde203c4cc386981",
+            "71621a3120934d2397a73f8cec758181544ad19d7f80ab20f8c263c9244f5ff5"
         ]
     );
 }
