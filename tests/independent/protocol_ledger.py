@@ -157,6 +157,7 @@ HubInfo = Struct(
     replacements=u32, pending_replacement=Option(Struct(old=PublicKey, new=ValidatorInfo, due=u64)),
     max_pairs=u32, admitted=u64, deposited=u64, pool=u64, accounts=u32,
     newest=Option(PostedRoot), closed=Option(Struct(successor=Option(u16))), frozen=Option(u64),
+    window_closed=Bool,
 )  # fmt: skip
 AccountInfo = Struct(
     id=AccountId, owner=PublicKey, signer=PublicKey, opened=u64, deposited=u64, withdrawn=u64, pairs=u32

@@ -80,7 +80,6 @@ def test_earlier_earnings_do_not_hide_an_unpaid_receipt(fleet, trigger):
     assert said.code == 1 and "90 is unpaid" in said.out, f"90 was never paid; {said}"
 
 
-@pytest.mark.xfail(reason="known bug: journal/bug-m8-exit-at-an-empty-hub.md")
 def test_exit_succeeds_at_a_hub_that_has_paid_everything(fleet, trigger):
     """Trigger: the payer has left nothing in the pool when the hub is frozen. Else it leaves one unit."""
     fleet.launch()

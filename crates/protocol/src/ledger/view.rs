@@ -35,12 +35,15 @@ pub struct HubInfo {
     pub closed: Option<Closed>,
     /// The block that froze it.
     pub frozen: Option<Height>,
+    /// Whether it is frozen, and no more receipts can be presented.
+    pub window_closed: bool,
 }
 
 impl HubInfo {
-    /// Whether the hub is frozen and its pool is empty. Its validators then delete its leaves.
+    /// Whether the hub's window has closed and its pool is empty. Its validators then delete its
+    /// leaves. Until then providers need them, even if there is nothing left to pay.
     pub fn has_paid_out(&self) -> bool {
-        self.frozen.is_some() && self.pool == Amount::ZERO
+        self.window_closed && self.pool == Amount::ZERO
     }
 
     /// The epoch of its newest root, or 0 if it has posted none.

@@ -55,6 +55,7 @@ impl Book {
             newest: self.root(id, hub.newest),
             closed: hub.closed,
             frozen: hub.frozen.map(|(height, _)| height),
+            window_closed: self.freeze(id).is_some_and(|freeze| self.head.now > freeze.closes),
         })
     }
 

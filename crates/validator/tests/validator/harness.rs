@@ -68,6 +68,7 @@ impl ScriptedLedger {
             newest: None,
             closed: None,
             frozen: None,
+            window_closed: false,
         };
         self.0.send_modify(|hubs| hubs.push((info, chain)));
     }

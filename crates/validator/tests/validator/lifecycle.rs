@@ -52,6 +52,16 @@ async fn a_frozen_hub_is_kept_until_its_pool_is_empty() {
         info.pool = Amount::ZERO;
         Vec::new()
     });
+    // While receipts may be presented, providers need their proofs even of an empty pool.
+    fleet.start(1).await;
+    fleet.validators[1].until_it_holds(&root).await;
+    assert_proves(&fleet.validators[1], &root).await;
+
+    fleet.validators[1].kill().await;
+    fleet.ledger.block(HUB, |info, _| {
+        info.window_closed = true;
+        Vec::new()
+    });
     // The first hub that it now reports is the other one.
     fleet.start(1).await;
     for validator in &fleet.validators {
