@@ -116,7 +116,10 @@ pub(crate) async fn run(
         follow_through(&node, &hub, tip).await;
         hub.storage.load(&hub, was_listed_at_start).await;
         hub.is_loaded.send_replace(true);
-        let follow = follow_through(&node, &hub, Height(u64::MAX));
+        let follow = async {
+            let feed = follow_through(&node, &hub, Height(u64::MAX));
+            tokio::join!(feed, hub.storage.keep_reloading(&hub));
+        };
         if node.config.read_only {
             return follow.await;
         }

@@ -31,6 +31,8 @@ pub struct HubVitals {
     pub store_bytes: u64,
     /// Why the last attempt to write to the store failed, if it did.
     pub store_error: Option<String>,
+    /// Whether it lacks the newest root, and its store has objects that it has failed to read.
+    pub has_unread: bool,
     pub counters: HubCounters,
 }
 
@@ -98,6 +100,7 @@ impl HubVitals {
             pairs: state.held().pair_count(),
             store_bytes: hub.storage.bytes(),
             store_error: hub.storage.last_error(),
+            has_unread: hub.storage.has_unread(),
             counters: *hub.counters.lock(),
         }
     }
@@ -108,6 +111,11 @@ impl HubVitals {
         let allowed_lag = if frozen { 0 } else { 1 };
         if !self.is_loaded {
             Some("it is loading its store".into())
+        } else if self.has_unread {
+            Some(
+                "it cannot read its store, and keeps trying: do not wipe what may be the last copy"
+                    .into(),
+            )
         } else if let Some(error) = &self.store_error {
             Some(format!("it cannot write to its store: {error}"))
         } else if newest.0.saturating_sub(held.0) > allowed_lag {

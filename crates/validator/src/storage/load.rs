@@ -1,7 +1,12 @@
 //! Rebuilds a hub's leaves from the store at a start. Whatever is loaded is checked against the
 //! ledger, so a damaged or forged store can cost time but never yields a wrong leaf.
 
-use std::{collections::BTreeSet, io, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeSet,
+    io, mem,
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
 
 use meterline_protocol::Epoch;
 use meterline_validator_core::{Signed, Snapshot};
@@ -16,6 +21,23 @@ use crate::{hub::ServedHub, ledger::retry};
 /// How often a read is tried before its object counts as lost.
 const READ_ATTEMPTS: u32 = 3;
 const READ_RETRY_DELAY: Duration = Duration::from_secs(1);
+/// The pause before a store that could not be read is tried again.
+const RELOAD_INTERVAL: Duration = Duration::from_secs(5);
+
+/// Puts back the earlier catalog if a reload gains nothing, or a refill overtakes it. The listed
+/// one would vouch for records that cannot be read, and so keep them from being written again.
+struct Undo<'a> {
+    storage: &'a Storage,
+    earlier: Option<Catalog>,
+}
+
+impl Drop for Undo<'_> {
+    fn drop(&mut self) {
+        if let Some(earlier) = self.earlier.take() {
+            *self.storage.catalog.lock() = earlier;
+        }
+    }
+}
 
 impl Storage {
     /// Restores the hub's state from the store. The hub's feed must be up to date, and stand still.
@@ -29,6 +51,35 @@ impl Storage {
         let newest = hub.state.borrow().status().newest;
         tracing::info!("loaded epoch {} of hub {}; the ledger has {newest}", held.epoch(), hub.id);
         hub.update(|state| state.restore(held, signed, was_listed_at_start));
+    }
+
+    /// Loads the store again for as long as the newest root is missing and the store may have it.
+    /// Its fault may pass, and nobody else may have a copy.
+    pub async fn keep_reloading(&self, hub: &ServedHub) {
+        while self.has_unread() && hub.state.borrow().needs_refill() {
+            tokio::select! {
+                biased;
+                () = hub.wait_until(|state| !state.needs_refill()) => {}
+                () = self.reload(hub) => {}
+            }
+        }
+        self.has_unread.store(false, Relaxed);
+    }
+
+    async fn reload(&self, hub: &ServedHub) {
+        tokio::time::sleep(RELOAD_INTERVAL).await;
+        let _writing = self.writing.lock().await;
+        let Ok(names) = self.list().await else { return };
+        let listed = Catalog::of(&self.parse_all(&names));
+        let earlier = mem::replace(&mut *self.catalog.lock(), listed);
+        let mut undo = Undo { storage: self, earlier: Some(earlier) };
+        self.forget_abandoned(hub);
+        let held = self.load_newest(hub).await;
+        if held.epoch() > hub.state.borrow().held().epoch() {
+            tracing::info!("loaded epoch {} of hub {} after all", held.epoch(), hub.id);
+            undo.earlier = None;
+            hub.update(|state| state.adopt(held));
+        }
     }
 
     /// The newest root on the ledger that the store's intact records add up to.
@@ -107,7 +158,9 @@ impl Storage {
             };
             tracing::warn!("cannot read {} from the store: {error}", part.to_name(&self.prefix));
             attempts += 1;
-            if attempts == READ_ATTEMPTS || error.kind() == io::ErrorKind::InvalidData {
+            let is_damaged = error.kind() == io::ErrorKind::InvalidData;
+            if attempts == READ_ATTEMPTS || is_damaged {
+                self.has_unread.fetch_or(!is_damaged, Relaxed);
                 return Err(error);
             }
             tokio::time::sleep(READ_RETRY_DELAY).await;

@@ -9,7 +9,15 @@ mod format;
 mod load;
 mod maintain;
 
-use std::{collections::BTreeSet, io, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeSet,
+    io,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use meterline_protocol::{Epoch, HubId};
 use meterline_validator_core::{Export, Snapshot};
@@ -36,6 +44,7 @@ pub(crate) struct Storage {
     /// is not in the catalog yet, and would be taken for garbage.
     writing: tokio::sync::Mutex<()>,
     last_error: Mutex<Option<String>>,
+    has_unread: AtomicBool,
 }
 
 impl Storage {
@@ -48,6 +57,7 @@ impl Storage {
             catalog: Mutex::default(),
             writing: tokio::sync::Mutex::new(()),
             last_error: Mutex::default(),
+            has_unread: AtomicBool::new(false),
         }
     }
 
@@ -57,6 +67,11 @@ impl Storage {
 
     pub fn last_error(&self) -> Option<String> {
         self.last_error.lock().clone()
+    }
+
+    /// Whether loading gave up on an object that may be intact, and that is still needed.
+    pub fn has_unread(&self) -> bool {
+        self.has_unread.load(Relaxed)
     }
 
     /// Makes durable both `base`, which is on the ledger, and the later root `next`.
