@@ -24,7 +24,6 @@ def cpu_seconds(process):
     return (int(fields[13]) + int(fields[14])) / os.sysconf("SC_CLK_TCK")
 
 
-@pytest.mark.xfail(reason="known bug: journal/bug-l9-compaction-without-room.md")
 def test_a_compaction_that_does_not_fit_does_not_stop_roots(fleet, trigger):
     """Trigger: a compaction falls due at two validators whose disks have room for many roots, but for no checkpoint."""
     fleet.launch(epoch_ms=10_000)

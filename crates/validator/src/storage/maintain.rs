@@ -8,27 +8,41 @@ use std::{io, sync::Arc, time::Duration};
 
 use meterline_protocol::Epoch;
 use meterline_validator_core::Snapshot;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use super::{Storage, format::PartName};
 use crate::hub::ServedHub;
 
 /// Maintenance runs after each new root, and at least this often.
 const INTERVAL: Duration = Duration::from_secs(5);
+/// The pause after a failed compaction doubles up to this. One that does not fit takes the room
+/// that roots need, for as long as it runs.
+const LONGEST_BACKOFF: Duration = Duration::from_secs(600);
 
 impl Storage {
     /// It never returns.
     pub async fn maintain(&self, hub: &ServedHub) {
         let mut last_scrubbed = None;
+        let mut backoff = INTERVAL;
+        let mut compact_from = Instant::now();
         loop {
             let epoch = hub.state.borrow().held().epoch();
             last_scrubbed = self.scrub_next(last_scrubbed).await;
-            let _ = self
-                .report(async {
-                    let held = self.repair_and_sweep(hub).await?;
-                    self.compact(&held).await
-                })
-                .await;
+            if let Ok(held) = self.report(self.repair_and_sweep(hub)).await
+                && Instant::now() >= compact_from
+            {
+                if let Err(error) = self.compact(&held).await {
+                    tracing::warn!(
+                        "cannot compact hub {}, and will wait {backoff:?}: {error}",
+                        self.hub
+                    );
+                    compact_from = Instant::now() + backoff;
+                    backoff = LONGEST_BACKOFF.min(2 * backoff);
+                    // The next round deletes the parts that it wrote.
+                    continue;
+                }
+                backoff = INTERVAL;
+            }
             let _ = timeout(INTERVAL, hub.wait_until(|state| state.held().epoch() > epoch)).await;
         }
     }
@@ -53,10 +67,11 @@ impl Storage {
             (state.held().clone(), state.signed().and_then(|signed| signed.leaves.clone()))
         };
         let mut names = self.refresh(hub).await?;
-        self.ensure(&held, &Arc::default()).await?;
-        if let Some(signed) = signed {
-            self.ensure(&signed, &held).await?;
+        let mut repaired = self.ensure(&held, &Arc::default()).await;
+        if let (Ok(()), Some(signed)) = (&repaired, signed) {
+            repaired = self.ensure(&signed, &held).await;
         }
+        // The sweep follows a failed write too, since it may free the room that the write lacked.
         // A peer's refill may have found a record unreadable meanwhile. Nothing may be deleted until
         // the next round has replaced that record.
         if self.chain_to(&held).is_some() {
@@ -65,7 +80,7 @@ impl Storage {
                 self.remove(&name).await?;
             }
         }
-        Ok(held)
+        repaired.map(|()| held)
     }
 
     /// An object of a later epoch is never garbage. It may be the note of a signature, or the only

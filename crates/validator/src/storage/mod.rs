@@ -204,7 +204,7 @@ impl Storage {
     }
 
     /// Runs `work`, and keeps its outcome for the health check.
-    async fn report(&self, work: impl Future<Output = io::Result<()>>) -> io::Result<()> {
+    async fn report<T>(&self, work: impl Future<Output = io::Result<T>>) -> io::Result<T> {
         let result = work.await;
         if let Err(error) = &result {
             tracing::warn!("cannot keep hub {} in the store: {error}", self.hub);

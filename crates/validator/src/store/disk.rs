@@ -62,8 +62,15 @@ async fn read(disk: Arc<dyn Disk>, name: String) -> io::Result<Bytes> {
 async fn write(disk: Arc<dyn Disk>, name: String, bytes: Bytes) -> io::Result<()> {
     let temporary = format!("{name}.tmp");
     let file = disk.create(&temporary)?;
-    file.write_at(&bytes, 0)?;
-    file.sync().await?;
+    let written = async {
+        file.write_at(&bytes, 0)?;
+        file.sync().await
+    };
+    if let Err(error) = written.await {
+        // It may have taken all the room that was left.
+        let _ = disk.remove(&temporary);
+        return Err(error);
+    }
     // A later read must show what is on the device, since its purpose is to find damage.
     file.uncache(bytes.len() as u64);
     disk.rename(&temporary, &name)?;
