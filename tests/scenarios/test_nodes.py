@@ -90,7 +90,6 @@ def test_one_fee_does_not_buy_many_checks_of_a_transaction(fleet, trigger):
         assert cpu / fees < 0.1, f"{cpu:.2f} s of the ledger's CPU for {fees} fees: {1000 * cpu / fees:.0f} ms each"
 
 
-@pytest.mark.xfail(reason="known bug: journal/bug-o11-unreachable-validator-is-ready.md")
 def test_a_validator_that_no_hub_reaches_is_not_ready(fleet, trigger):
     """Trigger: its new address for hubs is mistyped. Once it says that it is ready, the next validator is stopped."""
     fleet.launch(epoch_ms=2000)

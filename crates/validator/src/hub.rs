@@ -4,7 +4,7 @@ use std::{convert::Infallible, mem, sync::Arc};
 
 use meterline_listener::{Place, Runner};
 use meterline_protocol::{
-    Height, HubId, PublicKey,
+    Epoch, Height, HubId, PublicKey,
     ledger::{HubInfo, ValidatorInfo},
     validator::{Refusal, Reply, Request, Stage},
 };
@@ -24,6 +24,9 @@ use crate::{
 /// The most connections that may wait for a hub's thread: enough for seven replicas and seven
 /// validators, twice over.
 const MAX_WAITING: usize = 32;
+/// How many roots may land after a hub's last call. A hub calls every validator at least every
+/// 4 s, and a root takes a block.
+const ROOTS_PER_CALL: u32 = 4;
 
 type Caller = (Connection, PublicKey, Place);
 
@@ -42,6 +45,9 @@ pub(crate) struct ServedHub {
     pub hedge: parking_lot::Mutex<Option<Hedge>>,
     pub refills_given: RefillsGiven,
     pub counters: parking_lot::Mutex<HubCounters>,
+    /// The last epoch whose root may land before the hub must have called, if it is to count as
+    /// able to reach this validator.
+    pub call_due_by: parking_lot::Mutex<Epoch>,
     callers: mpsc::Sender<Caller>,
 }
 
@@ -57,6 +63,7 @@ impl ServedHub {
             id: info.id,
             state: watch::Sender::new(HubState::new(node.ledger.id(), info.id, info.max_pairs)),
             storage: Storage::new(node, info.id),
+            call_due_by: parking_lot::Mutex::new(info.newest_epoch()),
             info: watch::Sender::new(info),
             sending: Mutex::new(()),
             is_loaded: watch::Sender::new(false),
@@ -216,6 +223,10 @@ async fn exchange(
     key: PublicKey,
 ) -> Result<(), Failure> {
     let request = connection.reader.next().await?;
+    if hub.is_hot_key(key) {
+        *hub.call_due_by.lock() =
+            Epoch(hub.info.borrow().newest_epoch().0.saturating_add(ROOTS_PER_CALL));
+    }
     // Until the store has been loaded, nothing is known of earlier signatures.
     connection.writer.while_working(Stage::Waiting, hub.until_loaded()).await;
     match request {

@@ -33,6 +33,8 @@ pub struct HubVitals {
     pub store_error: Option<String>,
     /// Whether it lacks the newest root, and its store has objects that it has failed to read.
     pub has_unread: bool,
+    /// Whether the hub posts roots and does not call, so that this validator signs none of them.
+    pub is_passed_over: bool,
     pub counters: HubCounters,
 }
 
@@ -67,7 +69,7 @@ impl Vitals {
     pub(crate) fn of(node: &Node) -> Self {
         Self {
             ledger_age: node.vitals.ledger_read_at.lock().map(|read_at| read_at.elapsed()),
-            hubs: node.hubs.read().values().map(|hub| HubVitals::of(hub)).collect(),
+            hubs: node.hubs.read().values().map(|hub| HubVitals::of(node, hub)).collect(),
             proofs: *node.vitals.proofs.lock(),
             listeners: vec![node.proof_listener.report(), node.peer_listener.report()],
         }
@@ -92,8 +94,11 @@ impl Vitals {
 }
 
 impl HubVitals {
-    fn of(hub: &ServedHub) -> Self {
+    fn of(node: &Node, hub: &ServedHub) -> Self {
+        let call_due_by = *hub.call_due_by.lock();
+        let is_signer = !node.config.read_only && hub.is_validator(node.key.public());
         let state = hub.state.borrow();
+        let Status { newest, frozen, .. } = state.status();
         Self {
             status: state.status(),
             is_loaded: *hub.is_loaded.borrow(),
@@ -101,6 +106,7 @@ impl HubVitals {
             store_bytes: hub.storage.bytes(),
             store_error: hub.storage.last_error(),
             has_unread: hub.storage.has_unread(),
+            is_passed_over: is_signer && !frozen && newest > call_due_by,
             counters: *hub.counters.lock(),
         }
     }
@@ -122,6 +128,8 @@ impl HubVitals {
             Some(format!("it holds the root of epoch {held}, and is refilling to epoch {newest}"))
         } else if faulty {
             Some("it may have lost a root that it signed, and is faulty until the next root".into())
+        } else if self.is_passed_over {
+            Some("the hub posts roots without calling it: check its address on the ledger".into())
         } else {
             None
         }
