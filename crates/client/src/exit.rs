@@ -58,8 +58,9 @@ impl Client {
         }
     }
 
-    /// Requests a withdrawal, waits for a root that has seen the request, and collects. After
-    /// [`Error::Uncollected`], finish with [`Self::collect`].
+    /// Requests a withdrawal, waits for a root that has seen the request, and collects. Returns what
+    /// the account has paid out meanwhile, up to `amount`. After [`Error::Uncollected`], finish with
+    /// [`Self::collect`].
     pub async fn withdraw(
         &self,
         owner: &SecretKey,
@@ -78,6 +79,7 @@ impl Client {
         amount: Amount,
         give_up: impl Future<Output = Error>,
     ) -> Result<Amount, Error> {
+        let before = self.account(account).await?.withdrawn;
         let asked = self.request_withdrawal(owner, account, amount).await?;
         let collected = async {
             tokio::select! {
@@ -85,7 +87,13 @@ impl Client {
                 root = self.await_root(account.hub, |root| root.seen >= asked) => root?,
                 why = give_up => return Err(why),
             };
-            self.collect(owner, account).await
+            let own = self.collect(owner, account).await?;
+            // Anyone may send the payout, and one payout may cover several requests.
+            match self.account(account).await {
+                Ok(after) => Ok(amount.min(after.withdrawn - before)),
+                Err(_) if own > Amount::ZERO => Ok(amount.min(own)),
+                Err(error) => Err(error),
+            }
         };
         collected.await.map_err(|why| match why {
             // A frozen hub pays no withdrawal, so this one has failed for good.
