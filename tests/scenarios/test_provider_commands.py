@@ -104,7 +104,6 @@ def test_the_retry_that_accept_suggests_keeps_the_price(fleet, trigger):
     assert said.code == 1, f"a step of 1 at a price of 100; {said}"
 
 
-@pytest.mark.xfail(reason="known bug: journal/bug-c7-refused-but-paid.md")
 def test_accept_does_not_call_a_payment_refused_that_the_frozen_root_pays(fleet, trigger):
     """Trigger: the hub is frozen while its answer to `accept` is lost."""
     fleet.launch()
@@ -128,7 +127,6 @@ def test_accept_does_not_call_a_payment_refused_that_the_frozen_root_pays(fleet,
     assert code != 1 or paid == 0, f"the payer paid {paid}; exit code {code}: {fleet.log('accept').strip()[:200]}"
 
 
-@pytest.mark.xfail(reason="known bug: journal/bug-l5-store-fails-after-the-receipt.md")
 def test_accept_does_not_report_a_failure_if_its_store_fails_after_the_receipt(fleet, trigger):
     """Trigger: the store's files can grow no more, as on a full disk, while `accept` waits for the hub."""
     fleet.launch()
@@ -153,7 +151,6 @@ def test_accept_does_not_report_a_failure_if_its_store_fails_after_the_receipt(f
     assert paid == 0 or code != 1 or again.code == 0, f"the payer paid {paid}; {told}"
 
 
-@pytest.mark.xfail(reason="known bug: journal/bug-l11-past-the-retry-horizon.md")
 def test_accept_does_not_call_a_payment_refused_after_the_retry_horizon(fleet, trigger):
     """Trigger: the hub's retry horizon, set to 2, has passed when `accept --attempt` asks after a lost answer."""
     fleet.launch()

@@ -20,7 +20,9 @@ use meterline_host::Host;
 use tokio::runtime::Builder;
 
 use crate::{
-    commands::{exit, keys, operator, overload, payer, provider, statement, status, verify},
+    commands::{
+        accept, exit, keys, operator, overload, payer, provider, statement, status, verify,
+    },
     log::LogFormat,
     report::Report,
 };
@@ -85,7 +87,7 @@ enum Command {
     /// As a provider: let a new store take the place of one that is lost, or has stopped for good
     ForgetStore(Reported<provider::ForgetStore>),
     /// As a provider: turn a payer's voucher into a receipt
-    Accept(Reported<provider::Accept>),
+    Accept(Reported<accept::Args>),
     /// As a provider: claim earnings from every hub
     Claim(Reported<provider::Claim>),
     /// As a provider: prove what one account has paid, under a root on the ledger

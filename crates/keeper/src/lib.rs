@@ -44,7 +44,7 @@ use std::{
 
 use meterline_client::{Client, Error as ClientError, Provider};
 use meterline_host::{Net, Tls};
-use meterline_protocol::{Amount, HubId, SecretKey, ledger::BLOCK_INTERVAL};
+use meterline_protocol::{Amount, HubId, SecretKey, Submission, ledger::BLOCK_INTERVAL};
 use tokio::{task::JoinSet, time::sleep};
 
 pub use crate::exposure::MIN_DEFAULT_CAP;
@@ -114,6 +114,10 @@ pub enum Error {
         .file.display()
     )]
     Damaged { file: PathBuf, why: String },
+    /// The store failed after the hub had answered. Give the submission to [`Keeper::submit`] once
+    /// the store works again.
+    #[error("the payer may have been charged, but {why}")]
+    Unsaved { submission: Box<Submission>, why: Box<Error> },
     #[error("cannot share the count of exposure at {address}: {why}")]
     Count { address: String, why: String },
     #[error(
@@ -137,7 +141,7 @@ pub enum Error {
 impl Error {
     /// Whether the store has failed, so that no payment can be taken any more.
     pub fn is_fatal(&self) -> bool {
-        matches!(self, Self::Store { .. } | Self::Damaged { .. })
+        matches!(self, Self::Store { .. } | Self::Damaged { .. } | Self::Unsaved { .. })
     }
 }
 

@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use futures_util::future::join_all;
-use meterline_client::{Error, Outcome, Provider, Reason};
+use meterline_client::{Error, Outcome, Provider};
 use meterline_keeper::{Keeper, Policy};
-use meterline_protocol::{Amount, Refusal, Submission};
+use meterline_protocol::{Amount, Submission};
 
 use crate::{start, world::PRICE};
 
@@ -14,8 +14,7 @@ async fn retry(keeper: &Keeper, submission: Submission) -> u64 {
     loop {
         match keeper.submit(submission).await.unwrap() {
             Outcome::Paid(_) => return PRICE,
-            Outcome::Unknown { why: Error::Inconclusive { .. }, .. }
-            | Outcome::Refused(Reason::Hub(Refusal::Superseded { .. })) => {
+            Outcome::Unknown { why: Error::Inconclusive { .. }, .. } => {
                 return keeper.recover(&submission).await.unwrap().0;
             }
             Outcome::Refused(reason) => panic!("{reason}"),

@@ -1,5 +1,6 @@
 //! The commands that act as a client, each a thin layer over `meterline_client`.
 
+pub mod accept;
 pub mod exit;
 pub mod keys;
 pub mod operator;
@@ -12,13 +13,13 @@ pub mod statement;
 pub mod status;
 pub mod verify;
 
-use std::path::PathBuf;
+use std::{fmt::Display, path::PathBuf};
 
 use anyhow::Result;
 use meterline_client::{Client, Outcome, Provider, Reason};
 use meterline_host::keyfile;
 use meterline_keeper::{Keeper, Policy};
-use meterline_protocol::{Amount, SecretKey, Statement, Voucher};
+use meterline_protocol::{Amount, SecretKey, Statement, Submission, Voucher};
 use serde_json::json;
 
 use crate::report::{Report, units};
@@ -83,15 +84,21 @@ fn report_outcome(voucher: Voucher, outcome: Outcome) -> Report {
             (json["outcome"], json["error"]) = (json!("refused"), json!(reason.to_string()));
             Report::new(format!("Refused: {reason}."), json).failed()
         }
-        Outcome::Unknown { submission, why } => Report::new(
-            format!(
-                "The outcome is unknown: {why}.\nThe provider can find out with: accept --attempt {}{} '{}'",
-                submission.attempt,
-                submission.price.map_or(String::new(), |price| format!(" --price {price}")),
-                json!(voucher)
-            ),
-            json!({ "outcome": "unknown", "error": why.to_string(), "submission": submission }),
-        )
-        .unknown(),
+        Outcome::Unknown { submission, why } => report_unknown(submission, why),
     }
+}
+
+/// Says how to ask again. The price is a part of the question.
+fn report_unknown(submission: Submission, why: impl Display) -> Report {
+    let Submission { voucher, attempt, price } = submission;
+    let price = price.map_or(String::new(), |price| format!(" --price {price}"));
+    Report::new(
+        format!(
+            "The outcome is unknown: {why:#}.\n\
+             The provider can find out with: accept --attempt {attempt}{price} '{}'",
+            json!(voucher)
+        ),
+        json!({ "outcome": "unknown", "error": format!("{why:#}"), "submission": submission }),
+    )
+    .unknown()
 }

@@ -7,13 +7,12 @@ use futures_util::future::join_all;
 use meterline_client::{Client, Earnings, Error, Inclusion, Provider, keyfile};
 use meterline_keeper::{Keeper, Policy};
 use meterline_protocol::{
-    AccountId, Amount, AttemptId, Attestation, Height, HubId, ProviderId, PublicKey, Submission,
-    Voucher,
+    AccountId, Amount, Attestation, Height, HubId, ProviderId, PublicKey,
     ledger::{Action, provider_key_message},
 };
 use serde_json::json;
 
-use super::{KeyFile, ProviderFiles, positive, report_outcome};
+use super::{KeyFile, ProviderFiles, positive};
 use crate::{
     process,
     report::{Report, units},
@@ -91,39 +90,6 @@ impl ForgetStore {
             format!("The next store to take a payment will count for provider {}.", provider.id()),
             json!({ "provider": provider.id() }),
         ))
-    }
-}
-
-#[derive(clap::Args)]
-pub struct Accept {
-    /// As `pay` prints it
-    #[arg(value_parser = |text: &str| serde_json::from_str::<Voucher>(text).map_err(|error| {
-        format!("give the JSON that `pay` prints, in single quotes ({error})")
-    }))]
-    voucher: Voucher,
-    /// Take it only as a step of exactly this much
-    #[arg(long, value_parser = positive)]
-    price: Option<Amount>,
-    /// Repeat the attempt whose outcome was unknown
-    #[arg(long)]
-    attempt: Option<AttemptId>,
-    /// The most to have taken at one hub beyond what its newest root pays [default: ten minutes'
-    /// takings there, and at least 1000000000]
-    #[arg(long, value_parser = positive)]
-    cap: Option<Amount>,
-    #[command(flatten)]
-    files: ProviderFiles,
-}
-
-impl Accept {
-    pub async fn run(self, client: &Client) -> Result<Report> {
-        let Self { voucher, price, attempt, cap, files } = self;
-        let keeper = files.open(client, Policy { cap, ..Policy::default() }).await?;
-        let outcome = match attempt {
-            Some(attempt) => keeper.submit(Submission { voucher, attempt, price }).await?,
-            None => keeper.accept(voucher, price).await?,
-        };
-        Ok(report_outcome(voucher, outcome))
     }
 }
 

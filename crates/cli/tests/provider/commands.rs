@@ -3,7 +3,7 @@
 use meterline_client::Outcome;
 use meterline_cluster::Group;
 use meterline_keeper::{Error, Keeper, Policy, Sharing};
-use meterline_protocol::{Amount, ledger::Terms};
+use meterline_protocol::{Amount, Submission, ledger::Terms};
 use serde_json::json;
 
 use crate::shop::{HUB, Shop, until, unused_address};
@@ -153,4 +153,30 @@ async fn the_retry_that_accept_suggests_keeps_its_price() {
     shop.fleet.client().settled(HUB).await.unwrap();
     let (code, said) = shop.try_run(&retry).await;
     assert_eq!(code, 1, "a step of 1 does not pay a price of 100: {said}");
+}
+
+/// Runs `accept` as a retry of `submission`.
+async fn retry(shop: &Shop, submission: Submission, options: &str) -> (i32, String) {
+    let Submission { voucher, attempt, price } = submission;
+    let (voucher, price) = (json!(voucher), price.unwrap());
+    shop.try_run(&format!("accept {voucher} --attempt {attempt} --price {price}{options}")).await
+}
+
+#[tokio::test]
+async fn a_retry_at_a_frozen_hub_is_decided_by_its_root_and_no_error_is_a_refusal() {
+    let shop = Shop::start(Terms::default()).await;
+    shop.pay(&shop.keeper(Policy::default()), 0, 1).await;
+    let provider = shop.provider();
+    let [lost, unsent] = [1, 2].map(|it| provider.attempt(shop.sign(it, 90), Some(Amount(90))));
+    assert!(matches!(provider.submit(lost).await, Outcome::Paid(_)));
+    shop.fleet.client().settled(HUB).await.unwrap();
+    shop.freeze().await;
+    for (submission, options, expected, words) in [
+        (lost, " --receipts other", 3, "the ledger names"),
+        (lost, "", 0, "paid 90"),
+        (unsent, "", 1, "never paid"),
+    ] {
+        let (code, said) = retry(&shop, submission, options).await;
+        assert!(code == expected && said.contains(words), "{code}: {said}");
+    }
 }

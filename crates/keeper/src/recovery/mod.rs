@@ -82,8 +82,8 @@ impl Keeper {
         self.hubs.recovery.waiting.lock().len()
     }
 
-    /// Decides a submission whose outcome was unknown, and whose hub is now frozen or calls it
-    /// `Superseded`. Returns how much the caller owes its payer, as work or as credit: what the
+    /// Decides a submission whose outcome is [inconclusive](meterline_client::Error::Inconclusive).
+    /// Returns how much the caller owes its payer, as work or as credit: what the
     /// provider is paid for that step, and no instance has taken. Asking again gets the same answer.
     ///
     /// The voucher's signature must have been checked, and the submission must not be sent again.

@@ -142,6 +142,11 @@ impl Store {
         self.wait(None, true).await.map(drop)
     }
 
+    /// Fails if the store has failed.
+    pub fn check(&self) -> Result<(), Error> {
+        self.shared.failure.borrow().clone().map_or(Ok(()), Err)
+    }
+
     /// Resolves if the store fails. Nothing is saved after that.
     pub async fn failed(&self) -> Error {
         let mut failure = self.shared.failure.subscribe();
@@ -220,9 +225,7 @@ impl Store {
         &self,
         work: impl FnOnce(&Shared) -> db::Result<T> + Send + 'static,
     ) -> Result<T, Error> {
-        if let Some(failure) = self.shared.failure.borrow().clone() {
-            return Err(failure);
-        }
+        self.check()?;
         let shared = self.shared.clone();
         let task = tokio::task::spawn_blocking(move || work(&shared).map_err(|it| shared.fail(it)));
         task.await.unwrap_or_else(|ended| Err(self.shared.fail(Fault::Other(ended.to_string()))))

@@ -1,0 +1,104 @@
+//! `meterline accept`: takes one payment through the provider's store.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use meterline_client::{Client, Error as ClientError, Outcome, Reason};
+use meterline_keeper::{Error, Keeper, Policy};
+use meterline_protocol::{Amount, AttemptId, Refusal, Submission, Voucher};
+use serde_json::json;
+use tokio::time::timeout;
+
+use super::{ProviderFiles, positive, report_outcome, report_unknown};
+use crate::report::{Report, units};
+
+/// A recovery waits for a root, and then for a round. This is long enough for both.
+const RECOVERY_TIMEOUT: Duration = Duration::from_secs(90);
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// As `pay` prints it
+    #[arg(value_parser = |text: &str| serde_json::from_str::<Voucher>(text).map_err(|error| {
+        format!("give the JSON that `pay` prints, in single quotes ({error})")
+    }))]
+    voucher: Voucher,
+    /// Take it only as a step of exactly this much
+    #[arg(long, value_parser = positive)]
+    price: Option<Amount>,
+    /// Repeat the attempt whose outcome was unknown
+    #[arg(long)]
+    attempt: Option<AttemptId>,
+    /// The most to have taken at one hub beyond what its newest root pays [default: ten minutes'
+    /// takings there, and at least 1000000000]
+    #[arg(long, value_parser = positive)]
+    cap: Option<Amount>,
+    #[command(flatten)]
+    files: ProviderFiles,
+}
+
+impl Args {
+    pub async fn run(self, client: &Client) -> Result<Report> {
+        let Self { voucher, price, attempt, cap, files } = self;
+        let keeper = files.open(client, Policy { cap, ..Policy::default() }).await;
+        if let Some(attempt) = attempt {
+            // The earlier try may have been charged, so no error is a failure.
+            let submission = Submission { voucher, attempt, price };
+            let retry = async {
+                let keeper = keeper?;
+                conclude(&keeper, voucher, keeper.submit(submission).await?).await
+            };
+            return Ok(retry.await.unwrap_or_else(|why| report_unknown(submission, why)));
+        }
+        let keeper = keeper?;
+        let submission = keeper.provider().attempt(voucher, price);
+        let concluded = match keeper.submit_new(submission).await {
+            Err(why @ Error::Unsaved { .. }) => Err(why.into()),
+            outcome => conclude(&keeper, voucher, outcome?).await,
+        };
+        Ok(concluded.unwrap_or_else(|why| report_unknown(submission, why)))
+    }
+}
+
+/// Reports an outcome. If the hub can no longer tell, it finds out from the hub's root.
+async fn conclude(keeper: &Keeper, voucher: Voucher, outcome: Outcome) -> Result<Report> {
+    let Outcome::Unknown { submission, why: ClientError::Inconclusive { .. } } = outcome else {
+        return Ok(report_outcome(voucher, outcome));
+    };
+    let ledger = keeper.provider().client().ledger();
+    let refusal = match ledger.account(voucher.account).await? {
+        None => Refusal::UnknownAccount,
+        Some(account) if !voucher.is_signed_by(&account.signer, ledger.id()) => {
+            Refusal::BadSignature
+        }
+        Some(_) if voucher.provider != keeper.provider().id() => {
+            let reason = Reason::NotOurs { ours: keeper.provider().id() };
+            return Ok(report_outcome(voucher, Outcome::Refused(reason)));
+        }
+        Some(_) => {
+            eprintln!("The hub can no longer tell. Finding out from its root...");
+            let owed = timeout(RECOVERY_TIMEOUT, keeper.recover(&submission)).await.ok().context(
+                "it waits for the hub's next root, a validator, another instance, or `exit`",
+            )?;
+            return Ok(report_recovery(submission, owed?));
+        }
+    };
+    Ok(report_outcome(voucher, Outcome::Refused(Reason::Hub(refusal))))
+}
+
+fn report_recovery(Submission { voucher, price, .. }: Submission, owed: Amount) -> Report {
+    let (account, amount) = (voucher.account, units(owed));
+    let json = |outcome| json!({ "outcome": outcome, "voucher": voucher, "owed": owed });
+    if owed == Amount::ZERO {
+        let text = "Refused: this step was never paid, or it has bought work already.";
+        let mut json = json("refused");
+        (json["reason"], json["error"]) = (json!("nothing_owed"), json!(text));
+        Report::new(text, json).failed()
+    } else if price.is_some_and(|price| owed < price) {
+        let text = format!("Account {account} paid only {amount} of the price, and is owed that.");
+        Report::new(text, json("short")).failed()
+    } else {
+        let text =
+            format!("Account {account} paid {amount}. There is no receipt, but a root shows it.");
+        Report::new(text, json("recovered"))
+    }
+}
