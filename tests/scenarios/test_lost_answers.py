@@ -81,7 +81,6 @@ def test_a_lost_answer_at_a_dead_hub_is_decided_soon_after_the_freeze(fleet, tri
     assert paid == received, f"the payer paid {paid}, and has work or credit for {received} after up to 100 s"
 
 
-@pytest.mark.xfail(reason="known bug: journal/bug-l7-lost-member-folder.md")
 def test_the_loss_of_a_members_folder_does_not_drop_the_holders_lost_answers(fleet, trigger):
     """Trigger: a member's folder is lost, and docs/claiming.md is followed. Else the member is restarted."""
     fleet.launch()
@@ -108,7 +107,6 @@ def test_the_loss_of_a_members_folder_does_not_drop_the_holders_lost_answers(fle
     assert paid == received, f"the payer paid {paid} at the holder, and has work or credit for {received}"
 
 
-@pytest.mark.xfail(reason="known bug: journal/bug-l6-counted-twice.md")
 def test_a_step_that_is_open_during_forget_store_is_counted_once(fleet, trigger):
     """Trigger: `forget-store` is run while one answer is lost. That one becomes credit. A later one is lost too."""
     fleet.launch()

@@ -31,6 +31,10 @@ pub struct Takings {
     pub checked: Amount,
     /// The part of the total that was taken in each epoch after that root.
     pub by_epoch: BTreeMap<Epoch, Amount>,
+    /// The root at which the count began, and the part of the total that was taken afterwards on
+    /// repeated receipts of that epoch or earlier. The count's base holds those steps as well.
+    pub began: Option<Epoch>,
+    pub late: Amount,
     /// Room that it may not use. For the holder of a count, that is the members' allowances. For a
     /// member, it is what it has given back.
     pub set_aside: Amount,
@@ -57,6 +61,12 @@ impl Takings {
             *self.by_epoch.entry(epoch).or_default() += step;
         }
         fits
+    }
+
+    pub fn note_beginning(&mut self, began: Option<Epoch>) {
+        if self.began != began {
+            (self.began, self.late) = (began, Amount::ZERO);
+        }
     }
 
     /// The part of the total that the root of `epoch` must hold.
@@ -172,6 +182,13 @@ pub struct Count {
     previous: Option<Earnings>,
     /// What the provider had earned before this count began. It is set by the first root read.
     base: Option<Amount>,
+    /// The epoch of that root.
+    began: Option<Epoch>,
+    /// If this count follows another in the same store, the part of the base that the old one can
+    /// account for. The rest may be steps whose answers were lost.
+    explained: Option<Amount>,
+    /// The prices of the attempts that each instance had open when it began to count here.
+    undecided: Amount,
     /// The root that set the base, if the base had to assume that it held our receipts. That
     /// happens only to a former member that starts a count of its own.
     assumed: Option<Epoch>,
@@ -217,6 +234,7 @@ pub struct Grant {
     pub set_aside: Amount,
     /// The holder's [`Takings::fence`], which matters to a member that was away when it was raised.
     pub fence: Option<Epoch>,
+    pub began: Option<Epoch>,
 }
 
 impl Count {
@@ -227,6 +245,7 @@ impl Count {
         if let (None, Some(root)) = (self.base, self.newest) {
             let due = self.due(root.epoch, own);
             self.base = Some(root.earned.saturating_sub(due));
+            self.began = Some(root.epoch);
             self.assumed = (due > Amount::ZERO).then_some(root.epoch);
         }
     }
@@ -234,6 +253,27 @@ impl Count {
     /// Forgets all but the earnings. The next root read starts the count afresh.
     pub fn restart(&mut self) {
         *self = Self { newest: self.newest, ..Self::default() };
+    }
+
+    /// The count that follows this one when its store is named anew. `undecided` is what the store's
+    /// open attempts come to.
+    pub fn successor(&self, undecided: Amount) -> Self {
+        let by_members = self.taken(&Takings::default());
+        let explained = self.base.map(|base| base + by_members).or(self.explained);
+        Self { explained, undecided, ..Self::default() }
+    }
+
+    /// Whether an instance must say what its open attempts come to, before it joins.
+    pub fn asks_for_undecided(&self, instance: u64) -> bool {
+        self.explained.is_some() && !self.members.contains_key(&instance)
+    }
+
+    pub fn note_undecided(&mut self, amount: Amount) {
+        self.undecided = self.undecided.saturating_add(amount);
+    }
+
+    pub fn began(&self) -> Option<Epoch> {
+        self.began
     }
 
     /// Samples the takings for the default cap, and forgets the samples that no longer bear on it.
@@ -312,6 +352,7 @@ impl Count {
             total,
             set_aside,
             fence: own.fence,
+            began: self.began,
         }
     }
 
@@ -336,23 +377,29 @@ impl Count {
         self.members.get(&instance).map_or(Amount::ZERO, |member| member.before)
     }
 
-    /// What the provider had earned before this count began, unless no root has been read yet.
-    pub fn base(&self) -> Option<Amount> {
-        self.base
+    /// The part of all earnings that is for this count's payments, unless no root has been read yet.
+    ///
+    /// That includes the payments that were under way when it began, although its base holds them.
+    /// The cap makes no such allowance, because a dishonest hub could have it by backdating.
+    pub fn earned_for(&self, earned: Amount, own: &Takings) -> Option<Amount> {
+        let base = self.base?;
+        let all = self.members.values().map(|member| &member.takings).chain([own]);
+        let late = sum(all.filter(|it| it.began == self.began).map(|it| it.late));
+        let unexplained = self.explained.map_or(Amount::ZERO, |it| base.saturating_sub(it));
+        let under_way = late.max(self.undecided.min(unexplained));
+        Some(earned.saturating_sub(base.saturating_sub(under_way)))
     }
 
     /// By how much a root falls short of what all instances took up to its epoch.
     pub fn shortfall(&self, root: Earnings, own: &Takings) -> Amount {
-        self.due(root.epoch, own).saturating_sub(self.since_base(root.earned))
+        let earned = self.earned_for(root.earned, own).unwrap_or(root.earned);
+        self.due(root.epoch, own).saturating_sub(earned)
     }
 
     /// What all instances have taken beyond a frozen root's earnings and the presented receipts.
     pub fn unpaid(&self, earned: Amount, presented: Amount, own: &Takings) -> Amount {
-        self.taken(own).saturating_sub(self.since_base(earned)).saturating_sub(presented)
-    }
-
-    fn since_base(&self, earned: Amount) -> Amount {
-        earned.saturating_sub(self.base.unwrap_or_default())
+        let earned = self.earned_for(earned, own).unwrap_or(earned);
+        self.taken(own).saturating_sub(earned).saturating_sub(presented)
     }
 
     fn taken(&self, own: &Takings) -> Amount {
@@ -376,8 +423,8 @@ impl Count {
     fn check(&self, own: &Takings) -> RootCheck {
         // Members report a moment late. With the root before the newest, all reports are in.
         let root = if self.members.is_empty() { self.newest } else { self.previous };
-        let (Some(root), Some(_)) = (root, self.base) else { return RootCheck::Unknown };
-        let is_short = self.shortfall(root, own) > Amount::ZERO;
+        let (Some(root), Some(base)) = (root, self.base) else { return RootCheck::Unknown };
+        let is_short = root.earned.saturating_sub(base) < self.due(root.epoch, own);
         if is_short || self.assumed == Some(root.epoch) {
             RootCheck::Suspect(root.epoch)
         } else {

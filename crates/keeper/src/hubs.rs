@@ -177,8 +177,14 @@ impl Hubs {
         Ok(step <= standing.unused())
     }
 
-    /// Answers a member of the count that this store holds.
-    pub async fn grant(&self, id: HubId, report: Report) -> Result<Grant, Error> {
+    /// Answers a member of the count that this store holds. It returns `None` if it must first be
+    /// told `undecided`, which is what the member's open attempts come to.
+    pub async fn grant(
+        &self,
+        id: HubId,
+        report: Report,
+        undecided: Option<Amount>,
+    ) -> Result<Option<Grant>, Error> {
         let hub = self.get(id).await?;
         let rooted = {
             let mut standing = hub.standing.lock();
@@ -190,7 +196,11 @@ impl Hubs {
         };
         let cap = self.cap;
         let grant = move |view: &mut HubView| {
-            view.record.count.grant(&report, &mut view.takings, cap, rooted)
+            let count = &mut view.record.count;
+            if count.asks_for_undecided(report.instance) {
+                count.note_undecided(undecided?);
+            }
+            Some(count.grant(&report, &mut view.takings, cap, rooted))
         };
         let grant = self.store.update_hub(id, grant).await?;
         self.store.synced().await?;
@@ -346,6 +356,7 @@ impl Hubs {
             }
             let mut allowance = Allowance::default();
             if !record.is_member {
+                takings.note_beginning(record.count.began());
                 record.count.note_time(now_ms, takings);
                 allowance = record.count.allowance(takings, cap);
             }

@@ -2,11 +2,11 @@
 
 use std::sync::atomic::Ordering::SeqCst;
 
-use meterline_protocol::Amount;
+use meterline_protocol::{Amount, HubId};
 
 use crate::{
     Error,
-    exposure::{Allowance, Report},
+    exposure::{Allowance, Grant, Report},
     hubs::{Hub, Hubs, Role},
     share::Holder,
     standing::Standing,
@@ -29,7 +29,7 @@ impl Hubs {
             let takings = self.store.update_hub(hub.id, give_back).await?;
             self.store.synced().await?;
             let instance = self.store.instance();
-            holder.report(hub.id, &Report { instance, takings, need: None }).await?;
+            self.report(holder, hub.id, &Report { instance, takings, need: None }).await?;
         }
         let tally = self.store.tally(None, self.recovery.unanswered_ids()).await?;
         holder.leave(self.store.instance(), tally).await
@@ -66,7 +66,7 @@ impl Hubs {
         self.store.synced().await?;
         let takings = view.takings.clone();
         let report = Report { instance: self.store.instance(), takings, need: Some(need) };
-        let grant = holder.report(hub.id, &report).await.inspect_err(|_| {
+        let grant = self.report(holder, hub.id, &report).await.inspect_err(|_| {
             // The holder's figures grow old, but the watcher must still see our own receipts.
             let mut standing = hub.standing.lock();
             standing.allowance.spare = Amount::ZERO;
@@ -78,8 +78,20 @@ impl Hubs {
             view.takings.total = view.takings.total.max(grant.total);
             view.takings.set_aside = view.takings.set_aside.max(grant.set_aside);
             view.takings.fence = view.takings.fence.max(grant.fence);
+            view.takings.note_beginning(grant.began);
         };
         self.store.update_hub(hub.id, catch_up).await?;
         Ok((view, grant.allowance))
+    }
+
+    /// Sends a report. A count that is new to us may first ask about our open attempts.
+    async fn report(&self, holder: &Holder, hub: HubId, report: &Report) -> Result<Grant, Error> {
+        let mut undecided = None;
+        loop {
+            if let Some(grant) = holder.report(hub, report, undecided).await? {
+                return Ok(grant);
+            }
+            undecided = Some(self.store.accounts().await?.undecided(hub));
+        }
     }
 }

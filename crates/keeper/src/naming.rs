@@ -17,7 +17,6 @@ use meterline_protocol::{
 
 use crate::{
     Error, Keeper, Policy,
-    exposure::Count,
     hubs::{Hubs, Role},
     open_store,
     store::{HubView, Store},
@@ -130,12 +129,15 @@ impl Hubs {
 
     /// Another store may have taken payments since this one last counted.
     async fn start_new_count(&self) -> Result<(), Error> {
+        let accounts = self.store.accounts().await?;
         for id in self.store.takings().await?.into_keys() {
+            let undecided = accounts.undecided(id);
             let hub = self.look_up(id).await?;
             let _turn = hub.counting.lock().await;
-            let restart = |view: &mut HubView| {
+            let restart = move |view: &mut HubView| {
                 view.record.is_member = false;
-                view.record.count = Count::default();
+                view.record.count = view.record.count.successor(undecided);
+                view.takings.note_beginning(None);
                 view.takings.set_aside = Amount::ZERO;
             };
             self.store.update_hub(id, restart).await?;

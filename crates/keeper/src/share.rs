@@ -7,7 +7,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use meterline_host::{Incoming, Listener, Net, Stream, Tls, frame};
-use meterline_protocol::{HubId, PublicKey, SecretKey};
+use meterline_protocol::{Amount, HubId, PublicKey, SecretKey};
 use parking_lot::Mutex;
 use tokio::{task::JoinSet, time::timeout};
 
@@ -32,8 +32,8 @@ type Failure = Box<dyn std::error::Error + Send + Sync>;
 /// Every request can safely be sent twice.
 #[derive(BorshSerialize, BorshDeserialize)]
 enum Request {
-    /// It is answered with a [`Grant`].
-    Report(HubId, Report),
+    /// It is answered as [`Hubs::grant`] says.
+    Report(HubId, Report, Option<Amount>),
     /// It is answered with [`News`].
     Poll(Poll),
     Leave {
@@ -69,8 +69,13 @@ impl Holder {
         self.trouble.lock().clone()
     }
 
-    pub async fn report(&self, hub: HubId, report: &Report) -> Result<Grant, Error> {
-        self.call(Some(hub), &Request::Report(hub, report.clone()), TIMEOUT).await
+    pub async fn report(
+        &self,
+        hub: HubId,
+        report: &Report,
+        undecided: Option<Amount>,
+    ) -> Result<Option<Grant>, Error> {
+        self.call(Some(hub), &Request::Report(hub, report.clone(), undecided), TIMEOUT).await
     }
 
     pub async fn poll(&self, poll: Poll) -> Result<News, Error> {
@@ -152,8 +157,8 @@ async fn answer(
     let mut reader = frame::Reader::new(MAX_FRAME);
     loop {
         match timeout(IDLE_TIMEOUT, reader.next(&mut stream)).await?? {
-            Request::Report(hub, report) => {
-                reply(&mut stream, hubs.grant(hub, report).await).await?
+            Request::Report(hub, report, undecided) => {
+                reply(&mut stream, hubs.grant(hub, report, undecided).await).await?
             }
             Request::Poll(poll) => reply(&mut stream, Ok(hubs.recovery.answer(poll))).await?,
             Request::Leave { instance, tally } => {

@@ -2,6 +2,7 @@
 
 mod cap;
 mod commands;
+mod lost_answers;
 mod order;
 mod outages;
 mod shop;

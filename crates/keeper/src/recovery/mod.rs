@@ -169,7 +169,14 @@ impl Hubs {
         let instance = self.store.instance();
         let poll = Poll { instance, unanswered: self.recovery.unanswered(), tally };
         let news = match &self.role {
-            Role::Member(holder) => holder.poll(poll).await?,
+            Role::Member(holder) => {
+                // The holder may have begun a new count, which we join by reporting.
+                for hub in self.all() {
+                    let is_asking = poll.unanswered.iter().any(|it| it.account.hub == hub.id);
+                    hub.standing.lock().is_wanted |= is_asking;
+                }
+                holder.poll(poll).await?
+            }
             Role::AsBefore | Role::Holder => self.recovery.answer(poll),
         };
         self.recovery.announce(news.decided);

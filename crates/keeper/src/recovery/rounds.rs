@@ -20,7 +20,7 @@ use super::{
     News, Poll, Question,
     rules::{Facts, Frozen, Round, Tally, Unanswered},
 };
-use crate::{Error, exposure::Earnings, hubs::Hubs, store::HubView, watch::outlast};
+use crate::{Error, exposure::Earnings, hubs::Hubs, watch::outlast};
 
 /// An instance that has not polled for this long is away, and no round begins that needs it.
 const AWAY_AFTER: Duration = Duration::from_secs(10);
@@ -55,6 +55,12 @@ impl Desk {
         self.polls.insert(instance, (unanswered, Instant::now()));
         let question = self.question.clone().filter(|_| !self.tallies.contains_key(&instance));
         News { decided, question }
+    }
+
+    /// The instances that have unanswered payments at a hub.
+    fn askers(&self, hub: HubId) -> Vec<u64> {
+        let asks = |payments: &[Unanswered]| payments.iter().any(|it| it.account.hub == hub);
+        Vec::from_iter(self.polls.iter().filter(|(_, (it, _))| asks(it)).map(|(&id, _)| id))
     }
 
     /// The payments that still need a decision, by hub. It forgets what nobody asks about.
@@ -144,12 +150,13 @@ impl Hubs {
     async fn prepare(&self, hub: HubId, payments: Vec<Unanswered>) -> Result<Option<Case>, Error> {
         // A count needs a first root before it has a surplus.
         self.get(hub).await?;
-        let running = |view: &mut HubView| {
-            let count = &view.record.count;
-            Vec::from_iter(count.members().filter(|&member| !count.has_left(member)))
-        };
-        let mut instances = self.store.update_hub(hub, running).await?;
-        instances.push(self.store.instance());
+        let count = self.store.view(hub).await?.unwrap_or_default().record.count;
+        let all = Vec::from_iter(count.members().chain([self.store.instance()]));
+        // A member of an earlier count must join this one first, or its tally would be left out.
+        if !self.recovery.desk.lock().askers(hub).iter().all(|asker| all.contains(asker)) {
+            return Ok(None);
+        }
+        let instances = Vec::from_iter(all.into_iter().filter(|&it| !count.has_left(it)));
         let is_away = |instance: &&u64| !self.recovery.desk.lock().polls.contains_key(instance);
         if let Some(instance) = instances.iter().find(is_away) {
             let count = payments.len();

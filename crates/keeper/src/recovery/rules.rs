@@ -151,7 +151,7 @@ impl Round<'_> {
     ) -> Vec<([u8; 8], Amount)> {
         let Recoveries { given, left } = recoveries;
         let Some(tallies) = self.all_tallies(left) else { return Vec::new() };
-        let Some(mut surplus) = self.surplus(&tallies) else { return Vec::new() };
+        let Some(mut surplus) = self.surplus(&tallies, own) else { return Vec::new() };
         let presented = self.facts.freeze.map_or(Amount::ZERO, |freeze| freeze.presented);
         let mut given_by_pair = BTreeMap::<AccountIndex, Amount>::new();
         for &(account, amount) in given.values() {
@@ -218,8 +218,8 @@ impl Round<'_> {
         Some(if paid < payment.total { Amount::ZERO } else { paid.saturating_sub(all.taken) })
     }
 
-    fn surplus(&self, tallies: &[(u64, &HubTally)]) -> Option<Amount> {
-        let earned = self.facts.root.earned.saturating_sub(self.count.base()?);
+    fn surplus(&self, tallies: &[(u64, &HubTally)], own: &Takings) -> Option<Amount> {
+        let earned = self.count.earned_for(self.facts.root.earned, own)?;
         let taken = |part: &dyn Fn(&Takings) -> Amount| {
             let since_joining = |&(instance, tally): &(u64, &HubTally)| {
                 part(&tally.takings).saturating_sub(self.count.taken_before_joining(instance))

@@ -19,7 +19,7 @@ use super::{
     run::{Payment, Run},
 };
 use crate::{
-    exposure::HubRecord,
+    exposure::{HubRecord, sum},
     recovery::PairTakings,
     sales::{Day, Sales},
 };
@@ -242,6 +242,12 @@ impl Replay {
 }
 
 impl Accounts {
+    /// What the open attempts at a hub come to.
+    pub(crate) fn undecided(&self, hub: HubId) -> Amount {
+        let open = self.attempts.values().map(|attempt| attempt.submission);
+        sum(open.filter(|it| it.voucher.account.hub == hub).filter_map(|it| it.price))
+    }
+
     fn close(&mut self, attempt: AttemptId) -> Option<Attempt> {
         self.attempts.remove(&attempt.0)
     }

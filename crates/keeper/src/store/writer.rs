@@ -201,6 +201,9 @@ fn decide(
             }
         }
     };
+    if deposit.purpose != Purpose::Work && Some(said.epoch) <= takings.began {
+        takings.late += takings.total - total_before;
+    }
     let verdict = Verdict { is_taken, is_fenced: is_fenced && !is_taken, used: takings.used() };
     Ok((verdict, takings.total > total_before))
 }

@@ -1,0 +1,90 @@
+//! A payment that was charged comes to work or to credit, once.
+
+use std::time::Duration;
+
+use meterline_client::Outcome;
+use meterline_keeper::{
+    Keeper, Policy, Sharing,
+    store::{Attempt, Change},
+};
+use meterline_protocol::{Amount, Submission, ledger::Terms};
+use tokio::time::timeout;
+
+use crate::shop::{HUB, Shop, unused_address};
+
+/// Only a hang takes this long. Rounds of recovery are at most 30 s apart.
+const EVER: Duration = Duration::from_secs(100);
+
+/// Writes down an attempt at a payer's first step, of 1, as a gateway does.
+async fn begin(shop: &Shop, keeper: &Keeper, payer: u32) -> Submission {
+    let submission = keeper.provider().attempt(shop.sign(payer, 1), Some(Amount(1)));
+    assert_eq!(keeper.objection(&submission).await.unwrap(), None);
+    let signer = shop.payers[payer as usize].public();
+    keeper.store().append(Change::Signer(submission.voucher.account, signer));
+    keeper.store().append(Change::Attempted(Attempt { submission, signer: None }));
+    keeper.store().synced().await.unwrap();
+    submission
+}
+
+/// The hub accepts that step, and `keeper` never hears of it.
+async fn lose_an_answer(shop: &Shop, keeper: &Keeper, payer: u32) -> Submission {
+    let submission = begin(shop, keeper, payer).await;
+    assert!(matches!(keeper.provider().submit(submission).await, Outcome::Paid(_)));
+    submission
+}
+
+/// Returns what a submission is owed, and closes its attempt as a gateway does.
+async fn recover(keeper: &Keeper, submission: Submission) -> u64 {
+    let owed = timeout(EVER, keeper.recover(&submission)).await.expect("no decision").unwrap();
+    keeper.store().append(Change::Recovered(submission.attempt, owed));
+    owed.0
+}
+
+/// The instances of one count. Each name is a store.
+struct Instances<'a>(&'a Shop, String);
+
+impl Instances<'_> {
+    async fn hold(&self, name: &str) -> Keeper {
+        self.0.instance(name, Policy::default(), Sharing::Hold(self.1.clone()), &self.0.key).await
+    }
+
+    async fn join(&self, name: &str) -> Keeper {
+        self.0.instance(name, Policy::default(), Sharing::Join(self.1.clone()), &self.0.key).await
+    }
+}
+
+#[tokio::test]
+async fn a_step_that_was_under_way_when_the_count_began_is_counted_once() {
+    let shop = Shop::start(Terms::default()).await;
+    let older = shop.provider().attempt(shop.sign(0, 1), Some(Amount(1)));
+    assert!(matches!(shop.provider().submit(older).await, Outcome::Paid(_)));
+    shop.fleet.client().settled(HUB).await.unwrap();
+
+    let keeper = shop.keeper(Policy::default());
+    assert!(matches!(keeper.submit(older).await, Ok(Outcome::Paid(_))));
+    assert_eq!(keeper.statement().await.unwrap()[0].trouble, None);
+    let lost = lose_an_answer(&shop, &keeper, 1).await;
+    assert_eq!(recover(&keeper, lost).await, 1);
+}
+
+#[tokio::test]
+async fn the_loss_of_one_members_store_drops_no_lost_answer_of_another_instance() {
+    let shop = Shop::start(Terms::default()).await;
+    let old = Instances(&shop, unused_address());
+    let (holder, member, doomed) = (old.hold("a").await, old.join("b").await, old.join("c").await);
+    shop.pay(&doomed, 2, 1).await;
+    doomed.leave().await.unwrap();
+    let at_holder = lose_an_answer(&shop, &holder, 0).await;
+    let at_member = lose_an_answer(&shop, &member, 1).await;
+    // This one repeats the voucher that the lost store has served.
+    let replay = begin(&shop, &holder, 2).await;
+    drop((holder, member, doomed));
+    shop.run("forget-store").await;
+
+    let new = Instances(&shop, unused_address());
+    let (holder, member) = (new.hold("a").await, new.join("b").await);
+    assert_eq!(member.objection(&at_member).await.unwrap(), None);
+    assert_eq!(tokio::join!(recover(&holder, at_holder), recover(&member, at_member)), (1, 1));
+    assert_eq!(recover(&holder, replay).await, 0);
+    assert_eq!(holder.statement().await.unwrap()[0].trouble, None);
+}
