@@ -31,7 +31,6 @@ def lose_an_answer(fleet, proxy, gate, origin=None):
     fleet.claim()
 
 
-@pytest.mark.xfail(reason="known bug: journal/bug-c13-stopped-member.md")
 def test_a_lost_answer_does_not_wait_for_a_member_that_was_stopped(fleet, trigger):
     """Trigger: the payer retries at the member, which is then stopped in order. The hub's answers are lost."""
     fleet.launch()

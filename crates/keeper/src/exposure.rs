@@ -41,6 +41,9 @@ pub struct Takings {
     /// The steps up to this epoch may have been [recovered](crate::recovery) as credit. So no work is
     /// served on a new receipt for one of them.
     pub fence: Option<Epoch>,
+    /// The same holds for its open attempts up to this epoch. Recovery waits for those, unless their
+    /// store is a member that has left.
+    pub attempt_fence: Option<Epoch>,
 }
 
 impl Takings {
@@ -213,6 +216,8 @@ struct Member {
     limit: Amount,
     /// It has stopped, and has left its tally with the holder.
     has_left: bool,
+    /// Its [`Takings::attempt_fence`].
+    attempt_fence: Option<Epoch>,
 }
 
 /// A member's report to the holder of the count.
@@ -234,6 +239,7 @@ pub struct Grant {
     pub set_aside: Amount,
     /// The holder's [`Takings::fence`], which matters to a member that was away when it was raised.
     pub fence: Option<Epoch>,
+    pub attempt_fence: Option<Epoch>,
     pub began: Option<Epoch>,
 }
 
@@ -323,6 +329,7 @@ impl Count {
             before: report.takings.due(rooted),
             limit: Amount::ZERO,
             has_left: false,
+            attempt_fence: None,
         });
         member.has_left &= report.need.is_none();
         member.hear(&report.takings);
@@ -345,13 +352,14 @@ impl Count {
         own.set_aside = others + member.held();
 
         let Takings { total, set_aside, .. } = member.takings;
-        let limit = member.limit;
+        let Member { limit, attempt_fence, .. } = member;
         self.members.insert(report.instance, member);
         Grant {
             allowance: Allowance { limit, spare, ..self.allowance(own, cap) },
             total,
             set_aside,
             fence: own.fence,
+            attempt_fence,
             began: self.began,
         }
     }
@@ -369,6 +377,14 @@ impl Count {
     pub fn note_leaving(&mut self, instance: u64) {
         if let Some(member) = self.members.get_mut(&instance) {
             member.has_left = true;
+        }
+    }
+
+    /// Notes that the steps up to `epoch` may be given as credit without the members that have
+    /// left. Such a member has no allowance, so it hears of this before it can take a receipt.
+    pub fn fence_those_that_left(&mut self, epoch: Epoch) {
+        for member in self.members.values_mut().filter(|member| member.has_left) {
+            member.attempt_fence = member.attempt_fence.max(Some(epoch));
         }
     }
 

@@ -1,6 +1,6 @@
 //! A member's side of a shared count: it reports to the holder, and leaves when it stops.
 
-use std::sync::atomic::Ordering::SeqCst;
+use std::{collections::BTreeSet, sync::atomic::Ordering::SeqCst};
 
 use meterline_protocol::{Amount, HubId};
 
@@ -8,6 +8,7 @@ use crate::{
     Error,
     exposure::{Allowance, Grant, Report},
     hubs::{Hub, Hubs, Role},
+    recovery::PairTally,
     share::Holder,
     standing::Standing,
     store::HubView,
@@ -31,7 +32,9 @@ impl Hubs {
             let instance = self.store.instance();
             self.report(holder, hub.id, &Report { instance, takings, need: None }).await?;
         }
-        let tally = self.store.tally(None, self.recovery.unanswered_ids()).await?;
+        let mut tally = self.store.tally(None, BTreeSet::new()).await?;
+        // Nothing need wait for our open attempts, because the holder fences them.
+        tally.values_mut().flat_map(|hub| hub.pairs.values_mut()).for_each(PairTally::forget_open);
         holder.leave(self.store.instance(), tally).await
     }
 
@@ -78,6 +81,7 @@ impl Hubs {
             view.takings.total = view.takings.total.max(grant.total);
             view.takings.set_aside = view.takings.set_aside.max(grant.set_aside);
             view.takings.fence = view.takings.fence.max(grant.fence);
+            view.takings.attempt_fence = view.takings.attempt_fence.max(grant.attempt_fence);
             view.takings.note_beginning(grant.began);
         };
         self.store.update_hub(hub.id, catch_up).await?;

@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use meterline_client::Outcome;
 use meterline_keeper::{
-    Keeper, Policy, Sharing,
-    store::{Attempt, Change},
+    Error, Keeper, Policy, Sharing,
+    store::{Attempt, Change, Purpose},
 };
 use meterline_protocol::{Amount, Submission, ledger::Terms};
 use tokio::time::timeout;
@@ -87,4 +87,23 @@ async fn the_loss_of_one_members_store_drops_no_lost_answer_of_another_instance(
     assert_eq!(tokio::join!(recover(&holder, at_holder), recover(&member, at_member)), (1, 1));
     assert_eq!(recover(&holder, replay).await, 0);
     assert_eq!(holder.statement().await.unwrap()[0].trouble, None);
+}
+
+#[tokio::test]
+async fn nothing_waits_for_a_stopped_members_attempt_and_its_step_is_still_given_once() {
+    let shop = Shop::start(Terms::default()).await;
+    let instances = Instances(&shop, unused_address());
+    let (holder, member) = (instances.hold("a").await, instances.join("b").await);
+    // The payer tries one voucher at both instances, and neither hears an answer.
+    let original = lose_an_answer(&shop, &member, 0).await;
+    let copy = begin(&shop, &holder, 0).await;
+    member.leave().await.unwrap();
+    drop(member);
+    assert_eq!(recover(&holder, copy).await, 1);
+
+    let member = instances.join("b").await;
+    let Outcome::Paid(receipt) = member.provider().submit(original).await else { panic!() };
+    let kept = member.keep(original.voucher, &receipt, Purpose::Credit).await;
+    assert!(matches!(kept, Err(Error::Fenced)), "{kept:?}");
+    assert_eq!(recover(&member, original).await, 0);
 }

@@ -15,6 +15,7 @@
 //! A tally must not miss a receipt that comes later. A gateway's log lists its open attempts, and the
 //! decision waits for them. [`Keeper::accept`] logs no attempts, so each store first raises its
 //! [fence](crate::exposure::Takings::fence), after which such a late receipt must be recovered too.
+//! The open attempts of a member that has left are fenced likewise, so nothing waits for them.
 
 mod rounds;
 mod rules;
@@ -29,7 +30,7 @@ use meterline_protocol::{AccountId, Amount, Epoch, HubId, Submission, ledger::BL
 use parking_lot::Mutex;
 use tokio::{sync::watch, time::sleep};
 
-pub use self::rules::{HubTally, PairTakings, Recoveries, Tally};
+pub use self::rules::{HubTally, PairTakings, PairTally, Recoveries, Tally};
 use self::{rounds::Desk, rules::Unanswered};
 use crate::{
     Error, Keeper,

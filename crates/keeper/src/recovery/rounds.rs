@@ -275,6 +275,7 @@ impl Hubs {
             .update_recoveries(hub, move |view, recoveries| {
                 let count = &mut view.record.count;
                 count.note_root(facts.root, &view.takings);
+                count.fence_those_that_left(facts.last_epoch());
                 let limit = count.allowance(&view.takings, cap).limit;
                 let round = Round { facts: &facts, count, holder, tallies: &tallies, limit };
                 round.decide(&payments, &mut view.takings, recoveries)

@@ -53,6 +53,10 @@ impl PairTally {
         self.lowest_open = Some(self.lowest_open.map_or(total, |lowest| lowest.min(total)));
     }
 
+    pub fn forget_open(&mut self) {
+        self.lowest_open = None;
+    }
+
     /// Whether the takings are all that the store will ever take up to `ceiling`, and no more.
     fn is_complete(&self, ceiling: Amount) -> bool {
         self.takings.highest <= ceiling && self.lowest_open.is_none_or(|open| open > ceiling)

@@ -180,8 +180,11 @@ fn decide(
     let takings = takings_of(db, head, said.account.hub)?;
     let step = said.total.saturating_sub(said.previous);
     let total_before = takings.total;
-    // A credited receipt closes an open attempt, for which any recovery has waited.
-    let is_fenced = deposit.purpose != Purpose::Credit && Some(said.epoch) <= takings.fence;
+    let fence = match deposit.purpose {
+        Purpose::Credit => takings.attempt_fence,
+        _ => takings.fence,
+    };
+    let is_fenced = Some(said.epoch) <= fence;
     let epoch = said.epoch.max(deposit.rooted);
     let mut take = || !is_fenced && takings.try_add(epoch, step, deposit.limit);
     let is_taken = match deposit.purpose {
