@@ -8,7 +8,7 @@ use meterline_keeper::{
     store::{Attempt, Change, Purpose},
 };
 use meterline_protocol::{Amount, Submission, ledger::Terms};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use crate::shop::{HUB, Shop, unused_address};
 
@@ -106,4 +106,32 @@ async fn nothing_waits_for_a_stopped_members_attempt_and_its_step_is_still_given
     let kept = member.keep(original.voucher, &receipt, Purpose::Credit).await;
     assert!(matches!(kept, Err(Error::Fenced)), "{kept:?}");
     assert_eq!(recover(&member, original).await, 0);
+}
+
+#[tokio::test]
+async fn a_lost_answer_is_decided_while_its_payer_pays_on_and_the_log_is_compacted() {
+    let shop = Shop::start(Terms::default()).await;
+    let keeper = shop.keeper(Policy::default());
+    let lost = lose_an_answer(&shop, &keeper, 0).await;
+    let other = shop.sign(1, 1);
+    // Other payers' attempts fill the log, at up to 50,000 a second.
+    let keep_paying = async {
+        for total in 2.. {
+            shop.pay(&keeper, 0, total).await;
+            for _ in 0..5000 {
+                let submission = keeper.provider().attempt(other, Some(Amount(1)));
+                keeper.store().append(Change::Attempted(Attempt { submission, signer: None }));
+                keeper.store().append(Change::Refused(submission.attempt));
+            }
+            sleep(Duration::from_millis(100)).await;
+        }
+    };
+    let recovered = async {
+        sleep(Duration::from_secs(5)).await;
+        recover(&keeper, lost).await
+    };
+    tokio::select! {
+        owed = recovered => assert_eq!(owed, 1),
+        () = keep_paying => unreachable!(),
+    }
 }

@@ -7,11 +7,12 @@
 use std::ops::Range;
 
 use borsh::BorshSerialize;
+use meterline_host::{Os, System};
 use parking_lot::Mutex;
 use rusqlite::Connection;
 
 use super::{
-    db::{self, Head, Manifest, Result, Singleton, Table},
+    db::{self, CompactFrom, Head, Manifest, Result, Singleton, Table},
     state::{self, Loaded},
 };
 use crate::sales::Day;
@@ -20,6 +21,10 @@ use crate::sales::Day;
 const LOG_PER_SNAPSHOT: u64 = 8;
 /// A log shorter than this is not worth compacting.
 const MIN_LOG_BYTES: u64 = 4 << 20;
+/// How long [`postpone`] lasts. That is enough for a root, and for the next round of recovery.
+const POSTPONEMENT_MS: u64 = 120_000;
+/// A log that has grown by this much beyond its due is compacted all the same.
+const MAX_POSTPONED_BYTES: u64 = 1 << 30;
 /// These two keep each transaction to about a millisecond.
 const SEGMENT_BYTES: usize = 256 << 10;
 const RECORDS_PER_DELETE: u32 = 32;
@@ -27,7 +32,13 @@ const RECORDS_PER_DELETE: u32 = 32;
 pub fn is_due(db: &Connection) -> Result<bool> {
     let manifest = Manifest::load(db)?;
     let log_bytes = Head::load(db)?.log_bytes - manifest.log_bytes;
-    Ok(log_bytes > MIN_LOG_BYTES.max(LOG_PER_SNAPSHOT * manifest.snapshot_bytes))
+    let postponed = if Os.unix_ms() < CompactFrom::load(db)?.0 { MAX_POSTPONED_BYTES } else { 0 };
+    Ok(log_bytes > MIN_LOG_BYTES.max(LOG_PER_SNAPSHOT * manifest.snapshot_bytes) + postponed)
+}
+
+/// Keeps the snapshot as it is for a while, in every process that shares the file.
+pub fn postpone(db: &Connection) -> Result<()> {
+    CompactFrom(Os.unix_ms() + POSTPONEMENT_MS).save(db)
 }
 
 /// Compacts the log. The caller holds the mark's lock exclusively.

@@ -164,6 +164,14 @@ impl Singleton for DueSince {
     const ID: u64 = 3;
 }
 
+/// Compaction waits until this time, in milliseconds of Unix time.
+#[derive(Default, BorshSerialize, BorshDeserialize)]
+pub struct CompactFrom(pub u64);
+
+impl Singleton for CompactFrom {
+    const ID: u64 = 4;
+}
+
 /// Opens a connection that writes nothing when it closes, so a damaged file stays as it was found.
 pub fn connect(file: &Path) -> Result<Connection> {
     let db = Connection::open(file)?;
@@ -206,6 +214,7 @@ pub fn create(db: &mut Connection, owner: Owner) -> Result<()> {
     Head::default().save(&transaction)?;
     Manifest::default().save(&transaction)?;
     DueSince::default().save(&transaction)?;
+    CompactFrom::default().save(&transaction)?;
     Ok(transaction.commit()?)
 }
 
@@ -236,6 +245,7 @@ pub fn verify(db: &Connection) -> Result<Head> {
     let head = Head::load(db)?;
     let manifest = Manifest::load(db)?;
     DueSince::load(db)?;
+    CompactFrom::load(db)?;
     for hub in head.takings.keys() {
         get_bytes(db, Table::Hubs, hub.0.into())?;
         get_bytes(db, Table::Recoveries, hub.0.into())?;

@@ -6,7 +6,7 @@ use foldhash::HashMap;
 use meterline_protocol::{AccountId, Amount};
 
 use super::{
-    Store,
+    Store, compact,
     db::{self, Table},
     state,
 };
@@ -27,7 +27,7 @@ impl Store {
         unanswered: BTreeSet<[u8; 8]>,
     ) -> Result<Tally, Error> {
         self.synced().await?;
-        self.read(move |db| {
+        let read = self.read(move |db| {
             let loaded = state::load_up_to(db, |_| false, ceilings.clone().unwrap_or_default())?;
             let is_wanted = |account| ceilings.as_ref().is_none_or(|it| it.contains_key(&account));
             let mut tally = Tally::new();
@@ -36,6 +36,10 @@ impl Store {
                 let HubRecord { checked_epoch, .. } = db::get(db, Table::Hubs, hub.0.into())?;
                 tally.insert(hub, HubTally { takings, checked_epoch, ..HubTally::default() });
             }
+            let is_above = |(account, ceiling): (&AccountId, &Amount)| {
+                loaded.state.pairs.get(account).is_some_and(|pair| pair.highest > *ceiling)
+            };
+            let is_snapshot_ahead = ceilings.iter().flatten().any(is_above);
             for (account, takings) in loaded.state.pairs {
                 if is_wanted(account) {
                     tally.entry(account.hub).or_default().pair(account.index).takings = takings;
@@ -48,8 +52,13 @@ impl Store {
                     hub.pair(voucher.account.index).note_open(voucher.total);
                 }
             }
-            Ok(tally)
-        })
-        .await
+            Ok((tally, is_snapshot_ahead))
+        });
+        let (tally, is_snapshot_ahead) = read.await?;
+        // A snapshot cannot be tallied up to an older leaf, so it must stay until a root passes it.
+        if is_snapshot_ahead {
+            self.blocking(|shared| compact::postpone(&shared.writer.lock())).await?;
+        }
+        Ok(tally)
     }
 }
