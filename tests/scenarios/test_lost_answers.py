@@ -245,7 +245,6 @@ def test_late_copies_of_many_refused_payments_cost_their_payers_nothing(fleet, t
         assert paid == received, f"{dict(answers)}; paid {paid}, with work or credit for {received}"
 
 
-@pytest.mark.xfail(reason="known bug: journal/bug-o12-backup-gives-credit.md")
 def test_a_restored_backup_gives_no_credit_for_payments_that_bought_their_work(fleet, trigger):
     """Trigger: the backup is made while ten payments wait for their hub, and not before them."""
     fleet.launch(epoch_ms=2000)

@@ -12,6 +12,7 @@
 //! Nothing is read on a payment's path either: the gateway holds credit in memory, and receipts
 //! are needed only if a hub dies or cheats. A receipt is dropped once a root is known to hold it.
 
+mod backup;
 mod batch;
 mod compact;
 mod db;
@@ -47,7 +48,7 @@ pub use self::{
     writer::{Deposit, Purpose, Verdict},
 };
 use self::{
-    db::{Fault, Head, Owner, Singleton},
+    db::{Fault, Owner, Singleton},
     mark::Mark,
     reader::Reader,
     writer::{Queue, Waiter},
@@ -299,9 +300,11 @@ fn open_checked(file: &Path, new_owner: Owner) -> db::Result<(Connection, Owner)
         let why = format!("it belongs to provider {provider} of ledger {ledger}: use another file");
         return Err(Fault::Other(why));
     }
-    // A backup that `VACUUM INTO` made has no write-ahead log, until these two lines create it.
-    db.pragma_update(None, "journal_mode", "WAL")?;
-    Head::load(&db)?;
+    if backup::is_backup(&db)? {
+        backup::restore(&mut db, new_owner)?;
+    }
+    // This read also creates a backup's write-ahead log.
+    let owner = Owner::load(&db)?;
     db.set_db_config(DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, false)?;
     Ok((db, owner))
 }

@@ -9,9 +9,11 @@ use std::{collections::BTreeMap, fs, path::Path};
 use meterline_keeper::{
     Error,
     sales::{Day, Sales},
-    store::{Accounts, Change, Deposit, Purpose, Store},
+    store::{Accounts, Attempt, Change, Deposit, Purpose, Store},
 };
-use meterline_protocol::{AccountId, AccountIndex, Amount, Epoch, HubId, Receipt, Voucher};
+use meterline_protocol::{
+    AccountId, AccountIndex, Amount, Epoch, HubId, Receipt, Submission, Voucher,
+};
 use traffic::{CHARGE, LEDGER, PROVIDER, STEP, sell, signer};
 
 const HUB: HubId = HubId(3);
@@ -228,4 +230,21 @@ async fn a_running_store_opens_no_file_to_read_or_to_compact() {
     }
     store.synced().await.unwrap();
     assert_eq!(contents(&store).await.unwrap().payments(), 100 * 400);
+}
+
+#[tokio::test]
+async fn a_backup_drops_the_attempts_that_its_store_goes_on_to_decide() {
+    let [running, backup] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let store = open(running.path()).unwrap();
+    let (voucher, _) = play(&store, &payers(&store, 1), 1).await.remove(0);
+    let submission = Submission { voucher, attempt: 7.into(), price: Some(STEP) };
+    store.append(Change::Attempted(Attempt { submission, signer: None }));
+    store.synced().await.unwrap();
+    let db = rusqlite::Connection::open(running.path().join("store")).unwrap();
+    db.execute("VACUUM INTO ?", [backup.path().join("store").to_str()]).unwrap();
+
+    for (folder, undecided) in [(running, 1), (backup, 0)] {
+        let found = contents(&open(folder.path()).unwrap()).await.unwrap();
+        assert_eq!((found.accounts.attempts.len(), found.payments()), (undecided, 1));
+    }
 }
