@@ -199,7 +199,6 @@ def test_verify_does_not_take_a_proof_for_a_receipt(fleet, trigger):
     assert said.code != 0, said
 
 
-@pytest.mark.xfail(reason="known bug: journal/bug-o8-forget-store-waits.md")
 def test_forget_store_does_not_wait_for_a_hub_that_the_provider_never_used(fleet, trigger):
     """Trigger: hub 1 has no money for fees, and so posts no roots. The provider sells only at hub 0."""
     fleet.launch(hubs=2, epoch_ms=2000)

@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, path::PathBuf, time::Duration};
 
 use anyhow::Result;
-use futures_util::future::join_all;
+use futures_util::{StreamExt, future::join_all, stream::FuturesUnordered};
 use meterline_client::{Client, Earnings, Error, Inclusion, Provider, keyfile};
 use meterline_keeper::{Keeper, Policy};
 use meterline_protocol::{
@@ -11,12 +11,16 @@ use meterline_protocol::{
     ledger::{Action, provider_key_message},
 };
 use serde_json::json;
+use tokio::time::{Instant, timeout_at};
 
 use super::{KeyFile, ProviderFiles, positive};
 use crate::{
     process,
     report::{Report, units},
 };
+
+/// How long `forget-store` waits for roots. The provider sells at no hub meanwhile.
+const ROOT_PATIENCE: Duration = Duration::from_secs(60);
 
 #[derive(clap::Args)]
 pub struct Register {
@@ -82,8 +86,17 @@ impl ForgetStore {
     pub async fn run(self, client: &Client) -> Result<Report> {
         let provider = Provider::resume(client, self.key.read()?).await?;
         // The next count starts at what the roots pay, so they should hold all that the old one took.
-        for (hub, error) in await_roots(client).await? {
-            eprintln!("Hub {hub} may have receipts that are in no root. {error}");
+        let mut unsettled = live_hubs(client).await?;
+        let mut waits =
+            FuturesUnordered::from_iter(unsettled.iter().map(|&it| await_root(client, it)));
+        let deadline = Instant::now() + ROOT_PATIENCE;
+        while let Ok(Some((hub, settled))) = timeout_at(deadline, waits.next()).await {
+            unsettled.retain(|&other| other != hub || settled.is_err());
+        }
+        for hub in unsettled {
+            eprintln!(
+                "Hub {hub} has posted no root. Keep the old store, in case it has receipts there."
+            );
         }
         provider.name_store(None).await?;
         Ok(Report::new(
@@ -202,16 +215,23 @@ impl Claim {
 
 /// Waits until all that is receipted by now is in a root. Returns the hubs at which it will not be.
 async fn await_roots(client: &Client) -> Result<Vec<(HubId, Error)>> {
+    let waits = live_hubs(client).await?.into_iter().map(|hub| await_root(client, hub));
+    let waited = join_all(waits).await.into_iter();
+    Ok(waited.filter_map(|(hub, settled)| Some((hub, settled.err()?))).collect())
+}
+
+/// Lists the hubs whose roots are about to be awaited, and says so.
+async fn live_hubs(client: &Client) -> Result<Vec<HubId>> {
     eprintln!("Waiting for every hub's next root...");
-    let wait = async |hub| {
-        tokio::select! {
-            settled = client.settled(hub) => settled.err().map(|error| (hub, error)),
-            error = client.outage(hub) => Some((hub, error)),
-        }
-    };
     let hubs = client.ledger().hubs().await?;
-    let live = hubs.iter().filter(|hub| hub.frozen.is_none());
-    Ok(join_all(live.map(|hub| wait(hub.id))).await.into_iter().flatten().collect())
+    Ok(hubs.iter().filter(|hub| hub.frozen.is_none()).map(|hub| hub.id).collect())
+}
+
+async fn await_root(client: &Client, hub: HubId) -> (HubId, Result<(), Error>) {
+    tokio::select! {
+        settled = client.settled(hub) => (hub, settled.map(drop)),
+        error = client.outage(hub) => (hub, Err(error)),
+    }
 }
 
 #[derive(clap::Args)]
