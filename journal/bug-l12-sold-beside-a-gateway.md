@@ -1,8 +1,13 @@
-# A step that `pay --provider-key` sold also becomes credit at a gateway
+# A step that `pay --provider-key` had sold could become credit at a gateway too
 
-State: open
-Found by: a trial of the other reviews' leads
+State: fixed
+Found by: a trial of the reviews' leads
+Cost: One more lookup, and `pay --provider-key` no longer works for a provider that has a store.
 
-It was shown on the real programs, and takes one slip. No fix has been tried yet.
+The payer replayed such a voucher at a gateway, whose answer was lost at a freeze. It had then paid 500, and had work or credit for 750.
 
-`test_a_step_that_was_sold_beside_a_gateway_does_not_become_credit` in `tests/scenarios/test_lost_answers.py` shows it.
+The command took the payment outside the count, so recovery saw a step that was paid and never taken.
+
+It now refuses if the ledger names a store for the provider, before it sends anything.
+
+Tests: `test_a_step_that_was_sold_beside_a_gateway_does_not_become_credit`, and a line in `crates/cli/tests/e2e/program.rs`.

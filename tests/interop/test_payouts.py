@@ -27,9 +27,6 @@ def test_what_each_provider_is_finally_paid_equals_its_receipts(world, account, 
     exported = set()
     for provider, kind in enumerate(["gate", "facilitator"]):
         sheets = [scrape(world.monitors[f"{kind}-{index}"]) for index in range(2)]
-        assert (
-            sum(sheet["meterline_till_received_total",] for sheet in sheets)
-            == earned[provider] - world.bypassed[provider]
-        )
+        assert sum(sheet["meterline_till_received_total",] for sheet in sheets) == earned[provider]
         exported |= {name for sheet in sheets for name, *_ in sheet}
     assert set(re.findall(r"meterline_\w+", (HERE / "../../deploy/provider-alerts.yml").read_text())) <= exported

@@ -56,11 +56,9 @@ def test_20_parallel_calls_through_two_instances_cost_20_times_the_price(world, 
 
 def test_20_parallel_calls_are_exact_just_after_the_state_was_lost(world, agent, account, tag):
     # The worst case: the old total lies among the new wallet's first guesses, and matches none of them.
-    paid = world.run("pay", 700, "--to=0", "--key", account.key, "--provider-key", world.provider_keys[0])["receipt"][
-        "statement"
-    ]
-    world.receipts.statements.add((account.id, 0, paid["previous"], paid["total"]))
-    world.bypassed[0] += 700
+    dearer = f"{world.gate}/count?tag={tag}"
+    first = world.payment(account, world.gate, world.terms(dearer), total=700, step=700)
+    assert world.get(dearer, encode(first)).status_code == 200
     results = agent.get(*[f"{gate}/work?tag={tag}" for gate in world.servers["gate"] * 10])
 
     assert [result for result in results if not result.served] == []

@@ -11,7 +11,6 @@ import signal
 import subprocess
 import sys
 import threading
-from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
@@ -39,7 +38,7 @@ folder = "{name}"
 claim_every_s = 2
 server = "vllm"
 model = [{{ name = "counter", input = 0, output = "$1 / 1M" }}]
-route = [{{ path = "/work", per_request = 250 }}]
+route = [{{ path = "/work", per_request = 250 }}, {{ path = "/count", per_request = 700 }}]
 """
 
 
@@ -67,7 +66,6 @@ class World:
         self.accounts = []
         self.monitors = {}
         # What each provider was paid straight at the hub, past its servers.
-        self.bypassed = Counter()
         self.http = httpx.Client(timeout=PATIENCE_S)
 
     def start_cluster(self):

@@ -129,16 +129,14 @@ def test_a_step_that_is_open_during_forget_store_is_counted_once(fleet, trigger)
     assert paid == received, f"the payer paid {paid}, and has work or credit for {received}"
 
 
-@pytest.mark.xfail(reason="known bug: journal/bug-l12-sold-beside-a-gateway.md")
 def test_a_step_that_was_sold_beside_a_gateway_does_not_become_credit(fleet, trigger):
     """Trigger: the step was sold by `pay --provider-key`, and not by the gateway. Its payer then replays it."""
     fleet.launch()
     proxy, gate = fleet.proxy_hub(), fleet.gate()
     fleet.sell(gate)
     payment = fleet.payment(gate)
-    if trigger:
-        fleet.json(f"pay {PRICE} --to 0 --key payer.key --provider-key shop.key")
-    else:
+    sold_beside = trigger and fleet.run(f"pay {PRICE} --to 0 --key payer.key --provider-key shop.key").code == 0
+    if not trigger:
         fleet.sell(gate, payment)
     proxy.mutes_after = 3
     with suppress(TimeoutError):
@@ -148,7 +146,7 @@ def test_a_step_that_was_sold_beside_a_gateway_does_not_become_credit(fleet, tri
     time.sleep(1)
     proxy.mutes_after = None
     time.sleep(40)
-    paid, given = fleet.balance("payee"), fleet.received() + PRICE * trigger
+    paid, given = fleet.balance("payee"), fleet.received() + PRICE * sold_beside
     assert paid == given, f"the payer paid {paid}, and has work or credit for {given}"
 
 

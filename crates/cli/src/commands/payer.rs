@@ -168,7 +168,8 @@ pub struct Pay {
     /// The account, such as 0/17. With this, --key need only be its signer
     #[arg(long)]
     account: Option<AccountId>,
-    /// The provider's hot key, to get the receipt at once. A hub takes a voucher only from its provider
+    /// The provider's hot key, to get the receipt at once. A hub takes a voucher only from its
+    /// provider. It is refused if the provider has a store
     #[arg(long, value_name = "FILE")]
     provider_key: Option<PathBuf>,
     /// Print the payload of an x402 payment instead, for the gateway at this origin
@@ -200,6 +201,12 @@ impl Pay {
             return Ok(Report::new(json!(voucher).to_string(), json!(voucher)));
         };
         let provider = Provider::resume(client, keyfile::read(provider_key)?).await?;
+        // That store would take this sale for a lost answer, and could give credit for it.
+        anyhow::ensure!(
+            provider.info().await?.store.is_none(),
+            "a store counts this provider's payments, and must take them all: leave out \
+             --provider-key, and give the voucher to `accept` or to its gateway"
+        );
         Ok(report_outcome(voucher, provider.accept(voucher, Some(self.amount)).await))
     }
 }

@@ -166,6 +166,7 @@ fn a_script_can_take_new_keys_from_deposit_to_withdrawal() {
     let accept = format!("accept {voucher} --price 12 --key shop");
     run(&accept, 0, json!({ "/outcome": "paid" }));
     run(&accept, 1, json!({ "/outcome": "refused", "/reason": "replay" }));
+    fails("pay 1 --to 1 --key agent --provider-key shop", "a store counts");
 
     run("withdraw 58 --key agent", 0, json!({ "/paid": 58, "/available": 600 }));
     run("withdraw --collect --key agent", 0, json!({ "/paid": 0 }));
