@@ -187,6 +187,9 @@ pub struct Count {
     base: Option<Amount>,
     /// The epoch of that root.
     began: Option<Epoch>,
+    /// The hub's newest root when the count was restarted. An older one cannot set the base, or all
+    /// that was earned in between would become room.
+    not_before: Epoch,
     /// If this count follows another in the same store, the part of the base that the old one can
     /// account for. The rest may be steps whose answers were lost.
     explained: Option<Amount>,
@@ -248,7 +251,9 @@ impl Count {
         if self.newest.is_none_or(|newest| newest.epoch < root.epoch) {
             self.previous = self.newest.replace(root);
         }
-        if let (None, Some(root)) = (self.base, self.newest) {
+        if let (None, Some(root)) = (self.base, self.newest)
+            && root.epoch >= self.not_before
+        {
             let due = self.due(root.epoch, own);
             self.base = Some(root.earned.saturating_sub(due));
             self.began = Some(root.epoch);
@@ -256,17 +261,17 @@ impl Count {
         }
     }
 
-    /// Forgets all but the earnings. The next root read starts the count afresh.
-    pub fn restart(&mut self) {
-        *self = Self { newest: self.newest, ..Self::default() };
+    /// Forgets all but the earnings. The count starts afresh at the root of `rooted`, or a later one.
+    pub fn restart(&mut self, rooted: Epoch) {
+        *self = Self { newest: self.newest, not_before: rooted, ..Self::default() };
     }
 
     /// The count that follows this one when its store is named anew. `undecided` is what the store's
     /// open attempts come to.
-    pub fn successor(&self, undecided: Amount) -> Self {
+    pub fn successor(&self, rooted: Epoch, undecided: Amount) -> Self {
         let by_members = self.taken(&Takings::default());
         let explained = self.base.map(|base| base + by_members).or(self.explained);
-        Self { explained, undecided, ..Self::default() }
+        Self { not_before: rooted, explained, undecided, ..Self::default() }
     }
 
     /// Whether an instance must say what its open attempts come to, before it joins.

@@ -137,13 +137,13 @@ impl Hubs {
         Ok(())
     }
 
-    /// Whether this store counts for itself and has never read a root of the hub. It then has no
-    /// room there. Once it has read one, payments can go on without the newest.
+    /// Whether this store counts for itself, and its count has yet to read a root. It then has no
+    /// room at the hub. Once it has read one, payments can go on without the newest.
     async fn needs_first_leaf(&self, id: HubId) -> Result<bool, Error> {
         if matches!(self.role, Role::Member(_)) {
             return Ok(false);
         }
-        self.store.update_hub(id, |view| view.record.count.newest.is_none()).await
+        self.store.update_hub(id, |view| view.record.count.began().is_none()).await
     }
 
     /// Whether the hub could have reached `epoch`. It asks the ledger before it says no.
@@ -249,7 +249,10 @@ impl Hubs {
             }
         };
         let _turn = hub.counting.lock().await;
-        self.recount(&hub, Amount::ZERO).await?;
+        // If the count has been restarted meanwhile, the next payment must wait for its first root.
+        if hub.standing.lock().is_counted {
+            self.recount(&hub, Amount::ZERO).await?;
+        }
         leaf.unwrap_or(Ok(()))
     }
 
@@ -340,7 +343,10 @@ impl Hubs {
     }
 
     async fn count_here(&self, hub: &Hub) -> Result<(HubView, Allowance), Error> {
-        let earnings = hub.standing.lock().earnings;
+        let (earnings, rooted) = {
+            let standing = hub.standing.lock();
+            (standing.earnings, standing.rooted())
+        };
         let takes_over = matches!(self.role, Role::Holder);
         let cap = self.cap;
         let now_ms = Os.unix_ms();
@@ -348,7 +354,7 @@ impl Hubs {
             let HubView { takings, record, .. } = &mut *view;
             if record.is_member && takes_over {
                 record.is_member = false;
-                record.count.restart();
+                record.count.restart(rooted);
                 takings.set_aside = Amount::ZERO;
             }
             if let Some(earnings) = earnings {

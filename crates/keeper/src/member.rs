@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, sync::atomic::Ordering::SeqCst};
 
-use meterline_protocol::{Amount, HubId};
+use meterline_protocol::{Amount, Epoch, HubId};
 
 use crate::{
     Error,
@@ -57,7 +57,7 @@ impl Hubs {
             if let Some(earnings) = earnings {
                 view.record.count.note_root(earnings, &view.takings);
             }
-            view.record.count.restart();
+            view.record.count.restart(Epoch(0));
             view.record.is_member = true;
             if need == Amount::ZERO {
                 view.takings.give_back_surplus(allowance.limit);

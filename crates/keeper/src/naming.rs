@@ -134,9 +134,10 @@ impl Hubs {
             let undecided = accounts.undecided(id);
             let hub = self.look_up(id).await?;
             let _turn = hub.counting.lock().await;
+            let rooted = hub.standing.lock().rooted();
             let restart = move |view: &mut HubView| {
                 view.record.is_member = false;
-                view.record.count = view.record.count.successor(undecided);
+                view.record.count = view.record.count.successor(rooted, undecided);
                 view.takings.note_beginning(None);
                 view.takings.set_aside = Amount::ZERO;
             };

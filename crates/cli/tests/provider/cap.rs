@@ -236,3 +236,25 @@ async fn instances_share_one_cap_across_a_restart_of_the_one_that_holds_the_coun
     until("no exposure", async || holder.exposure()[0].amount == Amount::ZERO).await;
     until("idle members to give back", async || holder.exposure()[0].room == Amount(300)).await;
 }
+
+#[tokio::test]
+async fn a_count_that_is_restarted_does_not_begin_at_the_old_root_in_its_store() {
+    let shop = Shop::start(Terms::default()).await;
+    let open = async || shop.instance("a", capped(100), Sharing::Alone, &shop.key).await;
+    let keeper = open().await;
+    shop.pay(&keeper, 0, 1).await;
+    until("a root", async || keeper.exposure()[0].amount == Amount::ZERO).await;
+    shop.pay(&keeper, 0, 2).await;
+    drop(keeper);
+    // The store never sees this sale, as a backup does not see those that follow it.
+    assert!(is_served(&shop.provider().accept(shop.sign(1, 500), None).await));
+    shop.run("forget-store").await;
+
+    shop.kill(Group::Validators);
+    let keeper = open().await;
+    let blind = keeper.accept(shop.sign(2, 1), Some(Amount(1))).await.unwrap();
+    assert_eq!(blind, Outcome::Refused(Reason::OverCap { room: Amount::ZERO }));
+    shop.restart(Group::Validators);
+    until("room", async || keeper.exposure()[0].room > Amount::ZERO).await;
+    assert_eq!(keeper.exposure()[0].room, Amount(100));
+}
