@@ -194,6 +194,15 @@ impl Keeper {
         Ok(Self { hubs, policy, fee_balance: Arc::default(), _tasks: tasks.into() })
     }
 
+    /// As [`Self::resume`], only for reading: a statement, or the sales. It follows no hub, and so
+    /// never holds up another process that writes to the store.
+    pub async fn inspect(provider: Provider, file: &Path) -> Result<Self, Error> {
+        let policy = Policy::default();
+        let store = naming::open_known_store(&provider, file, policy).await?;
+        let hubs = Hubs::new(provider, store, Role::AsBefore, policy.cap).into();
+        Ok(Self { hubs, policy, fee_balance: Arc::default(), _tasks: Arc::default() })
+    }
+
     /// As [`Self::open`], for one of several instances. `key` is the provider's, and every
     /// instance proves to the others that it holds it. Unless this instance joins another, its store
     /// is named on the ledger at once.

@@ -50,8 +50,17 @@ pub struct ProviderFiles {
 impl ProviderFiles {
     async fn open(&self, client: &Client, policy: Policy) -> Result<Keeper> {
         let provider = Provider::resume(client, self.key.read()?).await?;
-        let file = self.receipts.clone().unwrap_or_else(|| self.key.key.with_extension("receipts"));
-        Ok(Keeper::resume(provider, &file, policy).await?)
+        Ok(Keeper::resume(provider, &self.store(), policy).await?)
+    }
+
+    /// Opens the store only to read it.
+    async fn inspect(&self, client: &Client) -> Result<Keeper> {
+        let provider = Provider::resume(client, self.key.read()?).await?;
+        Ok(Keeper::inspect(provider, &self.store()).await?)
+    }
+
+    fn store(&self) -> PathBuf {
+        self.receipts.clone().unwrap_or_else(|| self.key.key.with_extension("receipts"))
     }
 }
 

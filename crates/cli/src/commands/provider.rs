@@ -195,16 +195,17 @@ impl Claim {
     }
 
     async fn open_store(&self, client: &Client) -> Result<Keeper> {
-        let (threshold, age) = (self.threshold, Duration::from_secs(self.age_s));
-        let keeper =
-            self.files.open(client, Policy { threshold, age, ..Policy::default() }).await?;
+        let keeper = self.files.inspect(client).await?;
         keeper.check_store().await?;
         Ok(keeper)
     }
 
     async fn keep_claiming(self, client: &Client) -> Result<Report> {
         let interrupted = process::interrupted()?;
-        let keeper = self.open_store(client).await?;
+        let (threshold, age) = (self.threshold, Duration::from_secs(self.age_s));
+        let keeper =
+            self.files.open(client, Policy { threshold, age, ..Policy::default() }).await?;
+        keeper.check_store().await?;
         eprintln!("Watching every hub for provider {}. Ctrl-C stops.", keeper.provider().id());
         tokio::select! {
             error = keeper.watch() => Err(error.into()),

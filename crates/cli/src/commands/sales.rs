@@ -3,7 +3,7 @@
 use anyhow::Result;
 use chrono::NaiveDate;
 use meterline_client::Client;
-use meterline_keeper::{Policy, sales::Day};
+use meterline_keeper::sales::Day;
 use serde_json::json;
 
 use super::ProviderFiles;
@@ -23,7 +23,7 @@ pub struct Args {
 
 impl Args {
     pub async fn run(self, client: &Client) -> Result<Report> {
-        let keeper = self.files.open(client, Policy::default()).await?;
+        let keeper = self.files.inspect(client).await?;
         let days = self.from.unwrap_or_default()..=self.to.unwrap_or(Day(u32::MAX));
         let mut csv = String::from("day,route,model,payer,calls,charged,written_off\n");
         let mut sold = Vec::new();

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use anyhow::{Result, ensure};
 use meterline_client::Client;
 use meterline_host::keyfile;
-use meterline_keeper::{Policy, statement};
+use meterline_keeper::statement;
 use meterline_protocol::{AccountId, Amount, HubId};
 use serde_json::{Value, json};
 
@@ -53,7 +53,7 @@ impl Args {
         let known = provider.is_some() || !accounts.is_empty();
         ensure!(known, "this key is no provider and owns no account: register, or deposit");
         if provider.is_some() {
-            for it in self.files.open(client, Policy::default()).await?.statement().await? {
+            for it in self.files.inspect(client).await?.statement().await? {
                 let amounts = [None, Some(it.receipted), it.sealed, it.claimable, Some(it.paid)];
                 lines.push(Line {
                     role: "provider",

@@ -5,14 +5,7 @@
 //! covers its table and its id. Every record is named by another one, starting from the [`Head`]
 //! and the [`Manifest`], so a record that has vanished is noticed too.
 
-use std::{
-    collections::BTreeMap,
-    io,
-    ops::Range,
-    path::Path,
-    thread,
-    time::{Duration, Instant},
-};
+use std::{collections::BTreeMap, io, ops::Range, path::Path, thread, time::Duration};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use meterline_protocol::{HubId, LedgerId, ProviderId};
@@ -21,8 +14,9 @@ use rusqlite::{Connection, ErrorCode, Transaction, TransactionBehavior, config::
 
 use crate::{exposure::Takings, sales::Day};
 
-/// How long another process may hold SQLite's write lock before we report an error.
-const BUSY_TIMEOUT: Duration = Duration::from_secs(60);
+/// Another process may be paused while it holds SQLite's write lock. That is no failure of the
+/// store, so we wait for as long as SQLite can, which is 24 days.
+const BUSY_TIMEOUT: Duration = Duration::from_millis(i32::MAX as u64);
 /// How long [`empty_wal`] may hold up other writers while it waits for a reader.
 const CHECKPOINT_PATIENCE: Duration = Duration::from_millis(100);
 /// A commit writes about three pages even for one payment, so small pages suit a quiet provider.
@@ -185,8 +179,7 @@ pub fn connect(file: &Path) -> Result<Connection> {
 
 /// Copies the whole write-ahead log into the main file, syncs that, and empties the log.
 pub fn empty_wal(db: &Mutex<Connection>) -> Result<()> {
-    let deadline = Instant::now() + BUSY_TIMEOUT;
-    while Instant::now() < deadline {
+    loop {
         let db = db.lock();
         db.busy_timeout(CHECKPOINT_PATIENCE)?;
         let is_busy =
@@ -198,7 +191,6 @@ pub fn empty_wal(db: &Mutex<Connection>) -> Result<()> {
         }
         thread::sleep(CHECKPOINT_PATIENCE);
     }
-    Err(Fault::Other("another process is holding it".into()))
 }
 
 pub fn is_empty(db: &Connection) -> Result<bool> {

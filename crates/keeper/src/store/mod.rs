@@ -75,6 +75,7 @@ struct Shared {
     writer: Mutex<Connection>,
     queue: Mutex<Queue>,
     queue_changed: Condvar,
+    committing_since: Mutex<Option<Instant>>,
     syncing_since: Mutex<Option<Instant>>,
     /// The first error. Nothing is written after it.
     failure: watch::Sender<Option<Error>>,
@@ -108,6 +109,7 @@ impl Store {
             writer: db.into(),
             queue: Mutex::default(),
             queue_changed: Condvar::new(),
+            committing_since: Mutex::default(),
             syncing_since: Mutex::default(),
             failure: watch::Sender::new(None),
         });
@@ -155,9 +157,10 @@ impl Store {
         failure.clone().expect("it was waited for")
     }
 
-    /// How long the sync that is under way has taken so far.
+    /// How long the commit or the sync that is under way has taken so far.
     pub fn sync_delay(&self) -> Duration {
-        self.shared.syncing_since.lock().map_or(Duration::ZERO, |since| since.elapsed())
+        let since = [*self.shared.committing_since.lock(), *self.shared.syncing_since.lock()];
+        since.into_iter().flatten().min().map_or(Duration::ZERO, |since| since.elapsed())
     }
 
     /// Reads the credit and the open attempts.

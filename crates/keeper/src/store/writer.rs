@@ -96,6 +96,7 @@ pub struct Unsynced {
 pub fn write(shared: &Shared, syncer: &mpsc::Sender<Unsynced>) -> Result<()> {
     while let Some(Queue { batch, has_changes, waiters, .. }) = next_queue(shared) {
         let began = Instant::now();
+        *shared.committing_since.lock() = Some(began);
         let mut db = shared.writer.lock();
         let (verdicts, head) = if has_changes {
             db::commit(&mut db, |db, head| append(db, head, batch, &waiters))?
@@ -104,6 +105,7 @@ pub fn write(shared: &Shared, syncer: &mpsc::Sender<Unsynced>) -> Result<()> {
             (vec![Verdict::default(); waiters.len()], db::Singleton::load(&db)?)
         };
         drop(db);
+        *shared.committing_since.lock() = None;
 
         let mut unsynced = Unsynced { commits: head.commits, replies: Vec::new() };
         for (waiter, verdict) in waiters.into_iter().zip(verdicts) {

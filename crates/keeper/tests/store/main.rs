@@ -4,7 +4,7 @@ mod failed_sync;
 mod power;
 mod traffic;
 
-use std::{collections::BTreeMap, fs, path::Path};
+use std::{collections::BTreeMap, fs, path::Path, time::Duration};
 
 use meterline_keeper::{
     Error,
@@ -247,4 +247,20 @@ async fn a_backup_drops_the_attempts_that_its_store_goes_on_to_decide() {
         let found = contents(&open(folder.path()).unwrap()).await.unwrap();
         assert_eq!((found.accounts.attempts.len(), found.payments()), (undecided, 1));
     }
+}
+
+#[tokio::test]
+async fn a_process_that_is_paused_inside_a_commit_only_delays_the_store() {
+    let folder = tempfile::tempdir().unwrap();
+    let store = open(folder.path()).unwrap();
+    let paused = rusqlite::Connection::open(folder.path().join("store")).unwrap();
+    paused.execute_batch("BEGIN IMMEDIATE").unwrap();
+    let payers = payers(&store, 1);
+    let resume = async {
+        tokio::time::sleep(Duration::from_secs(65)).await;
+        assert!(store.sync_delay() > Duration::from_secs(30), "a health check must see the delay");
+        paused.execute_batch("COMMIT").unwrap();
+    };
+    tokio::join!(play(&store, &payers, 1), resume);
+    store.synced().await.unwrap();
 }
