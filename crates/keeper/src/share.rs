@@ -18,9 +18,10 @@ use crate::{
     recovery::{News, Poll, Tally},
 };
 
-/// How long a member waits for an answer, and the holder for a handshake.
+/// How long either side waits for a handshake, and the holder for its answer to be read.
 const TIMEOUT: Duration = Duration::from_secs(3);
-const LEAVE_TIMEOUT: Duration = Duration::from_secs(20);
+/// How long a member waits for an answer, which follows several syncs of the holder's disk.
+const ANSWER_TIMEOUT: Duration = Duration::from_secs(20);
 /// The holder closes a connection that has been idle for this long.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 /// The largest message is the tally of a member that leaves, with 21 bytes for each of its pairs.
@@ -75,24 +76,23 @@ impl Holder {
         report: &Report,
         undecided: Option<Amount>,
     ) -> Result<Option<Grant>, Error> {
-        self.call(Some(hub), &Request::Report(hub, report.clone(), undecided), TIMEOUT).await
+        self.call(Some(hub), &Request::Report(hub, report.clone(), undecided)).await
     }
 
     pub async fn poll(&self, poll: Poll) -> Result<News, Error> {
-        self.call(None, &Request::Poll(poll), TIMEOUT).await
+        self.call(None, &Request::Poll(poll)).await
     }
 
     pub async fn leave(&self, instance: u64, tally: Tally) -> Result<(), Error> {
-        self.call(None, &Request::Leave { instance, tally }, LEAVE_TIMEOUT).await
+        self.call(None, &Request::Leave { instance, tally }).await
     }
 
     async fn call<T: BorshDeserialize>(
         &self,
         hub: Option<HubId>,
         request: &Request,
-        limit: Duration,
     ) -> Result<T, Error> {
-        let answer = match timeout(limit, self.exchange(hub, request)).await {
+        let answer = match timeout(ANSWER_TIMEOUT, self.exchange(hub, request)).await {
             Ok(answer) => answer.map_err(|why| why.to_string()),
             Err(_) => Err("it did not answer in time".to_string()),
         };
@@ -113,7 +113,8 @@ impl Holder {
         {
             return Ok(answer);
         }
-        let stream = self.net.dial(&self.address, self.key.public(), Some(&self.key)).await?;
+        let dial = self.net.dial(&self.address, self.key.public(), Some(&self.key));
+        let stream = timeout(TIMEOUT, dial).await.map_err(|_| "it did not connect in time")??;
         self.ask(stream, hub, request).await
     }
 
