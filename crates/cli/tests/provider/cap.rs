@@ -258,3 +258,26 @@ async fn a_count_that_is_restarted_does_not_begin_at_the_old_root_in_its_store()
     until("room", async || keeper.exposure()[0].room > Amount::ZERO).await;
     assert_eq!(keeper.exposure()[0].room, Amount(100));
 }
+
+#[tokio::test]
+#[ignore = "known bug: journal/bug-p8-old-copy-of-a-folder.md"]
+async fn a_keeper_does_not_serve_from_an_old_copy_of_its_store() {
+    let shop = Shop::start(Terms::default()).await;
+    let keeper = shop.keeper(Policy::default());
+    shop.pay(&keeper, 0, 1).await;
+    let copy = shop.file().with_file_name("copy");
+    // Another process copies, because closing these files here would drop SQLite's locks.
+    for suffix in ["-synced", "", "-wal"] {
+        let [from, to] = [&shop.file(), &copy].map(|it| format!("{}{suffix}", it.display()));
+        assert!(std::process::Command::new("cp").args([from, to]).status().unwrap().success());
+    }
+    shop.pay(&keeper, 1, 500).await;
+    drop(keeper);
+    shop.fleet.client().settled(HUB).await.unwrap();
+
+    let policy = Policy::default();
+    let old = Keeper::open_shared(shop.provider(), &copy, policy, &Sharing::Alone, &shop.key).await;
+    if let Ok(old) = old {
+        assert_eq!(old.statement().await.unwrap()[0].receipted, Amount(501), "its books are old");
+    }
+}
