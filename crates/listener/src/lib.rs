@@ -26,7 +26,7 @@ mod runner;
 mod schedule;
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, VecDeque},
     convert::Infallible,
     num::NonZeroUsize,
     sync::{
@@ -53,7 +53,7 @@ pub use self::{
 };
 use self::{
     place::Signals,
-    places::{Evicted, Id, Places},
+    places::{Evicted, Id, NoRoom, Places},
     report::RecentThrottles,
 };
 
@@ -62,6 +62,7 @@ use self::{
 const RESERVED_DESCRIPTORS: usize = 3000;
 const MAX_DEFAULT_CONNECTIONS: usize = 1 << 16;
 const MAX_PRIVATE_CONNECTIONS: usize = 2048;
+const MAX_DEFERRED: usize = 128;
 
 /// The `[listener]` table of a node's configuration.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -98,6 +99,8 @@ struct State {
     places: Places<Arc<Signals>>,
     /// The count of references to each entry is the number of that caller's connections.
     callers: BTreeMap<Caller, Weak<()>>,
+    /// Newcomers from crowded addresses. They wait here, so that nobody waits behind them in the kernel.
+    deferred: VecDeque<(Box<dyn Incoming>, Caller)>,
     /// The part of the budget of bytes that the private port holds.
     private_bytes: usize,
     throttles: RecentThrottles,
@@ -136,6 +139,7 @@ impl Listener {
         let state = State {
             places: Places::default(),
             callers: BTreeMap::new(),
+            deferred: VecDeque::new(),
             private_bytes: 0,
             throttles: RecentThrottles::new(Instant::now()),
             report,
@@ -167,37 +171,72 @@ impl Listener {
         &self,
         socket: &mut dyn meterline_host::Listener,
     ) -> (Box<dyn Incoming>, Place) {
-        let incoming = socket.accept().await;
-        let place = self.take_place().await;
-        if let Some(address) = incoming.source() {
-            place.identify(Class::Anonymous, Caller::at(address));
-        }
-        (incoming, place)
-    }
-
-    /// Finds a place for one more connection. It waits only if the one to evict is very young.
-    pub async fn take_place(&self) -> Place {
         loop {
-            match self.try_take_place() {
-                Ok(place) => return place,
-                Err(retry_at) => drop(timeout_at(retry_at, self.0.place_freed.notified()).await),
+            let incoming = match self.place_deferred() {
+                Some(Ok(placed)) => return placed,
+                Some(Err(NoRoom { retry_at, .. })) => {
+                    match timeout_at(retry_at, socket.accept()).await {
+                        Ok(incoming) => incoming,
+                        Err(_) => continue,
+                    }
+                }
+                None => socket.accept().await,
+            };
+            let caller = incoming.source().map_or(Caller::Anonymous, Caller::at);
+            match self.take_place_for(caller).await {
+                Some(place) => return (incoming, place),
+                None => self.0.state.lock().defer(incoming, caller),
             }
         }
     }
 
-    fn try_take_place(&self) -> Result<Place, Instant> {
+    /// Tries again for the oldest newcomer that was deferred, if there is one.
+    fn place_deferred(&self) -> Option<Result<(Box<dyn Incoming>, Place), NoRoom>> {
+        let (incoming, caller) = self.0.state.lock().deferred.pop_front()?;
+        Some(match self.try_take_place(caller) {
+            Ok(place) => Ok((incoming, place)),
+            Err(no_room) => {
+                self.0.state.lock().deferred.push_front((incoming, caller));
+                Err(no_room)
+            }
+        })
+    }
+
+    /// Finds a place for one more connection, unless its address is crowded. It waits only if every
+    /// caller that should give way has one young connection, since all later newcomers wait too.
+    async fn take_place_for(&self, caller: Caller) -> Option<Place> {
+        loop {
+            match self.try_take_place(caller) {
+                Ok(place) => return Some(place),
+                Err(NoRoom { is_crowded: true, .. }) => return None,
+                Err(NoRoom { retry_at, .. }) => {
+                    drop(timeout_at(retry_at, self.0.place_freed.notified()).await);
+                }
+            }
+        }
+    }
+
+    #[cfg(test)]
+    async fn take_place(&self) -> Place {
+        self.take_place_for(Caller::Anonymous).await.unwrap()
+    }
+
+    fn try_take_place(&self, caller: Caller) -> Result<Place, NoRoom> {
         let now = Instant::now();
         let mut state = self.0.state.lock();
         if state.places.len() >= state.report.max_connections {
             let was_used = |signals: &Arc<Signals>| signals.was_used.swap(false, Relaxed);
             let is_silent = |signals: &Arc<Signals>| signals.is_silent.load(Relaxed);
-            let evicted = state.places.evict_for_place(now, was_used, is_silent)?;
+            let evicted = state.places.evict_for_place(caller, now, was_used, is_silent)?;
             state.close(evicted, Reason::Places);
         }
         state.report.accepted += 1;
         let signals = Arc::<Signals>::default();
         let id = state.places.open(now, signals.clone());
-        Ok(Place::new(self.clone(), id, signals))
+        drop(state);
+        let place = Place::new(self.clone(), id, signals);
+        place.identify(Class::Anonymous, caller);
+        Ok(place)
     }
 
     pub fn report(&self) -> Report {
@@ -230,6 +269,15 @@ impl State {
         while self.places.bytes() + self.private_bytes > self.report.max_bytes {
             let evicted = self.places.evict_for_bytes();
             self.close(evicted, Reason::Bytes);
+        }
+    }
+
+    /// Closes the connection if too many wait already.
+    fn defer(&mut self, incoming: Box<dyn Incoming>, caller: Caller) {
+        if self.deferred.len() < MAX_DEFERRED.min(self.report.max_connections) {
+            self.deferred.push_back((incoming, caller));
+        } else {
+            self.count_throttle(Class::Anonymous, caller, Reason::Places);
         }
     }
 

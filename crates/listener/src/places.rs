@@ -1,6 +1,6 @@
 //! Decides which connection must close when places or bytes run out. This is a pure state machine.
 //!
-//! A full listener evicts instead of turning the newcomer away, since otherwise idle sockets would
+//! A full listener evicts instead of turning a newcomer away, since otherwise idle sockets would
 //! lock everyone out. The victim comes from the class that is furthest over its share. So a class
 //! can use whatever the others leave, and never loses a connection while it is within its share.
 
@@ -14,8 +14,8 @@ use tokio::time::Instant;
 
 use crate::{Caller, Class};
 
-/// No connection loses its place before it is this old, which is enough for a handshake across an
-/// ocean. Otherwise a burst of honest callers would evict each other half way through.
+/// A connection is young until it is this old, which is enough for a handshake across an ocean. It
+/// then gives way only to a smaller caller, or a burst of callers would evict each other half way through.
 pub const MIN_AGE: Duration = Duration::from_millis(400);
 /// A connection that has sent nothing at all may go this soon. An honest caller sends its first
 /// bytes together with the end of the TCP handshake, however far away it is.
@@ -51,8 +51,6 @@ struct Members {
     callers: BTreeMap<Caller, BTreeMap<u64, Id>>,
     /// Callers by how many connections they have, and then by how long one has been unexamined.
     by_connections: BTreeSet<(usize, Reverse<u64>, Caller)>,
-    /// Each connection's caller, by the connection's position.
-    by_position: BTreeMap<u64, Caller>,
     /// The connections that hold any bytes, by caller and then by size.
     by_bytes: BTreeSet<(Caller, usize, Reverse<Id>)>,
     /// What each caller that has such connections holds, and those callers in that order.
@@ -102,6 +100,14 @@ pub struct Evicted<T> {
     pub handle: T,
 }
 
+/// No place was freed, since the connections that should give way are young.
+#[derive(Debug, PartialEq, Eq)]
+pub struct NoRoom {
+    pub retry_at: Instant,
+    /// The newcomer's address has as many of those as any, so a newcomer from another would get in.
+    pub is_crowded: bool,
+}
+
 impl<T> Default for Places<T> {
     fn default() -> Self {
         Self { entries: BTreeMap::new(), classes: Default::default(), counter: 0 }
@@ -149,31 +155,30 @@ impl<T> Places<T> {
         self.remove(id);
     }
 
-    /// Frees a place. It takes an idle connection from the caller that has the most, by the
-    /// second-chance algorithm: `was_used` says whether one was used since it was last asked about.
-    ///
-    /// If the first in line is too young, this returns the time at which to try again. That is
-    /// soon, because it may meanwhile turn out to be silent, or move to another class.
+    /// Frees a place for `newcomer`. It takes an idle connection from the caller that has the most, by
+    /// the second-chance algorithm: `was_used` says whether one was used since it was last asked about.
     pub fn evict_for_place(
         &mut self,
+        newcomer: Caller,
         now: Instant,
         was_used: impl Fn(&T) -> bool,
         is_silent: impl Fn(&T) -> bool,
-    ) -> Result<Evicted<T>, Instant> {
+    ) -> Result<Evicted<T>, NoRoom> {
         let class = self.furthest_over_share(|members| members.connections);
-        let caller = self.caller_to_evict(class, now);
-        let count = self.classes[class as usize].callers[&caller].len();
+        let members = &self.classes[class as usize];
+        let &(count, _, caller) = members.by_connections.last().expect("the listener is full");
+        let newcomers = members.callers.get(&newcomer).map_or(0, BTreeMap::len);
+        let candidates =
+            Vec::from_iter(members.callers[&caller].values().take(IDLE_SEARCH).copied());
         let mut first_spared = None;
-        for _ in 0..count.min(IDLE_SEARCH) {
-            let theirs = &self.classes[class as usize].callers[&caller];
-            let (_, &id) = theirs.first_key_value().expect("a listed caller has a connection");
+        // A young connection may soon turn out to be silent, or move to another class.
+        let mut retry_at = now + MIN_SILENT_AGE;
+        for &id in &candidates {
             let entry = &self.entries[&id];
             let min_age = if is_silent(&entry.handle) { MIN_SILENT_AGE } else { MIN_AGE };
-            let old_enough_at = entry.opened + min_age;
-            if now < old_enough_at {
-                return first_spared
-                    .map(|id| self.evict(id))
-                    .ok_or(old_enough_at.min(now + MIN_SILENT_AGE));
+            if now < entry.opened + min_age {
+                retry_at = retry_at.min(entry.opened + min_age);
+                continue;
             }
             if !was_used(&entry.handle) {
                 return Ok(self.evict(id));
@@ -183,20 +188,15 @@ impl<T> Places<T> {
             let entry = self.remove(id).expect("it was just found");
             self.insert(id, Entry { position: self.counter, ..entry });
         }
-        Ok(self.evict(first_spared.expect("a listed caller has a connection")))
-    }
-
-    /// The caller that has the most connections. But an address whose connections are all young is
-    /// waited for only if it has half of the class, or two connections could hold up every newcomer.
-    fn caller_to_evict(&self, class: Class, now: Instant) -> Caller {
-        let members = &self.classes[class as usize];
-        let &(count, Reverse(position), largest) =
-            members.by_connections.last().expect("the listener is full");
-        let is_young = now < self.entries[&members.callers[&largest][&position]].opened + MIN_AGE;
-        if matches!(largest, Caller::Source(_)) && is_young && 2 * count < members.connections {
-            return *members.by_position.values().next().expect("the listener is full");
+        match first_spared {
+            Some(id) => Ok(self.evict(id)),
+            // `Caller::Anonymous` stands for any number of callers.
+            None if count == 1 || caller == Caller::Anonymous => {
+                Err(NoRoom { retry_at, is_crowded: false })
+            }
+            None if newcomers + 1 >= count => Err(NoRoom { retry_at, is_crowded: true }),
+            None => Ok(self.evict(candidates[0])),
         }
-        largest
     }
 
     /// Frees the first place in a caller's order of eviction, if it has more than `most`.
@@ -235,7 +235,6 @@ impl<T> Places<T> {
     fn insert(&mut self, id: Id, entry: Entry<T>) {
         let members = &mut self.classes[entry.class as usize];
         members.connections += 1;
-        members.by_position.insert(entry.position, entry.caller);
         members.edit(entry.caller, |theirs| _ = theirs.insert(entry.position, id));
         let bytes = entry.bytes;
         self.entries.insert(id, Entry { bytes: 0, ..entry });
@@ -246,7 +245,6 @@ impl<T> Places<T> {
         let entry = self.entries.remove(&id)?;
         let members = &mut self.classes[entry.class as usize];
         members.connections -= 1;
-        members.by_position.remove(&entry.position);
         members.set_bytes(entry.caller, id, entry.bytes, 0);
         members.edit(entry.caller, |theirs| _ = theirs.remove(&entry.position));
         Some(entry)
@@ -286,7 +284,9 @@ mod tests {
                     add(&mut places, now, class, caller);
                 }
             }
-            let evicted = places.evict_for_place(now + MIN_AGE, |_| false, |_| false).unwrap();
+            let evicted = places
+                .evict_for_place(Caller::Anonymous, now + MIN_AGE, |_| false, |_| false)
+                .unwrap();
             assert_eq!(evicted.caller, Caller::Provider(ProviderId(victim)), "{holders:?}");
         }
     }
@@ -298,29 +298,71 @@ mod tests {
             let mut places = Places::default();
             let now = Instant::now();
             for _ in 0..3 {
-                add(&mut places, now, Registered, 1);
+                places.open(now, places.len());
             }
-            assert!(places.evict_for_place(now + MIN_AGE / 2, |_| false, |_| false).is_err());
-            assert!(places.evict_for_place(now + MIN_SILENT_AGE / 2, |_| false, |_| true).is_err());
-            let evicted =
-                places.evict_for_place(now + MIN_AGE, |it| used.contains(it), |_| false).unwrap();
+            assert!(
+                places
+                    .evict_for_place(Caller::Anonymous, now + MIN_AGE / 2, |_| false, |_| false)
+                    .is_err()
+            );
+            assert!(
+                places
+                    .evict_for_place(
+                        Caller::Anonymous,
+                        now + MIN_SILENT_AGE / 2,
+                        |_| false,
+                        |_| true
+                    )
+                    .is_err()
+            );
+            let evicted = places
+                .evict_for_place(
+                    Caller::Anonymous,
+                    now + MIN_AGE,
+                    |it| used.contains(it),
+                    |_| false,
+                )
+                .unwrap();
             assert_eq!(evicted.handle, victim);
         }
     }
 
     #[test]
-    fn a_few_young_connections_from_one_address_hold_up_no_newcomer() {
+    fn young_connections_from_a_few_addresses_hold_up_no_newcomer() {
+        let at = |address| Caller::at([192, 0, 2, address].into());
+        let now = Instant::now();
+        // The addresses of the young connections, the newcomer's, and the victim's or whether it is crowded.
+        let cases: [(&[u8], u8, _); 5] = [
+            (&[1, 1, 1, 2], 3, Ok(1)),
+            (&[1, 1, 1, 2], 2, Ok(1)),
+            (&[1, 1, 1, 2], 1, Err(true)),
+            (&[1, 1, 1, 2, 2], 2, Err(true)),
+            (&[1, 2, 3], 4, Err(false)),
+        ];
+        for (holders, newcomer, victim) in cases {
+            let mut places = Places::default();
+            for &address in holders {
+                let id = places.open(now, address);
+                places.identify(id, Anonymous, at(address));
+            }
+            let evicted = places.evict_for_place(at(newcomer), now, |_| true, |_| false);
+            assert_eq!(
+                evicted.map(|it| it.handle).map_err(|it| it.is_crowded),
+                victim,
+                "{holders:?} and {newcomer}"
+            );
+        }
+    }
+
+    #[test]
+    fn a_young_connection_at_the_front_does_not_shield_older_ones() {
         let mut places = Places::default();
         let now = Instant::now();
-        let later = now + MIN_AGE;
-        for (opened, address) in [(now, 1), (now, 2), (now, 3), (later, 4), (later, 4)] {
-            let id = places.open(opened, address);
-            places.identify(id, Anonymous, Caller::at([192, 0, 2, address].into()));
+        for opened in [now + MIN_AGE, now] {
+            places.open(opened, places.len());
         }
-        let mut evict = |now| places.evict_for_place(now, |_| false, |_| false).map(|it| it.handle);
-        assert_eq!(evict(later), Ok(1));
-        assert!(evict(later).is_err());
-        assert_eq!(evict(later + MIN_AGE), Ok(4));
+        let evicted = places.evict_for_place(Caller::Anonymous, now + MIN_AGE, |_| true, |_| false);
+        assert_eq!(evicted.unwrap().handle, 1);
     }
 
     #[test]
