@@ -11,4 +11,6 @@ Each connection looked its name up afresh, inside a timeout of 1 to 5 s, and rem
 `host::tls::names` now runs one lookup for each name on a thread of its own, which outlives the caller, and keeps the last answer. A caller uses that answer if a new one fails or takes over 0.1 s.
 A name's addresses are also tried side by side, 250 ms apart, since a silent first address hid the others for good.
 
-The unit tests in `names.rs` and `tcp.rs` show both.
+A tester of the fix found that a gateway's failover still took 12 to 16 s if each machine had its own name, since the spare relays and replicas had never been looked up. A client now looks every name up when it learns of it (`Net::prepare`).
+
+The unit tests in `names.rs` and `tcp.rs` show the first two, and `every_address_that_a_failover_may_need_is_prepared` in `crates/cli/tests/e2e/relays.rs` the last.

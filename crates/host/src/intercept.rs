@@ -45,4 +45,8 @@ impl<I: Interceptor> Net for Intercepted<I> {
         let stream = self.net.dial(self.interceptor.redirect(address), theirs, ours).await?;
         Ok(self.interceptor.wrap(address, stream))
     }
+
+    fn prepare(&self, address: &str) {
+        self.net.prepare(self.interceptor.redirect(address));
+    }
 }

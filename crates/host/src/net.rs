@@ -27,6 +27,9 @@ pub trait Net: Send + Sync {
         theirs: PublicKey,
         ours: Option<&SecretKey>,
     ) -> io::Result<Stream>;
+
+    /// Advice that `address` may have to be dialled in a failover. It returns at once.
+    fn prepare(&self, _address: &str) {}
 }
 
 #[async_trait]

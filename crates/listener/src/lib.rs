@@ -81,6 +81,8 @@ impl Default for Settings {
     }
 }
 
+type Accepted = (Box<dyn Incoming>, Place);
+
 /// The places and bytes of one port. Clones share them.
 #[derive(Clone)]
 pub struct Listener(Arc<Shared>);
@@ -167,10 +169,7 @@ impl Listener {
     }
 
     /// Accepts one connection, for a node that hands it to the [`Runner`] of another thread.
-    pub async fn accept(
-        &self,
-        socket: &mut dyn meterline_host::Listener,
-    ) -> (Box<dyn Incoming>, Place) {
+    pub async fn accept(&self, socket: &mut dyn meterline_host::Listener) -> Accepted {
         loop {
             let incoming = match self.place_deferred() {
                 Some(Ok(placed)) => return placed,
@@ -191,7 +190,7 @@ impl Listener {
     }
 
     /// Tries again for the oldest newcomer that was deferred, if there is one.
-    fn place_deferred(&self) -> Option<Result<(Box<dyn Incoming>, Place), NoRoom>> {
+    fn place_deferred(&self) -> Option<Result<Accepted, NoRoom>> {
         let (incoming, caller) = self.0.state.lock().deferred.pop_front()?;
         Some(match self.try_take_place(caller) {
             Ok(place) => Ok((incoming, place)),

@@ -26,9 +26,9 @@ pub async fn rig_with_relays(hubs: u16, replicas: u8, relays: usize) -> Rig {
     Rig::start_with(plan, Launch::new(PROGRAM)).await
 }
 
-/// The real network, with a record of the addresses that were dialled.
+/// The real network, with a record of the addresses that were dialled, and of those that were prepared.
 #[derive(Default)]
-struct Recorder(Mutex<Vec<String>>);
+struct Recorder(Mutex<Vec<String>>, Mutex<Vec<String>>);
 
 #[async_trait]
 impl Net for Recorder {
@@ -39,6 +39,10 @@ impl Net for Recorder {
     async fn dial(&self, to: &str, key: PublicKey, ours: Option<&SecretKey>) -> io::Result<Stream> {
         self.0.lock().unwrap().push(to.into());
         Tls::default().dial(to, key, ours).await
+    }
+
+    fn prepare(&self, address: &str) {
+        self.1.lock().unwrap().push(address.into());
     }
 }
 
@@ -52,6 +56,18 @@ fn recorded_provider(rig: &Rig) -> (Provider, Arc<Recorder>) {
     let net = Arc::<Recorder>::default();
     let client = Client::new(net.clone(), Arc::new(Os), rig.fleet.ledger());
     (Provider::new(&client, ProviderId(0), rig.providers[0].clone()), net)
+}
+
+/// Otherwise a name would first be looked up in the failover, when the name server may be silent.
+#[tokio::test]
+async fn every_address_that_a_failover_may_need_is_prepared() {
+    let rig = rig_with_relays(1, 3, 2).await;
+    let (provider, net) = recorded_provider(&rig);
+    buy(&rig.payer(0).await, &provider).await;
+    let (layout, prepared) = (rig.fleet.layout(), net.1.lock().unwrap());
+    for address in layout.relays.iter().map(|relay| &relay.address).chain(&layout.hubs[0].1) {
+        assert!(prepared.contains(address), "{address} is not among {prepared:?}");
+    }
 }
 
 #[tokio::test]

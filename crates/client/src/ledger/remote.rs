@@ -77,6 +77,7 @@ impl Remote {
         key: Option<SecretKey>,
         patience: Duration,
     ) -> Self {
+        network.addresses.iter().for_each(|address| net.prepare(address));
         Self {
             id: network.ledger,
             line: Line::open(net, network.clone(), key, system.random(), patience),

@@ -197,13 +197,16 @@ impl Route {
     /// Takes the addresses and the relays that the ledger now lists.
     pub(crate) fn update(&self, hub: &HubInfo) {
         self.set_addresses(&hub.addresses);
-        let mut relays = self.relay_pool.rank(&hub.relays).into_iter();
+        let relays = self.relay_pool.rank(&hub.relays);
+        relays.iter().take(RELAY_CHOICES).for_each(|relay| self.net.prepare(&relay.address));
+        let mut relays = relays.into_iter();
         for endpoint in &self.endpoints[MAX_ADDRESSES..] {
             *endpoint.target.lock() = relays.next().map(|relay| (relay.address, relay.key));
         }
     }
 
     fn set_addresses(&self, addresses: &[String]) {
+        addresses.iter().for_each(|address| self.net.prepare(address));
         for (place, replica) in self.endpoints[..MAX_ADDRESSES].iter().enumerate() {
             *replica.target.lock() = addresses.get(place).map(|it| (it.clone(), self.key()));
         }

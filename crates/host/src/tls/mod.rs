@@ -6,7 +6,12 @@ mod names;
 mod pin;
 mod tcp;
 
-use std::{io, net::IpAddr, sync::Arc, time::Duration};
+use std::{
+    io,
+    net::{IpAddr, SocketAddr},
+    sync::Arc,
+    time::Duration,
+};
 
 use async_trait::async_trait;
 use meterline_protocol::{PublicKey, SecretKey};
@@ -62,6 +67,12 @@ impl Net for Tls {
         config.resumption = Resumption::disabled();
         let name = ServerName::from(tcp.peer_addr()?.ip());
         Ok(Box::new(TlsConnector::from(Arc::new(config)).connect(name, Tcp(tcp)).await?))
+    }
+
+    fn prepare(&self, address: &str) {
+        if address.parse::<SocketAddr>().is_err() {
+            names::NAMES.prepare(address);
+        }
     }
 }
 

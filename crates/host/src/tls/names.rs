@@ -56,6 +56,14 @@ impl Names {
         }
     }
 
+    /// Begins a lookup if the name has no answer yet, so that a later caller finds one.
+    pub fn prepare(&self, name: &str) {
+        let has_answer = |known: &watch::Sender<Known>| !known.borrow().addresses.is_empty();
+        if !self.known.lock().expect("a panic aborts").get(name).is_some_and(has_answer) {
+            drop(self.refresh(name));
+        }
+    }
+
     /// Begins a lookup, unless one of this name is under way.
     fn refresh(&self, name: &str) -> io::Result<watch::Receiver<Known>> {
         let mut all = self.known.lock().expect("a panic aborts");
