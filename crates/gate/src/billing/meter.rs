@@ -234,7 +234,14 @@ impl Meter {
         let Call { text_bytes, quote, .. } = self.call;
         let input = (text_bytes / BYTES_PER_TOKEN).min(quote.input_bound);
         let known = self.report.map(|report| report.usage).or(self.known_input);
-        let usage = known.unwrap_or(Usage { input, ..Usage::default() });
+        // The whole prompt may have been cached. A payer that has had the server stopped gets no such doubt.
+        let is_payers_doing = self.is_counted && self.is_abandoned;
+        let [fresh, cached, ..] = self.call.model.rates();
+        let usage = known.unwrap_or(if cached < fresh && !is_payers_doing {
+            Usage { cached: input, ..Usage::default() }
+        } else {
+            Usage { input, ..Usage::default() }
+        });
         let output = usage.output.saturating_add(unreported_text / BYTES_PER_TOKEN);
         Usage { output: output.min(quote.output_bound), ..usage }
     }

@@ -174,22 +174,22 @@ fn a_stream_that_fails_is_charged_its_last_report_or_an_estimate_of_what_was_rel
     let cases = [
         (Server::Generic, "", sse(text("")), u64::MAX, (Basis::None, [0; 4])),
         (Server::Generic, "", words.clone(), 0, (Basis::None, [0; 4])),
-        (Server::Generic, "", words.clone(), u64::MAX, (Estimated, [25, 0, 0, 30])),
+        (Server::Generic, "", words.clone(), u64::MAX, (Estimated, [0, 25, 0, 30])),
         (
             Server::Generic,
             "",
             words.clone() + &sse("[DONE]"),
             u64::MAX,
-            (Estimated, [25, 0, 0, 30]),
+            (Estimated, [0, 25, 0, 30]),
         ),
         (
             Server::Generic,
             "",
             words.clone() + &error + &words,
             u64::MAX,
-            (Estimated, [25, 0, 0, 30]),
+            (Estimated, [0, 25, 0, 30]),
         ),
-        (Server::Generic, "", words.repeat(99), u64::MAX, (Estimated, [25, 0, 0, 1000])),
+        (Server::Generic, "", words.repeat(99), u64::MAX, (Estimated, [0, 25, 0, 1000])),
         (
             Server::Generic,
             "",
