@@ -68,6 +68,18 @@ impl Failure {
         }
     }
 
+    /// Whether a sound payment was turned away for a reason of the provider's or the hub's own.
+    pub fn is_beyond_the_payer(&self) -> bool {
+        match self {
+            Self::AtCap => true,
+            Self::Refused(reason, _) => matches!(
+                **reason,
+                Reason::OverCap { .. } | Reason::Hub(Refusal::Frozen | Refusal::Retired { .. })
+            ),
+            _ => false,
+        }
+    }
+
     pub fn status(&self) -> StatusCode {
         match self {
             Self::Malformed(_) | Self::Version => StatusCode::BAD_REQUEST,

@@ -8,7 +8,7 @@ use super::{Gate, charge::Charge, fairness::Place};
 use crate::{
     billing::{Call, Outcome},
     till::{Funds, Item},
-    x402::{Bill, CallBill, Text},
+    x402::{Bill, CallBill, Payload, Text},
 };
 
 /// If this is dropped without a bill, what was not charged at a checkpoint is credit.
@@ -23,12 +23,23 @@ pub struct CallFunds {
     place: Option<Place>,
     /// Whether its payer's hub has failed to answer at some time during the call.
     has_met_outage: bool,
+    /// Whether we have turned away a payment that the call needed.
+    has_turned_away: bool,
 }
 
 impl CallFunds {
     pub fn new(gate: Arc<Gate>, call: Call, funds: Funds, item: Item) -> Self {
         let place = gate.open_calls.take(funds.signer());
-        Self { gate, call, funds, item, charged: Amount::ZERO, place, has_met_outage: false }
+        Self {
+            gate,
+            call,
+            funds,
+            item,
+            charged: Amount::ZERO,
+            place,
+            has_met_outage: false,
+            has_turned_away: false,
+        }
     }
 
     /// Whether the call may run. If not, the gateway or this payer has too many under way.
@@ -42,6 +53,27 @@ impl CallFunds {
         let usual = self.gate.config.payment_timeout();
         self.has_met_outage |= !self.gate.till.is_answering(self.funds.account().hub);
         if self.has_met_outage { usual } else { self.gate.open_calls.payment_timeout(usual) }
+    }
+
+    /// Notes a payment that could not be taken. One from another account, or one that is larger than
+    /// any that the call asks for, may have been made to fail.
+    pub fn note_turned_away(&mut self, payment: &Payload) {
+        self.has_turned_away |= payment.voucher.account == self.funds.account()
+            && payment.signer == self.signer()
+            && payment.step.0 <= self.call.quote.most.0;
+    }
+
+    /// Whether the payer may have been willing to pay, and unable to through no fault of its own.
+    pub fn was_unable_to_pay(&self) -> bool {
+        self.has_turned_away || self.has_met_outage
+    }
+
+    /// Charges nothing for work of which nothing was released, and writes its cost off.
+    pub fn close_free(mut self, work: Outcome) -> impl Future<Output = Bill> + Send {
+        let lost = work.cost(&self.call.model);
+        self.funds.write_off(lost, &self.item);
+        self.gate.figures.unpaid.inc_by(lost.0);
+        self.close(Outcome::default())
     }
 
     pub fn signer(&self) -> PublicKey {

@@ -7,7 +7,7 @@ use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot};
 
 use super::Served;
-use crate::till::Funds;
+use crate::{till::Funds, x402::Payload};
 
 /// Paths below this are the gateway's own. The next segment names an instance.
 pub const PREFIX: &str = "/.meterline/";
@@ -22,6 +22,8 @@ pub enum Message {
     /// A held answer sends the response for this payment through the channel.
     Paid(Funds, oneshot::Sender<Served>),
     Declined,
+    /// It tried to pay, and we or its hub could take no payment.
+    TurnedAway(Payload),
 }
 
 type OpenCalls = Arc<Mutex<BTreeMap<String, mpsc::Sender<Message>>>>;

@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 /// How many places a signer gets for as long as any are free.
 const RESERVED_PER_SIGNER: usize = 8;
 /// A payer always gets this long to pay, which is many round trips.
-const MIN_PAYMENT_TIMEOUT: Duration = Duration::from_secs(2);
+pub const MIN_PAYMENT_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub struct Places {
     max: usize,

@@ -290,7 +290,12 @@ impl Gate {
         };
         let (funds, sale) = match self.till.take(payload).await {
             Ok(taken) => taken,
-            Err(failure) => return self.refuse(&failure, Some(payload)),
+            Err(failure) => {
+                if failure.is_beyond_the_payer() {
+                    self.calls.send(url, Message::TurnedAway(payload));
+                }
+                return self.refuse(&failure, Some(payload));
+            }
         };
         let paid = self.paid(sale, request.extensions());
         let (reply, served) = oneshot::channel();

@@ -21,6 +21,7 @@ use super::{
     call_funds::CallFunds,
     calls::{ANSWERS, Inbox, Message},
     detached,
+    fairness::MIN_PAYMENT_TIMEOUT,
     memory::{Reservation, SMALL_BODY},
     offer::{Offer, check_prices},
     paid_answer::PaidAnswer,
@@ -292,7 +293,8 @@ impl HeldAnswer {
         PaidAnswer::new(self.funds, self.outcome, self.head, self.body)
     }
 
-    /// If the payment does not come, the answer is dropped and the call is charged its funds.
+    /// If the payment does not come, the answer is dropped and the call is charged its funds. But if
+    /// the payer has had no fair chance to pay, they are credit.
     async fn wait_for_payment(mut self, mut inbox: Inbox) {
         let memory = self.funds.gate.unpaid_answers.reserve(Some(self.funds.signer()));
         memory.resize(self.body.len());
@@ -303,7 +305,14 @@ impl HeldAnswer {
                 () = sleep(stream::TICK) => continue,
                 () = memory.evicted() => None,
             };
-            let Some(Message::Paid(payment, reply)) = message else { break };
+            let (payment, reply) = match message {
+                Some(Message::Paid(payment, reply)) => (payment, reply),
+                Some(Message::TurnedAway(payment)) => {
+                    self.funds.note_turned_away(&payment);
+                    continue;
+                }
+                Some(Message::Declined) | None => break,
+            };
             self.funds.add(payment);
             let missing = self.draw();
             if missing == Amount::ZERO {
@@ -316,7 +325,12 @@ impl HeldAnswer {
             }
             let _ = reply.send(payment_due(&inbox, missing));
         }
-        self.funds.close(self.outcome).await;
+        let had_no_time = memory.is_evicted() && began.elapsed() < MIN_PAYMENT_TIMEOUT;
+        if had_no_time || self.funds.was_unable_to_pay() {
+            self.funds.close_free(self.outcome).await;
+        } else {
+            self.funds.close(self.outcome).await;
+        }
     }
 }
 
@@ -329,7 +343,8 @@ async fn serve_again(answer: Arc<PaidAnswer>, mut inbox: Inbox) {
             () = answer.memory.evicted() => None,
             message = inbox.messages.recv() => message,
         };
-        let Some(Message::Paid(payment, reply)) = message else { return };
+        let Some(message) = message else { return };
+        let Message::Paid(payment, reply) = message else { continue };
         let is_its_payer = payment.signer() == answer.signer;
         drop(payment);
         if is_its_payer {

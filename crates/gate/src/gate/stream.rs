@@ -117,6 +117,7 @@ impl Stream {
             {
                 match message {
                     Message::Paid(payment, _) => self.funds.add(payment),
+                    Message::TurnedAway(payment) => self.funds.note_turned_away(&payment),
                     Message::Declined => self.is_declined = true,
                 }
             } else if is_server_pending || !self.wants_input() {
@@ -296,6 +297,7 @@ impl Stream {
         let Self { meter, funds, inbox, upstream, stopped, mut out, .. } = self;
         // Payments that are still in the inbox become credit, on which the bill can draw.
         drop(inbox);
+        let is_free = stopped.is_some() && funds.was_unable_to_pay() && !meter.has_released_text();
         let ending = match (stopped, meter.end()) {
             (Some(error), _) => Err(error),
             (None, Some(End::Done(last))) => Ok(last.clone()),
@@ -318,7 +320,12 @@ impl Stream {
         // Closing the connection stops the server. After a whole answer it is kept a moment longer, so
         // that the response can end and the connection be reused.
         let upstream = ending.is_ok().then_some(upstream);
-        let bill = funds.close(meter.outcome());
+        let work = meter.outcome();
+        let bill = if is_free {
+            funds.close_free(work).left_future()
+        } else {
+            funds.close(work).right_future()
+        };
         async move {
             Note::Bill(bill.await).write(&mut out);
             drop(upstream);
