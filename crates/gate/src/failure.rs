@@ -32,6 +32,8 @@ pub enum Failure {
         "the provider can take no more through this hub before its next root: send it again later"
     )]
     AtCap,
+    #[error("an earlier copy of this payment may have been taken, and is then credit; but now {0}")]
+    Inconclusive(Box<Reason>),
 }
 
 impl From<Refusal> for Failure {
@@ -51,6 +53,7 @@ impl Failure {
             Self::BadBinding => "meterline_bad_binding",
             Self::Short(..) => "meterline_short",
             Self::Pending(_) => "settlement_pending",
+            Self::Inconclusive(_) => "meterline_inconclusive",
             Self::Busy | Self::AtCap => "meterline_busy",
             Self::Refused(reason, _) => match **reason {
                 Reason::Replay(_) => "meterline_replay",
@@ -71,7 +74,7 @@ impl Failure {
     /// Whether a sound payment was turned away for a reason of the provider's or the hub's own.
     pub fn is_beyond_the_payer(&self) -> bool {
         match self {
-            Self::AtCap => true,
+            Self::AtCap | Self::Inconclusive(_) => true,
             Self::Refused(reason, _) => matches!(
                 **reason,
                 Reason::OverCap { .. } | Reason::Hub(Refusal::Frozen | Refusal::Retired { .. })
@@ -84,7 +87,7 @@ impl Failure {
         match self {
             Self::Malformed(_) | Self::Version => StatusCode::BAD_REQUEST,
             Self::Terms(_) | Self::Refused(..) | Self::Short(..) => StatusCode::PAYMENT_REQUIRED,
-            Self::NoBinding | Self::WrongOrigin(_) | Self::BadBinding => {
+            Self::NoBinding | Self::WrongOrigin(_) | Self::BadBinding | Self::Inconclusive(_) => {
                 StatusCode::PAYMENT_REQUIRED
             }
             Self::Pending(_) | Self::Busy | Self::AtCap => StatusCode::SERVICE_UNAVAILABLE,

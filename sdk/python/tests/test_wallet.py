@@ -132,3 +132,4 @@ def test_a_refusal_says_nothing_of_a_copy_that_was_pending(refusal):
     # The last two are what a middleware says when it has lost its facilitator.
     for undecided in ["settlement_pending", "fetch failed", ""]:
         assert told_after(undecided, refusal) == (["unknown"], "settlement_pending")
+    assert told_after("meterline_inconclusive") == (["unknown"], "settlement_pending")

@@ -335,7 +335,7 @@ function codeOf(settlement?: Settlement): string | undefined {
 
 function statusOf(settlement: Settlement | undefined, wasResent: boolean): Payment["status"] {
   const code = codeOf(settlement);
-  if (!settlement) return "unknown";
+  if (!settlement || code === "meterline_inconclusive") return "unknown";
   if (code === undefined || code === "meterline_short") return "paid";
   // An earlier copy of the voucher may have been accepted, and a refusal speaks only of this one.
   return wasResent ? "unknown" : "refused";

@@ -139,4 +139,5 @@ test("a refusal says nothing of a copy that was pending", async () => {
       assert.deepEqual(await toldAfter(undecided, refusal), [["unknown"], "settlement_pending"]);
     }
   }
+  assert.deepEqual(await toldAfter("meterline_inconclusive"), [["unknown"], "settlement_pending"]);
 });

@@ -318,7 +318,7 @@ def _code(settlement: Settlement | None) -> str | None:
 
 
 def _status(settlement: Settlement | None, was_resent: bool) -> str:
-    if not settlement:
+    if not settlement or _code(settlement) == "meterline_inconclusive":
         return "unknown"
     if _code(settlement) in (None, "meterline_short"):
         return "paid"
