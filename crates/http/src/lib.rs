@@ -1,6 +1,7 @@
 //! Serving HTTP/1.1 within bounds, and the few shapes of answer that we make ourselves.
 
 mod connections;
+mod request_body;
 mod socket;
 mod stall;
 
@@ -19,7 +20,7 @@ use http_body_util::{BodyExt, Full, Limited, combinators::UnsyncBoxBody};
 use hyper::{
     StatusCode, Version,
     body::Incoming,
-    header::{CONTENT_TYPE, HeaderValue},
+    header::{CONNECTION, CONTENT_TYPE, HeaderValue},
     server::conn::http1,
     service::service_fn,
 };
@@ -37,13 +38,14 @@ use tokio::{
 use self::{connections::Connections, socket::Socket};
 pub use self::{
     connections::{Connection, Protection},
+    request_body::RequestBody,
     stall::Stall,
 };
 
 /// A body that gives an error has its connection cut, so the peer cannot take it for complete.
 pub type Body = UnsyncBoxBody<Bytes, BodyError>;
 pub type BodyError = Box<dyn std::error::Error + Send + Sync>;
-pub type Request = hyper::Request<Incoming>;
+pub type Request = hyper::Request<RequestBody>;
 pub type Response = hyper::Response<Body>;
 
 /// The most that one connection buffers each way. It also limits a request's head.
@@ -103,14 +105,7 @@ pub async fn serve_until<F: Future<Output = Response> + Send + 'static>(
             Ok(stream) => connections.spawn(|connection| {
                 let answer = answer.clone();
                 let stream = Socket::new(stream, connection.clone(), is_stopping.clone());
-                let service = service_fn(move |mut request: Request| {
-                    if request.version() < Version::HTTP_11 {
-                        connection.set_close_delimited();
-                    }
-                    request.extensions_mut().insert(connection.clone());
-                    let response = answer(request);
-                    async { Ok::<_, Infallible>(response.await) }
-                });
+                let service = service_fn(move |request| respond(request, &connection, &answer));
                 graceful.watch(builder.serve_connection(TokioIo::new(stream), service))
             }),
             Err(error) => {
@@ -125,6 +120,27 @@ pub async fn serve_until<F: Future<Output = Response> + Send + 'static>(
     connections.tasks
 }
 
+fn respond<F: Future<Output = Response>, A: Fn(Request) -> F>(
+    request: hyper::Request<Incoming>,
+    connection: &Connection,
+    answer: &A,
+) -> impl Future<Output = Result<Response, Infallible>> + use<F, A> {
+    if request.version() < Version::HTTP_11 {
+        connection.set_close_delimited();
+    }
+    let mut request = request.map(RequestBody::new);
+    request.extensions_mut().insert(connection.clone());
+    let is_read = request.body().is_read.clone();
+    let response = answer(request);
+    async move {
+        let mut response = response.await;
+        if !is_read.load(Relaxed) {
+            response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
+        }
+        Ok(response)
+    }
+}
+
 fn tune(stream: TcpStream) -> std::io::Result<TcpStream> {
     stream.set_nodelay(true)?;
     // Otherwise a peer that stops reading keeps its place for ever.
@@ -137,7 +153,7 @@ fn tune(stream: TcpStream) -> std::io::Result<TcpStream> {
 ///
 /// Each piece is copied, since even a piece of one byte keeps its whole read buffer alive.
 pub async fn read(
-    body: Incoming,
+    body: RequestBody,
     most: usize,
     mut on_growth: impl FnMut(usize),
 ) -> Result<Bytes, String> {

@@ -6,7 +6,7 @@ use bytes::{Bytes, BytesMut};
 use http_body_util::BodyExt;
 use hyper::{
     HeaderMap, Method, StatusCode,
-    body::{Body, Incoming},
+    body::Body,
     header::{self, HeaderValue},
     http::{request, response},
 };
@@ -29,7 +29,7 @@ use super::{
 };
 use crate::{
     billing::{BadRequest, Call, Endpoint, Outcome, usage_of_answer},
-    http::{self, Request, Response},
+    http::{self, Request, RequestBody, Response},
     till::Item,
     x402::{self, Need, Payment, Text},
 };
@@ -126,7 +126,11 @@ impl Gate {
         Some(self.till.take(payload).await)
     }
 
-    async fn read_prompt(&self, body: Incoming, memory: &Reservation) -> Result<Bytes, Response> {
+    async fn read_prompt(
+        &self,
+        body: RequestBody,
+        memory: &Reservation,
+    ) -> Result<Bytes, Response> {
         let most = self.config.max_prompt_bytes.get();
         let body = http::read(body, most, |size| memory.resize(size)).await;
         body.map_err(|why| http::error(StatusCode::PAYLOAD_TOO_LARGE, "bad_body", &why))

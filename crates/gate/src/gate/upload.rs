@@ -10,10 +10,10 @@ use std::{
 
 use bytes::Bytes;
 use http_body_util::BodyExt;
-use hyper::body::{Body, Frame, Incoming, SizeHint};
+use hyper::body::{Body, Frame, SizeHint};
 
 use super::spool::Spool;
-use crate::http::Stall;
+use crate::http::{RequestBody, Stall};
 
 /// How a body ended.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -26,14 +26,14 @@ pub enum End {
 pub type UploadEnd = Arc<OnceLock<End>>;
 
 pub struct Upload {
-    body: Incoming,
+    body: RequestBody,
     ahead: Spool,
     stall: Stall,
     pub end: UploadEnd,
 }
 
 impl Upload {
-    pub fn new(body: Incoming, ahead: Spool, stall: Stall) -> Self {
+    pub fn new(body: RequestBody, ahead: Spool, stall: Stall) -> Self {
         let end = if body.is_end_stream() { End::Whole.into() } else { OnceLock::new() };
         Self { body, ahead, stall, end: end.into() }
     }
