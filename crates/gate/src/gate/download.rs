@@ -6,7 +6,7 @@
 //!
 //! The API is read ahead of the payer, so a slow payer is to blame only once the spool is full.
 
-use std::time::Duration;
+use std::{error::Error, io, time::Duration};
 
 use bytes::Bytes;
 use futures_util::FutureExt;
@@ -152,7 +152,12 @@ impl Download {
     fn receive(&mut self, frame: Option<hyper::Result<Frame<Bytes>>>) {
         match frame {
             None => self.end = Some(End::Whole),
-            Some(Err(_)) => self.end = Some(End::Broken),
+            Some(Err(error)) => {
+                // A sound API that closes with a body unread resets the connection, which drops the end
+                // of its answer. One that crashes after it has read its request closes in good order.
+                self.is_firm |= self.answer.closes() && !is_orderly_close(&error);
+                self.end = Some(End::Broken);
+            }
             Some(Ok(frame)) => {
                 self.spool.push(&frame.into_data().unwrap_or_default());
                 self.has_begun = true;
@@ -165,3 +170,8 @@ impl Download {
 }
 
 struct HungUp;
+
+fn is_orderly_close(error: &hyper::Error) -> bool {
+    let cause = error.source().and_then(|cause| cause.downcast_ref::<io::Error>());
+    cause.is_some_and(|cause| cause.kind() == io::ErrorKind::UnexpectedEof)
+}
