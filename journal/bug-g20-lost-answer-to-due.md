@@ -2,7 +2,7 @@
 
 State: fixed
 Found by: the review of the gateway
-Cost: Such answers stay in memory for `payment_timeout_s` more, within the budget for paid answers.
+Cost: Such answers stay in memory for `payment_timeout_s` more, up to 256 MiB in all.
 
 One reset connection left a payer with 410 `answer_expired` and a charge of 10,059.
 

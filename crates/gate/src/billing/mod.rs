@@ -26,7 +26,7 @@ pub use self::{
     meter::{End, MAX_BUFFERED, Meter},
     model::{Model, Usage},
     money::{Money, dollars},
-    quote::{Quote, percent},
+    quote::Quote,
     report::{Basis, Outcome, usage_of_answer},
     request::{BadRequest, Call, Endpoint},
     server::{Format, Server},

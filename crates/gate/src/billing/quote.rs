@@ -84,7 +84,7 @@ impl Quote {
     }
 }
 
-pub fn percent(amount: Amount, percent: u64) -> Amount {
+pub(super) fn percent(amount: Amount, percent: u64) -> Amount {
     Amount(u64::try_from(u128::from(amount.0) * u128::from(percent) / 100).unwrap_or(u64::MAX))
 }
 

@@ -26,27 +26,16 @@ impl Charge {
         Self { gate, funds, item }
     }
 
-    pub fn price(&self) -> Amount {
-        self.funds.amount()
-    }
-
     /// Records the sale at once. The future completes when that would survive a power cut.
     ///
     /// A gateway that is cutting its answers off earns nothing more, and completes no answer.
     pub fn earn(mut self) -> impl Future<Output = ()> + Send {
         let is_cut_off = self.gate.till.is_closed();
         if !is_cut_off {
-            self.funds.charge(self.price(), &self.item);
+            self.funds.charge(self.funds.amount(), &self.item);
         }
         let gate = self.gate;
         async move { if is_cut_off { pending().await } else { gate.till.saved().await } }
-    }
-
-    /// Earns only `part` of the price, for work that was done and could not all be delivered.
-    pub fn earn_part(mut self, part: Amount) -> impl Future<Output = ()> + Send {
-        self.funds.write_off(self.price().saturating_sub(part), &self.item);
-        self.funds.trim(part);
-        self.earn()
     }
 
     /// Leaves the price as credit, which it already is in the store.

@@ -5,7 +5,8 @@
 //! else out. It evicts the oldest instead. To evict an honest request, an attacker must then send the
 //! whole budget in the time that the request takes to arrive and be paid for.
 //!
-//! An answer has a known signer. There it is the oldest of the signer that holds the most.
+//! An answer has a known signer. There it is the oldest of the signer that holds the most. One that
+//! is paid for is *protected* while it is being read, and a newcomer waits for room instead.
 
 use std::{
     collections::{BTreeMap, HashMap},
@@ -14,7 +15,7 @@ use std::{
 
 use meterline_protocol::PublicKey;
 use parking_lot::Mutex;
-use tokio::sync::watch;
+use tokio::{sync::watch, time::Instant};
 
 use crate::http;
 
@@ -35,6 +36,7 @@ struct Reservations {
 struct LargeBody {
     size: usize,
     signer: Option<PublicKey>,
+    protected_until: Instant,
     evicted: watch::Sender<bool>,
 }
 
@@ -65,17 +67,30 @@ impl MemoryBudget {
 }
 
 impl Reservations {
-    fn evict_one(&mut self) {
-        let mut held = HashMap::<_, usize>::new();
-        for body in self.large.values() {
-            *held.entry(body.signer).or_default() += body.size;
+    /// Evicts bodies until `more` bytes fit. Returns false if the rest are all protected.
+    fn make_room(&mut self, more: usize) -> bool {
+        let now = Instant::now();
+        while self.used + more > self.capacity {
+            let mut held = HashMap::<_, usize>::new();
+            for body in self.large.values() {
+                *held.entry(body.signer).or_default() += body.size;
+            }
+            let candidates = self.large.iter().filter(|(_, body)| body.protected_until <= now);
+            // Of equals, this takes the last, which is the oldest.
+            let victim = candidates.rev().max_by_key(|(_, body)| held[&body.signer]);
+            let Some((&id, _)) = victim else { return false };
+            let body = self.large.remove(&id).expect("it was just found");
+            self.used -= body.size;
+            body.evicted.send_replace(true);
         }
-        // Of equals, this takes the last.
-        let oldest = self.large.iter().rev().max_by_key(|(_, body)| held[&body.signer]);
-        let id = *oldest.expect("some body uses the memory").0;
-        let body = self.large.remove(&id).expect("it was just found");
-        self.used -= body.size;
-        body.evicted.send_replace(true);
+        true
+    }
+
+    fn insert(&mut self, owner: &Reservation, size: usize, protected_until: Instant) {
+        let evicted = owner.evicted.clone();
+        let body = LargeBody { size, signer: owner.signer, protected_until, evicted };
+        let before = self.large.insert(owner.id, body).map_or(0, |body| body.size);
+        self.used = self.used + size - before;
     }
 }
 
@@ -86,11 +101,26 @@ impl Reservation {
             return;
         }
         let mut all = self.budget.0.lock();
-        let body = LargeBody { size, signer: self.signer, evicted: self.evicted.clone() };
-        let before = all.large.insert(self.id, body).map_or(0, |body| body.size);
-        all.used = all.used + size - before;
-        while all.used > all.capacity {
-            all.evict_one();
+        all.insert(self, size, Instant::now());
+        all.make_room(0);
+    }
+
+    /// Takes `size` bytes if that evicts no protected body, and protects them until then.
+    pub fn try_take(&self, size: usize, protected_until: Instant) -> bool {
+        if size <= SMALL_BODY {
+            return true;
+        }
+        let mut all = self.budget.0.lock();
+        let has_room = all.make_room(size);
+        if has_room {
+            all.insert(self, size, protected_until);
+        }
+        has_room
+    }
+
+    pub fn protect_until(&self, time: Instant) {
+        if let Some(body) = self.budget.0.lock().large.get_mut(&self.id) {
+            body.protected_until = time;
         }
     }
 
@@ -130,6 +160,17 @@ mod tests {
         assert_eq!(evicted, [false, true, false, false]);
         drop(bodies);
         assert_eq!(budget.0.lock().used, 0);
+    }
+
+    #[test]
+    fn a_newcomer_waits_for_a_protected_body() {
+        let budget = MemoryBudget::new(3 * SMALL_BODY);
+        let [read, new] = [(); 2].map(|()| budget.reserve(None));
+        let later = Instant::now() + std::time::Duration::from_secs(3600);
+        assert!(read.try_take(2 * SMALL_BODY, later));
+        assert!(!new.try_take(2 * SMALL_BODY, later) && !read.is_evicted());
+        read.protect_until(Instant::now());
+        assert!(new.try_take(2 * SMALL_BODY, later) && read.is_evicted());
     }
 
     #[test]

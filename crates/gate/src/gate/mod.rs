@@ -62,8 +62,10 @@ use crate::{
 const LARGE_ANSWERS: usize = 4;
 /// The memory for large requests that are not paid for yet, and the same again for such answers.
 const UNPAID_BYTES: usize = 256 << 20;
-/// The memory for whole answers that are paid for, and are being read or kept for a retry.
+/// The memory for whole answers that are paid for and are being read.
 const PAID_BYTES: usize = 512 << 20;
+/// The memory for those that are kept in case their payer must fetch them again.
+const KEPT_BYTES: usize = 256 << 20;
 /// How many large requests are parsed at once. Parsed JSON can take 16 times its size.
 const PARSERS: usize = 2;
 
@@ -84,6 +86,7 @@ pub struct Gate {
     unpaid_requests: MemoryBudget,
     unpaid_answers: MemoryBudget,
     paid_answers: MemoryBudget,
+    kept_answers: MemoryBudget,
     /// Anyone can fill the first for a moment, so the two are apart.
     upload_spools: SpoolBudget,
     download_spools: SpoolBudget,
@@ -158,6 +161,7 @@ impl Gate {
             unpaid_requests: MemoryBudget::new(UNPAID_BYTES.max(config.max_prompt_bytes.get())),
             unpaid_answers: MemoryBudget::new(UNPAID_BYTES),
             paid_answers: MemoryBudget::new(PAID_BYTES),
+            kept_answers: MemoryBudget::new(KEPT_BYTES),
             upload_spools: SpoolBudget::new(),
             download_spools: SpoolBudget::new(),
             large_answer_slots: Semaphore::new(LARGE_ANSWERS),

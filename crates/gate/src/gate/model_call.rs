@@ -12,7 +12,7 @@ use hyper::{
 };
 use meterline_protocol::{AccountId, Amount};
 use tokio::{
-    sync::Semaphore,
+    sync::{Semaphore, SemaphorePermit},
     time::{Instant, sleep, timeout},
 };
 
@@ -190,7 +190,8 @@ async fn run(funds: CallFunds, request: hyper::Request<http::Body>, payer: Accou
         head.headers.insert("x-accel-buffering", HeaderValue::from_static("no"));
         return Response::from_parts(head, stream::start(funds, body, began)).into();
     }
-    let Some(body) = read_answer(body, gate.upstream.patience, &gate.large_answer_slots).await
+    let Some((body, _slot)) =
+        read_answer(body, gate.upstream.patience, &gate.large_answer_slots).await
     else {
         return fail(funds, StatusCode::BAD_GATEWAY, "its answer broke off").await;
     };
@@ -214,7 +215,8 @@ async fn run(funds: CallFunds, request: hyper::Request<http::Body>, payer: Accou
     let mut answer = HeldAnswer { funds, head, body, outcome: Outcome::reported(usage) };
     let missing = answer.draw();
     if missing == Amount::ZERO {
-        return answer.release().serve().await;
+        let room = gate.room_for_answer(answer.funds.signer(), answer.body.len()).await;
+        return answer.release().serve(room).await;
     }
     let inbox = gate.calls.open(ANSWERS);
     let due = payment_due(&inbox, missing);
@@ -231,12 +233,13 @@ fn is_plain_event_stream(headers: &HeaderMap) -> bool {
 /// Returns `None` if the answer breaks off. It stops reading once the answer is too long.
 ///
 /// A payer chooses how long its answers are, so large ones take turns in `slots`, which bounds their
-/// memory. The server has the whole answer ready by then, and so a turn is short.
+/// memory. The server has the whole answer ready by then, and so a turn is short. The caller
+/// keeps the slot until another budget counts the answer.
 async fn read_answer(
     mut body: impl Body<Data = Bytes> + Unpin,
     silence_timeout: Duration,
     slots: &Semaphore,
-) -> Option<Bytes> {
+) -> Option<(Bytes, Option<SemaphorePermit<'_>>)> {
     let mut answer = BytesMut::new();
     let mut slot = None;
     while let Some(frame) = timeout(silence_timeout, body.frame()).await.ok()? {
@@ -248,7 +251,7 @@ async fn read_answer(
             break;
         }
     }
-    Some(answer.freeze())
+    Some((answer.freeze(), slot))
 }
 
 /// The server has done all the work, and the payer chose how long the answer would be. If this were
@@ -320,11 +323,16 @@ impl HeldAnswer {
             self.funds.add(payment);
             let missing = self.draw();
             if missing == Amount::ZERO {
+                let gate = self.funds.gate.clone();
+                let room = tokio::select! {
+                    biased;
+                    room = gate.room_for_answer(self.funds.signer(), self.body.len()) => room,
+                    () = memory.evicted() => return drop(self.funds.close_free(self.outcome).await),
+                };
                 drop(memory);
-                let kept_for = self.funds.gate.config.payment_timeout();
                 let answer = self.release();
-                let _ = reply.send(answer.serve().await);
-                let _ = timeout(kept_for, serve_again(answer, inbox)).await;
+                let _ = reply.send(answer.serve(room).await);
+                serve_again(answer, inbox).await;
                 return;
             }
             let _ = reply.send(payment_due(&inbox, missing));
@@ -340,20 +348,24 @@ impl HeldAnswer {
 
 /// The response to the last payment may be lost. Its payer then pays again, and that is credit.
 async fn serve_again(answer: Arc<PaidAnswer>, mut inbox: Inbox) {
-    answer.keep();
-    loop {
-        let message = tokio::select! {
-            biased;
-            () = answer.memory.evicted() => None,
-            message = inbox.messages.recv() => message,
-        };
-        let Some(message) = message else { return };
-        let Message::Paid(payment, reply) = message else { continue };
-        let is_its_payer = payment.signer() == answer.signer;
-        drop(payment);
-        if is_its_payer {
-            let _ = reply.send(answer.serve().await);
+    let gate = &answer.gate;
+    let memory = gate.kept_answers.reserve(Some(answer.signer));
+    // Even a small answer counts, since no connection or place bounds these.
+    memory.resize(answer.size().max(SMALL_BODY + 1));
+    let serve = async {
+        while let Some(message) = inbox.messages.recv().await {
+            let Message::Paid(payment, reply) = message else { continue };
+            let is_its_payer = payment.signer() == answer.signer;
+            drop(payment);
+            if is_its_payer {
+                let room = gate.room_for_answer(answer.signer, answer.size()).await;
+                let _ = reply.send(answer.serve(room).await);
+            }
         }
+    };
+    tokio::select! {
+        _ = timeout(gate.config.payment_timeout(), serve) => {}
+        () = memory.evicted() => {}
     }
 }
 

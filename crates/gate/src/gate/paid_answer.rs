@@ -1,14 +1,17 @@
 //! Hands over a model's whole answer once its funds reach its cost, and decides its charge.
 //!
 //! A payer chooses how large its answers are and how fast it reads them, so they count against a
-//! budget. A large one goes out in pieces, so that it can be dropped to make room.
+//! budget, and a large one goes out in pieces. When the budget is full a new answer waits, and only
+//! one whose payer has stopped reading, or has had a long time, is cut off to make room. That payer
+//! is charged as if it had hung up, since the part that it has read may be all that it wanted.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use hyper::{body::SizeHint, http::response::Parts};
 use meterline_protocol::PublicKey;
 use parking_lot::Mutex;
+use tokio::time::{Instant, sleep};
 
 use super::{
     Gate, Served,
@@ -16,87 +19,81 @@ use super::{
     charge::Charge,
     memory::{Reservation, SMALL_BODY},
     pieces::{self, Piece},
+    stream::TICK,
 };
 use crate::{
-    billing::{Outcome, percent},
+    billing::Outcome,
     http::{self, Response},
     x402::{Bill, Text},
 };
 
+/// A payer that takes no piece for this long has stopped reading.
+const MAX_PAUSE: Duration = Duration::from_secs(2);
+/// The longest that an answer can keep others waiting, however steadily it is read.
+const MAX_PROTECTION: Duration = Duration::from_secs(60);
+
 pub struct PaidAnswer {
-    gate: Arc<Gate>,
+    pub gate: Arc<Gate>,
+    pub signer: PublicKey,
     head: Parts,
     body: Bytes,
     bill: Bill,
-    pub signer: PublicKey,
-    pub memory: Reservation,
-    /// An answer may be handed over more than once. The first of those to end decides its charge.
+    /// An answer may be handed over more than once. The first of those to end earns its charge.
     charge: Mutex<Option<Charge>>,
-    /// The least share of the price that is earned, as for any work that is done and not released.
-    prepay_percent: u64,
-    /// The most bytes that have been handed over.
-    sent: Mutex<usize>,
+}
+
+impl Gate {
+    /// Waits for the memory in which an answer of `size` bytes is handed over.
+    pub(super) async fn room_for_answer(&self, signer: PublicKey, size: usize) -> Reservation {
+        let room = self.paid_answers.reserve(Some(signer));
+        while !room.try_take(size, Instant::now() + MAX_PAUSE) {
+            sleep(TICK).await;
+        }
+        room
+    }
 }
 
 impl PaidAnswer {
     pub fn new(funds: CallFunds, outcome: Outcome, head: Parts, body: Bytes) -> Arc<Self> {
         let gate = funds.gate.clone();
         let signer = funds.signer();
-        let prepay_percent = funds.call.model.prepay_percent;
-        let memory = gate.paid_answers.reserve(Some(signer));
-        memory.resize(body.len());
         let (bill, charge) = funds.bill(outcome);
-        let charge = Mutex::new(Some(charge));
-        Arc::new(Self {
-            gate,
-            head,
-            body,
-            bill,
-            signer,
-            memory,
-            charge,
-            prepay_percent,
-            sent: Mutex::new(0),
-        })
+        Arc::new(Self { gate, signer, head, body, bill, charge: Mutex::new(Some(charge)) })
     }
 
-    /// Counts even a small answer against the budget, since no connection will bound it any more.
-    pub fn keep(&self) {
-        self.memory.resize(self.body.len().max(SMALL_BODY + 1));
+    pub fn size(&self) -> usize {
+        self.body.len()
     }
 
-    pub async fn serve(self: &Arc<Self>) -> Served {
-        let body = if self.body.len() <= SMALL_BODY {
+    pub async fn serve(self: &Arc<Self>, room: Reservation) -> Served {
+        let body = if self.size() <= SMALL_BODY {
             self.earn().await;
             http::full(self.body.clone())
         } else {
-            let (payer, body) = pieces::channel(SizeHint::with_exact(self.body.len() as u64));
-            tokio::spawn(self.clone().hand_over(payer));
+            let (payer, body) = pieces::channel(SizeHint::with_exact(self.size() as u64));
+            tokio::spawn(self.clone().hand_over(payer, room));
             body
         };
         let bill = Bill { credit: Text(self.gate.till.credit(self.signer)), ..self.bill.clone() };
-        Served {
-            response: Response::from_parts(self.head.clone(), body),
-            bill: Some(bill),
-            due: None,
-        }
+        let response = Response::from_parts(self.head.clone(), body);
+        Served { response, bill: Some(bill), due: None }
     }
 
-    async fn hand_over(self: Arc<Self>, payer: pieces::Sender) {
-        let mut sent = 0;
+    async fn hand_over(self: Arc<Self>, payer: pieces::Sender, room: Reservation) {
+        let latest = Instant::now() + MAX_PROTECTION;
+        let mut unsent = self.size();
         for piece in self.body.chunks(SMALL_BODY) {
+            room.protect_until(latest.min(Instant::now() + MAX_PAUSE));
             let ready = tokio::select! {
                 biased;
-                () = self.memory.evicted() => return self.earn_what_was_sent().await,
-                ready = payer.reserve() => ready,
+                () = room.evicted() => None,
+                ready = payer.reserve() => ready.ok(),
             };
-            // The server has done the work, so a payer that hangs up pays for it.
-            let Ok(ready) = ready else { return self.earn().await };
-            sent += piece.len();
-            self.note_sent(sent);
+            let Some(ready) = ready else { return self.earn().await };
+            unsent -= piece.len();
             // A slice would keep all of the answer alive.
             let piece = Bytes::copy_from_slice(piece);
-            if sent < self.body.len() {
+            if unsent > 0 {
                 ready.send(Piece::More(piece));
             } else {
                 self.earn().await;
@@ -105,24 +102,11 @@ impl PaidAnswer {
         }
     }
 
-    fn note_sent(&self, sent: usize) {
-        let mut most = self.sent.lock();
-        *most = sent.max(*most);
-    }
-
     async fn earn(&self) {
         let earned = self.charge.lock().take().map(Charge::earn);
         match earned {
             Some(earned) => earned.await,
             None => self.gate.till.saved().await,
         }
-    }
-
-    /// It is we who cut the answer off, so the price of what we did not hand over is credit.
-    async fn earn_what_was_sent(&self) {
-        let Some(charge) = self.charge.lock().take() else { return };
-        let share = ((100 * *self.sent.lock() / self.body.len()) as u64).max(self.prepay_percent);
-        let part = percent(charge.price(), share);
-        charge.earn_part(part).await;
     }
 }
