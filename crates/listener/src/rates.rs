@@ -344,6 +344,16 @@ mod tests {
         }
     }
 
+    /// Each of a hub's replicas and relays has rates of its own, which are copies.
+    #[test]
+    #[ignore = "known bug: journal/bug-k18-one-party-in-the-fair-queue.md"]
+    fn a_provider_that_uses_several_places_has_its_allowance_only_once() {
+        let page = RatesPage { rates: vec![(PROVIDER, 100)], ..RatesPage::default() };
+        let places = [(); 3].map(|()| rates_for(1));
+        places.iter().for_each(|rates| rates.copy(&page));
+        assert_eq!(places.iter().map(allowance).sum::<u64>(), 200 + BURST);
+    }
+
     #[test]
     fn a_rule_overrides_the_earned_rate_until_it_is_removed() {
         let rates = rates_for(1);
