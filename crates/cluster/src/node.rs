@@ -36,6 +36,10 @@ pub struct Launch {
     pub cores: BTreeMap<NodeId, Vec<usize>>,
     /// Whether the ledger's nodes and the validators, unless pinned, run only on cores that would
     /// otherwise be idle.
+    ///
+    /// That leaves a benchmark's cores to its hub and its generator, a gain that was not measured by itself.
+    /// It is off because roots are then late on a full machine. The benchmark turns it on where the hubs
+    /// have 16 cores or more, and so leave some time. See `journal/certified-roots.md`.
     pub others_give_way: bool,
     /// Where a node serves its metrics and health checks. Those not listed serve none.
     pub http: BTreeMap<NodeId, String>,

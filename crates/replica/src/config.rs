@@ -44,6 +44,9 @@ pub struct Config {
     /// Passes the restart barrier without hearing from every other replica. If this disk is older
     /// than it should be, that **can lose confirmed data**. It cannot be set in a file, where it
     /// would stay in force at every later start.
+    ///
+    /// It gains a group that serves again after a majority of its disks is gone for good, and no
+    /// speed. Turn it on only then, for one start. See `journal/restart-gate.md`.
     #[serde(skip)]
     pub unsafe_skip_restart_barrier: bool,
     #[serde(default)]

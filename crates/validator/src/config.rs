@@ -29,6 +29,9 @@ pub struct Config {
     /// Serves proofs for every hub in the store, and does nothing else: it signs nothing, writes
     /// nothing and does not open `listen`. Any key will do, so a copy of a store is enough for an
     /// exit.
+    ///
+    /// It is off because such a validator certifies no root, and it gains no speed. Turn it on to serve
+    /// proofs once a frozen hub's validators are gone. See `journal/bug-new-copy-on-a-read-only-mount.md`.
     #[serde(default)]
     pub read_only: bool,
     #[serde(default)]

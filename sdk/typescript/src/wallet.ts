@@ -33,7 +33,11 @@ export interface WalletOptions {
   origins?: Iterable<string>;
   /** Such as "meterline:6c65646765723031". With this, it signs for no other ledger. */
   network?: string;
-  /** True if no other wallet signs for the account while this one lives. Guesses after a restart then cost nothing. */
+  /**
+   * True if no other wallet signs for the account while this one lives. Guesses after a restart then cost nothing.
+   * How much of the budget that saves was not measured. It is off because a hostile site
+   * can take any amount from two such wallets that share an account. See journal/bug-g10-two-wallets.md.
+   */
   exclusive?: boolean;
   /** Asked before each voucher is signed. Credit may make the voucher smaller than the amount that was approved. */
   approve?: (payment: Payment) => boolean | Promise<boolean>;

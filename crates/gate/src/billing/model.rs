@@ -56,6 +56,10 @@ pub struct Model {
     /// The most tokens that one image can become.
     pub image_tokens: Option<u64>,
     /// Whether a stream that fails with no report is charged its cover instead of an estimate.
+    ///
+    /// The provider then gains what the estimate misses, such as hidden reasoning, which was not measured.
+    /// It is off because an honest payer would pay the cover for a server's crash. Turn it on if payers can
+    /// make the server fail before its report. See `journal/paying-over-http.md`.
     #[serde(default)]
     pub earned_at_first_byte: bool,
     #[serde(default)]

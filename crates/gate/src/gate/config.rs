@@ -32,6 +32,10 @@ pub struct Config {
     pub upstream_headers: BTreeMap<String, String>,
     /// The provider's word that its API never takes an unread body for the next request. Requests
     /// with bodies may then share connections.
+    ///
+    /// That saves one connection to the API for each such request, which was not measured. It is off
+    /// because a server that does otherwise would run a smuggled request unpaid. Turn it on only for a
+    /// server that is known to discard unread bodies. See `journal/store-edges.md`.
     #[serde(default)]
     pub upstream_drains_bodies: bool,
     pub network_file: PathBuf,

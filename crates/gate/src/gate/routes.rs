@@ -24,6 +24,9 @@ pub struct RouteConfig {
     most: Option<Money>,
     cost_header: Option<String>,
     format: Option<Format>,
+    /// With this, a payer that makes the API fail partway pays for the part that it got. That gain was
+    /// not measured. It is off because an honest payer would then pay for an API's crash. Turn it on if a
+    /// request can make the API fail after useful output. See `journal/paying-over-http.md`.
     #[serde(default)]
     earned_at_first_byte: bool,
 }
