@@ -124,6 +124,9 @@ async fn the_api_can_name_a_lower_cost_and_a_redirect_to_a_priced_route_is_free(
             assert_eq!(answer.settlement().extra.bill.unwrap().charged.0.0, cost);
             assert!(!answer.0.headers().contains_key("x-cost"));
         }
+        if target == own_url {
+            assert_eq!(answer.0.headers()["location"], "/work/1");
+        }
         answer.text().await;
     }
     shop.await_metric(&gate, "till_owed", credit).await;

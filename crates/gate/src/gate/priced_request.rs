@@ -117,7 +117,8 @@ impl Gate {
         Served { response, bill, due: None }
     }
 
-    /// What an answer costs if it does not break off. It removes the header that names the cost.
+    /// What an answer costs if it does not break off. It removes the header that names the cost, and
+    /// points a free redirect at the gateway.
     fn take_cost(
         &self,
         target: &Uri,
@@ -125,8 +126,11 @@ impl Gate {
         price: &RequestPrice,
     ) -> Amount {
         let named = price.cost_header.as_ref().and_then(|name| answer.headers_mut().remove(name));
-        let did_no_work =
-            answer.status().as_u16() >= 400 || self.redirects_to_priced_route(target, answer);
+        let is_redirect = self.redirects_to_priced_route(target, answer);
+        if is_redirect {
+            self.upstream.hide_own_address(answer.headers_mut());
+        }
+        let did_no_work = is_redirect || answer.status().as_u16() >= 400;
         match named {
             Some(cost) => read_cost(&cost).min(price.amount),
             None if did_no_work => Amount::ZERO,

@@ -97,6 +97,17 @@ impl Upstream {
         url.path().strip_prefix(&self.base).filter(|_| is_own)
     }
 
+    /// Makes a `Location` that names the API's own address, which agents cannot reach, name ours.
+    pub fn hide_own_address(&self, headers: &mut HeaderMap) {
+        let url = headers.get(header::LOCATION).and_then(|it| Uri::try_from(it.as_bytes()).ok());
+        let Some(url) = url.filter(|url| url.scheme().is_some()) else { return };
+        let Some(path) = self.own_path(&url) else { return };
+        let query = url.query().map(|query| format!("?{query}")).unwrap_or_default();
+        if let Ok(location) = format!("{path}{query}").try_into() {
+            headers.insert(header::LOCATION, location);
+        }
+    }
+
     /// Sends a request whose body the gateway wrote.
     pub async fn call(
         &self,
