@@ -5,11 +5,13 @@
 //! covers its table and its id. Every record is named by another one, starting from the [`Head`]
 //! and the [`Manifest`], so a record that has vanished is noticed too.
 
-use std::{collections::BTreeMap, io, ops::Range, path::Path, thread, time::Duration};
+use std::{
+    collections::BTreeMap, fs::File, io, ops::Range, os::unix::fs::FileExt, path::Path,
+    time::Duration,
+};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use meterline_protocol::{HubId, LedgerId, ProviderId};
-use parking_lot::Mutex;
 use rusqlite::{Connection, ErrorCode, Transaction, TransactionBehavior, config::DbConfig};
 
 use crate::{exposure::Takings, sales::Day};
@@ -17,8 +19,6 @@ use crate::{exposure::Takings, sales::Day};
 /// Another process may be paused while it holds SQLite's write lock. That is no failure of the
 /// store, so we wait for as long as SQLite can, which is 24 days.
 const BUSY_TIMEOUT: Duration = Duration::from_millis(i32::MAX as u64);
-/// How long [`empty_wal`] may hold up other writers while it waits for a reader.
-const CHECKPOINT_PATIENCE: Duration = Duration::from_millis(100);
 /// A commit writes about three pages even for one payment, so small pages suit a quiet provider.
 const PAGE_BYTES: u32 = 2048;
 /// SQLite copies its write-ahead log into the main file when the log reaches this size.
@@ -177,20 +177,16 @@ pub fn connect(file: &Path) -> Result<Connection> {
     Ok(db)
 }
 
-/// Copies the whole write-ahead log into the main file, syncs that, and empties the log.
-pub fn empty_wal(db: &Mutex<Connection>) -> Result<()> {
-    loop {
-        let db = db.lock();
-        db.busy_timeout(CHECKPOINT_PATIENCE)?;
-        let is_busy =
-            db.query_one("PRAGMA wal_checkpoint(TRUNCATE)", [], |row| row.get::<_, bool>(0));
-        db.busy_timeout(BUSY_TIMEOUT)?;
-        drop(db);
-        if !is_busy? {
-            return Ok(());
-        }
-        thread::sleep(CHECKPOINT_PATIENCE);
+/// Writes the write-ahead log's bytes over themselves, so that its next sync saves them all. It
+/// waits for other writers, but for no reader.
+pub fn rewrite_wal(db: &mut Connection, wal: &File) -> Result<()> {
+    let _write_lock = begin(db)?;
+    let (mut bytes, mut offset) = (vec![0; 1 << 18], 0);
+    while let length @ 1.. = wal.read_at(&mut bytes, offset)? {
+        wal.write_all_at(&bytes[..length], offset)?;
+        offset += length as u64;
     }
+    Ok(())
 }
 
 pub fn is_empty(db: &Connection) -> Result<bool> {

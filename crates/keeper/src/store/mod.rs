@@ -99,7 +99,7 @@ impl Store {
     fn start(file: &Path, owner: Owner, syncs_receipts: bool) -> db::Result<Self> {
         let (db, owner) = open_checked(file, owner)?;
         // SQLite takes no locks on this file, so our own handle on it cannot release any.
-        let wal = File::open(mark::companion(file, "-wal"))?;
+        let wal = File::options().read(true).write(true).open(mark::companion(file, "-wal"))?;
         let mark = Mark::open(file)?;
         File::open(std::path::absolute(file)?.with_file_name(""))?.sync_all()?;
         let shared = Arc::new(Shared {

@@ -216,7 +216,7 @@ fn decide(
 /// Syncs SQLite's write-ahead log, which is all that its `synchronous = FULL` would add to a
 /// commit, and then raises the mark.
 ///
-/// The first time, it empties that log. An earlier process may have had a sync fail, after which
+/// The first time, it rewrites that log. An earlier process may have had a sync fail, after which
 /// Linux goes on showing the lost pages and never writes them. Every commit that followed those
 /// pages in the log would be lost with them.
 pub fn sync(
@@ -238,7 +238,7 @@ pub fn sync(
         }
         *shared.syncing_since.lock() = Some(Instant::now());
         if std::mem::take(&mut is_first) {
-            db::empty_wal(&shared.writer)?;
+            db::rewrite_wal(&mut shared.writer.lock(), wal)?;
         }
         wal.sync_data()?;
         mark.write(unsynced.commits)?;

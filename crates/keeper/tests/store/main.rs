@@ -264,3 +264,13 @@ async fn a_process_that_is_paused_inside_a_commit_only_delays_the_store() {
     tokio::join!(play(&store, &payers, 1), resume);
     store.synced().await.unwrap();
 }
+
+#[tokio::test]
+async fn a_store_starts_and_syncs_while_a_backup_is_reading_it() {
+    let folder = lay_out(&small_store().await.0);
+    let backup = rusqlite::Connection::open(folder.path().join("store")).unwrap();
+    backup.execute_batch("BEGIN; CREATE TEMP TABLE copy AS SELECT * FROM log").unwrap();
+    let store = open(folder.path()).unwrap();
+    play(&store, &payers(&store, 1), 7).await;
+    tokio::time::timeout(Duration::from_secs(30), store.synced()).await.unwrap().unwrap();
+}
