@@ -11,6 +11,8 @@ use meterline_verify::Verifier;
 
 use crate::{Hub, Phase};
 
+const KEYS_A_PAGE: usize = 4096;
+
 fn may_ask(party: Party, query: Query) -> bool {
     match query {
         Query::Status | Query::Traffic => true,
@@ -20,7 +22,7 @@ fn may_ask(party: Party, query: Query) -> bool {
         }
         Query::Drain | Query::ChangeRule(_) => party == Party::Operator,
         Query::Rules => matches!(party, Party::Operator | Party::Relay),
-        Query::Rates { .. } => party == Party::Relay,
+        Query::Rates { .. } | Query::Keys { .. } => party == Party::Relay,
     }
 }
 
@@ -32,6 +34,10 @@ pub async fn answer(hub: &Hub, party: Party, query: Query) -> Result<Finding, De
         Query::Status => Ok(Finding::Status(Box::new(status(hub)))),
         Query::Traffic => Ok(Finding::Traffic(Box::new(hub.tally.read()))),
         Query::Rates { from, is_overloaded } => Ok(rates(hub, from, is_overloaded)),
+        Query::Keys { from } => {
+            let key = |id| hub.view.directory.provider_key(ProviderId(id));
+            Ok(Finding::Keys((from.0..=u32::MAX).map_while(key).take(KEYS_A_PAGE).collect()))
+        }
         // A restored hub has forgotten receipts, so what it would say about a balance is false.
         _ if has_stopped(hub) => Err(Denied::Again),
         Query::Balance { account } => {

@@ -6,6 +6,7 @@ use meterline_client::{Client, Error};
 use meterline_protocol::{
     Height, HubId, ProviderId, PublicKey,
     feed::{Cursor, Event},
+    ledger::BLOCK_INTERVAL,
 };
 use parking_lot::RwLock;
 use tokio::time::{Instant, sleep};
@@ -24,6 +25,8 @@ struct Keys {
     by_provider: Vec<PublicKey>,
     /// Until when they may be believed. It is `None` until the feed has been read to its end.
     expires: Option<Instant>,
+    /// When the feed was last read to its end.
+    read_at: Option<Instant>,
 }
 
 impl Keys {
@@ -37,6 +40,11 @@ impl Directory {
     /// holds may have been stolen and replaced long ago.
     pub fn is_current(&self) -> bool {
         self.keys.read().are_current()
+    }
+
+    /// Whether the relay has missed blocks, which its hubs may have read.
+    pub fn is_lagging(&self) -> bool {
+        self.keys.read().read_at.is_some_and(|at| at.elapsed() > 3 * BLOCK_INTERVAL)
     }
 
     pub fn provider_count(&self) -> usize {
@@ -78,6 +86,7 @@ impl Directory {
             }
         }
         if page.to.height > newest {
+            keys.read_at = Some(Instant::now());
             keys.expires = Some(Instant::now() + lease);
         }
         Ok(page.to)

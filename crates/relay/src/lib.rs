@@ -14,6 +14,7 @@
 mod channel;
 mod config;
 mod directory;
+mod hub_keys;
 mod outbox;
 mod private_net;
 mod queries;

@@ -1,4 +1,4 @@
-//! Copies the providers' rates and the operator's rules from one hub.
+//! Copies the providers' rates and the operator's rules from one hub, and its [keys](crate::hub_keys) if need be.
 //!
 //! A relay counts no rates itself. So a provider is established at a relay that has just started,
 //! and at the relay that it moves to when its own fails.
@@ -20,7 +20,7 @@ use crate::{directory::Directory, upstream::Upstream};
 
 /// How often the links' queues are looked at. They are overloaded if they are in use twice in a row.
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(250);
-const QUERY_TIMEOUT: Duration = Duration::from_secs(3);
+pub const QUERY_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// Asks for all pages at once when it starts, and then for one at a time. It ends when the relay
 /// drops the hub.
@@ -30,6 +30,7 @@ pub async fn follow(
     mut inquirer: Inquirer,
 ) -> Option<()> {
     let rates = upstream.upgrade()?.rates.clone();
+    let keys = upstream.upgrade()?.keys.clone();
     let mut from = ProviderId(0);
     let mut has_all_pages = false;
     let mut is_overloaded = false;
@@ -43,6 +44,8 @@ pub async fn follow(
                 continue;
             }
         }
+        // If it fails, the next round asks for the same page.
+        let _ = keys.update(&directory, &mut inquirer).await;
         is_overloaded = true;
         for _ in 0..2 {
             sleep(SAMPLE_INTERVAL).await;

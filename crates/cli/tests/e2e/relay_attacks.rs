@@ -13,13 +13,15 @@ use meterline_protocol::{
     relay::Envelope,
 };
 use tokio::{
-    io::AsyncWriteExt,
+    io::{AsyncWriteExt, copy_bidirectional},
+    net::{TcpListener, TcpStream},
+    task::JoinSet,
     time::{sleep, timeout},
 };
 
 use crate::{
     relays::{Conversation, rig_with_relays},
-    rig::{EVER, FEE, HUB, PRICE, Rig, account, buy, framed},
+    rig::{EVER, FEE, HUB, PRICE, Rig, account, buy, config_of, framed},
 };
 
 fn submit(rig: &Rig, provider: u32, total: u64) -> Request {
@@ -93,6 +95,50 @@ async fn a_replaced_key_loses_its_channels_and_its_delegations_at_a_relay() {
     let mut owner = dial(&new).await;
     assert_eq!(owner.call(&hello).await, Reply::Welcome);
     assert!(matches!(owner.call(&[submit(&rig, 0, 1)]).await, Reply::Answers(_)));
+}
+
+#[tokio::test]
+async fn a_relay_that_has_lost_the_ledger_learns_of_a_replaced_key_from_the_hub() {
+    let rig = rig_with_relays(1, 1, 1).await;
+    let relay = rig.fleet.members(Group::Relays).next().unwrap();
+    let proxy = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let mut config = config_of(relay);
+    config["network"]["addresses"] = vec![proxy.local_addr().unwrap().to_string()].into();
+    relay.stop().await.unwrap();
+    std::fs::write(&relay.config, config.to_string()).unwrap();
+    relay.start().unwrap();
+    let ledger_address = rig.door(Group::Ledger).0.to_owned();
+    let way_to_ledger = tokio::spawn(async move {
+        let mut connections = JoinSet::new();
+        while let Ok((mut near, _)) = proxy.accept().await {
+            let mut far = TcpStream::connect(&ledger_address).await.unwrap();
+            connections.spawn(async move { copy_bidirectional(&mut near, &mut far).await });
+        }
+    });
+    rig.fleet.ready().await.unwrap();
+    let open = async |provider: u32| {
+        let raw = rig.dial(Group::Relays, Some(&rig.providers[provider as usize])).await;
+        let mut conversation = Conversation { raw, is_relayed: true };
+        let hello = [Request::Hello(rig.hello(Party::Provider(ProviderId(provider))))];
+        while conversation.call(&hello).await != Reply::Welcome {}
+        conversation
+    };
+    let (mut thief, mut bystander) = (open(0).await, open(1).await);
+    way_to_ledger.abort();
+
+    let (ledger, payee, new) = (rig.fleet.ledger(), &rig.payees[0], keyfile::generate());
+    let fees = Action::Transfer { to: payee.public(), amount: Amount(200 * FEE.0) };
+    ledger.execute(&rig.payers[0], fees).await.unwrap();
+    let new_key = Attestation::sign(&new, &provider_key_message(rig.ledger_id(), ProviderId(0)));
+    let replace = Action::ReplaceProviderKey { provider: ProviderId(0), new_key };
+    ledger.execute(payee, replace).await.unwrap();
+    let shut_out = async {
+        while thief.call(&[submit(&rig, 0, 1)]).await != Reply::Goodbye(Goodbye::UnknownParty) {
+            sleep(Duration::from_millis(100)).await;
+        }
+    };
+    timeout(EVER / 4, shut_out).await.expect("the old key is still welcome");
+    assert!(matches!(bystander.call(&[submit(&rig, 1, 1)]).await, Reply::Answers(_)));
 }
 
 #[tokio::test]
