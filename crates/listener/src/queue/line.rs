@@ -39,6 +39,10 @@ impl Line {
         self.waiting.is_empty()
     }
 
+    pub fn senders(&self) -> impl Iterator<Item = SenderId> {
+        self.waiting.values().copied()
+    }
+
     /// Whether the sender's earlier turns would put it behind a newcomer.
     pub fn is_ahead_of_share(&self, position: &Position) -> bool {
         position.finish > self.virtual_time

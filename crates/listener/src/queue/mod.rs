@@ -63,6 +63,7 @@ pub struct FairQueue<T> {
     owed_to_spare: isize,
     spare_window: SpareWindow,
     answered_at: Option<Instant>,
+    covered_at: Option<Instant>,
     len: usize,
     congested_at: usize,
 }
@@ -104,6 +105,7 @@ impl<T> FairQueue<T> {
             owed_to_spare: 0,
             spare_window: SpareWindow::default(),
             answered_at: None,
+            covered_at: None,
             len: 0,
             congested_at,
         }
@@ -222,6 +224,21 @@ impl<T> FairQueue<T> {
     pub fn answered(&mut self, spare: usize, now: Instant) {
         self.answered_at = Some(now);
         self.spare_window.answered(spare, now);
+    }
+
+    /// Gives the senders in the spare line what their allowances have grown back. A push or a turn
+    /// does that too, but a sender whose window is full has neither while the spare line stands still.
+    pub fn cover_waiting(&mut self, allowances: Allowances<'_>, now: Instant) {
+        let is_recent = |at: Instant| (now - at).as_secs_f64() * RESERVED_TURNS_A_SECOND < 1.0;
+        if self.spare.is_empty() || self.covered_at.is_some_and(is_recent) {
+            return;
+        }
+        self.covered_at = Some(now);
+        for id in Vec::from_iter(self.spare.senders()) {
+            let sender = self.senders.get_mut(&id).expect("a sender leaves the lines when it goes");
+            sender.backlog.cover(allowances);
+            sender.join(id, &mut self.reserved, &mut self.spare);
+        }
     }
 
     /// So many spare vouchers will never be answered.

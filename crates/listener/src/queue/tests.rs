@@ -259,3 +259,21 @@ fn every_voucher_leaves_once_and_in_its_pairs_order_whatever_happens() {
         assert!(queue.is_empty() && !queue.has_turn(), "seed {seed}");
     }
 }
+
+#[test]
+fn an_allowance_that_has_grown_back_is_used_while_the_spare_line_stands_still() {
+    let (rates, began) = (rates_of([100].into_iter()), Instant::now());
+    let mut queue = FairQueue::new(0);
+    queue.bypassed(MAX_SPARE_WINDOW);
+    let share = Share { rate: 100.0, parties: 1.0, is_shared: false };
+    let items = (0..1000).map(|total| (submission(0, total), ()));
+    queue.push(0, share, items, rates.allowances(began), WINDOW);
+    let mut sent = Vec::new();
+    while queue.next_turn(CAPACITY, rates.allowances(began), &mut sent).is_some() {}
+    sent.clear();
+
+    let later = began + Duration::from_millis(500);
+    queue.cover_waiting(rates.allowances(later), later);
+    while queue.next_turn(CAPACITY, rates.allowances(later), &mut sent).is_some() {}
+    assert!(sent.len() >= 100, "{}", sent.len());
+}
