@@ -135,7 +135,7 @@ So it seemed to be 8 s behind twice in a row, and shed for a second. We take the
 A real provider with bursts of traffic would have met the same bug. Since `23a0ea2`, a link that has caught up is not falling behind, and after a second's rest it is judged afresh.
 A unit test reproduces the shedding. After the fix, the failed seed and the five other runs through relays left nothing unserved, in their warm-ups either.
 
-**Still open: a link stays with a starved replica that answers.** That is our reading of the control that left 419,770 vouchers unserved. We did not record which replica each link used.
+**A link stayed with a starved replica that answered** ([since fixed](bug-k8-starved-replica.md)). That is our reading of the control that left 419,770 vouchers unserved. We did not record which replica each link used.
 
 ## The missed aims
 

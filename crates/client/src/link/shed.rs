@@ -17,6 +17,8 @@ use tokio::time::Instant;
 const PERIOD: Duration = Duration::from_secs(1);
 /// A backlog that would take longer than this to be answered may not grow in two periods in a row.
 pub const MAX_DELAY: Duration = Duration::from_secs(8);
+/// A link whose backlog grows beyond this looks for a replica that has more room.
+const LAGGING: Duration = Duration::from_secs(MAX_DELAY.as_secs() / 4);
 /// Without this, a round trip of over half a second would shrink the limit in every period.
 const MIN_LIMIT: usize = 64;
 /// Nothing is turned away for this long after an outage, when any link may be behind.
@@ -32,6 +34,8 @@ pub struct Shedder {
     excused_until: Option<Instant>,
     period: Period,
     was_falling_behind: bool,
+    /// For how many periods in a row the backlog has grown beyond [`LAGGING`].
+    lagging: u32,
     /// The largest backlog that is allowed. It is present only during an overload.
     limit: Option<usize>,
     is_draining: bool,
@@ -58,6 +62,7 @@ impl Shedder {
             excused_until: None,
             period: Period::new(now, 0),
             was_falling_behind: false,
+            lagging: 0,
             limit: None,
             is_draining: false,
         }
@@ -101,6 +106,9 @@ impl Shedder {
         self.last_progress = now;
         self.backlog = backlog;
         self.period.answered += count;
+        if backlog == 0 {
+            self.lagging = 0;
+        }
         if now - self.period.began >= PERIOD {
             self.end_period(now);
         }
@@ -110,6 +118,12 @@ impl Shedder {
     /// Whether the hub has been silent for a period, for the first time since the link last caught up.
     pub fn may_be_in_outage(&self, now: Instant) -> bool {
         now - self.last_progress >= PERIOD && self.excused_until.is_none() && self.limit.is_none()
+    }
+
+    /// Whether the backlog is long and keeps growing. One period proves nothing, since a burst after
+    /// a rest looks the same.
+    pub fn is_lagging(&self) -> bool {
+        self.lagging >= 2
     }
 
     pub fn note_outage(&mut self, backlog: usize, now: Instant) {
@@ -131,6 +145,8 @@ impl Shedder {
             None => is_falling_behind && self.was_falling_behind,
         };
         self.was_falling_behind = is_falling_behind;
+        let is_lagging = has_grown && self.backlog as f64 > per_second * LAGGING.as_secs_f64();
+        self.lagging = if is_lagging { self.lagging.saturating_add(1) } else { 0 };
         self.limit = is_overloaded.then_some(MIN_LIMIT.max((per_second / 2.0) as usize));
     }
 }

@@ -12,7 +12,7 @@ use meterline_protocol::{
     hub::{Goodbye, Hello, MAX_REPLY, Reply, Request},
     relay::RelayInfo,
 };
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::{Endpoint, Route, WriteClock};
 use crate::{Identity, Trouble};
@@ -34,6 +34,17 @@ pub(crate) struct Connection {
     pub reader: frame::Reader,
     /// It is present if the socket is shared with other channels.
     pub write_clock: Option<WriteClock>,
+}
+
+impl Connection {
+    /// Whether a replica to which nothing has been submitted yet says that no vouchers wait there.
+    pub(super) async fn has_room(&mut self) -> bool {
+        let ping = async {
+            frame::send(&mut self.stream, &Request::Ping).await.ok()?;
+            self.reader.next(&mut self.stream).await.ok()
+        };
+        matches!(timeout(HANDSHAKE_TIMEOUT, ping).await, Ok(Some(Reply::Pong)))
+    }
 }
 
 impl Route {

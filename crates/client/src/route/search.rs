@@ -8,7 +8,7 @@ use meterline_protocol::{PublicKey, hub::Party};
 use tokio::{
     sync::{Notify, oneshot},
     task::JoinSet,
-    time::{sleep, timeout},
+    time::{Instant, sleep, sleep_until, timeout},
 };
 
 use super::{
@@ -44,6 +44,8 @@ pub(crate) struct Search {
     handshakes: Handshakes,
     /// Whether it has escaped from an endpoint since its last answer.
     has_escaped: bool,
+    /// After it has left a starved replica, it stays where it is until then, unless that one fails.
+    stays_until: Option<Instant>,
 }
 
 /// The handshakes of [`Search::connect`] that are under way, at most one with each endpoint.
@@ -92,6 +94,7 @@ impl Search {
             was_silent: false,
             handshakes: Handshakes::default(),
             has_escaped: false,
+            stays_until: None,
         }
     }
 
@@ -186,6 +189,17 @@ impl Search {
         self.has_escaped = true;
     }
 
+    /// The client has left a starved replica, for one that [`Self::relief`] found.
+    pub fn relieved(&mut self) {
+        self.stays_until = Some(Instant::now() + self.route.jitter(RETURN_INTERVAL));
+    }
+
+    async fn stay(&self) {
+        if let Some(until) = self.stays_until {
+            sleep_until(until).await;
+        }
+    }
+
     pub fn failed(&mut self, endpoint: usize, trouble: &Trouble) {
         tracing::debug!(hub = %self.route.hub, endpoint, %trouble, "leaving an endpoint");
         self.was_silent = *trouble == Trouble::Silent;
@@ -244,6 +258,28 @@ impl Search {
         }
     }
 
+    /// Finds a replica that has no queue, for a link that `from` answers too slowly. If the whole hub
+    /// is overloaded there is none, and the link keeps its place.
+    pub async fn relief(self, from: usize) -> Connection {
+        self.stay().await;
+        let mut backoff = ESCAPE_BACKOFF;
+        loop {
+            let count = self.route.replica_count();
+            let first = self.route.system.random() as usize % count;
+            for replica in (first..first + count).map(|place| place % count) {
+                if replica != from
+                    && !self.route.is_shunned(replica)
+                    && let Some(mut connection) = self.route.visit(replica, &self.identity).await
+                    && connection.has_room().await
+                {
+                    return connection;
+                }
+            }
+            backoff = (backoff * 2).min(RETURN_INTERVAL);
+            sleep(self.route.jitter(backoff)).await;
+        }
+    }
+
     /// Finds a connection to an endpoint that this client prefers to its `present` one, which holds
     /// `key`. Without this, every fault would leave the load a little more uneven, for good.
     pub async fn improve(
@@ -252,6 +288,7 @@ impl Search {
         key: PublicKey,
         overloaded: Arc<Notify>,
     ) -> Connection {
+        self.stay().await;
         // A relay that has just kept this client waiting would welcome it, and keep it waiting again.
         // It may also have been taken off the list, and not know that yet.
         if self.has_escaped && self.relays().next().is_some() {
