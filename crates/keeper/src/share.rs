@@ -28,6 +28,9 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 const MAX_FRAME: usize = 256 << 20;
 const MAX_CONNECTIONS: usize = 4096;
 
+/// It precedes each request, and rises whenever a message changes. The first had no number.
+const VERSION: u16 = 2;
+
 type Failure = Box<dyn std::error::Error + Send + Sync>;
 
 /// Every request can safely be sent twice.
@@ -124,7 +127,7 @@ impl Holder {
         hub: Option<HubId>,
         request: &Request,
     ) -> Result<T, Failure> {
-        frame::send(&mut stream, request).await?;
+        frame::send(&mut stream, &(VERSION, borsh::to_vec(request)?)).await?;
         let answer: Result<T, String> = frame::Reader::new(MAX_FRAME).next(&mut stream).await?;
         self.idle.lock().insert(hub, stream);
         Ok(answer?)
@@ -157,7 +160,13 @@ async fn answer(
     }
     let mut reader = frame::Reader::new(MAX_FRAME);
     loop {
-        match timeout(IDLE_TIMEOUT, reader.next(&mut stream)).await?? {
+        let (version, request): (u16, Vec<u8>) =
+            timeout(IDLE_TIMEOUT, reader.next(&mut stream)).await??;
+        if version != VERSION {
+            let why = format!("the holder speaks version {VERSION}, and this instance {version}");
+            return Ok(timeout(TIMEOUT, frame::send(&mut stream, &Err::<(), _>(why))).await??);
+        }
+        match borsh::from_slice(&request)? {
             Request::Report(hub, report, undecided) => {
                 reply(&mut stream, hubs.grant(hub, report, undecided).await).await?
             }

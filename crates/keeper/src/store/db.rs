@@ -24,6 +24,9 @@ const PAGE_BYTES: u32 = 2048;
 /// SQLite copies its write-ahead log into the main file when the log reaches this size.
 const WAL_BYTES: u32 = 16 << 20;
 
+/// It rises whenever any record changes. The first format had no number.
+pub const FORMAT: u32 = 2;
+
 const SCHEMA: &str = "
     CREATE TABLE meta (id INTEGER PRIMARY KEY, body BLOB);
     CREATE TABLE hubs (id INTEGER PRIMARY KEY, body BLOB);
@@ -110,6 +113,8 @@ pub struct Owner {
     pub provider: ProviderId,
     /// A random number that names this store on the ledger, or to the holder of a shared count.
     pub instance: u64,
+    /// The [`FORMAT`] of all its records.
+    pub format: u32,
 }
 
 impl Singleton for Owner {
@@ -229,6 +234,12 @@ pub fn verify(db: &Connection) -> Result<Head> {
     let verdict: String = db.query_one("PRAGMA quick_check(1)", [], |row| row.get(0))?;
     if verdict != "ok" {
         return Err(Fault::Damaged(verdict.replace('\n', " ")));
+    }
+    let format = Owner::load(db)?.format;
+    if format != FORMAT {
+        return Err(Fault::Other(format!(
+            "it has format {format}, and this program reads {FORMAT}"
+        )));
     }
     let head = Head::load(db)?;
     let manifest = Manifest::load(db)?;

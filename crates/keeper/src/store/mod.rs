@@ -92,7 +92,7 @@ impl Store {
         provider: ProviderId,
         syncs_receipts: bool,
     ) -> Result<Self, Error> {
-        let owner = Owner { ledger, provider, instance: Os.random() };
+        let owner = Owner { ledger, provider, instance: Os.random(), format: db::FORMAT };
         Self::start(file, owner, syncs_receipts).map_err(|fault| explain(file, fault))
     }
 
