@@ -9,8 +9,6 @@ import time
 from contextlib import suppress
 from http.client import HTTPException
 
-import pytest
-
 from fleet import PRICE, SHORT_WINDOW, VALIDATORS, get, within
 
 

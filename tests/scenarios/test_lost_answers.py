@@ -98,7 +98,7 @@ def test_the_loss_of_a_members_folder_does_not_drop_the_holders_lost_answers(fle
     fleet.kill("holder", how=signal.SIGTERM)
     if trigger:
         shutil.rmtree(fleet.folder / "member-data")
-        fleet.json("forget-store --key shop.key")
+        fleet.json("forget-store --lost --key shop.key")
     fleet.gate("holder", 8402, shared % "listen")
     fleet.gate("member", 8403, shared % "address")
     within(50, lambda: fleet.received("holder") == 2 * PRICE)

@@ -6,8 +6,6 @@ import signal
 import subprocess
 import time
 
-import pytest
-
 from fleet import FEE, PRICE, SHORT_WINDOW, require, until, within
 
 

@@ -219,6 +219,8 @@ struct Member {
     limit: Amount,
     /// It has stopped, and has left its tally with the holder.
     has_left: bool,
+    /// It has reported since the hub was known to be frozen.
+    has_reported_all: bool,
     /// Its [`Takings::attempt_fence`].
     attempt_fence: Option<Epoch>,
 }
@@ -334,6 +336,7 @@ impl Count {
             before: report.takings.due(rooted),
             limit: Amount::ZERO,
             has_left: false,
+            has_reported_all: false,
             attempt_fence: None,
         });
         member.has_left &= report.need.is_none();
@@ -383,6 +386,18 @@ impl Count {
         if let Some(member) = self.members.get_mut(&instance) {
             member.has_left = true;
         }
+    }
+
+    pub fn note_report_after_freeze(&mut self, instance: u64) {
+        if let Some(member) = self.members.get_mut(&instance) {
+            member.has_reported_all = true;
+        }
+    }
+
+    /// The most that members can have taken at a frozen hub beyond what they have reported.
+    pub fn unreported(&self) -> Amount {
+        let unheard = self.members.values().filter(|member| !member.has_reported_all);
+        sum(unheard.map(|member| member.limit.saturating_sub(member.takings.used())))
     }
 
     /// Notes that the steps up to `epoch` may be given as credit without the members that have

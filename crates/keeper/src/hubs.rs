@@ -186,13 +186,13 @@ impl Hubs {
         undecided: Option<Amount>,
     ) -> Result<Option<Grant>, Error> {
         let hub = self.get(id).await?;
-        let rooted = {
+        let (rooted, is_frozen) = {
             let mut standing = hub.standing.lock();
             standing.is_wanted = true;
             if report.need > Some(standing.room()) {
                 standing.want_news();
             }
-            standing.rooted()
+            (standing.rooted(), standing.info.frozen.is_some())
         };
         let cap = self.cap;
         let grant = move |view: &mut HubView| {
@@ -200,7 +200,11 @@ impl Hubs {
             if count.asks_for_undecided(report.instance) {
                 count.note_undecided(undecided?);
             }
-            Some(count.grant(&report, &mut view.takings, cap, rooted))
+            let grant = count.grant(&report, &mut view.takings, cap, rooted);
+            if is_frozen {
+                count.note_report_after_freeze(report.instance);
+            }
+            Some(grant)
         };
         let grant = self.store.update_hub(id, grant).await?;
         self.store.synced().await?;

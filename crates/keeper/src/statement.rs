@@ -50,14 +50,20 @@ pub struct Spent {
 pub struct Unpaid {
     pub hub: HubId,
     pub amount: Amount,
+    /// How much more members may have taken since their last reports. It is zero after the deadline.
+    pub unreported: Amount,
     /// The last block in which they can be presented. It is `None` once that is too late.
     pub deadline: Option<Height>,
 }
 
 impl fmt::Display for Unpaid {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { hub, amount, deadline } = self;
-        write!(f, "hub {hub} is frozen, and {amount} is unpaid: ")?;
+        let Self { hub, amount, unreported, deadline } = self;
+        write!(f, "hub {hub} is frozen, and {amount} is unpaid")?;
+        if *unreported > Amount::ZERO {
+            write!(f, " in this count, but members have not reported on up to {unreported} more")?;
+        }
+        write!(f, ": ")?;
         match deadline {
             Some(block) => write!(f, "run `exit --hub {hub}` with each store before block {block}"),
             None => write!(f, "the time for presenting it is over"),
@@ -77,14 +83,16 @@ impl Keeper {
     /// What a frozen hub has yet to pay for the receipts of this store, and of its members.
     pub async fn unpaid(&self, info: &HubInfo) -> Result<Option<Unpaid>, Error> {
         let hub = info.id;
-        if info.frozen.is_none() || self.store().view(hub).await?.is_none() {
+        let Some(view) = self.store().view(hub).await?.filter(|_| info.frozen.is_some()) else {
             return Ok(None);
-        }
+        };
         let earned = self.hubs.earnings(info).await?.earned;
         let amount = self.hubs.unpaid(info, earned).await?;
         let closes = self.provider().freeze(hub).await?.closes;
         let deadline = (self.client().ledger().reach(Height(0)).await? < closes).then_some(closes);
-        Ok((amount > Amount::ZERO).then_some(Unpaid { hub, amount, deadline }))
+        let unreported = deadline.map_or(Amount::ZERO, |_| view.record.count.unreported());
+        let unpaid = Unpaid { hub, amount, unreported, deadline };
+        Ok((amount.max(unreported) > Amount::ZERO).then_some(unpaid))
     }
 
     async fn line(&self, info: &HubInfo, claimed: Amount) -> Result<Earned, Error> {

@@ -66,14 +66,14 @@ impl Args {
         }
         // A provider's keeper does the freezing, because it must first be able to present.
         let exit = match &keeper {
-            Some(keeper) => Some((keeper.exit(hub).await?, keeper.store().is_member().await?)),
+            Some(keeper) => Some((keeper.exit(hub).await?, keeper)),
             None => None,
         };
         let freeze = client.freeze(&key, hub).await?;
         let mut text = format!("Hub {hub} is frozen, as {}.\n", freeze.cause);
         let (mut json, mut whole) = (json!({ "hub": hub, "freeze": freeze }), true);
         eprintln!("Receipts count up to block {}. Refunds come after.", freeze.closes);
-        if let Some((Exit { claimed, presented, unpaid }, is_member)) = exit {
+        if let Some((Exit { claimed, presented, unpaid }, keeper)) = exit {
             json["provider"] =
                 json!({ "claimed": claimed, "presented": presented, "unpaid": unpaid });
             whole = unpaid == Amount::ZERO;
@@ -82,7 +82,13 @@ impl Args {
                 "It has paid {claimed} for claims, and {presented} for newer receipts. Of the kept \
                  receipts, {unpaid} is unpaid.\n"
             );
-            if is_member {
+            let left = keeper.unpaid(&client.hub(hub).await?).await?;
+            if let Some(left) = left.filter(|left| left.deadline.is_some()) {
+                text += &format!("Not all may be paid. {left}.\n");
+                json["error"] = json!(left.to_string());
+                whole = false;
+            }
+            if keeper.store().is_member().await? {
                 text +=
                     "The other instances keep their own receipts: exit with each one's store.\n";
             }

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, path::PathBuf, time::Duration};
 
-use anyhow::Result;
+use anyhow::{Result, bail};
 use futures_util::{StreamExt, future::join_all, stream::FuturesUnordered};
 use meterline_client::{Client, Earnings, Error, Inclusion, Provider, keyfile};
 use meterline_keeper::{Keeper, Policy};
@@ -78,13 +78,16 @@ impl ReplaceKey {
 
 #[derive(clap::Args)]
 pub struct ForgetStore {
+    /// Go on although a frozen hub may have receipts to be presented, because their store is lost
+    #[arg(long)]
+    lost: bool,
     #[command(flatten)]
-    key: KeyFile,
+    files: ProviderFiles,
 }
 
 impl ForgetStore {
     pub async fn run(self, client: &Client) -> Result<Report> {
-        let provider = Provider::resume(client, self.key.read()?).await?;
+        let provider = Provider::resume(client, self.files.key.read()?).await?;
         // The next count starts at what the roots pay, so they should hold all that the old one took.
         let mut unsettled = live_hubs(client).await?;
         let mut waits =
@@ -92,6 +95,17 @@ impl ForgetStore {
         let deadline = Instant::now() + ROOT_PATIENCE;
         while let Ok(Some((hub, settled))) = timeout_at(deadline, waits.next()).await {
             unsettled.retain(|&other| other != hub || settled.is_err());
+        }
+        // No later command could tell that the old store has receipts whose time is running out.
+        if !self.lost
+            && provider.info().await?.store.is_some()
+            && let Some((hub, warning)) =
+                unpaid_at_frozen_hubs(client, &self.files, false).await?.pop()
+        {
+            bail!(
+                "the store was not forgotten: first run `exit --hub {hub}` with it, and give it here \
+                 as --receipts, or else add --lost. Its receipts may need presenting, since {warning}"
+            );
         }
         for hub in unsettled {
             eprintln!(
@@ -132,7 +146,7 @@ impl Claim {
         }
         let provider = Provider::resume(client, self.files.key.read()?).await?;
         if self.files.receipts.is_some() {
-            self.open_store(client).await?;
+            open_store(client, &self.files).await?;
         }
         let unsettled = if self.wait { await_roots(client).await? } else { Vec::new() };
         let claim = provider.claim().await?;
@@ -152,7 +166,7 @@ impl Claim {
             lines.push(format!("  Claim again later for hub {hub}. {error}"));
             missed.push(json!({ "hub": hub, "error": error.to_string() }));
         }
-        for (hub, warning) in self.frozen_hubs(client).await? {
+        for (hub, warning) in unpaid_at_frozen_hubs(client, &self.files, self.wait).await? {
             lines.push(format!("  Not all may be paid. {warning}"));
             missed.push(json!({ "hub": hub, "error": warning }));
         }
@@ -164,40 +178,6 @@ impl Claim {
         let json = json!({ "paid": claim.paid, "rows": rows, "missed": missed });
         let report = Report::new(lines.join("\n"), json);
         Ok(if missed.is_empty() { report } else { report.failed() })
-    }
-
-    /// The frozen hubs that owe more than a claim can get, or of which that is not known. Once it is
-    /// too late to present, only `--wait` still reports them, since it vouches for every receipt.
-    async fn frozen_hubs(&self, client: &Client) -> Result<Vec<(HubId, String)>> {
-        let ledger = client.ledger();
-        let mut hubs = ledger.hubs().await?;
-        hubs.retain(|hub| hub.frozen.is_some());
-        if hubs.is_empty() {
-            return Ok(Vec::new());
-        }
-        let keeper = self.open_store(client).await;
-        let mut warnings = Vec::new();
-        for hub in hubs {
-            let now = ledger.reach(Height(0)).await?;
-            let is_open = ledger.freeze(hub.id).await?.is_some_and(|it| now < it.closes);
-            let unknown = |why: String| format!("hub {} is frozen, and {why}", hub.id);
-            let warning = match &keeper {
-                Ok(keeper) if is_open || self.wait => match keeper.unpaid(&hub).await {
-                    Ok(unpaid) => unpaid.map(|unpaid| unpaid.to_string()),
-                    Err(error) => Some(unknown(error.to_string())),
-                },
-                Err(error) if is_open => Some(unknown(error.to_string())),
-                Ok(_) | Err(_) => None,
-            };
-            warnings.extend(warning.map(|warning| (hub.id, warning)));
-        }
-        Ok(warnings)
-    }
-
-    async fn open_store(&self, client: &Client) -> Result<Keeper> {
-        let keeper = self.files.inspect(client).await?;
-        keeper.check_store().await?;
-        Ok(keeper)
     }
 
     async fn keep_claiming(self, client: &Client) -> Result<Report> {
@@ -212,6 +192,47 @@ impl Claim {
             () = interrupted => Ok(Report::new("Stopped.", json!({ "stopped": true }))),
         }
     }
+}
+
+/// The frozen hubs that owe more than a claim can get, or of which that is not known. Those at which
+/// it is too late to present are included only `with_losses`.
+async fn unpaid_at_frozen_hubs(
+    client: &Client,
+    files: &ProviderFiles,
+    with_losses: bool,
+) -> Result<Vec<(HubId, String)>> {
+    let ledger = client.ledger();
+    let mut hubs = Vec::new();
+    for hub in ledger.hubs().await?.into_iter().filter(|hub| hub.frozen.is_some()) {
+        let now = ledger.reach(Height(0)).await?;
+        if with_losses || ledger.freeze(hub.id).await?.is_some_and(|it| now < it.closes) {
+            hubs.push(hub);
+        }
+    }
+    if hubs.is_empty() {
+        return Ok(Vec::new());
+    }
+    let keeper = open_store(client, files).await;
+    let mut warnings = Vec::new();
+    for hub in hubs {
+        let unknown = |why: String| Some(format!("hub {} is frozen, and {why}", hub.id));
+        let warning = match &keeper {
+            Ok(keeper) => match keeper.unpaid(&hub).await {
+                Ok(unpaid) => unpaid.map(|unpaid| unpaid.to_string()),
+                Err(error) => unknown(error.to_string()),
+            },
+            Err(error) => unknown(error.to_string()),
+        };
+        warnings.extend(warning.map(|warning| (hub.id, warning)));
+    }
+    Ok(warnings)
+}
+
+/// Opens the provider's present store, to read it.
+async fn open_store(client: &Client, files: &ProviderFiles) -> Result<Keeper> {
+    let keeper = files.inspect(client).await?;
+    keeper.check_store().await?;
+    Ok(keeper)
 }
 
 /// Waits until all that is receipted by now is in a root. Returns the hubs at which it will not be.

@@ -2,7 +2,7 @@
 
 use meterline_client::Outcome;
 use meterline_cluster::Group;
-use meterline_keeper::{Error, Keeper, Policy, Sharing};
+use meterline_keeper::{Error, Keeper, MIN_DEFAULT_CAP, Policy, Sharing};
 use meterline_protocol::{Amount, Submission, ledger::Terms};
 use serde_json::json;
 
@@ -83,14 +83,17 @@ async fn claim_and_statement_fail_while_a_frozen_hub_has_receipts_to_be_presente
         let (code, said) = shop.try_run(command).await;
         assert!(code == 1 && said.contains("90 is unpaid: run `exit"), "{command}: {code}: {said}");
     }
-    let (code, said) = shop.try_run("claim").await;
-    assert!(code == 1 && said.contains("--receipts"), "{code}: {said}");
+    for command in ["claim", "forget-store", "forget-store --receipts gate"] {
+        let (code, said) = shop.try_run(command).await;
+        assert!(code == 1 && said.contains("--receipts"), "{command}: {code}: {said}");
+    }
 
     shop.run("exit --hub 0 --receipts gate").await;
     assert_eq!(shop.earnings().await, Amount(591));
     for command in &commands {
         shop.run(command).await;
     }
+    shop.run("forget-store --receipts gate").await;
 }
 
 #[tokio::test]
@@ -119,6 +122,11 @@ async fn a_loss_is_reported_whatever_was_earned_before_the_store_began() {
     until("retirement", async || keeper.store().receipts(HUB).await.unwrap().is_empty()).await;
     report_the_loss().await;
     assert_eq!(shop.earnings().await, Amount(501));
+
+    // Without its store, nothing can vouch for the receipts.
+    shop.provider().name_store(None).await.unwrap();
+    shop.provider().name_store(Some(7)).await.unwrap();
+    assert_eq!(shop.try_run("claim --wait").await.0, 1);
 }
 
 #[tokio::test]
@@ -179,4 +187,35 @@ async fn a_retry_at_a_frozen_hub_is_decided_by_its_root_and_no_error_is_a_refusa
         let (code, said) = retry(&shop, submission, options).await;
         assert!(code == expected && said.contains(words), "{code}: {said}");
     }
+}
+
+#[tokio::test]
+async fn a_holder_does_not_vouch_for_a_member_that_has_not_reported_since_the_freeze() {
+    let shop = Shop::start(Terms::default()).await;
+    let (policy, address) = (Policy::default(), unused_address());
+    let hold = async || shop.instance("a", policy, Sharing::Hold(address.clone()), &shop.key).await;
+    let holder = hold().await;
+    let member = shop.instance("b", policy, Sharing::Join(address.clone()), &shop.key).await;
+    shop.kill(Group::Validators);
+    shop.pay(&member, 0, 90).await;
+    until("an allowance in hand", async || holder.exposure()[0].room.0 <= MIN_DEFAULT_CAP.0 - 180)
+        .await;
+    shop.await_blocks(2).await;
+    drop(holder);
+    shop.pay(&member, 1, 90).await;
+    shop.kill(Group::Hub(HUB));
+    shop.restart(Group::Validators);
+    shop.freeze().await;
+
+    for command in ["exit --hub 0", "claim", "statement"] {
+        let (code, said) = shop.try_run(&format!("{command} --receipts a")).await;
+        assert!(
+            code == 1 && said.contains("members have not reported"),
+            "{command}: {code}: {said}"
+        );
+    }
+    shop.run("exit --hub 0 --receipts b").await;
+    assert_eq!(shop.earnings().await, Amount(180));
+    let _holder = hold().await;
+    until("the member's report", async || shop.try_run("claim --receipts a").await.0 == 0).await;
 }
