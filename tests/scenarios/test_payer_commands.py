@@ -128,3 +128,37 @@ def test_a_move_that_finds_the_money_on_the_key_does_not_report_success(fleet, t
     said = fleet.run("move --to 1 --key payer.key")
     deposited = fleet.json("status --key payer.key")["account"]["deposited"]
     assert (said.code, deposited) == ((3, 0) if trigger else (0, 1_000_000)), said
+
+
+def run_through_a_pause(fleet, line, is_long):
+    """Pauses the ledger once it has queued the command's first transaction: for 5 s, or until the command ends."""
+    fleet.json(f"transfer 1 --to {fleet.keys['owner']} --key other.key")  # It returns just after a block.
+    process = fleet.spawn("command", line)
+    time.sleep(1.2)
+    fleet.kill("ledger-0", how=signal.SIGSTOP)
+    process.wait() if is_long else time.sleep(5)
+    fleet.kill("ledger-0", how=signal.SIGCONT)
+    code = process.wait()
+    time.sleep(6)
+    return code, fleet.log("command")
+
+
+def test_the_advice_of_a_move_that_lost_the_ledger_finishes_it(fleet, trigger):
+    """Trigger: the ledger is away for long once it has queued the request. The payer then does as it is told."""
+    fleet.launch(hubs=2)
+    line = "move --to 1 --key payer.key"
+    code, said = run_through_a_pause(fleet, line, trigger)
+    if code != 0:
+        _, _, transaction = said.partition("meterline resend ")
+        fleet.do(f"resend {transaction.strip()}" if transaction else line)
+    account = fleet.json("status --key payer.key")["account"]
+    assert (account["id"], account["deposited"]) == ("1/0", 1_000_000), said
+
+
+def test_an_exit_that_has_presented_is_not_reported_as_failed(fleet, trigger):
+    """Trigger: the ledger is away for long once it has queued a provider's receipts."""
+    fleet.launch("lease_s = 76\npresentation = 40\nbacklog = 2")
+    fleet.lose_the_hub(lambda: fleet.accept(90))
+    fleet.freeze()
+    code, said = run_through_a_pause(fleet, "exit --hub 0 --key shop.key", trigger)
+    assert code != 1 or fleet.balance("payee") == 0, said

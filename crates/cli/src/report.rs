@@ -53,7 +53,7 @@ impl Report {
             };
             self.json["transaction"] = json!(encoded);
         }
-        self.text += &message;
+        self.text = format!("{}\n{message}", self.text.trim_end()).trim_start().into();
         self.json["error"] = json!(message);
         if !is_unknown {
             return self.failed();
@@ -86,13 +86,15 @@ impl fmt::Display for Unfinished {
     }
 }
 
-/// Whether the action proves what is due, so that a second one finds nothing left to pay. These
-/// are also the actions that may be too long to print.
+/// Whether the action takes all that is due, so that a second one finds nothing left to pay. Such
+/// an action is often only one step of its command, which sending it again would not finish.
 fn is_safe_to_repeat(action: &Action) -> bool {
     matches!(
         action,
         Action::Claim { .. }
             | Action::Present { .. }
+            | Action::RequestWithdrawal { amount: Amount::MAX, .. }
+            | Action::Withdraw { .. }
             | Action::Refund { .. }
             | Action::Freeze { .. }
             | Action::ProveFraud(_)

@@ -8,6 +8,7 @@ use std::future::pending;
 
 use meterline_protocol::{
     AccountId, Amount, Height, HubId, Proof, SecretKey,
+    feed::{Cursor, Event},
     ledger::{AccountInfo, Action, Effect, Failure, Freeze},
 };
 
@@ -58,9 +59,37 @@ impl Client {
         }
     }
 
+    /// Waits for a root that has seen every request for a withdrawal from `account` so far. Until
+    /// there is one, [`Self::collect`] may pay nothing although money is on its way.
+    pub async fn await_requests(&self, account: AccountId) -> Result<(), Error> {
+        let opened = self.account(account).await?.opened;
+        let seen = self.hub(account.hub).await?.newest.map_or(Height(0), |it| it.root.seen);
+        let now = self.ledger().reach(Height(0)).await?;
+        let mut from = Cursor { height: opened.max(Height(seen.0 + 1)), offset: 0 };
+        let (mut block, mut asked) = (from.height, None);
+        while from.height <= now {
+            let page = self.ledger().feed(account.hub, from).await?;
+            let page = page.ok_or(Error::UnknownHub(account.hub))?;
+            for event in page.events {
+                match event {
+                    Event::Block { height } => block = height,
+                    Event::WithdrawalRequested { account: index, .. } if index == account.index => {
+                        asked = Some(block);
+                    }
+                    _ => {}
+                }
+            }
+            from = page.to;
+        }
+        if let Some(asked) = asked {
+            self.await_root(account.hub, |root| root.seen >= asked).await?;
+        }
+        Ok(())
+    }
+
     /// Requests a withdrawal, waits for a root that has seen the request, and collects. Returns what
     /// the account has paid out meanwhile, up to `amount`. After [`Error::Uncollected`], finish with
-    /// [`Self::collect`].
+    /// [`Self::await_requests`] and [`Self::collect`].
     pub async fn withdraw(
         &self,
         owner: &SecretKey,

@@ -2,14 +2,14 @@
 
 use std::collections::BTreeSet;
 
-use anyhow::{Context, Result, bail, ensure};
-use meterline_client::{Client, Exit};
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use meterline_client::{Client, Error, Exit, ledger};
 use meterline_keeper::Policy;
 use meterline_protocol::{AccountId, Amount, HubId, PublicKey};
 use serde_json::json;
 
 use super::{ProviderFiles, payer::owned_accounts};
-use crate::report::{Report, units};
+use crate::report::{Report, Unfinished, units};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -66,10 +66,10 @@ impl Args {
         }
         // A provider's keeper does the freezing, because it must first be able to present.
         let exit = match &keeper {
-            Some(keeper) => Some((keeper.exit(hub).await?, keeper)),
+            Some(keeper) => Some((keeper.exit(hub).await.map_err(after_sending)?, keeper)),
             None => None,
         };
-        let freeze = client.freeze(&key, hub).await?;
+        let freeze = client.freeze(&key, hub).await.map_err(after_sending)?;
         let mut text = format!("Hub {hub} is frozen, as {}.\n", freeze.cause);
         let (mut json, mut whole) = (json!({ "hub": hub, "freeze": freeze }), true);
         eprintln!("Receipts count up to block {}. Refunds come after.", freeze.closes);
@@ -97,7 +97,7 @@ impl Args {
         for account in accounts {
             let paid = match client.refund(&key, account).await {
                 Ok(paid) => paid,
-                Err(error) => return Ok(Report::new(text, json).stopped_by(&error.into())),
+                Err(error) => return Ok(Report::new(text, json).stopped_by(&after_sending(error))),
             };
             refunded += paid;
             refunds.push(json!({ "account": account, "refunded": paid }));
@@ -107,5 +107,15 @@ impl Args {
         }
         let report = Report::new(text, json);
         Ok(if whole { report } else { report.failed() })
+    }
+}
+
+/// Without the ledger, an exit cannot tell how far it has come.
+fn after_sending(error: impl Into<meterline_keeper::Error>) -> anyhow::Error {
+    match error.into() {
+        error @ meterline_keeper::Error::Client(Error::Ledger(ledger::Error::Unreachable(_))) => {
+            anyhow!(error).context(Unfinished("some of it may be done, so run it again"))
+        }
+        error => error.into(),
     }
 }

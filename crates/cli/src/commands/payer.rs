@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use futures_util::future::try_join_all;
 use meterline_client::{Client, Error, Keys, Moved, Payer, Provider};
 use meterline_gate::{
@@ -17,7 +17,7 @@ use meterline_protocol::{
 use serde_json::json;
 
 use super::{KeyFile, positive, report_outcome};
-use crate::report::{Report, grouped, units};
+use crate::report::{Report, Unfinished, grouped, units};
 
 #[derive(clap::Args)]
 struct KeyFiles {
@@ -216,7 +216,7 @@ pub struct Withdraw {
     /// The most to take back [default: all that is unspent]
     #[arg(value_parser = positive)]
     amount: Option<Amount>,
-    /// Ask for nothing more: only collect what an earlier, interrupted withdrawal released
+    /// Ask for nothing more: only finish an earlier withdrawal that was interrupted
     #[arg(long, conflicts_with = "amount")]
     collect: bool,
     #[command(flatten)]
@@ -227,7 +227,13 @@ impl Withdraw {
     pub async fn run(self, client: &Client) -> Result<Report> {
         let (owner, account) = self.account.find(client).await?;
         let ask_hub = async || Payer::manage(client, owner.clone(), account).await;
+        let mut waited = Ok(());
         let paid = if self.collect {
+            waited = tokio::select! {
+                biased;
+                waited = client.await_requests(account) => waited,
+                why = client.outage(account.hub) => Err(why),
+            };
             client.collect(&owner, account).await?
         } else {
             // No request is left waiting at a hub that is known to be down.
@@ -235,9 +241,13 @@ impl Withdraw {
             eprintln!("Waiting for a root that releases it...");
             let amount = self.amount.unwrap_or(Amount::MAX);
             match client.withdraw_until(&owner, account, amount, client.outage(account.hub)).await {
-                Err(error) if error.is_unknown() => {
+                Err(error @ Error::Uncollected { .. }) => {
                     return Err(error)
                         .context("do not run it again, but finish with `withdraw --collect`");
+                }
+                Err(error) if error.is_unknown() => {
+                    return Err(error)
+                        .context("once it is requested, `withdraw --collect` finishes it");
                 }
                 paid => paid?,
             }
@@ -248,10 +258,17 @@ impl Withdraw {
             Some(available) => format!("Account {account} can still spend {}.", units(available)),
             None => format!("Its hub has not said what account {account} can still spend."),
         };
-        Ok(Report::new(
+        let report = Report::new(
             format!("Withdrew {}. {standing}", units(paid)),
             json!({ "account": account, "paid": paid, "available": available }),
-        ))
+        );
+        let unfinished =
+            Unfinished("a request may still be waiting for a root, so collect again later");
+        Ok(match waited {
+            Ok(()) => report,
+            Err(why @ Error::Frozen(_)) => report.stopped_by(&why.into()),
+            Err(why) => report.stopped_by(&anyhow!(why).context(unfinished)),
+        })
     }
 }
 

@@ -16,7 +16,7 @@ use tokio::time::{Instant, timeout_at};
 use super::{KeyFile, ProviderFiles, positive};
 use crate::{
     process,
-    report::{Report, units},
+    report::{Report, Unfinished, units},
 };
 
 /// How long `forget-store` waits for roots. The provider sells at no hub meanwhile.
@@ -166,7 +166,8 @@ impl Claim {
             lines.push(format!("  Claim again later for hub {hub}. {error}"));
             missed.push(json!({ "hub": hub, "error": error.to_string() }));
         }
-        for (hub, warning) in unpaid_at_frozen_hubs(client, &self.files, self.wait).await? {
+        let frozen = unpaid_at_frozen_hubs(client, &self.files, self.wait).await;
+        for (hub, warning) in frozen.iter().flatten() {
             lines.push(format!("  Not all may be paid. {warning}"));
             missed.push(json!({ "hub": hub, "error": warning }));
         }
@@ -177,7 +178,13 @@ impl Claim {
         }
         let json = json!({ "paid": claim.paid, "rows": rows, "missed": missed });
         let report = Report::new(lines.join("\n"), json);
-        Ok(if missed.is_empty() { report } else { report.failed() })
+        Ok(match frozen {
+            Err(error) => {
+                report.stopped_by(&error.context(Unfinished("a frozen hub may owe more")))
+            }
+            Ok(_) if missed.is_empty() => report,
+            Ok(_) => report.failed(),
+        })
     }
 
     async fn keep_claiming(self, client: &Client) -> Result<Report> {

@@ -129,8 +129,13 @@ impl Provider {
         let freeze = self.freeze(hub).await?;
         // Only presenting has a deadline, so it goes first. Its failure must not cost the claim.
         let presented = self.present(hub, &freeze, kept, saved).await;
-        let claim = self.claim_from(&[self.client.hub(hub).await?]).await?;
-        presented?;
+        let claim = async { self.claim_from(&[self.client.hub(hub).await?]).await }.await;
+        // An unknown outcome must not be hidden by the other step's failure.
+        let claim = match (presented, claim) {
+            (Err(error), _) if error.is_unknown() => return Err(error),
+            (_, Err(error)) | (Err(error), _) => return Err(error),
+            (Ok(_), Ok(claim)) => claim,
+        };
         if let Some((_, error)) = claim.missed.into_iter().next() {
             return Err(error);
         }
@@ -286,7 +291,10 @@ impl Provider {
             self.client.ledger().execute(&self.key, action)
         });
         let mut sum = Amount::ZERO;
-        for effect in join_all(sent).await {
+        let mut effects = join_all(sent).await;
+        // An unknown outcome goes first, so that no other transaction's failure hides it.
+        effects.sort_by_key(|effect| !matches!(effect, Err(ledger::Error::Undecided(_))));
+        for effect in effects {
             let Effect::Presented { paid, bad_rows, .. } = effect? else {
                 return Err(ledger::Error::Nonsense.into());
             };
