@@ -9,7 +9,10 @@ import time
 from contextlib import suppress
 from http.client import HTTPException
 
-from fleet import PRICE, SHORT_WINDOW, VALIDATORS, get, within
+import pytest
+
+from callers import ORIGIN, Signer
+from fleet import PRICE, SHORT_WINDOW, VALIDATORS, get, require, within
 
 
 def test_an_idle_gateway_serves_without_the_ledger(fleet, trigger):
@@ -139,3 +142,28 @@ def test_a_gateway_whose_only_hub_is_frozen_is_not_ready(fleet, trigger):
     fleet.buy(gate, payment)
     time.sleep(58 if trigger else 10)
     assert_ready_only_if_it_can_be_paid(fleet, gate, payment)
+
+
+@pytest.mark.xfail(reason="known bug: journal/bug-new-refused-then-charged-by-another-instance.md")
+def test_a_payment_that_one_instance_refused_is_not_charged_by_another(fleet, trigger):
+    """Trigger: the member is killed with the payment on its disk, before it has the hub's answer."""
+    fleet.launch()
+    fleet.json(f"deposit {PRICE} --hub 0 --key other.key")
+    shared = f'origins = ["{ORIGIN}"]\ncount_%s = "{fleet.host}:8404"'
+    holder, member = fleet.gate("holder", 8402, shared % "listen"), fleet.gate("member", 8403, shared % "address")
+    fleet.sell(holder, fleet.payment(holder, origin=ORIGIN))
+    signer = Signer(fleet, fleet.offer(member), ORIGIN, "other", 1)
+    fleet.sell(member, signer.header(PRICE))
+    header = signer.header(2 * PRICE)
+    if trigger:
+        fleet.kill("hub0-0", how=signal.SIGSTOP)
+        with suppress(TimeoutError):
+            fleet.get(f"{member}/work", header, timeout=1)
+    fleet.kill("member")
+    fleet.kill("hub0-0", how=signal.SIGCONT)
+    require("insufficient_funds" in str(fleet.get(f"{holder}/work", header)))
+    fleet.json("deposit 1000 --hub 0 --key other.key")
+    time.sleep(3)
+    fleet.gate("member", 8403, shared % "address")
+    time.sleep(12)
+    assert int(fleet.json("status --key other.key")["account"]["spent"]) == PRICE
