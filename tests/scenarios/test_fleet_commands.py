@@ -1,5 +1,7 @@
 """The commands that change a fleet list the keys that the operator means."""
 
+import signal
+import time
 import tomllib
 
 from borsh import a
@@ -111,3 +113,32 @@ def test_set_relays_changes_all_the_hubs_that_it_names_or_none(fleet, trigger):
     fleet.write_file()
     said = fleet.run(f"fleet set-relays fleet.toml more {fleet.as_owner()} --hub 1")
     assert listed(fleet, 0, "relays") == listed(fleet, 1, "relays"), said
+
+
+def test_a_drain_that_took_effect_is_not_reported_as_failed(fleet, trigger):
+    """Trigger: the ledger is away for long, and not for 5 s, while `drain` waits for the last root."""
+    fleet.launch()
+    fleet.do(f"hub close {fleet.as_owner()}")
+    voucher = fleet.voucher(10)
+    time.sleep(3)
+    draining = fleet.spawn("drain", f"hub drain {fleet.as_owner()}")
+    time.sleep(1)
+    fleet.kill("ledger-0", how=signal.SIGSTOP)
+    draining.wait() if trigger else time.sleep(5)
+    fleet.kill("ledger-0", how=signal.SIGCONT)
+    code = draining.wait()
+    time.sleep(5)
+    said = fleet.run(f"accept {voucher} --key shop.key")
+    assert code != 1 or said.code == 0, f"drain: exit code {code}, {fleet.log('drain')}; a payment then: {said}"
+
+
+def test_a_rule_that_took_effect_is_not_reported_as_failed(fleet, trigger):
+    """Trigger: the hub's answer to the change is lost, and the hub is then out of reach."""
+    fleet.launch()
+    proxy = fleet.proxy_hub()
+    proxy.mutes_after = 4 if trigger else None
+    refusing = fleet.spawn("refuse", f"hub refuse --provider 0 {fleet.as_owner()}")
+    rules = f"hub rules --address {fleet.hubs[0][0][0]['clients']} {fleet.as_owner()}"
+    until("the rule", lambda: fleet.json(rules)["providers"])
+    proxy.mutes_after = 0 if trigger else None
+    assert refusing.wait() != 1, fleet.log("refuse")

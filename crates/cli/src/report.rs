@@ -86,6 +86,17 @@ impl fmt::Display for Unfinished {
     }
 }
 
+/// An error that came after the operator asked a hub for a change, which is safe to ask for again.
+pub fn after_asking_the_hub(error: meterline_client::Error) -> Error {
+    use meterline_client::Error::{Frozen, Hub, TooManyRules};
+    match &error {
+        Frozen(_) | TooManyRules(_) => error.into(),
+        Hub { trouble, .. } if trouble.is_lasting() => error.into(),
+        _ => Error::new(error)
+            .context(Unfinished("the hub may have made the change, so run the same command again")),
+    }
+}
+
 /// Whether the action takes all that is due, so that a second one finds nothing left to pay. Such
 /// an action is often only one step of its command, which sending it again would not finish.
 fn is_safe_to_repeat(action: &Action) -> bool {

@@ -5,6 +5,7 @@ use clap::Subcommand;
 use meterline_client::{Client, WoundUp};
 use meterline_protocol::{
     Attestation, Height, HubId, LedgerId, PublicKey,
+    hub::Denied,
     ledger::{Action, Effect, Failure, Freeze, Replacement, ValidatorInfo},
 };
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
@@ -13,7 +14,7 @@ use serde_json::json;
 use super::{KeyFile, overload};
 use crate::{
     Reported,
-    report::{Report, Unfinished, units},
+    report::{Report, Unfinished, after_asking_the_hub, units},
 };
 
 #[derive(Subcommand)]
@@ -58,12 +59,17 @@ impl Target {
     }
 
     pub async fn drain(self, client: &Client) -> Result<Report> {
-        let hub = self.hub;
+        let (hub, key) = (self.hub, self.key.read()?);
+        // The hub's own denial would not be final: a stalled replica could act on a later close.
+        if client.hub(hub).await?.closed.is_none() {
+            bail!(Denied::NotClosed);
+        }
         eprintln!("Waiting until every receipt of hub {hub} is in a root on the ledger...");
-        client.drain(&self.key.read()?, hub).await?;
-        let epoch = client.hub(hub).await?.newest_epoch();
+        client.drain(&key, hub).await.map_err(after_asking_the_hub)?;
+        let epoch = client.hub(hub).await.ok().map(|info| info.newest_epoch());
+        let root = epoch.map_or_else(|| "its last root".into(), |epoch| format!("root {epoch}"));
         Ok(Report::new(
-            format!("Hub {hub} takes no more vouchers, and root {epoch} holds all its receipts."),
+            format!("Hub {hub} takes no more vouchers, and {root} holds all its receipts."),
             json!({ "hub": hub, "epoch": epoch }),
         ))
     }

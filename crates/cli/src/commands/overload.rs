@@ -19,7 +19,7 @@ use tokio::{
 };
 
 use super::KeyFile;
-use crate::report::{Report, grouped};
+use crate::report::{Report, after_asking_the_hub, grouped};
 
 const HTTP_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -106,7 +106,11 @@ impl Access {
             let net = Arc::new(Tls::default());
             Route::new(net, Arc::new(Os), client.ledger().id(), self.hub, hub_key, self.addresses)
         };
-        let rules = Operator::new(route, self.key.read()?).set(wanted).await?;
+        let mut operator = Operator::new(route, self.key.read()?);
+        let mut rules = operator.rules().await?;
+        if !wanted.is_empty() {
+            rules = operator.set(wanted).await.map_err(after_asking_the_hub)?;
+        }
         Ok(Report::new(describe_rules(self.hub, &rules)?, json!(rules)))
     }
 }
