@@ -33,11 +33,14 @@ def check_raises(way, result, code):
         pytest.param("", {"per_call": 12_000}, "over_ceiling", id="the wallet stops paying"),
     ],
 )
-def test_an_early_end_raises(providers, streamer, account, script, limits, code):
+@pytest.mark.parametrize("at_once", [False, True], ids=["in turn", "at once"])
+def test_an_early_end_raises(providers, streamer, account, script, limits, code, at_once):
     provider = providers["stand-in"]
     streamer.begin(account, **limits)
-    for way in ways(streamer.name, ["stream", "helper"]):
-        [result] = streamer.call(provider.call(way, f"batch=8 {script}"))
+    names = ways(streamer.name, ["stream", "helper"])
+    calls = [provider.call(way, f"batch=8 {script}") for way in names]
+    results = streamer.call(*calls) if at_once else [streamer.call(call)[0] for call in calls]
+    for way, result in zip(names, results, strict=True):
         check_raises(way, result, code)
         assert numbered(MAX_OUTPUT).startswith(result.text)
         if way.endswith("stream") and script in ("crash=40", "quit=40"):
@@ -65,9 +68,6 @@ def test_a_stream_that_lacks_its_bill_raises(world, streamer, account):
 def test_an_answer_that_breaks_off_before_anything_is_released_raises_and_is_free(providers, streamer, account):
     provider = providers["stand-in"]
     names = ways(streamer.name, ["whole"])
-    if streamer.name.endswith("typescript"):
-        # LangChain's TypeScript package would retry such a failure for minutes.
-        names = [way for way in names if not way.startswith("langchain")]
     for way, result in zip(names, streamer.call(*(provider.call(way, "crash=1") for way in names)), strict=True):
         check_raises(way, result, "upstream_failed")
     assert provider.books(account)[0] == 0

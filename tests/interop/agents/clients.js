@@ -64,10 +64,12 @@ async function* official(fetch, api, style, { url, model, prompt, onError, ...op
 
 async function* langchain(fetch, api, style, { url, model, prompt }) {
   const configuration = { baseURL: `${url}/v1`, fetch };
+  // Its default of six retries takes minutes. The official clients make two.
+  const settings = { model, apiKey, maxRetries: 2 };
   const chat =
     api === "messages"
-      ? new ChatAnthropic({ model, apiKey, anthropicApiUrl: url, clientOptions: { fetch } })
-      : new ChatOpenAI({ model, apiKey, configuration, useResponsesApi: api === "responses" });
+      ? new ChatAnthropic({ ...settings, anthropicApiUrl: url, clientOptions: { fetch } })
+      : new ChatOpenAI({ ...settings, configuration, useResponsesApi: api === "responses" });
   for await (const piece of style === "stream" ? await chat.stream(prompt) : [await chat.invoke(prompt)])
     yield piece.text;
 }
