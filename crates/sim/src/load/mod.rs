@@ -11,7 +11,8 @@ mod wiretap;
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use futures_util::future::{try_join_all, try_join4};
+use anyhow::ensure;
+use futures_util::future::{try_join, try_join_all, try_join3};
 use meterline_client::{Client, Error, Route, ledger::Remote};
 use meterline_host::{Host, Net, intercept};
 use meterline_protocol::{
@@ -54,12 +55,24 @@ pub async fn run(host: Host, scenario: Arc<Scenario>, record: Shared) -> Result<
     let payers = try_join_all(market.scenario.payers.iter().map(payer));
     let claims = try_join_all(market.providers().map(|id| market.keep_claiming(id, dice.fork())));
     let listing = relays::keep_listing(&market);
-    let (accounts, ..) = tokio::select! {
-        traded = try_join4(payers, claims, committee::replace(&market), listing) => traded?,
+    let trade = async {
+        let (accounts, ..) = try_join3(payers, claims, listing).await?;
+        if market.scenario.validator_script.replaced.is_none() {
+            return Ok((accounts, None));
+        }
+        let settled = closing::settle(&market, &accounts).await?;
+        market.record.lock().awaits_replacement = true;
+        Ok((accounts, Some(settled.pools)))
+    };
+    let ((accounts, earlier_pools), ()) = tokio::select! {
+        traded = try_join(trade, committee::replace(&market)) => traded?,
         intruded = relays::keep_intruding(&market, dice.fork()) => match intruded? {},
         watched = market.watch_blocks() => match watched? {},
     };
-    closing::settle(&market, &accounts).await
+    let closing = closing::settle(&market, &accounts).await?;
+    let was_paid = earlier_pools.is_none_or(|pools| pools == closing.pools);
+    ensure!(was_paid, "wrong payout: some was paid only after the validator's replacement");
+    Ok(closing)
 }
 
 /// The network as a provider or a relay has it. The report counts its submissions under `tally`.

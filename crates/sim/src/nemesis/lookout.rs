@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
 
 use crate::{
-    record::Shared,
+    record::{Record, Shared},
     scenario::{Group, Scenario},
     world::{Exit, Millis},
 };
@@ -38,9 +38,12 @@ impl Lookout {
             loop {
                 let asked = Some(record.lock().now.ms);
                 let status = match &route {
-                    Some(route) => {
-                        route.status(replica, WITHIN).await.ok().map(|s| (s.serving, s.leader))
-                    }
+                    Some(route) => route.status(replica, WITHIN).await.ok().map(|status| {
+                        let Record { now, leases, .. } = &mut *record.lock();
+                        let lease = leases.entry(route.hub()).or_default();
+                        lease.observe(&status, scenario.settings.lease(), now.ms);
+                        (status.serving, status.leader)
+                    }),
                     None => ledger_status(&host, &scenario, replica).await,
                 };
                 if let Some((true, leader)) = status {
