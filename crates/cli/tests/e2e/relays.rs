@@ -191,6 +191,25 @@ async fn a_new_providers_backlog_waits_at_the_relay_in_order_while_the_hub_is_aw
     rig.assert_paid(Amount(BACKLOG)).await;
 }
 
+/// It also says so unasked, but only once.
+#[tokio::test]
+async fn a_relay_that_has_lost_its_hub_says_so_to_every_ping() {
+    let rig = rig_with_relays(1, 1, 1).await;
+    let raw = rig.dial(Group::Relays, Some(&rig.providers[0])).await;
+    let mut conversation = Conversation { raw, is_relayed: true };
+    let hello = Request::Hello(rig.hello(Party::Provider(ProviderId(0))));
+    assert_eq!(conversation.call(&[hello]).await, Reply::Welcome);
+    rig.fleet.members(HUB).next().unwrap().kill();
+    // Each of the relay's links notices for itself.
+    let (began, mut in_a_row) = (std::time::Instant::now(), 0);
+    while in_a_row < 5 {
+        assert!(began.elapsed() < Duration::from_secs(10), "it answers as if all were well");
+        let is_cut_off = conversation.call(&[Request::Ping]).await == Reply::CutOff;
+        in_a_row = if is_cut_off { in_a_row + 1 } else { 0 };
+        tokio::time::sleep(Duration::from_millis(50)).await;
+    }
+}
+
 /// The relay cannot know whether the copy's sender still waits for it.
 #[tokio::test]
 async fn a_relay_does_not_renew_the_stamp_of_a_copy_that_it_sends_again() {
