@@ -145,6 +145,12 @@ mod faults {
     }
 
     #[test]
+    #[ignore = "known bug: journal/bug-k16-outage-longer-than-the-queue.md"]
+    fn a_loss_of_power_that_outlasts_a_senders_queue() {
+        survives("long-blackout", 1);
+    }
+
+    #[test]
     fn a_loss_of_power_on_every_replica() {
         survives("blackout", 5);
     }

@@ -1,0 +1,16 @@
+# An outage of a whole hub that outlasts a sender's queue turns vouchers away
+
+State: open
+Found by: a search of the project's own records
+
+No answer is wrong and no money is lost: the link returns such a voucher at once as never sent, and it may be submitted again.
+
+**How it showed.** After a power cut on all three replicas at 50 million pairs, the outage was 17.1 s, and 67,040 vouchers were never served.
+
+**The cause.** A link's queue is bounded. The benchmark gives a busy sender room for 12 s of its traffic, and a `Provider` has room for about a million vouchers.
+`workloads/faults/long-blackout.toml` keeps a hub down for 14 s. Its backlog stopped at 12 s of traffic, and all 15,867 unserved vouchers had been turned away by the link. Some of them came after the replicas were back, but before the queue had room.
+The run at 50 million pairs was not repeated, so that its vouchers went the same way is an inference.
+
+No bound on a queue outlasts every outage, and a larger one in the benchmark would only hide this. What is left to try is a faster restart of a whole hub, in which replay is the larger half.
+
+**The test.** `a_loss_of_power_that_outlasts_a_senders_queue`.
