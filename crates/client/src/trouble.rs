@@ -27,7 +27,8 @@ pub enum Trouble {
 }
 
 impl Trouble {
-    /// Whether every replica would say the same, however long one waited.
+    /// Whether the replica would say the same however long one waited. So would the others, unless
+    /// it is a mismatch.
     pub fn is_lasting(&self) -> bool {
         match self {
             Self::Goodbye(goodbye) => {
@@ -36,6 +37,11 @@ impl Trouble {
             Self::Denied(denied) => matches!(denied, Denied::NotYours | Denied::Frozen),
             _ => false,
         }
+    }
+
+    /// Whether the other side is of another hub or version, which either side may have got wrong.
+    pub(crate) fn is_mismatch(&self) -> bool {
+        matches!(self, Self::Goodbye(Goodbye::WrongHub { .. } | Goodbye::Version { .. }))
     }
 
     /// Whether the other side did what no correct replica or relay ever does.

@@ -2,7 +2,7 @@
 //! when that one leaves or falls silent.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     convert::Infallible,
     sync::{
         Arc,
@@ -166,11 +166,15 @@ struct Keeper {
 impl Keeper {
     async fn run(mut self, first: u16, patience: Duration) {
         let mut served = Instant::now();
+        // A minority of the replicas may have the wrong genesis or version while the others serve.
+        let mut mismatched = BTreeSet::new();
+        let count = self.network.addresses.len();
         for turn in usize::from(first).. {
             let error = match self.connect(turn).await {
                 Ok((stream, reader)) => {
                     let Err(error) = self.converse(stream, reader).await;
                     served = Instant::now();
+                    mismatched.clear();
                     error
                 }
                 Err(error) => error,
@@ -181,6 +185,12 @@ impl Keeper {
                     if served.elapsed() < patience => {}
                 Error::Goodbye(Goodbye::Elsewhere) => {
                     self.news.trouble.send_replace(unreachable("no replica is serving"));
+                }
+                Error::Goodbye(Goodbye::WrongLedger { .. } | Goodbye::Version { .. }) => {
+                    mismatched.insert(turn % count);
+                    if 2 * mismatched.len() > count || served.elapsed() >= patience {
+                        self.news.trouble.send_replace(error);
+                    }
                 }
                 lasting => drop(self.news.trouble.send_replace(lasting)),
             }

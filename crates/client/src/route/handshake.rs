@@ -19,9 +19,6 @@ use crate::{Identity, Trouble};
 
 /// How long a silent handshake is waited for before another endpoint is tried.
 pub(super) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(1);
-/// How much longer it may go on beside those tries, so that a hub that is only slow to shake hands
-/// is reached in the end.
-pub(super) const OVERTIME: Duration = Duration::from_secs(3);
 /// How long a handshake is waited for while the endpoint is heard from on other connections.
 const BUSY_HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(8);
 

@@ -7,6 +7,7 @@
 mod handshake;
 mod multiplex;
 mod search;
+mod tries;
 
 use std::{
     sync::{

@@ -1,20 +1,19 @@
 //! Which endpoint a client tries next: when it has no connection, when its connection is stuck, and
 //! when it is not at the endpoint that it prefers.
 
-use std::{collections::BTreeSet, future::pending, sync::Arc, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use futures_util::{StreamExt, stream::FuturesUnordered};
-use meterline_protocol::{PublicKey, hub::Party};
+use meterline_protocol::{
+    PublicKey,
+    hub::{Goodbye, Party},
+};
 use tokio::{
-    sync::{Notify, oneshot},
-    task::JoinSet,
+    sync::Notify,
     time::{Instant, sleep, sleep_until, timeout},
 };
 
-use super::{
-    Connection, Route,
-    handshake::{HANDSHAKE_TIMEOUT, OVERTIME},
-};
+use super::{Connection, Route, handshake::HANDSHAKE_TIMEOUT, tries::Tries};
 use crate::{Identity, Trouble};
 
 /// The backoff after a round of visits that found no replica.
@@ -41,45 +40,15 @@ pub(crate) struct Search {
     failures: u32,
     /// Whether the last try has waited out a silence, which serves as its backoff.
     was_silent: bool,
-    handshakes: Handshakes,
+    tries: Tries,
     /// Whether it has escaped from an endpoint since its last answer.
     has_escaped: bool,
+    /// Whether its home replica was alive, and only not serving yet, when it last failed there.
+    is_home_alive: bool,
+    /// The replicas that have said, since the last answer, that they are of another hub or version.
+    mismatched: BTreeSet<usize>,
     /// After it has left a starved replica, it stays where it is until then, unless that one fails.
     stays_until: Option<Instant>,
-}
-
-/// The handshakes of [`Search::connect`] that are under way, at most one with each endpoint.
-#[derive(Default)]
-struct Handshakes {
-    tasks: JoinSet<(usize, Result<Connection, Trouble>)>,
-    endpoints: BTreeSet<usize>,
-}
-
-/// A copy of a search looks for connections of its own.
-impl Clone for Handshakes {
-    fn clone(&self) -> Self {
-        Self::default()
-    }
-}
-
-impl Handshakes {
-    async fn next(&mut self) -> (usize, Result<Connection, Trouble>) {
-        let Some(Ok((endpoint, greeted))) = self.tasks.join_next().await else {
-            return pending().await;
-        };
-        self.endpoints.remove(&endpoint);
-        (endpoint, greeted)
-    }
-
-    /// Waits until any succeeds, or until the one with `awaited` fails.
-    async fn outcome(&mut self, awaited: Option<usize>) -> Result<Connection, Trouble> {
-        loop {
-            let (endpoint, greeted) = self.next().await;
-            if greeted.is_ok() || awaited == Some(endpoint) {
-                return greeted;
-            }
-        }
-    }
 }
 
 impl Search {
@@ -92,10 +61,16 @@ impl Search {
             next: 0,
             failures: 0,
             was_silent: false,
-            handshakes: Handshakes::default(),
+            tries: Tries::default(),
             has_escaped: false,
+            is_home_alive: false,
+            mismatched: BTreeSet::new(),
             stays_until: None,
         }
+    }
+
+    fn home(&self) -> usize {
+        self.home_replica % self.route.replica_count()
     }
 
     /// The relays that this client may use, best first. Only providers use relays.
@@ -116,7 +91,7 @@ impl Search {
     /// each silent endpoint costs a second, however many there are.
     pub async fn connect(&mut self) -> Result<Connection, Trouble> {
         let connection = self.try_next().await?;
-        self.handshakes = Handshakes::default();
+        self.tries = Tries::default();
         Ok(connection)
     }
 
@@ -124,24 +99,15 @@ impl Search {
         if self.failures > 0 && !self.was_silent {
             let most = Duration::from_millis((10 << self.failures.min(6)).min(400));
             let backoff = self.route.jitter(most);
-            if let Ok(greeted) = timeout(backoff, self.handshakes.outcome(None)).await {
+            if let Ok(greeted) = timeout(backoff, self.tries.outcome(None)).await {
                 return greeted;
             }
         }
         let Some(endpoint) = self.choose() else {
-            let (_, greeted) = self.handshakes.next().await;
+            let (_, greeted) = self.tries.next().await;
             return greeted;
         };
-        let (say_overdue, overdue) = oneshot::channel();
-        let (route, identity) = (self.route.clone(), self.identity.clone());
-        self.handshakes.endpoints.insert(endpoint);
-        self.handshakes.tasks.spawn(async move {
-            let overtime = async {
-                let _ = say_overdue.send(());
-                sleep(OVERTIME).await;
-            };
-            (endpoint, route.greet_until(endpoint, &identity, HANDSHAKE_TIMEOUT, overtime).await)
-        });
+        let overdue = self.tries.begin(self.route.clone(), self.identity.clone(), endpoint);
         // An endpoint that others hear from is waited for longer. That makes sense while it works
         // through a queue of handshakes. If it answers none, our path to it may be dead.
         let other = self.clone();
@@ -151,7 +117,7 @@ impl Search {
         };
         let greeted = tokio::select! {
             biased;
-            greeted = self.handshakes.outcome(Some(endpoint)) => greeted,
+            greeted = self.tries.outcome(Some(endpoint)) => greeted,
             Ok(()) = overdue => Err(Trouble::Silent),
             connection = elsewhere => Ok(connection),
         };
@@ -169,7 +135,7 @@ impl Search {
             self.route.refresh(Duration::ZERO);
         }
         candidates.rotate_left(self.next % count);
-        candidates.retain(|endpoint| !self.handshakes.endpoints.contains(endpoint));
+        candidates.retain(|endpoint| !self.tries.is_trying(*endpoint));
         // An endpoint that was silent may have recovered. If the others have refused us twice each, it
         // gets its turn again, or we would ask only those that do not serve until it is forgiven.
         let tries_all = self.failures as usize >= 2 * count;
@@ -181,6 +147,7 @@ impl Search {
     /// that ends a run of failures.
     pub fn served(&mut self) -> bool {
         self.has_escaped = false;
+        self.mismatched.clear();
         std::mem::take(&mut self.failures) > 0
     }
 
@@ -202,6 +169,12 @@ impl Search {
 
     pub fn failed(&mut self, endpoint: usize, trouble: &Trouble) {
         tracing::debug!(hub = %self.route.hub, endpoint, %trouble, "leaving an endpoint");
+        if endpoint == self.home() {
+            self.is_home_alive = *trouble == Goodbye::Elsewhere.into();
+        }
+        if trouble.is_mismatch() && !self.route.is_relay(endpoint) {
+            self.mismatched.insert(endpoint);
+        }
         self.was_silent = *trouble == Trouble::Silent;
         if self.was_silent {
             self.route.shun(endpoint);
@@ -218,6 +191,13 @@ impl Search {
             if scatter { self.route.system.random() as usize % (candidates.len() - 1) } else { 0 };
         self.next = place + 1 + skip;
         self.failures = self.failures.saturating_add(1);
+    }
+
+    /// Whether there is no point in asking on after `trouble`. A minority of the replicas may have
+    /// the wrong configuration or version while the others serve.
+    pub fn is_hopeless(&self, trouble: &Trouble) -> bool {
+        let is_majority = 2 * self.mismatched.len() > self.route.replica_count();
+        trouble.is_lasting() && (is_majority || !trouble.is_mismatch())
     }
 
     /// Finds another connection for a link that `from` keeps waiting. It tries the other endpoints in
@@ -295,6 +275,11 @@ impl Search {
             sleep(self.route.jitter(RETURN_INTERVAL)).await;
             self.route.refresh(Duration::ZERO);
         }
+        // After an election, most links are at the replica that served first. A relay's are few and
+        // heavy, and would be slow to move once that replica is overloaded.
+        if self.identity.party == Party::Relay && self.is_home_alive && !self.has_escaped {
+            overloaded.notify_one();
+        }
         // A relay may be away because it was replaced, so the first failed visit causes a lookup.
         let mut max_age = Duration::ZERO;
         loop {
@@ -324,7 +309,7 @@ impl Search {
             }
             better.push(relay);
         }
-        let home = self.home_replica % self.route.replica_count();
+        let home = self.home();
         if present != home {
             better.push(home);
         }
