@@ -165,16 +165,20 @@ impl Hubs {
     /// Returns whether it fits now.
     pub async fn make_room(&self, hub: &Hub, step: Amount) -> Result<bool, Error> {
         let _turn = hub.counting.lock().await;
-        let is_worth_asking = {
-            let standing = hub.standing.lock();
-            standing.unused() < step && step <= standing.room()
-        };
-        if is_worth_asking {
+        let mut asked_at = None;
+        loop {
+            {
+                let mut standing = hub.standing.lock();
+                let limit = Some(standing.allowance.limit);
+                // Other payments may use what is granted, so it asks until the limit stops rising.
+                if step <= standing.unused() || step > standing.room() || limit == asked_at {
+                    standing.want_news();
+                    return Ok(step <= standing.unused());
+                }
+                asked_at = limit;
+            }
             outlast_holder(self.recount(hub, step).await)?;
         }
-        let mut standing = hub.standing.lock();
-        standing.want_news();
-        Ok(step <= standing.unused())
     }
 
     /// Answers a member of the count that this store holds. It returns `None` if it must first be

@@ -237,6 +237,25 @@ async fn instances_share_one_cap_across_a_restart_of_the_one_that_holds_the_coun
     until("idle members to give back", async || holder.exposure()[0].room == Amount(300)).await;
 }
 
+/// Each new member starts with no allowance, so its first payments race for what it is granted.
+#[tokio::test]
+async fn a_members_parallel_payments_are_all_served_far_below_the_cap() {
+    let shop = Shop::start(Terms::default()).await;
+    let (address, policy) = (unused_address(), Policy::default);
+    let _holder = shop.instance("a", policy(), Sharing::Hold(address.clone()), &shop.key).await;
+    for round in 1..=20 {
+        let sharing = Sharing::Join(address.clone());
+        let member = shop.instance(&format!("b{round}"), policy(), sharing, &shop.key).await;
+        let offer = async |payer: u32| {
+            let price = PRICE + u64::from(payer);
+            member.accept(shop.sign(payer, round * price), Some(Amount(price))).await.unwrap()
+        };
+        for outcome in join_all((0..40).map(offer)).await {
+            assert!(is_served(&outcome), "{outcome:?}");
+        }
+    }
+}
+
 #[tokio::test]
 async fn a_count_that_is_restarted_does_not_begin_at_the_old_root_in_its_store() {
     let shop = Shop::start(Terms::default()).await;
