@@ -1,12 +1,15 @@
-# A gateway that is killed between a charge and its answer keeps the charge, though the payer gets no answer
+# A gateway that was killed or stopped while it synced a charge kept that charge, though the payer got no answer
 
-State: open
+State: fixed
 Found by: the end-to-end check of the promises
+Cost: Each call makes two small writes to a file in `/dev/shm`, and adds two records to the store's log. Not measured.
 
 A gateway was killed under load. One model call ended with a network error and no answer. After the restart its price of 140 was a sale, and not credit. With syncs of 1.1 s, 11 kills cost five payers a call in this way.
 
-The gateway saves a charge before it sends the end of the answer. After a restart it cannot know whether those bytes left. The payer loses the price of each call that was in that state, and the API has done their work.
+A charge survives a kill as soon as it is written, but its answer waits until it is synced. The next process could not know which answers had still been waiting.
 
-No order of the two steps cures it. If the answer goes first, a kill lets one payment buy a whole answer and stay credit too, and that order was a bug of its own. A cure needs a change of protocol: either the gateway keeps each answer on disk and repeats it to a retry, or the payer acknowledges each answer, and could then withhold that. Neither was tried.
+The gateway now lists each charge before it writes it, and takes it off the list just before the answer's end leaves. The sales that are on the list when a process ends are cancelled: at once if it is stopped, and by the next process if it is killed. The list is in the machine's memory. On the disk, a power cut could bring back an entry whose answer had left, and one payment would again buy an answer and stay credit too.
 
-Line `G2 G5` of `tests/promises/run` shows it now and then, and nearly always with `--only slow_store_and_kill --seconds 45`. Line `G2` makes the same check, but allows the price of a call that its gateway's end broke off, and must hold.
+What no list can decide has [an entry of its own](bug-new-last-bytes-in-doubt.md).
+
+The test is `test_a_call_whose_gateway_ends_while_it_saves_the_charge_is_credit` in `tests/scenarios/test_gateway.py`.

@@ -3,10 +3,12 @@
 import { HTTPFacilitatorClient } from "@x402/core/server";
 import { paymentMiddleware, x402ResourceServer } from "@x402/express";
 import express from "express";
-import { ANY_LEDGER, ServerScheme } from "meterline/x402";
+import { ANY_LEDGER, Facilitator, ServerScheme } from "meterline/x402";
 
 // The facilitator knows which ledger and which provider this is.
-const facilitator = new HTTPFacilitatorClient({ url: process.env.FACILITATOR ?? "http://127.0.0.1:8403" });
+const facilitator = new Facilitator(
+  new HTTPFacilitatorClient({ url: process.env.FACILITATOR ?? "http://127.0.0.1:8403" }),
+);
 const [{ scheme, network, extra }] = (await facilitator.getSupported()).kinds;
 // The route names no method, since HEAD runs the handler too.
 const routes = { "/search": { accepts: { scheme, network, payTo: extra.payTo, price: "$0.00025" } } };

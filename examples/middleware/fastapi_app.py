@@ -9,10 +9,12 @@ from x402 import x402ResourceServer
 from x402.http import FacilitatorConfig, HTTPFacilitatorClient, PaymentOption, RouteConfig
 from x402.http.middleware.fastapi import PaymentMiddlewareASGI
 
-from meterline.x402 import ANY_LEDGER, ServerScheme
+from meterline.x402 import ANY_LEDGER, Facilitator, ServerScheme
 
 # The facilitator knows which ledger and which provider this is.
-facilitator = HTTPFacilitatorClient(FacilitatorConfig(url=os.getenv("FACILITATOR", "http://127.0.0.1:8403")))
+facilitator = Facilitator(
+    HTTPFacilitatorClient(FacilitatorConfig(url=os.getenv("FACILITATOR", "http://127.0.0.1:8403")))
+)
 [kind] = facilitator.get_supported().kinds
 price = PaymentOption(scheme=kind.scheme, network=kind.network, pay_to=kind.extra["payTo"], price="$0.00025")
 

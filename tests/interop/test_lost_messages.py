@@ -1,7 +1,14 @@
-"""A payment, or its answer, is lost between the agent and the provider."""
+"""A payment, or its answer, is lost between the agent and the provider, or within the provider."""
 
-from receipts import decode
-from world import PRICE, Result, numbered
+import sys
+import threading
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+
+import pytest
+
+from processes import PATIENCE_S, reserve_port
+from receipts import decode, encode
+from world import HERE, PRICE, Result, numbered
 
 
 def test_a_payment_that_never_arrived_costs_nothing(world, agent, account, tag):
@@ -36,3 +43,45 @@ def test_a_stream_outlives_lost_payments_and_answers(world, streamer, account, t
     [call] = streamer.get(f"{world.gate}/work?tag={tag}")
     assert call.served
     assert world.charged(account) == 950 + PRICE + int(decode(call.settlement)["extra"]["credit"])
+
+
+@pytest.mark.parametrize(
+    "kind, program, file", [("express", "node", "express.js"), ("fastapi", sys.executable, "fastapi_app.py")]
+)
+def test_a_success_that_a_middleware_never_heard_is_credit(world, account, tag, kind, program, file):
+    answers, has_recovered = [], threading.Event()
+
+    class LossyProxy(BaseHTTPRequestHandler):
+        """It loses the answers to the first settlement and to the call that follows it."""
+
+        def do_GET(self):
+            body = self.rfile.read(int(self.headers.get("content-length", 0)))
+            answer = world.http.request(self.command, world.facilitators[0] + self.path, content=body)
+            if self.path == "/settle":
+                answers.append(answer.json().get("errorReason", "success"))
+                if len(answers) <= 2:
+                    return
+                has_recovered.set()
+            self.send_response(answer.status_code)
+            self.send_header("content-length", len(answer.content))
+            self.end_headers()
+            self.wfile.write(answer.content)
+
+        do_POST = do_GET
+
+    proxy = ThreadingHTTPServer(("127.0.0.1", 0), LossyProxy)
+    threading.Thread(target=proxy.serve_forever, daemon=True).start()
+    arguments = [f"http://127.0.0.1:{proxy.server_port}", world.upstream, reserve_port()]
+    service = world.spawn(f"lossy-{kind}", program, HERE / "servers" / file, *arguments)
+    url, origin = f"{service.url}/work?tag={tag}", world.servers[kind][0]
+    first = encode(world.payment(account, origin, world.terms(url), total=PRICE, step=PRICE))
+    assert world.get(url, first).status_code != 200
+    assert has_recovered.wait(PATIENCE_S)
+    assert answers == ["success", "meterline_cancelled", "meterline_cancelled"]
+
+    assert decode(world.get(url, first).headers["payment-response"])["extra"]["credit"] == str(PRICE)
+    second = world.get(url, encode(world.payment(account, origin, world.terms(url), total=PRICE + 1, step=1)))
+    assert (second.text, decode(second.headers["payment-response"])["extra"]["credit"]) == ("work", "1")
+    assert (world.charged(account), world.work(tag)["calls"]) == (PRICE + 1, 1)
+    service.stop()
+    proxy.shutdown()

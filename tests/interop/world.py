@@ -65,6 +65,7 @@ class World:
         self.processes = []
         self.accounts = []
         self.monitors = {}
+        self.facilitators = []
         # What each provider was paid straight at the hub, past its servers.
         self.http = httpx.Client(timeout=PATIENCE_S)
 
@@ -111,7 +112,8 @@ class World:
         # A facilitator must know its services' origins, and they need it running before they can start.
         ports = {"express": reserve_port(), "fastapi": reserve_port()}
         options += [f"--origin=http://127.0.0.1:{port}" for port in ports.values()]
-        urls = [self._serve(facilitator, "facilitator", *options).url, self.upstream]
+        self.facilitators.append(self._serve(facilitator, "facilitator", *options).url)
+        urls = [self.facilitators[-1], self.upstream]
         return {
             "gate": self._serve(gate, "gate", f"{gate}.toml"),
             "express": self.spawn(f"express-{index}", "node", HERE / "servers/express.js", *urls, ports["express"]),

@@ -11,7 +11,7 @@ from base64 import b64decode
 import uvicorn
 from fastapi import FastAPI, Request
 from fastapi.responses import PlainTextResponse
-from meterline.x402 import ANY_LEDGER, ServerScheme
+from meterline.x402 import ANY_LEDGER, Facilitator, ServerScheme
 from x402 import x402ResourceServer
 from x402.http import FacilitatorConfig, HTTPFacilitatorClient, PaymentOption, RouteConfig
 from x402.http.middleware.fastapi import PaymentMiddlewareASGI
@@ -28,7 +28,7 @@ async def work(request: Request, id: str):
 
 
 _, url, _, address = sys.argv
-facilitator = HTTPFacilitatorClient(FacilitatorConfig(url=url))
+facilitator = Facilitator(HTTPFacilitatorClient(FacilitatorConfig(url=url)))
 [kind] = facilitator.get_supported().kinds
 app, routes = FastAPI(), {}
 app.get("/readyz")(lambda: "ready")

@@ -9,12 +9,16 @@ import struct
 import tomllib
 from http.client import HTTPConnection, HTTPException
 
+import httpx
 import protocol_ledger as wire
 from borsh import a, u32
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from protocol import Key
+from x402.http import FacilitatorConfig, HTTPFacilitatorClientSync
+from x402.schemas import PaymentPayload, PaymentRequirements
 
 from fleet import PRICE, require, until
+from meterline.x402 import FacilitatorSync
 from proxies import parse
 
 ORIGIN = "https://shop.example"
@@ -65,10 +69,10 @@ class Facilitator:
         fleet.spawn(name, f"facilitator {line} {self.options}")
         until(name, lambda: fleet.log(name).count("listening on") > starts)
 
-    def settle(self, payment, timeout=35, port=None):
+    def settle(self, payment, timeout=35):
         """Returns the settlement, or None if no answer came."""
         body = json.dumps({"x402Version": 2, "paymentPayload": payment, "paymentRequirements": self.terms})
-        connection = HTTPConnection(self.fleet.host, port or self.port, timeout=timeout)
+        connection = HTTPConnection(self.fleet.host, self.port, timeout=timeout)
         try:
             connection.request("POST", "/settle", body)
             return json.loads(connection.getresponse().read())
@@ -81,6 +85,22 @@ class Facilitator:
         """All that it has received, and all that it has charged for work."""
         sales = self.fleet.json(f"sales --key shop.key --receipts {self.fleet.store(self.name)}")
         return sum(int(it["amount"]) for it in sales["received"]), sum(int(it["charged"]) for it in sales["sold"])
+
+
+class Middleware:
+    """Settles as a provider's service does: with the official client, in Meterline's wrapper."""
+
+    def __init__(self, facilitator, port=None):
+        url = f"http://{facilitator.fleet.host}:{port or facilitator.port}"
+        config = FacilitatorConfig(url=url, http_client=httpx.Client(timeout=35, trust_env=False))
+        self.client = FacilitatorSync(HTTPFacilitatorClientSync(config))
+        self.terms = PaymentRequirements.model_validate(facilitator.terms)
+
+    def settle(self, payment):
+        try:
+            return self.client.settle(PaymentPayload.model_validate(payment), self.terms).error_reason or "success"
+        except httpx.TransportError:
+            return "no answer"
 
 
 def told(settlement):

@@ -1,4 +1,4 @@
-"""Small file systems that can fill up or lose power."""
+"""Small file systems that can fill up or lose power, and slow syncs."""
 
 import fcntl
 import os
@@ -6,6 +6,7 @@ import shutil
 import signal
 import struct
 import subprocess
+from pathlib import Path
 
 import pytest
 
@@ -15,6 +16,13 @@ from fleet import until
 def mount(*arguments):
     if subprocess.run(["mount", *arguments], capture_output=True).returncode != 0:
         pytest.skip("this process may not mount a file system")
+
+
+def slow_syncs(fleet):
+    """An environment for a process, and a file. While that exists, each sync takes as many milliseconds as it says."""
+    source, library = Path(__file__).parents[1] / "promises/slow_syncs.c", fleet.folder / "slow_syncs.so"
+    subprocess.run(["cc", "-shared", "-fPIC", "-o", library, source], check=True)
+    return os.environ | {"LD_PRELOAD": str(library)}, fleet.folder / "sync-delay-ms"
 
 
 class Disk:

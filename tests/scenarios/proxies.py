@@ -1,8 +1,9 @@
-"""TCP proxies that lose or hold what passes between a client and a hub."""
+"""TCP proxies that lose or hold what passes between a client and a server."""
 
 import queue
 import socket
 import threading
+import time
 from contextlib import suppress
 
 
@@ -49,6 +50,26 @@ class Proxy(Listener):
                 if is_up or self.mutes_after is None or state["turns"] < self.mutes_after:
                     sink.sendall(data)
         sink.close()
+
+
+class BreakFirst(Proxy):
+    """The first connection breaks: once its server has answered if `is_delivered`, and else before it has heard."""
+
+    def __init__(self, address, target, is_delivered, before_the_break):
+        self.is_delivered, self.before_the_break, self.is_first = is_delivered, before_the_break, True
+        super().__init__(address, target)
+
+    def join(self, client, server):
+        if not self.is_first:
+            return super().join(client, server)
+        self.is_first = False
+        with client, server:
+            time.sleep(0.5)
+            request = client.recv(65536)
+            if self.is_delivered:
+                server.sendall(request)
+                server.recv(65536)
+            self.before_the_break()
 
 
 class Delay(Listener):

@@ -2,17 +2,22 @@
 
 import base64
 import json
+import os
 import resource
 import signal
 import socket
 import time
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from http.client import HTTPException
+from pathlib import Path
 
 import pytest
 
 from callers import ORIGIN, Signer
-from fleet import PRICE, SHORT_WINDOW, VALIDATORS, get, require, within
+from disks import slow_syncs
+from fleet import PRICE, SHORT_WINDOW, VALIDATORS, get, require, until, within
+from proxies import Delay
 
 
 def test_an_idle_gateway_serves_without_the_ledger(fleet, trigger):
@@ -144,7 +149,6 @@ def test_a_gateway_whose_only_hub_is_frozen_is_not_ready(fleet, trigger):
     assert_ready_only_if_it_can_be_paid(fleet, gate, payment)
 
 
-@pytest.mark.xfail(reason="known bug: journal/bug-new-refused-then-charged-by-another-instance.md")
 def test_a_payment_that_one_instance_refused_is_not_charged_by_another(fleet, trigger):
     """Trigger: the member is killed with the payment on its disk, before it has the hub's answer."""
     fleet.launch()
@@ -167,3 +171,64 @@ def test_a_payment_that_one_instance_refused_is_not_charged_by_another(fleet, tr
     fleet.gate("member", 8403, shared % "address")
     time.sleep(12)
     assert int(fleet.json("status --key other.key")["account"]["spent"]) == PRICE
+
+
+@pytest.mark.parametrize("is_killed", [False, True])
+def test_a_copy_that_another_instance_left_on_its_way_is_not_charged_after_a_refusal(fleet, trigger, is_killed):
+    """Trigger: the member's copy is held up in the network, and its payer hangs up. It arrives after a top-up."""
+    fleet.launch()
+    fleet.json(f"deposit {PRICE} --hub 0 --key other.key")
+    delay, shared = fleet.proxy_hub(Delay), f'origins = ["{ORIGIN}"]\ncount_%s = "{fleet.host}:8404"'
+    holder = fleet.gate("holder", 8402, shared % "listen")
+    fleet.sell(holder, fleet.payment(holder, origin=ORIGIN))
+    member = fleet.gate("member", 8403, shared % "address")
+    signer = Signer(fleet, fleet.offer(member), ORIGIN, "other", 1)
+    fleet.sell(member, signer.header(PRICE))
+    header = signer.header(2 * PRICE)
+    if trigger:
+        delay.stall()
+        with suppress(TimeoutError):
+            fleet.get(f"{member}/work", header, timeout=0.3)
+        time.sleep(0.1)
+    fleet.kill("member", how=signal.SIGKILL if is_killed else signal.SIGSTOP)
+    require("insufficient_funds" in str(fleet.get(f"{holder}/work", header)))
+    fleet.json("deposit 1000 --hub 0 --key other.key")
+    time.sleep(3)
+    delay.release()
+    fleet.kill("member", how=signal.SIGCONT)
+    time.sleep(12)
+    assert int(fleet.json("status --key other.key")["account"]["spent"]) == PRICE
+    assert fleet.buy(holder, header)[0] == 200, "the voucher is good for a new request"
+
+
+REBOOT = pytest.param("reboot", marks=pytest.mark.xfail(reason="known bug: journal/bug-new-last-bytes-in-doubt.md"))
+
+
+@pytest.mark.parametrize("end", ["kill", "stop", REBOOT])
+def test_a_call_whose_gateway_ends_while_it_saves_the_charge_is_credit(fleet, trigger, end):
+    """Trigger: the gateway ends during a slow sync of the call's charge. Else it ends just after the answer."""
+    fleet.launch()
+    environment, delay_ms = slow_syncs(fleet)
+    gate = fleet.gate(env=environment)
+    fleet.sell(gate)
+    if trigger:
+        fleet.api.on_work = lambda: delay_ms.write_text("25000")
+
+    def charged():
+        return sum(int(it["charged"]) for it in fleet.json(f"sales --key shop.key --receipts {fleet.store()}")["sold"])
+
+    with ThreadPoolExecutor() as threads:
+        call = threads.submit(fleet.buy, gate, fleet.payment(gate))
+        until("the charge", lambda: charged() == 2 * PRICE and (trigger or call.done()))
+        delay_ms.unlink(missing_ok=True)
+        fleet.kill("gate", how=signal.SIGTERM if end == "stop" else signal.SIGKILL)
+        served = 1 + (call.exception() is None)
+    if end != "kill":
+        # A machine that is restarted loses its shared memory.
+        for link in Path(f"/dev/shm/meterline-{os.getuid()}").glob("*.folder"):
+            if link.resolve() == fleet.store().parent.resolve():
+                link.with_suffix("").unlink()
+    for _ in range(2):
+        fleet.gate()
+        assert (fleet.received(), charged()) == (2 * PRICE, served * PRICE)
+        fleet.kill("gate")

@@ -5,9 +5,7 @@ import json
 import os
 import shutil
 import signal
-import socket
 import sqlite3
-import threading
 import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
@@ -17,9 +15,9 @@ import pytest
 from borsh import a
 from protocol import Key
 
-from callers import ORIGIN, Facilitator, Ledger, Signer, signer_for, told
+from callers import ORIGIN, Facilitator, Ledger, Middleware, Signer, signer_for, told
 from fleet import PRICE, require, until, within
-from proxies import Delay
+from proxies import BreakFirst, Delay
 
 
 def lose_an_answer(fleet, proxy, gate, origin=None):
@@ -185,28 +183,37 @@ def test_credit_goes_to_the_payer_that_was_charged_after_the_hub_has_paid_out(fl
     assert has_credit == {"payer": True, "other": False}, f"only `payer` was charged; who has credit: {has_credit}"
 
 
-@pytest.mark.xfail(reason="known bug: journal/bug-l4-lost-success.md")
-def test_a_success_that_is_lost_on_its_way_to_the_middleware_is_repeated_or_credited(fleet, trigger):
+@pytest.mark.parametrize("is_killed", [False, True])
+def test_a_success_that_is_lost_on_its_way_to_the_middleware_is_repeated_or_credited(fleet, trigger, is_killed):
     """Trigger: the connection breaks on the answer's way to the middleware, and not on the request's way there."""
     fleet.launch()
-    with socket.create_server((fleet.host, 8500)) as listener:
-        facilitator = Facilitator(fleet)
-        signer = Signer(fleet, facilitator.terms, ORIGIN)
+    facilitator = Facilitator(fleet)
+    signer = Signer(fleet, facilitator.terms, ORIGIN)
+    BreakFirst(f"{fleet.host}:8500", f"{fleet.host}:8403", trigger, lambda: is_killed and fleet.kill("facilitator"))
+    middleware = Middleware(facilitator, port=8500)
+    answers = [middleware.settle(signer.payment(PRICE))]
+    if is_killed:
+        facilitator.start()
+    answers.append(middleware.settle(signer.payment(PRICE)))
+    time.sleep(15)
+    received, charged = facilitator.books()
+    paid, credit = fleet.spent(), received - charged
+    assert paid == answers.count("success") * PRICE + credit, f"{answers}; paid {paid}, with credit {credit}"
 
-        def break_one_connection():
-            with listener.accept()[0] as client, socket.create_connection((fleet.host, 8403)) as server:
-                time.sleep(0.5)
-                request = client.recv(65536)
-                if trigger:
-                    server.sendall(request)
-                    server.recv(65536)
 
-        threading.Thread(target=break_one_connection).start()
-        answers = [told(facilitator.settle(signer.payment(PRICE), port=port)) for port in (8500, 8403)]
-        time.sleep(15)
-        received, charged = facilitator.books()
-        paid, credit = fleet.spent(), received - charged
-        assert paid == answers.count("success") * PRICE + credit, f"{answers}; paid {paid}, with credit {credit}"
+def test_a_payer_cannot_cancel_a_settlement_that_bought_work(fleet, trigger):
+    """Trigger: the payer puts a key into all that it writes, and then replays its payment as a cancellation."""
+    fleet.launch()
+    facilitator = Facilitator(fleet)
+    middleware, answers = Middleware(facilitator), []
+    for total, settle in (PRICE, middleware.settle), (2 * PRICE, lambda it: told(facilitator.settle(it))):
+        for is_cancellation in False, True:
+            extra = {"settlementKey": f"{total:032x}", "cancel": is_cancellation} if trigger else {}
+            terms = facilitator.terms | {"extra": facilitator.terms["extra"] | extra}
+            payment = Signer(fleet, terms, ORIGIN).payment(total)
+            answers.append(settle(payment | extra | {"payload": payment["payload"] | extra}))
+    time.sleep(2)
+    assert (answers, facilitator.books()) == (["success", "meterline_replay"] * 2, (2 * PRICE, 2 * PRICE))
 
 
 def test_late_copies_of_many_refused_payments_cost_their_payers_nothing(fleet, trigger):

@@ -35,6 +35,7 @@
 //! Beneath them are the [`link`] that carries vouchers to one hub, the [`Inquirer`] that asks it
 //! questions, and the [`Ledger`] interface.
 
+mod abandoned;
 mod client;
 mod courier;
 mod dead_ends;
@@ -55,6 +56,7 @@ mod route;
 mod trouble;
 mod way;
 
+pub use abandoned::Abandoned;
 pub use client::Client;
 pub use courier::{Outcome, Reason};
 pub use error::Error;

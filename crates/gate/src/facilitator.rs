@@ -3,6 +3,7 @@
 use std::{future::pending, sync::Arc};
 
 use anyhow::Result;
+use hex::FromHex;
 use hyper::{Method, StatusCode};
 use meterline_protocol::Amount;
 use serde::Deserialize;
@@ -15,7 +16,7 @@ use crate::{
     descriptors,
     failure::Failure,
     http::{self, Request, Response},
-    till::{Funds, Item},
+    till::{Funds, Item, SaleKey, new_sale_key},
     x402::{self, Payload, Payment, Requirements, Settlement},
 };
 
@@ -34,6 +35,25 @@ pub struct Facilitator {
 struct Call {
     payment_payload: serde_json::Value,
     payment_requirements: Requirements,
+}
+
+/// What Meterline's plug-ins add to a settlement. It is in the requirements, which no payer writes.
+#[derive(Default, Deserialize)]
+#[serde(default, rename_all = "camelCase")]
+struct Keyed {
+    settlement_key: Option<String>,
+    /// The middleware never had a `success` under this key, and has done no work for it.
+    cancel: bool,
+}
+
+impl Keyed {
+    /// The key, if there is one, and whether its settlement is to be cancelled.
+    fn read(call: &serde_json::Value) -> Result<(Option<SaleKey>, bool), String> {
+        let keyed = Option::<Self>::deserialize(&call["paymentRequirements"]["extra"]);
+        let keyed = keyed.map_err(|error| error.to_string())?.unwrap_or_default();
+        let key = keyed.settlement_key.map(SaleKey::from_hex).transpose();
+        Ok((key.map_err(|_| "`settlementKey` must be 16 bytes in hex")?, keyed.cancel))
+    }
 }
 
 impl Facilitator {
@@ -63,11 +83,22 @@ impl Facilitator {
             }
         };
         let body = http::read(request.into_body(), http::BUFFER, drop).await;
-        let call = body.and_then(|body| serde_json::from_slice(&body).map_err(|it| it.to_string()));
+        let call = body.and_then(|body| {
+            let json = serde_json::from_slice(&body).map_err(|it| it.to_string())?;
+            let keyed = Keyed::read(&json)?;
+            Ok((serde_json::from_value(json).map_err(|it| it.to_string())?, keyed))
+        });
+        let (key, is_cancellation) = call.as_ref().map_or((None, false), |(_, keyed)| *keyed);
+        if settling && is_cancellation {
+            key.into_iter().for_each(|key| self.till.cancel(key));
+            self.till.saved().await;
+            let cancelled = Failure::Cancelled.settlement(self.till.ledger(), None);
+            return http::json(StatusCode::OK, &cancelled);
+        }
         let status = if call.is_ok() { StatusCode::OK } else { StatusCode::BAD_REQUEST };
-        let order = call.map_err(Failure::Malformed).and_then(|call| self.order(call));
+        let order = call.map_err(Failure::Malformed).and_then(|(call, _)| self.order(call));
         if settling {
-            http::json(status, &self.settle(order).await)
+            http::json(status, &self.settle(order, key).await)
         } else {
             http::json(status, &self.verify(order).await)
         }
@@ -94,7 +125,11 @@ impl Facilitator {
         Ok((payload, price))
     }
 
-    async fn settle(self: &Arc<Self>, order: Result<(Payload, Amount), Failure>) -> Settlement {
+    async fn settle(
+        self: &Arc<Self>,
+        order: Result<(Payload, Amount), Failure>,
+        key: Option<SaleKey>,
+    ) -> Settlement {
         let (payload, price) = match order {
             Ok(order) => order,
             Err(failure) => return self.till.refusal(&failure, None),
@@ -103,10 +138,17 @@ impl Facilitator {
             Ok((funds, sale)) => {
                 self.bindings.remember(payload.signer);
                 let (middleware, charged) = oneshot::channel();
-                tokio::spawn(self.clone().charge(funds, middleware));
-                // Only the end of the process cancels that task.
-                let Ok(()) = charged.await else { return pending().await };
-                self.till.settlement(&sale)
+                tokio::spawn(self.clone().charge(
+                    funds,
+                    key.unwrap_or_else(new_sale_key),
+                    middleware,
+                ));
+                match charged.await {
+                    Ok(true) => self.till.settlement(&sale),
+                    Ok(false) => self.till.refusal(&Failure::Cancelled, Some(payload)),
+                    // Only the end of the process cancels that task.
+                    Err(_) => pending().await,
+                }
             }
             Err(failure) => self.till.refusal(&failure, Some(payload)),
         }
@@ -114,12 +156,16 @@ impl Facilitator {
 
     /// The work follows our answer, so that waits until no power cut can give its price back. If the
     /// middleware has hung up by then, no work will follow, and the price is credit.
-    async fn charge(self: Arc<Self>, mut funds: Funds, middleware: oneshot::Sender<()>) {
-        let price = funds.amount();
-        funds.charge(price, &self.item);
+    async fn charge(
+        self: Arc<Self>,
+        funds: Funds,
+        key: SaleKey,
+        middleware: oneshot::Sender<bool>,
+    ) {
+        let is_sold = funds.spend(key, &self.item);
         self.till.saved().await;
-        if middleware.send(()).is_err() {
-            funds.refund(price, &self.item);
+        if middleware.send(is_sold).is_err() && is_sold {
+            self.till.cancel(key);
         }
     }
 

@@ -34,6 +34,8 @@ pub enum Failure {
     AtCap,
     #[error("an earlier copy of this payment may have been taken, and is then credit; but now {0}")]
     Inconclusive(Box<Reason>),
+    #[error("this settlement is cancelled, and what it had charged is credit")]
+    Cancelled,
 }
 
 impl From<Refusal> for Failure {
@@ -54,6 +56,7 @@ impl Failure {
             Self::Short(..) => "meterline_short",
             Self::Pending(_) => "settlement_pending",
             Self::Inconclusive(_) => "meterline_inconclusive",
+            Self::Cancelled => "meterline_cancelled",
             Self::Busy | Self::AtCap => "meterline_busy",
             Self::Refused(reason, _) => match **reason {
                 Reason::Replay(_) => "meterline_replay",
@@ -86,7 +89,9 @@ impl Failure {
     pub fn status(&self) -> StatusCode {
         match self {
             Self::Malformed(_) | Self::Version => StatusCode::BAD_REQUEST,
-            Self::Terms(_) | Self::Refused(..) | Self::Short(..) => StatusCode::PAYMENT_REQUIRED,
+            Self::Terms(_) | Self::Refused(..) | Self::Short(..) | Self::Cancelled => {
+                StatusCode::PAYMENT_REQUIRED
+            }
             Self::NoBinding | Self::WrongOrigin(_) | Self::BadBinding | Self::Inconclusive(_) => {
                 StatusCode::PAYMENT_REQUIRED
             }

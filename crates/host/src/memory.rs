@@ -18,7 +18,7 @@ const LINK_EXTENSION: &str = "folder";
 const UNUSED_AFTER: Duration = Duration::from_secs(600);
 
 /// Opens the memory file `name`, which describes `folder`, and creates it if need be.
-pub(crate) fn open(folder: &Path, name: &str) -> io::Result<fs::File> {
+pub fn open(folder: &Path, name: &str) -> io::Result<fs::File> {
     let directory = private_directory()?;
     remove_where(&directory, is_abandoned)?;
 
@@ -30,7 +30,7 @@ pub(crate) fn open(folder: &Path, name: &str) -> io::Result<fs::File> {
     fs::File::options().read(true).write(true).create(true).truncate(false).mode(0o600).open(path)
 }
 
-/// Removes the memory files of `folder`, as a loss of power would. This is for fault injection.
+/// Removes the memory files of `folder`, as a loss of power would.
 pub fn forget(folder: &Path) -> io::Result<()> {
     let folder = folder.canonicalize()?;
     // Without the directory, `open` cannot have made any file.

@@ -9,10 +9,13 @@ import type {
   SupportedKind,
 } from "@x402/core/types";
 
+import { CANCELS } from "./facilitator.js";
 import { type Fetch, payFor } from "./fetch.js";
 import { ASSET, DECIMALS, decodeHeader, fields, parseTerms, PaymentError, SCHEME } from "./messages.js";
 import { OfferCache } from "./offers.js";
 import type { Wallet } from "./wallet.js";
+
+export { Facilitator } from "./facilitator.js";
 
 /** Register a plug-in under this, for it to serve any Meterline ledger. */
 export const ANY_LEDGER = "meterline:*";
@@ -67,7 +70,7 @@ export class ClientScheme implements SchemeNetworkClient {
 }
 
 /**
- * `new x402ResourceServer(facilitator).register(ANY_LEDGER, new ServerScheme())`
+ * `new x402ResourceServer(new Facilitator(client)).register(ANY_LEDGER, new ServerScheme())`
  *
  * It offers the `upfront` flow alone, so an HTTP middleware runs a handler only once its receipt exists.
  */
@@ -86,6 +89,7 @@ export class ServerScheme implements SchemeNetworkServer {
   }
 
   async enhancePaymentRequirements(requirements: PaymentRequirements, kind: SupportedKind) {
+    if (!kind.extra?.[CANCELS]) throw new Error("wrap the facilitator's client in the Facilitator of meterline/x402");
     if (requirements.payTo === kind.extra?.payTo) return requirements;
     throw new Error(`the facilitator serves provider "${kind.extra?.payTo}", but payTo is "${requirements.payTo}"`);
   }

@@ -3,10 +3,10 @@
 import { HTTPFacilitatorClient } from "@x402/core/server";
 import { paymentMiddleware, x402ResourceServer } from "@x402/express";
 import express from "express";
-import { ANY_LEDGER, ServerScheme } from "meterline/x402";
+import { ANY_LEDGER, Facilitator, ServerScheme } from "meterline/x402";
 
 const [url, upstream, port] = process.argv.slice(2);
-const facilitator = new HTTPFacilitatorClient({ url });
+const facilitator = new Facilitator(new HTTPFacilitatorClient({ url }));
 const [{ scheme, network, extra }] = (await facilitator.getSupported()).kinds;
 const routes = { "GET /work": { accepts: { scheme, network, payTo: extra.payTo, price: "$0.00025" } } };
 

@@ -10,9 +10,9 @@ from x402 import x402ResourceServer
 from x402.http import FacilitatorConfig, HTTPFacilitatorClient, PaymentOption, RouteConfig
 from x402.http.middleware.fastapi import PaymentMiddlewareASGI
 
-from meterline.x402 import ANY_LEDGER, ServerScheme
+from meterline.x402 import ANY_LEDGER, Facilitator, ServerScheme
 
-facilitator = HTTPFacilitatorClient(FacilitatorConfig(url=sys.argv[1]))
+facilitator = Facilitator(HTTPFacilitatorClient(FacilitatorConfig(url=sys.argv[1])))
 upstream = httpx.AsyncClient(base_url=sys.argv[2], timeout=60)
 [kind] = facilitator.get_supported().kinds
 price = PaymentOption(scheme=kind.scheme, network=kind.network, pay_to=kind.extra["payTo"], price="$0.00025")

@@ -4,7 +4,7 @@
 //! last byte of an answer leaves only when that is on the disk. So whatever stops a call before then,
 //! the payer has credit, and a payer that has a whole answer has been charged for it.
 
-use std::{future::pending, sync::Arc};
+use std::sync::Arc;
 
 use meterline_protocol::Amount;
 
@@ -29,13 +29,8 @@ impl Charge {
     /// Records the sale at once. The future completes when that would survive a power cut.
     ///
     /// A gateway that is cutting its answers off earns nothing more, and completes no answer.
-    pub fn earn(mut self) -> impl Future<Output = ()> + Send {
-        let is_cut_off = self.gate.till.is_closed();
-        if !is_cut_off {
-            self.funds.charge(self.funds.amount(), &self.item);
-        }
-        let gate = self.gate;
-        async move { if is_cut_off { pending().await } else { gate.till.saved().await } }
+    pub fn earn(self) -> impl Future<Output = ()> + Send {
+        self.gate.till.earn(self.funds, &self.item)
     }
 
     /// Leaves the price as credit, which it already is in the store.

@@ -10,8 +10,10 @@ use std::{sync::Arc, time::Duration};
 use bytes::Bytes;
 use hyper::{body::SizeHint, http::response::Parts};
 use meterline_protocol::PublicKey;
-use parking_lot::Mutex;
-use tokio::time::{Instant, sleep};
+use tokio::{
+    sync::Mutex,
+    time::{Instant, sleep},
+};
 
 use super::{
     Gate, Served,
@@ -103,9 +105,10 @@ impl PaidAnswer {
     }
 
     async fn earn(&self) {
-        let earned = self.charge.lock().take().map(Charge::earn);
-        match earned {
-            Some(earned) => earned.await,
+        // The lock is held throughout, so that no copy leaves while the charge can be cancelled.
+        let mut charge = self.charge.lock().await;
+        match charge.take() {
+            Some(charge) => charge.earn().await,
             None => self.gate.till.saved().await,
         }
     }

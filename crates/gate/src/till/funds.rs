@@ -2,7 +2,7 @@
 
 use meterline_keeper::{
     sales::{Day, Item, Totals},
-    store::Change,
+    store::{Change, KeyedSale, SaleKey},
 };
 use meterline_protocol::{AccountId, Amount, PublicKey};
 
@@ -71,6 +71,20 @@ impl Funds {
         }
     }
 
+    /// Charges all that is left, as a sale that [`Book::cancel`] can undo. If `key` is not new, it
+    /// returns false, and the funds are credit.
+    pub fn spend(mut self, key: SaleKey, item: &Item) -> bool {
+        let Self { account, amount, .. } = self;
+        let (day, change) = self.change(item, signed(amount), Amount::ZERO);
+        let sale = KeyedSale::Charged { day, item: item.clone(), account, amount };
+        let is_sold = self.book.sell(key, sale, change);
+        if is_sold {
+            self.amount = Amount::ZERO;
+            self.book.note_charge(signed(amount));
+        }
+        is_sold
+    }
+
     /// Takes back part of what these funds were charged, when an estimate turns out too high.
     pub fn refund(&mut self, amount: Amount, item: &Item) {
         if amount > Amount::ZERO {
@@ -88,16 +102,16 @@ impl Funds {
     }
 
     fn record(&mut self, item: &Item, charged: i64, written_off: Amount) {
+        let (_, change) = self.change(item, charged, written_off);
+        self.book.store.append(change);
+        self.book.note_charge(charged);
+    }
+
+    fn change(&mut self, item: &Item, charged: i64, written_off: Amount) -> (Day, Change) {
         let calls = u32::from(self.day.is_none());
         let day = *self.day.get_or_insert_with(Day::today);
         let totals = Totals { charged, calls, written_off: written_off.0 };
-        self.book.store.append(Change::Sold {
-            day,
-            item: item.clone(),
-            account: self.account,
-            totals,
-        });
-        self.book.note_charge(charged);
+        (day, Change::Sold { day, item: item.clone(), account: self.account, totals })
     }
 }
 
@@ -107,6 +121,6 @@ impl Drop for Funds {
     }
 }
 
-fn signed(amount: Amount) -> i64 {
+pub(super) fn signed(amount: Amount) -> i64 {
     amount.0.try_into().expect("the store takes far less than this")
 }

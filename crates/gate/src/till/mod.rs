@@ -6,6 +6,7 @@ mod closed;
 mod decider;
 mod funds;
 mod lookup;
+mod unsent;
 
 use std::{
     fs::{self, File},
@@ -22,8 +23,8 @@ use anyhow::{Context, Result};
 use futures_util::{StreamExt, stream::FuturesUnordered};
 use meterline_client::{Client, Identity, Provider, Reason};
 use meterline_host::{Os, System};
-pub(crate) use meterline_keeper::sales::Item;
 use meterline_keeper::{Keeper, Policy, Sharing};
+pub(crate) use meterline_keeper::{sales::Item, store::SaleKey};
 use meterline_protocol::{
     Amount, HubId, LedgerId, ProviderId, PublicKey, Receipt, Refusal, SecretKey, Submission,
     Voucher, encode, hub::Party,
@@ -33,8 +34,8 @@ use tokio::{
     time::{Instant, timeout_at},
 };
 
-use self::lookup::Lookup;
 pub(crate) use self::{book::Book, decider::Decider, funds::Funds};
+use self::{lookup::Lookup, unsent::Unsent};
 use crate::{
     Vitals,
     failure::Failure,
@@ -52,6 +53,7 @@ pub struct Till {
     client: Client,
     decider: Arc<Decider>,
     lookup: Lookup,
+    unsent: Arc<Unsent>,
     closed: AtomicBool,
     _lock: File,
 }
@@ -84,8 +86,10 @@ impl Till {
         let identity = Identity::new(Party::Provider(provider.id()), key.clone());
         let file = own.join("provider.receipts");
         let keeper = Keeper::open_shared(provider, &file, policy, sharing, &key).await?;
-        let book = Book::open(keeper.store().clone()).await?;
+        let book =
+            Book::open(keeper.store().clone(), keeper.provider().abandoned().clone()).await?;
         Ok(Self {
+            unsent: Unsent::open(&own, book.clone()).await?,
             lookup: Lookup::new(client.clone(), identity),
             client,
             decider: Decider::new(keeper, book).into(),
@@ -132,11 +136,13 @@ impl Till {
             error = keeper.watch() => Err(error),
         };
         self.closed.store(true, Relaxed);
+        self.unsent.close();
         let stopped = async {
             ended?.shutdown().await;
             keeper.store().synced().await
         };
         stopped.await.context("no payment is safe any more")?;
+        self.unsent.remove_file();
         if let Err(error) = keeper.leave().await {
             tracing::warn!(%error, "the count keeps our allowances, and awaits our tally, until we are back");
         }
@@ -220,6 +226,33 @@ impl Till {
     /// What a signer has paid through any of its accounts, and no call has spent or is holding.
     pub(crate) fn credit(&self, signer: PublicKey) -> Amount {
         self.decider.book.credit(signer)
+    }
+
+    /// Charges `funds` at once. The future completes when the answer may leave, which is when the
+    /// charge would survive a power cut. If the process ends before then, the funds are credit.
+    pub(crate) fn earn(
+        &self,
+        funds: Funds,
+        item: &Item,
+    ) -> impl Future<Output = ()> + Send + use<> {
+        let key = new_sale_key();
+        let mut entry = self.unsent.add(key).filter(|_| funds.spend(key, item));
+        let store = self.decider.keeper.store().clone();
+        async move {
+            if let Some(entry) = &mut entry
+                && store.synced().await.is_ok()
+                && entry.release()
+            {
+                return;
+            }
+            // The server is stopping, and must promise nothing meanwhile.
+            std::future::pending().await
+        }
+    }
+
+    /// As [`Book::cancel`].
+    pub(crate) fn cancel(&self, key: SaleKey) {
+        self.decider.book.cancel(key);
     }
 
     /// Waits until all charges so far would survive a cut in power.
@@ -314,6 +347,10 @@ impl Till {
             }
         }
     }
+}
+
+pub(crate) fn new_sale_key() -> SaleKey {
+    (u128::from(Os.random()) << 64 | u128::from(Os.random())).to_le_bytes()
 }
 
 /// Two processes in one folder would each give out the same credit.

@@ -5,7 +5,10 @@ use std::collections::BTreeMap;
 use borsh::{BorshDeserialize, BorshSerialize};
 use meterline_protocol::{AccountId, Amount, AttemptId, PublicKey, Submission};
 
-use super::run::Run;
+use super::{
+    keyed::{KeyedSale, SaleKey},
+    run::Run,
+};
 use crate::sales::{Day, Item, Totals};
 
 /// A change to a gateway's accounts, other than a receipt.
@@ -21,6 +24,8 @@ pub enum Change {
     Signer(AccountId, PublicKey),
     /// The account's signer spent credit. A negative amount corrects an earlier, provisional sale.
     Sold { day: Day, item: Item, account: AccountId, totals: Totals },
+    /// As [`super::KeyedSales::set`]. It moves no money.
+    Keyed(SaleKey, Option<KeyedSale>),
 }
 
 /// A submission whose outcome is not known yet. It has a price.
@@ -42,6 +47,7 @@ pub struct Batch {
     pub recoveries: Vec<(AttemptId, Amount)>,
     pub refusals: Vec<AttemptId>,
     pub sales: BTreeMap<(Day, Item), Vec<(AccountId, Totals)>>,
+    pub keyed_sales: Vec<(SaleKey, Option<KeyedSale>)>,
 }
 
 impl Batch {
@@ -51,6 +57,7 @@ impl Batch {
             Change::Refused(attempt) => self.refusals.push(attempt),
             Change::Recovered(attempt, amount) => self.recoveries.push((attempt, amount)),
             Change::Signer(account, key) => self.signers.push((account, key)),
+            Change::Keyed(key, sale) => self.keyed_sales.push((key, sale)),
             Change::Sold { day, item, account, totals } => {
                 self.sales.entry((day, item)).or_default().push((account, totals));
             }

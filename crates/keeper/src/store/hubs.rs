@@ -28,7 +28,8 @@ pub(crate) struct HubView {
 }
 
 impl Store {
-    pub(crate) fn instance(&self) -> u64 {
+    /// The random number that names this store.
+    pub fn instance(&self) -> u64 {
         self.shared.owner.instance
     }
 

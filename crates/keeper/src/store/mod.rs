@@ -17,6 +17,7 @@ mod batch;
 mod compact;
 mod db;
 mod hubs;
+mod keyed;
 mod mark;
 mod reader;
 mod run;
@@ -44,6 +45,7 @@ use tokio::sync::{oneshot, watch};
 pub(crate) use self::hubs::HubView;
 pub use self::{
     batch::{Attempt, Change},
+    keyed::{KeyedSale, KeyedSales, SaleKey},
     state::Accounts,
     writer::{Deposit, Purpose, Verdict},
 };
@@ -122,9 +124,14 @@ impl Store {
 
     /// Queues a change for the next commit. Changes are committed in the order of these calls.
     pub fn append(&self, change: Change) {
+        self.append_together([change]);
+    }
+
+    /// As [`Self::append`], for changes that must be in one commit.
+    pub fn append_together(&self, changes: impl IntoIterator<Item = Change>) {
         let mut queue = self.shared.queue.lock();
         if !queue.is_closed {
-            queue.batch.push(change);
+            changes.into_iter().for_each(|change| queue.batch.push(change));
             queue.has_changes = true;
             self.shared.queue_changed.notify_one();
         }

@@ -16,6 +16,7 @@ use rusqlite::Connection;
 use super::{
     batch::{Attempt, Batch},
     db::{self, Fault, Head, Manifest, Owner, Result, Singleton, Table},
+    keyed::KeyedSales,
     run::{Payment, Run},
 };
 use crate::{
@@ -33,6 +34,7 @@ pub struct Accounts {
     pub credit: HashMap<PublicKey, Amount>,
     /// The open attempts, by their ids.
     pub attempts: HashMap<[u8; 8], Attempt>,
+    pub keyed_sales: KeyedSales,
 }
 
 /// A receipt that no root is known to hold yet.
@@ -143,6 +145,9 @@ impl Replay {
         accounts.signers.extend(batch.signers);
         for attempt in batch.attempts {
             accounts.attempts.insert(attempt.submission.attempt.0, attempt);
+        }
+        for (key, sale) in batch.keyed_sales {
+            accounts.keyed_sales.set(key, sale);
         }
         for run in &batch.runs {
             self.apply_run(run, batch.day, log_id)?;

@@ -10,11 +10,14 @@ from x402.schemas import AbortResult, AssetAmount, Network, PaymentRequirements,
 
 from .messages import ASSET, DECIMALS, SCHEME, Json, PaymentError, Terms, fields
 from .wallet import Wallet
+from .x402_facilitator import CANCELS, Facilitator, FacilitatorSync
 
 if TYPE_CHECKING:
     import httpx
     import requests
     from x402 import x402ClientSync
+
+__all__ = ["ANY_LEDGER", "ClientScheme", "Facilitator", "FacilitatorSync", "ServerScheme"]
 
 #: Register a plug-in under this, for it to serve any Meterline ledger.
 ANY_LEDGER = "meterline:*"
@@ -66,7 +69,7 @@ class ClientScheme:
 
 
 class ServerScheme:
-    """`x402ResourceServer(facilitator).register(ANY_LEDGER, ServerScheme())`.
+    """`x402ResourceServer(Facilitator(client)).register(ANY_LEDGER, ServerScheme())`.
 
     It offers the `upfront` flow alone, so an HTTP middleware runs a handler only once its receipt exists.
     """
@@ -98,6 +101,8 @@ class ServerScheme:
     def enhance_payment_requirements(
         self, requirements: PaymentRequirements, supported_kind: SupportedKind, extensions: list[str]
     ) -> PaymentRequirements:
+        if not fields(supported_kind.extra).get(CANCELS):
+            raise ValueError("wrap the facilitator's client in meterline.x402.Facilitator, or FacilitatorSync")
         provider = fields(supported_kind.extra).get("payTo")
         if requirements.pay_to != provider:
             raise ValueError(f"the facilitator serves provider {provider!r}, but pay_to is {requirements.pay_to!r}")

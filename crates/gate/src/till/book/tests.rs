@@ -30,7 +30,7 @@ fn submission(account: AccountId, total: u64, attempt: u64) -> Submission {
 
 async fn open(folder: &Path) -> Book {
     let store = Store::open(&folder.join("store"), LEDGER, ProviderId(0), false).unwrap();
-    Book::open(store).await.unwrap()
+    Book::open(store, Abandoned::default()).await.unwrap()
 }
 
 /// What another process would find, if this one were killed now.
@@ -104,6 +104,28 @@ async fn funds_are_work_or_credit_whichever_way_they_end_and_at_whichever_hub() 
         }
     }
     assert_eq!(sold.map(|it| (it.charged, it.calls, it.written_off)), [(7, 1, 4), (1, 1, 0)]);
+}
+
+#[tokio::test]
+async fn a_sale_is_cancelled_once_whether_it_comes_before_or_after_its_cancellation() {
+    let folder = tempfile::tempdir().unwrap();
+    let book = open(folder.path()).await;
+    let item = Item::new("facilitator", None);
+    let [lost, overtaken, confirmed] = [1, 2, 3].map(|byte| [byte; 16]);
+    book.cancel(overtaken);
+    let sales = [(lost, true), (overtaken, false), (confirmed, true), (lost, false)];
+    for (total, (key, is_sold)) in (10..).step_by(10).zip(sales) {
+        assert_eq!(pay(&book, account(0, 1), total).await.spend(key, &item), is_sold);
+    }
+    book.confirm(confirmed);
+    assert_eq!(book.credit(SIGNER), Amount(20));
+
+    let mut book = book;
+    for _ in 0..2 {
+        book = after_a_crash(&book, folder.path()).await;
+        [lost, lost, overtaken, confirmed].into_iter().for_each(|key| book.cancel(key));
+        assert_eq!((book.credit(SIGNER), book.totals().owed), (Amount(30), Amount(30)));
+    }
 }
 
 #[tokio::test]

@@ -1,0 +1,137 @@
+"""Wrappers for the official facilitator clients, which cancel a settlement whose `success` may have been lost.
+
+The facilitator charges before it answers. Only the service knows that no answer came, and so that no work followed.
+This is "Cancelling a settlement" in docs/x402.md.
+"""
+
+import asyncio
+import secrets
+import threading
+import time
+from collections import deque
+
+from x402.schemas import PaymentPayload, PaymentRequirements, SettleResponse, SupportedResponse, VerifyResponse
+from x402.server import FacilitatorClient, FacilitatorClientSync
+
+#: The wrappers add this to each supported kind, so that `ServerScheme` knows that one is in use.
+CANCELS = "cancelsLostSettlements"
+#: The most cancellations that wait. The oldest are kept: a facilitator that is away makes no new charges.
+MAX_WAITING = 65_536
+RETRY_S = 0.5
+#: A proxy that repeats a request can turn a `success` into one of these.
+_MAY_HIDE_A_SUCCESS = ("meterline_replay", "meterline_superseded")
+
+
+def _is_ours(network: str) -> bool:
+    return network.startswith("meterline:")
+
+
+def _with_extra(requirements: PaymentRequirements, **extra: object) -> PaymentRequirements:
+    return requirements.model_copy(update={"extra": {**requirements.extra, **extra}})
+
+
+def _marked(supported: SupportedResponse) -> SupportedResponse:
+    kinds = [
+        kind.model_copy(update={"extra": {**(kind.extra or {}), CANCELS: True}}) if _is_ours(kind.network) else kind
+        for kind in supported.kinds
+    ]
+    return supported.model_copy(update={"kinds": kinds})
+
+
+class _Cancellations:
+    """Those that the facilitator has not answered yet, oldest first. One sender at a time works through them."""
+
+    def __init__(self) -> None:
+        self._waiting: deque[PaymentRequirements] = deque()
+        self._lock = threading.Lock()
+
+    def note(self, keyed: PaymentRequirements, answer: SettleResponse | None) -> bool:
+        """Takes in how a settlement ended. Returns whether the caller must start a sender."""
+        with self._lock:
+            if (answer and answer.error_reason not in _MAY_HIDE_A_SUCCESS) or len(self._waiting) >= MAX_WAITING:
+                return False
+            self._waiting.append(_with_extra(keyed, cancel=True))
+            return len(self._waiting) == 1
+
+    def oldest(self) -> tuple[PaymentPayload, PaymentRequirements]:
+        """It has nothing of the payer's, who could otherwise make a cancellation fail for ever."""
+        return PaymentPayload(accepted=self._waiting[0], payload={}), self._waiting[0]
+
+    def finish_oldest(self) -> bool:
+        """Returns whether the sender must go on."""
+        with self._lock:
+            self._waiting.popleft()
+            return bool(self._waiting)
+
+
+class Facilitator:
+    """`x402ResourceServer(Facilitator(HTTPFacilitatorClient(...)))`"""
+
+    def __init__(self, client: FacilitatorClient) -> None:
+        self._client = client
+        self._cancellations = _Cancellations()
+        self._sender: asyncio.Task[None] | None = None
+
+    def get_supported(self) -> SupportedResponse:
+        return _marked(self._client.get_supported())
+
+    async def verify(self, payload: PaymentPayload, requirements: PaymentRequirements) -> VerifyResponse:
+        return await self._client.verify(payload, requirements)
+
+    async def settle(self, payload: PaymentPayload, requirements: PaymentRequirements) -> SettleResponse:
+        if not _is_ours(requirements.network):
+            return await self._client.settle(payload, requirements)
+        keyed = _with_extra(requirements, settlementKey=secrets.token_hex(16))
+        answer = None
+        try:
+            answer = await self._client.settle(payload, keyed)
+            return answer
+        finally:
+            if self._cancellations.note(keyed, answer):
+                self._sender = asyncio.create_task(self._cancel_all())
+
+    async def _cancel_all(self) -> None:
+        while True:
+            try:
+                await self._client.settle(*self._cancellations.oldest())
+            except Exception:
+                await asyncio.sleep(RETRY_S)
+                continue
+            if not self._cancellations.finish_oldest():
+                return
+
+
+class FacilitatorSync:
+    """`x402ResourceServerSync(FacilitatorSync(HTTPFacilitatorClientSync(...)))`"""
+
+    def __init__(self, client: FacilitatorClientSync) -> None:
+        self._client = client
+        self._cancellations = _Cancellations()
+
+    def get_supported(self) -> SupportedResponse:
+        return _marked(self._client.get_supported())
+
+    def verify(self, payload: PaymentPayload, requirements: PaymentRequirements) -> VerifyResponse:
+        return self._client.verify(payload, requirements)
+
+    def settle(self, payload: PaymentPayload, requirements: PaymentRequirements) -> SettleResponse:
+        if not _is_ours(requirements.network):
+            return self._client.settle(payload, requirements)
+        keyed = _with_extra(requirements, settlementKey=secrets.token_hex(16))
+        answer = None
+        try:
+            answer = self._client.settle(payload, keyed)
+            return answer
+        finally:
+            if self._cancellations.note(keyed, answer):
+                threading.Thread(target=self._cancel_all, daemon=True).start()
+
+    def _cancel_all(self) -> None:
+        while True:
+            try:
+                self._client.settle(*self._cancellations.oldest())
+            except Exception:
+                time.sleep(RETRY_S)
+                continue
+            if not self._cancellations.finish_oldest():
+                return
