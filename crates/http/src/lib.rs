@@ -146,6 +146,9 @@ fn tune(stream: TcpStream) -> std::io::Result<TcpStream> {
     // Otherwise a peer that stops reading keeps its place for ever.
     #[cfg(target_os = "linux")]
     socket2::SockRef::from(&stream).set_tcp_user_timeout(Some(SLOWEST))?;
+    // Otherwise a full socket takes nothing until megabytes have left, and a steady reader seems to pause.
+    #[cfg(target_os = "linux")]
+    socket2::SockRef::from(&stream).set_tcp_notsent_lowat(2 * BUFFER as u32)?;
     Ok(stream)
 }
 
@@ -197,4 +200,27 @@ pub fn typed(status: StatusCode, content_type: &'static str, body: impl Into<Byt
 
 pub fn json(status: StatusCode, body: &impl Serialize) -> Response {
     typed(status, "application/json", serde_json::to_vec(body).expect("keys are strings"))
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use std::io::Read;
+
+    use tokio::time::timeout;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_full_socket_takes_more_as_soon_as_its_peer_has_read_a_little() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let mut peer = std::net::TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        let stream = tune(listener.accept().await.unwrap().0).unwrap();
+        while timeout(Duration::from_millis(300), stream.writable()).await.is_ok() {
+            let _ = stream.try_write(&[0; BUFFER]);
+        }
+        peer.set_read_timeout(Some(Duration::from_millis(300))).unwrap();
+        // It runs out of bytes if the kernel holds fewer than these.
+        let _ = peer.read_exact(&mut vec![0; 8 * BUFFER]);
+        timeout(Duration::from_secs(10), stream.writable()).await.unwrap().unwrap();
+    }
 }

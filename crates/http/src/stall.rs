@@ -28,10 +28,14 @@ impl Stall {
 
     pub fn note_waiting(&mut self) {
         if self.waiting_since.is_none() {
-            let now = Instant::now();
-            self.waiting_since = Some(now);
-            self.connection.set_stalled(self.direction, Some(now - self.debt));
+            self.waiting_since = Some(Instant::now());
+            self.connection.set_stalled(self.direction, self.since());
         }
+    }
+
+    /// If we are waiting, since when. The earlier waits that no bytes have paid off count too.
+    pub fn since(&self) -> Option<Instant> {
+        self.waiting_since.map(|since| since - self.debt)
     }
 
     pub fn note_progress(&mut self, bytes: usize) {

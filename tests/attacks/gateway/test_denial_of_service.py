@@ -13,6 +13,7 @@ import pytest
 
 from parties import CHAT, Payer, ask, read_stream
 from processes import PATIENCE_S, until
+from props import is_readable, send, serving, status_of
 from world import PRICE, numbered
 
 CAP = 1_000_000
@@ -198,3 +199,26 @@ def test_stalled_uploads_neither_fill_the_memory_nor_keep_large_prompts_out(star
             [peak_kb] = [int(line.split()[1]) for line in status if line.startswith("VmHWM")]
         assert peak_kb * 1024 < len(uploads) * size * 0.7
     assert httpx.get(f"{gateway.url}/work").status_code == 402
+
+
+def test_prompts_that_the_server_has_not_read_are_within_a_budget(world, start_gateway, account):
+    """The server reads the first 20 and holds their answers back, and then reads no more. 256 MiB hold 16 prompts."""
+    calls, is_over = [], threading.Event()
+
+    def answer(handler):
+        calls.append(len(calls) < 20 and len(handler.read_body()))
+        is_over.wait(10 * PATIENCE_S)
+
+    with serving(answer) as server:
+        gateway = start_gateway(server, settings="max_prompt_bytes = 16_777_216", model="context = 8192")
+        payer, body = Payer(gateway, account), json.dumps(ask("x" * 16_000_000, max_tokens=1))
+        offer = payer.offer(body).json()
+        terms = {**offer["accepts"][0], "amount": offer["call"]["first"]}
+        for number in range(40):
+            headers = {"content-length": len(body), **payer.pay(terms, int(terms["amount"]))}
+            with send(gateway, f"POST {CHAT}", headers, body.encode()) as call:
+                until(lambda number=number, call=call: len(calls) > number or is_readable(call), "the call")
+                if is_readable(call):
+                    assert status_of(call) == 503
+        is_over.set()
+        assert len(calls) == 20 + 16

@@ -3,8 +3,9 @@
 use std::{sync::Arc, time::Duration};
 
 use meterline_protocol::{Amount, PublicKey};
+use tokio::time::Instant;
 
-use super::{Gate, charge::Charge, fairness::Place};
+use super::{Gate, charge::Charge, fairness::Place, stream::TICK};
 use crate::{
     billing::{Call, Outcome},
     till::{Funds, Item},
@@ -25,6 +26,8 @@ pub struct CallFunds {
     has_met_outage: bool,
     /// Whether we have turned away a payment that the call needed.
     has_turned_away: bool,
+    last_tick: Option<Instant>,
+    lost_time: Duration,
 }
 
 impl CallFunds {
@@ -39,6 +42,8 @@ impl CallFunds {
             place,
             has_met_outage: false,
             has_turned_away: false,
+            last_tick: None,
+            lost_time: Duration::ZERO,
         }
     }
 
@@ -53,6 +58,20 @@ impl CallFunds {
         let usual = self.gate.config.payment_timeout();
         self.has_met_outage |= !self.gate.till.is_answering(self.funds.account().hub);
         if self.has_met_outage { usual } else { self.gate.open_calls.payment_timeout(usual) }
+    }
+
+    /// Call it at least every [`TICK`] while the call may be waiting for money.
+    pub fn tick(&mut self) {
+        let now = Instant::now();
+        let gap = self.last_tick.replace(now).map_or(Duration::ZERO, |last| now - last);
+        if gap > 2 * TICK || self.gate.till.sync_delay() > TICK {
+            self.lost_time += gap;
+        }
+    }
+
+    /// For how long we were paused or our store was stalled. That is not the payer's time to pay.
+    pub fn lost_time(&self) -> Duration {
+        self.lost_time
     }
 
     /// Notes a payment that could not be taken. One from another account, or one that is larger than

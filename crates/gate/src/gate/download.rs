@@ -6,7 +6,7 @@
 //!
 //! The API is read ahead of the payer, so a slow payer is to blame only once the spool is full.
 
-use std::{error::Error, io, time::Duration};
+use std::{error::Error, io, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures_util::FutureExt;
@@ -20,7 +20,7 @@ use super::{
     lines::Answer,
     pieces::{self, Piece},
     spool::Spool,
-    upload::{End, UploadEnd},
+    upload::{End, Progress},
 };
 use crate::http::{self, Body};
 
@@ -33,7 +33,7 @@ const BYTES_PER_SECOND: u32 = 1 << 20;
 pub struct Download {
     answer: Answer,
     spool: Spool,
-    upload: UploadEnd,
+    upload: Arc<Progress>,
     /// How the API's answer has ended.
     end: Option<End>,
     has_begun: bool,
@@ -44,7 +44,7 @@ pub struct Download {
 }
 
 impl Download {
-    pub fn new(answer: Answer, spool: Spool, upload: UploadEnd, is_firm: bool) -> Self {
+    pub fn new(answer: Answer, spool: Spool, upload: Arc<Progress>, is_firm: bool) -> Self {
         let end = answer.is_end_stream().then_some(End::Whole);
         Self { answer, spool, upload, end, has_begun: false, is_firm, stall: Duration::ZERO }
     }
@@ -132,7 +132,7 @@ impl Download {
     }
 
     fn is_payer_to_blame(&self) -> bool {
-        (self.has_begun && self.is_firm) || self.upload.get() == Some(&End::Broken)
+        (self.has_begun && self.is_firm) || self.upload.end.get() == Some(&End::Broken)
     }
 
     fn has_only_last_piece(&self) -> bool {
@@ -155,14 +155,14 @@ impl Download {
             Some(Err(error)) => {
                 // A sound API that closes with a body unread resets the connection, which drops the end
                 // of its answer. One that crashes after it has read its request closes in good order.
-                self.is_firm |= self.answer.closes() && !is_orderly_close(&error);
+                self.is_firm |= self.upload.has_body && !is_orderly_close(&error);
                 self.end = Some(End::Broken);
             }
             Some(Ok(frame)) => {
                 self.spool.push(&frame.into_data().unwrap_or_default());
                 self.has_begun = true;
                 // What is still to come of its request, the payer can choose with the work in hand.
-                self.is_firm |= self.upload.get() != Some(&End::Whole);
+                self.is_firm |= self.upload.end.get() != Some(&End::Whole);
                 self.end = self.answer.is_end_stream().then_some(End::Whole);
             }
         }

@@ -148,13 +148,6 @@ impl Line {
     }
 }
 
-impl Answer {
-    /// Whether the API was told to close this connection, because its request had a body.
-    pub fn closes(&self) -> bool {
-        self.loan.2 == Reuse::Forbidden
-    }
-}
-
 impl hyper::body::Body for Answer {
     type Data = Bytes;
     type Error = hyper::Error;

@@ -66,6 +66,8 @@ const UNPAID_BYTES: usize = 256 << 20;
 const PAID_BYTES: usize = 512 << 20;
 /// The memory for those that are kept in case their payer must fetch them again.
 const KEPT_BYTES: usize = 256 << 20;
+/// The memory for large prompts that are paid for, and that the model server has not read yet.
+const PROMPT_BYTES: usize = 256 << 20;
 /// How many large requests are parsed at once. Parsed JSON can take 16 times its size.
 const PARSERS: usize = 2;
 
@@ -84,6 +86,8 @@ pub struct Gate {
     open_requests: Places,
     parser_slots: Arc<Semaphore>,
     unpaid_requests: MemoryBudget,
+    /// One permit for each byte.
+    paid_prompts: Arc<Semaphore>,
     unpaid_answers: MemoryBudget,
     paid_answers: MemoryBudget,
     kept_answers: MemoryBudget,
@@ -159,6 +163,7 @@ impl Gate {
             open_requests: Places::new(config.max_connections.get()),
             parser_slots: Arc::new(Semaphore::new(PARSERS)),
             unpaid_requests: MemoryBudget::new(UNPAID_BYTES.max(config.max_prompt_bytes.get())),
+            paid_prompts: Arc::new(Semaphore::new(PROMPT_BYTES)),
             unpaid_answers: MemoryBudget::new(UNPAID_BYTES),
             paid_answers: MemoryBudget::new(PAID_BYTES),
             kept_answers: MemoryBudget::new(KEPT_BYTES),

@@ -12,12 +12,12 @@ use hyper::{
 };
 use meterline_protocol::{AccountId, Amount};
 use tokio::{
-    sync::{Semaphore, SemaphorePermit},
+    sync::{OwnedSemaphorePermit, Semaphore, SemaphorePermit},
     time::{Instant, sleep, timeout},
 };
 
 use super::{
-    Gate, Paid, Served, Taken, busy,
+    Gate, PROMPT_BYTES, Paid, Served, Taken, busy,
     call_funds::CallFunds,
     calls::{ANSWERS, Inbox, Message},
     detached,
@@ -47,7 +47,19 @@ struct Admitted {
     paid: Paid,
     payer: AccountId,
     /// The request for the model server.
-    request: hyper::Request<http::Body>,
+    request: hyper::Request<Vec<u8>>,
+}
+
+/// A large prompt, which holds its memory until the model server has read it.
+struct Prompt {
+    bytes: Vec<u8>,
+    _memory: OwnedSemaphorePermit,
+}
+
+impl AsRef<[u8]> for Prompt {
+    fn as_ref(&self) -> &[u8] {
+        &self.bytes
+    }
 }
 
 impl Gate {
@@ -68,12 +80,25 @@ impl Gate {
             Ok(admitted) => admitted,
             Err(refusal) => return refusal,
         };
-        let served = if funds.has_place() && paid.has_place() {
-            detached(run(funds, request, payer)).await
+        let (head, prompt) = request.into_parts();
+        let prompt = self.hold_prompt(prompt).filter(|_| funds.has_place() && paid.has_place());
+        let served = if let Some(prompt) = prompt {
+            detached(run(funds, hyper::Request::from_parts(head, http::full(prompt)), payer)).await
         } else {
             give_for_free(funds, busy("too many calls are under way")).await
         };
         self.with_settlement(served, paid)
+    }
+
+    /// Returns `None` if the model server has too many large prompts still to read.
+    fn hold_prompt(&self, mut bytes: Vec<u8>) -> Option<Bytes> {
+        bytes.shrink_to_fit();
+        if bytes.len() <= SMALL_BODY {
+            return Some(bytes.into());
+        }
+        let size = bytes.len().min(PROMPT_BYTES) as u32;
+        let _memory = self.paid_prompts.clone().try_acquire_many_owned(size).ok()?;
+        Some(Bytes::from_owner(Prompt { bytes, _memory }))
     }
 
     async fn admit(
@@ -91,7 +116,7 @@ impl Gate {
         };
         let checked = async {
             let (call, body) = self.check_prompt(endpoint, body?).await?;
-            let mut request = hyper::Request::new(http::full(body));
+            let mut request = hyper::Request::new(body);
             *request.method_mut() = Method::POST;
             *request.uri_mut() = path.parse().expect("a route's path was checked at the start");
             *request.headers_mut() = headers_for_server(&head, &call)?;
@@ -306,7 +331,11 @@ impl HeldAnswer {
         let memory = self.funds.gate.unpaid_answers.reserve(Some(self.funds.signer()));
         memory.resize(self.body.len());
         let began = Instant::now();
-        while began.elapsed() < self.funds.payment_timeout() {
+        loop {
+            self.funds.tick();
+            if began.elapsed() >= self.funds.payment_timeout() + self.funds.lost_time() {
+                break;
+            }
             let message = tokio::select! {
                 message = inbox.messages.recv() => message,
                 () = sleep(stream::TICK) => continue,

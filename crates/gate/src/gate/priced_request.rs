@@ -20,7 +20,8 @@ use super::{
     lines::Answer,
     offer::Offer,
     routes::{Price, RequestPrice},
-    upload::{End, Upload},
+    upload::{End, Progress, Upload},
+    upstream::Silence,
 };
 use crate::{
     billing::Money,
@@ -60,7 +61,7 @@ impl Gate {
             Err(refusal) => return refusal,
         };
         let served = match self.open_requests.take(funds.signer()).filter(|_| paid.has_place()) {
-            _ if upload.end.get() == Some(&End::Broken) => {
+            _ if upload.progress.end.get() == Some(&End::Broken) => {
                 drop(funds);
                 broken_upload("the payment is now credit").into()
             }
@@ -83,13 +84,14 @@ impl Gate {
         let Admitted { request, funds, price, item, place } = admitted;
         let signer = funds.signer();
         let target = request.uri().clone();
-        let upload = request.body().end.clone();
+        let upload = request.body().progress.clone();
+        let method = request.method().clone();
         let mut answer =
             self.upstream.pass_on(request.map(http::boxed), Some(funds.account())).await;
+        let is_withheld = is_withheld(&upload, &answer);
         let cost = match &mut answer {
-            Ok(answer) => self.take_cost(&target, answer, &price),
-            // The payer broke its own request off, and the API may be working on it.
-            Err(_) if upload.get() == Some(&End::Broken) => price.amount,
+            _ if is_withheld => price.amount,
+            Ok(answer) => self.take_cost(&method, &target, answer, &price),
             Err(_) => Amount::ZERO,
         };
         let charge = Charge::new(self.clone(), funds, cost, item);
@@ -100,11 +102,7 @@ impl Gate {
                 charge.waive();
                 answer.map_or_else(Into::into, |answer| answer.map(http::boxed))
             }
-            Err(_) => {
-                charge.earn().await;
-                broken_upload("the API had begun on the request, so it is charged")
-            }
-            Ok(answer) => {
+            Ok(answer) if !is_withheld => {
                 let (head, body) = answer.into_parts();
                 let spool = self.download_spools.spool();
                 let download = Download::new(body, spool, upload, price.earned_at_first_byte);
@@ -112,6 +110,10 @@ impl Gate {
                     head,
                     download.start(charge, place, self.upstream.patience).await,
                 )
+            }
+            _ => {
+                charge.earn().await;
+                broken_upload("the API had begun on the request, so it is charged")
             }
         };
         Served { response, bill, due: None }
@@ -121,12 +123,13 @@ impl Gate {
     /// points a free redirect at the gateway.
     fn take_cost(
         &self,
+        method: &Method,
         target: &Uri,
         answer: &mut hyper::Response<Answer>,
         price: &RequestPrice,
     ) -> Amount {
         let named = price.cost_header.as_ref().and_then(|name| answer.headers_mut().remove(name));
-        let is_redirect = self.redirects_to_priced_route(target, answer);
+        let is_redirect = self.redirects_to_priced_route(method, target, answer);
         if is_redirect {
             self.upstream.hide_own_address(answer.headers_mut());
         }
@@ -140,7 +143,12 @@ impl Gate {
 
     /// Whether an answer only sends the payer to another priced route here, as FastAPI does for a
     /// trailing slash. A redirect to anywhere else, such as a signed download, may be the work itself.
-    fn redirects_to_priced_route(&self, from: &Uri, answer: &hyper::Response<Answer>) -> bool {
+    fn redirects_to_priced_route(
+        &self,
+        method: &Method,
+        from: &Uri,
+        answer: &hyper::Response<Answer>,
+    ) -> bool {
         if !matches!(answer.status().as_u16(), 301 | 307 | 308) {
             return false;
         }
@@ -148,8 +156,10 @@ impl Gate {
         let Some(path) = location.and_then(|location| self.path_of(from, location)) else {
             return false;
         };
-        let routes = [Method::GET, Method::POST]
-            .map(|method| self.routes.find(&method, &path).ok().flatten());
+        // Most clients follow a 301 to a POST with a GET, and some do not.
+        let may_change = answer.status() == StatusCode::MOVED_PERMANENTLY && method == Method::POST;
+        let routes = [method, if may_change { &Method::GET } else { method }]
+            .map(|method| self.routes.find(method, &path).ok().flatten());
         let is_free = routes.iter().flatten().any(|route| matches!(route.price, Price::Free));
         routes.iter().any(Option::is_some) && !is_free
     }
@@ -167,6 +177,16 @@ impl Gate {
             let is_ours = self.config.origins.iter().any(|origin| origin.contains(&url));
             (if is_ours { Some(url.path()) } else { self.upstream.own_path(&url) }).map(Into::into)
         })
+    }
+}
+
+/// Whether a request failed for want of its own body. The API may have worked on its head meanwhile.
+fn is_withheld(upload: &Progress, answer: &Result<hyper::Response<Answer>, Silence>) -> bool {
+    match answer {
+        Ok(answer) => answer.status() == StatusCode::REQUEST_TIMEOUT && upload.is_stalled(),
+        Err(_) if upload.end.get() == Some(&End::Broken) => true,
+        Err(silence) if silence.is_timeout() => upload.is_awaited(),
+        Err(_) => upload.is_stalled(),
     }
 }
 

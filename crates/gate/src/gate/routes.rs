@@ -108,10 +108,15 @@ impl Routes {
         if method.as_str().bytes().any(|byte| byte.is_ascii_lowercase()) {
             return Ok(None);
         }
-        Ok(self
-            .0
-            .iter()
-            .find(|route| route.matches_method(method) && route.matches_path(&segments)))
+        // Many APIs run one handler for every method. So a free wildcard that names no method leaves
+        // out the paths that an earlier route prices.
+        let mut is_priced = false;
+        Ok(self.0.iter().filter(|route| route.matches_path(&segments)).find(|route| {
+            let is_free = matches!(route.price, Price::Free);
+            is_priced |= !is_free;
+            let is_catch_all = is_free && route.is_wildcard && route.method.is_none();
+            route.matches_method(method) && !(is_catch_all && is_priced)
+        }))
     }
 }
 
@@ -292,6 +297,20 @@ mod tests {
             let (method, path) = request.split_once(' ').unwrap();
             let found = routes.find(&method.parse().unwrap(), path).map_err(drop);
             assert_eq!(found.map(|route| route.map(|it| &*it.path)), expected, "{request}");
+        }
+    }
+
+    #[test]
+    fn another_method_on_a_priced_path_is_free_only_if_a_route_names_it() {
+        let lines = ["GET /api/search 7", "POST /api/* 0", "ANY /api/* 0"];
+        let routes = routes(&lines, None).unwrap();
+        for (method, path, expected) in [
+            (Method::OPTIONS, "/api/search", None),
+            (Method::POST, "/api/search", Some("POST /api/*")),
+            (Method::OPTIONS, "/api/health", Some("/api/*")),
+        ] {
+            let found = routes.find(&method, path).unwrap().map(Route::to_string);
+            assert_eq!(found.as_deref(), expected, "{method} {path}");
         }
     }
 

@@ -46,7 +46,8 @@ pub const TICK: Duration = Duration::from_millis(250);
 const MAX_AWAITING_REPORT: usize = 32 << 20;
 
 /// Starts a stream whose request went to the server at `began`, and returns the payer's body.
-pub fn start(funds: CallFunds, upstream: Answer, began: Instant) -> Body {
+pub fn start(mut funds: CallFunds, upstream: Answer, began: Instant) -> Body {
+    funds.tick();
     let gate = funds.gate.clone();
     gate.figures.streams.inc();
     let turn = gate.turns.join();
@@ -239,6 +240,7 @@ impl Stream {
     }
 
     fn tick(&mut self) {
+        self.funds.tick();
         let gate = &self.funds.gate;
         self.meter.check_silence(self.began.elapsed(), gate.config.payment_timeout());
         let payment_timeout = self.funds.payment_timeout();
@@ -280,7 +282,7 @@ impl Stream {
         if !self.is_paused || self.awaits_report() {
             return false;
         }
-        let now = self.began.elapsed();
+        let now = self.began.elapsed().saturating_sub(self.funds.lost_time());
         let usual = self.funds.gate.config.payment_timeout();
         let is_working = self.meter.end().is_none();
         now >= since.max(self.asked_at) + time_to_pay || (is_working && now >= since + usual)

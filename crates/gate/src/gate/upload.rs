@@ -6,11 +6,14 @@ use std::{
     pin::Pin,
     sync::{Arc, OnceLock},
     task::{Context, Poll},
+    time::Duration,
 };
 
 use bytes::Bytes;
 use http_body_util::BodyExt;
 use hyper::body::{Body, Frame, SizeHint};
+use parking_lot::Mutex;
+use tokio::time::Instant;
 
 use super::spool::Spool;
 use crate::http::{RequestBody, Stall};
@@ -22,25 +25,47 @@ pub enum End {
     Broken,
 }
 
-/// How an upload has ended, once all of it has reached the gateway or its payer has broken it off.
-pub type UploadEnd = Arc<OnceLock<End>>;
+/// A payer that is this far behind the least rate of a [`Stall`] may be why the API gave up.
+const MAX_STALL: Duration = Duration::from_secs(1);
+
+/// What the payer has done with its upload so far.
+pub struct Progress {
+    pub has_body: bool,
+    /// It is set once all of it has reached the gateway, or its payer has broken it off.
+    pub end: OnceLock<End>,
+    /// As [`Stall::since`], while the API could take more.
+    awaited_since: Mutex<Option<Instant>>,
+}
+
+impl Progress {
+    /// Whether the API has all that has come, and more is due from the payer.
+    pub fn is_awaited(&self) -> bool {
+        self.awaited_since.lock().is_some()
+    }
+
+    pub fn is_stalled(&self) -> bool {
+        self.awaited_since.lock().is_some_and(|since| since.elapsed() >= MAX_STALL)
+    }
+}
 
 pub struct Upload {
     body: RequestBody,
     ahead: Spool,
     stall: Stall,
-    pub end: UploadEnd,
+    pub progress: Arc<Progress>,
 }
 
 impl Upload {
     pub fn new(body: RequestBody, ahead: Spool, stall: Stall) -> Self {
-        let end = if body.is_end_stream() { End::Whole.into() } else { OnceLock::new() };
-        Self { body, ahead, stall, end: end.into() }
+        let has_body = !body.is_end_stream();
+        let end = if has_body { OnceLock::new() } else { End::Whole.into() };
+        let progress = Progress { has_body, end, awaited_since: Mutex::default() };
+        Self { body, ahead, stall, progress: progress.into() }
     }
 
     /// Reads while the payment is being decided. A hang-up shows only behind all that was sent.
     pub async fn read_ahead(&mut self) -> Infallible {
-        while self.end.get().is_none() && self.ahead.make_room() {
+        while self.progress.end.get().is_none() && self.ahead.make_room() {
             let frame = self.body.frame().await;
             if let Ok(bytes) = self.note(frame) {
                 self.ahead.push(&bytes);
@@ -51,10 +76,10 @@ impl Upload {
 
     /// Notes whether this is the end of the upload. Returns its bytes, which may be none.
     fn note(&self, frame: Option<hyper::Result<Frame<Bytes>>>) -> hyper::Result<Bytes> {
-        let frame = frame.transpose().inspect_err(|_| _ = self.end.set(End::Broken))?;
+        let frame = frame.transpose().inspect_err(|_| _ = self.progress.end.set(End::Broken))?;
         let bytes = frame.and_then(|frame| frame.into_data().ok());
         if bytes.is_none() || self.body.is_end_stream() {
-            let _ = self.end.set(End::Whole);
+            let _ = self.progress.end.set(End::Whole);
         }
         Ok(bytes.unwrap_or_default())
     }
@@ -76,19 +101,22 @@ impl Body for Upload {
         }
         let Poll::Ready(frame) = Pin::new(&mut self.body).poll_frame(context) else {
             self.stall.note_waiting();
+            *self.progress.awaited_since.lock() = self.stall.since();
             return Poll::Pending;
         };
+        *self.progress.awaited_since.lock() = None;
         let bytes = self.note(frame)?;
         self.stall.note_progress(bytes.len());
         Poll::Ready(Some(Ok(Frame::data(bytes))))
     }
 
     fn is_end_stream(&self) -> bool {
-        self.ahead.pieces() == 0 && self.end.get() == Some(&End::Whole)
+        self.ahead.pieces() == 0 && self.progress.end.get() == Some(&End::Whole)
     }
 
     fn size_hint(&self) -> SizeHint {
-        let rest = if self.end.get().is_some() { Some(0) } else { self.body.size_hint().exact() };
+        let rest =
+            if self.progress.end.get().is_some() { Some(0) } else { self.body.size_hint().exact() };
         rest.map_or_else(SizeHint::new, |rest| {
             SizeHint::with_exact(rest + self.ahead.bytes() as u64)
         })

@@ -169,6 +169,12 @@ impl Upstream {
     }
 }
 
+impl Silence {
+    pub fn is_timeout(&self) -> bool {
+        self.0 == StatusCode::GATEWAY_TIMEOUT
+    }
+}
+
 impl From<Silence> for Response {
     fn from(Silence(status): Silence) -> Self {
         let code = if status == StatusCode::GATEWAY_TIMEOUT {

@@ -154,6 +154,11 @@ impl Till {
         self.decider.keeper.provider().is_answering(hub)
     }
 
+    /// How long the store's commit or sync that is under way has taken so far.
+    pub(crate) fn sync_delay(&self) -> Duration {
+        self.decider.keeper.store().sync_delay()
+    }
+
     /// Whether the server has had the signal to stop.
     pub(crate) fn is_stopping(&self) -> bool {
         self.decider.figures.stopping.load(Relaxed)
