@@ -154,3 +154,21 @@ def test_the_callbacks_see_each_payment_and_can_refuse_one(world, agent, account
     assert agent.begin(account).get(url)[0].served
     outcomes = [(payment["status"], payment.get("reason")) for payment in agent.payments]
     assert outcomes == [("refused", "meterline_replay"), ("paid", None)]
+
+
+@pytest.mark.deposit(2 * PRICE)
+def test_credit_is_good_when_the_deposit_is_spent(world, agent, account, urls, tag):
+    origin = urls[0].partition("/work")[0]
+    prepaid = world.payment(account, origin, world.terms(urls[0]), total=2 * PRICE, step=2 * PRICE)
+    assert world.get(urls[0], encode(prepaid)).status_code == 200
+
+    assert agent.get(urls[0])[0].served
+    assert "insufficient_funds" in agent.get(urls[0])[0].complaint
+    assert (world.charged(account), world.work(tag)["calls"]) == (2 * PRICE, 2)
+
+
+def test_a_restarted_wallet_can_spend_all_of_its_limits_on_its_first_call(world, agent, account, urls, tag):
+    for url in urls:
+        assert agent.begin(account, budget=PRICE, per_call=PRICE).get(url)[0].served
+        assert agent.spent == PRICE
+    assert (world.charged(account), world.work(tag)["calls"]) == (2 * PRICE, 2)

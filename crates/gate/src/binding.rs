@@ -12,6 +12,7 @@ use std::{
     time::{Duration, Instant},
 };
 
+use hex::FromHex;
 use hyper::Uri;
 use meterline_protocol::{
     Domain, LedgerId, PublicKey, Refusal, SecretKey, Signature, Voucher, encode,
@@ -22,7 +23,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     failure::Failure,
-    x402::{Payload, WirePayload},
+    x402::{Challenge, Intent, Payload, WirePayload},
 };
 
 /// Each signer's table takes 6 KiB.
@@ -139,11 +140,21 @@ impl BindingChecker {
             // The message goes into a header, so the sender must not choose its length.
             return Err(Failure::WrongOrigin(binding.origin.chars().take(100).collect()));
         }
+        let intent = match payload.challenge.as_deref() {
+            None => Intent::Pay,
+            Some("") => Intent::Inquire,
+            Some(hex) => {
+                Intent::UseCredit(Challenge::from_hex(hex).map_err(|_| Failure::BadChallenge)?)
+            }
+        };
+        // No origin has a space.
+        let challenge = payload.challenge.iter().map(|challenge| format!(" {challenge}"));
+        let bound_to = binding.origin.clone() + &String::from_iter(challenge);
         let voucher = Voucher::from(payload.voucher);
         let Voucher { account, provider, total, .. } = voucher;
         let signed = [
             (&Voucher::message(self.ledger, account, provider, total)[..], &voucher.signature),
-            (&message(self.ledger, &voucher, &binding.origin), &binding.signature),
+            (&message(self.ledger, &voucher, &bound_to), &binding.signature),
         ];
         let known = self.known.lock().keys.get(&binding.key).cloned();
         let mut is_valid = Vec::new();
@@ -162,7 +173,7 @@ impl BindingChecker {
         if !is_valid[1] {
             return Err(Failure::BadBinding);
         }
-        Ok(Payload { voucher: payload.voucher, step: payload.step, signer: binding.key })
+        Ok(Payload { voucher: payload.voucher, step: payload.step, signer: binding.key, intent })
     }
 
     /// Notes a signer that has paid. A table is dear to build, so strangers get none, and a full cache
@@ -228,7 +239,12 @@ mod tests {
         familiar.remember(signer.public());
         familiar.remember(stranger.public());
         for (binding, expected) in cases {
-            let payload = WirePayload { voucher: voucher.into(), step: Text(Amount(1)), binding };
+            let payload = WirePayload {
+                voucher: voucher.into(),
+                step: Text(Amount(1)),
+                binding,
+                challenge: None,
+            };
             for verified in [fresh.verify(&payload), familiar.verify(&payload)] {
                 assert_eq!(verified.map(|it| it.signer).map_err(|it| it.code()), expected);
             }

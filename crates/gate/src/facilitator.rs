@@ -16,7 +16,7 @@ use crate::{
     descriptors,
     failure::Failure,
     http::{self, Request, Response},
-    till::{Funds, Item, SaleKey, new_sale_key},
+    till::{Funds, Item, SaleKey, new_key},
     x402::{self, Payload, Payment, Requirements, Settlement},
 };
 
@@ -138,11 +138,7 @@ impl Facilitator {
             Ok((funds, sale)) => {
                 self.bindings.remember(payload.signer);
                 let (middleware, charged) = oneshot::channel();
-                tokio::spawn(self.clone().charge(
-                    funds,
-                    key.unwrap_or_else(new_sale_key),
-                    middleware,
-                ));
+                tokio::spawn(self.clone().charge(funds, key.unwrap_or_else(new_key), middleware));
                 match charged.await {
                     Ok(true) => self.till.settlement(&sale),
                     Ok(false) => self.till.refusal(&Failure::Cancelled, Some(payload)),

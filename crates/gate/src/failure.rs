@@ -36,6 +36,10 @@ pub enum Failure {
     Inconclusive(Box<Reason>),
     #[error("this settlement is cancelled, and what it had charged is credit")]
     Cancelled,
+    #[error("this is where the pair stands: now sign a step")]
+    Inquiry(Box<Standing>),
+    #[error("the `challenge` was not given to this signer here, or it has been used")]
+    BadChallenge,
 }
 
 impl From<Refusal> for Failure {
@@ -56,6 +60,8 @@ impl Failure {
             Self::Short(..) => "meterline_short",
             Self::Pending(_) => "settlement_pending",
             Self::Inconclusive(_) => "meterline_inconclusive",
+            Self::Inquiry(_) => "meterline_inquiry",
+            Self::BadChallenge => "meterline_bad_challenge",
             Self::Cancelled => "meterline_cancelled",
             Self::Busy | Self::AtCap => "meterline_busy",
             Self::Refused(reason, _) => match **reason {
@@ -95,6 +101,7 @@ impl Failure {
             Self::NoBinding | Self::WrongOrigin(_) | Self::BadBinding | Self::Inconclusive(_) => {
                 StatusCode::PAYMENT_REQUIRED
             }
+            Self::Inquiry(_) | Self::BadChallenge => StatusCode::PAYMENT_REQUIRED,
             Self::Pending(_) | Self::Busy | Self::AtCap => StatusCode::SERVICE_UNAVAILABLE,
         }
     }
@@ -111,7 +118,9 @@ impl Failure {
             payer: payload.map(|payload| payload.voucher.account),
             amount: None,
             extra: match self {
-                Self::Refused(_, standing) | Self::Short(_, standing) => (**standing).clone(),
+                Self::Refused(_, standing) | Self::Short(_, standing) | Self::Inquiry(standing) => {
+                    (**standing).clone()
+                }
                 _ => Standing::default(),
             },
         }

@@ -127,6 +127,22 @@ pub struct WirePayload {
     pub voucher: JsonVoucher,
     pub step: Text<Amount>,
     pub binding: Option<Binding>,
+    /// Only a step of 0 has one. It is empty in an inquiry.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub challenge: Option<String>,
+}
+
+pub type Challenge = [u8; 16];
+
+/// What a payload asks of us.
+#[derive(Clone, Copy, Debug)]
+pub enum Intent {
+    /// To take its step.
+    Pay,
+    /// To serve it from credit alone.
+    UseCredit(Challenge),
+    /// To say where its pair stands.
+    Inquire,
 }
 
 /// A payload whose voucher and binding were both signed by `signer`.
@@ -136,6 +152,7 @@ pub struct Payload {
     /// By how much the voucher raises the pair's total.
     pub step: Text<Amount>,
     pub signer: PublicKey,
+    pub intent: Intent,
 }
 
 impl Payment {
@@ -151,8 +168,11 @@ impl Payment {
         let payment: Self =
             serde_json::from_value(json).map_err(|error| Failure::Malformed(error.to_string()))?;
         let WirePayload { voucher, step, .. } = payment.payload;
-        if step.0 == Amount::ZERO || step.0 > voucher.total.0 {
-            return Err(Failure::Malformed("`step` must be from 1 to the voucher's total".into()));
+        if (step.0 == Amount::ZERO) != payment.payload.challenge.is_some()
+            || step.0 > voucher.total.0
+        {
+            let rule = "`step` must be from 1 to the voucher's total, or 0 with a `challenge`";
+            return Err(Failure::Malformed(rule.into()));
         }
         Ok(payment)
     }
@@ -219,7 +239,10 @@ pub struct Standing {
     /// Borsh, in hex.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub receipt: Option<String>,
-    /// Where to send the request again after `meterline_short`, so that it reaches this instance.
+    /// With `insufficient_funds`: credit covers the request, if its signer signs this.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub challenge: Option<String>,
+    /// Where to send the request again after `meterline_short` or a challenge, so that it reaches this instance.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub again: Option<String>,
     /// What must still be paid for an answer that is ready.

@@ -200,6 +200,13 @@ export class Call {
       ({ reply, settlement } = await this.#pay(exchange, { path: settlement?.again }, last.terms.price));
     }
 
+    // The deposit has nothing left for a step, but our credit covers the price.
+    if (codeOf(settlement) === "insufficient_funds" && settlement?.challenge && !this.#isInDoubt) {
+      const refusal = settlement;
+      ({ reply, settlement } = await this.#pay(exchange, { path: refusal.again }, undefined, refusal.challenge));
+      if (["meterline_short", "meterline_bad_challenge"].includes(codeOf(settlement) ?? "")) settlement = refusal;
+    }
+
     if (settlement?.error) throw this.#failure(settlement.error);
     if (namesTerms(reply)) {
       throw new PaymentError("invalid_payment_requirements", "the provider refuses the terms that it offered");
@@ -236,16 +243,17 @@ export class Call {
   }
 
   /**
-   * Makes one payment: of `amount`, or else of the price less our credit.
+   * Makes one payment: of `amount`, or from credit alone with a `challenge`, or else of the price less our credit.
    *
    * A voucher whose outcome is unknown is sent again. One whose total was wrong is replaced.
    */
-  async #pay(exchange: Exchange, send: Send, amount?: bigint): Promise<Outcome> {
+  async #pay(exchange: Exchange, send: Send, amount?: bigint, challenge?: string): Promise<Outcome> {
+    if (this.#signed.length === 0 && this.#wallet.shouldInquire(this.#terms!)) challenge = "";
     let step: Step | undefined;
     let backoffMs = 0;
     try {
       for (let tries = 1; ; tries++) {
-        step ??= await this.#sign(amount);
+        step ??= await this.#sign(amount, tries === 1 ? challenge : undefined);
         const payment = encodeHeader({ x402Version: 2, accepted: step.terms.accepted, payload: payloadOf(step) });
         const reply = await deliver(exchange, { ...send, payment, backoffMs });
         // The caller decides whether its own request is safe to repeat.
@@ -274,7 +282,7 @@ export class Call {
     return new PaymentError("settlement_pending", detail);
   }
 
-  async #sign(amount?: bigint): Promise<Step> {
+  async #sign(amount?: bigint, challenge?: string): Promise<Step> {
     const { origin, href: url } = this.#url;
     const terms = this.#terms!;
     this.#wallet.checkOrigin(origin);
@@ -288,7 +296,7 @@ export class Call {
     if (!isApproved) {
       throw new PaymentError("not_approved", `a payment of ${proposal.amount} to ${origin} was not approved`);
     }
-    const step = this.#wallet.sign(terms, origin, amount, this.#signed);
+    const step = challenge === undefined ? this.#wallet.sign(terms, origin, amount, this.#signed) : this.#wallet.signNoStep(terms, origin, challenge);
     this.#signed.push(step);
     return step;
   }
@@ -300,7 +308,7 @@ export class Call {
       this.#creditUsed += step.credit;
     }
     const { onPayment } = this.#wallet;
-    if (!onPayment) return;
+    if (!onPayment || step.amount === 0n) return;
     const receipt = status === "paid" ? settlement?.receipt : undefined;
     const { provider } = step.terms;
     const payment = { url: this.#url.href, provider, amount: step.amount, status, reason: codeOf(settlement), receipt };

@@ -15,7 +15,7 @@ export const CANCELS = "cancelsLostSettlements";
 const MAX_WAITING = 65_536;
 const RETRY_MS = 500;
 /** A proxy that repeats a request can turn a `success` into one of these. */
-const MAY_HIDE_A_SUCCESS: unknown[] = ["meterline_replay", "meterline_superseded"];
+const MAY_HIDE_A_SUCCESS: unknown[] = ["meterline_replay", "meterline_superseded", "meterline_bad_challenge"];
 
 /** `new x402ResourceServer(new Facilitator(new HTTPFacilitatorClient({ url })))` */
 export class Facilitator implements FacilitatorClient {

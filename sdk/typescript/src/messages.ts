@@ -7,7 +7,7 @@ export const DECIMALS = 6;
 export type Json = Record<string, unknown>;
 
 /** Refusals that a newly signed voucher can cure. */
-export const SIGN_AGAIN = ["replay", "superseded", "underpaid", "early"].map((name) => `meterline_${name}`);
+export const SIGN_AGAIN = ["replay", "superseded", "underpaid", "early", "inquiry"].map((name) => `meterline_${name}`);
 /** Answers that decided nothing. */
 export const SEND_AGAIN = ["settlement_pending", "meterline_busy"];
 /** The binding's own codes. A middleware that loses its facilitator gives its own error in their place, or none. */
@@ -83,7 +83,9 @@ export interface Settlement {
   readonly newest?: { total: bigint; signature: string };
   /** The hub's receipt, in hex. */
   readonly receipt?: string;
-  /** After `meterline_short`, the request's path at the instance that now holds the step as credit. */
+  /** With `insufficient_funds`, what to sign in order to pay from credit alone. */
+  readonly challenge?: string;
+  /** After `meterline_short` or a challenge, the request's path at the instance that holds the credit. */
   readonly again?: string;
   /** What must still be paid before the gateway hands over the answer. */
   readonly due?: Json;
@@ -106,6 +108,7 @@ export function parseSettlement(body: Json): Settlement | undefined {
     total: whole(extra.total),
     newest: total ? { total, signature: text(voucher.signature) } : undefined,
     receipt: text(extra.receipt) || undefined,
+    challenge: /^[0-9a-f]{32}$/.exec(text(extra.challenge))?.[0],
     again: instancePath(extra.again),
     due: extra.due ? fields(extra.due) : undefined,
     bill: extra.bill ? fields(extra.bill) : undefined,

@@ -60,8 +60,9 @@ export class Signer {
   }
 
   /** Binds the voucher for this total to `origin`. */
-  bind(ledger: Uint8Array, provider: number, total: bigint, origin: string): Binding {
-    const message = Buffer.concat([this.#message(BINDING_TAG, ledger, provider, total), Buffer.from(origin)]);
+  bind(ledger: Uint8Array, provider: number, total: bigint, origin: string, challenge?: string): Binding {
+    const boundTo = challenge === undefined ? origin : `${origin} ${challenge}`;
+    const message = Buffer.concat([this.#message(BINDING_TAG, ledger, provider, total), Buffer.from(boundTo)]);
     return { origin, key: this.#publicKey, signature: sign(null, message, this.#key).toString("hex") };
   }
 

@@ -57,11 +57,14 @@ export interface Step {
   readonly credit: bigint;
   /** What we took the pair's total to be, when we signed. */
   readonly believed: bigint;
+  /** Only a step of 0 has one. It is empty in an inquiry. */
+  readonly challenge?: string;
 }
 
-export function payloadOf({ voucher, amount, binding }: Step): Json {
+export function payloadOf({ voucher, amount, binding, challenge }: Step): Json {
   const { account, provider, total, signature } = voucher;
-  return { voucher: { account, provider: `${provider}`, total: `${total}`, signature }, step: `${amount}`, binding };
+  const payload = { voucher: { account, provider: `${provider}`, total: `${total}`, signature }, step: `${amount}`, binding };
+  return challenge === undefined ? payload : { ...payload, challenge };
 }
 
 type Range = readonly [start: bigint, end: bigint];
@@ -223,6 +226,25 @@ export class Wallet {
     this.#spent += rise;
     this.#pairs.set(pairKey(terms), pair);
     return step;
+  }
+
+  /** Whether a first step would be a guess that, if it were wrong, left no room in our limits for the next. */
+  shouldInquire(terms: Terms): boolean {
+    const room = min(min(this.perCall, this.perProvider), this.budget - this.#spent);
+    const isGuess = !this.exclusive && !this.#pairs.get(pairKey(terms))?.highest;
+    return isGuess && terms.price <= room && room < 2n * terms.price;
+  }
+
+  /** Signs a total that is spent already, which costs nothing: to use credit alone, or with "" to inquire. */
+  signNoStep(terms: Terms, origin: string, challenge: string): Step {
+    this.checkOrigin(origin);
+    const pair = this.#pairs.get(pairKey(terms)) ?? new Pair(this.exclusive);
+    this.#pairs.set(pairKey(terms), pair);
+    const total = pair.settled;
+    const voucher = this.#signer.sign(terms.ledger, terms.provider, total);
+    const binding = this.#signer.bind(terms.ledger, terms.provider, total, origin, challenge);
+    const credit = challenge ? terms.price : 0n;
+    return { terms, origin, voucher, binding, start: total, amount: 0n, credit, believed: total, challenge };
   }
 
   /** Takes in the answer to a step, or the lack of one. */

@@ -191,6 +191,7 @@ impl Pay {
             let binding =
                 Binding::sign(&signer, client.ledger().id(), &voucher, &origin.to_string());
             let payload = WirePayload {
+                challenge: None,
                 voucher: voucher.into(),
                 step: Text(self.amount),
                 binding: Some(binding),

@@ -254,7 +254,7 @@ impl Gate {
         };
         let refuse = |failure: Failure, payload| {
             let mut settlement = self.till.refusal(&failure, payload);
-            if let Failure::Short(..) = failure {
+            if matches!(failure, Failure::Short(..)) || settlement.extra.challenge.is_some() {
                 settlement.extra.again = Some(format!("{}{}", self.calls.home, target(&head.uri)));
             }
             let mut response = match failure.status() {
@@ -270,7 +270,7 @@ impl Gate {
         let bought = match (early, offer.check(&self.till, &payment.accepted)) {
             // It is too late to refuse an amount that is too low, so the payment may come up short.
             (Some(taken), price) => {
-                taken.and_then(|taken| self.till.make_up(taken, price.unwrap_or(offer.least())))
+                self.till.make_up(&payload, taken, price.unwrap_or(offer.least()))
             }
             (None, Ok(price)) => self.till.buy(payload, price).await,
             (None, Err(failure)) => Err(failure),

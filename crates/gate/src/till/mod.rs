@@ -2,6 +2,7 @@
 
 mod book;
 mod bounds;
+mod challenges;
 mod closed;
 mod decider;
 mod funds;
@@ -35,12 +36,12 @@ use tokio::{
 };
 
 pub(crate) use self::{book::Book, decider::Decider, funds::Funds};
-use self::{lookup::Lookup, unsent::Unsent};
+use self::{challenges::Challenges, lookup::Lookup, unsent::Unsent};
 use crate::{
     Vitals,
     failure::Failure,
     http::{self, Request, Response},
-    x402::{self, Payload, Settlement, Standing, Text},
+    x402::{self, Intent, Payload, Settlement, Standing, Text},
 };
 
 /// How long a hub is waited for. It outlasts a failover.
@@ -53,15 +54,16 @@ pub struct Till {
     client: Client,
     decider: Arc<Decider>,
     lookup: Lookup,
+    challenges: Challenges,
     unsent: Arc<Unsent>,
     closed: AtomicBool,
     _lock: File,
 }
 
-/// A payment that was receipted.
+/// A payment that was receipted, or that has answered a challenge.
 pub(crate) struct Sale {
     pub payload: Payload,
-    receipt: Receipt,
+    receipt: Option<Receipt>,
 }
 
 impl Till {
@@ -90,6 +92,7 @@ impl Till {
             Book::open(keeper.store().clone(), keeper.provider().abandoned().clone()).await?;
         Ok(Self {
             unsent: Unsent::open(&own, book.clone()).await?,
+            challenges: Challenges::default(),
             lookup: Lookup::new(client.clone(), identity),
             client,
             decider: Decider::new(keeper, book).into(),
@@ -173,13 +176,30 @@ impl Till {
     pub(crate) async fn take(&self, payload: Payload) -> Result<(Funds, Sale), Failure> {
         let began = Instant::now();
         let voucher = Voucher::from(payload.voucher);
-        self.screen(&payload).await?;
+        let is_genuine = self.screen(&payload).await?;
+        match payload.intent {
+            Intent::Pay => {}
+            Intent::UseCredit(challenge) => {
+                let funds = self.decider.book.no_funds(voucher.account, payload.signer);
+                let funds = funds.filter(|_| self.challenges.take(payload.signer, challenge));
+                return Ok((funds.ok_or(Failure::BadChallenge)?, Sale { payload, receipt: None }));
+            }
+            Intent::Inquire => {
+                let mut standing = Standing::default();
+                if is_genuine {
+                    let newest = self.lookup.newest(voucher.account, voucher.provider).await;
+                    standing.voucher = newest.flatten().map(Into::into);
+                    standing.credit = Some(Text(self.credit(payload.signer)));
+                }
+                return Err(Failure::Inquiry(standing.into()));
+            }
+        }
         let fresh =
             Submission { voucher, attempt: Os.random().into(), price: Some(payload.step.0) };
         let decided = self.decider.pay(fresh, payload.signer).await;
         self.decider.figures.waits.observe(began.elapsed().as_secs_f64());
         match decided? {
-            Ok((funds, receipt)) => Ok((funds, Sale { payload, receipt })),
+            Ok((funds, receipt)) => Ok((funds, Sale { payload, receipt: Some(receipt) })),
             Err(reason) => {
                 self.decider.closed_hubs.note(voucher.account.hub, &reason);
                 Err(self.correct(&payload, reason).await)
@@ -193,16 +213,25 @@ impl Till {
         payload: Payload,
         price: Amount,
     ) -> Result<(Funds, Sale), Failure> {
-        self.make_up(self.take(payload).await?, price)
+        self.make_up(&payload, self.take(payload).await, price)
     }
 
-    /// Makes a payment up to `price` from credit. Credit is touched only after a receipt, which shows
-    /// that this is the payer and not a copy of its header.
+    /// Makes a payment up to `price` from credit. Credit is touched only after a receipt or a challenge,
+    /// which shows that this is the payer and not a copy of its header.
     pub(crate) fn make_up(
         &self,
-        (mut funds, sale): (Funds, Sale),
+        payload: &Payload,
+        mut taken: Result<(Funds, Sale), Failure>,
         price: Amount,
     ) -> Result<(Funds, Sale), Failure> {
+        if let Err(Failure::Refused(reason, standing)) = &mut taken
+            && matches!(**reason, Reason::Hub(Refusal::OverLimit { .. }))
+            && self.credit(payload.signer) >= price
+            && self.decider.book.signer(payload.voucher.account) == Some(payload.signer)
+        {
+            standing.challenge = Some(hex::encode(self.challenges.issue(payload.signer)));
+        }
+        let (mut funds, sale) = taken?;
         funds.fill(price);
         if funds.amount() < price {
             drop(funds);
@@ -240,7 +269,7 @@ impl Till {
         funds: Funds,
         item: &Item,
     ) -> impl Future<Output = ()> + Send + use<> {
-        let key = new_sale_key();
+        let key = new_key();
         let mut entry = self.unsent.add(key).filter(|_| funds.spend(key, item));
         let store = self.decider.keeper.store().clone();
         async move {
@@ -279,7 +308,7 @@ impl Till {
             extra: Standing {
                 total: Some(voucher.total),
                 credit: Some(Text(self.credit(signer))),
-                receipt: Some(hex::encode(encode(receipt))),
+                receipt: receipt.as_ref().map(|receipt| hex::encode(encode(receipt))),
                 ..Standing::default()
             },
             ..Settlement::default()
@@ -354,7 +383,8 @@ impl Till {
     }
 }
 
-pub(crate) fn new_sale_key() -> SaleKey {
+/// A number that nobody can guess.
+pub(crate) fn new_key() -> [u8; 16] {
     (u128::from(Os.random()) << 64 | u128::from(Os.random())).to_le_bytes()
 }
 

@@ -200,6 +200,13 @@ class Call:
             whole_price = self.signed[-1].terms.price
             reply, settlement = yield from self._pay(Send(settlement.again), whole_price)
 
+        # The deposit has nothing left for a step, but our credit covers the price.
+        if settlement and _code(settlement) == "insufficient_funds" and settlement.challenge and not self._is_in_doubt:
+            refusal = settlement
+            reply, settlement = yield from self._pay(Send(refusal.again), challenge=refusal.challenge)
+            if _code(settlement) in ("meterline_short", "meterline_bad_challenge"):
+                settlement = refusal
+
         if settlement and settlement.error:
             raise self._failure(settlement.error)
         if reply.names_terms:
@@ -230,16 +237,19 @@ class Call:
             terms = None
         self._terms = terms
 
-    def _pay(self, send: Send, amount: int | None = None) -> Flow[tuple[Reply, Settlement | None]]:
-        """Makes one payment: of `amount`, or else of the price less our credit.
+    def _pay(self, send: Send, amount: int | None = None, challenge: str | None = None) -> Flow[tuple[Reply, Settlement | None]]:
+        """Makes one payment: of `amount`, or from credit alone with a `challenge`, or else of the price less our credit.
 
         A voucher whose outcome is unknown is sent again. One whose total was wrong is replaced.
         """
+        assert self._terms
+        if not self.signed and self._wallet.should_inquire(self._terms):
+            challenge = ""
         step: Step | None = None
         backoff_s = 0.0
         try:
             for tries in range(1, MAX_TRIES + 1):
-                step = step or self._sign(amount)
+                step = step or self._sign(amount, challenge if tries == 1 else None)
                 payment = {"x402Version": 2, "accepted": step.terms.accepted, "payload": step.payload()}
                 reply = yield from _deliver(replace(send, payment=encode_header(payment), backoff_s=backoff_s))
                 # The caller decides whether its own request is safe to repeat.
@@ -267,7 +277,7 @@ class Call:
             return error
         return PaymentError("settlement_pending", f"a voucher may have been charged before it was refused ({error})")
 
-    def _sign(self, amount: int | None) -> Step:
+    def _sign(self, amount: int | None, challenge: str | None) -> Step:
         assert self._terms
         self._wallet.check_origin(self.origin)
         proposal = Payment(self._url, self._terms.provider, amount or self._terms.price, "proposed")
@@ -277,7 +287,10 @@ class Call:
             raise PaymentError("not_approved", f"the wallet's approve callback failed: {error!r}") from error
         if not is_approved:
             raise PaymentError("not_approved", f"a payment of {proposal.amount} to {self.origin} was not approved")
-        step = self._wallet.sign(self._terms, self.origin, amount, self.signed)
+        if challenge is None:
+            step = self._wallet.sign(self._terms, self.origin, amount, self.signed)
+        else:
+            step = self._wallet.sign_no_step(self._terms, self.origin, challenge)
         self.signed.append(step)
         return step
 
@@ -286,7 +299,7 @@ class Call:
         if settlement and not settlement.error:
             self._paid += step.amount
             self._credit_used += step.credit
-        if not self._wallet.on_payment:
+        if not self._wallet.on_payment or step.amount == 0:
             return
         receipt = settlement.receipt if settlement and status == "paid" else None
         payment = Payment(self._url, step.terms.provider, step.amount, status, _code(settlement), receipt)

@@ -13,7 +13,7 @@ DECIMALS = 6
 Json = dict[str, Any]
 
 #: Refusals that a newly signed voucher can cure.
-SIGN_AGAIN = {f"meterline_{name}" for name in ("replay", "superseded", "underpaid", "early")}
+SIGN_AGAIN = {f"meterline_{name}" for name in ("replay", "superseded", "underpaid", "early", "inquiry")}
 #: Answers that decided nothing.
 SEND_AGAIN = {"settlement_pending", "meterline_busy"}
 #: The binding's own codes. A middleware that loses its facilitator gives its own error in their place, or none.
@@ -101,7 +101,9 @@ class Settlement:
     newest: tuple[int, str] | None = None
     #: The hub's receipt, in hex.
     receipt: str | None = None
-    #: After `meterline_short`, the request's path at the instance that now holds the step as credit.
+    #: With `insufficient_funds`, what to sign in order to pay from credit alone.
+    challenge: str | None = None
+    #: After `meterline_short` or a challenge, the request's path at the instance that holds the credit.
     again: str | None = None
     #: What must still be paid before the gateway hands over the answer. It is empty if nothing is due.
     due: Json = field(default_factory=dict)
@@ -116,6 +118,7 @@ class Settlement:
         voucher = fields(extra.get("voucher"))
         total = whole(voucher.get("total"))
         code = text(body.get("errorReason"))
+        challenge = text(extra.get("challenge"))
         message = text(body.get("errorMessage")) or "no reason given"
         if not _OUR_CODES.fullmatch(code):
             code, message = "settlement_pending", f"the server could not settle the payment: {code or message}"
@@ -125,6 +128,7 @@ class Settlement:
             total=whole(extra.get("total")),
             newest=(total, text(voucher.get("signature"))) if total else None,
             receipt=text(extra.get("receipt")) or None,
+            challenge=challenge if re.fullmatch("[0-9a-f]{32}", challenge) else None,
             again=instance_path(extra.get("again")),
             due=fields(extra.get("due")),
             bill=fields(extra.get("bill")),

@@ -70,13 +70,16 @@ class Step:
     credit: int
     #: What we took the pair's total to be, when we signed.
     believed: int
+    #: Only a step of 0 has one. It is empty in an inquiry.
+    challenge: str | None = None
 
     @property
     def amount(self) -> int:
         return self.voucher.total - self.start
 
     def payload(self) -> Json:
-        return {"voucher": self.voucher.to_json(), "step": str(self.amount), "binding": self.binding}
+        payload = {"voucher": self.voucher.to_json(), "step": str(self.amount), "binding": self.binding}
+        return payload if self.challenge is None else {**payload, "challenge": self.challenge}
 
 
 @dataclass
@@ -211,6 +214,22 @@ class Wallet:
             self._spent += rise
             self._pairs[terms.network, terms.provider] = pair
             return pair.open[-1]
+
+    def should_inquire(self, terms: Terms) -> bool:
+        """Whether a first step would be a guess that, if it were wrong, left no room in our limits for the next."""
+        with self._lock:
+            pair = self._pairs.get((terms.network, terms.provider), _Pair())
+            room = min(self.per_call, self.per_provider, self.budget - self._spent)
+            return not self.exclusive and pair.highest == 0 and terms.price <= room < 2 * terms.price
+
+    def sign_no_step(self, terms: Terms, origin: str, challenge: str) -> Step:
+        """Signs a total that is spent already, which costs nothing: to use credit alone, or with "" to inquire."""
+        self.check_origin(origin)
+        with self._lock:
+            total = self._pairs.setdefault((terms.network, terms.provider), _Pair(fresh=self.exclusive)).settled
+        voucher = self._signer.sign(terms.ledger, terms.provider, total)
+        binding = self._signer.bind(terms.ledger, terms.provider, total, origin, challenge)
+        return Step(terms, origin, voucher, binding, total, terms.price if challenge else 0, total, challenge)
 
     def close(self, step: Step, settlement: Settlement | None = None) -> None:
         """Takes in the answer to a step, or the lack of one."""

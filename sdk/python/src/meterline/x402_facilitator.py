@@ -19,7 +19,7 @@ CANCELS = "cancelsLostSettlements"
 MAX_WAITING = 65_536
 RETRY_S = 0.5
 #: A proxy that repeats a request can turn a `success` into one of these.
-_MAY_HIDE_A_SUCCESS = ("meterline_replay", "meterline_superseded")
+_MAY_HIDE_A_SUCCESS = ("meterline_replay", "meterline_superseded", "meterline_bad_challenge")
 
 
 def _is_ours(network: str) -> bool:

@@ -61,7 +61,12 @@ impl Agent {
         let voucher =
             Voucher::sign(&self.key, self.ledger, self.account, self.provider, Amount(total));
         let binding = Some(Binding::sign(&self.key, self.ledger, &voucher, ORIGIN));
-        let payload = WirePayload { voucher: voucher.into(), step: Text(Amount(step)), binding };
+        let payload = WirePayload {
+            voucher: voucher.into(),
+            step: Text(Amount(step)),
+            binding,
+            challenge: None,
+        };
         Payment { x402_version: 2, accepted: terms.clone(), payload }
     }
 
