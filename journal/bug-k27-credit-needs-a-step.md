@@ -1,10 +1,16 @@
-# A payer whose deposit is wholly spent cannot use its credit, and three smaller faults of wallets and gateways
+# A payer whose deposit was spent could not use its credit, and a restarted wallet's first dear call failed
 
-State: open
+State: fixed
 Found by: a search of the journal and the documents
+Cost: The binding gains steps of 0. Each such call takes one more request, and `approve` is asked for it too.
 
-A payer with credit for a whole request and nothing left of its deposit gets `insufficient_funds`. Every payment needs a step of at least one unit, since a fresh step is the proof of who is asking. The credit is not lost: a top-up of one unit for each request spends it. A fix needs another proof that cannot be replayed, such as a signed challenge, in the protocol, the gateway and both wallets. That was not tried.
+A payer with credit for a whole request and nothing left of its deposit got `insufficient_funds`, because a fresh step was the only proof of who is asking. That refusal now comes with a random challenge if credit covers the price. The wallet signs it with its binding, and is served from credit, once for each challenge.
 
-The same search listed three more, and none was changed. A restarted wallet's first call above half of its ceiling can fail once. An answer that is open when a gateway stops is credit, so its payer has that part for nothing. The members of a shared count stop taking payments while its holder is away.
+A restarted wallet guessed its pair's total, and the guess counted towards its limits, so a first call above half of its ceiling failed once, and one above half of a budget failed for good. Before such a call the wallet now asks for the pair's newest voucher, with a step of 0 that costs nothing. If the hub cannot be asked just then, it guesses as before.
 
-`test_a_payer_whose_deposit_is_spent_can_use_its_credit` in `tests/attacks/gateway` shows the first. The other three have no expected failure of their own.
+The same search listed two more, which no change can cure without breaking another promise.
+
+- An answer that is open when a gateway stops is credit, so its payer has that part for nothing. The only other choice is to charge for an answer that the provider broke off, and an honest payer that reads slowly looks the same as one that waits for a stop. A payer cannot cause the stop.
+- The members of a shared count stop when its holder is away and their allowances are used. A member cannot tell a dead holder from one that is cut off and is granting the rest of the cap to others. To go on would pass the cap. Only a count that is itself replicated would make that rarer, and that is a new feature.
+
+The tests are `test_credit_is_good_when_the_deposit_is_spent` and `test_a_restarted_wallet_can_spend_all_of_its_limits_on_its_first_call` in `tests/interop`, for every wallet and server, and `test_a_payer_whose_deposit_is_spent_can_use_its_credit` and `test_a_challenge_spends_credit_once_and_only_for_its_signer` in `tests/attacks/gateway`.

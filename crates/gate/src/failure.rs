@@ -83,7 +83,7 @@ impl Failure {
     /// Whether a sound payment was turned away for a reason of the provider's or the hub's own.
     pub fn is_beyond_the_payer(&self) -> bool {
         match self {
-            Self::AtCap | Self::Inconclusive(_) => true,
+            Self::AtCap | Self::Pending(_) | Self::Inconclusive(_) => true,
             Self::Refused(reason, _) => matches!(
                 **reason,
                 Reason::OverCap { .. } | Reason::Hub(Refusal::Frozen | Refusal::Retired { .. })

@@ -296,7 +296,10 @@ export class Call {
     if (!isApproved) {
       throw new PaymentError("not_approved", `a payment of ${proposal.amount} to ${origin} was not approved`);
     }
-    const step = challenge === undefined ? this.#wallet.sign(terms, origin, amount, this.#signed) : this.#wallet.signNoStep(terms, origin, challenge);
+    const step =
+      challenge === undefined
+        ? this.#wallet.sign(terms, origin, amount, this.#signed)
+        : this.#wallet.signNoStep(terms, origin, challenge);
     this.#signed.push(step);
     return step;
   }

@@ -63,7 +63,11 @@ export interface Step {
 
 export function payloadOf({ voucher, amount, binding, challenge }: Step): Json {
   const { account, provider, total, signature } = voucher;
-  const payload = { voucher: { account, provider: `${provider}`, total: `${total}`, signature }, step: `${amount}`, binding };
+  const payload = {
+    voucher: { account, provider: `${provider}`, total: `${total}`, signature },
+    step: `${amount}`,
+    binding,
+  };
   return challenge === undefined ? payload : { ...payload, challenge };
 }
 

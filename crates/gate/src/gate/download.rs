@@ -6,7 +6,7 @@
 //!
 //! The API is read ahead of the payer, so a slow payer is to blame only once the spool is full.
 
-use std::{error::Error, io, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures_util::FutureExt;
@@ -17,7 +17,7 @@ use tokio::time::{Instant, timeout};
 use super::{
     charge::Charge,
     fairness::Place,
-    lines::Answer,
+    lines::{Answer, is_orderly_close},
     pieces::{self, Piece},
     spool::Spool,
     upload::{End, Progress},
@@ -121,7 +121,8 @@ impl Download {
         if self.end.is_none() && !self.is_payer_to_blame() {
             match timeout(patience, self.answer.frame()).await {
                 Ok(frame) => self.receive(frame),
-                Err(_) => return self.has_begun,
+                // An answer of unknown length may be a feed that has no news. Any other has failed.
+                Err(_) => return self.has_begun && self.answer.size_hint().exact().is_none(),
             }
         }
         self.is_earned()
@@ -170,8 +171,3 @@ impl Download {
 }
 
 struct HungUp;
-
-fn is_orderly_close(error: &hyper::Error) -> bool {
-    let cause = error.source().and_then(|cause| cause.downcast_ref::<io::Error>());
-    cause.is_some_and(|cause| cause.kind() == io::ErrorKind::UnexpectedEof)
-}

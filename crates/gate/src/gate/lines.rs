@@ -5,7 +5,9 @@
 
 use std::{
     collections::VecDeque,
+    error::Error,
     future::poll_fn,
+    io,
     pin::{Pin, pin},
     sync::Arc,
     task::{Context, Poll, Waker},
@@ -18,7 +20,7 @@ use hyper::{
     Request, Response, Uri,
     body::{Frame, Incoming, SizeHint},
     client::conn::http1::{Builder, Connection, SendRequest},
-    header::{CONNECTION, HeaderValue},
+    header::{CONNECTION, CONTENT_LENGTH, HeaderValue, TRANSFER_ENCODING},
 };
 use hyper_rustls::{HttpsConnector, MaybeHttpsStream};
 use hyper_util::{client::legacy::connect::HttpConnector, rt::TokioIo};
@@ -59,6 +61,8 @@ pub struct Answer {
     /// Dropped first, which lets its line read on to the end.
     body: Incoming,
     loan: Loan,
+    /// Whether only the close of the connection marks its end.
+    is_close_delimited: bool,
 }
 
 /// Gives a line back, if it may and can take another request.
@@ -90,7 +94,9 @@ impl Lines {
             match poll_fn(|context| line.drive(context, |it| head.as_mut().poll(it))).await {
                 Ok(response) => {
                     let loan = Loan(Some(line), self.idle.clone(), reuse);
-                    return Ok(response.map(|body| Answer { body, loan }));
+                    let has = |name| response.headers().contains_key(name);
+                    let is_close_delimited = !has(CONTENT_LENGTH) && !has(TRANSFER_ENCODING);
+                    return Ok(response.map(|body| Answer { body, loan, is_close_delimited }));
                 }
                 // It comes back only if none of it was sent.
                 Err(mut error) => match error.take_message().filter(|_| used) {
@@ -156,9 +162,15 @@ impl hyper::body::Body for Answer {
         self: Pin<&mut Self>,
         context: &mut Context,
     ) -> Poll<Option<hyper::Result<Frame<Bytes>>>> {
-        let Self { body, loan } = self.get_mut();
+        let Self { body, loan, is_close_delimited } = self.get_mut();
         let line = loan.0.as_mut().expect("it is given back only when dropped");
-        line.drive(context, |it| Pin::new(&mut *body).poll_frame(it))
+        match line.drive(context, |it| Pin::new(&mut *body).poll_frame(it)) {
+            // Many servers close without TLS's `close_notify`. We take that as we do over plain HTTP.
+            Poll::Ready(Some(Err(error))) if *is_close_delimited && is_orderly_close(&error) => {
+                Poll::Ready(None)
+            }
+            frame => frame,
+        }
     }
 
     fn is_end_stream(&self) -> bool {
@@ -168,6 +180,12 @@ impl hyper::body::Body for Answer {
     fn size_hint(&self) -> SizeHint {
         self.body.size_hint()
     }
+}
+
+/// Whether an answer ended because the API closed its connection, and did not reset it.
+pub fn is_orderly_close(error: &hyper::Error) -> bool {
+    let cause = error.source().and_then(|cause| cause.downcast_ref::<io::Error>());
+    cause.is_some_and(|cause| cause.kind() == io::ErrorKind::UnexpectedEof)
 }
 
 impl Drop for Loan {

@@ -82,6 +82,8 @@ pub struct Gate {
     protected_connections: Places,
     /// A call can outlive its connection, so the limit on connections does not bound calls.
     open_calls: Places,
+    /// Each request to a model holds a clone, from before it has its place among those.
+    arriving_calls: Arc<()>,
     /// So can a request. Its payer can stall it cheaply, so these places are apart from the calls'.
     open_requests: Places,
     parser_slots: Arc<Semaphore>,
@@ -159,6 +161,7 @@ impl Gate {
             upstream,
             calls: Calls::new(config.instance.as_deref()),
             protected_connections: Places::new(config.max_connections.get()),
+            arriving_calls: Arc::default(),
             open_calls: Places::new(config.max_connections.get()),
             open_requests: Places::new(config.max_connections.get()),
             parser_slots: Arc::new(Semaphore::new(PARSERS)),
@@ -192,11 +195,11 @@ impl Gate {
 
     pub async fn serve(self, on: TcpListener, shutdown: impl Future<Output = ()>) -> Result<()> {
         let this = Arc::new(self);
-        let Self { till, config, open_calls, .. } = &*this.clone();
+        let Self { till, config, open_calls, arriving_calls, .. } = &*this.clone();
         let answer = move |request| this.clone().answer(request);
         // A call that is under way pays through a second connection.
         let calls_ended = async {
-            while !open_calls.is_empty() {
+            while Arc::strong_count(arriving_calls) > 1 || !open_calls.is_empty() {
                 sleep(stream::TICK).await;
             }
         };

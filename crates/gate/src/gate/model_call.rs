@@ -70,6 +70,7 @@ impl Gate {
         path: &str,
         endpoint: &Arc<Endpoint>,
     ) -> Response {
+        let _arriving = self.arriving_calls.clone();
         let memory = self.unpaid_requests.reserve(None);
         let admitted = tokio::select! {
             admitted = self.admit(request, path, endpoint, &memory) => admitted,

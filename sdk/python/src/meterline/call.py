@@ -237,8 +237,10 @@ class Call:
             terms = None
         self._terms = terms
 
-    def _pay(self, send: Send, amount: int | None = None, challenge: str | None = None) -> Flow[tuple[Reply, Settlement | None]]:
-        """Makes one payment: of `amount`, or from credit alone with a `challenge`, or else of the price less our credit.
+    def _pay(
+        self, send: Send, amount: int | None = None, challenge: str | None = None
+    ) -> Flow[tuple[Reply, Settlement | None]]:
+        """Makes one payment: of `amount`, of credit alone with a `challenge`, or else of the price less our credit.
 
         A voucher whose outcome is unknown is sent again. One whose total was wrong is replaced.
         """

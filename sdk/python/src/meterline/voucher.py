@@ -54,7 +54,9 @@ class Signer:
         signature = self._key.sign(_VOUCHER_TAG + self._fields(ledger, provider, total))
         return Voucher(self.account, provider, total, signature.hex())
 
-    def bind(self, ledger: bytes, provider: int, total: int, origin: str, challenge: str | None = None) -> dict[str, str]:
+    def bind(
+        self, ledger: bytes, provider: int, total: int, origin: str, challenge: str | None = None
+    ) -> dict[str, str]:
         """Signs that the voucher for this total is meant for `origin`, so that no other site can use it."""
         bound_to = origin if challenge is None else f"{origin} {challenge}"
         signature = self._key.sign(_BINDING_TAG + self._fields(ledger, provider, total) + bound_to.encode())

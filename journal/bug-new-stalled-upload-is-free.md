@@ -1,0 +1,11 @@
+# A payer that stalled its upload got the work and its money back
+
+State: fixed
+Found by: a tester of the gateway and the SDKs
+Cost: An honest payer is charged if it is still uploading after `upstream_timeout_s`, or is a second behind 16 KiB/s when the API fails.
+
+An API acted on a request's head and waited for the body. The payer sent nothing more, and after `upstream_timeout_s` it had a 504 and its price as credit.
+
+Only an upload that broke was blamed on its payer. The gateway now also notes whether the API is waiting for the payer. It then charges for its own timeout, and, if the payer has stalled for a second, for a closed connection or a 408. An API that has stopped reading is not waiting for the payer, so its failure is still credit.
+
+The test is `test_a_payer_that_stalls_its_upload_while_the_api_works_has_paid` in `tests/attacks/gateway`.
