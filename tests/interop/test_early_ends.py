@@ -54,9 +54,14 @@ def test_a_stream_from_llama_cpp_that_runs_out_of_money_raises(providers, stream
         [result] = streamer.call(provider.call(way, "hi"))
         if way == "openai responses helper":
             # It fails at llama.cpp's first events, paid for or not, since they lack fields that it needs.
-            assert result.error
+            assert "list indices must be integers" in result.error or "output is not iterable" in result.error
         else:
             check_raises(way, result, "over_ceiling")
+
+
+def test_a_reader_is_told_of_a_stop_though_its_stream_stays_open(world, streamer, account):
+    [result] = streamer.stream(f"{world.dishonest}/stopped", "", 100)
+    check_raises("openai chat stream", result, "payment_timeout")
 
 
 def test_a_stream_that_lacks_its_bill_raises(world, streamer, account):

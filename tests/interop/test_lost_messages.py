@@ -85,3 +85,9 @@ def test_a_success_that_a_middleware_never_heard_is_credit(world, account, tag, 
     assert (world.charged(account), world.work(tag)["calls"]) == (PRICE + 1, 1)
     service.stop()
     proxy.shutdown()
+
+
+def test_an_answer_whose_payment_lost_its_reply_is_fetched_within_the_ceiling(world, streamer, account, tag):
+    call = dict(way="openai chat whole", url=world.gate, model="counter", max_tokens=1000, prompt=f"tag={tag}")
+    assert streamer.begin(account, per_call=1100).call(call, lose=[None, "answer"]) == [Result(numbered(1000))]
+    assert (world.charged(account), world.work(tag)["calls"]) == (1001, 1)

@@ -66,7 +66,6 @@ class World:
         self.accounts = []
         self.monitors = {}
         self.facilitators = []
-        # What each provider was paid straight at the hub, past its servers.
         self.http = httpx.Client(timeout=PATIENCE_S)
 
     def start_cluster(self):

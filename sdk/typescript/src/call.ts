@@ -32,6 +32,7 @@ const MAX_TRIES = 5;
 const MAX_MISROUTES = 32;
 /** The backoff before a voucher is sent again grows by this much with each try. */
 const BACKOFF_MS = 250;
+const SPENT = ["meterline_replay", "meterline_superseded"];
 
 /** A request to make. By default it is the caller's own. */
 export interface Send {
@@ -63,6 +64,12 @@ export function namesTerms({ status, headers }: Pick<Reply, "status" | "headers"
 interface Outcome {
   readonly reply: Reply;
   readonly settlement?: Settlement;
+}
+
+interface PayOptions {
+  amount?: bigint;
+  challenge?: string;
+  isForAnswer?: boolean;
 }
 
 export interface Payer {
@@ -120,8 +127,9 @@ export class Call {
     // The route is free, or the request was refused before its payment was looked at.
     if (!outcome.settlement) return this.#offers.forget(this.#route);
 
-    if (outcome.reply.status === 402 && outcome.settlement.due) {
-      outcome = await this.topUp(exchange, parseNeed(outcome.settlement.due));
+    // It is due a second time if a payment that we took for lost had never been made.
+    for (let dues = 0; dues < 2 && outcome.reply.status === 402 && outcome.settlement?.due; dues++) {
+      outcome = await this.topUp(exchange, parseNeed(outcome.settlement.due), true);
     }
     const bill = outcome.settlement?.bill;
     const isEventStream = outcome.reply.headers.get("content-type")?.startsWith("text/event-stream");
@@ -133,7 +141,7 @@ export class Call {
   }
 
   /** Pays what the gateway asks for during the call. If that fails it tells the gateway, and throws. */
-  async topUp(exchange: Exchange, { path, amount }: Need): Promise<Outcome> {
+  async topUp(exchange: Exchange, { path, amount }: Need, isForAnswer = false): Promise<Outcome> {
     const most = this.#quote?.most ?? this.#terms!.price;
     try {
       // A stream's first need may be far above its true price, which the gateway then asks for once.
@@ -142,7 +150,7 @@ export class Call {
         const message = `the provider asks ${amount} more after ${this.#paid}, for a call worth ${most} at most`;
         throw new PaymentError("overcharged", message);
       }
-      const { reply, settlement } = await this.#pay(exchange, { path, method: "POST" }, amount);
+      const { reply, settlement } = await this.#pay(exchange, { path, method: "POST" }, { amount, isForAnswer });
       if (!settlement)
         throw new PaymentError("bad_response", `a payment got status ${reply.status}, and no settlement`);
       if (settlement.error) throw this.#failure(settlement.error);
@@ -197,13 +205,13 @@ export class Call {
     // The instance had less credit than we counted on. The step is now credit there, so we go back to that one.
     const last = this.#signed.at(-1)!;
     if (codeOf(settlement) === "meterline_short" && last.credit > 0n) {
-      ({ reply, settlement } = await this.#pay(exchange, { path: settlement?.again }, last.terms.price));
+      ({ reply, settlement } = await this.#pay(exchange, { path: settlement?.again }, { amount: last.terms.price }));
     }
 
     // The deposit has nothing left for a step, but our credit covers the price.
     if (codeOf(settlement) === "insufficient_funds" && settlement?.challenge && !this.#isInDoubt) {
       const refusal = settlement;
-      ({ reply, settlement } = await this.#pay(exchange, { path: refusal.again }, undefined, refusal.challenge));
+      ({ reply, settlement } = await this.#pay(exchange, { path: refusal.again }, { challenge: refusal.challenge }));
       if (["meterline_short", "meterline_bad_challenge"].includes(codeOf(settlement) ?? "")) settlement = refusal;
     }
 
@@ -247,7 +255,7 @@ export class Call {
    *
    * A voucher whose outcome is unknown is sent again. One whose total was wrong is replaced.
    */
-  async #pay(exchange: Exchange, send: Send, amount?: bigint, challenge?: string): Promise<Outcome> {
+  async #pay(exchange: Exchange, send: Send, { amount, challenge, isForAnswer }: PayOptions = {}): Promise<Outcome> {
     if (this.#signed.length === 0 && this.#wallet.shouldInquire(this.#terms!)) challenge = "";
     let step: Step | undefined;
     let backoffMs = 0;
@@ -268,6 +276,8 @@ export class Call {
         }
         const isCurable = isUndecided || SIGN_AGAIN.includes(codeOf(settlement) ?? "");
         if (!isCurable || tries === MAX_TRIES) return { reply, settlement };
+        // The lost copy has probably paid for the answer, which any fresh step then fetches.
+        if (isForAnswer && this.#isInDoubt && SPENT.includes(codeOf(settlement) ?? "")) amount = 1n;
         backoffMs = isUndecided ? BACKOFF_MS * tries : 0;
       }
     } finally {

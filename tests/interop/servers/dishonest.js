@@ -78,6 +78,9 @@ const tricks = {
   short: ({ response, voucher }) => refuse(response, "meterline_short", { total: voucher.total, voucher }),
   endless: (call) => demand(call, "250"),
   dear: (call) => demand(call, "1001"),
+  // Stops a stream as a gateway does that must wait for its server's report.
+  stopped: ({ response }) =>
+    accept(response, { type: "text/event-stream" }).write(note({ stopped: { code: "payment_timeout", message: "" } })),
   honest: (call) => answer(call, TRUE_BILL),
   "wrong-sum": (call) => answer(call, { ...TRUE_BILL, charged: "52" }),
   "long-output": (call) => answer(call, { ...TRUE_BILL, usage: { ...USAGE, output: 1001 } }),

@@ -34,6 +34,7 @@ MAX_TRIES = 5
 MAX_MISROUTES = 32
 #: The backoff before a voucher is sent again grows by this much with each try.
 BACKOFF_S = 0.25
+_SPENT = ("meterline_replay", "meterline_superseded")
 
 
 @dataclass(frozen=True)
@@ -129,15 +130,17 @@ class Call:
             self._offers.forget(self._route)
             return
 
-        if reply.status == 402 and settlement.due:
-            reply, settlement = yield from self.top_up(Need.parse(settlement.due))
+        # It is due a second time if a payment that we took for lost had never been made.
+        for _ in range(2):
+            if reply.status == 402 and settlement.due:
+                reply, settlement = yield from self.top_up(Need.parse(settlement.due), is_for_answer=True)
         is_event_stream = reply.headers.get("content-type", "").startswith("text/event-stream")
         if self._quote and is_event_stream and not settlement.bill:
             self.is_metered_stream = True
         elif settlement.bill or (self._quote and reply.status < 400):
             self.check_bill(settlement.bill)
 
-    def top_up(self, need: Need) -> Flow[tuple[Reply, Settlement]]:
+    def top_up(self, need: Need, is_for_answer: bool = False) -> Flow[tuple[Reply, Settlement]]:
         """Pays what the gateway asks for during the call. If that fails it tells the gateway, and raises."""
         assert self._terms
         most = self._quote.most if self._quote else self._terms.price
@@ -148,7 +151,7 @@ class Call:
             if self._paid + need.amount > most:
                 message = f"the provider asks {need.amount} more after {self._paid}, for a call worth {most} at most"
                 raise PaymentError("overcharged", message)
-            reply, settlement = yield from self._pay(Send(need.path, "POST"), need.amount)
+            reply, settlement = yield from self._pay(Send(need.path, "POST"), need.amount, is_for_answer=is_for_answer)
             if not settlement:
                 raise PaymentError("bad_response", f"a payment got status {reply.status}, and no settlement")
             if settlement.error:
@@ -238,7 +241,7 @@ class Call:
         self._terms = terms
 
     def _pay(
-        self, send: Send, amount: int | None = None, challenge: str | None = None
+        self, send: Send, amount: int | None = None, challenge: str | None = None, is_for_answer: bool = False
     ) -> Flow[tuple[Reply, Settlement | None]]:
         """Makes one payment: of `amount`, of credit alone with a `challenge`, or else of the price less our credit.
 
@@ -268,6 +271,9 @@ class Call:
                 backoff_s = 0
                 if _code(settlement) not in SIGN_AGAIN:
                     break
+                if is_for_answer and self._is_in_doubt and _code(settlement) in _SPENT:
+                    # The lost copy has probably paid for the answer, which any fresh step then fetches.
+                    amount = 1
             return reply, settlement
         finally:
             if step:
