@@ -47,7 +47,7 @@ pub(crate) struct Search {
     is_home_alive: bool,
     /// The replicas that have said, since the last answer, that they are of another hub or version.
     mismatched: BTreeSet<usize>,
-    /// After it has left a starved replica, it stays where it is until then, unless that one fails.
+    /// After it has left a starved endpoint, it stays where it is until then, unless that one fails.
     stays_until: Option<Instant>,
 }
 
@@ -156,7 +156,7 @@ impl Search {
         self.has_escaped = true;
     }
 
-    /// The client has left a starved replica, for one that [`Self::relief`] found.
+    /// The client has left a starved endpoint, for one that [`Self::relief`] found.
     pub fn relieved(&mut self) {
         self.stays_until = Some(Instant::now() + self.route.jitter(RETURN_INTERVAL));
     }

@@ -1,0 +1,82 @@
+//! A scripted relay, and what a provider does when it is slow.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use meterline_client::{
+    Identity,
+    link::{Limits, Link},
+};
+use meterline_host::{Net, Stream, frame};
+use meterline_protocol::{
+    ProviderId,
+    hub::{MAX_REPLY, MAX_REQUEST, Party, Reply, Request},
+    relay::{ENVELOPE_BYTES, Envelope},
+};
+use tokio::{sync::mpsc, time::sleep};
+
+use crate::{
+    Collect,
+    scripted::{Hub, Mood, REFUSED, key},
+    submission,
+};
+
+/// Each channel of this connection leads to the first replica of `behind`.
+pub fn open(behind: Hub) -> Stream {
+    let (ours, theirs) = tokio::io::duplex(1000);
+    let (mut from, mut to) = tokio::io::split(theirs);
+    let (replies, mut outbox) = mpsc::unbounded_channel::<Envelope<Reply>>();
+    tokio::spawn(async move {
+        while let Some(reply) = outbox.recv().await {
+            let _ = frame::send(&mut to, &reply).await;
+        }
+    });
+    tokio::spawn(async move {
+        let mut reader = frame::Reader::new(MAX_REQUEST + ENVELOPE_BYTES);
+        let mut channels = BTreeMap::new();
+        while let Ok(Envelope::<Request> { channel, message }) = reader.next(&mut from).await {
+            let Some(request) = message else { continue };
+            if let Request::Hello(_) = request {
+                let stream = behind.dial("0", key().public(), None).await.unwrap();
+                let ((mut from, to), replies) = (tokio::io::split(stream), replies.clone());
+                channels.insert(channel, to);
+                tokio::spawn(async move {
+                    let mut reader = frame::Reader::new(MAX_REPLY);
+                    while let Ok(reply) = reader.next(&mut from).await {
+                        let _ = replies.send(Envelope { channel, message: Some(reply) });
+                    }
+                });
+            }
+            let _ = frame::send(channels.get_mut(&channel).unwrap(), &request).await;
+        }
+    });
+    Box::new(ours)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_provider_leaves_a_starved_relay_unless_the_replicas_are_starved_too() {
+    for replicas in [Mood::Well, Mood::Starved] {
+        let (hub, behind) = (Hub::default(), Hub::default());
+        behind.set(0, Mood::Starved);
+        hub.0.lock().moods = [replicas; 3];
+        hub.0.lock().relay = Some(behind);
+        let ((_client, route), (sender, mut deliveries)) =
+            (hub.client_and_route(), mpsc::unbounded_channel());
+        let provider = Identity::new(Party::Provider(ProviderId(0)), key());
+        let link = Link::open(route.clone(), provider, Limits::default(), Collect(sender));
+        let (mut shed, mut longest) = (0, 0);
+        // It is offered 1,000 a second for a minute.
+        for tick in 0..6000 {
+            shed += (0..10).filter(|_| link.submit(submission(REFUSED.0), tick).is_err()).count();
+            sleep(Duration::from_millis(10)).await;
+            while let Ok((offered_in, _)) = deliveries.try_recv() {
+                longest = longest.max(10 * (tick - offered_in));
+            }
+            assert!(replicas == Mood::Well || route.is_relay(link.connection().unwrap()));
+        }
+        if replicas == Mood::Well {
+            assert!(shed == 0 && longest < 5000, "{shed} shed, {longest} ms");
+        } else {
+            assert!(shed > 0 && hub.0.lock().dials < 60, "{}", hub.0.lock().dials);
+        }
+    }
+}
