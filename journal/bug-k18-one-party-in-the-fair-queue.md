@@ -11,6 +11,12 @@ No answer is wrong and nothing is lost. These five ways were read from the code 
 4. Forgeries in a customer's name slow that customer, at the provider that forwards them.
 5. One overloaded relay stops all of its hub's rates from changing, so nobody new becomes established.
 
-No fix has been tried. What is left to try: divide an allowance by the number of places that use it, back the early resends off, and keep only the rates of the overloaded relay's providers still.
+No fix has been built. Each cure that we considered needs more than a local change:
 
-`a_provider_that_uses_several_places_has_its_allowance_only_once` in the listener's unit tests shows the first. The other four have no test yet.
+1. To divide an allowance, each place must know where else the provider sends. The log does not tell it, since forgeries never reach the log. A fixed third would starve a provider that uses one place.
+2. The hub would need a queue for each provider within a relay's link. Today only the allowances bound what goes ahead of a voucher there.
+3. A longer pause slows every chain of priced vouchers that crosses instances, since only the hub can tell one instance that another has closed the gap. The hub would have to hold an early voucher, or announce the new total.
+4. A forgery is known only once its signature is checked, which is the cost that the queue divides. A provider avoids this by checking signatures first, as the gateway does.
+5. To keep only some rates still, the relay's report and the log's record of an overload must name providers, which changes the protocol and the folders' format.
+
+`a_provider_that_uses_several_places_has_its_allowance_only_once` shows the first, and `a_gap_that_closes_slowly_costs_no_more_tries_than_one_that_stays_open` the third. The other three have no test yet.
