@@ -14,7 +14,7 @@ use crate::{
 /// In each second of the flood, the hub answers at least this percentage of its limit.
 const LEAST_PERCENT: u32 = 85;
 /// It has this long to get there, since links must first spread over its replicas.
-const RAMP: Millis = 2000;
+const RAMP: Millis = 1000;
 /// The seconds that follow the leader's death are not held to that.
 const FAILOVER: Millis = 3000;
 /// The established providers have connected by this time.
@@ -83,7 +83,7 @@ fn the_innocent_are_served(settings: &Settings, log: &Log) -> Verdict {
     let failover = if settings.kills_leader { 1000 } else { 0 };
     for call in &log.calls {
         let most_wait = match call.role {
-            Role::Established => 2000,
+            Role::Established => 1000 + failover,
             Role::Bystander | Role::Newcomer => 5000 + failover,
             Role::Flood => continue,
         };
