@@ -7,7 +7,7 @@ use meterline_model::{
     cap::{Behaviour, DefaultCap},
     handover::Handover,
     search,
-    settlement::{Action, random_run, scenario},
+    settlement::{Action, Pace, random_run, scenario},
 };
 use rayon::prelude::*;
 
@@ -37,13 +37,17 @@ fn the_default_cap_stops_no_steady_provider_and_bounds_every_liar() {
 #[test]
 fn random_runs_keep_the_promises() {
     let runs = std::env::var("RUNS").map_or(2000, |runs| runs.parse().expect("RUNS is a number"));
-    (0..runs).into_par_iter().for_each(|seed| {
-        let run = random_run(seed);
+    let runs = (0..runs).into_par_iter().flat_map_iter(|seed| Pace::ALL.map(|pace| (seed, pace)));
+    runs.for_each(|(seed, pace)| {
+        let run = random_run(seed, pace);
         let accepted = Vec::from_iter(run.steps.iter().filter(|step| step.is_accepted));
         for (index, step) in accepted.iter().enumerate() {
             if let Err(violation) = run.scenario.check(&step.world_after) {
                 let actions = Vec::from_iter(accepted[..=index].iter().map(|step| step.action));
-                panic!("seed {seed}: {violation:?} in {:?} after {actions:?}", run.scenario);
+                panic!(
+                    "seed {seed}, {pace:?}: {violation:?} in {:?} after {actions:?}",
+                    run.scenario
+                );
             }
         }
     });
@@ -52,13 +56,19 @@ fn random_runs_keep_the_promises() {
 /// A random run that stalled early would pass the test above without showing anything.
 #[test]
 fn random_runs_reach_the_end_of_a_hubs_life() {
+    reach_every_milestone(Pace::QuickNotices, 2);
+    // A notice takes up to ten of these runs' twelve ticks.
+    reach_every_milestone(Pace::Even, 1);
+}
+
+fn reach_every_milestone(pace: Pace, replacements: usize) {
     let mut reached = HashSet::new();
-    for run in (0..200).map(random_run) {
+    for run in (0..200).map(|seed| random_run(seed, pace)) {
         for step in &run.steps {
             let ledger = &step.world_after.ledger;
             let milestones = [
                 ("ten roots", ledger.chain.len() >= 10),
-                ("two replacements", ledger.committee.former.iter().count() >= 2),
+                ("the replacements", ledger.committee.former.iter().count() >= replacements),
                 ("a presented receipt", ledger.recovered != [0, 0]),
                 ("an empty pool", ledger.frozen_at.is_some() && ledger.pool == 0),
                 ("a refused root", matches!(step.action, Action::Sign { .. }) && !step.is_accepted),
@@ -66,5 +76,5 @@ fn random_runs_reach_the_end_of_a_hubs_life() {
             reached.extend(milestones.iter().filter(|(_, is_met)| *is_met).map(|(name, _)| *name));
         }
     }
-    assert_eq!(reached.len(), 5, "the runs reached only {reached:?}");
+    assert_eq!(reached.len(), 5, "the runs at {pace:?} reached only {reached:?}");
 }

@@ -27,7 +27,7 @@ pub use self::{
     committee::{Committee, KEYS, KeySet, QUORUM, Replacement, SEATS},
     hub::Hub,
     ledger::{Event, Ledger},
-    random::{Run, Step, random_run},
+    random::{Pace, Run, Step, random_run},
     scenario::Scenario,
     validator::Validator,
 };

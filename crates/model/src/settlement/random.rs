@@ -10,6 +10,19 @@ use crate::{Clause, Rules};
 
 const ATTEMPTS: usize = 1500;
 
+/// How time passes in a run. The promises are checked under each.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Pace {
+    /// Twelve ticks, which are as rare during the notice of a replacement as at any other time.
+    Even,
+    /// Twice the ticks, which come quickly during a notice, so that replacements take effect.
+    QuickNotices,
+}
+
+impl Pace {
+    pub const ALL: [Self; 2] = [Self::Even, Self::QuickNotices];
+}
+
 /// A run that starts at `World::new(&scenario)`.
 pub struct Run {
     pub scenario: Scenario,
@@ -23,14 +36,14 @@ pub struct Step {
     pub world_after: World,
 }
 
-/// Draws a scenario and plays it. The same seed always gives the same run.
-pub fn random_run(seed: u64) -> Run {
+/// Draws a scenario and plays it. The same seed and pace always give the same run.
+pub fn random_run(seed: u64, pace: Pace) -> Run {
     let rng = &mut ChaCha8Rng::seed_from_u64(seed);
-    let scenario = random_scenario(rng);
+    let scenario = random_scenario(rng, pace);
     let mut world = World::new(&scenario);
     let mut steps = Vec::new();
     for _ in 0..ATTEMPTS {
-        let Some(action) = random_action(&world, &scenario, rng) else { continue };
+        let Some(action) = random_action(&world, &scenario, pace, rng) else { continue };
         let next = world.after(&scenario, action);
         world = next.unwrap_or(world);
         steps.push(Step { action, is_accepted: next.is_some(), world_after: world });
@@ -38,7 +51,7 @@ pub fn random_run(seed: u64) -> Run {
     Run { scenario, steps }
 }
 
-fn random_scenario(rng: &mut ChaCha8Rng) -> Scenario {
+fn random_scenario(rng: &mut ChaCha8Rng, pace: Pace) -> Scenario {
     let hot_key_stolen = rng.random_bool(0.4);
     let restore = rng.random_bool(0.2);
     let hub_stays_up = !hot_key_stolen && !restore && rng.random_bool(0.3);
@@ -71,7 +84,7 @@ fn random_scenario(rng: &mut ChaCha8Rng) -> Scenario {
         cap: rng.random_range(1..6),
         roots: 12,
         admitted_at: rng.random_range(0..3),
-        ticks: 24,
+        ticks: if pace == Pace::Even { 12 } else { 24 },
         lease,
         silence: lease + rng.random_range(0..3),
         presentation: lease + rng.random_range(0..2),
@@ -80,7 +93,12 @@ fn random_scenario(rng: &mut ChaCha8Rng) -> Scenario {
 }
 
 /// Draws a kind of action first, so that the kinds with many forms do not crowd out the others.
-fn random_action(world: &World, scenario: &Scenario, rng: &mut ChaCha8Rng) -> Option<Action> {
+fn random_action(
+    world: &World,
+    scenario: &Scenario,
+    pace: Pace,
+    rng: &mut ChaCha8Rng,
+) -> Option<Action> {
     if world.can_forge(scenario) && rng.random_ratio(1, 100) {
         return random_forgery(world, scenario, rng).map(Action::Forge);
     }
@@ -92,7 +110,9 @@ fn random_action(world: &World, scenario: &Scenario, rng: &mut ChaCha8Rng) -> Op
             kinds.push(*action);
         }
     }
-    let kind = kinds.choose_weighted(rng, |kind| weight(*kind, world)).ok()?;
+    let is_notice = world.ledger.committee.pending.is_some_and(|it| world.ledger.now < it.due);
+    let hurries = is_notice && pace == Pace::QuickNotices;
+    let kind = kinds.choose_weighted(rng, |kind| weight(*kind, hurries)).ok()?;
     actions.retain(|action| discriminant(action) == discriminant(kind));
     // Old roots are mostly dead, so most draws among them would be wasted.
     if rng.random_ratio(3, 4) {
@@ -107,12 +127,12 @@ fn random_action(world: &World, scenario: &Scenario, rng: &mut ChaCha8Rng) -> Op
 }
 
 /// Actions that end or stall a hub are rare, so that most runs get far.
-fn weight(kind: Action, world: &World) -> u32 {
+fn weight(kind: Action, hurries: bool) -> u32 {
     use Action::*;
     match kind {
         ReplaceWithoutRoot | MisdirectValidators | ValidatorsLeave | PowerCut => 0,
         // A notice is long, and must pass before the run has used up its roots.
-        Tick if world.ledger.committee.pending.is_some_and(|it| world.ledger.now < it.due) => 200,
+        Tick if hurries => 200,
         FreezeByOwner | Close | StealKey { .. } => 1,
         FreezeForSilence | FreezeForFraud | Failover | Backup | Restore => 5,
         Tick | Wipe { .. } | Rewind { .. } | ApproveReplacement { .. } | BuyPair { .. } => 20,

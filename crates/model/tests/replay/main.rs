@@ -8,7 +8,7 @@ mod ledger;
 mod translate;
 mod validator;
 
-use meterline_model::settlement::{Action, KEYS, Run, Scenario, Step, World, random_run};
+use meterline_model::settlement::{Action, KEYS, Pace, Run, Scenario, Step, World, random_run};
 use rayon::prelude::*;
 
 use crate::{hub::Hub, ledger::Ledger, validator::Validator};
@@ -119,8 +119,17 @@ fn replay(seed: u64, run: &Run) -> [usize; 4] {
 
 #[test]
 fn the_real_code_agrees_with_the_model() {
+    replay_all(Pace::Even);
+}
+
+#[test]
+fn the_real_code_agrees_with_the_model_when_notices_pass_quickly() {
+    replay_all(Pace::QuickNotices);
+}
+
+fn replay_all(pace: Pace) {
     let seeds = std::env::var("RUNS").map_or(800, |runs| runs.parse().expect("RUNS is a number"));
-    let runs = (0..seeds).into_par_iter().map(|seed| (seed, random_run(seed)));
+    let runs = (0..seeds).into_par_iter().map(|seed| (seed, random_run(seed, pace)));
     let runs = runs.filter(|(_, run)| !run.scenario.restore && run.scenario.admitted_at == 0);
     let counts: Vec<_> = runs.map(|(seed, run)| replay(seed, &run)).collect();
     let names = ["offers refused", "offers signed", "roots landed", "validators replaced"];
