@@ -2,7 +2,7 @@
 
 State: fixed
 Found by: a tester of the fixes
-Cost: A holder that was stopped before a freeze cannot hear its members, so those commands exit with 1 on its store until the window closes.
+Cost: A holder that was stopped before a freeze cannot hear its members, so those commands exit with 1 on its store until they have reported to it.
 
 The holder was stopped, a member made one more sale, and the hub died. With the holder's store, `exit` said that 0 was unpaid, and the member's receipt ran out of time.
 

@@ -148,7 +148,6 @@ def test_a_step_that_was_sold_beside_a_gateway_does_not_become_credit(fleet, tri
     assert paid == given, f"the payer paid {paid}, and has work or credit for {given}"
 
 
-@pytest.mark.xfail(reason="known bug: journal/bug-l8-away-until-paid-out.md")
 def test_credit_goes_to_the_payer_that_was_charged_after_the_hub_has_paid_out(fleet, trigger):
     """Trigger: the frozen hub has paid out its pool when the gateway returns. Else one payer has yet to be refunded."""
     fleet.launch("lease_s = 20\npresentation = 12\nbacklog = 2", hubs=2)

@@ -162,7 +162,7 @@ impl Client {
         let freeze = self.freeze(key, account.hub).await?;
         self.ledger().reach(freeze.closes).await?;
         let hub = self.hub(account.hub).await?;
-        // Someone else has sent every refund, and the validators no longer serve proofs.
+        // Someone else has sent every refund.
         if hub.has_paid_out() {
             return Ok(Amount::ZERO);
         }

@@ -44,14 +44,14 @@ impl Client {
     }
 
     /// Waits for a frozen hub's window to close, and sends every claim and refund that is still
-    /// due. The pool is then empty, and the validators can forget the hub. `key` pays the fees.
+    /// due. The pool is then empty. `key` pays the fees.
     pub async fn wind_up(&self, key: &SecretKey, hub: HubId) -> Result<WoundUp, Error> {
         let freeze = self.ledger().freeze(hub).await?;
         let freeze = freeze.ok_or(ledger::Error::Failed(Failure::NotFrozen))?;
         self.ledger().reach(freeze.closes).await?;
         let hub = self.hub(hub).await?;
         let mut paid = WoundUp::default();
-        // Once the pool is empty the validators serve no more proofs, so each round looks first.
+        // Once the pool is empty nothing more is due, so each round looks first.
         let is_empty = async || Ok::<_, Error>(self.hub(hub.id).await?.has_paid_out());
         if hub.newest.is_some() {
             let providers = self.ledger().status().await?.providers;

@@ -306,7 +306,7 @@ impl Hubs {
     pub async fn earnings(&self, info: &HubInfo) -> Result<Earnings, Error> {
         let mut earnings = Earnings { epoch: info.newest_epoch(), earned: Amount::ZERO };
         if info.has_paid_out() {
-            // Its validators have deleted its leaves, and all that they showed was claimed.
+            // All that its leaves show was claimed, so no validator is needed.
             earnings.earned = self.provider.info().await?.paid_by(info.id);
         } else if info.newest.is_some_and(|newest| newest.root.providers.sum > 0) {
             let (root, proven) = self.provider.leaf(info).await?;

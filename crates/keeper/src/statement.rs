@@ -50,7 +50,7 @@ pub struct Spent {
 pub struct Unpaid {
     pub hub: HubId,
     pub amount: Amount,
-    /// How much more members may have taken since their last reports. It is zero after the deadline.
+    /// How much more members may have taken since their last reports.
     pub unreported: Amount,
     /// The last block in which they can be presented. It is `None` once that is too late.
     pub deadline: Option<Height>,
@@ -90,7 +90,7 @@ impl Keeper {
         let amount = self.hubs.unpaid(info, earned).await?;
         let closes = self.provider().freeze(hub).await?.closes;
         let deadline = (self.client().ledger().reach(Height(0)).await? < closes).then_some(closes);
-        let unreported = deadline.map_or(Amount::ZERO, |_| view.record.count.unreported());
+        let unreported = view.record.count.unreported();
         let unpaid = Unpaid { hub, amount, unreported, deadline };
         Ok((amount.max(unreported) > Amount::ZERO).then_some(unpaid))
     }

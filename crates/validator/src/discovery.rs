@@ -14,7 +14,8 @@ use crate::{
 };
 
 pub(crate) async fn run(node: &Arc<Node>) -> Infallible {
-    // A hub may have paid out while this validator was down, so each such hub is cleared once.
+    // This validator may have been replaced while it was down, so it clears each hub that has paid
+    // out under other validators, once.
     let mut cleared = BTreeSet::new();
     let mut clearing = JoinSet::new();
     let mut next_block = Height(0);
@@ -24,13 +25,11 @@ pub(crate) async fn run(node: &Arc<Node>) -> Infallible {
         for info in retry("list the ledger's hubs", || node.ledger.hubs()).await {
             if let Some(served) = node.hub(info.id) {
                 served.info.send_replace(info);
-            } else if info.has_paid_out() {
-                if !node.config.read_only && cleared.insert(info.id) {
-                    let storage = Storage::new(node, info.id);
-                    clearing.spawn(async move { storage.clear().await });
-                }
             } else if should_serve(node, &info, is_first_listing).await {
                 start(node, info, is_first_listing);
+            } else if info.has_paid_out() && !node.config.read_only && cleared.insert(info.id) {
+                let storage = Storage::new(node, info.id);
+                clearing.spawn(async move { storage.clear().await });
             }
         }
         *node.vitals.ledger_read_at.lock() = Some(Instant::now());

@@ -163,8 +163,11 @@ async fn follow_through(node: &Node, hub: &ServedHub, block: Height) {
     }
 }
 
-/// Waits until the hub has paid out, or until this validator has been replaced and its successors
-/// have certified a root without it. Until then it may be the only honest holder of the leaves.
+/// Waits until this validator has been replaced, and its successors have certified a root without
+/// it or the hub has paid out. Until then it may be the only honest holder of the leaves.
+///
+/// The hub's last validators are never released. A provider may return at any time, and only the
+/// leaves can tell it which of its payers it owes credit.
 async fn until_released(node: &Node, hub: &ServedHub) {
     let mut newest_when_replaced = None;
     let is_released = |info: &HubInfo| {
@@ -175,7 +178,7 @@ async fn until_released(node: &Node, hub: &ServedHub) {
         } else if newest_when_replaced.is_none() {
             newest_when_replaced = Some(newest);
         }
-        info.has_paid_out() || newest_when_replaced.is_some_and(|then| newest > then)
+        newest_when_replaced.is_some_and(|then| newest > then || info.has_paid_out())
     };
     let _ = hub.info.subscribe().wait_for(is_released).await;
 }

@@ -83,7 +83,9 @@ impl Args {
                  receipts, {unpaid} is unpaid.\n"
             );
             let left = keeper.unpaid(&client.hub(hub).await?).await?;
-            if let Some(left) = left.filter(|left| left.deadline.is_some()) {
+            if let Some(left) =
+                left.filter(|it| it.deadline.is_some() || it.unreported > Amount::ZERO)
+            {
                 text += &format!("Not all may be paid. {left}.\n");
                 json["error"] = json!(left.to_string());
                 whole = false;

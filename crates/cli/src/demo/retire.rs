@@ -62,7 +62,7 @@ pub async fn play(folder: &Path) -> Result<()> {
     let WoundUp { claimed, refunded } = cast.client.wind_up(&owner, OLD).await?;
     seen(format!("the providers are paid {}, and Bob {}", units(claimed), units(refunded)));
     ensure!(cast.client.hub(OLD).await?.pool == Amount::ZERO, "the old pool is not empty");
-    seen("the old pool is empty, so the validators can forget the hub");
+    seen("the old pool is empty");
 
     story.chapter("Reconcile", "Alice leaves the new hub too, and the providers claim there.");
     cast.agents[0].acts.withdraw(Amount::MAX).await?;

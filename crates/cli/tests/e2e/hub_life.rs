@@ -1,9 +1,9 @@
 //! A hub's whole life, and a provider's keys, through the program's commands (S1, S6, S9).
 
-use std::{fs, time::Duration};
+use std::fs;
 
 use meterline_client::{Outcome, Reason};
-use meterline_cluster::{Launch, Plan};
+use meterline_cluster::{Group, Launch, Plan};
 use meterline_host::keyfile;
 use meterline_keeper::statement::of_payer;
 use meterline_protocol::{
@@ -11,11 +11,10 @@ use meterline_protocol::{
     ledger::{Action, Terms},
 };
 use serde_json::json;
-use tokio::time::{sleep, timeout};
 
 use crate::{
     claiming::Terminal,
-    rig::{DEPOSIT, EVER, HUB, PRICE, PROGRAM, Rig, account, buy},
+    rig::{DEPOSIT, HUB, PRICE, PROGRAM, Rig, account, buy},
 };
 
 /// The options that make a command act on hub 0 as its owner.
@@ -60,17 +59,13 @@ async fn a_hub_is_retired_and_its_payers_move_before_or_after_the_freeze() {
     assert_eq!(paid, json!({ "hub": 0, "claimed": 20, "refunded": 0, "pool": 0 }));
     assert_eq!(rig.fleet.ledger().balance(rig.payees[0].public()).await, Ok(Amount(20)));
 
-    // Statements must not need the validators once those have forgotten the hub.
-    for validator in &rig.fleet.layout().validators {
-        let forgets = async {
-            while rig.client().validator_status(validator, HubId(0)).await.is_ok() {
-                sleep(Duration::from_millis(100)).await;
-            }
-        };
-        timeout(EVER, forgets).await.unwrap();
-    }
     let statement = terminal.run("statement --csv --key shop", 0).await;
     assert!(statement.contains("\nprovider,0,,0,20,0,20\n"), "{statement}");
+    // Statements need no validator for a hub that has paid out. They still do for its successor.
+    rig.fleet.members(Group::Validators).for_each(|node| node.kill());
+    let statement = terminal.run("statement --csv --key shop", 1).await;
+    assert!(statement.contains("\nprovider,0,,0,20,0,20\n"), "{statement}");
+    assert!(!statement.contains("hub 0"), "{statement}");
     let old = rig.client().account(account(1)).await.unwrap();
     let spent = of_payer(rig.client(), &old, rig.payers[1].clone()).await.unwrap();
     assert_eq!((spent.paid, spent.trouble), (DEPOSIT - PRICE, None));

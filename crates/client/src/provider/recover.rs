@@ -205,8 +205,7 @@ impl Provider {
     }
 
     /// What the kept receipts come to beyond the frozen root and all that has been presented. It
-    /// compares them pair by pair, so no other earnings can hide it. Once the hub has paid out, its
-    /// leaves are gone, and a pair that needs one is left out.
+    /// compares them pair by pair, so no other earnings can hide it.
     pub async fn unpaid(
         &self,
         hub: &HubInfo,
@@ -225,7 +224,6 @@ impl Provider {
             match presented.or(leaves.get(&voucher.account.index).copied()) {
                 Some(paid) => add(voucher.total, paid),
                 None if root.is_none() => add(voucher.total, Amount::ZERO),
-                None if hub.has_paid_out() => {}
                 None => unproven.push(voucher),
             }
         }

@@ -7,7 +7,7 @@ use std::{
     time::Duration,
 };
 
-use futures_util::future::{join_all, try_join_all};
+use futures_util::future::join_all;
 use meterline_client::MAX_PROOFS;
 use meterline_host::{Os, System};
 use meterline_protocol::{
@@ -165,9 +165,7 @@ impl Hubs {
         }
         let accounts = BTreeSet::from_iter(payments.iter().map(|it| it.account.index));
         let facts = self.read_facts(hub, &Vec::from_iter(accounts)).await?;
-        let is_known = |it: &Unanswered| {
-            facts.leaves.as_ref().is_none_or(|leaves| leaves.contains_key(&it.account.index))
-        };
+        let is_known = |it: &Unanswered| facts.leaves.contains_key(&it.account.index);
         let payments = payments.into_iter().filter(is_known).collect();
         Ok(Some(Case { hub, payments, facts, instances }))
     }
@@ -182,24 +180,8 @@ impl Hubs {
             let presented = client.ledger().recovered(hub, self.provider.id()).await?;
             freeze = Some(Frozen { presented, is_window_open });
         }
-        if info.has_paid_out() {
-            let spent = self.read_spending(hub, accounts).await?;
-            return Ok(Facts { root: self.earnings(&info).await?, leaves: None, spent, freeze });
-        }
         let (root, leaves) = self.read_leaves(&info, accounts).await?;
-        Ok(Facts { root, leaves: Some(leaves), spent: BTreeMap::new(), freeze })
-    }
-
-    /// Reads what each account has spent in all, at a hub that has refunded the rest.
-    async fn read_spending(
-        &self,
-        hub: HubId,
-        accounts: &[AccountIndex],
-    ) -> Result<BTreeMap<AccountIndex, Amount>, Error> {
-        let ledger = self.provider.client().ledger();
-        let lookups = accounts.iter().map(|&index| ledger.account(AccountId { hub, index }));
-        let found = try_join_all(lookups).await?.into_iter().flatten();
-        Ok(found.map(|it| (it.id.index, it.deposited.saturating_sub(it.withdrawn))).collect())
+        Ok(Facts { root, leaves, freeze })
     }
 
     /// Reads our earnings and the pairs' totals, under one root. If the hub posts another root

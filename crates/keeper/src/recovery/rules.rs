@@ -93,11 +93,8 @@ pub struct Recoveries {
 #[derive(Clone, Debug)]
 pub struct Facts {
     pub root: Earnings,
-    /// The totals of the pairs in question, in that root. They are `None` once the hub has paid out
-    /// its pool, because its validators then delete them.
-    pub leaves: Option<BTreeMap<AccountIndex, Amount>>,
-    /// If there are no leaves, what each account has paid to all providers together.
-    pub spent: BTreeMap<AccountIndex, Amount>,
+    /// The totals of the pairs in question, in that root.
+    pub leaves: BTreeMap<AccountIndex, Amount>,
     pub freeze: Option<Frozen>,
 }
 
@@ -112,25 +109,12 @@ impl Facts {
     /// The total up to which a pair is tallied. At a live hub the pair goes on rising, but every step
     /// up to its leaf was in some store's log, as a receipt or an open attempt, before it was asked.
     pub fn ceiling(&self, account: AccountIndex) -> Amount {
-        match (&self.leaves, self.freeze) {
-            (Some(leaves), None) => leaves[&account],
-            _ => Amount::MAX,
-        }
+        if self.freeze.is_some() { Amount::MAX } else { self.leaves[&account] }
     }
 
     /// The last epoch that has steps up to the ceilings.
     pub fn last_epoch(&self) -> Epoch {
         if self.freeze.is_some() { Epoch(u32::MAX) } else { self.root.epoch }
-    }
-
-    /// The leaf of the payment's pair. Without leaves we must assume that it held the payment, if the
-    /// account has spent that much, and rely on the surplus.
-    fn leaf(&self, payment: &Unanswered) -> Amount {
-        let account = payment.account.index;
-        match &self.leaves {
-            Some(leaves) => leaves[&account],
-            None => self.spent.get(&account).map_or(Amount::ZERO, |&it| it.min(payment.total)),
-        }
     }
 }
 
@@ -162,7 +146,7 @@ impl Round<'_> {
             *given_by_pair.entry(account).or_default() += amount;
         }
 
-        // Without leaves, a gap ends at its payment's total. So a pair's lower steps must go first.
+        // A pair's lower steps go first, since a payment with no price can take every gap below it.
         let mut payments = Vec::from_iter(payments);
         payments.sort_by_key(|payment| payment.total);
         let mut decided = Vec::new();
@@ -218,7 +202,7 @@ impl Round<'_> {
             all.add(pair.takings);
         }
         // A receipt above the leaf is presented, and so pays for all the steps below it.
-        let paid = self.facts.leaf(payment).max(all.highest);
+        let paid = self.facts.leaves[&account].max(all.highest);
         Some(if paid < payment.total { Amount::ZERO } else { paid.saturating_sub(all.taken) })
     }
 

@@ -40,8 +40,7 @@ pub struct HubInfo {
 }
 
 impl HubInfo {
-    /// Whether the hub's window has closed and its pool is empty. Its validators then delete its
-    /// leaves. Until then providers need them, even if there is nothing left to pay.
+    /// Whether the hub's window has closed and its pool is empty, so that it will pay nothing more.
     pub fn has_paid_out(&self) -> bool {
         self.window_closed && self.pool == Amount::ZERO
     }

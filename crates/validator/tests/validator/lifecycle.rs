@@ -40,7 +40,7 @@ async fn the_store_stays_within_a_few_checkpoints() {
 }
 
 #[tokio::test]
-async fn a_frozen_hub_is_kept_until_its_pool_is_empty() {
+async fn a_frozen_hub_is_kept_even_after_it_has_paid_out() {
     let mut fleet = Fleet::started(2).await;
     let root = fleet.land(&[0, 1]).await;
     fleet.freeze();
@@ -60,6 +60,18 @@ async fn a_frozen_hub_is_kept_until_its_pool_is_empty() {
     fleet.validators[1].kill().await;
     fleet.ledger.block(HUB, |info, _| {
         info.window_closed = true;
+        Vec::new()
+    });
+    fleet.start(1).await;
+    for validator in &fleet.validators {
+        validator.until_it_holds(&root).await;
+        assert_proves(validator, &root).await;
+    }
+
+    // One that is no longer listed lets go, whether it was running or not.
+    fleet.validators[1].kill().await;
+    fleet.ledger.block(HUB, |info, _| {
+        info.validators.clear();
         Vec::new()
     });
     // The first hub that it now reports is the other one.

@@ -25,8 +25,7 @@ impl World {
         count.grant(&report, &mut own, None, Epoch(0));
         let facts = Facts {
             root: Earnings { epoch: ROOT, earned: Amount(30) },
-            leaves: Some([(ACCOUNT.index, Amount(30))].into()),
-            spent: BTreeMap::new(),
+            leaves: [(ACCOUNT.index, Amount(30))].into(),
             freeze: None,
         };
         let tallies = BTreeMap::new();
@@ -109,7 +108,7 @@ fn what_an_unanswered_payment_is_owed() {
         ("a later receipt was never paid", |it| later_receipt(it, 0, false), 40, Some(0)),
         ("the hub has paid out", |it| pay_out(it, 30), 20, Some(10)),
         (
-            "it has paid out, and the account never spent that much",
+            "it has paid out, and the pair never reached that total",
             |it| pay_out(it, 30),
             40,
             Some(0),
@@ -122,10 +121,9 @@ fn what_an_unanswered_payment_is_owed() {
     }
 }
 
-fn pay_out(world: &mut World, spent: u64) {
+fn pay_out(world: &mut World, leaf: u64) {
     world.freeze(0, false);
-    world.facts.leaves = None;
-    world.facts.spent = [(ACCOUNT.index, Amount(spent))].into();
+    world.facts.leaves = [(ACCOUNT.index, Amount(leaf))].into();
 }
 
 #[test]

@@ -9,8 +9,7 @@ use super::{HUB, Result, SUCCESSOR, Story};
 use crate::{check::fees, load::closing::read_blocks, record::Pair, scenario::PURSE};
 
 impl Story {
-    /// Every pair's total in the hub's last root. Validators forget a hub whose pool is empty, so
-    /// this is read before the exits.
+    /// Every pair's total in the hub's last root.
     pub(super) async fn leaves_of(&self, last: Option<Root>) -> Result<BTreeMap<Pair, Amount>> {
         let client = &self.market.client;
         let mut leaves = BTreeMap::new();
