@@ -76,9 +76,10 @@ async fn conclude(keeper: &Keeper, voucher: Voucher, outcome: Outcome) -> Result
         }
         Some(_) => {
             eprintln!("The hub can no longer tell. Finding out from its root...");
-            let owed = timeout(RECOVERY_TIMEOUT, keeper.recover(&submission)).await.ok().context(
-                "it waits for the hub's next root, a validator, another instance, or `exit`",
-            )?;
+            let owed =
+                timeout(RECOVERY_TIMEOUT, keeper.recover_work(&submission)).await.ok().context(
+                    "it waits for the hub's next root, a validator, another instance, or `exit`",
+                )?;
             return Ok(report_recovery(submission, owed?));
         }
     };

@@ -219,3 +219,61 @@ async fn a_holder_does_not_vouch_for_a_member_that_has_not_reported_since_the_fr
     let _holder = hold().await;
     until("the member's report", async || shop.try_run("claim --receipts a").await.0 == 0).await;
 }
+
+#[tokio::test]
+async fn a_replay_is_not_paid_out_of_another_step_whose_answer_was_lost() {
+    let shop = Shop::start(Terms::default()).await;
+    let provider = shop.provider();
+    let step = |payer, total| provider.attempt(shop.sign(payer, total), Some(Amount(90)));
+    // The library serves one payer's first step, and `accept` the other's first and last.
+    shop.pay(&shop.keeper(Policy::default()), 0, 90).await;
+    let served = step(1, 90);
+    assert_eq!(retry(&shop, served, "").await.0, 0);
+    let lost = [step(0, 180), step(1, 180), step(1, 270)];
+    for submission in lost {
+        assert!(matches!(provider.submit(submission).await, Outcome::Paid(_)));
+    }
+    assert_eq!(retry(&shop, step(1, 360), "").await.0, 0);
+    shop.fleet.client().settled(HUB).await.unwrap();
+    shop.freeze().await;
+
+    for (what, submission, expected) in [
+        ("a replay below a lost step", step(0, 90), 1),
+        ("a replay below lost and served steps", step(1, 90), 1),
+        ("a retry of the served attempt", served, 0),
+        ("a lost step", lost[1], 0),
+        ("a replay of that step", step(1, 180), 1),
+        ("the next lost step", lost[2], 0),
+        ("the other payer's lost step", lost[0], 0),
+    ] {
+        let (code, said) = retry(&shop, submission, "").await;
+        assert_eq!(code, expected, "{what}: {said}");
+    }
+}
+
+#[tokio::test]
+async fn a_members_loss_is_reported_after_the_hub_has_paid_out() {
+    let terms = Terms { lease_s: 20, presentation: 12, backlog: 2, ..Terms::default() };
+    let shop = Shop::start(terms).await;
+    let (policy, address) = (Policy::default(), unused_address());
+    let holder = shop.instance("a", policy, Sharing::Hold(address.clone()), &shop.key).await;
+    let member = shop.instance("b", policy, Sharing::Join(address), &shop.key).await;
+    // The member's sums show no loss, since the holder has earned more than that since it joined.
+    shop.pay(&member, 2, 1).await;
+    shop.fleet.client().settled(HUB).await.unwrap();
+    until("a root", async || member.store().receipts(HUB).await.unwrap().is_empty()).await;
+    shop.pay(&holder, 0, 500).await;
+    shop.fleet.client().settled(HUB).await.unwrap();
+    lose_the_hub_with_a_receipt_open(&shop, member).await;
+    drop(holder);
+    shop.freeze().await;
+    shop.fleet.client().wind_up(&shop.key, HUB).await.unwrap();
+    assert!(shop.fleet.client().hub(HUB).await.unwrap().has_paid_out());
+
+    for command in ["exit --hub 0", "statement", "claim --wait"] {
+        for (store, words) in [("b", "90 is unpaid"), ("a", "is unpaid")] {
+            let (code, said) = shop.try_run(&format!("{command} --receipts {store}")).await;
+            assert!(code == 1 && said.contains(words), "{command} at {store}: {code}: {said}");
+        }
+    }
+}

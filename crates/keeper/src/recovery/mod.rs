@@ -108,6 +108,21 @@ impl Keeper {
             error = self.store().failed() => Err(error),
         }
     }
+
+    /// As [`Self::recover`], for a caller that gives no credit, and takes its payments by
+    /// [`Self::submit`]. It matters to such a caller which of a pair's steps is owed, so a step that
+    /// the store remembers is owed only to the attempt that took it.
+    pub async fn recover_work(&self, submission: &Submission) -> Result<Amount, Error> {
+        let Submission { voucher, attempt, price } = *submission;
+        if let Some((taker, step)) = self.store().taken_step(voucher).await? {
+            return Ok(if taker == attempt { step } else { Amount::ZERO });
+        }
+        let owed = self.recover(submission).await?;
+        if owed >= price.unwrap_or(Amount(1)) {
+            self.store().remember_step(attempt, voucher, owed).await?;
+        }
+        Ok(owed)
+    }
 }
 
 impl Recovery {

@@ -155,9 +155,9 @@ impl Round<'_> {
                 decided.push((payment.attempt, amount));
                 continue;
             }
-            let Some(gap) = self.gap(payment, &tallies) else { continue };
+            let Some((gap, within_reach)) = self.gap(payment, &tallies) else { continue };
             let given_to_pair = given_by_pair.entry(payment.account.index).or_default();
-            let owed = gap.saturating_sub(*given_to_pair).min(payment.price);
+            let owed = gap.saturating_sub(*given_to_pair).min(within_reach).min(payment.price);
             let room = self.limit.saturating_add(presented).saturating_sub(own.used());
             let amount = owed.min(surplus).min(room);
             if amount < owed && self.may_grow(&tallies, room < surplus) {
@@ -188,7 +188,10 @@ impl Round<'_> {
 
     /// What the payment's pair has paid beyond all that was taken from it, or zero if its total
     /// never reached the payment's. Returns `None` if that cannot be known yet.
-    fn gap(&self, payment: &Unanswered, tallies: &[(u64, &HubTally)]) -> Option<Amount> {
+    ///
+    /// With it comes the part of that gap which can hold the payment's step. What lies above both
+    /// the payment and every receipt is some later step's.
+    fn gap(&self, payment: &Unanswered, tallies: &[(u64, &HubTally)]) -> Option<(Amount, Amount)> {
         let account = payment.account.index;
         let ceiling = self.facts.ceiling(account);
         if ceiling < payment.total {
@@ -203,7 +206,8 @@ impl Round<'_> {
         }
         // A receipt above the leaf is presented, and so pays for all the steps below it.
         let paid = self.facts.leaves[&account].max(all.highest);
-        Some(if paid < payment.total { Amount::ZERO } else { paid.saturating_sub(all.taken) })
+        let gap = if paid < payment.total { Amount::ZERO } else { paid.saturating_sub(all.taken) };
+        Some((gap, payment.total.max(all.highest).saturating_sub(all.taken)))
     }
 
     fn surplus(&self, tallies: &[(u64, &HubTally)], own: &Takings) -> Option<Amount> {

@@ -20,6 +20,7 @@ mod hubs;
 mod keyed;
 mod mark;
 mod reader;
+mod retries;
 mod run;
 mod state;
 mod tally;

@@ -21,6 +21,7 @@ use super::{
     db::{self, Head, Result, Table},
     hubs::takings_of,
     mark::Mark,
+    retries,
     run::{Payment, Run},
 };
 use crate::sales::Day;
@@ -193,13 +194,11 @@ fn decide(
         Purpose::Evidence => false,
         Purpose::Work | Purpose::Credit => take(),
         Purpose::RetriedWork => {
-            let payment = borsh::to_vec(&(said.attempt, said.account, said.previous, said.total))?;
-            let mut select = db.prepare_cached("SELECT 1 FROM retries WHERE payment = ?")?;
-            if select.exists([&payment])? {
+            let step = (said.attempt, said.account, said.previous, said.total);
+            if retries::contains(db, step)? {
                 true
             } else if take() {
-                db.prepare_cached("INSERT INTO retries VALUES (?, ?)")?
-                    .execute((payment, today.0))?;
+                retries::insert(db, step, today)?;
                 true
             } else {
                 false
