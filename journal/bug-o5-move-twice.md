@@ -11,7 +11,7 @@ began. The ledger notes how far the account's payouts have been moved, and the s
 payout was considered, but two processes agree neither on an expiry nor on whether the new account is open yet.
 
 A tester also found that a move which was cut short after the payout, and run again, left the new account empty and exited with 0. It now says that the
-money is on the owner's key, and exits with 3 if the new account has never had a deposit.
+money is on the owner's key, and [exits with 3](bug-new-cut-move-passes-for-finished.md).
 
 Tests: `one_payout_is_deposited_at_another_hub_once` in the ledger's rules, and the scenarios `test_two_moves_deposit_the_money_once` and
 `test_a_move_that_finds_the_money_on_the_key_does_not_report_success`.

@@ -130,6 +130,17 @@ def test_a_move_that_finds_the_money_on_the_key_does_not_report_success(fleet, t
     assert (said.code, deposited) == ((3, 0) if trigger else (0, 1_000_000)), said
 
 
+def test_a_deposit_at_the_target_does_not_pass_for_a_finished_move(fleet, trigger):
+    """Trigger: the old account's money is on the key, as after a move that was cut short. Else it has been moved."""
+    fleet.launch(hubs=2)
+    line = "move --to 1 --account 0/0 --key payer.key"
+    fleet.do("deposit 5 --hub 1 --key payer.key")
+    fleet.do("withdraw --account 0/0 --key payer.key" if trigger else line)
+    said = fleet.run(line)
+    deposited = fleet.json("status --key payer.key")["account"]["deposited"]
+    assert (said.code, deposited) == ((3, 5) if trigger else (0, 1_000_005)), said
+
+
 def run_through_a_pause(fleet, line, is_long):
     """Pauses the ledger once it has queued the command's first transaction: for 5 s, or until the command ends."""
     fleet.json(f"transfer 1 --to {fleet.keys['owner']} --key other.key")  # It returns just after a block.

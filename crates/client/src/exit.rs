@@ -217,6 +217,28 @@ impl Client {
         })
     }
 
+    /// Whether a move has deposited the last payout of `account`, or it has had none. `to` is a hub
+    /// at which the owner has an account with the same signer.
+    ///
+    /// The ledger tells this only to a `Redeposit`, so this sends one of nothing, for a fee.
+    pub async fn is_moved(
+        &self,
+        owner: &SecretKey,
+        account: AccountId,
+        to: HubId,
+    ) -> Result<bool, Error> {
+        let Some(since) = self.account(account).await?.withdrawn.0.checked_sub(1) else {
+            return Ok(true);
+        };
+        let action = Action::Redeposit {
+            from: account,
+            since: Amount(since),
+            hub: to,
+            amount: Amount::ZERO,
+        };
+        Ok(self.ledger().submit(owner, action).await?.outcome == Err(Failure::AlreadyMoved))
+    }
+
     /// Opens an account like `old` at the hub `to`, or tops up the one that is there.
     async fn redeposit(
         &self,

@@ -344,12 +344,12 @@ impl Move {
             );
             return Ok(Report::new(text, json));
         }
-        let text = format!(
-            "Account {old} was empty, so nothing went into account {account}. If it had been refunded, \
-             or an earlier move was cut short, its money is on the owner's key: use `deposit`."
-        );
-        let is_funded = client.account(account).await.is_ok_and(|it| it.deposited > Amount::ZERO);
-        let report = Report::new(text, json);
-        Ok(if is_funded { report } else { report.unknown() })
+        let text = format!("Account {old} was empty, so nothing went into account {account}.");
+        if client.is_moved(&owner, old, to).await.is_ok_and(|is_moved| is_moved) {
+            return Ok(Report::new(text, json));
+        }
+        let advice = "If it had been refunded, or an earlier move was cut short, its money is on \
+                      the owner's key: use `deposit`, unless you have already.";
+        Ok(Report::new(format!("{text} {advice}"), json).unknown())
     }
 }
