@@ -1,15 +1,14 @@
-# A gateway that is started on an old copy of its folder serves from old books, with no warning
+# A gateway that was started on an old copy of its folder served from old books, with no warning
 
-State: open
+State: fixed
 Found by: the check of the promises
+Cost: One write to memory after each sync, and a small file in `/dev/shm` for each store.
 
 On a copy that was 10 s old, a gateway started at once. Its books lacked 56,789 of what it had taken, payers' credit was as of the copy, and what it had forgotten became room under its cap.
 
 The mark that reveals an old store is in the same folder, and credit has no second copy.
 
-A backup that is made as docs/store.md says is now [refused until `forget-store` has been run](bug-o12-backup-gives-credit.md). For a copy of the files themselves, no fix was built.
-The books cannot be brought up to date, because what each payer has spent of its credit is recorded nowhere else. That needs a replicated store.
-Merely stopping needs a witness outside the folder. A new name on the ledger at each start would miss a copy from the same run.
-Stopping when a root pays more than the store has taken would let any hub stop every gateway, by a gift of one unit.
+As a replica does, a store now notes in the machine's memory how far its log is synced, under its own name. A copy whose log ends earlier is refused, and left as it is.
+A backup that is made as docs/store.md says is [refused until `forget-store` has been run](bug-o12-backup-gives-credit.md). A copy that is started after a reboot or on another machine is [an open bug](bug-new-old-copy-after-a-reboot.md).
 
-Test, expected to fail: `a_keeper_does_not_serve_from_an_old_copy_of_its_store`.
+Test: `a_keeper_does_not_serve_from_an_old_copy_of_its_store`.

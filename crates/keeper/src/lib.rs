@@ -282,7 +282,7 @@ impl Keeper {
 }
 
 fn open_store(provider: &Provider, file: &Path, policy: Policy) -> Result<Store, Error> {
-    Store::open(file, provider.client().ledger().id(), provider.id(), policy.sync)
+    Store::open_newest(file, provider.client().ledger().id(), provider.id(), policy.sync)
 }
 
 /// Starts the tasks that every keeper needs. They end if the store fails, which the next payment

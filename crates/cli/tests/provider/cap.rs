@@ -1,6 +1,9 @@
 //! The cap on a provider's exposure at one hub (S5).
 
-use std::time::Duration;
+use std::{
+    path::{Path, PathBuf},
+    time::Duration,
+};
 
 use futures_util::future::join_all;
 use meterline_client::{Error as ClientError, Outcome, Provider, Reason};
@@ -278,10 +281,8 @@ async fn a_count_that_is_restarted_does_not_begin_at_the_old_root_in_its_store()
     assert_eq!(keeper.exposure()[0].room, Amount(100));
 }
 
-#[tokio::test]
-#[ignore = "known bug: journal/bug-p8-old-copy-of-a-folder.md"]
-async fn a_keeper_does_not_serve_from_an_old_copy_of_its_store() {
-    let shop = Shop::start(Terms::default()).await;
+/// Copies a store's files, makes one more sale of 500, and returns the copy.
+async fn old_copy(shop: &Shop) -> PathBuf {
     let keeper = shop.keeper(Policy::default());
     shop.pay(&keeper, 0, 1).await;
     let copy = shop.file().with_file_name("copy");
@@ -291,12 +292,37 @@ async fn a_keeper_does_not_serve_from_an_old_copy_of_its_store() {
         assert!(std::process::Command::new("cp").args([from, to]).status().unwrap().success());
     }
     shop.pay(&keeper, 1, 500).await;
-    drop(keeper);
-    shop.fleet.client().settled(HUB).await.unwrap();
+    copy
+}
 
+async fn assert_no_old_books(shop: &Shop, copy: &Path) {
     let policy = Policy::default();
-    let old = Keeper::open_shared(shop.provider(), &copy, policy, &Sharing::Alone, &shop.key).await;
-    if let Ok(old) = old {
-        assert_eq!(old.statement().await.unwrap()[0].receipted, Amount(501), "its books are old");
+    match Keeper::open_shared(shop.provider(), copy, policy, &Sharing::Alone, &shop.key).await {
+        Ok(old) => {
+            let receipted = old.statement().await.unwrap()[0].receipted;
+            assert_eq!(receipted, Amount(501), "its books are old");
+        }
+        Err(error) => assert!(error.to_string().contains("old copy"), "{error}"),
     }
+}
+
+#[tokio::test]
+async fn a_keeper_does_not_serve_from_an_old_copy_of_its_store() {
+    let shop = Shop::start(Terms::default()).await;
+    let copy = old_copy(&shop).await;
+    shop.fleet.client().settled(HUB).await.unwrap();
+    for file in [&copy, &copy, &shop.file()] {
+        assert_no_old_books(&shop, file).await;
+    }
+    shop.pay(&shop.keeper(Policy::default()), 2, 1).await;
+}
+
+#[tokio::test]
+#[ignore = "known bug: journal/bug-new-old-copy-after-a-reboot.md"]
+async fn a_keeper_does_not_serve_from_an_old_copy_of_its_store_after_a_reboot() {
+    let shop = Shop::start(Terms::default()).await;
+    let copy = old_copy(&shop).await;
+    shop.fleet.client().settled(HUB).await.unwrap();
+    meterline_host::memory::forget(copy.parent().unwrap()).unwrap();
+    assert_no_old_books(&shop, &copy).await;
 }

@@ -24,6 +24,7 @@ mod retries;
 mod run;
 mod state;
 mod tally;
+mod witness;
 mod writer;
 
 use std::{
@@ -51,9 +52,10 @@ pub use self::{
     writer::{Deposit, Purpose, Verdict},
 };
 use self::{
-    db::{Fault, Owner, Singleton},
+    db::{Fault, Head, Owner, Singleton},
     mark::Mark,
     reader::Reader,
+    witness::Witness,
     writer::{Queue, Waiter},
 };
 use crate::{
@@ -73,6 +75,7 @@ pub struct Store {
 struct Shared {
     file: PathBuf,
     owner: Owner,
+    witness: Witness,
     /// It is dropped before the writer, because only the last connection to close tidies the log.
     reader: Mutex<Reader>,
     writer: Mutex<Connection>,
@@ -96,11 +99,27 @@ impl Store {
         syncs_receipts: bool,
     ) -> Result<Self, Error> {
         let owner = Owner { ledger, provider, instance: Os.random(), format: db::FORMAT };
-        Self::start(file, owner, syncs_receipts).map_err(|fault| explain(file, fault))
+        Self::start(file, owner, syncs_receipts, false).map_err(|fault| explain(file, fault))
     }
 
-    fn start(file: &Path, owner: Owner, syncs_receipts: bool) -> db::Result<Self> {
-        let (db, owner) = open_checked(file, owner)?;
+    /// As [`Self::open`], but it also refuses an old copy of a store that has run on this machine.
+    pub fn open_newest(
+        file: &Path,
+        ledger: LedgerId,
+        provider: ProviderId,
+        syncs_receipts: bool,
+    ) -> Result<Self, Error> {
+        let owner = Owner { ledger, provider, instance: Os.random(), format: db::FORMAT };
+        Self::start(file, owner, syncs_receipts, true).map_err(|fault| explain(file, fault))
+    }
+
+    fn start(
+        file: &Path,
+        owner: Owner,
+        syncs_receipts: bool,
+        is_witnessed: bool,
+    ) -> db::Result<Self> {
+        let (db, owner, witness) = open_checked(file, owner, is_witnessed)?;
         // SQLite takes no locks on this file, so our own handle on it cannot release any.
         let wal = File::options().read(true).write(true).open(mark::companion(file, "-wal"))?;
         let mark = Mark::open(file)?;
@@ -108,6 +127,7 @@ impl Store {
         let shared = Arc::new(Shared {
             file: file.into(),
             owner,
+            witness,
             reader: Reader::open(file)?.into(),
             writer: db.into(),
             queue: Mutex::default(),
@@ -289,7 +309,11 @@ impl Drop for Closer {
 }
 
 /// Opens or creates the database, and checks it before anything is written to it.
-fn open_checked(file: &Path, new_owner: Owner) -> db::Result<(Connection, Owner)> {
+fn open_checked(
+    file: &Path,
+    new_owner: Owner,
+    is_witnessed: bool,
+) -> db::Result<(Connection, Owner, Witness)> {
     let mark = Mark::open(file)?;
     mark.file.lock()?;
     let synced = mark.read()?;
@@ -316,8 +340,18 @@ fn open_checked(file: &Path, new_owner: Owner) -> db::Result<(Connection, Owner)
     }
     // This read also creates a backup's write-ahead log.
     let owner = Owner::load(&db)?;
+    let witness = if is_witnessed { Witness::open(file, owner) } else { Witness::default() };
+    // The witness is read first, because another process may be writing to both.
+    let (witnessed, found) = (witness.read(), Head::load(&db)?.log_end);
+    if found < witnessed {
+        return Err(Fault::Other(format!(
+            "it is an old copy: this machine has synced {witnessed} records of its log, and it has \
+             {found}. Use the newest files. If they are lost, make a backup of this copy, and \
+             restore that (docs/store.md)"
+        )));
+    }
     db.set_db_config(DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, false)?;
-    Ok((db, owner))
+    Ok((db, owner, witness))
 }
 
 fn explain(file: &Path, fault: Fault) -> Error {

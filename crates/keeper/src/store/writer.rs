@@ -91,6 +91,7 @@ pub struct Queue {
 /// A commit that has not been synced yet, and the callers that wait for that.
 pub struct Unsynced {
     commits: u64,
+    log_end: u64,
     replies: Vec<(oneshot::Sender<Verdict>, Verdict)>,
 }
 
@@ -108,7 +109,8 @@ pub fn write(shared: &Shared, syncer: &mpsc::Sender<Unsynced>) -> Result<()> {
         drop(db);
         *shared.committing_since.lock() = None;
 
-        let mut unsynced = Unsynced { commits: head.commits, replies: Vec::new() };
+        let mut unsynced =
+            Unsynced { commits: head.commits, log_end: head.log_end, replies: Vec::new() };
         for (waiter, verdict) in waiters.into_iter().zip(verdicts) {
             if waiter.wants_sync {
                 unsynced.replies.push((waiter.reply, verdict));
@@ -213,7 +215,7 @@ fn decide(
 }
 
 /// Syncs SQLite's write-ahead log, which is all that its `synchronous = FULL` would add to a
-/// commit, and then raises the mark.
+/// commit, and then raises the mark and the witness.
 ///
 /// The first time, it rewrites that log. An earlier process may have had a sync fail, after which
 /// Linux goes on showing the lost pages and never writes them. Every commit that followed those
@@ -232,7 +234,7 @@ pub fn sync(
             let left = deadline.saturating_duration_since(Instant::now());
             let later = commits.recv_timeout(if can_wait { left } else { Duration::ZERO });
             let Ok(later) = later else { break };
-            unsynced.commits = later.commits;
+            (unsynced.commits, unsynced.log_end) = (later.commits, later.log_end);
             unsynced.replies.extend(later.replies);
         }
         *shared.syncing_since.lock() = Some(Instant::now());
@@ -242,6 +244,7 @@ pub fn sync(
         wal.sync_data()?;
         mark.write(unsynced.commits)?;
         mark.file.sync_data()?;
+        shared.witness.write(unsynced.log_end);
         *shared.syncing_since.lock() = None;
         for (reply, verdict) in unsynced.replies {
             let _ = reply.send(verdict);
