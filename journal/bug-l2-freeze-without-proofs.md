@@ -9,6 +9,6 @@ All four validators were away for a silence and a window, and the hub never fail
 The watcher froze any silent hub that owed it a root, without asking whether it could present.
 
 Now the watcher and `exit` first save the proofs of all open receipts, and send one `Freeze` only then. With a shared count, or with no open receipts, a validator must also be answering, since other stores may lack theirs.
-A freeze by somebody else in such an outage still loses the receipts, which is [an open bug](bug-new-frozen-without-validators.md).
+A freeze by somebody else in such an outage was [a bug of its own](bug-new-frozen-without-validators.md).
 
 Test: `neither_the_watcher_nor_exit_freezes_a_hub_without_the_proofs_for_presenting`.

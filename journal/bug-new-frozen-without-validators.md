@@ -1,14 +1,15 @@
-# If somebody else freezes a hub and none of its validators answers for the whole window, a provider loses the receipts that are in no root
+# If somebody else froze a hub and none of its validators answered for the whole window, a provider lost the receipts that were in no root
 
-State: open
+State: fixed
 Found by: a trial of the reviews' leads
+Cost: The ledger has two more actions and two more tables. A reserved pair's proof becomes public, and its payer's refund needs a validator and two more fees.
 
-This is what is left of [the watcher's own freeze](bug-l2-freeze-without-proofs.md). It takes all of a hub's validators being away for three days after a freeze, and from before the watcher saved its proofs. The cap bounds the loss.
+This was left over from [the watcher's own freeze](bug-l2-freeze-without-proofs.md). `Present` needs the pair's leaf and the account's leaf in the frozen root, and only validators have those.
 
-`Present` needs the pair's leaf and the account's leaf in the frozen root, and only validators have those.
+A provider that gets no proofs now sends `Reserve`, with the receipt and the voucher alone. That pays nothing, but the receipt stays due after the window, and its account's refund fails until it is settled.
+`Settle` brings the two proofs, and anyone may send it. Validators learn of a reservation from the feed, and then give that pair's proof to anyone, so a provider cannot hold a refund back. Presenting would have shown the same proof on the ledger.
 
-No fix was built. Two designs were worked through, and each moves the loss to another party. If `Present` only recorded a receipt, the payer's refund could not be computed until someone brought the pair's proof, which only the provider can get.
-A provider could then hold a refund back for ever. If the window began only with the first valid proof on the ledger, a payer that had saved its own proof could start it.
-Fetching every open pair's proofs under every root would end it, at the price of one proof for each pair in each epoch.
+A window that began only with the first valid proof was considered, but a payer that had saved its own proof could start it. The model of the settlement rules has no reservations yet.
 
-Test, expected to fail: `receipts_are_paid_though_no_validator_answers_after_somebody_elses_freeze`.
+Tests: `receipts_are_paid_though_no_validator_answers_after_somebody_elses_freeze`, `a_payer_settles_a_reserved_receipt_and_is_refunded_without_its_provider`,
+`a_reserved_receipt_is_paid_once_after_the_window_and_before_its_payers_refund`, and the attack `an_outage_of_every_validator_beyond_every_window_costs_only_time`.

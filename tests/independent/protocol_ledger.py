@@ -70,6 +70,8 @@ Action = Choice(
     SetHubRelays={"hub": u16, "relays": Relays},
     NameStore={"store": Option(u64)},
     Redeposit={"from": AccountId, "since": u64, "hub": u16, "amount": u64},
+    Reserve={"hub": u16, "hub_key": PublicKey, "provider": u32, "rows": List(PresentedRow)},
+    Settle={"account": AccountId, "provider": u32, "pair": PairProof, "leaf": ACCOUNTS.Proof},
 )
 Body = Struct(ledger=LedgerId, sender=PublicKey, expires=u64, nonce=u64, action=Action)
 Transaction = Struct(body=Body, signature=Signature)
@@ -139,7 +141,7 @@ Failure = Choice(
     WrongPrevious={}, WrongSeen={"least": u64}, NotValidator={}, StaleReplacement={"earlier": u32},
     ReplacementPending={"due": u64}, ApprovalExpired={}, Row={"row": BadRow}, NotSilent={"start": u64}, NoFraud={},
     NotFrozen={}, WindowClosed={"closes": u64}, WindowOpen={"closes": u64}, BadRelays={}, OtherStore={},
-    AlreadyMoved={},
+    AlreadyMoved={}, Reserved={"provider": u32},
 )  # fmt: skip
 Rejection = Choice(
     TooLarge={}, Malformed={}, WrongLedger={"this": LedgerId}, BadSignature={}, WeakKey={},
@@ -181,6 +183,7 @@ Event = Choice(
     RootPosted={"epoch": u32, "id": Hash},
     Closed={"successor": Option(u16)},
     Frozen={},
+    Reserved={"account": u32, "provider": u32},
 )
 Query = Choice(
     Outcome={"id": Hash},
@@ -198,6 +201,7 @@ Query = Choice(
     Freeze={"hub": u16},
     Recovered={"hub": u16, "provider": u32},
     Presented={"account": AccountId, "provider": u32},
+    Reserved={"provider": u32, "from": AccountId},
 )
 Finding = Choice(
     Outcome={"value": Option(Executed)},
@@ -214,6 +218,7 @@ Finding = Choice(
     Freeze={"value": Option(Freeze)},
     Recovered={"value": u64},
     Presented={"value": Option(u64)},
+    Reserved={"value": List(Struct(account=AccountId, total=u64))},
 )
 
 Request = Choice(

@@ -104,6 +104,8 @@ fn is_safe_to_repeat(action: &Action) -> bool {
         action,
         Action::Claim { .. }
             | Action::Present { .. }
+            | Action::Reserve { .. }
+            | Action::Settle { .. }
             | Action::RequestWithdrawal { amount: Amount::MAX, .. }
             | Action::Withdraw { .. }
             | Action::Refund { .. }

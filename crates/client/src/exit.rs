@@ -7,9 +7,9 @@
 use std::future::pending;
 
 use meterline_protocol::{
-    AccountId, Amount, Height, HubId, Proof, SecretKey,
+    AccountId, AccountLeaf, Amount, Height, HubId, Proof, SecretKey,
     feed::{Cursor, Event},
-    ledger::{AccountInfo, Action, Effect, Failure, Freeze},
+    ledger::{AccountInfo, Action, Effect, Failure, Freeze, HubInfo},
 };
 
 use crate::{Client, Error, ledger};
@@ -170,9 +170,29 @@ impl Client {
         if freeze.root.is_some_and(|root| opened <= root.seen) {
             proof = self.account_leaves(&hub, &[account.index]).await?.items.remove(0).proof;
         }
-        match self.ledger().execute(key, Action::Refund { account, proof }).await? {
-            Effect::Refunded { paid, .. } => Ok(paid),
-            _ => Err(ledger::Error::Nonsense.into()),
+        self.send_refund(key, &hub, account, proof).await
+    }
+
+    /// Sends a refund, and first settles each receipt of the account that a provider has reserved.
+    pub(crate) async fn send_refund(
+        &self,
+        key: &SecretKey,
+        hub: &HubInfo,
+        account: AccountId,
+        leaf: Proof<AccountLeaf>,
+    ) -> Result<Amount, Error> {
+        loop {
+            let refund = Action::Refund { account, proof: leaf.clone() };
+            let provider = match self.ledger().execute(key, refund).await {
+                Ok(Effect::Refunded { paid, .. }) => return Ok(paid),
+                Ok(_) => return Err(ledger::Error::Nonsense.into()),
+                Err(ledger::Error::Failed(Failure::Reserved { provider })) => provider,
+                Err(error) => return Err(error.into()),
+            };
+            let mut pairs = self.pair_leaves(hub, provider, key, &[account.index]).await?.items;
+            let pair = pairs.remove(0).proof;
+            let settle = Action::Settle { account, provider, pair, leaf: leaf.clone() };
+            self.ledger().execute(key, settle).await?;
         }
     }
 

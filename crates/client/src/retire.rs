@@ -105,7 +105,7 @@ impl Client {
             leaves = self.account_leaves(hub, accounts).await?.items;
         }
         let mut leaves = leaves.into_iter();
-        let mut actions = Vec::new();
+        let mut refunds = Vec::new();
         for &index in accounts {
             let found = leaves.next();
             let spent = found.as_ref().and_then(|it| it.leaf).unwrap_or_default().spent;
@@ -113,15 +113,15 @@ impl Client {
             let info = self.account(account).await?;
             if info.deposited.saturating_sub(spent) > info.withdrawn {
                 let proof = found.map_or_else(Proof::default, |it| it.proof);
-                actions.push(Action::Refund { account, proof });
+                refunds.push(self.send_refund(key, hub, account, proof));
             }
         }
-        self.pay_out(key, actions).await
+        total(join_all(refunds).await)
     }
 
     async fn pay_out(&self, key: &SecretKey, actions: Vec<Action>) -> Result<Amount, Error> {
         let send = async |action| match self.ledger().execute(key, action).await? {
-            Effect::Claimed { paid, .. } | Effect::Refunded { paid, .. } => Ok(paid),
+            Effect::Claimed { paid, .. } => Ok(paid),
             _ => Err(ledger::Error::Nonsense.into()),
         };
         total(join_all(actions.into_iter().map(send)).await)

@@ -22,7 +22,7 @@ impl Escrow {
 
     fn observe(&mut self, event: &Event) {
         match *event {
-            Event::Block { .. } => {}
+            Event::Block { .. } | Event::Reserved { .. } => {}
             Event::ProviderRegistered { provider, key } => {
                 assert_eq!(provider.0, self.providers.len(), "the ledger skipped a provider");
                 self.providers.push(Provider { key: key.0, floor: self.voids.newcomers_floor() });

@@ -231,6 +231,7 @@ impl Guard {
     async fn retire(&self) -> Result<(), Error> {
         // A frozen hub is not followed, but its pool still changes.
         let info = &self.hubs.provider.client().hub(self.hub.id).await?;
+        self.hubs.provider.settle_reserved(info.id).await?;
         let mut claim = self.hubs.provider.claim_from(std::slice::from_ref(info)).await?;
         if let Some((_, error)) = claim.missed.pop() {
             return Err(error.into());

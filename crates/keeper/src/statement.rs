@@ -54,11 +54,13 @@ pub struct Unpaid {
     pub unreported: Amount,
     /// The last block in which they can be presented. It is `None` once that is too late.
     pub deadline: Option<Height>,
+    /// Whether some receipts are reserved on the ledger, and so are paid even after the deadline.
+    pub has_reserved: bool,
 }
 
 impl fmt::Display for Unpaid {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { hub, amount, unreported, deadline } = self;
+        let Self { hub, amount, unreported, deadline, has_reserved } = self;
         write!(f, "hub {hub} is frozen, and {amount} is unpaid")?;
         if *unreported > Amount::ZERO {
             write!(f, " in this count, but members have not reported on up to {unreported} more")?;
@@ -66,6 +68,7 @@ impl fmt::Display for Unpaid {
         write!(f, ": ")?;
         match deadline {
             Some(block) => write!(f, "run `exit --hub {hub}` with each store before block {block}"),
+            None if *has_reserved => write!(f, "run `exit --hub {hub}` for the reserved receipts"),
             None => write!(f, "the time for presenting it is over"),
         }
     }
@@ -91,7 +94,9 @@ impl Keeper {
         let closes = self.provider().freeze(hub).await?.closes;
         let deadline = (self.client().ledger().reach(Height(0)).await? < closes).then_some(closes);
         let unreported = view.record.count.unreported();
-        let unpaid = Unpaid { hub, amount, unreported, deadline };
+        let reserved = self.client().ledger().reserved(hub, self.provider().id()).await?;
+        let has_reserved = !reserved.is_empty();
+        let unpaid = Unpaid { hub, amount, unreported, deadline, has_reserved };
         Ok((amount.max(unreported) > Amount::ZERO).then_some(unpaid))
     }
 

@@ -62,6 +62,11 @@ pub enum Event {
     },
     /// The hub has ended, for good.
     Frozen,
+    /// The provider has reserved a receipt of this pair, so anyone may have the pair's proof.
+    Reserved {
+        account: AccountIndex,
+        provider: ProviderId,
+    },
 }
 
 /// A place in a hub's feed: all blocks before `height`, and `offset` events of that one, are behind it.

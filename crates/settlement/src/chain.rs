@@ -161,6 +161,9 @@ impl Chain {
             Query::Presented { account, provider } => {
                 Finding::Presented(book.presented(account, provider))
             }
+            Query::Reserved { provider, from } => {
+                Finding::Reserved(book.reserved(provider, from).take(MAX_ENTRIES).collect())
+            }
         }
     }
 

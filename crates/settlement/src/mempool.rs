@@ -35,8 +35,14 @@ impl TxClass {
     pub fn of(action: &Action) -> Self {
         match action {
             Action::PostRoot { root, .. } => Self::Root(root.hub),
-            Action::Freeze { .. } | Action::ProveFraud(_) | Action::Present { .. } => Self::Exit,
-            Action::Claim { .. } | Action::Withdraw { .. } | Action::Refund { .. } => Self::Payout,
+            Action::Freeze { .. }
+            | Action::ProveFraud(_)
+            | Action::Present { .. }
+            | Action::Reserve { .. } => Self::Exit,
+            Action::Claim { .. }
+            | Action::Withdraw { .. }
+            | Action::Refund { .. }
+            | Action::Settle { .. } => Self::Payout,
             _ => Self::Ordinary,
         }
     }

@@ -1,9 +1,12 @@
 //! What a validator remembers of one hub's feed from the ledger.
 
-use std::{collections::VecDeque, sync::Arc};
+use std::{
+    collections::{BTreeSet, VecDeque},
+    sync::Arc,
+};
 
 use meterline_protocol::{
-    AccountIndex, Amount, Epoch, Hash, Height, PublicKey,
+    AccountIndex, Amount, Epoch, Hash, Height, ProviderId, PublicKey,
     feed::{Cursor, Event, Page},
 };
 
@@ -21,6 +24,8 @@ pub(crate) struct Feed {
     /// The epoch of the hub's newest root.
     pub newest: Epoch,
     pub frozen: bool,
+    /// The pairs that have had a receipt reserved since the freeze.
+    pub reserved: BTreeSet<(ProviderId, AccountIndex)>,
     /// The ids of the newest roots, ending with that of `newest`.
     root_ids: VecDeque<Hash>,
     /// All deposits so far.
@@ -97,6 +102,9 @@ impl Feed {
             Event::Frozen => {
                 self.frozen = true;
                 self.forget_through(Height(u64::MAX));
+            }
+            Event::Reserved { account, provider } => {
+                self.reserved.insert((provider, account));
             }
             // The hub alone enforces allowances, and closing changes no leaf.
             _ => {}

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use meterline_protocol::{
-    Epoch, Hash, Height, HubId, LedgerId, PublicKey, Root,
+    Epoch, Hash, Height, HubId, LedgerId, ProviderId, PublicKey, Root,
     feed::{Cursor, Page},
     validator::{
         FalseRoot, Refusal, RootHeader, Status,
@@ -223,6 +223,10 @@ impl HubState {
         }
     }
 
+    pub fn is_key_of(&self, provider: ProviderId, key: PublicKey) -> bool {
+        self.feed.provider_keys.get(provider.0 as usize) == Some(&key)
+    }
+
     /// Answers a query of the proof listener, from a caller who has proved the key `caller` (S4).
     pub fn answer(
         &self,
@@ -247,8 +251,9 @@ impl HubState {
                 proofs: providers.iter().map(|provider| held.providers.prove(provider.0)).collect(),
             },
             Query::Pairs { provider, accounts } => {
-                let key = self.feed.provider_keys.get(provider.0 as usize);
-                if key.is_none_or(|key| caller != Some(*key)) {
+                let is_reserved = |account: &_| self.feed.reserved.contains(&(*provider, *account));
+                let is_public = !accounts.is_empty() && accounts.iter().all(is_reserved);
+                if !is_public && !caller.is_some_and(|key| self.is_key_of(*provider, key)) {
                     return Err(Denied::WrongKey);
                 }
                 let empty = Tree::new();

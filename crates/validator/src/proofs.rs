@@ -7,7 +7,7 @@ use meterline_host::{Incoming, Listener, frame};
 use meterline_listener::{Caller, Class, Place};
 use meterline_protocol::{
     Epoch, PublicKey, VERSION,
-    validator::proofs::{Denied, Finding, MAX_REQUEST, MAX_WAIT, Reply, Request},
+    validator::proofs::{Denied, MAX_REQUEST, MAX_WAIT, Query, Reply, Request},
 };
 use tokio::{io::AsyncWriteExt, time::timeout};
 
@@ -29,9 +29,10 @@ async fn converse(node: Arc<Node>, incoming: Box<dyn Incoming>, place: Place) ->
     loop {
         let request = timeout(CLIENT_TIMEOUT, frames.next(&mut stream)).await.ok()?.ok()?;
         let reply = answer(&node, &request, key).await;
-        // Only a provider's key is given its pairs.
-        if let (Ok(Finding::Pairs { .. }), Some(provider)) = (&reply, key) {
-            place.identify(Class::Registered, Caller::Key(provider));
+        if let (Query::Pairs { provider, .. }, Ok(_), Some(key)) = (&request.query, &reply, key)
+            && node.hub(request.hub).is_some_and(|it| it.state.borrow().is_key_of(*provider, key))
+        {
+            place.identify(Class::Registered, Caller::Key(key));
         }
         node.vitals.proofs.lock().count(&reply);
         let mut bytes = Vec::new();

@@ -37,7 +37,7 @@ async fn an_outage_of_every_validator_beyond_the_lease_costs_only_time() {
 
 #[tokio::test]
 #[ignore = "tests/attacks/run plays it"]
-async fn an_outage_of_every_validator_beyond_every_window_costs_at_most_the_cap() {
+async fn an_outage_of_every_validator_beyond_every_window_costs_only_time() {
     const CAP: u64 = 50;
     let shop = Shop::start(Terms { silence: 14, ..short_terms() }).await;
     let keeper = shop.keeper(Policy { cap: Some(Amount(CAP)), ..Policy::default() });
@@ -55,9 +55,9 @@ async fn an_outage_of_every_validator_beyond_every_window_costs_at_most_the_cap(
     let closes = shop.fleet.client().freeze(&shop.owner(), HUB).await.unwrap().closes;
     shop.fleet.ledger().reach(Height(closes.0 + 1)).await.unwrap();
 
-    // What was in no root is lost to the provider, and goes back to its payer. Nothing is locked.
+    // What was in no root has been reserved, and so is paid late. Nothing is locked.
     shop.restart(Group::Validators);
-    shop.assert_pays_out(&[CAP]).await;
+    shop.assert_pays_out(&[CAP, CAP]).await;
 }
 
 #[tokio::test]

@@ -100,7 +100,7 @@ impl ForgetStore {
         if !self.lost
             && provider.info().await?.store.is_some()
             && let Some((hub, warning)) =
-                unpaid_at_frozen_hubs(client, &self.files, false).await?.pop()
+                unpaid_at_frozen_hubs(client, provider.id(), &self.files, false).await?.pop()
         {
             bail!(
                 "the store was not forgotten: first run `exit --hub {hub}` with it, and give it here \
@@ -166,7 +166,7 @@ impl Claim {
             lines.push(format!("  Claim again later for hub {hub}. {error}"));
             missed.push(json!({ "hub": hub, "error": error.to_string() }));
         }
-        let frozen = unpaid_at_frozen_hubs(client, &self.files, self.wait).await;
+        let frozen = unpaid_at_frozen_hubs(client, provider.id(), &self.files, self.wait).await;
         for (hub, warning) in frozen.iter().flatten() {
             lines.push(format!("  Not all may be paid. {warning}"));
             missed.push(json!({ "hub": hub, "error": warning }));
@@ -205,6 +205,7 @@ impl Claim {
 /// it is too late to present are included only `with_losses`.
 async fn unpaid_at_frozen_hubs(
     client: &Client,
+    provider: ProviderId,
     files: &ProviderFiles,
     with_losses: bool,
 ) -> Result<Vec<(HubId, String)>> {
@@ -212,7 +213,10 @@ async fn unpaid_at_frozen_hubs(
     let mut hubs = Vec::new();
     for hub in ledger.hubs().await?.into_iter().filter(|hub| hub.frozen.is_some()) {
         let now = ledger.reach(Height(0)).await?;
-        if with_losses || ledger.freeze(hub.id).await?.is_some_and(|it| now < it.closes) {
+        if with_losses
+            || ledger.freeze(hub.id).await?.is_some_and(|it| now < it.closes)
+            || !ledger.reserved(hub.id, provider).await?.is_empty()
+        {
             hubs.push(hub);
         }
     }

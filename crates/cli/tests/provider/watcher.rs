@@ -8,7 +8,7 @@ use meterline_keeper::Policy;
 use meterline_liar::Books;
 use meterline_protocol::{
     AccountIndex, Amount, Attestation, HubId, ProviderId, Root, SecretKey,
-    ledger::{Cause, Terms},
+    ledger::{Action, Cause, Terms},
     validator::proofs::{Finding, MAX_REQUEST, Reply, Request},
 };
 use serde_json::{Value, json};
@@ -152,7 +152,6 @@ async fn neither_the_watcher_nor_exit_freezes_a_hub_without_the_proofs_for_prese
 }
 
 #[tokio::test]
-#[ignore = "known bug: journal/bug-new-frozen-without-validators.md"]
 async fn receipts_are_paid_though_no_validator_answers_after_somebody_elses_freeze() {
     let shop = Shop::start(short_terms()).await;
     take_a_receipt_without_validators(&shop).await;
@@ -164,6 +163,31 @@ async fn receipts_are_paid_though_no_validator_answers_after_somebody_elses_free
     shop.restart(Group::Validators);
     let (_, said) = shop.try_run("exit --hub 0").await;
     assert_eq!(shop.earnings().await, Amount(91), "{said}");
+}
+
+#[tokio::test]
+async fn a_payer_settles_a_reserved_receipt_and_is_refunded_without_its_provider() {
+    let shop = Shop::start(Terms { presentation: 30, ..short_terms() }).await;
+    take_a_receipt_without_validators(&shop).await;
+    shop.freeze().await;
+    let (code, said) = shop.try_run("exit --hub 0").await;
+    assert!(code == 1 && said.contains("no validator"), "{code}: {said}");
+    let (client, ledger) = (shop.fleet.client(), shop.fleet.ledger());
+    ledger.reach(ledger.freeze(HUB).await.unwrap().unwrap().closes).await.unwrap();
+
+    shop.restart(Group::Validators);
+    let (code, said) = shop.try_run("claim").await;
+    assert!(code == 1 && said.contains("reserved"), "{code}: {said}");
+    let (payer, hub) = (&shop.payers[1], client.hub(HUB).await.unwrap());
+    let transfer = Action::Transfer { to: payer.public(), amount: Amount(100_000) };
+    ledger.execute(&shop.key, transfer).await.unwrap();
+    assert_eq!(client.refund(payer, account(1)).await, Ok(DEPOSIT - Amount(90)));
+    assert_eq!(shop.earnings().await, Amount(91));
+    // The provider's other pairs stay private.
+    let others = [[1, 2].map(AccountIndex).to_vec(), Vec::new()];
+    let ask = async |accounts| client.pair_leaves(&hub, ProviderId(0), payer, accounts).await;
+    let (with_another, none) = tokio::join!(ask(&others[0]), ask(&others[1]));
+    assert!(with_another.is_err() && none.is_err());
 }
 
 /// A validator of a dishonest quorum, which proves the provider's leaf in a false root.

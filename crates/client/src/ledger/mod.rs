@@ -120,6 +120,12 @@ pub trait Ledger: Send + Sync {
         account: AccountId,
         provider: ProviderId,
     ) -> Result<Option<Amount>, Error>;
+    /// The totals that a provider has reserved at a frozen hub, and that are not settled yet.
+    async fn reserved(
+        &self,
+        hub: HubId,
+        provider: ProviderId,
+    ) -> Result<Vec<(AccountId, Amount)>, Error>;
     /// The terms, the queue and who leads.
     async fn status(&self) -> Result<Status, Error>;
 }

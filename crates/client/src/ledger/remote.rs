@@ -5,7 +5,8 @@ use std::{sync::Arc, time::Duration};
 use async_trait::async_trait;
 use meterline_host::{Net, System};
 use meterline_protocol::{
-    AccountId, Amount, Epoch, Height, HubId, LedgerId, ProviderId, PublicKey, SecretKey, encode,
+    AccountId, AccountIndex, Amount, Epoch, Height, HubId, LedgerId, ProviderId, PublicKey,
+    SecretKey, encode,
     feed::{Cursor, Page},
     ledger::{
         AccountInfo, Action, Block, Executed, Freeze, HubInfo, MAX_LIFETIME, MAX_TRANSACTION,
@@ -306,6 +307,24 @@ impl Ledger for Remote {
         provider: ProviderId,
     ) -> Result<Option<Amount>, Error> {
         Ok(find!(self, Query::Presented { account, provider }, Presented))
+    }
+
+    async fn reserved(
+        &self,
+        hub: HubId,
+        provider: ProviderId,
+    ) -> Result<Vec<(AccountId, Amount)>, Error> {
+        let mut reserved = Vec::<(AccountId, Amount)>::new();
+        loop {
+            let index = AccountIndex(reserved.last().map_or(0, |(last, _)| last.index.0 + 1));
+            let from = AccountId { hub, index };
+            let page = find!(self, Query::Reserved { provider, from }, Reserved);
+            let is_last = page.len() < MAX_ENTRIES;
+            reserved.extend(page);
+            if is_last {
+                return Ok(reserved);
+            }
+        }
     }
 
     async fn status(&self) -> Result<Status, Error> {

@@ -4,15 +4,16 @@
 //! `kept` is always a list of vouchers with their receipts, in any order. Only each pair's highest
 //! matters.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, pin::pin, time::Duration};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use futures_util::future::{join_all, try_join_all};
 use meterline_protocol::{
-    AccountIndex, AccountLeaf, Amount, Height, HubId, PairProof, Proof, Receipt, Root, Voucher,
-    encode,
-    ledger::{Action, Effect, Failure, FraudProof, Freeze, HubInfo, PresentedRow},
+    AccountId, AccountIndex, AccountLeaf, Amount, Height, HubId, PairProof, Proof, Receipt, Root,
+    Voucher, encode,
+    ledger::{Action, BLOCK_INTERVAL, Effect, Failure, FraudProof, Freeze, HubInfo, PresentedRow},
 };
+use tokio::time::timeout;
 
 use super::{Provider, settle::transactions};
 use crate::{Error, MAX_PROOFS, Proven, ProvenPair, ledger};
@@ -128,7 +129,10 @@ impl Provider {
     ) -> Result<Exit, Error> {
         let freeze = self.freeze(hub).await?;
         // Only presenting has a deadline, so it goes first. Its failure must not cost the claim.
-        let presented = self.present(hub, &freeze, kept, saved).await;
+        let presented = match self.present(hub, &freeze, kept, saved).await {
+            Ok(_) => self.settle_reserved(hub).await,
+            failed => failed,
+        };
         let claim = async { self.claim_from(&[self.client.hub(hub).await?]).await }.await;
         // An unknown outcome must not be hidden by the other step's failure.
         let claim = match (presented, claim) {
@@ -162,7 +166,8 @@ impl Provider {
     /// Returns what that paid. It leaves out what has been presented, so a repeat pays no fee twice.
     ///
     /// Receipts for which `saved` has proofs go first, without asking any validator. If some
-    /// proofs cannot be had, all other receipts are presented before this fails.
+    /// proofs cannot be had, their receipts are reserved and all others are presented before this
+    /// fails. Reserved receipts have no deadline, and [`Self::settle_reserved`] has them paid.
     pub async fn present(
         &self,
         hub: HubId,
@@ -170,7 +175,11 @@ impl Provider {
         kept: &[Kept],
         saved: &[ExitProof],
     ) -> Result<Amount, Error> {
-        if kept.is_empty() || self.client.ledger().reach(Height(0)).await? >= freeze.closes {
+        if kept.is_empty() {
+            return Ok(Amount::ZERO);
+        }
+        let now = self.client.ledger().reach(Height(0)).await?;
+        if now >= freeze.closes {
             return Ok(Amount::ZERO);
         }
         let newest = self.unpresented(hub, kept).await?;
@@ -199,9 +208,50 @@ impl Provider {
                 proof => ready.push((row, proof.copied().cloned())),
             }
         }
-        let fetched = unproven.chunks(MAX_PROOFS).map(|rows| self.fetch_and_present(&hub, rows));
+        let mut reserved = BTreeMap::new();
+        if !unproven.is_empty() {
+            reserved.extend(self.client.ledger().reserved(hub.id, self.id).await?);
+        }
+        // Half of what is left of the window stays for reserving.
+        let patience = BLOCK_INTERVAL * ((freeze.closes.0 - now.0) / 2) as u32;
+        let fetched = unproven.chunks(MAX_PROOFS);
+        let fetched = fetched.map(|rows| self.fetch_and_present(&hub, rows, &reserved, patience));
         let (ready, fetched) = tokio::join!(self.present_rows(&hub, ready), join_all(fetched));
         fetched.into_iter().chain([ready]).sum()
+    }
+
+    /// Reserves the rows that are above what is `reserved` already.
+    async fn reserve(
+        &self,
+        hub: &HubInfo,
+        rows: &[PresentedRow],
+        reserved: &BTreeMap<AccountId, Amount>,
+    ) -> Result<(), Error> {
+        let is_new = |row: &&PresentedRow| {
+            reserved.get(&row.receipt.statement.account) < Some(&row.receipt.statement.total)
+        };
+        let rows = rows.iter().filter(is_new).cloned();
+        let (hub, hub_key, provider) = (hub.id, hub.key, self.id);
+        let reserve = |rows| Action::Reserve { hub, hub_key, provider, rows };
+        self.send_receipts(transactions(rows, 0).into_iter().map(reserve).collect()).await.map(drop)
+    }
+
+    /// Has the receipts paid that this provider has reserved at a frozen hub, from whichever store.
+    /// Returns what that paid.
+    pub async fn settle_reserved(&self, hub: HubId) -> Result<Amount, Error> {
+        let reserved = self.client.ledger().reserved(hub, self.id).await?;
+        if reserved.is_empty() {
+            return Ok(Amount::ZERO);
+        }
+        let accounts = Vec::from_iter(reserved.iter().map(|(account, _)| account.index));
+        let proofs = self.exit_proofs(&self.client.hub(hub).await?, &accounts).await?;
+        let settle = |ExitProof { account: index, pair, leaf, .. }| Action::Settle {
+            account: AccountId { hub, index },
+            provider: self.id,
+            pair,
+            leaf,
+        };
+        self.send_receipts(proofs.into_iter().map(settle).collect()).await
     }
 
     /// What the kept receipts come to beyond the frozen root and all that has been presented. It
@@ -251,13 +301,24 @@ impl Provider {
         Ok(pairs)
     }
 
+    /// If the proofs cannot be had, or take longer than `patience`, it reserves the rows.
     async fn fetch_and_present(
         &self,
         hub: &HubInfo,
         rows: &[PresentedRow],
+        reserved: &BTreeMap<AccountId, Amount>,
+        patience: Duration,
     ) -> Result<Amount, Error> {
         let accounts = Vec::from_iter(rows.iter().map(|row| row.receipt.statement.account.index));
-        let proofs = self.exit_proofs_of(hub, &accounts).await?;
+        let mut fetch = pin!(self.exit_proofs_of(hub, &accounts));
+        let proofs = match timeout(patience, &mut fetch).await {
+            Ok(Ok(proofs)) => proofs,
+            Ok(Err(error)) => return self.reserve(hub, rows, reserved).await.and(Err(error)),
+            Err(_) => {
+                let (sent, proofs) = tokio::join!(self.reserve(hub, rows, reserved), fetch);
+                sent.and(proofs)?
+            }
+        };
         let rows = rows.iter().cloned().zip(proofs.into_iter().map(Some));
         self.present_rows(hub, rows.collect()).await
     }
@@ -284,10 +345,14 @@ impl Provider {
         }
         let sent = transactions(due, encode(&provider_proof).len()).into_iter().map(|rows| {
             let proof = provider_proof.clone();
-            let action =
-                Action::Present { hub: hub.id, hub_key: hub.key, provider: self.id, proof, rows };
-            self.client.ledger().execute(&self.key, action)
+            Action::Present { hub: hub.id, hub_key: hub.key, provider: self.id, proof, rows }
         });
+        self.send_receipts(sent.collect()).await
+    }
+
+    /// Sends actions that have receipts paid, all at once. Returns what they paid.
+    async fn send_receipts(&self, actions: Vec<Action>) -> Result<Amount, Error> {
+        let sent = actions.into_iter().map(|it| self.client.ledger().execute(&self.key, it));
         let mut sum = Amount::ZERO;
         let mut effects = join_all(sent).await;
         // An unknown outcome goes first, so that no other transaction's failure hides it.

@@ -176,7 +176,9 @@ impl Hubs {
         let mut freeze = None;
         if info.frozen.is_some() {
             let closes = self.provider.freeze(hub).await?.closes;
-            let is_window_open = client.ledger().reach(Height(0)).await? < closes;
+            // A reserved receipt is still paid after the window.
+            let is_window_open = client.ledger().reach(Height(0)).await? < closes
+                || !client.ledger().reserved(hub, self.provider.id()).await?.is_empty();
             let presented = client.ledger().recovered(hub, self.provider.id()).await?;
             freeze = Some(Frozen { presented, is_window_open });
         }

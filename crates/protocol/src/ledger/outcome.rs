@@ -216,6 +216,8 @@ pub enum Failure {
     OtherStore,
     #[error("another move has deposited what this account paid out: this one deposits nothing")]
     AlreadyMoved,
+    #[error("provider {provider} has reserved a receipt of this account: settle that first")]
+    Reserved { provider: ProviderId },
 }
 
 fn successor_name(successor: Option<HubId>) -> String {

@@ -11,8 +11,8 @@ use serde::{Deserialize, Serialize};
 use super::{Admission, FraudProof, PresentedRow, Replacement};
 use crate::{
     AccountId, AccountLeaf, Amount, Attestation, Certificate, Domain, Epoch, Hash, Height, HubId,
-    LedgerId, Proof, ProviderId, ProviderLeaf, PublicKey, Root, SecretKey, Signature, encode,
-    encode_array, relay::RelayInfo,
+    LedgerId, PairProof, Proof, ProviderId, ProviderLeaf, PublicKey, Root, SecretKey, Signature,
+    encode, encode_array, relay::RelayInfo,
 };
 
 const TRANSACTION_TAG: u8 = 19;
@@ -77,6 +77,12 @@ pub enum Action {
     /// the `withdrawn` of `from` rose above `since`, so two moves deposit one payout once. The
     /// sender must be the owner of `from`.
     Redeposit { from: AccountId, since: Amount, hub: HubId, amount: Amount },
+    /// As `Present`, for a provider that can get no proofs. The rows' proofs are not read. Each
+    /// receipt stays due after the window, and its account is not refunded until it is settled.
+    /// The sender must be the provider's hot key.
+    Reserve { hub: HubId, hub_key: PublicKey, provider: ProviderId, rows: Vec<PresentedRow> },
+    /// Pays a reserved receipt, at any time. The proofs are of its leaves in the frozen root.
+    Settle { account: AccountId, provider: ProviderId, pair: PairProof, leaf: Proof<AccountLeaf> },
 }
 
 /// What a key signs to agree to become the hot key of `provider`.

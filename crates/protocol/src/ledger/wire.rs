@@ -155,6 +155,12 @@ pub enum Query {
         account: AccountId,
         provider: ProviderId,
     },
+    /// The provider's reserved totals at the hub of `from`, for that account and later ones,
+    /// [`MAX_ENTRIES`] at most.
+    Reserved {
+        provider: ProviderId,
+        from: AccountId,
+    },
 }
 
 /// `None` means that the ledger has no such thing.
@@ -175,4 +181,5 @@ pub enum Finding {
     Freeze(Option<Box<Freeze>>),
     Recovered(Amount),
     Presented(Option<Amount>),
+    Reserved(Vec<(AccountId, Amount)>),
 }

@@ -2,7 +2,8 @@
 //!
 //! A hub is frozen at its newest root. Providers claim against that root as before. For a fixed
 //! window they may also present newer receipts, each of which is paid out of what its own payer
-//! has left. After the window, each payer is refunded the rest.
+//! has left. After the window, each payer is refunded the rest. A receipt whose proofs cannot
+//! be had is [reserved](super::reservations) instead.
 
 use imbl::OrdMap;
 use meterline_protocol::{
@@ -11,7 +12,7 @@ use meterline_protocol::{
     ledger::{AccountInfo, BadRow, Cause, Effect, Failure, Freeze, Outcome},
 };
 
-use super::Book;
+use super::{Book, reservations::Reservations};
 use crate::{
     check::{Fraud, Presented, Proven},
     table::Table,
@@ -25,16 +26,19 @@ pub(super) struct Exits {
     charged: OrdMap<AccountId, Amount>,
     /// What presented receipts have paid each provider.
     recovered: OrdMap<(HubId, ProviderId), Amount>,
+    pub reservations: Reservations,
 }
 
 impl Exits {
-    pub fn tables(&mut self) -> [&mut dyn Table; 3] {
-        [&mut self.presented, &mut self.charged, &mut self.recovered]
+    pub fn tables(&mut self) -> [&mut dyn Table; 5] {
+        let [totals, by_account] = self.reservations.tables();
+        [&mut self.presented, &mut self.charged, &mut self.recovered, totals, by_account]
     }
 }
 
 /// What one presented receipt came to.
-struct Charge {
+#[derive(Default)]
+pub(super) struct Charge {
     paid: Amount,
     /// What was due beyond the account's remainder. Only a hub that lied receipts that much.
     short: Amount,
@@ -96,23 +100,25 @@ impl Book {
         self.exits.presented.get(&(account, provider)).copied()
     }
 
-    fn frozen(&self, hub: HubId) -> Result<Freeze, Failure> {
+    pub(super) fn frozen(&self, hub: HubId) -> Result<Freeze, Failure> {
         self.hubs.get(&hub).ok_or(Failure::UnknownHub)?;
         self.freeze(hub).ok_or(Failure::NotFrozen)
     }
 
+    /// Does `take` with each row of a `Present` or a `Reserve`.
     pub(super) fn present(
         &mut self,
         hub: HubId,
         hub_key: PublicKey,
         provider: ProviderId,
         rows: &[Result<Presented, BadRow>],
+        take: fn(&mut Self, HubId, &Freeze, ProviderId, &Presented) -> Result<Charge, BadRow>,
     ) -> Outcome {
         let freeze = self.frozen(hub)?;
         if self.head.now > freeze.closes {
             return Err(Failure::WindowClosed { closes: freeze.closes });
         }
-        let payee = self.known_provider(provider)?.payee;
+        self.known_provider(provider)?;
         if hub_key != self.hubs[&hub].key {
             return Err(Failure::Row { row: BadRow::BadReceipt });
         }
@@ -121,7 +127,7 @@ impl Book {
         let mut bad_rows = Vec::new();
         for (place, row) in (0..=u8::MAX).zip(rows) {
             let charge = match row {
-                Ok(row) => self.charge(hub, &freeze, provider, row),
+                Ok(row) => take(self, hub, &freeze, provider, row),
                 Err(bad) => Err(*bad),
             };
             match charge {
@@ -133,6 +139,17 @@ impl Book {
                 Err(bad) => bad_rows.push((place, bad)),
             }
         }
+        self.pay_for_receipts(hub, provider, Charge { paid, short }, bad_rows)
+    }
+
+    pub(super) fn pay_for_receipts(
+        &mut self,
+        hub: HubId,
+        provider: ProviderId,
+        Charge { paid, short }: Charge,
+        bad_rows: Vec<(u8, BadRow)>,
+    ) -> Outcome {
+        let payee = self.known_provider(provider)?.payee;
         if paid > Amount::ZERO {
             *self.exits.recovered.entry((hub, provider)).or_default() += paid;
             self.credit(payee, paid);
@@ -141,7 +158,7 @@ impl Book {
     }
 
     /// Takes what is due on one receipt from its account's remainder.
-    fn charge(
+    pub(super) fn charge(
         &mut self,
         hub: HubId,
         freeze: &Freeze,
@@ -163,6 +180,7 @@ impl Book {
             self.exits.presented.insert((id, provider), row.total);
             *self.exits.charged.entry(id).or_default() += paid;
         }
+        self.exits.reservations.release(id, provider, row.total.max(before));
         Ok(Charge { paid, short: due - paid })
     }
 
@@ -171,6 +189,9 @@ impl Book {
         let freeze = self.frozen(id.hub)?;
         if self.head.now <= freeze.closes {
             return Err(Failure::WindowOpen { closes: freeze.closes });
+        }
+        if let Some(provider) = self.exits.reservations.first_of(id) {
+            return Err(Failure::Reserved { provider });
         }
         let remainder =
             self.remainder(&freeze, account, leaf).map_err(|row| Failure::Row { row })?;
@@ -197,6 +218,6 @@ impl Book {
 }
 
 /// The frozen root, if it had seen the account open. A newer account needs no proofs.
-fn root_holding<'a>(freeze: &'a Freeze, account: &AccountInfo) -> Option<&'a Root> {
+pub(super) fn root_holding<'a>(freeze: &'a Freeze, account: &AccountInfo) -> Option<&'a Root> {
     freeze.root.as_ref().filter(|root| account.opened <= root.seen)
 }

@@ -11,6 +11,7 @@ mod hubs;
 mod lookup;
 mod payouts;
 mod providers;
+mod reservations;
 mod roots;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -118,7 +119,13 @@ impl Book {
             Op::Freeze { hub } => self.request_freeze(sender, hub),
             Op::ProveFraud(ref fraud) => self.prove_fraud(fraud),
             Op::Present { hub, hub_key, provider, ref rows } => {
-                self.present(hub, hub_key, provider, rows)
+                self.present(hub, hub_key, provider, rows, Self::charge)
+            }
+            Op::Reserve { hub, hub_key, provider, ref rows } => {
+                self.reserve(sender, hub, hub_key, provider, rows)
+            }
+            Op::Settle { account, provider, rooted, leaf } => {
+                self.settle(account, provider, rooted, leaf)
             }
             Op::Refund { account, ref leaf } => self.refund(account, leaf),
         }

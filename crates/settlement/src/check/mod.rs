@@ -95,7 +95,7 @@ impl Envelope {
         let in_action = match &self.transaction.body.action {
             Action::AdmitHub(admission) => admission.relays.len() + admission.validators.len(),
             Action::SetHubRelays { relays, .. } => relays.len(),
-            Action::Present { rows, .. } => 2 * rows.len(),
+            Action::Present { rows, .. } | Action::Reserve { rows, .. } => 2 * rows.len(),
             Action::PostRoot { certificate, .. } => certificate.validators.len(),
             Action::ReplaceValidator { validators, .. } => validators.len(),
             _ => 0,
@@ -137,7 +137,7 @@ pub fn check(this: LedgerId, bytes: &[u8]) -> Result<Checked, Rejection> {
 fn rows(action: &Action) -> usize {
     match action {
         Action::Claim { rows, .. } => rows.len(),
-        Action::Present { rows, .. } => rows.len(),
+        Action::Present { rows, .. } | Action::Reserve { rows, .. } => rows.len(),
         Action::PostRoot { certificate, .. } => certificate.validators.len(),
         Action::ReplaceValidator { validators, .. } => validators.len(),
         _ => 0,

@@ -8,8 +8,8 @@ use std::collections::BTreeSet;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use meterline_protocol::{
-    AccountId, AccountLeaf, Amount, Attestation, Certificate, Epoch, HubId, LedgerId, ProviderId,
-    PublicKey, Root,
+    AccountId, AccountLeaf, Amount, Attestation, Certificate, Epoch, HubId, LedgerId, Proof,
+    ProviderId, PublicKey, Root,
     ledger::{
         Action, Admission, BadRow, Failure, MAX_VALIDATORS, Replacement, addresses_fit,
         provider_key_message,
@@ -116,6 +116,18 @@ pub(crate) enum Op {
         hub: HubId,
         amount: Amount,
     },
+    Reserve {
+        hub: HubId,
+        hub_key: PublicKey,
+        provider: ProviderId,
+        rows: Vec<Result<Presented, BadRow>>,
+    },
+    Settle {
+        account: AccountId,
+        provider: ProviderId,
+        rooted: Proven<Amount>,
+        leaf: Proven<AccountLeaf>,
+    },
 }
 
 impl Operation {
@@ -172,6 +184,18 @@ fn reduce(ledger: LedgerId, action: Action) -> Result<Op, Failure> {
             let rows = rows.iter().map(|row| presenter.row(row)).collect();
             Op::Present { hub, hub_key, provider, rows }
         }
+        Action::Reserve { hub, hub_key, provider, rows } => {
+            let presenter =
+                proofs::Presenter::new(ledger, hub, hub_key, provider, &Proof::default());
+            let rows = rows.iter().map(|row| presenter.row(row)).collect();
+            Op::Reserve { hub, hub_key, provider, rows }
+        }
+        Action::Settle { account, provider, pair, leaf } => Op::Settle {
+            account,
+            provider,
+            rooted: proofs::pair_total(&pair, account.index, provider),
+            leaf: proofs::account_leaf(&leaf, account.index),
+        },
         Action::Refund { account, proof } => {
             Op::Refund { account, leaf: proofs::account_leaf(&proof, account.index) }
         }

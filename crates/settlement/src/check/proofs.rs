@@ -5,8 +5,8 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use meterline_protocol::{
-    AccountIndex, AccountLeaf, Amount, Epoch, HubId, LedgerId, Node, PairLeaf, Proof, ProviderId,
-    ProviderLeaf, PublicKey, Statement, Voucher,
+    AccountIndex, AccountLeaf, Amount, Epoch, HubId, LedgerId, Node, PairLeaf, PairProof, Proof,
+    ProviderId, ProviderLeaf, PublicKey, Statement, Voucher,
     ledger::{BadRow, ClaimRow, FraudProof, PresentedRow},
 };
 use meterline_sumtree::Leaf;
@@ -86,6 +86,14 @@ fn pairs(proof: &Proof<ProviderLeaf>, provider: ProviderId) -> Proven<Node> {
     Proven::by(proof, provider.0, |leaf| leaf.map_or(Node::EMPTY, |leaf| leaf.pairs))
 }
 
+pub(super) fn pair_total(
+    proof: &PairProof,
+    account: AccountIndex,
+    provider: ProviderId,
+) -> Proven<Amount> {
+    pairs(&proof.provider, provider).pair(&proof.pair, account)
+}
+
 pub(super) fn fraud(ledger: LedgerId, fraud: &FraudProof) -> Result<Fraud, BadRow> {
     let FraudProof { hub_key, receipt, epoch, proof } = fraud;
     let Statement { account, provider, total, .. } = receipt.statement;
@@ -98,7 +106,7 @@ pub(super) fn fraud(ledger: LedgerId, fraud: &FraudProof) -> Result<Fraud, BadRo
         receipt_epoch: receipt.statement.epoch,
         receipted: total,
         root_epoch: *epoch,
-        rooted: pairs(&proof.provider, provider).pair(&proof.pair, account.index),
+        rooted: pair_total(proof, account.index, provider),
     })
 }
 

@@ -175,6 +175,39 @@ fn everyone_ends_right_to_the_unit() {
 }
 
 #[test]
+fn a_reserved_receipt_is_paid_once_after_the_window_and_before_its_payers_refund() {
+    let leaves = Leaves::at_genesis().pay(0, 0, 30).pay(1, 0, 5);
+    let mut book = frozen_at(&leaves);
+    let ours = leaves.reserve(0, &[(0, 0, 50, 2), (0, 0, 40, 2), (1, 0, 5, 1)]);
+    assert_eq!(act(&mut book, STRANGER, ours.clone()), Err(Failure::UnknownProvider));
+    act(&mut book, PROVIDERS[0], ours.clone()).unwrap();
+    act(&mut book, PROVIDERS[1], leaves.reserve(1, &[(0, 1, 7, 2), (1, 1, 2, 2)])).unwrap();
+    assert_eq!(balances(&book, PAYEES), [0, 0, 0]);
+    // Presenting ends a reservation only if it reaches the reserved total.
+    let rows = [(0, 1, 3, 2), (1, 1, 2, 2)].map(|paid| leaves.presented(paid));
+    assert_eq!(present(&mut book, leaves.present(1, rows.into())), (5, 0, vec![]));
+    let reserved = Vec::from_iter(book.reserved(ProviderId(1), account(0, 0)));
+    assert_eq!(reserved, [(account(0, 0), Amount(7))]);
+
+    pass(&mut book, PRESENTATION + 1);
+    assert!(matches!(act(&mut book, PROVIDERS[0], ours), Err(Failure::WindowClosed { .. })));
+    let false_leaves = act(&mut book, STRANGER, Leaves::at_genesis().settle(0, 0));
+    assert_eq!(false_leaves, Err(Failure::Row { row: BadRow::BadProof }));
+    for (index, provider, due) in [(0, 0, 20), (0, 1, 4), (1, 0, 0)] {
+        let refund = act(&mut book, STRANGER, leaves.refund(index));
+        assert_eq!(refund, Err(Failure::Reserved { provider: ProviderId(provider) }));
+        for due in [due, 0] {
+            assert_eq!(present(&mut book, leaves.settle(index, provider)), (due, 0, vec![]));
+        }
+    }
+    for index in [0, 1] {
+        act(&mut book, STRANGER, leaves.refund(index)).unwrap();
+    }
+    assert_eq!(balances(&book, PAYEES), [20, 9, 0]);
+    assert_eq!(book.hub(HUB).unwrap().pool, Amount(35), "only the root's earnings are left");
+}
+
+#[test]
 fn a_false_row_pays_nothing_and_spoils_no_other() {
     use BadRow::*;
     let leaves = Leaves::at_genesis().pay(0, 0, 30).pay(1, 0, 1);

@@ -11,7 +11,7 @@ use crate::{
 };
 
 const PAYER: usize = OWNERS[0][0];
-const TABLES: u8 = 20;
+const TABLES: u8 = 22;
 
 /// A hub's life and end, block by block, with every kind of action.
 fn story() -> Vec<Vec<(usize, Action)>> {
@@ -48,6 +48,8 @@ fn story() -> Vec<Vec<(usize, Action)>> {
         anyone(&[Action::Freeze { hub: HUB }, claim, leaves.withdrawal(mine, 1)]),
         anyone(&[Action::ProveFraud(Box::new(leaves.fraud_proof(1, (0, 0, 11, 1))))]),
         anyone(&[leaves.present(0, vec![leaves.presented((0, 0, 120, 2))])]),
+        vec![(PROVIDERS[1], leaves.reserve(1, &[(1, 1, 5, 2)]))],
+        anyone(&[leaves.settle(1, 1)]),
     ];
     blocks.extend(vec![Vec::new(); PRESENTATION as usize]);
     blocks.push(anyone(&[leaves.refund(1)]));
@@ -77,8 +79,8 @@ fn the_bytes_of_transactions_and_checkpoints_never_change() {
     assert_eq!(
         digests,
         [
-            "5c98d22b5799cde318ef310505e496828b4b26ada03a35aabde203c4cc386981",
-            "71621a3120934d2397a73f8cec758181544ad19d7f80ab20f8c263c9244f5ff5"
+            "6d707f3692806ca33153650e1a8341be050006ddc830fb2fb8117aa55380cab2",
+            "018e3bf7c5316a8b93ebb2240f4616cca40f05b82548be308adc3fa42ecdf313"
         ]
     );
 }

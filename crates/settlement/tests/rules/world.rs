@@ -264,6 +264,24 @@ impl Leaves {
         Action::Present { hub: HUB, hub_key: key(HUBS[0]), provider, proof, rows }
     }
 
+    /// Reserves these receipts, with no proofs.
+    pub fn reserve(&self, provider: u32, receipts: &[Paid]) -> Action {
+        let bare = |&paid| PresentedRow {
+            pair: Proof::default(),
+            account: Proof::default(),
+            ..self.presented(paid)
+        };
+        let rows = receipts.iter().map(bare).collect();
+        Action::Reserve { hub: HUB, hub_key: key(HUBS[0]), provider: ProviderId(provider), rows }
+    }
+
+    pub fn settle(&self, index: u32, provider: u32) -> Action {
+        let pair = self.pair_tree(provider).prove(index);
+        let pair = PairProof { provider: self.provider_tree().prove(provider), pair };
+        let leaf = self.account_tree().prove(index);
+        Action::Settle { account: account(0, index), provider: ProviderId(provider), pair, leaf }
+    }
+
     pub fn refund(&self, index: u32) -> Action {
         Action::Refund { account: account(0, index), proof: self.account_tree().prove(index) }
     }

@@ -1,0 +1,121 @@
+//! Receipts that were shown within the window, but without their proofs (R12).
+//!
+//! Only validators have the proofs, and they may all be away. So a provider may reserve a receipt
+//! with its two signatures alone. That pays nothing yet, and holds up the account's refund. Anyone
+//! may settle it once the proofs can be had, and validators give them to anyone, so the provider
+//! cannot hold the refund up for longer than they are away.
+
+use imbl::OrdMap;
+use meterline_protocol::{
+    AccountId, AccountLeaf, Amount, HubId, ProviderId, PublicKey,
+    feed::Event,
+    ledger::{BadRow, Failure, Freeze, Outcome},
+};
+
+use super::{
+    Book,
+    exits::{Charge, root_holding},
+};
+use crate::{
+    check::{Presented, Proven},
+    table::Table,
+};
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub(super) struct Reservations {
+    /// Each pair's highest reserved total, until that is settled.
+    totals: OrdMap<(ProviderId, AccountId), Amount>,
+    /// The same pairs, by account.
+    by_account: OrdMap<(AccountId, ProviderId), ()>,
+}
+
+impl Reservations {
+    pub fn tables(&mut self) -> [&mut dyn Table; 2] {
+        [&mut self.totals, &mut self.by_account]
+    }
+
+    /// The first provider that has a receipt of this account reserved.
+    pub fn first_of(&self, account: AccountId) -> Option<ProviderId> {
+        let ((found, provider), ()) = self.by_account.range((account, ProviderId(0))..).next()?;
+        (*found == account).then_some(*provider)
+    }
+
+    /// Ends the pair's reservation, unless it is for more than `settled`.
+    pub fn release(&mut self, account: AccountId, provider: ProviderId, settled: Amount) {
+        if self.totals.get(&(provider, account)).is_some_and(|total| *total <= settled) {
+            self.totals.remove(&(provider, account));
+            self.by_account.remove(&(account, provider));
+        }
+    }
+}
+
+impl Book {
+    /// The provider's reserved totals at the hub of `from`, for that account and later ones.
+    pub fn reserved(
+        &self,
+        provider: ProviderId,
+        from: AccountId,
+    ) -> impl Iterator<Item = (AccountId, Amount)> {
+        let rows = self.exits.reservations.totals.range((provider, from)..);
+        rows.take_while(move |((other, account), _)| *other == provider && account.hub == from.hub)
+            .map(|((_, account), total)| (*account, *total))
+    }
+
+    /// Only the provider may reserve, because a pair's proof shows sums of its other pairs.
+    pub(super) fn reserve(
+        &mut self,
+        sender: PublicKey,
+        hub: HubId,
+        hub_key: PublicKey,
+        provider: ProviderId,
+        rows: &[Result<Presented, BadRow>],
+    ) -> Outcome {
+        if self.provider_ids.get(&sender) != Some(&provider) {
+            return Err(Failure::UnknownProvider);
+        }
+        self.present(hub, hub_key, provider, rows, Self::reserve_row)
+    }
+
+    /// A receipt that needs no proofs is paid at once.
+    fn reserve_row(
+        &mut self,
+        hub: HubId,
+        freeze: &Freeze,
+        provider: ProviderId,
+        row: &Presented,
+    ) -> Result<Charge, BadRow> {
+        let id = AccountId { hub, index: row.account };
+        let account = self.accounts.get(&id).filter(|account| account.signer == row.signer);
+        if root_holding(freeze, account.ok_or(BadRow::BadVoucher)?).is_none() {
+            return self.charge(hub, freeze, provider, row);
+        }
+        if Some(row.total) > self.presented(id, provider) {
+            let Reservations { totals, by_account } = &mut self.exits.reservations;
+            let total = totals.entry((provider, id)).or_default();
+            *total = row.total.max(*total);
+            if by_account.insert((id, provider), ()).is_none() {
+                self.tell(hub, Event::Reserved { account: id.index, provider });
+            }
+        }
+        Ok(Charge::default())
+    }
+
+    /// Pays a reserved receipt as if it were presented. With none reserved, it pays nothing.
+    pub(super) fn settle(
+        &mut self,
+        id: AccountId,
+        provider: ProviderId,
+        rooted: Proven<Amount>,
+        leaf: Proven<AccountLeaf>,
+    ) -> Outcome {
+        let signer = self.accounts.get(&id).ok_or(Failure::UnknownAccount)?.signer;
+        let freeze = self.frozen(id.hub)?;
+        let mut charge = Charge::default();
+        if let Some(&total) = self.exits.reservations.totals.get(&(provider, id)) {
+            let row = Presented { account: id.index, signer, total, rooted, leaf };
+            charge =
+                self.charge(id.hub, &freeze, provider, &row).map_err(|row| Failure::Row { row })?;
+        }
+        self.pay_for_receipts(id.hub, provider, charge, Vec::new())
+    }
+}
