@@ -368,7 +368,9 @@ impl Hubs {
             if let Some(earnings) = earnings {
                 record.count.note_root(earnings, takings);
             }
-            let mut allowance = Allowance::default();
+            // A member's sums cannot show whether a root pays for its receipts.
+            let mut allowance =
+                Allowance { root: RootCheck::Suspect(rooted), ..Allowance::default() };
             if !record.is_member {
                 takings.note_beginning(record.count.began());
                 record.count.note_time(now_ms, takings);

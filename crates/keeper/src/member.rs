@@ -6,7 +6,7 @@ use meterline_protocol::{Amount, Epoch, HubId};
 
 use crate::{
     Error,
-    exposure::{Allowance, Grant, Report},
+    exposure::{Allowance, Grant, Report, RootCheck},
     hubs::{Hub, Hubs, Role},
     recovery::PairTally,
     share::Holder,
@@ -74,6 +74,8 @@ impl Hubs {
             let mut standing = hub.standing.lock();
             standing.allowance.spare = Amount::ZERO;
             standing.allowance.exposure = standing.exposure();
+            // Nobody tells us whether a root pays for them, so it must compare them itself.
+            standing.allowance.root = RootCheck::Suspect(standing.rooted());
             standing.note_count(&view);
             standing.is_wanted = true;
         })?;

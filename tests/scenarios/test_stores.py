@@ -1,0 +1,75 @@
+"""Members, backups and `forget-store` lose no receipt and no credit."""
+
+import shutil
+import signal
+import sqlite3
+import time
+from contextlib import closing, suppress
+
+import pytest
+
+from fleet import PRICE, SHORT_WINDOW, VALIDATORS, until, within
+
+
+def instances(fleet, holder=""):
+    count = f'"{fleet.host}:8404"'
+    return (
+        lambda: fleet.gate("holder", 8402, f"count_listen = {count}\n{holder}"),
+        lambda: fleet.gate("member", 8403, f"count_address = {count}"),
+    )
+
+
+def back_up(fleet, name):
+    with closing(sqlite3.connect(fleet.store(name))) as store:
+        store.execute("VACUUM INTO ?", [str(fleet.folder / "copy.receipts")])
+
+
+def restore(fleet, name):
+    store = fleet.store(name)
+    for file in store.parent.iterdir():
+        file.unlink()
+    shutil.copy(fleet.folder / "copy.receipts", store)
+
+
+def lose_an_answer_and_freeze(fleet, proxy, gate):
+    payment = fleet.payment(gate)
+    proxy.mutes_after = 3
+    with suppress(TimeoutError):
+        fleet.get(f"{gate}/work", payment, timeout=1)
+    fleet.claim()
+    fleet.freeze()
+    time.sleep(1)
+    proxy.mutes_after = None
+
+
+def test_a_member_proves_a_short_root_while_the_holder_is_away(fleet, trigger):
+    """Trigger: the holder is away when a restored hub posts a root without the member's receipt."""
+    fleet.launch(SHORT_WINDOW)
+    start_holder, start_member = instances(fleet)
+    start_holder()
+    member = start_member()
+    fleet.sell(member)
+    fleet.claim()
+    fleet.kill(*VALIDATORS)
+    time.sleep(3)
+    data, copy = fleet.folder / "out/hub0-0/data", fleet.folder / "hub-copy"
+    fleet.kill("hub0-0", how=signal.SIGTERM)
+    shutil.copytree(data, copy)
+    fleet.start("hub0-0")
+    until("the hub", lambda: fleet.is_ready("hub0-0"))
+    fleet.sell(member)
+    time.sleep(1.5)
+    fleet.kill("hub0-0", *["holder"] * trigger)
+    shutil.rmtree(data)
+    shutil.copytree(copy, data)
+    fleet.start(*VALIDATORS)
+    options = f"--unsafe-skip-restart-barrier --http {fleet.monitor('hub0-0')}"
+    fleet.spawn("hub0-0", f"hub run out/hub0-0/node.toml {options}")
+    within(60, lambda: fleet.balance("payee") == 2 * PRICE)
+    seen = fleet.run(f"statement --key shop.key --receipts {fleet.store('member')}")
+    left = fleet.run("withdraw --key payer.key")
+    if trigger:
+        start_holder()
+        within(30, lambda: fleet.balance("payee") == 2 * PRICE)
+    paid = fleet.balance("payee")
+    assert paid == 2 * PRICE, f"paid {paid} of {2 * PRICE}; the member's statement: {seen}; the payer: {left}"
