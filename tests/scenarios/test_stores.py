@@ -73,3 +73,67 @@ def test_a_member_proves_a_short_root_while_the_holder_is_away(fleet, trigger):
         within(30, lambda: fleet.balance("payee") == 2 * PRICE)
     paid = fleet.balance("payee")
     assert paid == 2 * PRICE, f"paid {paid} of {2 * PRICE}; the member's statement: {seen}; the payer: {left}"
+
+
+@pytest.mark.parametrize("forget", [False, True])
+def test_a_members_backup_does_not_cost_a_later_lost_answer_its_credit(fleet, trigger, forget):
+    """Trigger: a stopped member is started on its backup, which is complete. Else on its own files."""
+    fleet.launch()
+    proxy = fleet.proxy_hub()
+    start_holder, start_member = instances(fleet)
+    holder, member = start_holder(), start_member()
+    for gate in holder, member, member:
+        fleet.sell(gate)
+    fleet.claim()
+    fleet.kill("member", how=signal.SIGTERM)
+    back_up(fleet, "member")
+    if trigger:
+        restore(fleet, "member")
+        if forget:
+            fleet.do("forget-store --key shop.key")
+    start_member()
+    fleet.sell(member)
+    lose_an_answer_and_freeze(fleet, proxy, holder)
+    until("the decision", lambda: fleet.metrics("holder")["till_undecided"] == 0)
+    paid, received = fleet.balance("payee"), fleet.received("holder") + fleet.received("member")
+    assert paid == received, f"the payer paid {paid}, and has work or credit for {received}; nothing is undecided"
+
+
+def test_a_backup_that_was_looked_at_is_still_a_backup(fleet, trigger):
+    """Trigger: the provider checks its backup with `sales`. It later has to restore that backup twice."""
+    fleet.launch()
+
+    def start():
+        return fleet.gate(settings="cap = 1000")
+
+    gate = start()
+    fleet.sell(gate)
+    back_up(fleet, "gate")
+    backup = (fleet.folder / "copy.receipts").read_bytes()
+    if trigger:
+        fleet.do("sales --key shop.key --receipts copy.receipts")
+    fleet.kill("gate", how=signal.SIGTERM)
+    restore(fleet, "gate")
+    fleet.do("forget-store --key shop.key")
+    start()
+    for _ in range(4):
+        for _ in range(3):
+            fleet.sell(gate)
+        fleet.claim()
+        time.sleep(3)
+    fleet.kill("gate", how=signal.SIGTERM)
+    assert (fleet.folder / "copy.receipts").read_bytes() == backup, "`sales` changed the backup"
+    restore(fleet, "gate")
+    fleet.spawn("probe", "gate gate.toml")
+    time.sleep(5)
+    refused = fleet.processes["probe"].poll() is not None
+    fleet.kill("probe", how=signal.SIGTERM)
+    if refused:
+        fleet.do("forget-store --key shop.key")
+    start()
+    time.sleep(4)
+    fleet.kill(*VALIDATORS)
+    sold = 0
+    while sold < 30 and fleet.buy(gate)[0] == 200:
+        sold += 1
+    assert refused and sold * PRICE <= 1000, f"backup refused: {refused}; {sold * PRICE} sold with no root, cap 1000"

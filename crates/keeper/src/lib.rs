@@ -189,7 +189,8 @@ impl Keeper {
     /// As [`Self::open`], but it asks the ledger first. If that names another store, it creates no
     /// file, and opens only a store that is a member of the count or has taken payments before.
     pub async fn resume(provider: Provider, file: &Path, policy: Policy) -> Result<Self, Error> {
-        let store = naming::open_known_store(&provider, file, policy).await?;
+        let open = || open_store(&provider, file, policy);
+        let store = naming::open_known_store(&provider, file, open).await?;
         let (hubs, tasks) = start(provider, store, policy, Role::AsBefore);
         Ok(Self { hubs, policy, fee_balance: Arc::default(), _tasks: tasks.into() })
     }
@@ -198,7 +199,8 @@ impl Keeper {
     /// never holds up another process that writes to the store.
     pub async fn inspect(provider: Provider, file: &Path) -> Result<Self, Error> {
         let policy = Policy::default();
-        let store = naming::open_known_store(&provider, file, policy).await?;
+        let open = || Store::open_to_read(file, provider.client().ledger().id(), provider.id());
+        let store = naming::open_known_store(&provider, file, open).await?;
         let hubs = Hubs::new(provider, store, Role::AsBefore, policy.cap).into();
         Ok(Self { hubs, policy, fee_balance: Arc::default(), _tasks: Arc::default() })
     }

@@ -29,7 +29,7 @@ pub async fn open_named_store(
     policy: Policy,
 ) -> Result<Store, Error> {
     let us = provider.info().await?;
-    let store = open_unless_missing(provider, &us, file, policy)?;
+    let store = open_unless_missing(&us, file, || open_store(provider, file, policy))?;
     check_name(&store, &us)?;
     Ok(store)
 }
@@ -38,10 +38,10 @@ pub async fn open_named_store(
 pub async fn open_known_store(
     provider: &Provider,
     file: &Path,
-    policy: Policy,
+    open: impl FnOnce() -> Result<Store, Error>,
 ) -> Result<Store, Error> {
     let us = provider.info().await?;
-    let store = open_unless_missing(provider, &us, file, policy)?;
+    let store = open_unless_missing(&us, file, open)?;
     if store.takings().await?.values().all(|takings| takings.total == Amount::ZERO) {
         check_part_of_count(&store, &us).await?;
     }
@@ -49,16 +49,15 @@ pub async fn open_known_store(
 }
 
 fn open_unless_missing(
-    provider: &Provider,
     us: &ProviderInfo,
     file: &Path,
-    policy: Policy,
+    open: impl FnOnce() -> Result<Store, Error>,
 ) -> Result<Store, Error> {
     match us.store {
         Some(named) if matches!(file.try_exists(), Ok(false)) => {
             Err(Error::OtherStore { file: file.into(), named, found: None })
         }
-        _ => open_store(provider, file, policy),
+        _ => open(),
     }
 }
 

@@ -3,14 +3,23 @@
 //! The store that it was copied from went on, and this one does not know what that did. So it takes
 //! a new name, which the ledger refuses until the provider has given up the old one. It also drops
 //! its open attempts: the hub would repeat their receipts, although they have bought work since.
+//!
+//! A member's backup keeps its name. The holder knows what was taken under that name, and would
+//! count it all again under another.
 
+use std::{fs, os::unix::fs::DirBuilderExt, path::Path};
+
+use meterline_host::{Os, System};
+use meterline_protocol::{LedgerId, ProviderId};
 use rusqlite::Connection;
 
 use super::{
+    Store,
     batch::Batch,
     db::{self, Owner, Result, Singleton, Table},
-    state,
+    explain, hubs, state,
 };
+use crate::Error;
 
 /// A copy that `VACUUM INTO` made has no write-ahead log, and every other store has one.
 pub fn is_backup(db: &Connection) -> Result<bool> {
@@ -25,6 +34,7 @@ pub fn restore(db: &mut Connection, owner: Owner) -> Result<()> {
         undecided = refusals.len(),
         "restoring a backup, without its undecided payments"
     );
+    let owner = if hubs::is_member(db)? { Owner::load(db)? } else { owner };
     db::commit(db, |db, head| {
         head.log_bytes +=
             db::put(db, Table::Log, head.log_end, &Batch { refusals, ..Batch::default() })?;
@@ -32,4 +42,31 @@ pub fn restore(db: &mut Connection, owner: Owner) -> Result<()> {
         owner.save(db)
     })?;
     Ok(db.pragma_update(None, "journal_mode", "WAL")?)
+}
+
+impl Store {
+    /// As [`Self::open_newest`], for a caller that only reads. A backup must stay one, so in its
+    /// place this opens a private copy, which has no files left once it is open.
+    pub(crate) fn open_to_read(
+        file: &Path,
+        ledger: LedgerId,
+        provider: ProviderId,
+    ) -> std::result::Result<Self, Error> {
+        let backup = file.exists().then(|| db::connect(file).ok()).flatten();
+        let is_a_backup =
+            |db: &Connection| Ok::<_, db::Fault>(is_backup(db)? && !db::is_empty(db)?);
+        let Some(backup) = backup.filter(|db| is_a_backup(db).unwrap_or(false)) else {
+            return Self::open_newest(file, ledger, provider, true);
+        };
+        let folder = std::env::temp_dir().join(format!("meterline-backup-{:016x}", Os.random()));
+        let copy = folder.join("copy");
+        let make_copy = || -> Result<usize> {
+            fs::DirBuilder::new().mode(0o700).create(&folder)?;
+            Ok(backup.execute("VACUUM INTO ?", [copy.to_string_lossy()])?)
+        };
+        let copied = make_copy().map_err(|fault| explain(file, fault));
+        let store = copied.and_then(|_| Self::open(&copy, ledger, provider, true));
+        let _ = fs::remove_dir_all(&folder);
+        store
+    }
 }

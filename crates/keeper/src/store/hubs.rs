@@ -39,16 +39,7 @@ impl Store {
 
     /// Whether this store has joined a count that another one holds.
     pub async fn is_member(&self) -> Result<bool, Error> {
-        self.blocking(|shared| {
-            let db = shared.writer.lock();
-            for hub in Head::load(&db)?.takings.into_keys() {
-                if db::get::<HubRecord>(&db, Table::Hubs, hub.0.into())?.is_member {
-                    return Ok(true);
-                }
-            }
-            Ok(false)
-        })
-        .await
+        self.blocking(|shared| is_member(&shared.writer.lock())).await
     }
 
     pub(crate) async fn takings(&self) -> Result<BTreeMap<HubId, Takings>, Error> {
@@ -141,6 +132,15 @@ impl Store {
         .await?;
         self.synced().await
     }
+}
+
+pub fn is_member(db: &Connection) -> db::Result<bool> {
+    for hub in Head::load(db)?.takings.into_keys() {
+        if db::get::<HubRecord>(db, Table::Hubs, hub.0.into())?.is_member {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }
 
 fn read_view(db: &mut Connection, hub: HubId) -> db::Result<Option<HubView>> {

@@ -335,12 +335,16 @@ fn open_checked(
         let why = format!("it belongs to provider {provider} of ledger {ledger}: use another file");
         return Err(Fault::Other(why));
     }
-    if backup::is_backup(&db)? {
+    let is_backup = backup::is_backup(&db)?;
+    if is_backup {
         backup::restore(&mut db, new_owner)?;
     }
     // This read also creates a backup's write-ahead log.
     let owner = Owner::load(&db)?;
     let witness = if is_witnessed { Witness::open(file, owner) } else { Witness::default() };
+    if is_backup {
+        witness.write(0);
+    }
     // The witness is read first, because another process may be writing to both.
     let (witnessed, found) = (witness.read(), Head::load(&db)?.log_end);
     if found < witnessed {
