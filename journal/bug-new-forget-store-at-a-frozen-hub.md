@@ -8,6 +8,6 @@ A stopped gateway held a receipt at a frozen hub. `forget-store` succeeded with 
 
 The command looked only at live hubs. Once the name is gone, nothing can tell which store has the receipts.
 
-It now refuses during a frozen hub's window, unless it is given the store and finds nothing unpaid, or is told `--lost`. At a live hub that posts no root it still only warns that the old store must be kept.
+It now refuses during a frozen hub's window, unless it is given the store and finds nothing unpaid, or is told `--lost`. It does [the same](bug-new-forget-store-before-a-freeze.md) for a live hub that posts no root.
 
 Test: `claim_and_statement_fail_while_a_frozen_hub_has_receipts_to_be_presented`.

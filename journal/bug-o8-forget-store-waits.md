@@ -8,6 +8,6 @@ One hub served but had no money to post roots. `forget-store` was still waiting 
 
 It waited for every live hub's next root, and gave up only on a hub that was down. The store may be lost, so it cannot tell which hubs were used.
 
-It now waits for at most a minute, names the hubs that posted no root, and goes on.
+It now waits for at most a minute, names the hubs that posted no root, and goes on if [the store has no open receipts there](bug-new-forget-store-before-a-freeze.md).
 
 Test: `test_forget_store_does_not_wait_for_a_hub_that_the_provider_never_used`.

@@ -206,5 +206,5 @@ def test_forget_store_does_not_wait_for_a_hub_that_the_provider_never_used(fleet
         balance = fleet.json("status --key out/hub1-0/hub.key")["balance"]
         fleet.do(f"transfer {balance - 5 * FEE} --to {fleet.keys['other']} --key out/hub1-0/hub.key")
         time.sleep(12)
-    said = fleet.run("forget-store --key shop.key")
+    said = fleet.run(f"forget-store --key shop.key --receipts {fleet.store()}")
     assert said.code == 0, said

@@ -137,3 +137,56 @@ def test_a_backup_that_was_looked_at_is_still_a_backup(fleet, trigger):
     while sold < 30 and fleet.buy(gate)[0] == 200:
         sold += 1
     assert refused and sold * PRICE <= 1000, f"backup refused: {refused}; {sold * PRICE} sold with no root, cap 1000"
+
+
+def test_forget_store_just_before_a_freeze_does_not_hide_a_receipt(fleet, trigger):
+    """Trigger: `forget-store` is run while the hub is down, and not yet frozen."""
+    fleet.launch(SHORT_WINDOW)
+    gate = fleet.gate()
+    fleet.lose_the_hub(lambda: fleet.sell(gate))
+    fleet.kill("gate", how=signal.SIGTERM)
+    old, said = fleet.store(), {}
+    if trigger:
+        said["forget"] = fleet.run(f"forget-store --key shop.key --receipts {old} --json")
+    name = "new" if trigger and said["forget"].code == 0 else "gate"
+    fleet.gate(name)
+    closes = fleet.freeze()
+    said["watch old"] = fleet.run(f"claim --watch --key shop.key --receipts {old}", seconds=5)
+    for command in "exit --hub 0", "claim --wait", "statement":
+        said[command] = fleet.run(f"{command} --key shop.key --receipts {fleet.store(name)}")
+    fleet.reach(closes + 1)
+    paid = fleet.balance("payee")
+    assert paid == PRICE, f"paid {paid} of {PRICE}; " + "; ".join(f"{k}: {v}" for k, v in said.items())
+
+
+def test_forget_store_does_not_take_a_members_store_for_the_holders(fleet, trigger):
+    """Trigger: `forget-store` is given the member's store, while the holder's has a receipt to present."""
+    fleet.launch(SHORT_WINDOW)
+    start_holder, start_member = instances(fleet)
+    holder, member = start_holder(), start_member()
+    fleet.sell(member)
+    fleet.claim()
+    fleet.lose_the_hub(lambda: fleet.sell(holder))
+    fleet.kill("member", "holder", how=signal.SIGTERM)
+    fleet.freeze()
+    said = fleet.run(f"forget-store --key shop.key --receipts {fleet.store('member' if trigger else 'holder')}")
+    left = fleet.run("exit --hub 0 --key shop.key")
+    assert said.code != 0, f"paid {fleet.balance('payee')} of {2 * PRICE}; forget-store: {said}; exit: {left}"
+
+
+def test_a_gateway_that_outlives_forget_store_is_not_left_unnamed(fleet, trigger):
+    """Trigger: `forget-store` is run while the gateway runs."""
+    fleet.launch(SHORT_WINDOW)
+    gate = fleet.gate()
+    fleet.sell(gate)
+    if trigger:
+        fleet.do("forget-store --key shop.key")
+    time.sleep(70)  # It checks its name each minute.
+    if fleet.processes["gate"].poll() is not None:
+        fleet.gate()
+    fleet.lose_the_hub(lambda: fleet.sell(gate))
+    fleet.kill("gate", how=signal.SIGTERM)
+    fleet.freeze()
+    said = fleet.run("exit --hub 0 --key shop.key")
+    paid = fleet.balance("payee")
+    assert said.code != 0 or paid == 2 * PRICE, f"paid {paid} of {2 * PRICE}; {said}"

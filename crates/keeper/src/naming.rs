@@ -112,7 +112,7 @@ impl Hubs {
         }
     }
 
-    async fn ask_to_be_named(&self) -> Result<(), Error> {
+    pub async fn ask_to_be_named(&self) -> Result<(), Error> {
         let mut us = self.provider.info().await?;
         while us.store.is_none() {
             self.start_new_count().await?;

@@ -64,7 +64,12 @@ impl Keeper {
 
     async fn keep_reading_our_record(&self) -> Result<Infallible, Error> {
         loop {
+            let was_named = self.hubs.named.initialized();
             if let Ok(us) = self.provider().info().await {
+                // We still take payments, and only the name leads a command to their receipts.
+                if was_named && us.store.is_none() {
+                    outlast("name the store again", self.hubs.ask_to_be_named().await).await?;
+                }
                 self.hubs.check_store(&us).await?;
                 if let Ok(balance) = self.client().ledger().balance(us.key).await {
                     *self.fee_balance.lock() = Some(balance);

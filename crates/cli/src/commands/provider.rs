@@ -2,13 +2,13 @@
 
 use std::{collections::BTreeMap, path::PathBuf, time::Duration};
 
-use anyhow::{Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use futures_util::{StreamExt, future::join_all, stream::FuturesUnordered};
 use meterline_client::{Client, Earnings, Error, Inclusion, Provider, keyfile};
 use meterline_keeper::{Keeper, Policy};
 use meterline_protocol::{
     AccountId, Amount, Attestation, Height, HubId, ProviderId, PublicKey,
-    ledger::{Action, provider_key_message},
+    ledger::{Action, HubInfo, provider_key_message},
 };
 use serde_json::json;
 use tokio::time::{Instant, timeout_at};
@@ -78,7 +78,7 @@ impl ReplaceKey {
 
 #[derive(clap::Args)]
 pub struct ForgetStore {
-    /// Go on although a frozen hub may have receipts to be presented, because their store is lost
+    /// Go on although there may be receipts that no root holds, because their store is lost
     #[arg(long)]
     lost: bool,
     #[command(flatten)]
@@ -97,15 +97,8 @@ impl ForgetStore {
             unsettled.retain(|&other| other != hub || settled.is_err());
         }
         // No later command could tell that the old store has receipts whose time is running out.
-        if !self.lost
-            && provider.info().await?.store.is_some()
-            && let Some((hub, warning)) =
-                unpaid_at_frozen_hubs(client, provider.id(), &self.files, false).await?.pop()
-        {
-            bail!(
-                "the store was not forgotten: first run `exit --hub {hub}` with it, and give it here \
-                 as --receipts, or else add --lost. Its receipts may need presenting, since {warning}"
-            );
+        if !self.lost && provider.info().await?.store.is_some() {
+            self.check_no_receipt_is_open(client, provider.id(), &unsettled).await?;
         }
         for hub in unsettled {
             eprintln!(
@@ -117,6 +110,37 @@ impl ForgetStore {
             format!("The next store to take a payment will count for provider {}.", provider.id()),
             json!({ "provider": provider.id() }),
         ))
+    }
+
+    /// Fails if the named store may have receipts that need presenting, now or after a freeze.
+    async fn check_no_receipt_is_open(
+        &self,
+        client: &Client,
+        provider: ProviderId,
+        unsettled: &[HubId],
+    ) -> Result<()> {
+        let frozen = frozen_hubs(client, provider, false).await?;
+        let Some(&first) = unsettled.first().or(frozen.first().map(|hub| &hub.id)) else {
+            return Ok(());
+        };
+        let refusal = |hub| {
+            format!(
+                "the store was not forgotten, since it may have receipts that no root of hub {hub} \
+                 holds: give it here as --receipts, after `exit --hub {hub}` or once the hub is \
+                 back, or else add --lost"
+            )
+        };
+        let keeper = open_store(client, &self.files).await.with_context(|| refusal(first))?;
+        ensure!(!keeper.store().is_member().await?, "{}. This is a member's store", refusal(first));
+        for &hub in unsettled {
+            ensure!(keeper.store().receipts(hub).await?.is_empty(), refusal(hub));
+        }
+        for hub in frozen {
+            if let Some(unpaid) = keeper.unpaid(&hub).await.with_context(|| refusal(hub.id))? {
+                bail!("{}: {unpaid}", refusal(hub.id));
+            }
+        }
+        Ok(())
     }
 }
 
@@ -201,14 +225,12 @@ impl Claim {
     }
 }
 
-/// The frozen hubs that owe more than a claim can get, or of which that is not known. Those at which
-/// it is too late to present are included only `with_losses`.
-async fn unpaid_at_frozen_hubs(
+/// The frozen hubs that may yet pay for receipts, and `with_losses` all the others too.
+async fn frozen_hubs(
     client: &Client,
     provider: ProviderId,
-    files: &ProviderFiles,
     with_losses: bool,
-) -> Result<Vec<(HubId, String)>> {
+) -> Result<Vec<HubInfo>> {
     let ledger = client.ledger();
     let mut hubs = Vec::new();
     for hub in ledger.hubs().await?.into_iter().filter(|hub| hub.frozen.is_some()) {
@@ -220,6 +242,17 @@ async fn unpaid_at_frozen_hubs(
             hubs.push(hub);
         }
     }
+    Ok(hubs)
+}
+
+/// Those of the [`frozen_hubs`] that owe more than a claim can get, or of which that is not known.
+async fn unpaid_at_frozen_hubs(
+    client: &Client,
+    provider: ProviderId,
+    files: &ProviderFiles,
+    with_losses: bool,
+) -> Result<Vec<(HubId, String)>> {
+    let hubs = frozen_hubs(client, provider, with_losses).await?;
     if hubs.is_empty() {
         return Ok(Vec::new());
     }
