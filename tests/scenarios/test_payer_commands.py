@@ -4,7 +4,7 @@ import json
 import signal
 import time
 
-from fleet import until
+from fleet import VALIDATORS, require, until
 
 SHORT_TERMS = "lease_s = 30\nsilence = 15\npresentation = 16\nbacklog = 1"
 
@@ -173,3 +173,36 @@ def test_an_exit_that_has_presented_is_not_reported_as_failed(fleet, trigger):
     fleet.freeze()
     code, said = run_through_a_pause(fleet, "exit --hub 0 --key shop.key", trigger)
     assert code != 1 or fleet.balance("payee") == 0, said
+
+
+def test_two_withdrawals_do_not_report_more_than_was_paid(fleet, trigger):
+    """Trigger: two withdrawals of 800,000 from 1,000,000 overlap."""
+    fleet.launch()
+    running = []
+    for name in "first", "second":
+        running.append(fleet.spawn(name, "withdraw 800000 --key payer.key --json"))
+        if not trigger:
+            running[-1].wait()
+    require([it.wait() for it in running] == [0, 0])
+    said = [json.loads(fleet.log(it).splitlines()[-1])["paid"] for it in ("first", "second")]
+    paid = fleet.json("status --key payer.key")["account"]["withdrawn"]
+    assert sum(said) == paid, f"they reported {said}, and {paid} was paid"
+
+
+def test_the_advised_collect_finishes_the_withdrawal(fleet, trigger):
+    """Trigger: the owner has a newer account than the one that it withdraws from."""
+    fleet.launch(hubs=2)
+    if trigger:
+        fleet.do("deposit 5000 --hub 1 --key payer.key")
+    fleet.kill(*VALIDATORS)
+    withdrawing = fleet.spawn("withdraw", "withdraw 4000 --account 0/0 --key payer.key")
+    until("the request", lambda: "Waiting" in fleet.log("withdraw"))
+    fleet.kill("hub0-0")
+    require(withdrawing.wait() == 3, fleet.log("withdraw"))
+    fleet.start("hub0-0", *VALIDATORS)
+    advice = fleet.log("withdraw").split("`")[1]
+    until("the hub", lambda: fleet.is_ready("hub0-0"))
+    fleet.claim()
+    said = fleet.run(f"{advice} --key payer.key")
+    paid = fleet.json("statement --key payer.key")["lines"][0]["paid"]
+    assert said.code != 0 or paid == 4000, f"{paid} of 4000 was paid; `{advice}`: {said}"

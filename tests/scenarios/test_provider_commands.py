@@ -6,7 +6,7 @@ import signal
 import subprocess
 import time
 
-from fleet import FEE, PRICE, SHORT_WINDOW, require, until, within
+from fleet import FEE, PRICE, SHORT_WINDOW, VALIDATORS, require, until, within
 
 
 def stopped_gateway_with_a_receipt(fleet):
@@ -208,3 +208,15 @@ def test_forget_store_does_not_wait_for_a_hub_that_the_provider_never_used(fleet
         time.sleep(12)
     said = fleet.run(f"forget-store --key shop.key --receipts {fleet.store()}")
     assert said.code == 0, said
+
+
+def test_the_retry_that_accept_suggests_keeps_the_cap(fleet, trigger):
+    """Trigger: the provider runs the command that `accept --cap` suggests. Else it adds the cap again."""
+    fleet.launch()
+    fleet.do(f"accept {fleet.voucher(10)} --cap 100 --key shop.key")
+    fleet.kill(*VALIDATORS)
+    first = fleet.run(f"accept {fleet.voucher(5000)} --cap 100 --key shop.key")
+    require(first.code == 3, first)
+    line = first.out.split("find out with: ")[1].replace("'", "")
+    said = fleet.run(f"{line} --key shop.key" + " --cap 100" * (not trigger))
+    assert said.code != 0, f"5000 was taken with no root, at a cap of 100; first: {first}; then: {said}"

@@ -9,7 +9,7 @@ use std::future::pending;
 use meterline_protocol::{
     AccountId, AccountLeaf, Amount, Height, HubId, Proof, SecretKey,
     feed::{Cursor, Event},
-    ledger::{AccountInfo, Action, Effect, Failure, Freeze, HubInfo},
+    ledger::{AccountInfo, Action, Effect, Failure, Freeze, HubInfo, TransactionId},
 };
 
 use crate::{Client, Error, ledger};
@@ -25,6 +25,12 @@ pub struct Moved {
     pub deposited: Amount,
 }
 
+/// A request for a withdrawal that is in a block.
+struct Request {
+    id: TransactionId,
+    height: Height,
+}
+
 impl Client {
     /// Asks the hub, through the ledger, to release up to `amount`. Returns the request's block.
     pub async fn request_withdrawal(
@@ -33,10 +39,19 @@ impl Client {
         account: AccountId,
         amount: Amount,
     ) -> Result<Height, Error> {
+        Ok(self.request(owner, account, amount).await?.height)
+    }
+
+    async fn request(
+        &self,
+        owner: &SecretKey,
+        account: AccountId,
+        amount: Amount,
+    ) -> Result<Request, Error> {
         let action = Action::RequestWithdrawal { account, amount };
-        let executed = self.ledger().submit(owner, action).await?;
+        let (id, executed) = self.ledger().submit_with_id(owner, action).await?;
         executed.outcome.map_err(ledger::Error::from)?;
-        Ok(executed.height)
+        Ok(Request { id, height: executed.height })
     }
 
     /// Has the owner paid what the newest root shows as released and not yet withdrawn. Returns
@@ -65,26 +80,39 @@ impl Client {
         let opened = self.account(account).await?.opened;
         let seen = self.hub(account.hub).await?.newest.map_or(Height(0), |it| it.root.seen);
         let now = self.ledger().reach(Height(0)).await?;
-        let mut from = Cursor { height: opened.max(Height(seen.0 + 1)), offset: 0 };
-        let (mut block, mut asked) = (from.height, None);
-        while from.height <= now {
+        let requests = self.requests(account, opened.max(Height(seen.0 + 1)), now).await?;
+        if let Some(&(asked, _)) = requests.last() {
+            self.await_root(account.hub, |root| root.seen >= asked).await?;
+        }
+        Ok(())
+    }
+
+    /// The account's requests from block `first` on, with their blocks, at least up to `last`.
+    async fn requests(
+        &self,
+        account: AccountId,
+        first: Height,
+        last: Height,
+    ) -> Result<Vec<(Height, Amount)>, Error> {
+        let mut from = Cursor { height: first, offset: 0 };
+        let (mut block, mut requests) = (first, Vec::new());
+        while from.height <= last {
             let page = self.ledger().feed(account.hub, from).await?;
             let page = page.ok_or(Error::UnknownHub(account.hub))?;
             for event in page.events {
                 match event {
                     Event::Block { height } => block = height,
-                    Event::WithdrawalRequested { account: index, .. } if index == account.index => {
-                        asked = Some(block);
+                    Event::WithdrawalRequested { account: index, amount }
+                        if index == account.index =>
+                    {
+                        requests.push((block, amount));
                     }
                     _ => {}
                 }
             }
             from = page.to;
         }
-        if let Some(asked) = asked {
-            self.await_root(account.hub, |root| root.seen >= asked).await?;
-        }
-        Ok(())
+        Ok(requests)
     }
 
     /// Requests a withdrawal, waits for a root that has seen the request, and collects. Returns what
@@ -108,8 +136,77 @@ impl Client {
         amount: Amount,
         give_up: impl Future<Output = Error>,
     ) -> Result<Amount, Error> {
+        Ok(self.request_and_collect(owner, account, amount, give_up).await?.1)
+    }
+
+    /// As [`Self::withdraw_until`], but it leaves out what was released for earlier requests, so
+    /// that withdrawals which overlap never report more than was paid. That takes a few more
+    /// lookups. A request for [`Amount::MAX`] is for all that is left, and so includes them.
+    pub async fn withdraw_own_part(
+        &self,
+        owner: &SecretKey,
+        account: AccountId,
+        amount: Amount,
+        give_up: impl Future<Output = Error>,
+    ) -> Result<Amount, Error> {
+        if amount == Amount::MAX {
+            return self.withdraw_until(owner, account, amount, give_up).await;
+        }
+        let (before, hub) = (self.account(account).await?, self.hub(account.hub).await?);
+        let mut proven = None;
+        let prove = async {
+            proven = self.account_leaves(&hub, &[account.index]).await.ok();
+            pending().await
+        };
+        let (request, paid) = tokio::select! {
+            biased;
+            done = self.request_and_collect(owner, account, amount, give_up) => done?,
+            () = prove => unreachable!("it never ends"),
+        };
+        let (seen, released) = match proven.filter(|it| it.root.seen < request.height) {
+            Some(it) => (it.root.seen, it.items[0].leaf.unwrap_or_default().released),
+            None => (hub.newest.map_or(Height(0), |it| it.root.seen), before.withdrawn),
+        };
+        let own_part = async {
+            let first = before.opened.max(Height(seen.0 + 1));
+            let ahead = self.asked_before(account, first, &request).await?;
+            let withdrawn = self.account(account).await?.withdrawn;
+            Ok::<_, Error>(withdrawn.saturating_sub(released).saturating_sub(ahead))
+        };
+        // The money has been paid, so a lookup that fails now must not fail the withdrawal.
+        Ok(own_part.await.map_or(paid, |own_part| own_part.min(paid)))
+    }
+
+    /// What the account's requests come to, from block `first` up to just before `ours`.
+    async fn asked_before(
+        &self,
+        account: AccountId,
+        first: Height,
+        ours: &Request,
+    ) -> Result<Amount, Error> {
+        let requests = self.requests(account, first, ours.height).await?;
+        let earlier = requests.iter().filter(|(block, _)| *block < ours.height).map(|it| it.1);
+        let block = self.ledger().block(ours.height).await?.ok_or(ledger::Error::Nonsense)?;
+        let entries = block.entries.iter().take_while(|entry| entry.id != ours.id);
+        let beside = entries.filter_map(|entry| match entry.outcome {
+            Ok(Effect::WithdrawalRequested { account: it, amount }) if it == account => {
+                Some(amount)
+            }
+            _ => None,
+        });
+        Ok(earlier.chain(beside).fold(Amount::ZERO, Amount::saturating_add))
+    }
+
+    async fn request_and_collect(
+        &self,
+        owner: &SecretKey,
+        account: AccountId,
+        amount: Amount,
+        give_up: impl Future<Output = Error>,
+    ) -> Result<(Request, Amount), Error> {
         let before = self.account(account).await?.withdrawn;
-        let asked = self.request_withdrawal(owner, account, amount).await?;
+        let request = self.request(owner, account, amount).await?;
+        let asked = request.height;
         let collected = async {
             tokio::select! {
                 biased;
@@ -124,7 +221,7 @@ impl Client {
                 Err(error) => Err(error),
             }
         };
-        collected.await.map_err(|why| match why {
+        collected.await.map(|paid| (request, paid)).map_err(|why| match why {
             // A frozen hub pays no withdrawal, so this one has failed for good.
             _ if is_frozen(&why) => why,
             _ => Error::Uncollected { why: Box::new(why) },

@@ -39,30 +39,37 @@ pub struct Args {
 impl Args {
     pub async fn run(self, client: &Client) -> Result<Report> {
         let Self { voucher, price, attempt, cap, files } = self;
+        let store = files.receipts.iter().map(|file| format!(" --receipts '{}'", file.display()));
+        let options = &String::from_iter(store.chain(cap.map(|cap| format!(" --cap {cap}"))));
         let keeper = files.open(client, Policy { cap, ..Policy::default() }).await;
         if let Some(attempt) = attempt {
             // The earlier try may have been charged, so no error is a failure.
             let submission = Submission { voucher, attempt, price };
             let retry = async {
                 let keeper = keeper?;
-                conclude(&keeper, voucher, keeper.submit(submission).await?).await
+                conclude(&keeper, voucher, keeper.submit(submission).await?, options).await
             };
-            return Ok(retry.await.unwrap_or_else(|why| report_unknown(submission, why)));
+            return Ok(retry.await.unwrap_or_else(|why| report_unknown(submission, why, options)));
         }
         let keeper = keeper?;
         let submission = keeper.provider().attempt(voucher, price);
         let concluded = match keeper.submit_new(submission).await {
             Err(why @ Error::Unsaved { .. }) => Err(why.into()),
-            outcome => conclude(&keeper, voucher, outcome?).await,
+            outcome => conclude(&keeper, voucher, outcome?, options).await,
         };
-        Ok(concluded.unwrap_or_else(|why| report_unknown(submission, why)))
+        Ok(concluded.unwrap_or_else(|why| report_unknown(submission, why, options)))
     }
 }
 
 /// Reports an outcome. If the hub can no longer tell, it finds out from the hub's root.
-async fn conclude(keeper: &Keeper, voucher: Voucher, outcome: Outcome) -> Result<Report> {
+async fn conclude(
+    keeper: &Keeper,
+    voucher: Voucher,
+    outcome: Outcome,
+    options: &str,
+) -> Result<Report> {
     let Outcome::Unknown { submission, why: ClientError::Inconclusive { .. } } = outcome else {
-        return Ok(report_outcome(voucher, outcome));
+        return Ok(report_outcome(voucher, outcome, options));
     };
     let ledger = keeper.provider().client().ledger();
     let refusal = match ledger.account(voucher.account).await? {
@@ -72,7 +79,7 @@ async fn conclude(keeper: &Keeper, voucher: Voucher, outcome: Outcome) -> Result
         }
         Some(_) if voucher.provider != keeper.provider().id() => {
             let reason = Reason::NotOurs { ours: keeper.provider().id() };
-            return Ok(report_outcome(voucher, Outcome::Refused(reason)));
+            return Ok(report_outcome(voucher, Outcome::Refused(reason), options));
         }
         Some(_) => {
             eprintln!("The hub can no longer tell. Finding out from its root...");
@@ -83,7 +90,7 @@ async fn conclude(keeper: &Keeper, voucher: Voucher, outcome: Outcome) -> Result
             return Ok(report_recovery(submission, owed?));
         }
     };
-    Ok(report_outcome(voucher, Outcome::Refused(Reason::Hub(refusal))))
+    Ok(report_outcome(voucher, Outcome::Refused(Reason::Hub(refusal)), options))
 }
 
 fn report_recovery(Submission { voucher, price, .. }: Submission, owed: Amount) -> Report {

@@ -69,7 +69,8 @@ fn positive(text: &str) -> Result<Amount, String> {
     amount.ok_or_else(|| format!("write a whole number of units, from 1 to {}", Amount::MAX))
 }
 
-fn report_outcome(voucher: Voucher, outcome: Outcome) -> Report {
+/// `options` are those that a retry must have too.
+fn report_outcome(voucher: Voucher, outcome: Outcome, options: &str) -> Report {
     match outcome {
         Outcome::Paid(receipt) => {
             let Statement { account, provider, previous, total, epoch, .. } = receipt.statement;
@@ -93,18 +94,18 @@ fn report_outcome(voucher: Voucher, outcome: Outcome) -> Report {
             (json["outcome"], json["error"]) = (json!("refused"), json!(reason.to_string()));
             Report::new(format!("Refused: {reason}."), json).failed()
         }
-        Outcome::Unknown { submission, why } => report_unknown(submission, why),
+        Outcome::Unknown { submission, why } => report_unknown(submission, why, options),
     }
 }
 
 /// Says how to ask again. The price is a part of the question.
-fn report_unknown(submission: Submission, why: impl Display) -> Report {
+fn report_unknown(submission: Submission, why: impl Display, options: &str) -> Report {
     let Submission { voucher, attempt, price } = submission;
     let price = price.map_or(String::new(), |price| format!(" --price {price}"));
     Report::new(
         format!(
             "The outcome is unknown: {why:#}.\n\
-             The provider can find out with: accept --attempt {attempt}{price} '{}'",
+             The provider can find out with: accept --attempt {attempt}{price}{options} '{}'",
             json!(voucher)
         ),
         json!({ "outcome": "unknown", "error": format!("{why:#}"), "submission": submission }),

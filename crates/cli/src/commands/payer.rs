@@ -208,7 +208,7 @@ impl Pay {
             "a store counts this provider's payments, and must take them all: leave out \
              --provider-key, and give the voucher to `accept` or to its gateway"
         );
-        Ok(report_outcome(voucher, provider.accept(voucher, Some(self.amount)).await))
+        Ok(report_outcome(voucher, provider.accept(voucher, Some(self.amount)).await, ""))
     }
 }
 
@@ -241,14 +241,18 @@ impl Withdraw {
             ask_hub().await?;
             eprintln!("Waiting for a root that releases it...");
             let amount = self.amount.unwrap_or(Amount::MAX);
-            match client.withdraw_until(&owner, account, amount, client.outage(account.hub)).await {
+            let collect = format!("`withdraw --collect --account {account}`");
+            match client
+                .withdraw_own_part(&owner, account, amount, client.outage(account.hub))
+                .await
+            {
                 Err(error @ Error::Uncollected { .. }) => {
                     return Err(error)
-                        .context("do not run it again, but finish with `withdraw --collect`");
+                        .context(format!("do not run it again, but finish with {collect}"));
                 }
                 Err(error) if error.is_unknown() => {
                     return Err(error)
-                        .context("once it is requested, `withdraw --collect` finishes it");
+                        .context(format!("once it is requested, {collect} finishes it"));
                 }
                 paid => paid?,
             }
