@@ -190,3 +190,22 @@ def test_a_gateway_that_outlives_forget_store_is_not_left_unnamed(fleet, trigger
     said = fleet.run("exit --hub 0 --key shop.key")
     paid = fleet.balance("payee")
     assert said.code != 0 or paid == 2 * PRICE, f"paid {paid} of {2 * PRICE}; {said}"
+
+
+@pytest.mark.xfail(reason="known bug: journal/bug-new-member-stopped-after-its-holder.md")
+def test_nothing_waits_for_a_member_that_was_stopped_while_the_holder_was_away(fleet, trigger):
+    """Trigger: the holder is stopped before the member, and not after it. Only the holder comes back."""
+    fleet.launch()
+    proxy = fleet.proxy_hub()
+    start_holder, start_member = instances(fleet)
+    holder, member = start_holder(), start_member()
+    for gate in holder, member:
+        fleet.sell(gate)
+    fleet.claim()
+    fleet.kill(*(("holder", "member") if trigger else ("member", "holder")), how=signal.SIGTERM)
+    start_holder()
+    fleet.sell(holder)
+    lose_an_answer_and_freeze(fleet, proxy, holder)
+    within(70, lambda: fleet.received("holder") == 3 * PRICE)
+    paid, received = fleet.balance("payee"), fleet.received("holder") + fleet.received("member")
+    assert paid == received, f"paid {paid}, with work or credit for {received}"
