@@ -270,7 +270,7 @@ async fn a_members_loss_is_reported_after_the_hub_has_paid_out() {
     shop.fleet.client().wind_up(&shop.key, HUB).await.unwrap();
     assert!(shop.fleet.client().hub(HUB).await.unwrap().has_paid_out());
 
-    for command in ["exit --hub 0", "statement", "claim --wait"] {
+    for command in ["statement", "claim --wait", "exit --hub 0"] {
         for (store, words) in [("b", "90 is unpaid"), ("a", "is unpaid")] {
             let (code, said) = shop.try_run(&format!("{command} --receipts {store}")).await;
             assert!(code == 1 && said.contains(words), "{command} at {store}: {code}: {said}");
