@@ -1,4 +1,4 @@
-"""Members, backups and `forget-store` lose no receipt and no credit."""
+"""Restarts, members, backups and `forget-store` lose no receipt and no credit, and hold up no payment."""
 
 import shutil
 import signal
@@ -209,3 +209,40 @@ def test_nothing_waits_for_a_member_that_was_stopped_while_the_holder_was_away(f
     within(70, lambda: fleet.received("holder") == 3 * PRICE)
     paid, received = fleet.balance("payee"), fleet.received("holder") + fleet.received("member")
     assert paid == received, f"paid {paid}, with work or credit for {received}"
+
+
+def test_a_member_that_nobody_can_pay_is_not_ready(fleet, trigger):
+    """Trigger: the fleet has a second hub, through which nobody has paid. The holder is dead."""
+    fleet.launch(hubs=1 + trigger)
+    fleet.do(f"deposit 5000 --hub {int(trigger)} --key other.key")
+    start_holder, start_member = instances(fleet)
+    start_holder()
+    member = start_member()
+    fleet.sell(member)
+    time.sleep(15)
+    fleet.kill("holder")
+    until("a refusal", lambda: fleet.buy(member)[0] != 200)
+    time.sleep(20)
+    ready = fleet.look("member", "/readyz")
+    answers = [fleet.buy(member, fleet.payment(member, payer=it))[0] for it in ("payer", "other")]
+    spent = fleet.json("status --key other.key")["account"]["spent"]
+    assert ready[0] != 200 or 200 in answers, f"{ready}; the two hubs' payers got {answers}; the second paid {spent}"
+
+
+def test_a_restarted_gateway_that_is_ready_serves_without_the_ledger(fleet, trigger):
+    """Trigger: the gateway was restarted, and has had no payment since, when the ledger stops."""
+    fleet.launch(epoch_ms=2000)
+    gate = fleet.gate()
+    fleet.sell(gate)
+    fleet.kill("gate")
+    fleet.gate()
+    until("the gateway to be ready", lambda: fleet.is_ready("gate"))
+    if not trigger:
+        fleet.sell(gate)
+    time.sleep(3)
+    payment = fleet.payment(gate)
+    fleet.kill("ledger-0")
+    began = time.monotonic()
+    status, body = fleet.buy(gate, payment)
+    took, ready = time.monotonic() - began, fleet.look("gate", "/readyz")
+    assert status == 200 and took < 10, f"status {status} after {took:.0f} s, with /readyz {ready}: {body[:200]}"

@@ -106,6 +106,20 @@ impl Hubs {
         hub
     }
 
+    /// Reads from the ledger what a payment needs at each live hub that the store has taken one at,
+    /// so that payments can go on if the ledger is away later.
+    pub async fn find_those_in_use(&self) -> Result<(), Error> {
+        let (stored, client) = (self.store.takings().await?, self.provider.client());
+        for info in client.ledger().hubs().await? {
+            let is_in_use = stored.get(&info.id).is_some_and(|it| it.total > Amount::ZERO);
+            if is_in_use && info.frozen.is_none() {
+                client.route_to(&info);
+                self.learn(info);
+            }
+        }
+        Ok(())
+    }
+
     /// Returns a hub whose exposure has been counted.
     pub async fn get(&self, id: HubId) -> Result<Arc<Hub>, Error> {
         let known = self.known.read().get(&id).cloned();

@@ -229,6 +229,7 @@ impl Keeper {
         store.synced().await?;
         let (hubs, mut tasks) = start(provider, store, policy, role);
         hubs.become_named().await?;
+        hubs.find_those_in_use().await?;
         if let Sharing::Hold(address) = sharing {
             let failed = |why: std::io::Error| Error::Count {
                 address: address.clone(),

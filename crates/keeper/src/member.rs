@@ -45,6 +45,15 @@ impl Hubs {
         }
     }
 
+    /// The holder's spare room cannot be had without it, even at a hub that has nothing to report.
+    /// Such a hub then reports until the holder answers.
+    pub fn note_holder_away(&self) {
+        for hub in self.all() {
+            let mut standing = hub.standing.lock();
+            standing.is_wanted |= std::mem::take(&mut standing.allowance.spare) > Amount::ZERO;
+        }
+    }
+
     /// Reports the takings, and asks for an allowance in which `need` fits.
     pub async fn ask_holder(
         &self,

@@ -157,7 +157,7 @@ impl Hubs {
         loop {
             match self.poll().await {
                 // The holder is away, which the instance's health check already says.
-                Err(Error::Count { .. }) => {}
+                Err(Error::Count { .. }) => self.note_holder_away(),
                 polled => outlast("make a tally", polled).await?,
             }
             sleep(BLOCK_INTERVAL / 2).await;
