@@ -11,4 +11,4 @@ to decide payments whose answers were lost.
 
 The ledger now says in `HubInfo` whether the window has closed, and a hub has paid out only after that. Validators and clients share that one test.
 
-Tests: `a_frozen_hub_is_kept_until_its_pool_is_empty` in the validator's tests, and the scenario `test_exit_succeeds_at_a_hub_that_has_paid_everything`.
+Tests: `a_frozen_hub_is_kept_even_after_it_has_paid_out` in the validator's tests, and the scenario `test_exit_succeeds_at_a_hub_that_has_paid_everything`.
