@@ -187,9 +187,13 @@ def test_a_copy_that_another_instance_left_on_its_way_is_not_charged_after_a_ref
     header = signer.header(2 * PRICE)
     if trigger:
         delay.stall()
-        with suppress(TimeoutError):
-            fleet.get(f"{member}/work", header, timeout=0.3)
-        time.sleep(0.1)
+        with socket.create_connection((fleet.host, 8403)) as call:
+            call.sendall(b"GET /work HTTP/1.1\r\nhost: shop\r\npayment-signature: %s\r\n\r\n" % header)
+            within(5, lambda: fleet.metrics("member")["till_undecided"])
+            time.sleep(0.1)
+            # The member closes its side once it has seen the hang-up.
+            call.shutdown(socket.SHUT_WR)
+            call.makefile("rb").read()
     fleet.kill("member", how=signal.SIGKILL if is_killed else signal.SIGSTOP)
     require("insufficient_funds" in str(fleet.get(f"{holder}/work", header)))
     fleet.json("deposit 1000 --hub 0 --key other.key")
