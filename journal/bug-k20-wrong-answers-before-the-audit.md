@@ -1,14 +1,17 @@
-# A replica that computes wrongly, as from bad memory, gives wrong receipts for about a quarter of a second
+# A replica that computed wrongly, as from bad memory, gave wrong receipts for about a quarter of a second
 
-State: open
+State: fixed
 Found by: a search of the project's own records
+Cost: An answer waits for a majority to apply its entry, which is about one more round trip between replicas for the leader's clients; each replica keeps one more link to each peer, and sends it a digest for each entry.
 
-**How it shows.** A replica answers a command as soon as it has applied it. If its result is wrong, that answer and those that follow leave before the next comparison with its peers, which comes within five heartbeats and a round trip.
-On real processes, a flipped bit in a deposit gave one receipt beyond that deposit. No root holds such a receipt.
+**How it showed.** A replica answered a command as soon as it had applied it. If its result was wrong, that answer and those that followed left before the next comparison with its peers.
+On real processes, a flipped bit in a deposit gave one receipt beyond that deposit. No root held such a receipt.
 
-**The cause.** Results are compared by sampling, after the answers have left.
+**The cause.** Results were compared by sampling, after the answers had left.
 
-**What is left to try.** Nothing was tried, for lack of time. Replicas could send each other their digest after every entry, and hold each answer and each read until a majority has the same.
-That costs the leader's clients one more round trip, and makes answers wait for a second replica to apply each entry and not only to store it.
+**The fix.** Replicas stream their digests to each other, and each holds its outputs and reads until a majority has the same digest at that entry or a later one (`replica::confirm`).
+What is held when a checkpoint replaces the state is given up as unknown, since later digests say nothing about it. A replica whose answers stay unconfirmed sends its clients elsewhere.
 
-**The test.** `a_replica_whose_results_differ_gives_no_answer_from_them`.
+[One case is left](bug-new-unchecked-beside-a-backlog.md), in which no second replica can have a result in time.
+
+**The tests.** `a_replica_whose_results_differ_gives_no_answer_from_them`, `a_replica_whose_results_differ_answers_no_read_from_them`, and those of `confirm::tally` and `confirm::outbox`.

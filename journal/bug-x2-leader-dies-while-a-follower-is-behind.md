@@ -8,7 +8,11 @@ Found by: fault workloads under load
 **The cause.** A commit needs both of the replicas that are left, and Raft lets a follower store a new entry only once it has all the older ones, or a checkpoint. So the outage is as long as that transfer.
 
 **What was done.** Three things that lengthened it are fixed: [long transfers stalled](bug-r7-long-transfer.md), [large appends timed out](bug-r3-narrow-link.md), and [the new leader resigned to that follower](bug-d6-resigning-too-soon.md) and fell silent.
-The run at full size needs a whole machine and was not repeated, so their effect on the 22 s is not known.
+Also, only the leader kept its log for a follower that was away, so its successor had to send a whole checkpoint and wait until that was restored. Every replica now keeps that log, up to twice the size of the state, at the cost of that much disk.
+The follower stores it without waiting to apply it. So the outage follows the bytes that were missed, and no longer the number of pairs (`a_new_leader_has_kept_the_log_for_a_follower_that_was_away`).
+A checkpoint is still needed if the follower has lost its disk, has missed more than that, or fell silent before the new leader last started.
+
+The run at full size needs a whole machine and was not repeated, so the effect of all this on the 22 s is not known.
 
 **What is left to try.** Let a follower store and acknowledge new entries while the older ones are still on their way. That changes Raft's rules for elections and the restart barrier, and was not tried. A group of five rides out both faults.
 

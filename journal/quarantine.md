@@ -37,7 +37,7 @@ A well-formed command from a stolen key is still believed. That is stated in `do
 
 With one of three down, two replicas whose results differed only logged it, and both went on signing receipts, one of them wrongly. Now a replica that
 differs from a peer stops serving unless a majority has its result. It stays so if that peer falls silent, and serves again once a majority agrees with it.
-This trades an outage for a wrong answer, in a case that needs two faults at once. The comparison runs every five heartbeats, so wrong receipts can still leave for that long, as they always could before an outvoted replica stopped.
+This trades an outage for a wrong answer, in a case that needs two faults at once. The comparison runs every five heartbeats, and wrong receipts could leave for that long until [answers were made to wait for it](bug-k20-wrong-answers-before-the-audit.md).
 
 ## Later: damaged files are never removed
 

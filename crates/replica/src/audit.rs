@@ -3,12 +3,12 @@
 //! Digests are rolling, so a difference shows at every later entry and sampling misses nothing.
 //! A replica that a majority contradicts stops. If replicas differ and no result has a majority,
 //! as when one of three is down or behind, none of them serves until a majority agrees with it again.
-//! A checkpoint takes effect only once a majority has agreed, so a wrong state is never passed on.
+//! Answers and checkpoints do not wait for these verdicts, but for `confirm`.
 
 use std::sync::{Arc, atomic::Ordering::Relaxed};
 
 use futures_util::future::join_all;
-use tokio::time::timeout;
+use tokio::time::sleep;
 
 use crate::{
     Error, ReplicaId,
@@ -49,10 +49,8 @@ pub async fn run(node: Arc<Node>) {
     let mut before = Verdict::Agreed;
     // The newest entry at which this replica's result has been disputed.
     let mut disputed_at = 0;
-    let mut awaited = node.checkpoints.awaited.subscribe();
     loop {
-        let heartbeats = if awaited_entry(&node).is_some() { 1 } else { 5 };
-        let _ = timeout(node.config.tuning.heartbeats(heartbeats), awaited.changed()).await;
+        sleep(node.config.tuning.heartbeats(5)).await;
         let Some((index, verdict)) = compare(&node).await else { continue };
         if verdict == Verdict::Outvoted {
             // The note first, or a restart could bring the bad state back from a checkpoint.
@@ -70,10 +68,7 @@ pub async fn run(node: Arc<Node>) {
             }
             // A peer that is behind agrees only about the time before the difference.
             Verdict::Agreed | Verdict::Upheld if index < disputed_at => {}
-            Verdict::Agreed | Verdict::Upheld => {
-                node.is_disputed.store(false, Relaxed);
-                node.agreed.send_modify(|agreed| *agreed = index.max(*agreed));
-            }
+            Verdict::Agreed | Verdict::Upheld => node.is_disputed.store(false, Relaxed),
             // A dispute does not end merely because the other side has fallen silent.
             Verdict::Unchallenged | Verdict::Outvoted => {}
         }
@@ -84,22 +79,10 @@ pub async fn run(node: Arc<Node>) {
     }
 }
 
-/// The entry for which a checkpoint waits, unless a dispute must be settled first. The log is not
-/// purged meanwhile, so that entry is asked about at once.
-fn awaited_entry(node: &Node) -> Option<u64> {
-    let index = *node.checkpoints.awaited.borrow();
-    (index > *node.agreed.borrow() && !node.is_disputed.load(Relaxed)).then_some(index)
-}
-
 /// Compares at the newest entry that a majority with us in it has applied, so that a peer which is
 /// behind hides nothing. To be outvoted takes a majority without us, which may have come less far.
 async fn compare(node: &Node) -> Option<(u64, Verdict)> {
     let (reports, majority) = (node.reports(), node.config.majority());
-    if let Some(index) = awaited_entry(node)
-        && let Some(verdict @ Verdict::Agreed) = compare_at(node, &reports, index).await
-    {
-        return Some((index, verdict));
-    }
     let newest = compare_with(node, &reports, majority - 1).await;
     if matches!(newest, Some((_, Verdict::Disputed)))
         && let Some(older @ (_, Verdict::Outvoted)) = compare_with(node, &reports, majority).await
@@ -119,16 +102,13 @@ async fn compare_with(
     applied.sort_unstable_by(|a, b| b.cmp(a));
     applied.truncate(peers);
     let index = node.progress.applied().min(*applied.last()?);
-    Some((index, compare_at(node, reports, index).await?))
-}
-
-async fn compare_at(node: &Node, reports: &[(ReplicaId, Report)], index: u64) -> Option<Verdict> {
     let ours = node.progress.digest_at(index)?;
+
     let call = Call::Digest { index };
     let replies = join_all(reports.iter().map(|(peer, _)| node.peers.call(*peer, &call))).await;
     let digest = |reply| if let Ok(Reply::Digest(digest)) = reply { Some(digest) } else { None };
     let theirs: Vec<_> = replies.into_iter().filter_map(digest).collect();
-    Some(judge(ours, &theirs, node.config.majority()))
+    Some((index, judge(ours, &theirs, node.config.majority())))
 }
 
 #[cfg(test)]

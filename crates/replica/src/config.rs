@@ -61,7 +61,7 @@ pub struct Tuning {
     pub heartbeat_ms: u64,
     /// How long `propose`, `read` and `peek` wait before they answer "unknown".
     pub deadline_ms: u64,
-    /// TCP streams in each link that carries commands or checkpoints.
+    /// TCP streams in each link that carries commands, digests or checkpoints.
     pub streams: u8,
     /// Uncommitted log entries that a leader allows. Commands that find no room share the next.
     pub entries_in_flight: usize,

@@ -13,6 +13,7 @@ use tokio::io::AsyncWriteExt;
 use crate::{
     MAX_CHUNK_BYTES,
     checkpoint::{self, Checkpoint, Folder, Header, Listed, Manifest},
+    confirm::Sample,
     lanes::{Item, Sessions},
     log::{
         scan,
@@ -35,6 +36,7 @@ fn messages() {
     decoder::<Hello>(drop);
     decoder::<Call>(drop);
     decoder::<Reply>(drop);
+    decoder::<Sample>(drop);
     decoder(|appended: Appended| drop(AppendResult::<Types>::from(appended)));
     decoder(|(append, batches): (Append, Vec<u8>)| drop(append.join(batches.into(), |_| true)));
 }

@@ -18,7 +18,8 @@
 //! - `net`: authenticated links between replicas.
 //! - `barrier`, `rejoin`, `log::witness`, `incarnation`: the restart barrier (R7), which keeps a
 //!   replica with an old disk from voting.
-//! - `audit`: replicas compare their results (R8).
+//! - `confirm`, `audit`: an answer waits until a majority has the same results, and a replica whose
+//!   results differ stops (R8).
 //! - `leadership`, `timeouts`: a leader that makes no progress is replaced.
 //! - `policy`, `monitor`: when to serve, checkpoint and purge.
 
@@ -27,6 +28,7 @@ mod audit;
 mod barrier;
 mod checkpoint;
 mod config;
+mod confirm;
 mod error;
 mod format;
 #[cfg(test)]
@@ -76,8 +78,8 @@ pub trait Machine: Send + 'static {
     /// this check, because once committed it would stop every replica at every start.
     fn is_well_formed(command: &[u8]) -> bool;
 
-    /// Deterministic. The output goes to the proposer if that is this process, and is dropped
-    /// otherwise.
+    /// Deterministic. If this process is the proposer, it gets the output once a majority has the
+    /// same digest. Otherwise the output is dropped.
     fn apply(&mut self, command: &[u8]) -> Self::Output;
 
     /// A rolling hash of all results so far (R8). It is part of the checkpoint, and cheap to read.

@@ -121,9 +121,11 @@ struct Monitor {
     handover: JoinSet<()>,
     apply_lag: Lag,
     standing: Standing,
-    /// These three time what can stand still: the log, our own commands, and our calls to the leader.
+    /// These four time what can stand still: the log, our own commands, their answers, and our calls
+    /// to the leader.
     log_stall: Stall<u64>,
     lanes_stall: Stall<u64>,
+    answers_stall: Stall<u64>,
     leader_unreached: Stall<()>,
     /// How long this replica, as the leader, has committed none of its waiting entries.
     commit_stall: Stall<u64>,
@@ -238,6 +240,7 @@ impl Monitor {
         let has_unapplied = next_index(newest) > status.applied + 1;
         let log = self.log_stall.look(view.now, has_unapplied.then_some(status.applied));
         let own_commands = self.lanes_stall.look(view.now, lanes.progress());
+        let answers = self.answers_stall.look(view.now, node.progress.outbox.progress());
 
         // Commands travel on connections that we make, and a firewall can cut just those.
         // An election does not restart this timer, since the cut may be on our side.
@@ -248,7 +251,7 @@ impl Monitor {
         let unreached = self.leader_unreached.look(view.now, is_unreached.then_some(()));
         // An election stores a vote, and then its winner stores the entries.
         let limit = timeouts.ticks(STALLED_TICKS) + timeouts.storing() * 2;
-        log.max(own_commands) >= limit || unreached >= timeouts.link()
+        log.max(own_commands).max(answers) >= limit || unreached >= timeouts.link()
     }
 
     fn hand_over_if_outdone(
@@ -364,13 +367,18 @@ fn wanted_by_followers(node: &Node, raft: &Raft, covered: u64, state_bytes: u64)
         .filter(|(id, report)| !report.serving && node.peers.checkpoint_sent(*id).is_some())
         .filter_map(|(id, _)| needs.get(id).copied());
     let catching_up = Vec::from_iter(catching_up);
+    // Any replica may lead next and need an absent peer to commit, so each keeps the log for it.
+    // The end of that peer's log may not match ours, but what it has applied does.
+    let absentees = node.reports_of_absentees().into_iter();
+    let absentees = absentees.flat_map(|report| [next_index(report.last), report.applied]);
     node.log.with_index(|log| {
-        let usual = policy::keep_from(log, covered, state_bytes, needs.into_values());
+        let needs = needs.into_values().chain(absentees);
+        let usual = policy::keep_from(log, covered, state_bytes, needs);
         usual.min(policy::keep_for_catching_up(log, covered, catching_up.into_iter()))
     })
 }
 
-/// Hands over if we lead, and gives our own commands in flight time to be applied.
+/// Hands over if we lead, and gives our own commands in flight time to be answered.
 pub async fn bow_out<O>(node: &Node, lanes: &Lanes<O>) {
     const LOOK_EVERY: Duration = Duration::from_millis(5);
     let Some(raft) = node.raft.get() else { return };
@@ -388,7 +396,7 @@ pub async fn bow_out<O>(node: &Node, lanes: &Lanes<O>) {
         let _ = timeout(patience, succeeded).await;
     }
     let drained = async {
-        while lanes.is_open() && lanes.progress().is_some() {
+        while lanes.is_open() && lanes.progress().or(node.progress.outbox.progress()).is_some() {
             sleep(LOOK_EVERY).await;
         }
     };

@@ -24,6 +24,7 @@ use crate::{
     audit,
     barrier::{DiskState, RestartBarrier},
     checkpoint::{Checkpoints, Folder},
+    confirm,
     error::Alarm,
     lanes::{
         CommandCheck, Lanes, forward,
@@ -77,6 +78,8 @@ pub struct Node {
     status: watch::Sender<Status>,
     /// Each peer's last answer to a poll, and when it was asked.
     reports: Mutex<BTreeMap<ReplicaId, (Instant, Report)>>,
+    /// The same, however long a peer has been silent.
+    last_reports: Mutex<BTreeMap<ReplicaId, Report>>,
 }
 
 impl Node {
@@ -122,6 +125,7 @@ impl Node {
     pub fn note_report(&self, peer: ReplicaId, asked: Instant, report: Option<Report>) {
         let store_time = report.and_then(|report| report.store_time());
         self.peers.note_store_time(peer, store_time.unwrap_or_default());
+        self.last_reports.lock().extend(report.map(|report| (peer, report)));
         match report {
             Some(report) => self.reports.lock().insert(peer, (asked, report)),
             None => self.reports.lock().remove(&peer),
@@ -132,6 +136,14 @@ impl Node {
     pub fn reports(&self) -> Vec<(ReplicaId, Report)> {
         let fresh = self.reports_within(self.peers.timeouts().freshness());
         fresh.into_iter().map(|(peer, _, report)| (peer, report)).collect()
+    }
+
+    /// The last reports of the peers that do not serve, or have fallen silent.
+    pub fn reports_of_absentees(&self) -> Vec<Report> {
+        let fresh = self.reports();
+        let serves = |id| fresh.iter().any(|(peer, report)| *peer == id && report.serving);
+        let last = self.last_reports.lock();
+        last.iter().filter(|(id, _)| !serves(**id)).map(|(_, report)| *report).collect()
     }
 
     /// When this peer was asked for its latest report.
@@ -207,6 +219,7 @@ pub async fn run<M: Machine>(
     }
     lanes.close();
     tasks.shutdown().await;
+    node.progress.outbox.discard();
     node.publish(Status { applied: node.progress.applied(), ..Status::default() });
     let wind_down = async {
         if let Some(raft) = node.raft.get() {
@@ -272,6 +285,7 @@ async fn assemble<M: Machine>(
         reader_probed_at: Mutex::default(),
         is_stopping: false.into(),
         reports: Mutex::default(),
+        last_reports: Mutex::default(),
         agreed,
         host,
         config,
@@ -350,6 +364,7 @@ fn start_tasks<O: Send + 'static>(
     tasks.spawn(monitor::run(node.clone(), lanes.clone(), liveness));
     tasks.spawn(monitor::probe_reader(node.clone()));
     tasks.spawn(forward::run(node.clone(), lanes));
+    tasks.spawn(confirm::run(node.clone()));
     tasks.spawn(audit::run(node.clone()));
     tasks.spawn(quarantine::run(node.clone()));
     let interval = Duration::from_millis(node.config.tuning.scrub_interval_ms);

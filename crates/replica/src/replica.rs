@@ -121,6 +121,7 @@ impl<M: Machine> Replica<M> {
     }
 
     /// Looks at a state that holds every command whose output anybody had before this call.
+    /// What it saw is returned once a majority has had the same results up to that state (R8).
     pub async fn read<T: Send + 'static>(
         &self,
         look: impl FnOnce(&M) -> T + Send + 'static,
@@ -129,17 +130,30 @@ impl<M: Machine> Replica<M> {
             let (barrier, index) = oneshot::channel();
             self.0.barriers.send(barrier).await.ok()?;
             self.0.progress.reach(index.await.ok()?).await;
-            self.look(look).await
+            let (progress, (reply, seen)) = (self.0.progress.clone(), oneshot::channel());
+            let hold = move |machine: &M| {
+                let seen = look(machine);
+                let answer =
+                    move |is_confirmed: bool| drop(reply.send(is_confirmed.then_some(seen)));
+                progress.outbox.hold(progress.applied(), answer);
+            };
+            self.0.peeks.send(Box::new(hold)).await.ok()?;
+            seen.await.ok()?
         })
         .await
     }
 
-    /// Looks at this replica's copy, which may lag. Commands wait meanwhile, so be brief.
+    /// Looks at this replica's copy, which may lag and is not confirmed. Commands wait meanwhile, so be brief.
     pub async fn peek<T: Send + 'static>(
         &self,
         look: impl FnOnce(&M) -> T + Send + 'static,
     ) -> Result<T, Unknown> {
-        self.in_time(self.look(look)).await
+        self.in_time(async {
+            let (reply, seen) = oneshot::channel();
+            self.0.peeks.send(Box::new(|machine| drop(reply.send(look(machine))))).await.ok()?;
+            seen.await.ok()
+        })
+        .await
     }
 
     pub fn status(&self) -> watch::Receiver<Status> {
@@ -163,15 +177,6 @@ impl<M: Machine> Replica<M> {
     /// Resolves if the replica had to stop by itself. The node should then exit.
     pub async fn failed(&self) -> Error {
         self.0.alarm.raised().await
-    }
-
-    async fn look<T: Send + 'static>(
-        &self,
-        look: impl FnOnce(&M) -> T + Send + 'static,
-    ) -> Option<T> {
-        let (reply, seen) = oneshot::channel();
-        self.0.peeks.send(Box::new(|machine| drop(reply.send(look(machine))))).await.ok()?;
-        seen.await.ok()
     }
 
     async fn in_time<T>(&self, work: impl Future<Output = Option<T>>) -> Result<T, Unknown> {

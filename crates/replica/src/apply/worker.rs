@@ -12,7 +12,8 @@ use super::Jobs;
 use crate::{
     MAX_CHUNK_BYTES, Machine,
     checkpoint::{Checkpoint, ChunkSender, Layers},
-    lanes::{Item, Lanes, Sessions},
+    confirm::{Outbox, Sample},
+    lanes::{Item, Lanes, Sessions, Ticket},
     log::Log,
 };
 
@@ -48,12 +49,22 @@ pub struct Progress {
     applied: watch::Sender<u64>,
     /// The machine's digest after recent entries, by index.
     digests: Mutex<VecDeque<(u64, u64)>>,
+    pub outbox: Outbox,
 }
 
 impl Progress {
     /// The index of the last entry applied.
     pub fn applied(&self) -> u64 {
         *self.applied.borrow()
+    }
+
+    pub fn subscribe(&self) -> watch::Receiver<u64> {
+        self.applied.subscribe()
+    }
+
+    pub fn newest(&self) -> Sample {
+        let (index, digest) = self.digests.lock().back().copied().unwrap_or_default();
+        Sample { index, digest }
     }
 
     pub async fn reach(&self, index: u64) {
@@ -118,6 +129,7 @@ impl<M: Machine> Worker<M> {
     /// Carries on from a checkpoint that the machine has just restored.
     pub fn resume_from(&mut self, checkpoint: Arc<Checkpoint>) {
         self.chunks = None;
+        self.progress.outbox.discard();
         self.sessions = checkpoint.header.sessions.clone();
         self.follow_session();
         self.progress.digests.lock().clear();
@@ -148,7 +160,7 @@ impl<M: Machine> Worker<M> {
                     assert!(!entries.is_empty(), "an entry is purged only once it is applied");
                     for (head, batch) in entries {
                         assert_eq!(batches.next(), Some(head.position.index));
-                        self.apply(batch)?;
+                        self.apply(head.position.index, batch)?;
                         self.progress.advance(head.position.index, self.machine.digest());
                     }
                     self.take_a_turn();
@@ -168,14 +180,14 @@ impl<M: Machine> Worker<M> {
         Ok(())
     }
 
-    fn apply(&mut self, mut batch: Bytes) -> io::Result<()> {
+    fn apply(&mut self, index: u64, mut batch: Bytes) -> io::Result<()> {
         while !batch.is_empty() {
             match Item::take(&mut batch)? {
                 (Item::Command { origin, ticket, .. }, command) => {
                     if self.sessions.admit(origin, ticket) {
                         let output = self.machine.apply(&command);
                         if origin == self.lanes.origin {
-                            self.lanes.deliver(ticket, output);
+                            self.answer(index, ticket, output);
                         }
                     }
                 }
@@ -187,6 +199,15 @@ impl<M: Machine> Worker<M> {
             }
         }
         Ok(())
+    }
+
+    fn answer(&self, index: u64, ticket: Ticket, output: M::Output) {
+        self.lanes.note_applied(ticket);
+        let lanes = self.lanes.clone();
+        self.progress.outbox.hold(index, move |is_confirmed| match is_confirmed {
+            true => lanes.deliver(ticket, output),
+            false => lanes.abandon(ticket),
+        });
     }
 
     fn begin_checkpoint(&mut self) -> Begun {
@@ -234,30 +255,57 @@ impl<M: Machine> Worker<M> {
 
 #[cfg(test)]
 mod tests {
+    use std::path::Path;
+
     use meterline_host::Host;
 
     use super::*;
     use crate::{
-        ReplicaId, Tuning,
-        lanes::{Origin, Ticket},
+        Broken, ReplicaId, Tuning,
+        checkpoint::Header,
+        lanes::Origin,
         log::{DiskThreads, Found},
         raft,
         testing::Recorder,
         threads::Threads,
     };
 
-    #[tokio::test]
-    async fn a_command_that_is_repeated_or_early_never_reaches_the_machine() {
-        let folder = tempfile::tempdir().unwrap();
-        let host = Host::os(folder.path()).unwrap();
+    async fn worker(folder: &Path) -> (Worker<Recorder>, Threads) {
+        let host = Host::os(folder).unwrap();
         let threads = Threads::new(host.clone());
         let disk = DiskThreads::start(&threads, Default::default());
         let tuning = Tuning::default();
         let log = Log::open(&host, &tuning, &threads, disk, Found::default(), None, false).await;
         let lanes = Arc::new(Lanes::new(Origin { replica: ReplicaId(0), boot: 0 }, |_| true));
         let peeks = mpsc::channel(1).1;
-        let mut worker = Worker::new(Recorder(vec![]), log.unwrap(), lanes, Arc::default(), peeks);
+        (Worker::new(Recorder(vec![]), log.unwrap(), lanes, Arc::default(), peeks), threads)
+    }
 
+    /// The restored state agrees with the peers', however wrong the old one was.
+    #[tokio::test]
+    async fn an_output_that_is_held_when_a_checkpoint_is_restored_never_leaves() {
+        let folder = tempfile::tempdir().unwrap();
+        let (mut worker, threads) = worker(folder.path()).await;
+        let (mut lane, origin) = (worker.lanes.lane(), worker.lanes.origin);
+        lane.propose(Bytes::from_static(&[1])).unwrap();
+        let (mut batch, ticket) = (Vec::new(), Ticket { slot: 0, lane: 1, sequence: 0 });
+        raft::put(&mut batch, &Item::Open { origin, generation: 1 });
+        raft::put(&mut batch, &Item::Command { origin, ticket, bytes: 1 });
+        batch.push(1);
+        worker.apply(1, batch.into()).unwrap();
+
+        let sessions = worker.sessions.clone();
+        let header = Header { last: None, members: Vec::new(), members_since: None, sessions };
+        worker.resume_from(Checkpoint::new(header, Layers::new()));
+        worker.progress.outbox.release(2);
+        assert_eq!(lane.next().await, Err(Broken));
+        threads.join().await;
+    }
+
+    #[tokio::test]
+    async fn a_command_that_is_repeated_or_early_never_reaches_the_machine() {
+        let folder = tempfile::tempdir().unwrap();
+        let (mut worker, threads) = worker(folder.path()).await;
         let origin = Origin { replica: ReplicaId(1), boot: 0 };
         let mut batch = Vec::new();
         raft::put(&mut batch, &Item::Open { origin, generation: 1 });
@@ -266,7 +314,7 @@ mod tests {
             raft::put(&mut batch, &Item::Command { origin, ticket, bytes: 1 });
             batch.push(sequence as u8);
         }
-        worker.apply(batch.into()).unwrap();
+        worker.apply(1, batch.into()).unwrap();
         assert_eq!(worker.machine.0, [0, 1, 2]);
         threads.join().await;
     }

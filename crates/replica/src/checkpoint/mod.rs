@@ -87,7 +87,7 @@ pub struct Checkpoint {
 }
 
 impl Checkpoint {
-    fn new(header: Header, layers: Layers) -> Arc<Self> {
+    pub(crate) fn new(header: Header, layers: Layers) -> Arc<Self> {
         Arc::new(Self { header, layers, is_manifest_damaged: false.into() })
     }
 

@@ -23,8 +23,6 @@ pub struct Checkpoints {
     bytes_per_s: u64,
     /// The newest entry at which a majority is known to have this replica's results.
     agreed: watch::Receiver<u64>,
-    /// The entry of the last checkpoint that has waited for that.
-    pub awaited: watch::Sender<u64>,
     /// What a restart would find. It may be ahead of what Raft has accepted.
     named: tokio::sync::Mutex<Option<Arc<Checkpoint>>>,
     /// The newest that Raft knows of.
@@ -60,7 +58,6 @@ impl Checkpoints {
             disk,
             bytes_per_s,
             agreed,
-            awaited: Default::default(),
             named: found.clone().into(),
             current: found.into(),
             interrupted: Default::default(),
@@ -104,7 +101,6 @@ impl Checkpoints {
             // A peer that is rebuilt from a checkpoint takes its state on trust, and then sides with
             // it (R8). So none takes effect before a majority has the same results.
             let last = header.last.map_or(0, |last| last.index);
-            this.awaited.send_replace(last);
             this.agreed.clone().wait_for(|agreed| *agreed >= last).await.map_err(|_| stopping())?;
             let checkpoint = Checkpoint::new(header, layers);
             this.name(&checkpoint).await?;

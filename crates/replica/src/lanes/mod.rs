@@ -204,8 +204,8 @@ impl<O> Lanes<O> {
         (table.kept > 0 || table.stage != Stage::Open).then_some(table.applied)
     }
 
-    /// One of our commands has been applied.
-    pub fn deliver(&self, ticket: Ticket, output: O) {
+    /// One of our commands has been applied, and need not be sent again.
+    pub fn note_applied(&self, ticket: Ticket) {
         let mut table = self.table.lock();
         table.applied += 1;
         let Some(open) = table.lane(ticket.slot, ticket.lane) else { return };
@@ -213,11 +213,26 @@ impl<O> Lanes<O> {
         let command = open.commands.pop_front();
         open.applied += 1;
         open.sent = open.sent.saturating_sub(1);
-        let outputs = open.outputs.clone();
         table.kept -= 1;
-        // Waking a thread and freeing a command take longer than all the rest.
+        // Freeing a command takes longer than all the rest.
         drop(table);
-        drop((outputs.send(output), command));
+        drop(command);
+    }
+
+    /// Hands over the output of an applied command. A lane's outputs must come in order.
+    pub fn deliver(&self, ticket: Ticket, output: O) {
+        let outputs = self.table.lock().lane(ticket.slot, ticket.lane).map(|it| it.outputs.clone());
+        if let Some(outputs) = outputs {
+            let _ = outputs.send(output);
+        }
+    }
+
+    /// Breaks the lane of an applied command whose output will never be delivered.
+    pub fn abandon(&self, ticket: Ticket) {
+        let mut table = self.table.lock();
+        if table.lane(ticket.slot, ticket.lane).is_some() {
+            table.close(ticket.slot);
+        }
     }
 
     /// Catches up with our replica's session, after an `Open` or a restored checkpoint.

@@ -84,6 +84,7 @@ fn all_that_is_not_applied_is_sent_again() {
     (0..3).for_each(|_| lane.propose(Bytes::new()).unwrap());
     let sent = unsent(&lanes);
     assert_eq!((sent.len(), unsent(&lanes).len()), (3, 0));
+    lanes.note_applied(sent[0]);
     lanes.deliver(sent[0], 42);
     lanes.rewind();
     assert_eq!(unsent(&lanes), sent[1..]);
@@ -102,7 +103,9 @@ fn a_slot_is_reused_and_its_new_lane_gets_none_of_the_old_outputs() {
     let mut new = lanes.lane();
     new.propose(Bytes::new()).unwrap();
     assert_eq!(unsent(&lanes), [Ticket { lane: abandoned.lane + 1, ..abandoned }]);
+    lanes.note_applied(abandoned);
     lanes.deliver(abandoned, 1);
+    lanes.abandon(abandoned);
     assert_eq!(new.next().now_or_never(), None);
 }
 

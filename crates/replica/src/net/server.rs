@@ -21,6 +21,7 @@ use super::{Call, Link, Purpose, Reply, append, message::Hello, transfer, within
 use crate::{
     ReplicaId,
     config::MAX_STREAMS,
+    confirm,
     error::invalid,
     lanes::{Item, Origin, merge},
     leadership::election,
@@ -128,6 +129,7 @@ async fn greet(
 async fn serve(node: Arc<Node>, peer: ReplicaId, purpose: Purpose, link: Link) {
     let served = match (purpose, node.raft.get()) {
         (Purpose::Calls, _) => answer_calls(&node, peer, link).await,
+        (Purpose::Digests, _) => confirm::send(&node, link).await,
         (_, None) => Ok(()),
         (Purpose::Append, Some(raft)) => append::receive(&node, raft, link).await,
         (Purpose::Forward, Some(_)) => merge::receive(&node, peer, link).await,

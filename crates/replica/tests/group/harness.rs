@@ -7,11 +7,12 @@ use std::{
     path::{Path, PathBuf},
     sync::{
         Arc,
-        atomic::{AtomicBool, AtomicU32, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::Relaxed},
     },
     time::Duration,
 };
 
+use futures_util::FutureExt;
 use meterline_host::{Host, Os, Tls, keyfile};
 use meterline_protocol::SecretKey;
 use meterline_replica::{Config, Error, Lane, Machine, Member, Replica, ReplicaId, Status, Tuning};
@@ -62,6 +63,7 @@ pub struct Node {
     pub folder: PathBuf,
     pub faults: Arc<Faults>,
     pub glitch: Arc<AtomicBool>,
+    pub apply_ms: Arc<AtomicU64>,
     replica: Option<Replica<Tape>>,
 }
 
@@ -93,8 +95,8 @@ impl Group {
             };
             let folder = root.path().join(id.to_string());
             meterline_replica::create(&Host::os(&folder).unwrap(), &config).await.unwrap();
-            let (faults, glitch) = Default::default();
-            nodes.push(Node { config, key, folder, faults, glitch, replica: None });
+            let (faults, glitch, apply_ms) = Default::default();
+            nodes.push(Node { config, key, folder, faults, glitch, apply_ms, replica: None });
         }
         Self { nodes, root }
     }
@@ -138,6 +140,7 @@ impl Group {
         let host = Host { net, disk, system: Arc::new(Faulty(Os, node.faults.clone())) };
         let mut tape = Tape::default();
         tape.glitch = node.glitch.clone();
+        tape.apply_ms = node.apply_ms.clone();
         node.replica =
             Some(Replica::start(host, node.config.clone(), node.key.clone(), tape).await?);
         Ok(())
@@ -179,6 +182,23 @@ impl Group {
     pub async fn write(&self, through: usize, writer: u32, counts: Range<u32>) {
         for count in counts {
             assert_eq!(self.replica(through).propose(command(writer, count)).await, Ok(count));
+        }
+    }
+
+    /// Like `write`, where no majority has the same results: each is applied, and none is answered.
+    pub async fn write_unanswered(&self, through: usize, writer: u32, counts: Range<u32>) {
+        let replica = self.replica(through);
+        for count in counts {
+            let mut lane = replica.lane();
+            lane.propose(command(writer, count)).unwrap();
+            let is_applied = move |tape: &Tape| tape.of(writer).len() > count as usize;
+            let applied = async {
+                while !replica.peek(is_applied).await.unwrap() {
+                    sleep(Duration::from_millis(1)).await;
+                }
+            };
+            soon("a command to be applied", applied).await;
+            assert!(!matches!(lane.next().now_or_never(), Some(Ok(_))), "{count} was answered");
         }
     }
 

@@ -6,8 +6,10 @@ use std::{
     ops::Range,
     sync::{
         Arc,
-        atomic::{AtomicBool, Ordering},
+        atomic::{AtomicBool, AtomicU64, Ordering},
     },
+    thread::sleep,
+    time::Duration,
 };
 
 use bytes::Bytes;
@@ -33,6 +35,8 @@ pub struct Tape<const CHECKS: bool = true> {
     layer_ends: Vec<usize>,
     /// Makes it get the next command wrong, like bad memory.
     pub glitch: Arc<AtomicBool>,
+    /// How long it takes over each command.
+    pub apply_ms: Arc<AtomicU64>,
 }
 
 impl<const CHECKS: bool> Tape<CHECKS> {
@@ -60,6 +64,7 @@ impl<const CHECKS: bool> Machine for Tape<CHECKS> {
     }
 
     fn apply(&mut self, command: &[u8]) -> u32 {
+        sleep(Duration::from_millis(self.apply_ms.load(Ordering::Relaxed)));
         let id = u64::from_le_bytes(*command.last_chunk().unwrap());
         self.push(id ^ u64::from(self.glitch.swap(false, Ordering::Relaxed)));
         id as u32
@@ -90,7 +95,8 @@ impl<const CHECKS: bool> Machine for Tape<CHECKS> {
     }
 
     async fn restore(&mut self, chunks: ChunkReader) -> io::Result<()> {
-        let mut tape = Self { glitch: self.glitch.clone(), ..Self::default() };
+        let (glitch, apply_ms) = (self.glitch.clone(), self.apply_ms.clone());
+        let mut tape = Self { glitch, apply_ms, ..Self::default() };
         while let Some(chunk) = chunks.next_chunk()? {
             let mut words = chunk.as_chunks().0.iter().map(|word| u64::from_le_bytes(*word));
             tape.layer_ends.push(words.next().unwrap() as usize);

@@ -204,7 +204,7 @@ async fn two_replicas_whose_results_differ_serve_nobody_until_the_third_decides(
     let mut group = Group::keeping_its_log(3).await;
     group.kill([2]).await;
     group.nodes[0].glitch.store(true, Relaxed);
-    group.write(1, 1, 0..5).await;
+    group.write_unanswered(1, 1, 0..5).await;
     sleep(A_WHILE).await;
     for id in [0, 1] {
         group.until_status(id, "not serving", |status| !status.serving).await;

@@ -1,0 +1,94 @@
+//! An answer leaves only once a majority has computed the same results (R8).
+//!
+//! Each replica streams its newest digest to every peer. The `tally` works out from those how far
+//! this replica's results are confirmed, and the answers up to there leave the `outbox`.
+//! What to do about a replica that differs is decided by the `audit`.
+
+mod outbox;
+mod tally;
+
+use std::{convert::Infallible, io, sync::Arc};
+
+use futures_util::future::join_all;
+use meterline_host::note_rare;
+use tokio::{
+    sync::mpsc,
+    time::{Instant, sleep, timeout},
+};
+
+use self::tally::Tally;
+pub use self::{outbox::Outbox, tally::Sample};
+use crate::{
+    ReplicaId,
+    net::{Link, Purpose},
+    node::Node,
+};
+
+/// An idle replica repeats its digest once in this many heartbeats, so that a dead link is noticed.
+const IDLE_HEARTBEATS: u32 = 5;
+const SAMPLES_WAITING: usize = 64;
+
+pub async fn run(node: Arc<Node>) {
+    if node.config.majority() == 1 {
+        return node.progress.outbox.release(u64::MAX);
+    }
+    let (samples, received) = mpsc::channel(SAMPLES_WAITING);
+    let follow = node.config.others().map(|peer| follow(&node, peer, &samples));
+    tokio::join!(biased; join_all(follow), count(&node, received));
+}
+
+async fn count(node: &Node, mut samples: mpsc::Receiver<(ReplicaId, Sample)>) {
+    let mut tally = Tally::new(node.config.others(), node.config.majority());
+    let mut applied = node.progress.subscribe();
+    let mut was_unchecked = false;
+    loop {
+        tokio::select! {
+            biased;
+            Some((peer, sample)) = samples.recv() => tally.hear(Instant::now(), peer, sample),
+            _ = applied.changed() => {}
+        }
+        let (ours, lag) = (*applied.borrow_and_update(), node.peers.timeouts().apply_lag());
+        let agreed = tally.compare(ours, |index| node.progress.digest_at(index));
+        node.agreed.send_if_modified(|old| std::mem::replace(old, agreed.max(*old)) < agreed);
+        let unchecked = tally.unchecked(Instant::now(), ours, lag);
+        if unchecked.is_some() && !was_unchecked {
+            tracing::warn!("too few replicas are level to check this one's answers");
+            note_rare("unchecked-answers");
+        }
+        was_unchecked = unchecked.is_some();
+        node.progress.outbox.release(agreed.max(unchecked.unwrap_or(0)));
+    }
+}
+
+/// Keeps a link open to one peer while it answers polls, and passes on its digests.
+async fn follow(node: &Node, peer: ReplicaId, samples: &mpsc::Sender<(ReplicaId, Sample)>) {
+    loop {
+        if node.asked_at(peer).is_some() {
+            let Err(error) = receive(node, peer, samples).await;
+            tracing::debug!(%peer, %error, "a peer's digests have stopped");
+        }
+        sleep(node.config.tuning.heartbeats(1)).await;
+    }
+}
+
+async fn receive(
+    node: &Node,
+    peer: ReplicaId,
+    samples: &mpsc::Sender<(ReplicaId, Sample)>,
+) -> io::Result<Infallible> {
+    let mut link = node.peers.dial(peer, Purpose::Digests).await?;
+    loop {
+        let (sample, _) = timeout(node.peers.timeouts().link(), link.reader.receive()).await??;
+        samples.send((peer, sample)).await.map_err(|_| crate::threads::stopping())?;
+    }
+}
+
+/// The other end of the link. Digests are rolling, so only the newest is sent.
+pub async fn send(node: &Node, mut link: Link) -> io::Result<()> {
+    let mut applied = node.progress.subscribe();
+    loop {
+        applied.mark_unchanged();
+        link.writer.send(&node.progress.newest(), &[]).await?;
+        let _ = timeout(node.config.tuning.heartbeats(IDLE_HEARTBEATS), applied.changed()).await;
+    }
+}
