@@ -83,6 +83,17 @@ groups:
         annotations:
           summary: "{{ $labels.group }}'s connections would not fit on one replica fewer. Raise its limit on files, or add relays."
 
+      # This counts all of a failed replica's work as moving to the others, though only its clients' part does.
+      - alert: HubHasNoCpuForAFailure
+        expr: |
+          sum by (group) (rate(meterline_cpu_seconds_total[5m]))
+            > (sum by (group) (meterline_cores) - max by (group) (meterline_cores))
+            and on (group) count by (group) (meterline_hub_frozen) > 1
+        for: 10m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.group }}'s load may not fit on the cores of one replica fewer. Add cores, or move payers to another hub."
+
       # At one root in 30 s, 25,000 roots last over eight days.
       - alert: HubLowOnFees
         expr: |

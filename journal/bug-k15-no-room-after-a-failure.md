@@ -7,9 +7,9 @@ Found by: a search of the project's own records
 
 **The cause.** The failed replica's clients move to the others, and those that find no room wait. No rule can make room that the machines do not have.
 
-**What was done.** The alert `HubHasNoRoomForAFailure` says when a hub's connections would not fit on one replica fewer. It has not been run in Prometheus, and it is not a fix. Nothing warns of too little CPU, since no replica knows its own limit.
+**What was done.** The alerts `HubHasNoRoomForAFailure` and `HubHasNoCpuForAFailure` say when a hub's connections or its CPU time would not fit on one replica fewer.
+Neither has been run in Prometheus, and they are not a fix. The second does not see other programs on the same cores, nor one thread that is at its limit.
 
-**What is left to try.** Let a replica report how much of its CPU its load takes, and alert on that too.
+**What is left to try.** A hub could take only the load that one replica fewer can carry. That would shed the same vouchers all the time, and not only during a fault.
 
-**The test.** No test that fits CI shows the outage. With 40 providers and room for 32, the connections took turns and nobody waited 10 s.
-`test_an_alert_says_when_a_hubs_load_would_not_fit_on_one_replica_fewer` shows only that the warning is missing.
+**The test.** `a_failover_ends_although_the_load_needed_every_replica` shows the lack of CPU in the simulation. No test that fits CI shows the lack of descriptors: with 40 providers and room for 32, the connections took turns and nobody waited 10 s.

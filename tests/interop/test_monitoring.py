@@ -149,7 +149,6 @@ def test_a_node_says_why_it_is_not_ready_and_counts_what_it_answers(dev):
         until(lambda url=url: any(scrape(url).get((sign,)) == 1 for sign in signs), f"a sign of health at {url}")
 
 
-@pytest.mark.xfail(reason="known bug: journal/bug-k15-no-room-after-a-failure.md")
 def test_an_alert_says_when_a_hubs_load_would_not_fit_on_one_replica_fewer():
     rules = (ROOT / "deploy/alerts.yml").read_text().split("- alert: ")
     about_room = "".join(rule for rule in rules if "one replica fewer" in rule)

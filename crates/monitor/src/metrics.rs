@@ -1,6 +1,9 @@
 //! A node's status as Prometheus metrics. They are read from it at each scrape, never kept twice.
 
-use std::fmt::{self, Debug};
+use std::{
+    fmt::{self, Debug},
+    thread::available_parallelism,
+};
 
 use meterline_protocol::{
     hub::{self, Traffic, WAIT_BOUNDS_US},
@@ -12,6 +15,7 @@ use prometheus_client::{
     metrics::{MetricType, counter::ConstCounter, gauge::ConstGauge},
     registry::Registry,
 };
+use rustix::time::{ClockId, clock_gettime};
 
 /// What a process says about itself.
 pub trait Vitals: Send + Sync + 'static {
@@ -191,8 +195,18 @@ impl<V> Debug for Scrape<V> {
 
 impl<V: Vitals> Collector for Scrape<V> {
     fn encode(&self, encoder: DescriptorEncoder) -> fmt::Result {
-        self.0.measure(&mut Sheet(encoder))
+        let mut sheet = Sheet(encoder);
+        measure_process(&mut sheet)?;
+        self.0.measure(&mut sheet)
     }
+}
+
+fn measure_process(sheet: &mut Sheet) -> fmt::Result {
+    let used = clock_gettime(ClockId::ProcessCPUTime);
+    let used = ConstCounter::new(used.tv_sec as f64 + used.tv_nsec as f64 / 1e9);
+    sheet.one("cpu_seconds", "CPU time that this process has used", &used)?;
+    let cores = available_parallelism().map_or(1, usize::from);
+    sheet.gauges(&[("cores", "Cores that it may use, by its affinity and its quota", cores as f64)])
 }
 
 impl<R: Replica> Vitals for R {

@@ -25,6 +25,9 @@ const TROUBLES_A_FAILOVER: usize = 3;
 
 pub fn everything(settings: &Settings, log: &Log) -> Verdict {
     answers_are_right(log)?;
+    if settings.needs_every_replica {
+        return the_failover_ends(log);
+    }
     few_reconnect(settings, log)?;
     the_hub_serves_at_its_limit(settings, log)?;
     the_innocent_are_served(settings, log)?;
@@ -42,6 +45,19 @@ fn answers_are_right(log: &Log) -> Verdict {
         let Some((_, outcome)) = call.answer else { continue };
         let expected = if call.is_forged { Err(Refusal::BadSignature) } else { Ok(()) };
         require!(outcome == expected, "wrong answer: {call:?}");
+    }
+    Ok(())
+}
+
+/// Vouchers may be shed only in the 10 s after the leader's death, and none may wait longer.
+fn the_failover_ends(log: &Log) -> Verdict {
+    const OUTAGE: Millis = 10_000;
+    for call in &log.calls {
+        let is_in_time = match call.was_shed {
+            true => (KILL_AT..KILL_AT + OUTAGE).contains(&call.offered_at),
+            false => call.answer.map_or(END, |(at, _)| at) <= call.offered_at + OUTAGE,
+        };
+        require!(is_in_time, "outage: {call:?}");
     }
     Ok(())
 }

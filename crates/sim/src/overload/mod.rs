@@ -137,13 +137,16 @@ fn account(index: u32) -> AccountId {
 }
 
 /// What is offered through `provider`, at a hub whose replicas can each check `checks_per_s`.
-fn streams(provider: u32, checks_per_s: u32) -> Vec<Stream> {
+fn streams(provider: u32, checks_per_s: u32, needs_every_replica: bool) -> Vec<Stream> {
     let stream = |role, per_s, span| Stream { role, payer: provider, per_s, span };
     let whole_flood = OVERLOAD * 3 * checks_per_s;
     // The established providers follow Zipf's law. Together they would fill half of one replica.
     let usual = checks_per_s / 5 / (provider + 1);
     let always = FOUNDING..END - 2000;
     match provider {
+        _ if needs_every_replica => {
+            vec![stream(Role::Flood, 3 * checks_per_s * 9 / 10 / PARTIES, FLOOD.start..END)]
+        }
         GREEDY => vec![
             stream(Role::Established, usual, FOUNDING..FLOOD.start - 1000),
             stream(Role::Flood, whole_flood / 8, FLOOD),
@@ -190,7 +193,7 @@ pub async fn run(host: Host, scenario: Arc<Scenario>, record: Shared) -> anyhow:
 async fn sell(scenario: &Scenario, client: Client, hub: &HubInfo, recorder: Recorder) {
     let provider = recorder.provider;
     let checks_per_s = scenario.settings.checks_per_s.expect("an overload has a CPU budget");
-    let streams = streams(provider, checks_per_s);
+    let streams = streams(provider, checks_per_s, scenario.settings.needs_every_replica);
     recorder.until(streams[0].span.start).await;
     let id = ProviderId(provider);
     let identity =
