@@ -25,6 +25,7 @@ use crate::{
         election,
         health::{Health, Observation, SelfCheck, Stall, misses_a_replica},
         succession::{self, Handover, Succession},
+        uplink::{Sending, Uplink},
     },
     net::{Call, Report},
     node::Node,
@@ -116,6 +117,7 @@ pub async fn run<O>(node: Arc<Node>, lanes: Arc<Lanes<O>>, liveness: watch::Send
 struct Monitor {
     self_check: SelfCheck,
     cpu_steal: CpuStealMonitor,
+    uplink: Uplink,
     succession: Succession,
     /// The handover that is under way, if any.
     handover: JoinSet<()>,
@@ -221,6 +223,8 @@ impl Monitor {
         let owner = node.owner_reports.lock();
         let timeouts = node.peers.timeouts();
         let mut health = self.self_check.look(view.now, timeouts, seen, owner.conditions(view.now));
+        let sending = (view.is_leader && seen.is_connected).then(|| sending(node, view));
+        health.conditions.push((Duty::SEND, self.uplink.look(view.now, timeouts, sending)));
         health.conditions.push((Duty::CPU, self.cpu_steal.condition(view.now, view.is_leader)));
         // Replicas notice a start or a death at different times, up to a link's timeout apart.
         health.conditions.push((Duty::REACH, Condition::able_if(missed_for < timeouts.link() * 2)));
@@ -267,7 +271,7 @@ impl Monitor {
         let mut followers = if may_hand_over { view.reports.clone() } else { Vec::new() };
         let purged = node.log.with_index(|log| log.purged());
         succession::discount_stragglers(&mut followers, purged);
-        if health.is_failing(Duty::COMMIT) {
+        if health.is_failing(Duty::COMMIT) || health.is_failing(Duty::SEND) {
             let (id, majority) = (node.config.id, node.config.majority());
             succession::keep_those_with_a_majority(&mut followers, id, majority);
         }
@@ -281,8 +285,21 @@ impl Monitor {
         note_rare(&format!("handover-{}", duty.name));
         let node = node.clone();
         let raft = raft.clone();
-        self.handover
-            .spawn(async move { election::give_way(&node, &raft, successor, commit_stall).await });
+        self.handover.spawn(async move {
+            match duty {
+                Duty::SEND => election::drain_and_give_way(&node, &raft, successor).await,
+                _ => election::give_way(&node, &raft, successor, commit_stall).await,
+            }
+        });
+    }
+}
+
+fn sending(node: &Node, view: &View) -> Sending {
+    let prompt = view.reports.iter().filter(|(_, report)| report.able.contains(Duty::SYNC));
+    Sending {
+        last: node.log.last().map_or(0, |last| last.index),
+        committed: view.committed,
+        disks_are_prompt: prompt.count() >= node.config.majority(),
     }
 }
 

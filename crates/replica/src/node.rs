@@ -74,6 +74,8 @@ pub struct Node {
     pub probed: Mutex<BTreeMap<ReplicaId, Instant>>,
     /// When the log's reader thread was given the probe that it has yet to answer.
     pub reader_probed_at: Mutex<Option<Instant>>,
+    /// When we last warned that each peer is of another version or group.
+    pub mismatch_warned_at: Mutex<BTreeMap<ReplicaId, Instant>>,
     is_stopping: AtomicBool,
     status: watch::Sender<Status>,
     /// Each peer's last answer to a poll, and when it was asked.
@@ -283,6 +285,7 @@ async fn assemble<M: Machine>(
         owner_reports: parts.owner_reports,
         probed: Mutex::default(),
         reader_probed_at: Mutex::default(),
+        mismatch_warned_at: Mutex::default(),
         is_stopping: false.into(),
         reports: Mutex::default(),
         last_reports: Mutex::default(),

@@ -30,20 +30,24 @@ const PIECES_WAITING: usize = 128;
 
 /// Where pieces of encoded items go. It is replaced whenever one may have been lost, which tells
 /// everyone who was sending into it to start over.
-pub struct Inlet(Mutex<mpsc::Sender<Bytes>>);
+pub struct Inlet {
+    sender: Mutex<mpsc::Sender<Bytes>>,
+    /// No entry is begun while somebody holds this.
+    pub pause: tokio::sync::Mutex<()>,
+}
 
 impl Inlet {
     pub fn closed() -> Self {
-        Self(Mutex::new(mpsc::channel(1).0))
+        Self { sender: Mutex::new(mpsc::channel(1).0), pause: Default::default() }
     }
 
     pub fn current(&self) -> mpsc::Sender<Bytes> {
-        self.0.lock().clone()
+        self.sender.lock().clone()
     }
 
     fn replace(&self) -> mpsc::Receiver<Bytes> {
         let (sender, pieces) = mpsc::channel(PIECES_WAITING);
-        *self.0.lock() = sender;
+        *self.sender.lock() = sender;
         pieces
     }
 }
@@ -89,6 +93,7 @@ async fn merge(node: &Node, raft: &Raft, mut pieces: mpsc::Receiver<Bytes>) {
         let batch = if waiting.len() == 1 { waiting.remove(0) } else { waiting.concat().into() };
         waiting.clear();
         let size = std::mem::take(&mut bytes);
+        drop(node.inlet.pause.lock().await);
         last_entry = Instant::now();
         let (responder, committed, _) = ProgressResponder::new();
         if raft.client_write_ff(Batch(batch), Some(responder)).await.is_err() {

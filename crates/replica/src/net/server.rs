@@ -7,6 +7,7 @@ use std::{
     collections::{BTreeMap, VecDeque},
     io,
     sync::Arc,
+    time::Duration,
 };
 
 use bytes::Bytes;
@@ -15,6 +16,7 @@ use openraft::raft::TransferLeaderRequest;
 use tokio::{
     io::AsyncReadExt,
     task::{AbortHandle, JoinSet},
+    time::Instant,
 };
 
 use super::{Call, Link, Purpose, Reply, append, message::Hello, transfer, within};
@@ -36,6 +38,7 @@ const HANDSHAKES: usize = 256;
 const PARTIAL_LINKS: usize = 32;
 /// For each peer. It needs only one link of each other purpose.
 const CALL_LINKS: usize = 32;
+const WARN_EVERY: Duration = Duration::from_secs(10);
 
 pub async fn run(node: Arc<Node>, mut listener: Box<dyn Listener>) {
     let (mut greeting, mut handshakes) = (JoinSet::new(), Tasks::default());
@@ -108,14 +111,14 @@ async fn greet(
         // Another version's greeting may have another length.
         stream.read_exact(&mut hello[..1]).await?;
         if hello[0] != Hello::VERSION {
-            tracing::warn!(%peer, "a replica speaks another version: run the same one on all");
+            warn_of_mismatch(&node, peer, "speaks another version: run the same one on all");
             return Err(invalid("another version"));
         }
         stream.read_exact(&mut hello[1..]).await?;
         let hello: Hello = borsh::from_slice(&hello)?;
         if hello.group != config.group_hash() {
-            let ours = &config.group;
-            tracing::warn!(%peer, "a replica is not of {ours}: check its configuration and ours");
+            let advice = format!("is not of {}: check its configuration and ours", config.group);
+            warn_of_mismatch(&node, peer, &advice);
             return Err(invalid("another group"));
         }
         if hello.stream >= hello.streams || hello.streams > MAX_STREAMS {
@@ -124,6 +127,15 @@ async fn greet(
         Ok((peer, hello, stream))
     })
     .await
+}
+
+/// Such a peer dials many times a second.
+fn warn_of_mismatch(node: &Node, peer: ReplicaId, what: &str) {
+    let mut warned_at = node.mismatch_warned_at.lock();
+    if warned_at.get(&peer).is_none_or(|at| at.elapsed() >= WARN_EVERY) {
+        warned_at.insert(peer, Instant::now());
+        tracing::warn!(%peer, "a replica {what}");
+    }
 }
 
 async fn serve(node: Arc<Node>, peer: ReplicaId, purpose: Purpose, link: Link) {
