@@ -29,11 +29,12 @@ pub fn check(config: &Config, names: &[String], has_state: bool) -> Result<(), E
     }
 }
 
-/// The caller syncs the folder before it writes any state.
-pub fn mark(disk: &dyn Disk, config: &Config, names: &[String]) -> io::Result<()> {
+/// Says whether it had to make the file. The caller syncs the folder before it writes any state.
+pub fn mark(disk: &dyn Disk, config: &Config, names: &[String]) -> io::Result<bool> {
     let name = name(config);
-    if !names.contains(&name) {
+    let is_missing = !names.contains(&name);
+    if is_missing {
         disk.create(&name)?;
     }
-    Ok(())
+    Ok(is_missing)
 }

@@ -370,9 +370,12 @@ fn start_tasks<O: Send + 'static>(
     tasks.spawn(confirm::run(node.clone()));
     tasks.spawn(audit::run(node.clone()));
     tasks.spawn(quarantine::run(node.clone()));
-    let interval = Duration::from_millis(node.config.tuning.scrub_interval_ms);
-    let scrub =
-        scrub::run(node.host.disk.clone(), node.checkpoints.clone(), node.log.clone(), interval);
+    let scrub = scrub::run(
+        node.host.disk.clone(),
+        node.config.clone(),
+        node.checkpoints.clone(),
+        node.log.clone(),
+    );
     let alarm = node.disk.alarm.clone();
     node.disk.chores.spawn(async move { drop(alarm.check(scrub.await)) });
     for peer in node.config.others() {

@@ -16,7 +16,9 @@ use meterline_host::{Disk, note_rare};
 use tokio::time::{Instant, sleep_until};
 
 use crate::{
+    Config,
     checkpoint::{Checkpoints, Layer, Manifest},
+    format, identity,
     log::{
         Log,
         segment::{self, Record, Segment},
@@ -31,17 +33,23 @@ const BYTES_AT_ONCE: u64 = 256 << 10;
 /// spread over `interval`.
 pub async fn run(
     disk: Arc<dyn Disk>,
+    config: Arc<Config>,
     checkpoints: Arc<Checkpoints>,
     log: Log,
-    interval: Duration,
 ) -> io::Result<()> {
+    let interval = Duration::from_millis(config.tuning.scrub_interval_ms);
     // A start has just read everything.
     let mut next_pass = Instant::now() + interval;
     loop {
         sleep_until(next_pass).await;
         next_pass = Instant::now() + interval;
         let (newest, _) = log.synced_end();
-        let segments = Vec::from_iter(disk.list()?.iter().filter_map(|name| segment::parse(name)));
+        let names = disk.list()?;
+        if format::mark(&*disk, &names)? | identity::mark(&*disk, &config, &names)? {
+            tracing::error!("a file that marks this folder was missing: check what removed it");
+            disk.sync().await?;
+        }
+        let segments = Vec::from_iter(names.iter().filter_map(|name| segment::parse(name)));
         let is_missing = |wanted: &u64| !segments.iter().any(|(number, _)| number == wanted);
         if let Some(number) = (log.oldest_segment()..=newest).rev().find(is_missing) {
             tracing::error!(number, "a log file is missing: check this replica's disk");

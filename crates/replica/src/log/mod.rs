@@ -153,6 +153,7 @@ impl Log {
         let (writes, queue) = mpsc::unbounded_channel();
         let writer = Writer {
             shared: shared.clone(),
+            disk: host.disk.clone(),
             segment_bytes: tuning.segment_bytes,
             cache_bytes: tuning.cache_bytes,
             group_bytes: host.system.threshold(writer::GROUP_BYTES),

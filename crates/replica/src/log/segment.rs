@@ -79,6 +79,17 @@ impl Segment {
         Ok(Self { number, salt, file })
     }
 
+    /// A segment may have been ready for days, and something may have removed its unused file.
+    pub async fn create_if_missing(&mut self, disk: &dyn Disk) -> io::Result<()> {
+        let name = self.name();
+        if disk.open(&name).is_err_and(|error| error.kind() == io::ErrorKind::NotFound) {
+            tracing::error!(name, "a prepared log file is missing: check what removed it");
+            self.file = disk.create(&name)?;
+            disk.sync().await?;
+        }
+        Ok(())
+    }
+
     pub fn name(&self) -> String {
         name(self.number, self.salt)
     }

@@ -5,6 +5,7 @@
 use std::{collections::VecDeque, io, sync::Arc, time::Duration};
 
 use bytes::Bytes;
+use meterline_host::Disk;
 use tokio::{
     sync::mpsc,
     time::{Instant, timeout},
@@ -43,6 +44,7 @@ pub struct Filled {
 
 pub struct Writer {
     pub shared: Arc<Shared>,
+    pub disk: Arc<dyn Disk>,
     pub segment_bytes: u64,
     pub cache_bytes: u64,
     pub group_bytes: usize,
@@ -98,8 +100,9 @@ impl Writer {
         let damaged_segment = self.shared.state.lock().damaged_segment;
         let is_done =
             bytes >= self.segment_bytes || Some(self.current.segment.number) <= damaged_segment;
-        let successor = if is_done { self.ready.try_recv().ok() } else { None };
-        if successor.is_some() {
+        let mut successor = if is_done { self.ready.try_recv().ok() } else { None };
+        if let Some(segment) = &mut successor {
+            segment.create_if_missing(&*self.disk).await?;
             self.add(&Record::End, &[]);
         }
 
