@@ -2,7 +2,7 @@
 
 State: fixed
 Found by: a search of the project's own records
-Cost: An answer waits for a majority to apply its entry, which is about one more round trip between replicas for the leader's clients; each replica keeps one more link to each peer, and sends it a digest for each entry.
+Cost: An answer waits for a majority to apply its entry, which is about one more round trip between replicas for the leader's clients; each replica keeps one more link to each peer, and sends it a digest for each entry; the effect on speed was not measured.
 
 **How it showed.** A replica answered a command as soon as it had applied it. If its result was wrong, that answer and those that followed left before the next comparison with its peers.
 On real processes, a flipped bit in a deposit gave one receipt beyond that deposit. No root held such a receipt.

@@ -7,6 +7,6 @@ Found by: the repair of the same fault with one cut link
 
 **The cause.** A follower gets the log only from the leader, and sends its commands only there. [Moving the lead](bug-d3-one-cut-link.md) helps only if some replica reaches everyone.
 
-**What is left to try.** Let a peer pass on the log and the commands of a follower that is cut off from the leader.
+**What is left to try.** Let a peer pass on the log and the commands of a follower that is cut off from the leader. That changes what the duties and the elections mean by a link, and was not tried.
 
 **The test.** `a_follower_serves_though_no_replica_of_five_reaches_all_the_others`.
