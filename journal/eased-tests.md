@@ -25,3 +25,21 @@ These tests had their limits, loads or seeds changed after they failed. Each row
 | The simulated till and intruder | A backoff of 50 ms, and notices are skipped | The old forms were wrong: one retried with no pause, and the other took a notice for a reply |
 | `overtaken` | It excused any voucher that was sent twice | It has been narrower since. The reordering that it does not see is now the planted `put-off-vouchers-go-last`, which a unit test catches |
 | `refused and charged` | It excused any voucher that was sent twice | **Restored.** The planted `voids-are-ignored` undoes [the fix](bug-x1-refused-then-charged.md), and the `relays` story catches it |
+
+The change of the planted `cut-off-relay-keeps-its-providers` was checked by a developer who did not make it: the bug, the violation and the limit are the same.
+
+## The other suites
+
+| Test | How it was eased | Now |
+|---|---|---|
+| `provider_load` | A warm start | **Restored.** It had hidden [a bug](bug-k6-first-payments-out-of-order.md) |
+| The broken-answer test | Its honest answers had at most 4 bytes | **Restored** by a scenario with a large answer. It had hidden [a bug](bug-k4-large-broken-answer.md) |
+| The unit test of the default cap | Refusals are allowed for the first minutes | **Still eased.** The floor of the cap stays, and [its refusal now says to try again](bug-k9-cap-says-stop.md) |
+| Interop: a model server's failure on a whole call | Only some clients | **Restored** for every client. LangChain's TypeScript package makes two retries, as the official clients do, and not its default of six |
+| Interop: streams that end early | One at a time, and a higher ceiling | **Restored.** They run in turn and at once, at both ceilings |
+| `faults/sick.toml`, the ledger's rows | They lasted 8 s | **Restored.** They last 12 s |
+| The independent check: order, `CannotPayFee`, a damaged checkpoint | It trusts a relay's `resent` flag, judges by the connection's block, and waits for the file | **Still eased** |
+| The independent check and the attacks on the listener | They got cores of their own | **Still eased.** On three cores the independent check still missed the 10 s, while its own recorder was kept waiting for 82 s. Its stories passed there one at a time, with the same seed |
+| The watcher's test of retirement, a gateway's count of connections, the validator's harness | They wait where they looked at once | The old tests were wrong, as the search of the project's records found: each race was the test's own |
+| The check of the promises: line `G2` | It excused the price of any call that a gateway's end broke off | **Restored** for a gateway that is stopped, and for a stream that the API had not finished. [The open bug](bug-new-last-bytes-in-doubt.md) needs the rest |
+| The check of the promises: a validator's 90 s to be ready | While a hub is dead, they begin with its freeze, if that is all that the validator waits for | The old check was wrong, since the freeze can take longer. A tester made the change, and a developer checked it |
