@@ -246,3 +246,14 @@ def test_a_restarted_gateway_that_is_ready_serves_without_the_ledger(fleet, trig
     status, body = fleet.buy(gate, payment)
     took, ready = time.monotonic() - began, fleet.look("gate", "/readyz")
     assert status == 200 and took < 10, f"status {status} after {took:.0f} s, with /readyz {ready}: {body[:200]}"
+
+
+@pytest.mark.xfail(reason="known bug: journal/bug-new-start-without-the-ledger.md")
+def test_a_watcher_that_starts_while_the_ledger_is_away_waits_for_it(fleet, trigger):
+    """Trigger: the ledger is down for the first 40 s of the watcher's life."""
+    fleet.launch()
+    if trigger:
+        fleet.kill("ledger-0")
+    watcher = fleet.spawn("watcher", "claim --watch --key shop.key")
+    time.sleep(40)
+    assert watcher.poll() is None, f"exit code {watcher.poll()}: {fleet.log('watcher')}"
