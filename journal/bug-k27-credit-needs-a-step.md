@@ -14,3 +14,5 @@ The same search listed two more, which no change can cure without breaking anoth
 - The members of a shared count stop when its holder is away and their allowances are used. A member cannot tell a dead holder from one that is cut off and is granting the rest of the cap to others. To go on would pass the cap. Only a count that is itself replicated would make that rarer, and that is a new feature.
 
 The tests are `test_credit_is_good_when_the_deposit_is_spent` and `test_a_restarted_wallet_can_spend_all_of_its_limits_on_its_first_call` in `tests/interop`, for every wallet and server, and `test_a_payer_whose_deposit_is_spent_can_use_its_credit` and `test_a_challenge_spends_credit_once_and_only_for_its_signer` in `tests/attacks/gateway`.
+
+A tester then found that parallel calls on credit failed as early, since only the lowest step is refused for want of funds. After a challenge, the wallets now sign every step from the settled total until that rises. The first such burst can still wait a few seconds. The test is `test_parallel_calls_are_served_from_credit_when_the_deposit_is_spent`.

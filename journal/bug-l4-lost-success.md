@@ -13,3 +13,5 @@ Both plug-ins now add a random key to each settlement, which the store keeps in 
 We rejected repeating the `success`, since the service must give up at some time and would then need a cancellation too. The official hooks could not replace the wrapper: in Python they are not told of a network error. A service that ends with a cancellation unsent still leaves its charge, as any service does that fails after a `success` (see [the entry on the last bytes](bug-new-last-bytes-in-doubt.md)).
 
 The tests are `test_a_success_that_is_lost_on_its_way_to_the_middleware_is_repeated_or_credited` and `test_a_payer_cannot_cancel_a_settlement_that_bought_work` in `tests/scenarios/test_lost_answers.py`, and `test_a_success_that_a_middleware_never_heard_is_credit` in `tests/interop`, with Express and FastAPI.
+
+A tester then found that a proxy's repeat could get `meterline_busy`, which hid the `success` from the plug-in. Any refusal under a key that has been used is now `meterline_replay`. The test is `test_a_repeat_of_a_settlement_that_succeeded_is_not_refused_as_uncharged`.

@@ -9,3 +9,5 @@ An API acted on a request's head and waited for the body. The payer sent nothing
 Only an upload that broke was blamed on its payer. The gateway now also notes whether the API is waiting for the payer. It then charges for its own timeout, and, if the payer has stalled for a second, for a closed connection or a 408. An API that has stopped reading is not waiting for the payer, so its failure is still credit.
 
 The test is `test_a_payer_that_stalls_its_upload_while_the_api_works_has_paid` in `tests/attacks/gateway`.
+
+The first version also blamed a payer for a pause of the gateway itself, as a tester found. That time no longer counts. The test is `test_a_pause_of_the_gateway_is_not_taken_for_a_stalled_upload`.

@@ -172,3 +172,13 @@ def test_a_restarted_wallet_can_spend_all_of_its_limits_on_its_first_call(world,
         assert agent.begin(account, budget=PRICE, per_call=PRICE).get(url)[0].served
         assert agent.spent == PRICE
     assert (world.charged(account), world.work(tag)["calls"]) == (2 * PRICE, 2)
+
+
+@pytest.mark.deposit(21 * PRICE)
+def test_parallel_calls_are_served_from_credit_when_the_deposit_is_spent(world, streamer, account, tag):
+    url = f"{world.gate}/work?tag={tag}"
+    prepaid = world.payment(account, world.gate, world.terms(url), total=21 * PRICE, step=21 * PRICE)
+    assert world.get(url, encode(prepaid)).status_code == 200
+
+    assert [result for result in streamer.get(*[url] * 20) if not result.served] == []
+    assert (world.charged(account), world.work(tag)["calls"]) == (21 * PRICE, 21)

@@ -200,6 +200,18 @@ def test_a_success_that_is_lost_on_its_way_to_the_middleware_is_repeated_or_cred
     assert paid == answers.count("success") * PRICE + credit, f"{answers}; paid {paid}, with credit {credit}"
 
 
+def test_a_repeat_of_a_settlement_that_succeeded_is_not_refused_as_uncharged(fleet, trigger):
+    """Trigger: the hub is away when a proxy repeats the request. The plug-ins cancel after a replay."""
+    fleet.launch()
+    facilitator = Facilitator(fleet)
+    payment = Signer(fleet, facilitator.terms, ORIGIN).payment(PRICE)
+    facilitator.terms = facilitator.terms | {"extra": facilitator.terms["extra"] | {"settlementKey": "ab" * 16}}
+    require(told(facilitator.settle(payment)) == "success")
+    if trigger:
+        fleet.kill("hub0-0")
+    assert told(facilitator.settle(payment)) == "meterline_replay"
+
+
 def test_a_payer_cannot_cancel_a_settlement_that_bought_work(fleet, trigger):
     """Trigger: the payer puts a key into all that it writes, and then replays its payment as a cancellation."""
     fleet.launch()

@@ -146,6 +146,10 @@ impl Facilitator {
                     Err(_) => pending().await,
                 }
             }
+            // A proxy has repeated the request. Any other refusal would say that nothing was charged.
+            Err(_) if key.is_some_and(|key| self.till.has_key(&key)) => {
+                self.till.refusal(&Failure::UsedKey, Some(payload))
+            }
             Err(failure) => self.till.refusal(&failure, Some(payload)),
         }
     }

@@ -36,6 +36,8 @@ pub enum Failure {
     Inconclusive(Box<Reason>),
     #[error("this settlement is cancelled, and what it had charged is credit")]
     Cancelled,
+    #[error("this `settlementKey` has been used, and its settlement may have succeeded")]
+    UsedKey,
     #[error("this is where the pair stands: now sign a step")]
     Inquiry(Box<Standing>),
     #[error("the `challenge` was not given to this signer here, or it has been used")]
@@ -62,6 +64,7 @@ impl Failure {
             Self::Inconclusive(_) => "meterline_inconclusive",
             Self::Inquiry(_) => "meterline_inquiry",
             Self::BadChallenge => "meterline_bad_challenge",
+            Self::UsedKey => "meterline_replay",
             Self::Cancelled => "meterline_cancelled",
             Self::Busy | Self::AtCap => "meterline_busy",
             Self::Refused(reason, _) => match **reason {
@@ -101,7 +104,7 @@ impl Failure {
             Self::NoBinding | Self::WrongOrigin(_) | Self::BadBinding | Self::Inconclusive(_) => {
                 StatusCode::PAYMENT_REQUIRED
             }
-            Self::Inquiry(_) | Self::BadChallenge => StatusCode::PAYMENT_REQUIRED,
+            Self::Inquiry(_) | Self::BadChallenge | Self::UsedKey => StatusCode::PAYMENT_REQUIRED,
             Self::Pending(_) | Self::Busy | Self::AtCap => StatusCode::SERVICE_UNAVAILABLE,
         }
     }

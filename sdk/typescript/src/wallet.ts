@@ -95,12 +95,15 @@ class Pair {
   open: Step[] = [];
   /** Our estimate of our credit at each origin, over all of its instances. */
   readonly credit = new Map<string, bigint>();
+  /** Whether we are living on credit. A step on top of an open one would then wait in vain, and earn no challenge. */
+  isUnfunded = false;
 
   constructor(isExclusive: boolean) {
     this.fresh = isExclusive;
   }
 
   nextStart(): bigint {
+    if (this.isUnfunded) return this.settled;
     const ends = new Map(this.open.map((step) => [step.start, step.voucher.total]));
     let start = this.settled;
     for (let end; (end = ends.get(start));) start = end;
@@ -130,6 +133,7 @@ class Pair {
     if (this.fresh && !this.guesses.has(total)) this.voidUpTo = min(total, this.highest);
     this.fresh = false;
     this.guesses.clear();
+    this.isUnfunded &&= total <= this.settled;
     this.settled = max(this.settled, total);
     this.highest = max(this.highest, total);
   }
@@ -263,7 +267,7 @@ export class Wallet {
     this.#pairs.get(pairKey(terms))!.updateCredit(origin, { change: unused, reported: credit });
   }
 
-  #learn(pair: Pair, step: Step, { error, credit, total, newest, bill }: Settlement): void {
+  #learn(pair: Pair, step: Step, { error, credit, total, newest, bill, challenge }: Settlement): void {
     if (!error) {
       pair.adopt(step.voucher.total);
     } else if (newest && this.#signer.signed(step.terms.ledger, step.terms.provider, newest.total, newest.signature)) {
@@ -271,6 +275,7 @@ export class Wallet {
       pair.adopt(newest.total);
       this.#spent += pair.spent;
     }
+    if (error?.code === "insufficient_funds" && challenge) pair.isUnfunded = true;
     if (error?.code === "meterline_early" && pair.open.includes(step)) pair.giveUpOnGap(step, total);
     if (!error || error.code === "meterline_short") pair.updateCredit(step.origin, { change: -step.credit });
     // Beside a bill, the figure includes what the call did not use. `noteBill` takes that in.

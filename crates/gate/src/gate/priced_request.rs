@@ -3,13 +3,14 @@
 //! Once it is passed on, a request runs in a task of its own. So its charge goes by what the API does,
 //! whether or not the payer waits for that.
 
-use std::sync::Arc;
+use std::{pin::pin, sync::Arc, time::Duration};
 
 use hyper::{
     Method, StatusCode, Uri,
     header::{self, HeaderValue},
 };
 use meterline_protocol::Amount;
+use tokio::time::{Instant, timeout};
 
 use super::{
     Gate, Served, busy,
@@ -20,6 +21,7 @@ use super::{
     lines::Answer,
     offer::Offer,
     routes::{Price, RequestPrice},
+    stream::TICK,
     upload::{End, Progress, Upload},
     upstream::Silence,
 };
@@ -86,9 +88,9 @@ impl Gate {
         let target = request.uri().clone();
         let upload = request.body().progress.clone();
         let method = request.method().clone();
-        let mut answer =
-            self.upstream.pass_on(request.map(http::boxed), Some(funds.account())).await;
-        let is_withheld = is_withheld(&upload, &answer);
+        let asking = self.upstream.pass_on(request.map(http::boxed), Some(funds.account()));
+        let (mut answer, paused) = count_pauses(asking).await;
+        let is_withheld = is_withheld(&upload, &answer, paused);
         let cost = match &mut answer {
             _ if is_withheld => price.amount,
             Ok(answer) => self.take_cost(&method, &target, answer, &price),
@@ -180,13 +182,33 @@ impl Gate {
     }
 }
 
+/// Runs `work`, and also returns for how long this process was paused meanwhile.
+async fn count_pauses<T>(work: impl Future<Output = T>) -> (T, Duration) {
+    let mut work = pin!(work);
+    let mut paused = Duration::ZERO;
+    loop {
+        let began = Instant::now();
+        let outcome = timeout(TICK, &mut work).await;
+        if began.elapsed() > 2 * TICK {
+            paused += began.elapsed();
+        }
+        if let Ok(outcome) = outcome {
+            return (outcome, paused);
+        }
+    }
+}
+
 /// Whether a request failed for want of its own body. The API may have worked on its head meanwhile.
-fn is_withheld(upload: &Progress, answer: &Result<hyper::Response<Answer>, Silence>) -> bool {
+fn is_withheld(
+    upload: &Progress,
+    answer: &Result<hyper::Response<Answer>, Silence>,
+    paused: Duration,
+) -> bool {
     match answer {
-        Ok(answer) => answer.status() == StatusCode::REQUEST_TIMEOUT && upload.is_stalled(),
+        Ok(answer) => answer.status() == StatusCode::REQUEST_TIMEOUT && upload.is_stalled(paused),
         Err(_) if upload.end.get() == Some(&End::Broken) => true,
-        Err(silence) if silence.is_timeout() => upload.is_awaited(),
-        Err(_) => upload.is_stalled(),
+        Err(silence) if silence.is_timeout() && paused.is_zero() => upload.is_awaited(),
+        Err(_) => upload.is_stalled(paused),
     }
 }
 

@@ -43,8 +43,9 @@ impl Progress {
         self.awaited_since.lock().is_some()
     }
 
-    pub fn is_stalled(&self) -> bool {
-        self.awaited_since.lock().is_some_and(|since| since.elapsed() >= MAX_STALL)
+    /// `paused` is the time in which we ourselves were not running.
+    pub fn is_stalled(&self, paused: Duration) -> bool {
+        self.awaited_since.lock().is_some_and(|since| since.elapsed() >= MAX_STALL + paused)
     }
 }
 

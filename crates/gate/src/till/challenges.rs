@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use crate::x402::Challenge;
 
 /// Beyond these, a signer's oldest is forgotten.
-const MAX_PER_SIGNER: usize = 64;
+const MAX_PER_SIGNER: usize = 1024;
 
 /// Only signers that have credit are given any.
 #[derive(Default)]

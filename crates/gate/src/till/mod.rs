@@ -284,6 +284,11 @@ impl Till {
         }
     }
 
+    /// Whether a sale has been made or cancelled under `key`.
+    pub(crate) fn has_key(&self, key: &SaleKey) -> bool {
+        self.decider.book.has_key(key)
+    }
+
     /// As [`Book::cancel`].
     pub(crate) fn cancel(&self, key: SaleKey) {
         self.decider.book.cancel(key);

@@ -101,8 +101,12 @@ class _Pair:
     open: list[Step] = field(default_factory=list)
     #: Our estimate of our credit at each origin, over all of its instances.
     credit: dict[str, int] = field(default_factory=dict)
+    #: Whether we are living on credit. A step on top of an open one would then wait in vain, and earn no challenge.
+    is_unfunded: bool = False
 
     def next_start(self) -> int:
+        if self.is_unfunded:
+            return self.settled
         ends = {step.start: step.voucher.total for step in self.open}
         start = self.settled
         while start in ends:
@@ -131,6 +135,7 @@ class _Pair:
             self.void_up_to = min(total, self.highest)
         self.fresh = False
         self.guesses.clear()
+        self.is_unfunded &= total <= self.settled
         self.settled = max(self.settled, total)
         self.highest = max(self.highest, total)
 
@@ -253,6 +258,8 @@ class Wallet:
             self._spent -= pair.spent
             pair.adopt(settlement.newest[0])
             self._spent += pair.spent
+        if code == "insufficient_funds" and settlement.challenge:
+            pair.is_unfunded = True
         if code == "meterline_early" and step in pair.open:
             pair.give_up_on_gap(step, settlement.total)
         if code in (None, "meterline_short"):
