@@ -93,9 +93,11 @@ def test_an_answer_whose_payment_lost_its_reply_is_fetched_within_the_ceiling(wo
     assert (world.charged(account), world.work(tag)["calls"]) == (1001, 1)
 
 
-@pytest.mark.xfail(reason="known bug: journal/bug-new-no-unit-left-to-fetch-an-answer.md")
+AT_THE_CEILING = pytest.mark.xfail(reason="known bug: journal/bug-new-no-unit-left-to-fetch-an-answer.md")
+
+
 @pytest.mark.deposit(1000)
-def test_an_answer_that_took_the_last_unit_is_fetched_after_a_lost_reply(world, account, tag):
+@pytest.mark.parametrize("ceiling", [2000, pytest.param(1000, marks=AT_THE_CEILING)])
+def test_an_answer_that_took_the_last_unit_is_fetched_after_a_lost_reply(world, streamer, account, tag, ceiling):
     call = dict(way="openai chat whole", url=world.gate, model="counter", max_tokens=1000, prompt=f"tag={tag}")
-    agent = world.agents["openai-python"].begin(account)
-    assert agent.call(call, lose=[None, "answer"]) == [Result(numbered(1000))]
+    assert streamer.begin(account, per_call=ceiling).call(call, lose=[None, "answer"]) == [Result(numbered(1000))]

@@ -150,7 +150,11 @@ export class Call {
         const message = `the provider asks ${amount} more after ${this.#paid}, for a call worth ${most} at most`;
         throw new PaymentError("overcharged", message);
       }
-      const { reply, settlement } = await this.#pay(exchange, { path, method: "POST" }, { amount, isForAnswer });
+      let { reply, settlement } = await this.#pay(exchange, { path, method: "POST" }, { amount, isForAnswer });
+      const challenge = settlement?.challenge;
+      if (isForAnswer && codeOf(settlement) === "insufficient_funds" && challenge) {
+        ({ reply, settlement } = await this.#pay(exchange, { path, method: "POST" }, { challenge }));
+      }
       if (!settlement)
         throw new PaymentError("bad_response", `a payment got status ${reply.status}, and no settlement`);
       if (settlement.error) throw this.#failure(settlement.error);

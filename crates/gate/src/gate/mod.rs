@@ -30,6 +30,7 @@ use hyper::{
     http::{Extensions, request::Parts},
 };
 use meterline_client::{Client, Network, keyfile};
+use meterline_protocol::Amount;
 use tokio::{
     net::TcpListener,
     sync::{Semaphore, oneshot},
@@ -302,7 +303,11 @@ impl Gate {
         };
         let (funds, sale) = match self.till.take(payload).await {
             Ok(taken) => taken,
-            Err(failure) => {
+            Err(mut failure) => {
+                // A step of 1 asks for an answer that may have been paid for with the last unit.
+                if wants_answer && payload.step.0 == Amount(1) {
+                    self.till.offer_challenge(&payload, &mut failure);
+                }
                 if failure.is_beyond_the_payer() {
                     self.calls.send(url, Message::TurnedAway(payload));
                 }

@@ -13,7 +13,7 @@ use crate::x402::Challenge;
 /// Beyond these, a signer's oldest is forgotten.
 const MAX_PER_SIGNER: usize = 1024;
 
-/// Only signers that have credit are given any.
+/// Only signers that have paid here are given any.
 #[derive(Default)]
 pub struct Challenges(Mutex<HashMap<PublicKey, VecDeque<Challenge>>>);
 

@@ -224,12 +224,10 @@ impl Till {
         mut taken: Result<(Funds, Sale), Failure>,
         price: Amount,
     ) -> Result<(Funds, Sale), Failure> {
-        if let Err(Failure::Refused(reason, standing)) = &mut taken
-            && matches!(**reason, Reason::Hub(Refusal::OverLimit { .. }))
+        if let Err(failure) = &mut taken
             && self.credit(payload.signer) >= price
-            && self.decider.book.signer(payload.voucher.account) == Some(payload.signer)
         {
-            standing.challenge = Some(hex::encode(self.challenges.issue(payload.signer)));
+            self.offer_challenge(payload, failure);
         }
         let (mut funds, sale) = taken?;
         funds.fill(price);
@@ -241,6 +239,16 @@ impl Till {
         }
         funds.trim(price);
         Ok((funds, sale))
+    }
+
+    /// Adds a challenge to a refusal for want of funds, if its account has paid here before.
+    pub(crate) fn offer_challenge(&self, payload: &Payload, failure: &mut Failure) {
+        if let Failure::Refused(reason, standing) = failure
+            && matches!(**reason, Reason::Hub(Refusal::OverLimit { .. }))
+            && self.decider.book.signer(payload.voucher.account) == Some(payload.signer)
+        {
+            standing.challenge = Some(hex::encode(self.challenges.issue(payload.signer)));
+        }
     }
 
     /// Whether a voucher is genuine and not spent yet. Takes nothing.

@@ -152,6 +152,8 @@ class Call:
                 message = f"the provider asks {need.amount} more after {self._paid}, for a call worth {most} at most"
                 raise PaymentError("overcharged", message)
             reply, settlement = yield from self._pay(Send(need.path, "POST"), need.amount, is_for_answer=is_for_answer)
+            if is_for_answer and settlement and _code(settlement) == "insufficient_funds" and settlement.challenge:
+                reply, settlement = yield from self._pay(Send(need.path, "POST"), challenge=settlement.challenge)
             if not settlement:
                 raise PaymentError("bad_response", f"a payment got status {reply.status}, and no settlement")
             if settlement.error:
