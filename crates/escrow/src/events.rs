@@ -7,7 +7,7 @@ use meterline_protocol::{
     ledger::Closed,
 };
 
-use crate::{Account, Escrow, Provider};
+use crate::{Account, Escrow, Provider, checksum::Checksummed};
 
 impl Escrow {
     /// Applies a page only if it starts at the cursor, so each event counts once, whoever leads.
@@ -63,10 +63,11 @@ impl Escrow {
     }
 
     fn fund(&mut self, index: AccountIndex, change: impl FnOnce(&mut AccountLeaf)) {
-        let tracked = &mut self.accounts.change(index.0).leaf;
-        let mut leaf = tracked.now();
+        let account = self.accounts.change(index.0);
+        let mut leaf = account.verified().leaf.now();
         change(&mut leaf);
-        tracked.set(leaf, index, self.head.epochs.open, &mut self.changed_accounts);
+        account.leaf.set(leaf, index, self.head.epochs.open, &mut self.changed_accounts);
+        account.checksum = account.computed();
         self.head.record([leaf.deposited.0, leaf.released.0]);
     }
 }

@@ -9,7 +9,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use meterline_protocol::{AccountIndex, Amount, AttemptId, ProviderId, Signature};
 use unsigned_varint::{decode, encode};
 
-use crate::{Account, Pair, Provider};
+use crate::{Account, Pair, Provider, checksum::Checksummed};
 
 pub trait Row: Sized {
     fn put(&self, out: &mut Vec<u8>);
@@ -86,17 +86,18 @@ impl Row for Provider {
 
 impl Row for Account {
     fn put(&self, out: &mut Vec<u8>) {
-        put_borsh(out, self);
+        put_borsh(out, self.verified());
     }
 
     fn take(bytes: &mut &[u8]) -> io::Result<Self> {
-        Self::deserialize(bytes)
+        let account = Self::deserialize(bytes)?;
+        Ok(Self { checksum: account.computed(), ..account })
     }
 }
 
 impl Row for Pair {
     fn put(&self, out: &mut Vec<u8>) {
-        self.total.put(out);
+        self.verified().total.put(out);
         put_below(out, self.total.now(), self.previous);
         self.attempt.0.put(out);
         self.account.0.put(out);
@@ -107,13 +108,15 @@ impl Row for Pair {
     #[inline]
     fn take(bytes: &mut &[u8]) -> io::Result<Self> {
         let total: crate::Tracked<Amount> = Row::take(bytes)?;
-        Ok(Self {
+        let pair = Self {
             previous: take_below(bytes, total.now())?,
             total,
             attempt: AttemptId(Row::take(bytes)?),
             account: AccountIndex(Row::take(bytes)?),
             provider: ProviderId(Row::take(bytes)?),
             signature: Signature(Row::take(bytes)?),
-        })
+            checksum: 0,
+        };
+        Ok(Self { checksum: pair.computed(), ..pair })
     }
 }
