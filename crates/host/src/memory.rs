@@ -22,12 +22,18 @@ pub fn open(folder: &Path, name: &str) -> io::Result<fs::File> {
     let directory = private_directory()?;
     remove_where(&directory, is_abandoned)?;
 
-    let boot_id = fs::read_to_string(BOOT_ID)?;
-    let path = directory.join(format!("{}-{name}", boot_id.trim()));
+    let path = path_of(&directory, name)?;
     let link = path.with_extension(LINK_EXTENSION);
     remove_if_present(&link)?;
     symlink(folder.canonicalize()?, link)?;
     fs::File::options().read(true).write(true).create(true).truncate(false).mode(0o600).open(path)
+}
+
+/// Removes the memory file `name`, and no other.
+pub fn remove(name: &str) -> io::Result<()> {
+    let path = path_of(&private_directory()?, name)?;
+    remove_if_present(&path)?;
+    remove_if_present(&path.with_extension(LINK_EXTENSION))
 }
 
 /// Removes the memory files of `folder`, as a loss of power would.
@@ -36,6 +42,10 @@ pub fn forget(folder: &Path) -> io::Result<()> {
     // Without the directory, `open` cannot have made any file.
     let Ok(directory) = private_directory() else { return Ok(()) };
     remove_where(&directory, |described, _| described == folder)
+}
+
+fn path_of(directory: &Path, name: &str) -> io::Result<PathBuf> {
+    Ok(directory.join(format!("{}-{name}", fs::read_to_string(BOOT_ID)?.trim())))
 }
 
 /// Anyone can write to `/dev/shm`, so we refuse a directory that another user could change.

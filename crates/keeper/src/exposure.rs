@@ -114,6 +114,20 @@ pub struct HubRecord {
     pub is_retired: bool,
     /// What it had left unpaid then. The receipts that showed it are dropped.
     pub lost: Amount,
+    pub forfeit: Forfeit,
+}
+
+/// The allowance that a member had in hand when it was restored from a backup.
+///
+/// The lost store may have spent it without reporting that. So the member neither uses it nor gives
+/// it back, and the holder keeps it reserved, as it does for a member that was killed.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Forfeit {
+    /// The time of the restore that this is for.
+    pub restored: u64,
+    /// The beginning of the count that had granted it. A later count knows nothing of it.
+    pub began: Option<Epoch>,
+    pub amount: Amount,
 }
 
 impl HubRecord {

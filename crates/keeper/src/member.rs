@@ -6,7 +6,7 @@ use meterline_protocol::{Amount, Epoch, HubId};
 
 use crate::{
     Error,
-    exposure::{Allowance, Grant, Report, RootCheck},
+    exposure::{Allowance, Forfeit, Grant, Report, RootCheck},
     hubs::{Hub, Hubs, Role},
     recovery::PairTally,
     share::Holder,
@@ -76,9 +76,13 @@ impl Hubs {
         let view = self.store.update_hub(hub.id, prepare).await?;
         // The holder may grant to others what we give back, so we must never forget that we did.
         self.store.synced().await?;
-        let takings = view.takings.clone();
-        let report = Report { instance: self.store.instance(), takings, need: Some(need) };
-        let grant = self.report(holder, hub.id, &report).await.inspect_err(|_| {
+        let ask = async {
+            let forfeit = self.forfeit(holder, hub.id, &view).await?;
+            let (takings, need) = (view.takings.clone(), Some(need.saturating_add(forfeit.amount)));
+            let report = Report { instance: self.store.instance(), takings, need };
+            Ok::<_, Error>((self.report(holder, hub.id, &report).await?, forfeit))
+        };
+        let (grant, mut forfeit) = ask.await.inspect_err(|_| {
             // The holder's figures grow old, but the watcher must still see our own receipts.
             let mut standing = hub.standing.lock();
             standing.allowance.spare = Amount::ZERO;
@@ -88,7 +92,11 @@ impl Hubs {
             standing.note_count(&view);
             standing.is_wanted = true;
         })?;
+        if forfeit.began != grant.began {
+            forfeit.amount = Amount::ZERO;
+        }
         let catch_up = move |view: &mut HubView| {
+            view.record.forfeit = forfeit;
             view.takings.total = view.takings.total.max(grant.total);
             view.takings.set_aside = view.takings.set_aside.max(grant.set_aside);
             view.takings.fence = view.takings.fence.max(grant.fence);
@@ -96,7 +104,23 @@ impl Hubs {
             view.takings.note_beginning(grant.began);
         };
         self.store.update_hub(hub.id, catch_up).await?;
-        Ok((view, grant.allowance))
+        let limit = grant.allowance.limit.saturating_sub(forfeit.amount);
+        Ok((view, Allowance { limit, ..grant.allowance }))
+    }
+
+    /// After a restore, this asks the holder what we have in hand, without asking for more.
+    async fn forfeit(&self, holder: &Holder, hub: HubId, view: &HubView) -> Result<Forfeit, Error> {
+        let restored = self.store.restored();
+        if view.record.forfeit.restored == restored {
+            return Ok(view.record.forfeit);
+        }
+        let takings = view.takings.clone();
+        let report = Report { instance: self.store.instance(), takings, need: None };
+        let grant = self.report(holder, hub, &report).await?;
+        let amount = grant.allowance.limit.saturating_sub(grant.total + grant.set_aside);
+        let forfeit = Forfeit { restored, began: grant.began, amount };
+        self.store.update_hub(hub, move |view| view.record.forfeit = forfeit).await?;
+        Ok(forfeit)
     }
 
     /// Sends a report. A count that is new to us may first ask about our open attempts.

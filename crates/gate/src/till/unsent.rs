@@ -5,13 +5,7 @@
 //! power cut could bring back an entry whose answer did leave. So it is in a file in the machine's
 //! memory, which outlives a process and is either current or gone. If it is gone, the charges stand.
 
-use std::{
-    fs::File,
-    io::Read,
-    os::unix::fs::FileExt,
-    path::{Path, PathBuf},
-    sync::Arc,
-};
+use std::{fs::File, io::Read, os::unix::fs::FileExt, path::Path, sync::Arc};
 
 use anyhow::Result;
 use meterline_host::memory;
@@ -24,7 +18,7 @@ const EMPTY: SaleKey = [0; 16];
 
 pub struct Unsent {
     book: Book,
-    folder: PathBuf,
+    file_name: String,
     /// A copy of the slots, if the machine has a place for it.
     file: Option<File>,
     slots: Mutex<Slots>,
@@ -47,11 +41,11 @@ pub struct Entry {
 impl Unsent {
     /// Cancels the sales that the last process in `folder` left unsent. The caller has its lock.
     pub async fn open(folder: &Path, book: Book) -> Result<Arc<Self>> {
-        let file = memory::open(folder, &format!("unsent-{:016x}", book.store.instance()))
-            .inspect_err(|error| {
-                tracing::warn!(%error, "without /dev/shm, a kill can leave unanswered calls charged");
-            });
-        let list = Self { book, folder: folder.into(), file: file.ok(), slots: Mutex::default() };
+        let file_name = format!("unsent-{:016x}", book.store.instance());
+        let file = memory::open(folder, &file_name).inspect_err(|error| {
+            tracing::warn!(%error, "without /dev/shm, a kill can leave unanswered calls charged");
+        });
+        let list = Self { book, file_name, file: file.ok(), slots: Mutex::default() };
         if let Some(mut file) = list.file.as_ref() {
             let mut keys = Vec::new();
             file.read_to_end(&mut keys)?;
@@ -88,7 +82,7 @@ impl Unsent {
 
     /// Call it once the cancellations are on the disk.
     pub fn remove_file(&self) {
-        let _ = memory::forget(&self.folder);
+        let _ = memory::remove(&self.file_name);
     }
 
     fn cancel(&self, keys: &[SaleKey]) {

@@ -5,7 +5,7 @@
 //! its open attempts: the hub would repeat their receipts, although they have bought work since.
 //!
 //! A member's backup keeps its name. The holder knows what was taken under that name, and would
-//! count it all again under another.
+//! count it all again under another. It [forfeits](crate::exposure::Forfeit) its old allowance.
 
 use std::{fs, os::unix::fs::DirBuilderExt, path::Path};
 
@@ -34,7 +34,9 @@ pub fn restore(db: &mut Connection, owner: Owner) -> Result<()> {
         undecided = refusals.len(),
         "restoring a backup, without its undecided payments"
     );
-    let owner = if hubs::is_member(db)? { Owner::load(db)? } else { owner };
+    let old = Owner::load(db)?;
+    let restored = Os.unix_ms().max(old.restored + 1);
+    let owner = if hubs::is_member(db)? { Owner { restored, ..old } } else { owner };
     db::commit(db, |db, head| {
         head.log_bytes +=
             db::put(db, Table::Log, head.log_end, &Batch { refusals, ..Batch::default() })?;

@@ -25,7 +25,7 @@ const PAGE_BYTES: u32 = 2048;
 const WAL_BYTES: u32 = 16 << 20;
 
 /// It rises whenever any record changes. The first format had no number.
-pub const FORMAT: u32 = 3;
+pub const FORMAT: u32 = 4;
 
 const SCHEMA: &str = "
     CREATE TABLE meta (id INTEGER PRIMARY KEY, body BLOB);
@@ -106,7 +106,7 @@ pub trait Singleton: BorshSerialize + BorshDeserialize {
     }
 }
 
-/// Whose store this is. It never changes.
+/// Whose store this is. It changes only when a backup is restored.
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
 pub struct Owner {
     pub ledger: LedgerId,
@@ -115,6 +115,9 @@ pub struct Owner {
     pub instance: u64,
     /// The [`FORMAT`] of all its records.
     pub format: u32,
+    /// When this member's store was restored from a backup, in Unix milliseconds, or else zero.
+    /// It tells apart the copies that have the same name.
+    pub restored: u64,
 }
 
 impl Singleton for Owner {

@@ -33,6 +33,11 @@ impl Store {
         self.shared.owner.instance
     }
 
+    /// When this member's store was restored from a backup, or zero if it never was.
+    pub(crate) fn restored(&self) -> u64 {
+        self.shared.owner.restored
+    }
+
     pub(crate) fn file(&self) -> &Path {
         &self.shared.file
     }

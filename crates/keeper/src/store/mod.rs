@@ -98,7 +98,8 @@ impl Store {
         provider: ProviderId,
         syncs_receipts: bool,
     ) -> Result<Self, Error> {
-        let owner = Owner { ledger, provider, instance: Os.random(), format: db::FORMAT };
+        let owner =
+            Owner { ledger, provider, instance: Os.random(), format: db::FORMAT, restored: 0 };
         Self::start(file, owner, syncs_receipts, false).map_err(|fault| explain(file, fault))
     }
 
@@ -109,7 +110,8 @@ impl Store {
         provider: ProviderId,
         syncs_receipts: bool,
     ) -> Result<Self, Error> {
-        let owner = Owner { ledger, provider, instance: Os.random(), format: db::FORMAT };
+        let owner =
+            Owner { ledger, provider, instance: Os.random(), format: db::FORMAT, restored: 0 };
         Self::start(file, owner, syncs_receipts, true).map_err(|fault| explain(file, fault))
     }
 
@@ -160,6 +162,7 @@ impl Store {
 
     /// Saves a receipt and takes its step, if that fits under its limit.
     pub async fn deposit(&self, deposit: Deposit) -> Result<Verdict, Error> {
+        self.shared.witness.note_payment();
         self.wait(Some(deposit), self.syncs_receipts).await
     }
 
@@ -335,15 +338,16 @@ fn open_checked(
         let why = format!("it belongs to provider {provider} of ledger {ledger}: use another file");
         return Err(Fault::Other(why));
     }
-    let is_backup = backup::is_backup(&db)?;
-    if is_backup {
+    if backup::is_backup(&db)? {
         backup::restore(&mut db, new_owner)?;
     }
     // This read also creates a backup's write-ahead log.
     let owner = Owner::load(&db)?;
     let witness = if is_witnessed { Witness::open(file, owner) } else { Witness::default() };
-    if is_backup {
-        witness.write(0);
+    if witness.is_superseded() {
+        let why = "it is an old copy: a backup of it has been restored on this machine, and has \
+                   taken payments since. Use that one (docs/store.md)";
+        return Err(Fault::Other(why.into()));
     }
     // The witness is read first, because another process may be writing to both.
     let (witnessed, found) = (witness.read(), Head::load(&db)?.log_end);
