@@ -2,12 +2,13 @@
 
 State: fixed
 Found by: a trial of the reviews' leads
-Cost: The ledger has two more actions and two more tables. A reserved pair's proof becomes public, and its payer's refund needs a validator and two more fees.
+Cost: The ledger has two more actions and two more tables. A reserved pair's proof becomes public, and its payer's refund needs a validator and one more fee.
 
 This was left over from [the watcher's own freeze](bug-l2-freeze-without-proofs.md). `Present` needs the pair's leaf and the account's leaf in the frozen root, and only validators have those.
 
 A provider that gets no proofs now sends `Reserve`, with the receipt and the voucher alone. That pays nothing, but the receipt stays due after the window, and its account's refund fails until it is settled.
 `Settle` brings the two proofs, and anyone may send it. Validators learn of a reservation from the feed, and then give that pair's proof to anyone, so a provider cannot hold a refund back. Presenting would have shown the same proof on the ledger.
+At first, reservations could [use up the payer's fees](bug-new-reservations-use-up-fees.md).
 
 A window that began only with the first valid proof was considered, but a payer that had saved its own proof could start it. The model of the settlement rules has no reservations yet.
 

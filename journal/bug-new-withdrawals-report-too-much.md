@@ -2,10 +2,13 @@
 
 State: fixed
 Found by: a tester of the operator's procedures
-Cost: `withdraw` with an amount fetches one more proof, and reads the hub's feed since its newest root and one block.
+Cost: `withdraw` fetches two more proofs, and reads the hub's feed since its newest root and one block.
 
 Two withdrawals of 800,000 overlapped. Each reported what the account had paid out meanwhile, up to its own amount.
 
-A hub releases money in the order of the requests. So `withdraw` now leaves out what the last root had released and what the requests ahead of its own ask for. Without an amount it still reports all that the account paid out meanwhile, as does the library's `withdraw`.
+The first fix subtracted what the earlier requests had asked for. A tester broke it with a request for more than there was, followed by a deposit: 1,300,000 and 0 were reported for 1,000,000 and 300,000. It also left out `withdraw` with no amount.
 
-Test: the scenario `test_two_withdrawals_do_not_report_more_than_was_paid`.
+A hub releases money in the order of the requests. So `withdraw` now replays the account's deposits and requests from the feed, and finds the parts that add up to what the root released.
+No root says when a payment was made, so a payment between two overlapping requests can shift its amount from one report to the other. The library's plain `withdraw` still returns all that the account paid out meanwhile, as its documentation says.
+
+Tests: `each_request_gets_what_was_available_to_it`, and the scenarios `test_two_withdrawals_do_not_report_more_than_was_paid` and `test_overlapping_withdrawals_report_what_they_paid`.

@@ -3,8 +3,11 @@
 import json
 import signal
 import time
+from concurrent.futures import ThreadPoolExecutor
 
-from fleet import VALIDATORS, require, until
+import pytest
+
+from fleet import FEE, PRICE, VALIDATORS, require, until
 
 SHORT_TERMS = "lease_s = 30\nsilence = 15\npresentation = 16\nbacklog = 1"
 
@@ -206,3 +209,57 @@ def test_the_advised_collect_finishes_the_withdrawal(fleet, trigger):
     said = fleet.run(f"{advice} --key payer.key")
     paid = fleet.json("statement --key payer.key")["lines"][0]["paid"]
     assert said.code != 0 or paid == 4000, f"{paid} of 4000 was paid; `{advice}`: {said}"
+
+
+@pytest.mark.parametrize("case", ["top-up", "all"])
+def test_overlapping_withdrawals_report_what_they_paid(fleet, trigger, case):
+    """Trigger: both requests wait for the same root. One asks for more than there is."""
+    fleet.launch(epoch_ms=2000)
+    if trigger:
+        fleet.kill(*VALIDATORS)
+    running = []
+    amounts = ("5000000", "300000") if case == "top-up" else ("800000", "")
+    for name, amount in zip(("first", "second"), amounts, strict=True):
+        running.append(fleet.spawn(name, f"withdraw {amount} --key payer.key --json"))
+        time.sleep(3) if trigger else running[-1].wait()
+        if name == "first" and case == "top-up":
+            fleet.do("deposit 500000 --hub 0 --key payer.key")
+    if trigger:
+        fleet.start(*VALIDATORS)
+    codes = [it.wait() for it in running]
+    said = [json.loads(fleet.log(it).splitlines()[-1]).get("paid") for it in ("first", "second")]
+    assert (codes, said) == ([0, 0], [10**6, 300000] if case == "top-up" else [800000, 200000])
+
+
+def each(job, items):
+    with ThreadPoolExecutor(8) as threads:
+        return list(threads.map(job, items))
+
+
+def test_reserved_receipts_do_not_use_up_the_fees_for_a_refund(fleet, trigger):
+    """Trigger: no validator answers when five providers run `exit`. The payer has only ten fees left."""
+    fleet.launch("lease_s = 60\npresentation = 35\nbacklog = 2")
+    shops = [f"shop{it}" for it in range(5)]
+
+    def open_shop(name):
+        fleet.do(f"transfer 100000000 --to {fleet.new_key(name)} --key other.key")
+        return fleet.json(f"register --key {name}.key")["provider"]
+
+    ids = each(open_shop, shops)
+    most = fleet.balance("payer") - 11 * FEE
+    require(fleet.run(f"deposit {most + 1} --hub 0 --key payer.key").code == 1)
+    fleet.do(f"deposit {most} --hub 0 --key payer.key")
+    for name, provider in zip(shops, ids, strict=True):
+        fleet.do(f"accept {fleet.do(f'pay {PRICE} --to {provider} --key payer.key')} --key {name}.key")
+    # Every receipt is in a root, and has been paid.
+    each(lambda name: fleet.do(f"claim --wait --key {name}.key"), shops)
+    if trigger:
+        fleet.kill(*VALIDATORS)
+    closes = fleet.freeze()
+    each(lambda name: fleet.run(f"exit --hub 0 --key {name}.key"), shops)
+    if trigger:
+        fleet.start(*VALIDATORS)
+    fleet.reach(closes + 1)
+    said = fleet.run("exit --hub 0 --key payer.key")
+    left = fleet.balance("payer")
+    assert left > most, f"the payer has {left} on its key, and {most + 10**6 - 5 * PRICE} in the pool: {said}"

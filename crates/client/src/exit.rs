@@ -4,7 +4,7 @@
 //! Collecting, freezing and refunding can be repeated, and then pay nothing more. A request for a
 //! withdrawal and a deposit cannot, so look at [`Error::is_unknown`] before beginning again.
 
-use std::future::pending;
+use std::{collections::BTreeSet, future::pending};
 
 use meterline_protocol::{
     AccountId, AccountLeaf, Amount, Height, HubId, Proof, SecretKey,
@@ -12,7 +12,10 @@ use meterline_protocol::{
     ledger::{AccountInfo, Action, Effect, Failure, Freeze, HubInfo, TransactionId},
 };
 
-use crate::{Client, Error, ledger};
+use crate::{
+    Client, Error, ledger,
+    releases::{self, Movement},
+};
 
 /// The result of moving a deposit to another hub.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -94,25 +97,36 @@ impl Client {
         first: Height,
         last: Height,
     ) -> Result<Vec<(Height, Amount)>, Error> {
+        let request = |block, event| match event {
+            Event::WithdrawalRequested { account: index, amount } if index == account.index => {
+                Some((block, amount))
+            }
+            _ => None,
+        };
+        self.events(account.hub, first, last, request).await
+    }
+
+    /// What `pick` makes of the hub's events in the blocks from `first` to at least `last`.
+    async fn events<T>(
+        &self,
+        hub: HubId,
+        first: Height,
+        last: Height,
+        pick: impl Fn(Height, Event) -> Option<T>,
+    ) -> Result<Vec<T>, Error> {
         let mut from = Cursor { height: first, offset: 0 };
-        let (mut block, mut requests) = (first, Vec::new());
+        let (mut block, mut picked) = (first, Vec::new());
         while from.height <= last {
-            let page = self.ledger().feed(account.hub, from).await?;
-            let page = page.ok_or(Error::UnknownHub(account.hub))?;
+            let page = self.ledger().feed(hub, from).await?.ok_or(Error::UnknownHub(hub))?;
             for event in page.events {
                 match event {
                     Event::Block { height } => block = height,
-                    Event::WithdrawalRequested { account: index, amount }
-                        if index == account.index =>
-                    {
-                        requests.push((block, amount));
-                    }
-                    _ => {}
+                    event => picked.extend(pick(block, event)),
                 }
             }
             from = page.to;
         }
-        Ok(requests)
+        Ok(picked)
     }
 
     /// Requests a withdrawal, waits for a root that has seen the request, and collects. Returns what
@@ -139,9 +153,8 @@ impl Client {
         Ok(self.request_and_collect(owner, account, amount, give_up).await?.1)
     }
 
-    /// As [`Self::withdraw_until`], but it leaves out what was released for earlier requests, so
-    /// that withdrawals which overlap never report more than was paid. That takes a few more
-    /// lookups. A request for [`Amount::MAX`] is for all that is left, and so includes them.
+    /// As [`Self::withdraw_until`], but it leaves out what was released for other requests, so
+    /// that withdrawals which overlap each report their own part. That takes a few more lookups.
     pub async fn withdraw_own_part(
         &self,
         owner: &SecretKey,
@@ -149,9 +162,6 @@ impl Client {
         amount: Amount,
         give_up: impl Future<Output = Error>,
     ) -> Result<Amount, Error> {
-        if amount == Amount::MAX {
-            return self.withdraw_until(owner, account, amount, give_up).await;
-        }
         let (before, hub) = (self.account(account).await?, self.hub(account.hub).await?);
         let mut proven = None;
         let prove = async {
@@ -167,34 +177,48 @@ impl Client {
             Some(it) => (it.root.seen, it.items[0].leaf.unwrap_or_default().released),
             None => (hub.newest.map_or(Height(0), |it| it.root.seen), before.withdrawn),
         };
-        let own_part = async {
-            let first = before.opened.max(Height(seen.0 + 1));
-            let ahead = self.asked_before(account, first, &request).await?;
-            let withdrawn = self.account(account).await?.withdrawn;
-            Ok::<_, Error>(withdrawn.saturating_sub(released).saturating_sub(ahead))
-        };
+        let first = before.opened.max(Height(seen.0 + 1));
+        let own_part = self.released_for(account, &request, first, released).await;
         // The money has been paid, so a lookup that fails now must not fail the withdrawal.
-        Ok(own_part.await.map_or(paid, |own_part| own_part.min(paid)))
+        Ok(own_part.ok().flatten().map_or(paid, |own_part| own_part.min(paid)))
     }
 
-    /// What the account's requests come to, from block `first` up to just before `ours`.
-    async fn asked_before(
+    /// What the hub released for `ours`, given that it had released `before` up to block `first`.
+    /// Returns `None` if the root that we are shown has not seen `ours`.
+    async fn released_for(
         &self,
         account: AccountId,
-        first: Height,
         ours: &Request,
-    ) -> Result<Amount, Error> {
-        let requests = self.requests(account, first, ours.height).await?;
-        let earlier = requests.iter().filter(|(block, _)| *block < ours.height).map(|it| it.1);
-        let block = self.ledger().block(ours.height).await?.ok_or(ledger::Error::Nonsense)?;
-        let entries = block.entries.iter().take_while(|entry| entry.id != ours.id);
-        let beside = entries.filter_map(|entry| match entry.outcome {
-            Ok(Effect::WithdrawalRequested { account: it, amount }) if it == account => {
-                Some(amount)
+        first: Height,
+        before: Amount,
+    ) -> Result<Option<Amount>, Error> {
+        let hub = self.hub(account.hub).await?;
+        let mut proven = self.account_leaves(&hub, &[account.index]).await?;
+        let released = proven.items.remove(0).leaf.unwrap_or_default().released;
+        let last = proven.root.seen;
+        let movement = |block, event| match event {
+            _ if block > last => None,
+            Event::Deposited { account: index, amount } if index == account.index => {
+                Some((block, Movement::Deposit(amount)))
+            }
+            Event::WithdrawalRequested { account: index, amount } if index == account.index => {
+                Some((block, Movement::Request(amount)))
             }
             _ => None,
+        };
+        let (blocks, movements): (Vec<_>, Vec<_>) =
+            self.events(account.hub, first, last, movement).await?.into_iter().unzip();
+        let is_earlier = |(block, it): &(&Height, &Movement)| {
+            **block < ours.height && matches!(it, Movement::Request(_))
+        };
+        let earlier = blocks.iter().zip(&movements).filter(is_earlier).count();
+        let block = self.ledger().block(ours.height).await?.ok_or(ledger::Error::Nonsense)?;
+        let entries = block.entries.iter().take_while(|entry| entry.id != ours.id);
+        let beside = entries.filter(|entry| {
+            matches!(entry.outcome, Ok(Effect::WithdrawalRequested { account: it, .. }) if it == account)
         });
-        Ok(earlier.chain(beside).fold(Amount::ZERO, Amount::saturating_add))
+        let parts = releases::split(&movements, released.saturating_sub(before));
+        Ok(parts.get(earlier + beside.count()).copied())
     }
 
     async fn request_and_collect(
@@ -278,19 +302,45 @@ impl Client {
         account: AccountId,
         leaf: Proof<AccountLeaf>,
     ) -> Result<Amount, Error> {
-        loop {
-            let refund = Action::Refund { account, proof: leaf.clone() };
-            let provider = match self.ledger().execute(key, refund).await {
-                Ok(Effect::Refunded { paid, .. }) => return Ok(paid),
-                Ok(_) => return Err(ledger::Error::Nonsense.into()),
-                Err(ledger::Error::Failed(Failure::Reserved { provider })) => provider,
-                Err(error) => return Err(error.into()),
-            };
-            let mut pairs = self.pair_leaves(hub, provider, key, &[account.index]).await?.items;
-            let pair = pairs.remove(0).proof;
-            let settle = Action::Settle { account, provider, pair, leaf: leaf.clone() };
-            self.ledger().execute(key, settle).await?;
+        let refund = Action::Refund { account, proof: leaf.clone() };
+        let mut outcome = self.ledger().execute(key, refund.clone()).await;
+        if let Err(ledger::Error::Failed(Failure::Reserved { .. })) = outcome {
+            self.settle_all(key, hub, account, &leaf).await?;
+            outcome = self.ledger().execute(key, refund).await;
         }
+        match outcome? {
+            Effect::Refunded { paid, .. } => Ok(paid),
+            _ => Err(ledger::Error::Nonsense.into()),
+        }
+    }
+
+    /// Settles the account's reservations after the window, which costs its owner nothing. It finds
+    /// them in the feed, because each refund that fails costs a fee.
+    async fn settle_all(
+        &self,
+        key: &SecretKey,
+        hub: &HubInfo,
+        account: AccountId,
+        leaf: &Proof<AccountLeaf>,
+    ) -> Result<(), Error> {
+        let freeze = self.ledger().freeze(hub.id).await?.ok_or(ledger::Error::Nonsense)?;
+        let reserver = |_, event| match event {
+            Event::Reserved { account: index, provider } if index == account.index => {
+                Some(provider)
+            }
+            _ => None,
+        };
+        let providers = self.events(hub.id, freeze.height, freeze.closes, reserver).await?;
+        for provider in BTreeSet::from_iter(providers) {
+            let reserved = self.ledger().reserved(hub.id, provider).await?;
+            if reserved.iter().any(|(it, _)| *it == account) {
+                let mut pairs = self.pair_leaves(hub, provider, key, &[account.index]).await?.items;
+                let pair = pairs.remove(0).proof;
+                let settle = Action::Settle { account, provider, pair, leaf: leaf.clone() };
+                self.ledger().execute(key, settle).await?;
+            }
+        }
+        Ok(())
     }
 
     /// Takes all that is unspent out of `account`, and deposits it at the hub `to` (S6).

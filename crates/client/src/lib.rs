@@ -51,6 +51,7 @@ mod payer;
 mod proofs;
 mod provider;
 mod receipt_key;
+mod releases;
 mod retire;
 mod route;
 mod trouble;

@@ -30,9 +30,9 @@ pub(super) struct Exits {
 }
 
 impl Exits {
-    pub fn tables(&mut self) -> [&mut dyn Table; 5] {
-        let [totals, by_account] = self.reservations.tables();
-        [&mut self.presented, &mut self.charged, &mut self.recovered, totals, by_account]
+    pub fn tables(&mut self) -> [&mut dyn Table; 6] {
+        let [totals, by_account, free] = self.reservations.tables();
+        [&mut self.presented, &mut self.charged, &mut self.recovered, totals, by_account, free]
     }
 }
 

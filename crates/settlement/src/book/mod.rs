@@ -77,6 +77,13 @@ impl Book {
         Ok(())
     }
 
+    /// Undoes [`Self::charge_fee`] for the transaction that is being executed.
+    fn return_fee(&mut self, sender: PublicKey) {
+        let fee = self.head.terms.fee.min(self.head.burned);
+        self.head.burned -= fee;
+        self.credit(sender, fee);
+    }
+
     pub(crate) fn can_pay_fee(&self, sender: &PublicKey) -> Result<(), Rejection> {
         let balance = self.balance(sender);
         let fee = self.head.terms.fee;
@@ -125,7 +132,7 @@ impl Book {
                 self.reserve(sender, hub, hub_key, provider, rows)
             }
             Op::Settle { account, provider, rooted, leaf } => {
-                self.settle(account, provider, rooted, leaf)
+                self.settle(sender, account, provider, rooted, leaf)
             }
             Op::Refund { account, ref leaf } => self.refund(account, leaf),
         }

@@ -3,13 +3,14 @@
 //! Only validators have the proofs, and they may all be away. So a provider may reserve a receipt
 //! with its two signatures alone. That pays nothing yet, and holds up the account's refund. Anyone
 //! may settle it once the proofs can be had, and validators give them to anyone, so the provider
-//! cannot hold the refund up for longer than they are away.
+//! cannot hold the refund up for longer than they are away. Nor can it use up the fees of the
+//! account's owner, who gets the fee for settling back.
 
 use imbl::OrdMap;
 use meterline_protocol::{
     AccountId, AccountLeaf, Amount, HubId, ProviderId, PublicKey,
     feed::Event,
-    ledger::{BadRow, Failure, Freeze, Outcome},
+    ledger::{AccountInfo, BadRow, Failure, Freeze, Outcome},
 };
 
 use super::{
@@ -27,11 +28,14 @@ pub(super) struct Reservations {
     totals: OrdMap<(ProviderId, AccountId), Amount>,
     /// The same pairs, by account.
     by_account: OrdMap<(AccountId, ProviderId), ()>,
+    /// The pairs that were ever reserved, and whose owner has not had its free `Settle`. A pair
+    /// stays here if somebody else settles it, so the owner loses nothing by coming second.
+    free_to_settle: OrdMap<(AccountId, ProviderId), ()>,
 }
 
 impl Reservations {
-    pub fn tables(&mut self) -> [&mut dyn Table; 2] {
-        [&mut self.totals, &mut self.by_account]
+    pub fn tables(&mut self) -> [&mut dyn Table; 3] {
+        [&mut self.totals, &mut self.by_account, &mut self.free_to_settle]
     }
 
     /// The first provider that has a receipt of this account reserved.
@@ -90,7 +94,8 @@ impl Book {
             return self.charge(hub, freeze, provider, row);
         }
         if Some(row.total) > self.presented(id, provider) {
-            let Reservations { totals, by_account } = &mut self.exits.reservations;
+            let Reservations { totals, by_account, free_to_settle } = &mut self.exits.reservations;
+            free_to_settle.insert((id, provider), ());
             let total = totals.entry((provider, id)).or_default();
             *total = row.total.max(*total);
             if by_account.insert((id, provider), ()).is_none() {
@@ -103,18 +108,25 @@ impl Book {
     /// Pays a reserved receipt as if it were presented. With none reserved, it pays nothing.
     pub(super) fn settle(
         &mut self,
+        sender: PublicKey,
         id: AccountId,
         provider: ProviderId,
         rooted: Proven<Amount>,
         leaf: Proven<AccountLeaf>,
     ) -> Outcome {
-        let signer = self.accounts.get(&id).ok_or(Failure::UnknownAccount)?.signer;
+        let AccountInfo { owner, signer, .. } =
+            *self.accounts.get(&id).ok_or(Failure::UnknownAccount)?;
         let freeze = self.frozen(id.hub)?;
         let mut charge = Charge::default();
         if let Some(&total) = self.exits.reservations.totals.get(&(provider, id)) {
             let row = Presented { account: id.index, signer, total, rooted, leaf };
             charge =
                 self.charge(id.hub, &freeze, provider, &row).map_err(|row| Failure::Row { row })?;
+        }
+        // Nothing can be reserved after the window, so each pair is free at most once.
+        let may_be_free = sender == owner && self.head.now > freeze.closes;
+        if may_be_free && self.exits.reservations.free_to_settle.remove(&(id, provider)).is_some() {
+            self.return_fee(sender);
         }
         self.pay_for_receipts(id.hub, provider, charge, Vec::new())
     }

@@ -208,6 +208,36 @@ fn a_reserved_receipt_is_paid_once_after_the_window_and_before_its_payers_refund
 }
 
 #[test]
+fn an_owner_settles_each_reserved_pair_once_for_free_whoever_came_first() {
+    let leaves = Leaves::at_genesis().pay(0, 0, 30);
+    const FEE: u64 = 11;
+    let mut genesis = genesis();
+    genesis.terms.fee = Amount(FEE);
+    let (mut book, owner) = (Book::new(&genesis).unwrap(), OWNERS[0][0]);
+    leaves.post(&mut book, 0, 0);
+    act(&mut book, HUB_OWNER, FREEZE).unwrap();
+    for paid @ (_, provider, ..) in [(0, 0, 30, 1), (0, 1, 7, 2)] {
+        let mut reserve = leaves.reserve(provider, &[paid]);
+        let Action::Reserve { rows, .. } = &mut reserve else { unreachable!() };
+        (rows[0].receipt, rows[0].voucher) = receipted_on(book.ledger(), paid);
+        act(&mut book, PROVIDERS[provider as usize], reserve).unwrap();
+    }
+    act(&mut book, RICH, Action::Transfer { to: key(owner), amount: Amount(5 * FEE) }).unwrap();
+    let cost = |book: &mut Book, sender, provider| {
+        let [before] = balances(book, [sender]);
+        book.charge_fee(key(sender)).unwrap();
+        act(book, sender, leaves.settle(0, provider)).unwrap();
+        before - balances(book, [sender])[0]
+    };
+    assert_eq!(cost(&mut book, owner, 1), FEE, "the window is open");
+    pass(&mut book, PRESENTATION + 1);
+    let steps = [(RICH, 0, FEE), (owner, 0, 0), (owner, 0, FEE), (owner, 1, 0), (owner, 2, FEE)];
+    for (sender, provider, fee) in steps {
+        assert_eq!(cost(&mut book, sender, provider), fee, "{sender} for {provider}");
+    }
+}
+
+#[test]
 fn a_false_row_pays_nothing_and_spoils_no_other() {
     use BadRow::*;
     let leaves = Leaves::at_genesis().pay(0, 0, 30).pay(1, 0, 1);

@@ -11,7 +11,7 @@ use crate::{
 };
 
 const PAYER: usize = OWNERS[0][0];
-const TABLES: u8 = 22;
+const TABLES: u8 = 23;
 
 /// A hub's life and end, block by block, with every kind of action.
 fn story() -> Vec<Vec<(usize, Action)>> {
@@ -80,7 +80,7 @@ fn the_bytes_of_transactions_and_checkpoints_never_change() {
         digests,
         [
             "6d707f3692806ca33153650e1a8341be050006ddc830fb2fb8117aa55380cab2",
-            "018e3bf7c5316a8b93ebb2240f4616cca40f05b82548be308adc3fa42ecdf313"
+            "72314f7214bc5e191b5b9ed772799390fd2baa66427022d73559c2a5ec7f32f1"
         ]
     );
 }

@@ -144,9 +144,17 @@ pub fn certified(root: Root) -> Action {
 pub type Paid = (u32, u32, u64, u32);
 
 /// The hub's receipt, and the signature of its voucher.
-pub fn receipted((index, provider, total, epoch): Paid) -> (Receipt, Signature) {
+pub fn receipted(paid: Paid) -> (Receipt, Signature) {
+    receipted_on(BOOK.ledger(), paid)
+}
+
+/// As [`receipted`], for a book with another genesis.
+pub fn receipted_on(
+    ledger: LedgerId,
+    (index, provider, total, epoch): Paid,
+) -> (Receipt, Signature) {
     let statement = Statement {
-        ledger: BOOK.ledger(),
+        ledger,
         account: account(0, index),
         provider: ProviderId(provider),
         previous: Amount::ZERO,

@@ -15,6 +15,14 @@ pub fn paid_by(terms: &Terms, blocks: &[Block], sender: PublicKey) -> Amount {
     entries(blocks).filter(|entry| entry.sender == sender).map(cost).sum()
 }
 
+/// A payer presents receipts only to settle its own account's reservations, which is free.
+pub fn returned_to_payer(terms: &Terms, blocks: &[Block], owner: PublicKey) -> Amount {
+    let is_free = |entry: &&Entry| {
+        entry.sender == owner && matches!(entry.outcome, Ok(Effect::Presented { .. }))
+    };
+    entries(blocks).filter(is_free).map(|_| terms.fee).sum()
+}
+
 pub fn earned_by_owner(terms: &Terms, blocks: &[Block], hub: HubId) -> Amount {
     let sales = entries(blocks).filter_map(|entry| pairs_sold(terms, entry));
     sales.filter(|(seller, _)| *seller == hub).map(|(_, price)| price).sum()

@@ -65,7 +65,9 @@ impl Story {
             let owned = ledger.accounts_of(owner).await?;
             let moved =
                 owned.iter().filter(|it| it.id.hub == SUCCESSOR).map(|it| it.deposited).sum();
-            let fees = fees::paid_by(&scenario.genesis.terms, &blocks, owner);
+            let terms = &scenario.genesis.terms;
+            let fees = fees::paid_by(terms, &blocks, owner)
+                - fees::returned_to_payer(terms, &blocks, owner);
             dues.push((owner, PURSE + granted - spent - moved - fees));
         }
         for (key, due) in dues {
