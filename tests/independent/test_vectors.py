@@ -167,6 +167,15 @@ class Exits(unittest.TestCase):
         leaf = p.ACCOUNTS.open(self.root["accounts"], 5, self.action("refund account 5")["proof"])
         self.assertEqual(leaf, dict(self.vectors["accounts"])[5])
 
+    def test_reserving_and_settling(self):
+        reserve, settle = self.action("reserve the receipt"), self.action("settle the receipt")
+        presented = self.action("present the receipt")["rows"][0]
+        self.assertEqual((reserve["hub"], reserve["provider"], settle["provider"]), (2, 7, 7))
+        for field in "receipt", "signer", "voucher":
+            self.assertEqual(reserve["rows"][0][field], presented[field])
+        self.assertEqual(p.open_pair(self.root, 5, 7, settle["pair"]), 200)
+        self.assertEqual(settle["leaf"], self.action("refund account 5")["proof"])
+
     def test_closing_and_freezing(self):
         self.assertEqual(self.action("close hub 2, with successor 3"), a("CloseHub", hub=2, successor=3))
         self.assertEqual(self.action("freeze hub 2"), a("Freeze", hub=2))

@@ -6,6 +6,8 @@ import signal
 import subprocess
 import time
 
+import pytest
+
 from fleet import FEE, PRICE, SHORT_WINDOW, VALIDATORS, require, until, within
 
 
@@ -197,7 +199,8 @@ def test_verify_does_not_take_a_proof_for_a_receipt(fleet, trigger):
     assert said.code != 0, said
 
 
-def test_forget_store_does_not_wait_for_a_hub_that_the_provider_never_used(fleet, trigger):
+@pytest.mark.parametrize("is_lost", [False, True])
+def test_forget_store_does_not_wait_for_a_hub_that_the_provider_never_used(fleet, trigger, is_lost):
     """Trigger: hub 1 has no money for fees, and so posts no roots. The provider sells only at hub 0."""
     fleet.launch(hubs=2, epoch_ms=2000)
     fleet.sell(fleet.gate())
@@ -206,7 +209,7 @@ def test_forget_store_does_not_wait_for_a_hub_that_the_provider_never_used(fleet
         balance = fleet.json("status --key out/hub1-0/hub.key")["balance"]
         fleet.do(f"transfer {balance - 5 * FEE} --to {fleet.keys['other']} --key out/hub1-0/hub.key")
         time.sleep(12)
-    said = fleet.run(f"forget-store --key shop.key --receipts {fleet.store()}")
+    said = fleet.run("forget-store --key shop.key " + ("--lost" if is_lost else f"--receipts {fleet.store()}"))
     assert said.code == 0, said
 
 

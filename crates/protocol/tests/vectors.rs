@@ -173,6 +173,11 @@ fn exits() -> Value {
         pair,
         account: account.clone(),
     }];
+    let unproven =
+        PresentedRow { pair: Default::default(), account: Default::default(), ..rows[0].clone() };
+    let reserve = Action::Reserve { hub, hub_key, provider: PROVIDER, rows: vec![unproven] };
+    let (pair, leaf) = (fraud.proof.clone(), account.clone());
+    let settle = Action::Settle { account: ACCOUNT, provider: PROVIDER, pair, leaf };
     let freeze =
         Freeze { height: Height(20), cause: Cause::Fraud, root: Some(root), closes: Height(1820) };
     json!({
@@ -191,6 +196,8 @@ fn exits() -> Value {
             "prove fraud by the receipt": bytes(&Action::ProveFraud(Box::new(fraud))),
             "present the receipt":
                 bytes(&Action::Present { hub, hub_key, provider: PROVIDER, proof: above, rows }),
+            "reserve the receipt": bytes(&reserve),
+            "settle the receipt": bytes(&settle),
             "refund account 5": bytes(&Action::Refund { account: ACCOUNT, proof: account }),
         },
     })
