@@ -1,10 +1,11 @@
-# A watcher or a gateway that is started while the ledger is away for over 30 s exits, and does not wait for it
+# A watcher or a gateway that was started while the ledger was away for over 30 s exited, and did not wait for it
 
-State: open
+State: fixed
 Found by: the check of the promises
+Cost: With a wrong address for the ledger they warn for ever, and do not exit.
 
-It exits with 1, and says that it cannot reach the ledger. Unless a supervisor or an operator starts it again, nobody claims or presents that store's receipts.
+It exited with 1, and said that it could not reach the ledger. Unless a supervisor or an operator started it again, nobody claimed or presented that store's receipts.
 
-`claim --watch` and a gateway pass on the timeout of their first lookups. The cure is to repeat those until the ledger answers. No fix was built.
+`claim --watch`, a gateway and a facilitator passed on the timeout of their first lookups. They now first wait until the ledger answers. An outage that begins in the moment between that answer and their other first lookups still ends them.
 
-Test, expected to fail: the scenario `test_a_watcher_that_starts_while_the_ledger_is_away_waits_for_it`.
+Tests: the scenarios `test_a_watcher_that_starts_while_the_ledger_is_away_waits_for_it` and `test_a_gateway_that_starts_while_the_ledger_is_away_sells_once_it_is_back`.

@@ -248,7 +248,6 @@ def test_a_restarted_gateway_that_is_ready_serves_without_the_ledger(fleet, trig
     assert status == 200 and took < 10, f"status {status} after {took:.0f} s, with /readyz {ready}: {body[:200]}"
 
 
-@pytest.mark.xfail(reason="known bug: journal/bug-new-start-without-the-ledger.md")
 def test_a_watcher_that_starts_while_the_ledger_is_away_waits_for_it(fleet, trigger):
     """Trigger: the ledger is down for the first 40 s of the watcher's life."""
     fleet.launch()
@@ -257,3 +256,16 @@ def test_a_watcher_that_starts_while_the_ledger_is_away_waits_for_it(fleet, trig
     watcher = fleet.spawn("watcher", "claim --watch --key shop.key")
     time.sleep(40)
     assert watcher.poll() is None, f"exit code {watcher.poll()}: {fleet.log('watcher')}"
+
+
+def test_a_gateway_that_starts_while_the_ledger_is_away_sells_once_it_is_back(fleet, trigger):
+    """Trigger: the ledger is down for the first 40 s after the gateway's restart."""
+    fleet.launch()
+    gate = fleet.gate()
+    fleet.kill("gate", *["ledger-0"] * trigger)
+    process = fleet.spawn("gate", "gate gate.toml")
+    time.sleep(40)
+    assert process.poll() is None, f"exit code {process.poll()}: {fleet.log('gate')}"
+    fleet.start(*["ledger-0"] * trigger)
+    until("the gateway", lambda: fleet.log("gate").count("listening on") == 2)
+    fleet.sell(gate)

@@ -7,7 +7,7 @@ use meterline_host::{Net, Os, System, Tls, frame};
 use meterline_protocol::{
     AccountId, Amount, Epoch, Height, HubId, PublicKey, Root, VERSION,
     hub::{Hello, MAX_REPLY, Party, Reply, Request},
-    ledger::{AccountInfo, HubInfo, Terms},
+    ledger::{AccountInfo, BLOCK_INTERVAL, HubInfo, Terms},
     relay::RelayInfo,
 };
 use parking_lot::Mutex;
@@ -190,6 +190,17 @@ impl Client {
         let now = self.ledger.reach(Height(0)).await?;
         // A root that has seen a later block was sealed later.
         self.await_root(hub, |root| root.seen > now).await
+    }
+
+    /// Waits for as long as the ledger cannot be reached. A service calls it when it starts, since it
+    /// may be started during an outage.
+    pub async fn await_ledger(&self) {
+        while let Err(error @ crate::ledger::Error::Unreachable(_)) =
+            self.ledger.reach(Height(0)).await
+        {
+            tracing::warn!(%error, "waiting for the ledger");
+            tokio::time::sleep(BLOCK_INTERVAL).await;
+        }
     }
 
     /// Resolves once the hub has posted nothing for a while, and no replica of it serves. Race it

@@ -212,6 +212,7 @@ impl Claim {
     }
 
     async fn keep_claiming(self, client: &Client) -> Result<Report> {
+        client.await_ledger().await;
         let interrupted = process::interrupted()?;
         let (threshold, age) = (self.threshold, Duration::from_secs(self.age_s));
         let keeper =

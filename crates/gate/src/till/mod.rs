@@ -78,6 +78,7 @@ impl Till {
     ) -> Result<Self> {
         let about = || format!("folder {}", folder.display());
         let _lock = lock(folder).with_context(about)?;
+        client.await_ledger().await;
         let provider = Provider::resume(&client, key.clone()).await?.with_patience(HUB_TIMEOUT);
         // Credit is owed by one provider on one ledger, and means nothing to another.
         let own = folder.join(format!("{}-{}", client.ledger().id(), provider.id()));
