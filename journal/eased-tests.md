@@ -6,7 +6,7 @@ These tests had their limits, loads or seeds changed after they failed. Each row
 
 | Test | How it was eased | Now |
 |---|---|---|
-| `outage` | Every voucher had 20 s if its seed had a short lease | **Restored.** A voucher has 20 s only if its own hub's lease was seen to have run out while it waited. Two of the 200 `faults` seeds needed that, with 10.1 and 10.2 s |
+| `outage` | Every voucher had 20 s if its seed had a short lease | **Restored.** A voucher has 20 s only if its own hub's lease was seen to have run out within the voucher's first 10 s. Two of the 200 `faults` seeds needed that, with 10.1 and 10.2 s |
 | `gray`, distant replicas | Tiny thresholds only with 8 entries in flight | **Restored** for the default of 3. Eighteen such seeds passed, within 6.4 s. With 1 the old test was wrong: one command for each round trip is 5 a second, which is less than the load even with no fault |
 | `gray`, the admission in the documents; slow catching up | Not eased | There is nothing to restore |
 | Planted `lent-batch-overtaken` | Caught only by a unit test | **Restored.** The `busy` story catches it as `overtaken` |

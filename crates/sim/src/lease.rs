@@ -1,6 +1,9 @@
 //! When a hub was without its lease, going by what its replicas said of their seals and roots.
 
-use std::collections::BTreeMap;
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::RangeInclusive,
+};
 
 use meterline_protocol::{Epoch, hub::Status};
 
@@ -12,8 +15,8 @@ pub struct Lease {
     began: BTreeMap<Epoch, u64>,
     /// The newest root that any replica has seen in a block. One that lags is no sign of a lapse.
     posted: Epoch,
-    /// The last time at which the lease was seen to have run out.
-    pub lapsed_at: Option<Millis>,
+    /// Every time at which the lease was seen to have run out.
+    lapses: BTreeSet<Millis>,
 }
 
 impl Lease {
@@ -24,8 +27,12 @@ impl Lease {
         // If that seal was never seen, the one before it stands in.
         let sealed = self.began.range(..=self.posted.next()).next_back();
         if sealed.is_some_and(|(_, at)| at + length <= DAWN_UNIX_MS + now) {
-            self.lapsed_at = Some(now);
+            self.lapses.insert(now);
         }
+    }
+
+    pub fn has_lapsed_in(&self, period: RangeInclusive<Millis>) -> bool {
+        self.lapses.range(period).next().is_some()
     }
 }
 
@@ -47,7 +54,9 @@ mod tests {
         ] {
             let (epoch, posted, sealed_at_ms) = (Epoch(open), Epoch(posted), DAWN_UNIX_MS + began);
             lease.observe(&Status { epoch, posted, sealed_at_ms, ..Status::default() }, 8000, now);
-            assert_eq!(lease.lapsed_at, lapsed_at, "{now}");
+            assert_eq!(lease.lapses.last().copied(), lapsed_at, "{now}");
         }
+        let periods = [0..=8999, 0..=9000, 9001..=12_999, 13_000..=20_000, 13_001..=20_000];
+        assert_eq!(periods.map(|it| lease.has_lapsed_in(it)), [false, true, false, true, false]);
     }
 }
