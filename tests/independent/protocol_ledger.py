@@ -7,7 +7,7 @@ from protocol import (
     ACCOUNTS, PAIRS, PROVIDERS, AccountId, H, Hash, LedgerId, PairProof, PublicKey, Receipt, Root, Signature, root_id,
 )  # fmt: skip
 
-VERSION = 4
+VERSION = 5
 ROOTS_KEPT = 256
 
 Terms = Struct(
