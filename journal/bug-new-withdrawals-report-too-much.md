@@ -9,6 +9,6 @@ Two withdrawals of 800,000 overlapped. Each reported what the account had paid o
 The first fix subtracted what the earlier requests had asked for. A tester broke it with a request for more than there was, followed by a deposit: 1,300,000 and 0 were reported for 1,000,000 and 300,000. It also left out `withdraw` with no amount.
 
 A hub releases money in the order of the requests. So `withdraw` now replays the account's deposits and requests from the feed, and finds the parts that add up to what the root released.
-No root says when a payment was made, so a payment between two overlapping requests can shift its amount from one report to the other. The library's plain `withdraw` still returns all that the account paid out meanwhile, as its documentation says.
+A payment between two overlapping requests is [an open bug](bug-new-payment-between-withdrawals.md). The library's plain `withdraw` still returns all that the account paid out meanwhile, as its documentation says.
 
 Tests: `each_request_gets_what_was_available_to_it`, and the scenarios `test_two_withdrawals_do_not_report_more_than_was_paid` and `test_overlapping_withdrawals_report_what_they_paid`.

@@ -231,6 +231,23 @@ def test_overlapping_withdrawals_report_what_they_paid(fleet, trigger, case):
     assert (codes, said) == ([0, 0], [10**6, 300000] if case == "top-up" else [800000, 200000])
 
 
+@pytest.mark.xfail(reason="known bug: journal/bug-new-payment-between-withdrawals.md")
+def test_a_payment_between_two_withdrawals_does_not_change_their_reports(fleet, trigger):
+    """Trigger: both requests wait for the same root."""
+    fleet.launch(epoch_ms=2000)
+    fleet.kill(*VALIDATORS[: 4 * trigger])
+    running = [fleet.spawn("first", "withdraw 5000000 --key payer.key --json")]
+    time.sleep(5) if trigger else running[0].wait()
+    fleet.do("deposit 500000 --hub 0 --key payer.key")
+    time.sleep(3)
+    fleet.accept(100000)
+    running.append(fleet.spawn("second", "withdraw --key payer.key --json"))
+    time.sleep(3)
+    fleet.start(*VALIDATORS[: 4 * trigger])
+    require([it.wait() for it in running] == [0, 0])
+    assert [json.loads(fleet.log(it).splitlines()[-1])["paid"] for it in ("first", "second")] == [10**6, 400000]
+
+
 def each(job, items):
     with ThreadPoolExecutor(8) as threads:
         return list(threads.map(job, items))
