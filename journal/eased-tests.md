@@ -26,6 +26,7 @@ These tests had their limits, loads or seeds changed after they failed. Each row
 | `overtaken` | It excused any voucher that was sent twice | It has been narrower since. The reordering that it does not see is now the planted `put-off-vouchers-go-last`, which a unit test catches |
 | `refused and charged` | It excused any voucher that was sent twice | **Restored.** The planted `voids-are-ignored` undoes [the fix](bug-x1-refused-then-charged.md), and the `relays` story catches it |
 
+A tester reviewed this table. It agreed with the rows on `validators`, a hub's end, and the till and intruder. It found the reasons for dropping one entry in flight and a queue of one plausible, but not shown, so those two count as still eased.
 The change of the planted `cut-off-relay-keeps-its-providers` was checked by a developer who did not make it: the bug, the violation and the limit are the same.
 
 ## The other suites
@@ -43,3 +44,4 @@ The change of the planted `cut-off-relay-keeps-its-providers` was checked by a d
 | The watcher's test of retirement, a gateway's count of connections, the validator's harness | They wait where they looked at once | The old tests were wrong, as the search of the project's records found: each race was the test's own |
 | The check of the promises: line `G2` | It excused the price of any call that a gateway's end broke off | **Restored** for a gateway that is stopped, and for a stream that the API had not finished. [The open bug](bug-new-last-bytes-in-doubt.md) needs the rest |
 | The check of the promises: a validator's 90 s to be ready | While a hub is dead, they begin with its freeze, if that is all that the validator waits for | The old check was wrong, since the freeze can take longer. A tester made the change, and a developer checked it |
+| The benchmark's count of unserved vouchers | A voucher whose refusal as over the limit was lost is unfunded | [The old test was wrong](bug-new-lost-refusal-counted-as-unserved.md), and a tester agreed |

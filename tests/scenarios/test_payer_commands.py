@@ -231,6 +231,20 @@ def test_overlapping_withdrawals_report_what_they_paid(fleet, trigger, case):
     assert (codes, said) == ([0, 0], [10**6, 300000] if case == "top-up" else [800000, 200000])
 
 
+def test_a_second_withdrawal_reports_what_it_collects_for_the_first(fleet, trigger):
+    """Trigger: an earlier `withdraw` was interrupted after its request."""
+    fleet.launch()
+    if trigger:
+        fleet.kill(*VALIDATORS)
+        fleet.spawn("first", "withdraw --key payer.key")
+        until("the request", lambda: "Waiting" in fleet.log("first"))
+        time.sleep(5)
+        fleet.kill("first", how=signal.SIGTERM)
+        fleet.start(*VALIDATORS)
+    said = fleet.run("withdraw --key payer.key")
+    assert said.code == 0 and "1,000,000" in said.out, said
+
+
 @pytest.mark.xfail(reason="known bug: journal/bug-new-payment-between-withdrawals.md")
 def test_a_payment_between_two_withdrawals_does_not_change_their_reports(fleet, trigger):
     """Trigger: both requests wait for the same root."""

@@ -155,20 +155,21 @@ impl Client {
 
     /// As [`Self::withdraw_until`], but it leaves out what was released for other requests, so
     /// that withdrawals which overlap each report their own part. That takes a few more lookups.
+    /// It also returns what its own payout collected for other requests.
     pub async fn withdraw_own_part(
         &self,
         owner: &SecretKey,
         account: AccountId,
         amount: Amount,
         give_up: impl Future<Output = Error>,
-    ) -> Result<Amount, Error> {
+    ) -> Result<(Amount, Amount), Error> {
         let (before, hub) = (self.account(account).await?, self.hub(account.hub).await?);
         let mut proven = None;
         let prove = async {
             proven = self.account_leaves(&hub, &[account.index]).await.ok();
             pending().await
         };
-        let (request, paid) = tokio::select! {
+        let (request, paid, collected) = tokio::select! {
             biased;
             done = self.request_and_collect(owner, account, amount, give_up) => done?,
             () = prove => unreachable!("it never ends"),
@@ -180,7 +181,8 @@ impl Client {
         let first = before.opened.max(Height(seen.0 + 1));
         let own_part = self.released_for(account, &request, first, released).await;
         // The money has been paid, so a lookup that fails now must not fail the withdrawal.
-        Ok(own_part.ok().flatten().map_or(paid, |own_part| own_part.min(paid)))
+        let own_part = own_part.ok().flatten().map_or(paid, |own_part| own_part.min(paid));
+        Ok((own_part, collected.saturating_sub(own_part)))
     }
 
     /// What the hub released for `ours`, given that it had released `before` up to block `first`.
@@ -221,13 +223,14 @@ impl Client {
         Ok(parts.get(earlier + beside.count()).copied())
     }
 
+    /// Returns the request, what the account has paid for it at most, and what our own payout paid.
     async fn request_and_collect(
         &self,
         owner: &SecretKey,
         account: AccountId,
         amount: Amount,
         give_up: impl Future<Output = Error>,
-    ) -> Result<(Request, Amount), Error> {
+    ) -> Result<(Request, Amount, Amount), Error> {
         let before = self.account(account).await?.withdrawn;
         let request = self.request(owner, account, amount).await?;
         let asked = request.height;
@@ -240,12 +243,12 @@ impl Client {
             let own = self.collect(owner, account).await?;
             // Anyone may send the payout, and one payout may cover several requests.
             match self.account(account).await {
-                Ok(after) => Ok(amount.min(after.withdrawn - before)),
-                Err(_) if own > Amount::ZERO => Ok(amount.min(own)),
+                Ok(after) => Ok((amount.min(after.withdrawn - before), own)),
+                Err(_) if own > Amount::ZERO => Ok((amount.min(own), own)),
                 Err(error) => Err(error),
             }
         };
-        collected.await.map(|paid| (request, paid)).map_err(|why| match why {
+        collected.await.map(|(paid, own)| (request, paid, own)).map_err(|why| match why {
             // A frozen hub pays no withdrawal, so this one has failed for good.
             _ if is_frozen(&why) => why,
             _ => Error::Uncollected { why: Box::new(why) },

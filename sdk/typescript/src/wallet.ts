@@ -97,6 +97,8 @@ class Pair {
   readonly credit = new Map<string, bigint>();
   /** Whether we are living on credit. A step on top of an open one would then wait in vain, and earn no challenge. */
   isUnfunded = false;
+  /** The steps whose totals count towards the ceiling of another call, which signed the same. */
+  readonly duplicates = new WeakSet<Step>();
 
   constructor(isExclusive: boolean) {
     this.fresh = isExclusive;
@@ -108,6 +110,17 @@ class Pair {
     let start = this.settled;
     for (let end; (end = ends.get(start));) start = end;
     return start;
+  }
+
+  /** Equal steps can be charged only once. They count for the one that is paid, or else for the last to end. */
+  noteDuplicates(step: Step, isPaid: boolean): void {
+    const equal = this.open.filter((it) => it !== step && it.start === step.start && it.amount === step.amount);
+    if (isPaid) {
+      for (const other of equal) this.duplicates.add(other);
+      this.duplicates.delete(step);
+    } else if (equal.some((it) => !this.duplicates.has(it))) {
+      this.duplicates.add(step);
+    }
   }
 
   spareCredit(origin: string): bigint {
@@ -258,7 +271,10 @@ export class Wallet {
   /** Takes in the answer to a step, or the lack of one. */
   close(step: Step, settlement?: Settlement): void {
     const pair = this.#pairs.get(pairKey(step.terms))!;
-    if (settlement) this.#learn(pair, step, settlement);
+    if (settlement) {
+      pair.noteDuplicates(step, !settlement.error);
+      this.#learn(pair, step, settlement);
+    }
     pair.open = pair.open.filter((other) => other !== step);
   }
 
@@ -306,8 +322,8 @@ export class Wallet {
     const ranges = new Map([[pairKey(terms), [range]]]);
     for (const step of earlier) {
       const key = pairKey(step.terms);
-      const { voidUpTo } = this.#pairs.get(key)!;
-      if (step.voucher.total <= voidUpTo) continue;
+      const { voidUpTo, duplicates } = this.#pairs.get(key)!;
+      if (step.voucher.total <= voidUpTo || duplicates.has(step)) continue;
       if (!ranges.has(key)) ranges.set(key, []);
       ranges.get(key)!.push([max(step.start, voidUpTo), step.voucher.total]);
     }

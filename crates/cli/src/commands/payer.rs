@@ -229,13 +229,13 @@ impl Withdraw {
         let (owner, account) = self.account.find(client).await?;
         let ask_hub = async || Payer::manage(client, owner.clone(), account).await;
         let mut waited = Ok(());
-        let paid = if self.collect {
+        let (paid, for_others) = if self.collect {
             waited = tokio::select! {
                 biased;
                 waited = client.await_requests(account) => waited,
                 why = client.outage(account.hub) => Err(why),
             };
-            client.collect(&owner, account).await?
+            (client.collect(&owner, account).await?, Amount::ZERO)
         } else {
             // No request is left waiting at a hub that is known to be down.
             ask_hub().await?;
@@ -263,9 +263,17 @@ impl Withdraw {
             Some(available) => format!("Account {account} can still spend {}.", units(available)),
             None => format!("Its hub has not said what account {account} can still spend."),
         };
+        let moved = match for_others {
+            Amount::ZERO => format!("Withdrew {}", units(paid)),
+            _ => format!(
+                "Collected {} for other requests, and {} for this one",
+                units(for_others),
+                units(paid)
+            ),
+        };
         let report = Report::new(
-            format!("Withdrew {}. {standing}", units(paid)),
-            json!({ "account": account, "paid": paid, "available": available }),
+            format!("{moved}. {standing}"),
+            json!({ "account": account, "paid": paid, "for_other_requests": for_others, "available": available }),
         );
         let unfinished =
             Unfinished("a request may still be waiting for a root, so collect again later");

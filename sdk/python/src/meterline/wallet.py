@@ -9,6 +9,7 @@ from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
 from typing import NotRequired, Self, TypedDict, Unpack
 from urllib.parse import urlsplit
+from weakref import WeakSet
 
 from .messages import Json, PaymentError, Settlement, Terms
 from .voucher import Signer, Voucher
@@ -103,6 +104,8 @@ class _Pair:
     credit: dict[str, int] = field(default_factory=dict)
     #: Whether we are living on credit. A step on top of an open one would then wait in vain, and earn no challenge.
     is_unfunded: bool = False
+    #: The steps whose totals count towards the ceiling of another call, which signed the same.
+    duplicates: WeakSet[Step] = field(default_factory=WeakSet)
 
     def next_start(self) -> int:
         if self.is_unfunded:
@@ -112,6 +115,16 @@ class _Pair:
         while start in ends:
             start = ends[start]
         return start
+
+    def note_duplicates(self, step: Step, is_paid: bool) -> None:
+        """Equal steps can be charged only once. They count for the one that is paid, or else for the last to end."""
+        totals = step.start, step.voucher.total
+        equal = [it for it in self.open if it is not step and (it.start, it.voucher.total) == totals]
+        if is_paid:
+            self.duplicates.update(equal)
+            self.duplicates.discard(step)
+        elif any(it not in self.duplicates for it in equal):
+            self.duplicates.add(step)
 
     def spare_credit(self, origin: str) -> int:
         counted_on = sum(step.credit for step in self.open if step.origin == origin)
@@ -241,6 +254,7 @@ class Wallet:
         with self._lock:
             pair = self._pairs[step.terms.network, step.terms.provider]
             if settlement:
+                pair.note_duplicates(step, is_paid=not settlement.error)
                 self._learn(pair, step, settlement)
             if step in pair.open:
                 pair.open.remove(step)
@@ -288,7 +302,7 @@ class Wallet:
         for step in earlier:
             key = (step.terms.network, step.terms.provider)
             void_up_to = self._pairs[key].void_up_to
-            if step.voucher.total > void_up_to:
+            if step.voucher.total > void_up_to and step not in self._pairs[key].duplicates:
                 ranges.setdefault(key, []).append((max(step.start, void_up_to), step.voucher.total))
         signed = sum(map(_length_of_union, ranges.values()))
         if signed > self.per_call:
