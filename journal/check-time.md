@@ -51,3 +51,9 @@ With the fourth stage that the round of bug fixes added, the whole script took 2
 **The independent check needs its cores.** One run in eight failed, because a hub changed its leader while only validators had faults. The links of all three groups had stalled
 together several times, and they all pass through one process of proxies. That process needs at most 38% of a core, but beside other people's builds
 it waited for a core as long as it ran. So we blame the shared cores, and changed no limit.
+
+## A host that takes time away
+
+One run of CI took 65 minutes instead of 35, and failed. Soon afterwards, the host was seen to take away half of the time that the machine asked for. Its cores are virtual, so a lane's own cores do not shield it from another lane that keeps the rest busy.
+The simulations and the tests with the tightest limits now have a stage each. The search for planted bugs tries one seed at a time from one queue, and so no longer finishes a batch of 16 for a bug that is already caught.
+CI shows only the end of the output, so the reasons for each failure are repeated there.

@@ -45,3 +45,4 @@ The change of the planted `cut-off-relay-keeps-its-providers` was checked by a d
 | The check of the promises: line `G2` | It excused the price of any call that a gateway's end broke off | **Restored** for a gateway that is stopped, and for a stream that the API had not finished. [The open bug](bug-new-last-bytes-in-doubt.md) needs the rest |
 | The check of the promises: a validator's 90 s to be ready | While a hub is dead, they begin with its freeze, if that is all that the validator waits for | The old check was wrong, since the freeze can take longer. A tester made the change, and a developer checked it |
 | The benchmark's count of unserved vouchers | A voucher whose refusal as over the limit was lost is unfunded | [The old test was wrong](bug-new-lost-refusal-counted-as-unserved.md), and a tester agreed |
+| The simulation's guard against endless loops | It counts 300 s of CPU time, and not of real time | [The old guard was wrong](bug-new-simulation-timed-in-real-time.md) |

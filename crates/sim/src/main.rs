@@ -1,12 +1,13 @@
 //! Runs many seeds, each in a process of its own so that a panic spoils only one, or replays one.
 
+mod watchdog;
+
 use std::{
     collections::BTreeMap,
     io::stderr,
     process::{Command, ExitCode},
     sync::atomic::{AtomicU64, Ordering::Relaxed},
     thread,
-    time::Duration,
 };
 
 use clap::{Parser, Subcommand, ValueEnum};
@@ -14,8 +15,6 @@ use meterline_sim::{RareBranches, Report, Story, simulate};
 use parking_lot::Mutex;
 use tracing_subscriber::{EnvFilter, prelude::*};
 
-/// A seed takes about a second. One that takes this long is in an endless loop.
-const HUNG: Duration = Duration::from_secs(300);
 const SLOWEST_LISTED: usize = 5;
 
 /// Simulates whole fleets under faults, and checks every promise.
@@ -57,11 +56,7 @@ fn replay(story: Story, seed: u64) -> bool {
     let log = tracing_subscriber::fmt::layer().without_time().with_writer(stderr);
     let rare = RareBranches::default();
     tracing_subscriber::registry().with(log.with_filter(filter)).with(rare.layer()).init();
-    thread::spawn(|| {
-        thread::sleep(HUNG);
-        eprintln!("no end after {HUNG:?} of real time");
-        std::process::abort();
-    });
+    thread::spawn(watchdog::abort_if_hung);
     let mut report = simulate(story, seed);
     report.counts.extend(rare.counts());
     println!("{}", serde_json::to_string(&report).expect("a report is plain data"));
