@@ -146,17 +146,21 @@ async fn a_transfer_that_breaks_in_the_middle_of_a_layer_resumes_there() {
     let leader = group.leader().await;
     let oldest_segment = group.files(leader, "log-").remove(0);
     let writer = Writer::start(group.replica(leader).lane(), 1);
-    until("large layers", async || {
-        let bytes: u64 = layers(&group, leader).iter().map(|layer| size(layer)).sum();
-        (bytes > 40_000 && !oldest_segment.exists()).then_some(())
-    })
-    .await;
+    for goal in [10_000, 20_000, 30_000, 40_000] {
+        let bytes = || layers(&group, leader).iter().map(|layer| size(layer)).sum::<u64>();
+        until("larger layers", async || (bytes() > goal).then_some(())).await;
+    }
+    until("a purge", async || (!oldest_segment.exists()).then_some(())).await;
     let written = writer.finish().await;
 
+    // A transfer can resume only in a layer that its sender has, and the lead may move at any time.
+    // So both senders get the same layers, and neither replaces one.
+    group.kill([1, 2]).await;
+    group.copy_state(leader, 3 - leader);
+    group.nodes.iter_mut().for_each(|node| node.config.tuning.checkpoint_floor_bytes = 1 << 40);
     let faults = group.nodes[0].faults.clone();
     faults.slow_writes.store(true, Relaxed);
-    group.nodes[0].config.tuning.checkpoint_floor_bytes = 1 << 40;
-    group.start([0]).await;
+    group.start([1, 2, 0]).await;
     let begun = until("a part of a layer", async || {
         let files = group.files(0, "unfinished-");
         files.into_iter().find(|file| size(file) > 0)

@@ -234,6 +234,16 @@ impl Group {
         copy(&self.nodes[id].folder, &self.root.path().join(format!("{id}-old")));
     }
 
+    /// Replaces the log and the checkpoint of one stopped replica with those of another.
+    pub fn copy_state(&self, from: usize, to: usize) {
+        for prefix in ["log-", "checkpoint"] {
+            self.files(to, prefix).iter().for_each(|file| fs::remove_file(file).unwrap());
+            for file in self.files(from, prefix) {
+                fs::copy(&file, self.nodes[to].folder.join(file.file_name().unwrap())).unwrap();
+            }
+        }
+    }
+
     pub fn rewind(&self, id: usize) {
         self.wipe(id);
         copy(&self.root.path().join(format!("{id}-old")), &self.nodes[id].folder);
