@@ -146,11 +146,11 @@ async fn a_transfer_that_breaks_in_the_middle_of_a_layer_resumes_there() {
     let leader = group.leader().await;
     let oldest_segment = group.files(leader, "log-").remove(0);
     let writer = Writer::start(group.replica(leader).lane(), 1);
-    for goal in [10_000, 20_000, 30_000, 40_000] {
-        let bytes = || layers(&group, leader).iter().map(|layer| size(layer)).sum::<u64>();
-        until("larger layers", async || (bytes() > goal).then_some(())).await;
-    }
-    until("a purge", async || (!oldest_segment.exists()).then_some(())).await;
+    until("large layers", async || {
+        let bytes: u64 = layers(&group, leader).iter().map(|layer| size(layer)).sum();
+        (bytes > 40_000 && !oldest_segment.exists()).then_some(())
+    })
+    .await;
     let written = writer.finish().await;
 
     // A transfer can resume only in a layer that its sender has, and the lead may move at any time.
