@@ -17,6 +17,7 @@ def summary(h):
     syncs = sorted(((event["seconds"], round(event["at"])) for event in h.events["slow sync"]), reverse=True)
     fullest = max((header["transactions"] for header, _ in h.blocks), default=0)
     relayed = [call for call in h.submissions if call.reply and "relay" in call.connection]
+    stalled = sum(until - since for since, until in service.recorder_stalls(h))
     late = [event["seconds"] for event in h.events["late"]]
     return (
         f"{len(h.submissions)} submissions: {len(h.payments)} payments, {unknown} unknown, refused {dict(refusals)}\n"
@@ -26,7 +27,8 @@ def summary(h):
         f"{faults.total()} faults: {dict(faults)}\n"
         f"longest wait with a majority up: {longest:.1f} s, for {what}\n"
         f"{len(syncs)} slow syncs on this machine's disk; the worst, as (seconds, at): {syncs[:5]}\n"
-        f"the recorder was kept waiting for {sum(late):.0f} s in all, and {max(late, default=0)} s at worst"
+        f"the recorder was kept waiting for {sum(late):.0f} s in all, and {max(late, default=0)} s at worst;"
+        f" {stalled:.0f} s of that were stalls, which no wait counts; the host stalled a core in {len(h.events['stolen'])} s"
     )
 
 

@@ -12,9 +12,11 @@ import protocol_ledger
 import protocol_validator
 from borsh import a
 from connection import LOST, Connection, Record
+from stalls import patience
 
 SILENCE_S = 2
 PAUSE_S = 0.05
+KNOCK_S = 0.25  # between tries at a replica that is not serving
 VALIDATOR_WAIT_S = 2  # how long a validator may wait for a root before it answers
 
 
@@ -35,6 +37,7 @@ class Group:
     kept: dict = field(default_factory=lambda: defaultdict(dict))  # each receipt, by (index, provider) and by total
     voids: int = 0  # the most that the hub has told any of our connections of
     attempts: set = field(default_factory=set)  # all that have been sent
+    next_knock: dict = field(default_factory=dict)  # for each replica that is down or said `Elsewhere`
 
     def stamp(self, submission):
         """A copy to send now."""
@@ -66,10 +69,28 @@ class Group:
     def hello(self, party):
         return a("Hello", version=protocol.VERSION, ledger=self.ledger, hub=self.hub, party=party)
 
+    @contextlib.contextmanager
+    def turn_at(self, replica):
+        """Links take turns to greet a replica that is not serving, and all may come once it has welcomed one.
+
+        If each tried for itself, their handshakes would take all of the recorder's CPU during every failover.
+        """
+        if (due := self.next_knock.get(replica)) is not None:
+            if self.record.now() < due:
+                raise ConnectionRefusedError("another link has just tried")
+            self.next_knock[replica] = self.record.now() + KNOCK_S
+        try:
+            yield
+        except ConnectionError as error:
+            if isinstance(error, ConnectionRefusedError) or error.args == ("Elsewhere",):
+                self.next_knock[replica] = self.record.now() + KNOCK_S
+            raise
+        self.next_knock.pop(replica, None)
+
     async def status(self, replica):
         """What one replica says of itself, or None if it does not answer."""
         with contextlib.suppress(*LOST):
-            async with asyncio.timeout(SILENCE_S):
+            async with patience(SILENCE_S):
                 with contextlib.closing(await self.connect(replica)) as connection:
                     if self.hub is None:
                         connection.send(a("Status", id=0))
@@ -92,26 +113,26 @@ class Validator:
     proof_address: str
 
     async def connect_as_peer(self, key):
-        async with asyncio.timeout(SILENCE_S):
+        async with patience(SILENCE_S):
             return await Connection.open(self.record, protocol_validator.PEERS, self, self.address, key)
 
     async def ask(self, hub, query, at_least=0, key=None):
         """The finding, or None if it is denied or does not come."""
         request = dict(version=protocol_validator.VERSION, ledger=hub.ledger, hub=hub.hub, at_least=at_least)
         with contextlib.suppress(*LOST):
-            async with asyncio.timeout(SILENCE_S):
+            async with patience(SILENCE_S):
                 connection = await Connection.open(
                     self.record, protocol_validator.PROOFS, self, self.proof_address, key
                 )
             with contextlib.closing(connection):
                 connection.send({**request, "query": query})
-                async with asyncio.timeout(VALIDATOR_WAIT_S + SILENCE_S):
+                async with patience(VALIDATOR_WAIT_S + SILENCE_S):
                     return (await connection.receive()).get("value")
 
 
 async def hear(connection, hub=None):
     while True:
-        async with asyncio.timeout(SILENCE_S):
+        async with patience(SILENCE_S):
             reply = await connection.receive()
         if reply["is"] == "Goodbye":
             raise ConnectionResetError(reply["why"]["is"])
@@ -182,14 +203,18 @@ class HubLink:
             if self.provider_keys:
                 # Its key may have been replaced, and the hub would refuse the old one for ever.
                 self.key = self.provider_keys[self.party["provider"]]
-            async with asyncio.timeout(SILENCE_S):
+            async with patience(SILENCE_S):
                 if self.is_relayed:
-                    self.connection = self.relay.open_channel(self.group, self.key)
+                    await self.greet(self.relay.open_channel(self.group, self.key))
                 else:
-                    self.connection = await self.group.connect(self.replica % len(self.group.addresses), self.key)
-                self.connection.send(self.group.hello(self.party))
-                await hear(self.connection)
+                    with self.group.turn_at(replica := self.replica % len(self.group.addresses)):
+                        await self.greet(await self.group.connect(replica, self.key))
         return self.connection
+
+    async def greet(self, connection):
+        self.connection = connection
+        connection.send(self.group.hello(self.party))
+        await hear(connection)
 
     def return_to_relay(self):
         if self.relay and not self.is_relayed:
@@ -221,7 +246,7 @@ class LedgerLink:
     async def run(self):
         for turn in itertools.count(self.replica):
             with contextlib.suppress(*LOST):
-                async with asyncio.timeout(SILENCE_S):
+                async with patience(SILENCE_S):
                     connection = await self.group.connect(turn % len(self.group.addresses))
                 with contextlib.closing(connection):
                     await self.converse(connection)

@@ -18,6 +18,8 @@ from borsh import u32
 LARGEST_REPLY = 1 << 20
 LOST = (OSError, EOFError, TimeoutError)  # the ways a connection fails, leaving outcomes unknown
 
+to_json = json.JSONEncoder(separators=(",", ":"), check_circular=False).encode
+
 logging.getLogger("asyncio").setLevel(logging.ERROR)  # it warns of each write to a node that has just been killed
 
 
@@ -34,7 +36,7 @@ class Record:
 
     def write(self, event, **fields):
         line = {"at": self.now(), "event": event, **fields}
-        self.file.write(json.dumps(line, separators=(",", ":")) + "\n")
+        self.file.write(to_json(line) + "\n")
 
 
 @functools.cache

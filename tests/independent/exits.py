@@ -11,10 +11,11 @@ import copy
 from attacks import Attacker
 from borsh import a
 from client import LOST, SILENCE_S, hear
-from faults import reach_ledger
+from faults import HEALING_S, reach_ledger
 from load import PROVIDERS, RICH
 from protocol import OddKey
 from rescue import Rescue
+from stalls import patience
 from thief import Thief
 from zip215 import KINDS
 
@@ -119,16 +120,24 @@ async def comeback(load, nemesis, payer):
 
     async def knock(replica, request):
         with contextlib.suppress(*LOST), contextlib.closing(load.link(hub, 0, replica)) as link:
-            connection = await link.connect()
-            connection.send(request)
-            await hear(connection)
+            async with patience(SILENCE_S):
+                await link.greet(await hub.connect(replica, link.key))
+            link.connection.send(request)
+            return await hear(link.connection)
+
+    async def is_refused_as_frozen():
+        knocks = (knock(replica, request) for replica in range(len(hub.addresses)) for request in requests)
+        _, *replies = await asyncio.gather(asyncio.sleep(SILENCE_S), *knocks)
+        return any(a("Refused", refusal=a("Frozen")) in reply.get("answers", ()) for reply in replies if reply)
 
     for reached in (False, True):
         reach_ledger(nemesis.nodes, reached)
         load.record.write("came back", hub=hub.hub, reaches_ledger=reached)
-        for _ in range(5):
-            knocks = (knock(replica, request) for replica in range(len(hub.addresses)) for request in requests)
-            await asyncio.gather(asyncio.sleep(SILENCE_S), *knocks)
+        said_so = any([await is_refused_as_frozen() for _ in range(5)])
+    # The ledger has faults of its own meanwhile, so the hub may not have read of its freeze yet.
+    async with asyncio.timeout(HEALING_S):
+        while not said_so:
+            said_so = await is_refused_as_frozen()
 
 
 async def attacked_hub(load, nemesis, payers, enough):

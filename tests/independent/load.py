@@ -12,6 +12,7 @@ from client import LOST, SILENCE_S, Group, HubLink, LedgerLink, hear
 from connection import Connection
 from protocol import Key, OddKey, delegate, sign_voucher, voucher_message
 from protocol_ledger import attest, root_message
+from stalls import patience
 
 PROVIDERS = 9
 RICH = 10**10
@@ -422,7 +423,7 @@ class Load:
 
 async def knock(connecting, hello):
     with contextlib.suppress(*LOST):
-        async with asyncio.timeout(SILENCE_S):
+        async with patience(SILENCE_S):
             with contextlib.closing(await connecting) as connection:
                 connection.send(hello)
                 await hear(connection)

@@ -2,10 +2,11 @@
 
 import argparse
 import asyncio
-import os
+import gc
 import random
 import signal
 import time
+import traceback
 from pathlib import Path
 from types import SimpleNamespace
 
@@ -17,33 +18,10 @@ from connection import Record
 from faults import LEASE_S, Nemesis, ValidatorNemesis
 from load import Load
 from relays import RelayNemesis
+from stalls import watch_disk, watch_host, watch_self
 
+HERE = Path(__file__).parent
 STAGE_S = 120  # for preparing, and for winding up
-
-
-def time_a_sync(path):
-    began = time.monotonic()
-    with open(path, "ab", buffering=0) as file:
-        file.write(b".")
-        os.fdatasync(file.fileno())
-    return time.monotonic() - began
-
-
-async def watch_disk(cluster):
-    """All replicas share one disk, so if it stalls they all do. This excuses nothing, but it tells the reader."""
-    while True:
-        if (seconds := await asyncio.to_thread(time_a_sync, cluster.folder / "probe")) > 0.1:
-            cluster.record.write("slow sync", seconds=round(seconds, 2))
-        await asyncio.sleep(0.25)
-
-
-async def watch_self(record):
-    """A recorder that is kept waiting makes its clients wait. This too excuses nothing."""
-    while True:
-        due = time.monotonic() + 0.05
-        await asyncio.sleep(0.05)
-        if (seconds := time.monotonic() - due) > 0.05:
-            record.write("late", seconds=round(seconds, 2))
 
 
 async def faults(cluster, load, nemeses, validators, seconds):
@@ -53,10 +31,12 @@ async def faults(cluster, load, nemeses, validators, seconds):
         random.Random(load.rng.random()), load, cluster.owners, cluster.relays, cluster.nodes["relays"]
     )
     await relays.whole()
+    enough, deck = asyncio.Event(), validators.minority_faults()
+    validators.rng.shuffle(deck)
     cluster.record.write("load began")
     async with asyncio.TaskGroup() as tasks:
         acting = [tasks.create_task(actor) for actor in cast]
-        acting.append(tasks.create_task(validators.harry(enough := asyncio.Event())))
+        acting.append(tasks.create_task(validators.harry(enough, first=deck)))
         acting.append(tasks.create_task(relays.harry(enough, first=relays.minority_faults())))
         await asyncio.gather(*(nemesis.run(seconds) for nemesis in nemeses))
         cluster.record.write("load ended")
@@ -80,7 +60,7 @@ async def play(cluster, rng, story, seconds):
     validators = ValidatorNemesis(random.Random(rng.random()), hubs, list(cluster.nodes["validators"]))
     await asyncio.gather(*(nemesis.whole() for nemesis in nemeses))
     async with asyncio.TaskGroup() as tasks:
-        chores = [watch_disk(cluster), watch_self(cluster.record)]
+        chores = [watch_disk(cluster.record, cluster.folder), watch_host(cluster.record)]
         chores += [load.watch_blocks(), *(link.run() for link in load.ledger_links)]
         servants = [tasks.create_task(chore) for chore in chores]
         await story(cluster, load, nemeses, validators, seconds)
@@ -102,9 +82,19 @@ async def main(options):
     record.write("started", **about, genesis=cluster.genesis, admitted=cluster.groups[0].admitted_addresses)
     try:
         await cluster.start()
+        watch_self(record)
         await play(cluster, rng, story.story, options.seconds)
     finally:
         await cluster.end()
+
+
+def first_cause(error):
+    """One line on the first of a group's errors, and on the steps of the story that it came through."""
+    while isinstance(error, ExceptionGroup):
+        error = error.exceptions[0]
+    waiting = error.__cause__ or error  # a timeout's cause is the wait that it cancelled
+    frames = [it for it in traceback.extract_tb(waiting.__traceback__) if Path(it.filename).parent == HERE]
+    return f"{error!r} in " + ", ".join(f"{it.name} ({Path(it.filename).name}:{it.lineno})" for it in frames)
 
 
 if __name__ == "__main__":
@@ -116,4 +106,9 @@ if __name__ == "__main__":
     parser.add_argument("--seconds", type=float, default=0, help="deal the faults again and again for this long")
     options = parser.parse_args()
     print(f"recording {options.story} with --seed {options.seed} in {options.folder}", flush=True)
-    asyncio.run(main(options))
+    gc.set_threshold(100_000)  # a search of all the kept receipts for garbage keeps every client waiting
+    try:
+        asyncio.run(main(options))
+    except Exception as error:
+        print("broke off:", first_cause(error), flush=True)
+        raise

@@ -9,6 +9,7 @@ import gc
 import multiprocessing
 import os
 import unittest
+from collections import Counter
 from concurrent.futures import ProcessPoolExecutor
 
 import checker
@@ -68,9 +69,15 @@ def stall(seconds):
 
 @functools.cache
 def some_payment():
-    """A payment in the middle of a long chain, made at its first and only offer, with a price."""
-    pair = max(Model(genuine()).pairs.values(), key=lambda pair: len(pair.payments))
-    payments = pair.payments[len(pair.payments) // 2 :]
+    """A payment in the middle of a long chain, made at its first and only offer, with a price.
+
+    Its hub is never frozen, and only one answer shows it. Otherwise a doctored answer might still be true.
+    """
+    model = Model(genuine())
+    pairs = (pair for (hub, *_), pair in model.pairs.items() if hub not in model.doomed)
+    pair = max(pairs, key=lambda pair: len(pair.payments))
+    heard = Counter(statement["attempt"] for _, statement in model.statements_heard)
+    payments = (each for each in pair.payments[len(pair.payments) // 2 :] if heard[each.statement["attempt"]] == 1)
     return next(each for each in payments if len(each.offers) == 1 and each.offers[0].request["price"])
 
 
@@ -145,6 +152,14 @@ def signed_a_rival_with_a_sound_store():
     return [event for event in events if event["event"] != "fault"]
 
 
+def status_of_replica_1(part):
+    return part.get("replica") == 1 and "retirement" in part
+
+
+def with_no_stall(events):
+    return [event for event in events if event["event"] not in ("late", "slow sync", "stolen")]
+
+
 def root_behind_a_stranger(block):
     entries = block.get("entries", [])
     return any(entry["outcome"].get("value", {}).get("is") == "RootPosted" for entry in entries[:1]) and any(
@@ -192,13 +207,15 @@ FAULTS = {
         lambda: doctor(having("at_least", "version"), add("at_least", 1000), "sent", every=True),
     ],
     "only_its_provider_gets_a_pairs_proof": [lambda: doctor(pairs_denied, replace(a("Ok", value=some_pairs())))],
-    "a_posted_root_can_be_proven_within_ten_seconds": [lambda: doctor(having("began"), add("began", -10.1), "proved")],
+    "a_posted_root_can_be_proven_within_ten_seconds": [
+        lambda: with_no_stall(doctor(having("began"), add("began", -10.1), "proved"))
+    ],
     "roots_do_not_queue_behind_strangers": [
         lambda: doctor(root_behind_a_stranger, lambda block: block["entries"].reverse(), every=True),
         lambda: doctor(lambda part: part.get("why") == a("NotAdmitted"), replace(a("Welcome", height=1))),
     ],
     "a_transaction_that_cannot_pay_its_fee_is_dropped": [
-        lambda: doctor(kind("CannotPayFee"), replace(a("BadSignature"))),
+        lambda: doctor(kind("CannotPayFee"), replace(a("BadSignature")), every=True),
         lambda: doctor(queued, replace(a("Err", error=a("CannotPayFee", balance=0, fee=1000)))),
     ],
     "only_its_parties_read_a_pair": [
@@ -232,7 +249,7 @@ FAULTS = {
         lambda: doctor(having("fee", "lease_s"), add("fee"), "started"),
     ],
     "no_receipts_without_a_lease": [lambda: doctor(having("lease_s"), add("lease_s", -20), "started")],
-    "service_is_back_within_ten_seconds": [lambda: stall(10.1)],
+    "service_is_back_within_ten_seconds": [lambda: with_no_stall(stall(10.1))],
     "nodes_recover_with_no_operator": [lambda: without("healed")],
 }
 EXITS = {
@@ -285,7 +302,8 @@ UPKEEP = {
     "no_root_lands_without_a_quorum": [lambda: doctor(having("began"), add("began", -15), "quorum was away")],
     "roots_keep_coming_while_a_quorum_is_up": [lambda: doctor(having("at"), add("at", 1000), "calm ended")],
     "no_leader_is_deposed_for_its_validators_faults": [
-        lambda: doctor(lambda part: part.get("replica") == 1 and "retirement" in part, put(leader=7), every=True)
+        lambda: with_no_stall(doctor(status_of_replica_1, put(leader=7), every=True)),
+        lambda: doctor(having("at"), put(handovers=["settle"]), "calm ended"),
     ],
     "validators_change_only_as_announced": [
         lambda: doctor(having("pending_replacement"), put(pending_replacement=None)),
@@ -320,5 +338,6 @@ class Doctored(unittest.TestCase):
             some_payment()  # worked out once, before the workers fork, as are the verdicts on signatures
         list(checker.hub.only_genuine_vouchers_are_receipted(Model(genuine())))
         with ProcessPoolExecutor(4, multiprocessing.get_context("fork")) as workers:
-            missed = [case for case, caught in zip(cases, workers.map(objects, cases)) if not caught]
-        self.assertEqual(missed, [])
+            verdicts = zip(cases, workers.map(objects, cases))
+            missed = [f"{check.__name__}[{number}]" for (check, number), caught in verdicts if not caught]
+        self.assertFalse(missed, "these checks passed a doctored record")

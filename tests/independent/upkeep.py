@@ -5,6 +5,7 @@ Hub 0 suffers no fault of its own, so it shows what the validators' faults cost.
 
 import asyncio
 import contextlib
+import re
 
 from borsh import a
 from client import HubLink
@@ -102,7 +103,8 @@ async def validators_fail(cluster, load, nemeses, validators):
             each.validators = [it for it in each.validators if it is not cluster.validators[3]]
         await validators.nodes[3].end()
         await validators.inflict(validators.kill, validators.rng.sample(staying, 1))
-    load.record.write("calm ended", hub=hub.hub)
+    logs = "".join((node.folder / "log").read_text() for node in cluster.nodes[hub.name])
+    load.record.write("calm ended", hub=hub.hub, handovers=re.findall(r'handing over duty="(\w+)"', logs))
     await nemeses[0].deal(nemeses[0].upkeep_faults())
 
 

@@ -1,10 +1,12 @@
 """When a group must serve, and when it must not."""
 
 import bisect
+import functools
 import itertools
 import math
 
 from checks import check
+from stalls import STALL_S
 
 LONGEST_GAP_S = 10
 
@@ -35,9 +37,35 @@ def outages(h, hub):
             yield since, healed.get(fault["fault"], math.inf)
 
 
+def leases_lost_with_the_ledger(h, hub):
+    """The spans in which this hub had no lease, because the ledger had lacked a majority for too long.
+
+    A root is sealed after the block that it has seen, so its lease lasts at least that long after that block.
+    Nothing is excused unless the next root would have come in time, but for the outages.
+    """
+    lease_s, ledger_away = h.genesis["terms"]["lease_s"], list(outages(h, None))
+    away = [*ledger_away, *outages(h, hub)]
+    for old, new in itertools.pairwise(posted for (of, _), posted in h.roots.items() if of == hub):
+        sealed, renewed = h.made(max(1, old["root"]["seen"])), h.made(new["posted"])
+        readable = max([renewed, *(until for since, until in ledger_away if since < renewed < until)])
+        was_ledger_away = any(since < readable and sealed < until for since, until in ledger_away)
+        if was_ledger_away and uncovered(sealed, readable, away) < lease_s < readable - sealed:
+            yield sealed + lease_s, readable
+
+
+def recorder_stalls(h):
+    """The spans in which the recorder was kept waiting for long, so that its clients could neither send nor hear."""
+    return [(it["at"] - it["seconds"], it["at"]) for it in h.events["late"] if it["seconds"] >= STALL_S]
+
+
 def uncovered(start, end, spans):
     """How much of the time from `start` to `end` lies in none of these spans."""
-    return end - start - sum(max(0, min(end, until) - max(start, since)) for since, until in spans)
+    seconds = 0
+    for since, until in sorted(spans):
+        if since < end and start < until:
+            seconds += max(0, since - start)
+            start = until
+    return seconds + (end - start if start < end else 0)
 
 
 def signs_of_life(h, hub):
@@ -49,13 +77,16 @@ def signs_of_life(h, hub):
 
 
 def waits(h):
-    """(seconds, what for) under load, not counting outages: between signs of life, and for each verdict."""
+    """(seconds, what for) under load, not counting outages or stalls: between signs of life, and for each verdict."""
     last = max(events[-1]["at"] for events in h.events.values() if events)  # for a run that was cut short
     began, ended = (next((event["at"] for event in h.events[name]), last) for name in ("load began", "load ended"))
-    excused = {hub: list(outages(h, hub)) for hub in (None, *range(len(h.hub_keys)))}
+    excused = {hub: [*outages(h, hub), *recorder_stalls(h)] for hub in (None, *range(len(h.hub_keys)))}
+    for hub in range(len(h.hub_keys)):
+        excused[hub] += leases_lost_with_the_ledger(h, hub)
 
     lost = {hub: lease_lasts_until(h, hub, it["at"]) if it["alive"] else it["at"] for hub, it in h.doomed.items()}
 
+    @functools.cache
     def wait(hub, start, end):
         return uncovered(start, max(start, min(end, lost.get(hub, end))), excused[hub])
 

@@ -4,7 +4,7 @@ import itertools
 import math
 
 from checks import check
-from checks.service import LONGEST_GAP_S, outages, uncovered
+from checks.service import LONGEST_GAP_S, outages, recorder_stalls, uncovered
 from protocol import ACCOUNTS, PROVIDERS, open_pair, root_id
 
 HARM_TO_A_STORE = ("wipe", "rewind", "corrupt")
@@ -51,7 +51,7 @@ def only_its_provider_gets_a_pairs_proof(h):
 @check
 def a_posted_root_can_be_proven_within_ten_seconds(h):
     """The time for which the ledger lacked a majority does not count, since a validator must read the root there."""
-    excused = list(outages(h, None))
+    excused = [*outages(h, None), *recorder_stalls(h)]
     return (it for it in h.events["proved"] if uncovered(it["began"], it["at"], excused) > LONGEST_GAP_S)
 
 
@@ -106,15 +106,27 @@ def roots_keep_coming_while_a_quorum_is_up(h):
                 yield f"hub {hub} had no root from {start:.1f} to {end:.1f}, and a quorum from {back:.1f}"
 
 
+def machine_stalled_before(h, time):
+    """Whether the recorder's own probes saw this machine's disk or cores stall, within a failover's length."""
+    stalls = [(it["at"] - it["seconds"], it["at"]) for it in h.events["slow sync"] + h.events["stolen"]]
+    return any(time - LONGEST_GAP_S < until and since < time for since, until in stalls + recorder_stalls(h))
+
+
 @check
 def no_leader_is_deposed_for_its_validators_faults(h):
+    """A leader whose machine stalls must be replaced. But none may give way because its roots do not land."""
     for hub, began, ended in calm_spans(h):
-        first_named = {}
-        for call, _, found in h.hub_findings("Status"):
-            if call.hub == hub and began < call.sent < ended and found["status"]["leader"] is not None:
-                first_named.setdefault(found["status"]["leader"], call.answered)
-        if len(first_named) != 1:
-            yield f"hub {hub} named these leaders, first at these times: {first_named}"
+        asked = (it for it in h.hub_findings("Status") if it[0].hub == hub and began < it[0].sent < ended)
+        said = ((call.answered, found["status"]["leader"]) for call, _, found in asked)
+        named = sorted((time, leader) for time, leader in said if leader is not None)
+        if not named:
+            yield f"hub {hub} named no leader"
+        for (_, old), (time, new) in itertools.pairwise(named):
+            if new != old and not machine_stalled_before(h, time):
+                yield f"hub {hub} named leader {old}, and at {time} leader {new}"
+    for calm in h.events["calm ended"]:
+        if {"ledger", "settle"} & {*calm["handovers"]}:
+            yield f"leaders of hub {calm['hub']} gave way for failing at {calm['handovers']}"
 
 
 @check
