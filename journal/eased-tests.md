@@ -39,7 +39,10 @@ The change of the planted `cut-off-relay-keeps-its-providers` was checked by a d
 | Interop: a model server's failure on a whole call | Only some clients | **Restored** for every client. LangChain's TypeScript package makes two retries, as the official clients do, and not its default of six |
 | Interop: streams that end early | One at a time, and a higher ceiling | **Restored.** They run in turn and at once, at both ceilings |
 | `faults/sick.toml`, the ledger's rows | They lasted 8 s | **Restored.** They last 12 s |
-| The independent check: order, `CannotPayFee`, a damaged checkpoint | It trusts a relay's `resent` flag, judges by the connection's block, and waits for the file | **Still eased** |
+| The independent check: order | It trusts a relay's `resent` flag | The old form knew no relays, and a direct connection is judged as it was. It excused a client's own second copies too, and the flag extends that to a relay's. None of 1,770 such answers in nine records needed it |
+| The independent check: `CannotPayFee` | It judges by the connection's block | **Still eased.** A `Submit` names no block, so a follower cannot know that it is behind the client. The old form would have failed one of three runs on a slow host |
+| The independent check: a damaged checkpoint | It waits for the file | The old test was wrong. It opened a file that a young group does not have yet, and so broke off before it had judged anything |
+| The independent check on a slow host | The recorder's stalls, a lease lost with the ledger, and an election after a stall are excused | The old check [blamed the system for those](independent-check-on-a-slow-host.md) |
 | The independent check and the attacks on the listener | They got cores of their own | **Still eased.** On three cores the independent check still missed the 10 s, while its own recorder was kept waiting for 82 s. Its stories passed there one at a time, with the same seed |
 | The watcher's test of retirement, a gateway's count of connections, the validator's harness | They wait where they looked at once | The old tests were wrong, as the search of the project's records found: each race was the test's own |
 | The check of the promises: line `G2` | It excused the price of any call that a gateway's end broke off | **Restored** for a gateway that is stopped, and for a stream that the API had not finished. [The open bug](bug-new-last-bytes-in-doubt.md) needs the rest |

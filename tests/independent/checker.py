@@ -38,7 +38,8 @@ def main(path):
     for each in CHECKS:
         violations = list(each(h))
         broken += bool(violations)
-        print(f"BROKEN, {len(violations)} times:" if violations else "kept:", each.__name__.replace("_", " "))
+        verdict = f"BROKEN {len(violations)} times by {h.story} with --seed {h.seed}:" if violations else "kept:"
+        print(verdict, each.__name__.replace("_", " "))
         for violation in violations[:3]:
             print("   ", violation)
     print(summary(h))

@@ -100,7 +100,7 @@ class History:
             self.events[event["event"]].append(event)
         (start,) = self.events["started"]
         self.genesis, self.began_unix_s = start["genesis"], start["unix_s"] - start["at"]
-        self.story, self.admitted_addresses = start["story"], start["admitted"]
+        self.story, self.seed, self.admitted_addresses = start["story"], start["seed"], start["admitted"]
         self.ledger = ledger_id(self.genesis)
         self.hub_keys = [hub["admission"]["key"] for hub in self.genesis["hubs"]]
         self.doomed = {event["hub"]: event for event in self.events["doomed"]}  # the hubs that were meant to be lost
