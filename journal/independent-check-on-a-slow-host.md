@@ -24,3 +24,6 @@ Reading found more that could fail by chance. We saw none of these fail:
 - The first story to end was checked, on four cores, while the others still played. Checking now waits for all. With fewer than 12 cores, the first story also plays alone.
 
 A run that fails now ends with its story, its seed, the broken promise and the first evidence.
+
+With these changes the check passed on the same six cores, while the host stole more. One cause was the system's own: each stall of half a second
+restarted the 10 s after which a leader that has lost the ledger hands over. Two of eight such leaders stayed for 27 and 30 s, and at about 42 s the story's hub would have been frozen.
