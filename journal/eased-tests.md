@@ -51,3 +51,5 @@ The change of the planted `cut-off-relay-keeps-its-providers` was checked by a d
 | The benchmark's count of unserved vouchers | A voucher whose refusal as over the limit was lost is unfunded | [The old test was wrong](bug-new-lost-refusal-counted-as-unserved.md), and a tester agreed |
 | The simulation's guard against endless loops | It counts 300 s of CPU time, and not of real time | [The old guard was wrong](bug-new-simulation-timed-in-real-time.md) |
 | The test of a transfer that resumes | Both possible senders have the same layers | The old test was wrong. It failed whenever the lead moved, as it may on a slow machine, since a transfer from another replica starts again. The new one must also resume then |
+| The test of a transfer that resumes | Both possible senders have the same layers. The harness's 60 s apply to each 10,000 bytes of layers that it writes first, and not to all 40,000 | The old test was wrong. It failed whenever the lead moved, as it may on a slow machine, since a transfer from another replica starts again. The new one must also resume then |
+| `every_receipt_survives_killing_all_nodes_after_the_log_was_purged` | It waits for the purge, where it looked at once | The old test was wrong: it failed on a busy machine, since the log is kept while a follower lags. The size that it demands before the kill is the same |

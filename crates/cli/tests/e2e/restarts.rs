@@ -7,7 +7,7 @@ use meterline_cluster::{Group, Launch, Node, Plan};
 use meterline_protocol::Amount;
 use tokio::time::{sleep, timeout};
 
-use crate::rig::{EVER, HUB, PRICE, PROGRAM, Rig, buy};
+use crate::rig::{EVER, HUB, PRICE, PROGRAM, Rig, buy, eventually};
 
 /// Pays provider 0 through three instances all the while, and returns what was receipted.
 async fn while_paying(rig: &Rig, faults: impl Future<Output = ()>) -> Amount {
@@ -117,7 +117,7 @@ async fn every_receipt_survives_killing_all_nodes_after_the_log_was_purged() {
         }
         // Each voucher put at least its signature in the log, and the state is small.
         let purged = |node: &Node| size(&node.data) < VOUCHERS * 64 / 2;
-        assert!(rig.fleet.members(HUB).all(purged), "the log was purged");
+        eventually("purged the log", async || rig.fleet.members(HUB).all(purged)).await;
 
         rig.fleet.nodes().iter().for_each(Node::kill);
         rig.fleet.nodes().iter().try_for_each(Node::start).unwrap();

@@ -1,6 +1,9 @@
 //! A running fleet with two payers at hub 0 and two providers, and ways to talk to it raw.
 
-use std::{fs, time::Duration};
+use std::{
+    fs,
+    time::{Duration, Instant},
+};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use meterline_client::{Client, Outcome, Payer, Provider};
@@ -13,7 +16,10 @@ use meterline_protocol::{
     ledger::{GenesisAccount, GenesisProvider},
 };
 use tempfile::TempDir;
-use tokio::{io::AsyncWriteExt, time::timeout};
+use tokio::{
+    io::AsyncWriteExt,
+    time::{sleep, timeout},
+};
 
 pub const PROGRAM: &str = env!("CARGO_BIN_EXE_meterline");
 pub const HUB: Group = Group::Hub(HubId(0));
@@ -141,6 +147,14 @@ impl Drop for Rig {
             let last: Vec<&str> = log.lines().rev().take(15).collect();
             last.iter().rev().for_each(|line| eprintln!("{}: {line}", node.id));
         }
+    }
+}
+
+pub async fn eventually(what: &str, mut holds: impl AsyncFnMut() -> bool) {
+    let began = Instant::now();
+    while !holds().await {
+        assert!(began.elapsed() < EVER, "never {what}");
+        sleep(Duration::from_millis(100)).await;
     }
 }
 

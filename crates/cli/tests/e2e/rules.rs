@@ -1,7 +1,5 @@
 //! An operator sees who is throttled, and weights or refuses a party, while the nodes run.
 
-use std::time::{Duration, Instant};
-
 use meterline_client::{Error, Outcome, Reason, Trouble};
 use meterline_cluster::{Group, Launch, Node, Plan};
 use meterline_protocol::{
@@ -13,12 +11,11 @@ use serde_json::{Value, json};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::TcpStream,
-    time::sleep,
 };
 
 use crate::{
     program::{meterline, said},
-    rig::{EVER, HUB, PROGRAM, Raw, Rig, account, buy, config_of},
+    rig::{HUB, PROGRAM, Raw, Rig, account, buy, config_of, eventually},
 };
 
 const PROVIDER: ProviderId = ProviderId(0);
@@ -43,14 +40,6 @@ fn as_operator(rig: &Rig, line: &str) -> Value {
 
 fn first(rig: &Rig, group: Group) -> &Node {
     rig.fleet.members(group).next().unwrap()
-}
-
-async fn eventually(what: &str, mut holds: impl AsyncFnMut() -> bool) {
-    let began = Instant::now();
-    while !holds().await {
-        assert!(began.elapsed() < EVER, "never {what}");
-        sleep(Duration::from_millis(100)).await;
-    }
 }
 
 /// Says hello as the provider at the first node of `group`, and sends one more request. Returns
