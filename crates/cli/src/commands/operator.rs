@@ -85,8 +85,8 @@ impl Target {
         });
         Ok(Report::new(
             format!(
-                "Hub {hub} is frozen{details}. Stop its replicas, and keep its validators running \
-                 until its pool is empty."
+                "Hub {hub} is frozen{details}. Stop its replicas, and keep its validators running, \
+                 since providers may need their proofs at any time."
             ),
             json!({ "hub": hub, "freeze": freeze }),
         ))

@@ -123,10 +123,7 @@ async fn of_network(client: &Client, network: &Network) -> Result<Report> {
         );
         let mut json = json!(hub);
         json["replicas"] = hub_replicas(&mut text, &client.route_to(&hub)).await.into();
-        // Validators forget a frozen hub once its pool is empty.
-        if hub.frozen.is_none() || hub.pool > Amount::ZERO {
-            json["validator_status"] = validators(&mut text, client, &hub).await.into();
-        }
+        json["validator_status"] = validators(&mut text, client, &hub).await.into();
         if hub.frozen.is_none() && !hub.relays.is_empty() {
             json["relay_status"] = relays(&mut text, client, &hub).await.into();
         }

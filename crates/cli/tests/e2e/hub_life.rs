@@ -58,6 +58,8 @@ async fn a_hub_is_retired_and_its_payers_move_before_or_after_the_freeze() {
     let paid = terminal.json(&format!("hub wind-up {owner}")).await;
     assert_eq!(paid, json!({ "hub": 0, "claimed": 20, "refunded": 0, "pool": 0 }));
     assert_eq!(rig.fleet.ledger().balance(rig.payees[0].public()).await, Ok(Amount(20)));
+    let status = terminal.json("status").await;
+    assert!(status["hubs"][0]["validator_status"].is_array(), "providers still need them");
 
     let statement = terminal.run("statement --csv --key shop", 0).await;
     assert!(statement.contains("\nprovider,0,,0,20,0,20\n"), "{statement}");

@@ -3,7 +3,7 @@
 //! Comparing duties in order of importance puts all replicas in one order. So while their
 //! conditions stay the same the lead only moves up that order, and cannot go round in a circle.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, time::Duration};
 
 use tokio::time::Instant;
 
@@ -24,8 +24,9 @@ pub struct Handover {
 pub struct Succession {
     /// Since when this leader has been failing at each duty.
     failing_since: BTreeMap<Duty, Instant>,
-    /// Since when each follower has been better than this leader at a duty, without a break.
-    better_since: BTreeMap<(Duty, ReplicaId), Instant>,
+    /// For how long each follower has been seen to be better than this leader at a duty.
+    better_for: BTreeMap<(Duty, ReplicaId), Duration>,
+    looked_at: Option<Instant>,
 }
 
 impl Succession {
@@ -39,7 +40,13 @@ impl Succession {
         followers: &[(ReplicaId, Report)],
         asked_at: impl Fn(ReplicaId) -> Option<Instant>,
     ) -> Option<Handover> {
-        let before = std::mem::take(&mut self.better_since);
+        let elapsed = now - self.looked_at.replace(now).unwrap_or(now);
+        let before = self.better_for.clone();
+        // A missing report only pauses a duty's own grace period, which is long enough to meet many.
+        self.better_for.retain(|(duty, id), _| {
+            let is_unheard = followers.iter().all(|(other, _)| other != id);
+            is_unheard && leader.is_failing(*duty) && !duty.grace.is_zero()
+        });
         self.failing_since.retain(|duty, _| leader.is_failing(*duty));
         let mut handover = None;
         for duty in leader.failing() {
@@ -51,10 +58,10 @@ impl Succession {
                 if asked_at(*id) < Some(failing_since) {
                     continue;
                 }
-                let since = before.get(&(duty, *id)).copied().unwrap_or(now);
-                self.better_since.insert((duty, *id), since);
+                let time = before.get(&(duty, *id)).map_or(Duration::ZERO, |time| *time + elapsed);
+                self.better_for.insert((duty, *id), time);
                 if is_no_worse_above(duty, leader, report) {
-                    is_due |= now - since >= duty.grace.max(timeouts.ticks(GRACE_TICKS));
+                    is_due |= time >= duty.grace.max(timeouts.ticks(GRACE_TICKS));
                     candidates.push((*id, *report));
                 }
             }
@@ -64,7 +71,7 @@ impl Succession {
         }
 
         let handover = handover?;
-        self.better_since.clear();
+        self.better_for.clear();
         Some(handover)
     }
 }
@@ -109,8 +116,6 @@ fn is_no_worse_above(duty: Duty, leader: &Health, follower: &Report) -> bool {
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
     use super::*;
     use crate::{Tuning, leadership::duty::Condition};
 
@@ -233,6 +238,15 @@ mod tests {
     fn a_followers_hiccup_at_another_duty_does_not_restart_the_grace_period() {
         let hiccups = |ms: u64| failing(if ms % 1000 < 100 { &[Duty::APPLY] } else { &[] });
         assert_eq!(handovers(|ms| vec![failing(&[LEDGER]), hiccups(ms)]), [(8100, 1)]);
+    }
+
+    #[test]
+    fn a_missing_report_pauses_the_grace_period_and_does_not_restart_it() {
+        let at_times_unheard = |ms: u64| {
+            let follower = (ms % 1000 < 800).then(|| failing(&[]));
+            Vec::from_iter([failing(&[LEDGER])].into_iter().chain(follower))
+        };
+        assert_eq!(handovers(at_times_unheard), [(10_000, 1)]);
     }
 
     #[test]

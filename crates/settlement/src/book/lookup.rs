@@ -70,7 +70,7 @@ impl Book {
     }
 
     /// Whether `key` is an admitted hub's hot key, or belongs to a present or incoming validator
-    /// of one. Frozen hubs count, because their validators serve proofs until the pool is empty.
+    /// of one. Frozen hubs count, because their validators go on serving proofs.
     pub fn is_admitted(&self, key: &PublicKey) -> bool {
         self.hubs.values().any(|hub| {
             let is_incoming = hub.committee.pending.is_some_and(|notice| notice.new == *key);
