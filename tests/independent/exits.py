@@ -115,7 +115,9 @@ async def comeback(load, nemesis, payer):
         await node.start()
     newest, _ = hub.evidence(pair, max(hub.kept[pair]))
     fresh = load.offer(payer, 0, newest["voucher"]["total"] + 10_000)
-    requests = [a("Submit", submissions=[hub.stamp(each)]) for each in (newest, load.hand_over(newest["voucher"]), fresh)]
+    requests = [
+        a("Submit", submissions=[hub.stamp(each)]) for each in (newest, load.hand_over(newest["voucher"]), fresh)
+    ]
     requests.append(a("Ask", id=0, query=a("Pair", index=pair[0], provider=0)))
 
     async def knock(replica, request):

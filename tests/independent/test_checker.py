@@ -11,6 +11,7 @@ import os
 import unittest
 from collections import Counter
 from concurrent.futures import ProcessPoolExecutor
+from types import SimpleNamespace
 
 import checker
 from borsh import a
@@ -67,6 +68,12 @@ def stall(seconds):
     return [{**event, "at": event["at"] + seconds * (event["at"] >= first)} for event in genuine()]
 
 
+def outage_within_a_stall():
+    events = stall(30.1)
+    first = next(event["at"] for event in events if event["event"] == "fault")
+    return [*events, {"at": first, "event": "late", "seconds": 30.1}]
+
+
 @functools.cache
 def some_payment():
     """A payment in the middle of a long chain, made at its first and only offer, with a price.
@@ -104,7 +111,9 @@ def refused_and_charged():
     newest = (found["newest"] for _, _, found in model.hub_findings("Pair"))
     attempt = next(each for each in newest if each)["receipt"]["statement"]["attempt"]
     refusal = a("Refused", refusal=a("OverLimit", available=0))
-    return doctor(lambda part: part.get("is") == "Receipted" and part["attempt"] == attempt, replace(refusal), every=True)
+    return doctor(
+        lambda part: part.get("is") == "Receipted" and part["attempt"] == attempt, replace(refusal), every=True
+    )
 
 
 def replace(value):
@@ -249,7 +258,7 @@ FAULTS = {
         lambda: doctor(having("fee", "lease_s"), add("fee"), "started"),
     ],
     "no_receipts_without_a_lease": [lambda: doctor(having("lease_s"), add("lease_s", -20), "started")],
-    "service_is_back_within_ten_seconds": [lambda: with_no_stall(stall(10.1))],
+    "service_is_back_within_ten_seconds": [lambda: with_no_stall(stall(10.1)), outage_within_a_stall],
     "nodes_recover_with_no_operator": [lambda: without("healed")],
 }
 EXITS = {
@@ -303,6 +312,7 @@ UPKEEP = {
     "roots_keep_coming_while_a_quorum_is_up": [lambda: doctor(having("at"), add("at", 1000), "calm ended")],
     "no_leader_is_deposed_for_its_validators_faults": [
         lambda: with_no_stall(doctor(status_of_replica_1, put(leader=7), every=True)),
+        lambda: doctor(status_of_replica_1, put(leader=7), every=True),
         lambda: doctor(having("at"), put(handovers=["settle"]), "calm ended"),
     ],
     "validators_change_only_as_announced": [
@@ -331,6 +341,20 @@ def objects(case):
 class Doctored(unittest.TestCase):
     def test_every_check_is_tried(self):
         self.assertEqual({check.__name__ for check in checker.CHECKS}, {*FAULTS, *EXITS, *UPKEEP, *STORAGE})
+
+    def test_a_lease_is_excused_only_for_what_the_ledgers_outage_cost(self):
+        def excused(group, since, until, renewed):
+            """A lease of 30 s begins at 1, there is one outage, and block n is made at n."""
+            fault = dict(fault=0, at=since, group=group, majority=True, kind="kill_all")
+            events = {"fault": [fault], "healed": [{**fault, "at": until}]}
+            roots = {(0, 1): {"root": {"seen": 1}}, (0, 2): {"posted": renewed}}
+            h = SimpleNamespace(genesis={"terms": {"lease_s": 30}}, events=events, roots=roots, made=float)
+            return list(checker.service.leases_lost_with_the_ledger(h, 0))
+
+        self.assertEqual(excused("ledger", 5, 40, renewed=44), [(31, 44)])
+        self.assertEqual(excused("ledger", 5, 40, renewed=60), [(31, 50)])
+        self.assertEqual(excused("ledger", 5, 11, renewed=36), [])
+        self.assertEqual(excused("hub0", 5, 40, renewed=44), [])
 
     def test_every_check_objects_to_a_doctored_record(self):
         cases = [(check, n) for check in checker.CHECKS for n in range(len(doctored().get(check.__name__, ())))]

@@ -9,6 +9,7 @@ from checks import check
 from stalls import STALL_S
 
 LONGEST_GAP_S = 10
+MOST_STALLS_S = 20  # that one wait may leave out
 
 
 @check
@@ -41,7 +42,8 @@ def leases_lost_with_the_ledger(h, hub):
     """The spans in which this hub had no lease, because the ledger had lacked a majority for too long.
 
     A root is sealed after the block that it has seen, so its lease lasts at least that long after that block.
-    Nothing is excused unless the next root would have come in time, but for the outages.
+    Nothing is excused unless the next root would have come in time, but for the outages,
+    and the hub has 10 s after the last of those to get it.
     """
     lease_s, ledger_away = h.genesis["terms"]["lease_s"], list(outages(h, None))
     away = [*ledger_away, *outages(h, hub)]
@@ -49,8 +51,10 @@ def leases_lost_with_the_ledger(h, hub):
         sealed, renewed = h.made(max(1, old["root"]["seen"])), h.made(new["posted"])
         readable = max([renewed, *(until for since, until in ledger_away if since < renewed < until)])
         was_ledger_away = any(since < readable and sealed < until for since, until in ledger_away)
-        if was_ledger_away and uncovered(sealed, readable, away) < lease_s < readable - sealed:
-            yield sealed + lease_s, readable
+        if was_ledger_away and uncovered(sealed, readable, away) < lease_s:
+            due = min(readable, max(until for since, until in away if since < readable) + LONGEST_GAP_S)
+            if sealed + lease_s < due:
+                yield sealed + lease_s, due
 
 
 def recorder_stalls(h):
@@ -68,6 +72,11 @@ def uncovered(start, end, spans):
     return seconds + (end - start if start < end else 0)
 
 
+def waited(start, end, excused, stalls):
+    """The same, less the recorder's stalls. The nodes run on during those, so only so many can be left out."""
+    return max(uncovered(start, end, excused + stalls), uncovered(start, end, excused) - MOST_STALLS_S)
+
+
 def signs_of_life(h, hub):
     """When each new receipt of this hub was first heard of, or each new block for None."""
     if hub is not None:
@@ -76,11 +85,11 @@ def signs_of_life(h, hub):
     return sorted({height: time for time, height in sorted(heard, reverse=True)}.values())
 
 
-def waits(h):
+def waits(h, stalls):
     """(seconds, what for) under load, not counting outages or stalls: between signs of life, and for each verdict."""
     last = max(events[-1]["at"] for events in h.events.values() if events)  # for a run that was cut short
     began, ended = (next((event["at"] for event in h.events[name]), last) for name in ("load began", "load ended"))
-    excused = {hub: [*outages(h, hub), *recorder_stalls(h)] for hub in (None, *range(len(h.hub_keys)))}
+    excused = {hub: list(outages(h, hub)) for hub in (None, *range(len(h.hub_keys)))}
     for hub in range(len(h.hub_keys)):
         excused[hub] += leases_lost_with_the_ledger(h, hub)
 
@@ -88,12 +97,15 @@ def waits(h):
 
     @functools.cache
     def wait(hub, start, end):
-        return uncovered(start, max(start, min(end, lost.get(hub, end))), excused[hub])
+        return waited(start, max(start, min(end, lost.get(hub, end))), excused[hub], stalls)
 
     for hub in excused:
         what = "a new block" if hub is None else f"a new receipt of hub {hub}"
         for start, end in itertools.pairwise([began, *(t for t in signs_of_life(h, hub) if began < t < ended), ended]):
             yield wait(hub, start, end), f"{what}, from {start}"
+    made = (h.made(height) for height in range(1, len(h.blocks) + 1))  # by the ledger's own clock, so stalls count
+    for start, end in itertools.pairwise(time for time in made if began < time < ended):
+        yield uncovered(start, end, excused[None]), f"the block after that of {start:.1f}"
     eavesdroppers = {event["connection"] for event in h.events["eavesdropping"]}  # who are owed no verdict
     for offer, calls in h.offers.items():
         if calls[0].connection["connection"] in eavesdroppers:
@@ -104,7 +116,9 @@ def waits(h):
 
 @check
 def service_is_back_within_ten_seconds(h):
-    return (f"waited {seconds:.1f} s for {what}" for seconds, what in waits(h) if not seconds <= LONGEST_GAP_S)
+    for seconds, what in waits(h, recorder_stalls(h)):
+        if not seconds <= LONGEST_GAP_S:
+            yield f"waited {seconds:.1f} s for {what}"
 
 
 @check
