@@ -40,7 +40,7 @@ def no_ledger_is_needed(h):
     for fault in h.without_ledger():
         calls = [it for it in h.steady_calls() if it.gateway in fault.nodes and fault.began < it.began < fault.undone]
         for it in calls:
-            if not h.is_excused(it, but=fault):
+            if not h.is_excused(it):
                 began = f"{it.call} began {it.began - fault.began:.0f} s after {it.gateway} lost the ledger"
                 yield not it.error or f"{began}, and ended with {it.error}: {it.message}"
 

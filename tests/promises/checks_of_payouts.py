@@ -51,6 +51,7 @@ def freeze_costs_only_time(h):
 @promise("K3", "at rest, a provider's statement has receipted = sealed = paid")
 def statements_agree(h):
     for provider, books in h.books.items():
+        yield all(books.statements) or f"a store of {provider} gave no statement"
         for hub, lines in by((line for lines in books.statements for line in lines), lambda line: line["hub"]).items():
             if h.run.providers[provider] and provider not in h.wiped:
                 receipted, line = sum(it["receipted"] for it in lines), lines[0]

@@ -15,6 +15,16 @@ def paid_once(h):
         yield len(works) == 1 or f"the API did the work of {call} {len(works)} times"
 
 
+@promise("B6 G3", "a challenge draws on credit once, and a copy of its header buys nothing")
+def challenges_are_used_once(h):
+    answers = (it for it in h.of["payment"] if not it.step and it.challenge)
+    for (account, challenge), payments in by(answers, lambda it: (it.account, it.challenge)).items():
+        taken = [it for it in payments if it.outcome in ("paid", "meterline_short")]
+        if taken and len(payments) > 1:
+            words = f"{account} used the challenge {challenge} {len(taken)} times"
+            yield len(taken) == 1 or f"{words}, {h.when(taken[0].began, taken[-1].at)}"
+
+
 @promise("B13 G12", "no work is done without a payment that was taken, nor for more than was paid")
 def work_is_paid_first(h):
     for it in h.of["work"]:

@@ -6,6 +6,7 @@ import os
 import shutil
 import struct
 import subprocess
+from pathlib import Path
 
 CLONE_NEWNS = 0x20000
 # After EXT4_IOC_SHUTDOWN with EXT4_GOING_FLAGS_NOLOGFLUSH, nothing more is written.
@@ -41,7 +42,11 @@ class Disk:
     def sync(self):
         run("sync", "--file-system", self.folder)
 
-    def lose_unsynced(self):
+    def lose_power(self):
+        """All that was not synced is lost, and so is what the node has noted in the machine's memory."""
+        for link in Path(f"/dev/shm/meterline-{os.geteuid()}").glob("*.folder"):
+            if link.resolve().is_relative_to(self.folder.resolve()):
+                link.with_suffix("").unlink(missing_ok=True)
         descriptor = os.open(self.folder, os.O_RDONLY)
         fcntl.ioctl(descriptor, SHUTDOWN, NO_FLUSH)
         os.close(descriptor)

@@ -130,16 +130,14 @@ class History:
 
     def when(self, began, ended):
         """A span of the run, and the faults within it."""
-        faults = (f"{it.fault} {'+'.join(it.nodes)}" for it in self.faults if it.began < ended and it.undone > began)
+        faults = [f"{it.fault} {'+'.join(it.nodes)}" for it in self.faults if it.began < ended and it.undone > began]
+        stalls = (it for it in self.of["stall"] if it.began < ended and it.at > began)
+        faults += [f"a stall of the check itself for {it.at - it.began:.1f} s" for it in stalls]
         return f"at {began - self.run.at:.1f} to {ended - self.run.at:.1f} s, during {', '.join(faults) or 'no fault'}"
 
-    def excuses(self, account, gateway, but=None):
+    def excuses(self, account, gateway):
         """The spans in which the documents let this gateway not serve this account. All others are held to B9 and G9."""
-        spans = [
-            (it.began, it.at + 1)
-            for it in self.faults
-            if {gateway, f"hub{account[0]}"} & set(it.excuses) and it is not but
-        ]
+        spans = [(it.began, it.at + 1) for it in self.faults if {gateway, f"hub{account[0]}"} & set(it.excuses)]
         return spans + [(self.frozen_at, float("inf"))] * self.is_frozen(account) + [(self.run.until, float("inf"))]
 
     def without_ledger(self):
@@ -150,8 +148,8 @@ class History:
         calls = (it for it in self.calls if it.kind != "probe" and self.provider_of[it.gateway] != "capped")
         return [it for it in calls if self.accounts[it.account].role in ("steady", "node")]
 
-    def is_excused(self, call, but=None):
-        spans = self.excuses(call.account, call.gateway, but)
+    def is_excused(self, call):
+        spans = self.excuses(call.account, call.gateway)
         return any(began < call.at and call.began < ended for began, ended in spans)
 
     def accepted(self):
