@@ -48,6 +48,7 @@ The change of the planted `cut-off-relay-keeps-its-providers` was checked by a d
 | The check of the promises: line `G2` | It excused the price of any call that a gateway's end broke off | **Restored** for a gateway that is stopped, and for a stream that the API had not finished. [The open bug](bug-new-last-bytes-in-doubt.md) needs the rest |
 | The check of the promises: a validator's 90 s to be ready | While a hub is dead, they begin with its freeze, if that is all that the validator waits for | The old check was wrong, since the freeze can take longer. A tester made the change, and a developer checked it |
 | The check of the promises: line `H2` | A deposit that its hub has not confirmed, and could not read, counts up to 10 s after that fault and not at once | [The old check was wrong](bug-new-unconfirmed-deposit-counted-by-the-check.md). A tester made the change |
+| The check of the promises: lines `B9`, `G7` and `G9` | A store that has taken no payment at a hub is excused there while it has no ledger | [The old check was wrong](bug-new-first-payment-without-the-ledger-counted.md). A tester made the change |
 | The benchmark's count of unserved vouchers | A voucher whose refusal as over the limit was lost is unfunded | [The old test was wrong](bug-new-lost-refusal-counted-as-unserved.md), and a tester agreed |
 | The simulation's guard against endless loops | It counts 300 s of CPU time, and not of real time | [The old guard was wrong](bug-new-simulation-timed-in-real-time.md) |
 | The test of a transfer that resumes | Both possible senders have the same layers | The old test was wrong. It failed whenever the lead moved, as it may on a slow machine, since a transfer from another replica starts again. The new one must also resume then |

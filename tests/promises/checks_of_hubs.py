@@ -5,7 +5,7 @@ from itertools import pairwise
 from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
 
-from history import MAY_BE_CHARGED, OUTAGE_S, Rising, by, promise, rises
+from history import MAY_BE_CHARGED, OUTAGE_S, Rising, by, is_ledger_away, promise, rises
 
 
 @promise("B1 B11", "a returned receipt is saved, and ends in a root or is paid by presenting")
@@ -122,7 +122,7 @@ def keeps_from_ledger(fault, hub):
     """Whether it strikes the whole ledger, the whole hub, or the links between them."""
     if fault.nodes[0].startswith(f"hub{hub}"):
         return len(fault.nodes) == 3 or fault.fault in ("cut_from_ledger", "freeze_unrooted")
-    return fault.nodes[0].startswith("ledger") and len(fault.nodes) == 3
+    return is_ledger_away(fault)
 
 
 @promise("H5", "a balance reflects every receipt that was returned before it was asked for")

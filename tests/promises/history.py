@@ -108,6 +108,9 @@ class History:
         self.by_call = by(self.payments, lambda it: it.call)
         self.by_voucher = by(self.payments, lambda it: (it.pair, it.total))
         self.chains = by({it.statement for it in self.receipted}, lambda it: (it.account, self.providers[it.provider]))
+        self.first_lookups = {
+            (gateway, hub): list(self.waits_for_ledger(gateway, hub)) for gateway in self.provider_of for hub in "01"
+        }
         self.books = {it.provider: it for it in self.of["provider"]}
         self.on_ledger = {account["id"]: account for it in self.of["payer"] for account in it.accounts}
         # What each pair has paid in the end: its leaf, or at the frozen hub what its payer did not get back.
@@ -138,7 +141,21 @@ class History:
     def excuses(self, account, gateway):
         """The spans in which the documents let this gateway not serve this account. All others are held to B9 and G9."""
         spans = [(it.began, it.at + 1) for it in self.faults if {gateway, f"hub{account[0]}"} & set(it.excuses)]
+        spans += self.first_lookups[gateway, account[0]]
         return spans + [(self.frozen_at, float("inf"))] * self.is_frozen(account) + [(self.run.until, float("inf"))]
+
+    def waits_for_ledger(self, gateway, hub):
+        """By docs/providers.md, a store needs the ledger to find a hub for the first time.
+
+        These are the spans in which it had no ledger, and which began before it had taken a payment at that hub.
+        """
+        lost = [it.began for it in self.faults if it.fault == "lose_folder" and gateway in it.nodes]
+        taken = [it for it in self.receipted if (it.gateway, it.account[0]) == (gateway, hub)]
+        outages = [it for it in self.faults if is_ledger_away(it)]
+        outages += [it for it in self.without_ledger() if gateway in it.nodes]
+        for new_at in self.run.at, *lost:
+            found_at = min((it.at for it in taken if it.began > new_at), default=float("inf"))
+            yield from ((it.began, it.at + 1) for it in outages if new_at < it.undone and it.began < found_at)
 
     def without_ledger(self):
         return [it for it in self.faults if it.fault == "gateway_without_ledger"]
@@ -184,6 +201,10 @@ class History:
             elif call.call in worked:
                 most[key] += call.cost
         return least, most
+
+
+def is_ledger_away(fault):
+    return fault.nodes[0].startswith("ledger") and len(fault.nodes) == 3
 
 
 def is_served(call):

@@ -8,8 +8,8 @@ LEDGER, HUB = ([f"{group}-{n}" for n in range(3)] for group in ("ledger", "hub0"
 
 
 def holds(name, *events):
-    began = dict(event="began", at=0, providers={"single": ["single"]}, until=1000)
-    findings = list(CHECKS[name][1](History([began, *events])))
+    began = dict(event="began", at=0, providers={"single": ["single"]}, until=100)
+    findings = list(CHECKS[name][1](History(sorted([began, *events], key=lambda it: it["at"]))))
     assert findings, "the sample does not exercise the check"
     return all(it is True for it in findings)
 
@@ -59,6 +59,33 @@ class RefusalsAreTrue(unittest.TestCase):
 
     def test_or_sooner_from_a_later_deposit_that_the_hub_confirmed(self):
         self.counts_from(33, self.unconfirmed, self.away, deposit(27, 33, 1, 1001))
+
+
+class OutagesAreShort(unittest.TestCase):
+    away, wiped = fault("ledger_away", LEDGER, 20, 32), fault("lose_folder", ["single"], 5, 15)
+
+    def allows(self, ended, *events):
+        """Whether a payment may wait from just before the ledger goes until then, in a run that has only that wait."""
+        account = dict(event="account", at=0, account="0/0", role="steady")
+        call = dict(event="call", at=ended, call="a", account="0/0", gateway="single", kind="work")
+        others = (payment(at, "paid") for at in [*range(0, 19, 6), *range(ended, 100, 5)])
+        return holds("B9 G8 H9 L5", account, call, *others, payment(19, "paid") | dict(at=ended), *events)
+
+    def receipt(self, at):
+        return payment(at, "paid", answer=dict(success=True, extra=dict(receipt="00" * 118)))
+
+    def test_a_store_that_has_been_paid_at_the_hub_has_no_need_of_the_ledger(self):
+        for events in [self.receipt(1)], [self.receipt(1), self.wiped, self.receipt(16)]:
+            self.assertTrue(self.allows(28, self.away, *events))
+            self.assertFalse(self.allows(30, self.away, *events))
+
+    def test_a_new_store_has_ten_seconds_from_the_ledgers_return(self):
+        for events in [], [self.receipt(1), self.wiped]:
+            self.assertTrue(self.allows(42, self.away, *events))
+            self.assertFalse(self.allows(44, self.away, *events))
+
+    def test_but_no_excuse_in_the_loss_of_one_replica_of_the_ledger(self):
+        self.assertFalse(self.allows(30, fault("pause", LEDGER[:1], 20, 32)))
 
 
 if __name__ == "__main__":
