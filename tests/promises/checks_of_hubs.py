@@ -119,9 +119,10 @@ def is_confirmed(deposit):
 
 
 def keeps_from_ledger(fault, hub):
-    """Whether it strikes the whole ledger, the whole hub, or the links between them."""
+    """Whether it strikes the whole ledger, the whole hub, or the links between the ledger and the hub's leader."""
     if fault.nodes[0].startswith(f"hub{hub}"):
-        return len(fault.nodes) == 3 or fault.fault in ("cut_from_ledger", "freeze_unrooted")
+        cuts_leader = fault.fault == "cut_from_ledger" and not fault.struck_follower
+        return len(fault.nodes) == 3 or cuts_leader or fault.fault == "freeze_unrooted"
     return is_ledger_away(fault)
 
 

@@ -14,8 +14,9 @@ def holds(name, *events):
     return all(it is True for it in findings)
 
 
-def fault(name, nodes, began, undone):
-    return dict(event="fault", at=undone, fault=name, nodes=nodes, excuses=[], began=began, undone=undone)
+def fault(name, nodes, began, undone, struck_follower=False):
+    about = dict(fault=name, nodes=nodes, excuses=[], struck_follower=struck_follower)
+    return dict(event="fault", at=undone, began=began, undone=undone, **about)
 
 
 def payment(at, outcome, **fields):
@@ -48,6 +49,7 @@ class RefusalsAreTrue(unittest.TestCase):
         for name, nodes in ("pause", LEDGER[:1]), ("cut_off", HUB[:1]), ("cut_from_ledger", ["hub1-0"]):
             self.counts_from(26, self.unconfirmed, fault(name, nodes, 11, 30))
         self.counts_from(26, self.unconfirmed, fault("ledger_away", LEDGER, 27, 39))
+        self.counts_from(26, self.unconfirmed, fault("cut_from_ledger", HUB[:1], 11, 30, struck_follower=True))
 
     def test_or_else_ten_seconds_after_the_fault(self):
         for name, nodes in ("ledger_away", LEDGER), ("kill_all", HUB), ("cut_from_ledger", HUB[:1]):
