@@ -4,25 +4,33 @@
 //! Each file's name begins with the kernel's boot id, so a file from before a reboot is never
 //! opened, even if `/dev/shm` turns out to be backed by a disk. Beside each file is a symbolic
 //! link to the folder that it describes. The link lets us remove the files of deleted folders.
+//!
+//! A folder that is missing may be in the middle of a restore, which is when its file matters most.
+//! So files are removed only to make room.
 
 use std::{
     fs, io,
     os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt, symlink},
     path::{Path, PathBuf},
-    time::Duration,
+    time::{Duration, SystemTime},
 };
 
 const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
 const LINK_EXTENSION: &str = "folder";
 /// A running replica writes to its file at every block of the ledger.
 const UNUSED_AFTER: Duration = Duration::from_secs(600);
+/// While there are no more files than this, none is removed. Each takes about one page of memory.
+const FILES_KEPT: usize = 1024;
 
 /// Opens the memory file `name`, which describes `folder`, and creates it if need be.
 pub fn open(folder: &Path, name: &str) -> io::Result<fs::File> {
-    let directory = private_directory()?;
-    remove_where(&directory, is_abandoned)?;
+    open_in(&private_directory()?, folder, name)
+}
 
-    let path = path_of(&directory, name)?;
+fn open_in(directory: &Path, folder: &Path, name: &str) -> io::Result<fs::File> {
+    make_room(directory)?;
+
+    let path = path_of(directory, name)?;
     let link = path.with_extension(LINK_EXTENSION);
     remove_if_present(&link)?;
     symlink(folder.canonicalize()?, link)?;
@@ -31,9 +39,7 @@ pub fn open(folder: &Path, name: &str) -> io::Result<fs::File> {
 
 /// Removes the memory file `name`, and no other.
 pub fn remove(name: &str) -> io::Result<()> {
-    let path = path_of(&private_directory()?, name)?;
-    remove_if_present(&path)?;
-    remove_if_present(&path.with_extension(LINK_EXTENSION))
+    remove_with_file(&path_of(&private_directory()?, name)?.with_extension(LINK_EXTENSION))
 }
 
 /// Removes the memory files of `folder`, as a loss of power would.
@@ -41,7 +47,8 @@ pub fn forget(folder: &Path) -> io::Result<()> {
     let folder = folder.canonicalize()?;
     // Without the directory, `open` cannot have made any file.
     let Ok(directory) = private_directory() else { return Ok(()) };
-    remove_where(&directory, |described, _| described == folder)
+    let describes_it = |link: &&PathBuf| fs::read_link(link).is_ok_and(|to| to == folder);
+    links(&directory)?.iter().filter(describes_it).try_for_each(|link| remove_with_file(link))
 }
 
 fn path_of(directory: &Path, name: &str) -> io::Result<PathBuf> {
@@ -64,24 +71,36 @@ fn private_directory() -> io::Result<PathBuf> {
     Ok(directory)
 }
 
-/// A container that shares `/dev/shm` cannot see another's folder, so a file that is in use stays.
-fn is_abandoned(folder: &Path, file: &Path) -> bool {
-    let written_at = fs::metadata(file).and_then(|metadata| metadata.modified());
-    let is_in_use = written_at.is_ok_and(|at| at.elapsed().unwrap_or_default() < UNUSED_AFTER);
-    matches!(folder.try_exists(), Ok(false)) && !is_in_use
+/// Removes abandoned files, those that were written longest ago first, while there are too many.
+fn make_room(directory: &Path) -> io::Result<()> {
+    let links = links(directory)?;
+    let Some(surplus @ 1..) = links.len().checked_sub(FILES_KEPT) else { return Ok(()) };
+    let mut abandoned =
+        Vec::from_iter(links.iter().filter_map(|link| Some((abandoned_since(link)?, link))));
+    abandoned.sort_unstable();
+    abandoned.into_iter().take(surplus).try_for_each(|(_, link)| remove_with_file(link))
 }
 
-/// Removes each memory file that meets the condition, which is given its folder and its own path.
-fn remove_where(directory: &Path, condition: impl Fn(&Path, &Path) -> bool) -> io::Result<()> {
+/// A container that shares `/dev/shm` cannot see another's folder, so a file that is in use stays.
+fn abandoned_since(link: &Path) -> Option<SystemTime> {
+    let written_at = fs::metadata(link.with_extension("")).and_then(|metadata| metadata.modified());
+    let written_at = written_at.unwrap_or(SystemTime::UNIX_EPOCH);
+    let is_unused = written_at.elapsed().unwrap_or_default() >= UNUSED_AFTER;
+    (is_unused && matches!(link.try_exists(), Ok(false))).then_some(written_at)
+}
+
+fn links(directory: &Path) -> io::Result<Vec<PathBuf>> {
+    let mut links = Vec::new();
     for entry in fs::read_dir(directory)? {
-        let link = entry?.path();
-        let file = link.with_extension("");
-        if fs::read_link(&link).is_ok_and(|folder| condition(&folder, &file)) {
-            remove_if_present(&file)?;
-            remove_if_present(&link)?;
-        }
+        let path = entry?.path();
+        links.extend((path.extension() == Some(LINK_EXTENSION.as_ref())).then_some(path));
     }
-    Ok(())
+    Ok(links)
+}
+
+fn remove_with_file(link: &Path) -> io::Result<()> {
+    remove_if_present(&link.with_extension(""))?;
+    remove_if_present(link)
 }
 
 /// Other processes of this user remove files from the directory too.
@@ -94,20 +113,39 @@ fn remove_if_present(path: &Path) -> io::Result<()> {
 
 #[cfg(test)]
 mod tests {
-    use std::time::SystemTime;
-
     use super::*;
+
+    fn temporary<const COUNT: usize>() -> [tempfile::TempDir; COUNT] {
+        [(); COUNT].map(|()| tempfile::tempdir().unwrap())
+    }
+
+    #[test]
+    fn a_file_outlasts_a_slow_restore_of_its_folder() {
+        let [directory, ours, theirs] = temporary();
+        let file = open_in(directory.path(), theirs.path(), "theirs").unwrap();
+        drop(theirs);
+        file.set_modified(SystemTime::now() - UNUSED_AFTER * 1000).unwrap();
+        open_in(directory.path(), ours.path(), "ours").unwrap();
+        assert_eq!(file.metadata().unwrap().nlink(), 1);
+    }
 
     #[test]
     fn a_file_whose_folder_cannot_be_seen_is_removed_only_once_it_is_unused() {
-        let (ours, theirs) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
-        let name = |whose| format!("test-{}-{whose}", std::process::id());
-        let file = open(theirs.path(), &name("theirs")).unwrap();
+        let [directory, ours, theirs] = temporary();
+        let open = |folder: &Path, name: &str| open_in(directory.path(), folder, name).unwrap();
+        let files = [(&theirs, "theirs"), (&theirs, "newer"), (&ours, "ours")];
+        let files = files.map(|(folder, name)| open(folder.path(), name));
         drop(theirs);
-        for (age, links) in [(Duration::ZERO, 1), (UNUSED_AFTER * 2, 0)] {
-            file.set_modified(SystemTime::now() - age).unwrap();
-            open(ours.path(), &name("ours")).unwrap();
-            assert_eq!(file.metadata().unwrap().nlink(), links, "after {age:?}");
+        // There is then one file too many.
+        for other in files.len()..=FILES_KEPT {
+            open(ours.path(), &format!("other-{other}"));
+        }
+        for (ages, links) in [([0, 0, 9], [1, 1, 1]), ([3, 2, 9], [0, 1, 1])] {
+            for (file, age) in files.iter().zip(ages) {
+                file.set_modified(SystemTime::now() - UNUSED_AFTER * age).unwrap();
+            }
+            open(ours.path(), "ours");
+            assert_eq!(files.each_ref().map(|it| it.metadata().unwrap().nlink()), links);
         }
     }
 }
