@@ -125,10 +125,11 @@ impl Log {
         let resume = async move {
             // A segment is ended only once the next one exists, so that its absence shows damage.
             let segment = Segment::prepare(&on_disk, number, None).await?;
-            found.close(&*on_disk.disk).await?;
-            Ok((found, segment))
+            let previous = found.close(&*on_disk.disk).await?;
+            Ok((found, previous, segment))
         };
-        let (Found { index, vote, segments, .. }, segment) = disk.reader.run(resume).await?;
+        let (Found { index, vote, segments, .. }, previous, segment) =
+            disk.reader.run(resume).await?;
 
         let (purged, last) = (index.purged(), index.last());
         let shared = Arc::new(Shared {
@@ -159,7 +160,9 @@ impl Log {
             group_bytes: host.system.threshold(writer::GROUP_BYTES),
             ready,
             retire,
+            threads: disk.clone(),
             full: segments.into(),
+            previous,
             buffer: segment::mark(segment.salt),
             current: Filled { segment: Arc::new(segment), below: 0 },
             offset: 0,

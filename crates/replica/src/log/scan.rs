@@ -12,7 +12,7 @@ use super::{
     index::{Index, Place},
     segment::{self, Record, Segment},
     witness::LogEnd,
-    writer::Filled,
+    writer::{Ended, Filled},
 };
 use crate::{
     error::unreadable,
@@ -38,6 +38,8 @@ pub struct Found {
     truncated_from: u64,
     /// Whether the last segment lacks its [`Record::End`].
     unfinished: bool,
+    /// Whether a mark follows that `End`, which says that the next segment has been synced.
+    is_continued: bool,
     /// Segments past the end of the sound part.
     beyond: Vec<String>,
     /// Set if something that had been synced is not in the sound part.
@@ -78,6 +80,8 @@ pub fn scan(disk: &dyn Disk) -> io::Result<Found> {
         let mut numbers = names.iter().filter_map(|name| Some(segment::parse(name)?.0));
         if !numbers.any(|number| number == segment.number + 1) {
             found.damage.get_or_insert(format!("the log file after {} is missing", segment.name()));
+        } else if found.is_continued {
+            found.damage.get_or_insert(format!("the log file after {} is unsound", segment.name()));
         }
     }
     Ok(found)
@@ -117,6 +121,7 @@ impl Found {
                 self.bytes_before_end = offset as u64;
             }
         }
+        self.is_continued = bytes[offset..].starts_with(&segment::mark(segment.salt));
         self.tail = (marked as u64, bytes[marked..offset].to_vec());
         self.segments.push(Filled { segment, below });
         if self.unfinished { &bytes[offset..] } else { &[] }
@@ -162,13 +167,13 @@ impl Found {
         Ok(())
     }
 
-    /// Cuts off all but the sound part, and makes that durable.
-    pub(super) async fn close(&mut self, disk: &dyn Disk) -> io::Result<()> {
+    /// Cuts off all but the sound part, and makes that durable. Returns its last segment.
+    pub(super) async fn close(&mut self, disk: &dyn Disk) -> io::Result<Option<Ended>> {
         for name in &self.beyond {
             disk.remove(name)?;
         }
         disk.sync().await?;
-        let Some(Filled { segment, .. }) = self.segments.last() else { return Ok(()) };
+        let Some(Filled { segment, .. }) = self.segments.last() else { return Ok(None) };
         // Written again, not just synced: after a failed sync the kernel may still show us
         // bytes that it has given up writing.
         let (offset, mut tail) = std::mem::take(&mut self.tail);
@@ -176,7 +181,9 @@ impl Found {
             record::put(&mut tail, segment.salt, &Record::End, &[]);
         }
         segment.file.write_at(&tail, offset)?;
-        segment.file.resize(offset + tail.len() as u64)?;
-        segment.file.sync().await
+        let bytes = offset + tail.len() as u64;
+        segment.file.resize(bytes)?;
+        segment.file.sync().await?;
+        Ok(Some(Ended { segment: segment.clone(), bytes }))
     }
 }

@@ -32,7 +32,8 @@ pub enum Record {
     /// All that comes before this record had been synced when it was written. It tells damage
     /// from a torn tail. It repeats the salt, so that no command can pass for one.
     Synced(u64),
-    /// The log goes on in the next segment, whose file was there before this was written.
+    /// The log goes on in the next segment, whose file was there before this was written. A mark
+    /// follows once that one has been synced, since it could otherwise pass for unused if destroyed.
     End,
 }
 
@@ -71,10 +72,11 @@ impl Segment {
     pub async fn prepare(host: &Host, number: u64, spare: Option<String>) -> io::Result<Self> {
         let salt = host.system.random();
         let name = name(number, salt);
-        let file = match spare {
-            Some(spare) => host.disk.rename(&spare, &name).and_then(|()| host.disk.open(&name))?,
-            None => host.disk.create(&name)?,
+        let is_reused = match spare {
+            Some(spare) => rename_if_present(&*host.disk, &spare, &name)?,
+            None => false,
         };
+        let file = if is_reused { host.disk.open(&name)? } else { host.disk.create(&name)? };
         host.disk.sync().await?;
         Ok(Self { number, salt, file })
     }
@@ -124,8 +126,9 @@ async fn retire(
 ) -> io::Result<()> {
     if is_reusable && spares.len() < MAX_SPARES {
         let spare = format!("{SPARE_PREFIX}{:012}", segment.number);
-        disk.rename(&segment.name(), &spare)?;
-        spares.push(spare);
+        if rename_if_present(disk, &segment.name(), &spare)? {
+            spares.push(spare);
+        }
     } else {
         match disk.remove(&segment.name()) {
             // Its absence is the damage for which it was given up.
@@ -136,4 +139,15 @@ async fn retire(
     }
     // One at a time, oldest first: a gap in the numbers would look like damage.
     disk.sync().await
+}
+
+/// Returns whether the file was there. It holds nothing that is still needed.
+fn rename_if_present(disk: &dyn Disk, from: &str, to: &str) -> io::Result<bool> {
+    match disk.rename(from, to) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => {
+            tracing::error!(name = from, "an old log file is missing: check what removed it");
+            Ok(false)
+        }
+        renamed => renamed.map(|()| true),
+    }
 }

@@ -155,7 +155,19 @@ async fn a_full_segment_is_the_tail_until_the_next_is_begun() {
     let rig = Rig::new(200).await;
     rig.append(1, 0..20).await;
     let (folder, host) = rig.stop().await;
-    segments(&folder, &host)[1..].iter().for_each(|later| fs::write(later, []).unwrap());
+    let (first, later) =
+        (segments(&folder, &host).remove(0), segments(&folder, &host).split_off(1));
+    later.iter().for_each(|later| fs::write(later, []).unwrap());
+    assert!(scan(&*host.disk).unwrap().damage.is_some(), "the next had been begun");
+
+    // Until then, no mark follows the end of the first.
+    let salt = segment::parse(&first.file_name().unwrap().to_string_lossy()).unwrap().1;
+    let mut bytes = fs::read(&first).unwrap();
+    bytes.truncate(memchr::memmem::rfind(&bytes, &segment::mark(salt)).unwrap());
+    let mut end = Vec::new();
+    record::put(&mut end, salt, &Record::End, &[]);
+    assert!(bytes.ends_with(&end));
+    fs::write(&first, bytes).unwrap();
     let found = scan(&*host.disk).unwrap();
     assert_eq!((found.segments.len(), found.damage), (1, None));
 }

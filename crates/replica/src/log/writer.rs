@@ -12,7 +12,7 @@ use tokio::{
 };
 
 use super::{
-    Shared,
+    DiskThreads, Shared,
     index::Place,
     segment::{self, Purged, Record, Segment},
     witness::LogEnd,
@@ -42,6 +42,12 @@ pub struct Filled {
     pub below: u64,
 }
 
+/// A segment, and the length of its records with their [`Record::End`].
+pub struct Ended {
+    pub segment: Arc<Segment>,
+    pub bytes: u64,
+}
+
 pub struct Writer {
     pub shared: Arc<Shared>,
     pub disk: Arc<dyn Disk>,
@@ -50,7 +56,10 @@ pub struct Writer {
     pub group_bytes: usize,
     pub ready: mpsc::Receiver<Segment>,
     pub retire: mpsc::UnboundedSender<Purged>,
+    pub threads: DiskThreads,
     pub full: VecDeque<Filled>,
+    /// The segment before the current one, until it says that the current one is in use.
+    pub previous: Option<Ended>,
     pub current: Filled,
     /// Where `buffer` goes in the current segment.
     pub offset: u64,
@@ -122,6 +131,7 @@ impl Writer {
             None => (self.current.segment.number, bytes),
         };
         self.publish(places, last, synced_end);
+        self.mark_previous(syncs_marks).await?;
         while let Some(old) = self.full.pop_front_if(|old| old.below <= next_index(self.purged)) {
             self.shared.state.lock().oldest_segment = old.segment.number + 1;
             let is_reusable = Some(old.segment.number) > damaged_segment;
@@ -129,6 +139,8 @@ impl Writer {
         }
         if let Some(segment) = successor {
             let fresh = Filled { segment: Arc::new(segment), below: 0 };
+            self.previous =
+                Some(Ended { segment: self.current.segment.clone(), bytes: self.offset });
             self.full.push_back(std::mem::replace(&mut self.current, fresh));
             self.offset = 0;
         }
@@ -138,6 +150,19 @@ impl Writer {
             self.sync_mark().await?;
             waiting.into_iter().for_each(|on_synced| on_synced());
         }
+        Ok(())
+    }
+
+    /// Call it once the current segment has been synced. Like any mark, it is waited for only where
+    /// no peer could make up for it.
+    async fn mark_previous(&mut self, must_wait: bool) -> io::Result<()> {
+        let Some(Ended { segment, bytes }) = self.previous.take() else { return Ok(()) };
+        segment.file.write_at(&segment::mark(segment.salt), bytes)?;
+        if must_wait {
+            return segment.file.sync().await;
+        }
+        let alarm = self.threads.alarm.clone();
+        self.threads.chores.spawn(async move { drop(alarm.check(segment.file.sync().await)) });
         Ok(())
     }
 
