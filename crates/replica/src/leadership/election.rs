@@ -19,8 +19,8 @@ use tokio::time::{Instant, sleep};
 
 use super::candidates;
 use crate::{
-    ReplicaId,
-    net::{Call, message::Candidacy},
+    Duty, ReplicaId,
+    net::{Call, Report, message::Candidacy},
     node::Node,
     raft::{Ballot, Raft},
 };
@@ -235,9 +235,15 @@ pub async fn give_way(node: &Node, raft: &Raft, successor: ReplicaId, commit_sta
     }
 }
 
-/// The same, for a leader whose entries are slow to arrive. It first lets them commit, and begins no
-/// more. Otherwise its successor would have to send them again, over a link that may be as narrow.
+/// The same, for a leader whose entries are slow to arrive. If no peer has had that trouble, the
+/// successor is likely to send them sooner, so it resigns at once.
+///
+/// Otherwise it first lets them commit, and begins no more, since the successor's link may be as narrow.
 pub async fn drain_and_give_way(node: &Node, raft: &Raft, successor: ReplicaId) {
+    let has_failed = |report: &Report| report.is_electable() && !report.able.contains(Duty::SEND);
+    if !node.reports().iter().any(|(_, report)| has_failed(report)) {
+        return give_way(node, raft, successor, Duration::MAX).await;
+    }
     let (ballot, pause) = (node.log.ballot(), node.inlet.pause.lock().await);
     let last = node.log.last().map(|last| last.index);
     let is_committed = || raft.metrics().borrow_watched().cluster_committed.index() >= last;
