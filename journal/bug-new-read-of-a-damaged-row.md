@@ -14,6 +14,6 @@ A mismatch stops the process, and a restart rebuilds the row from the disk. No f
 
 **What was not chosen.** Reads through the log would let anybody with an account fill the log. The payer's signature covers neither the balance nor the epoch, and too early an epoch is a fraud proof as well.
 
-[Other state has no checksum](bug-new-reads-of-state-without-a-checksum.md).
+[Other state got its checks later](bug-new-reads-of-state-without-a-checksum.md).
 
 **The tests.** `a_damaged_pair_is_never_read_changed_or_saved`, `a_damaged_balance_is_never_read_changed_or_saved` and `a_damaged_index_never_yields_the_statement_of_another_pair`.

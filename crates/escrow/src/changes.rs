@@ -57,6 +57,16 @@ impl<V: Copy> Tracked<V> {
         self.changed_in
     }
 
+    /// All its values that a checkpoint saves.
+    pub fn values(&self) -> [V; 3] {
+        [self.now, self.sealed[0], self.sealed[1]]
+    }
+
+    #[cfg(test)]
+    pub fn sealed_mut(&mut self) -> &mut [V; 2] {
+        &mut self.sealed
+    }
+
     pub fn set<K: Copy>(&mut self, value: V, key: K, open: Epoch, changes: &mut Changes<K, V>) {
         if self.changed_in == open {
             changes.0[self.slot].1 = value;

@@ -1,15 +1,18 @@
-//! Checksums of rows in memory (R8).
+//! Checksums of the state in memory (R8).
 //!
 //! Replicas compare the results of commands, which say nothing about a row that was damaged after
 //! its last use. So a row is checked before a query reads it, a command changes it, or a checkpoint
 //! saves it. A mismatch stops the process. The disk holds nothing of the damage, so a restart cures it.
 
+use std::io;
+
+use borsh::{BorshDeserialize, BorshSerialize};
 use meterline_protocol::AccountLeaf;
 
-use crate::{Account, Pair, fold};
+use crate::{Account, Head, Pair, fold};
 
 pub trait Checksummed: Sized {
-    /// It differs whenever any one word does, and is zero for a default row.
+    /// It differs whenever any one word does. For a table's row, it is zero by default.
     fn computed(&self) -> u64;
 
     fn stored(&self) -> u64;
@@ -23,10 +26,12 @@ pub trait Checksummed: Sized {
 
 impl Checksummed for Pair {
     fn computed(&self) -> u64 {
-        let (total, epoch) = (self.total.now().0, self.total.changed_in().0.into());
-        let statement = [total, self.previous.0, epoch, u64::from_le_bytes(self.attempt.0)];
+        let totals = self.total.values().map(|total| total.0);
+        let (epoch, attempt) =
+            (self.total.changed_in().0.into(), u64::from_le_bytes(self.attempt.0));
+        let rest = [self.previous.0, epoch, attempt, word(self.account.0, self.provider.0)];
         let signature = self.signature.0.as_chunks().0.iter().copied().map(u64::from_le_bytes);
-        statement.into_iter().chain(signature).fold(0, fold)
+        totals.into_iter().chain(rest).chain(signature).fold(0, fold)
     }
 
     fn stored(&self) -> u64 {
@@ -36,12 +41,121 @@ impl Checksummed for Pair {
 
 impl Checksummed for Account {
     fn computed(&self) -> u64 {
-        let AccountLeaf { deposited, spent, released } = self.leaf.now();
-        [deposited.0, spent.0, released.0].into_iter().fold(0, fold)
+        let add = |checksum, AccountLeaf { deposited, spent, released }| {
+            [deposited.0, spent.0, released.0].into_iter().fold(checksum, fold)
+        };
+        let rest = fold(0, word(self.leaf.changed_in().0, self.allowance));
+        self.leaf.values().into_iter().fold(rest, add)
     }
 
     fn stored(&self) -> u64 {
         self.checksum
+    }
+}
+
+impl Checksummed for Head {
+    /// The rules have a checksum of their own, and replicas compare the digest. The count of receipts
+    /// is added last, so that a voucher can keep the checksum right without computing it.
+    fn computed(&self) -> u64 {
+        let Head { terms, cursor, deposited, epochs, closed, last_intake_epoch, .. } = self;
+        let end = (closed, last_intake_epoch, self.frozen, self.foreign_root);
+        checksum_of(&(terms, cursor, deposited, epochs, end)).wrapping_add(self.receipts)
+    }
+
+    fn stored(&self) -> u64 {
+        self.checksum
+    }
+}
+
+impl Head {
+    pub fn update_checksum(&mut self) {
+        self.checksum = self.computed();
+    }
+
+    pub(crate) fn count_receipt(&mut self) {
+        self.receipts += 1;
+        self.checksum = self.checksum.wrapping_add(1);
+    }
+}
+
+/// A value with its checksum. It is encoded as the value alone, which is verified first.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Guarded<T> {
+    value: T,
+    checksum: u64,
+}
+
+impl<T: BorshSerialize> Guarded<T> {
+    pub fn new(value: T) -> Self {
+        Self { checksum: checksum_of(&value), value }
+    }
+
+    pub fn get(&self) -> &T {
+        &self.verified().value
+    }
+
+    /// Only for a command whose result the replicas compare.
+    pub(crate) fn unverified(&self) -> &T {
+        &self.value
+    }
+
+    pub(crate) fn change(&mut self, change: impl FnOnce(&mut T)) {
+        self.verified();
+        change(&mut self.value);
+        self.checksum = self.computed();
+    }
+}
+
+impl<T: BorshSerialize> Checksummed for Guarded<T> {
+    fn computed(&self) -> u64 {
+        checksum_of(&self.value)
+    }
+
+    fn stored(&self) -> u64 {
+        self.checksum
+    }
+}
+
+impl<T: BorshSerialize + Default> Default for Guarded<T> {
+    fn default() -> Self {
+        Self::new(T::default())
+    }
+}
+
+impl<T: BorshSerialize> BorshSerialize for Guarded<T> {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        self.get().serialize(writer)
+    }
+}
+
+impl<T: BorshSerialize + BorshDeserialize> BorshDeserialize for Guarded<T> {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        T::deserialize_reader(reader).map(Self::new)
+    }
+}
+
+pub(crate) fn word(high: u32, low: u32) -> u64 {
+    u64::from(high) << 32 | u64::from(low)
+}
+
+pub(crate) fn checksum_of(value: &impl BorshSerialize) -> u64 {
+    let mut checksum = Checksum(0);
+    value.serialize(&mut checksum).expect("a checksum takes any bytes");
+    checksum.0
+}
+
+struct Checksum(u64);
+
+impl io::Write for Checksum {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        let (words, rest) = bytes.as_chunks();
+        let words = words.iter().copied().map(u64::from_le_bytes);
+        self.0 = words.chain(rest.iter().copied().map(u64::from)).fold(self.0, fold);
+        Ok(bytes.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
     }
 }
 
@@ -52,6 +166,7 @@ mod tests {
     use meterline_protocol::{
         AccountIndex, Amount, Epoch, Height, HubId, ProviderId, PublicKey, Signature,
         feed::{Cursor, Event, Page},
+        rules::{Rule, RuleChange},
     };
 
     use crate::{Checked, Command, Escrow, Payment};
@@ -108,7 +223,7 @@ mod tests {
     }
 
     fn index_entry(escrow: &mut Escrow) -> &mut (ProviderId, u32) {
-        escrow.accounts.change_derived(0).pairs.iter_mut().find(|it| it.0 == SHOP).unwrap()
+        escrow.accounts.change_derived(0).pairs.entries.iter_mut().find(|it| it.0 == SHOP).unwrap()
     }
 
     /// Each action must stop after the damage, and must not stop without it.
@@ -151,8 +266,49 @@ mod tests {
         assert_stops(damage, &[|it| _ = it.balance(PAYER), |it| pay(it, SHOP, 100), deposit, save]);
     }
 
+    /// A peer that is rebuilt from a checkpoint would get the damage too.
     #[test]
-    #[ignore = "known bug: journal/bug-new-reads-of-state-without-a-checksum.md"]
+    fn no_damaged_field_of_a_row_is_saved() {
+        let damages: [Action; 6] = [
+            |it| it.pairs.change_derived(0).provider.0 ^= 4,
+            |it| it.pairs.change_derived(0).account.0 ^= 4,
+            |it| it.pairs.change_derived(0).total.sealed_mut()[0].0 ^= 1,
+            |it| it.accounts.change_derived(0).leaf.sealed_mut()[1].spent.0 ^= 1,
+            |it| it.accounts.change_derived(0).allowance ^= 1,
+            |it| it.providers.change_derived(0).floor.value ^= 1,
+        ];
+        damages.into_iter().for_each(|damage| assert_stops(damage, &[save]));
+    }
+
+    #[test]
+    fn damaged_keys_are_never_read_or_saved() {
+        let damage: Action = |it| it.providers.change_derived(0).key.value[3] ^= 1;
+        assert_stops(damage, &[|it| _ = it.provider_key(SHOP), save]);
+        let damage: Action = |it| it.accounts.change_derived(0).keys.value[1][3] ^= 1;
+        assert_stops(damage, &[|it| _ = it.account_keys(PAYER), save]);
+    }
+
+    #[test]
+    fn a_damaged_head_is_never_changed_or_saved_and_refuses_nothing() {
+        let actions =
+            [|it: &mut Escrow| follow(it, Vec::new()), |it: &mut Escrow| pay(it, SHOP, 5), save];
+        assert_stops(|it| it.head.frozen = true, &actions);
+        assert_stops(|it| it.head.terms.lease_ms ^= 1 << 40, &actions);
+        assert_stops(|it| it.head.epochs.posted.0 ^= 1, &actions);
+        assert_stops(|it| it.head.receipts ^= 4, &actions);
+    }
+
+    #[test]
+    fn damaged_rules_are_never_read_changed_or_saved() {
+        let change: Action = |it| {
+            let rule = Rule::Payer { account: PAYER, is_refused: true };
+            it.apply(&Command::Rule(RuleChange { version: 0, rule }));
+        };
+        let damage: Action = |it| _ = it.head.rules.value.refused_payers.insert(AccountIndex(4));
+        assert_stops(damage, &[|it| _ = it.head().rules.get(), change, save]);
+    }
+
+    #[test]
     fn a_damaged_index_never_hides_a_pair() {
         let mut escrow = with_two_pairs();
         index_entry(&mut escrow).0.0 ^= 4;

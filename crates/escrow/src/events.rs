@@ -7,7 +7,7 @@ use meterline_protocol::{
     ledger::Closed,
 };
 
-use crate::{Account, Escrow, Provider, checksum::Checksummed};
+use crate::{Account, Escrow, Guarded, Provider, checksum::Checksummed};
 
 impl Escrow {
     /// Applies a page only if it starts at the cursor, so each event counts once, whoever leads.
@@ -25,22 +25,22 @@ impl Escrow {
             Event::Block { .. } | Event::Reserved { .. } => {}
             Event::ProviderRegistered { provider, key } => {
                 assert_eq!(provider.0, self.providers.len(), "the ledger skipped a provider");
-                self.providers.push(Provider { key: key.0, floor: self.voids.newcomers_floor() });
+                let (key, floor) = (Guarded::new(key.0), self.voids.newcomers_floor());
+                self.providers.push(Provider { key, floor });
             }
             Event::ProviderKeyReplaced { provider, key } => {
-                self.providers.change(provider.0).key = key.0;
+                self.providers.change(provider.0).key = Guarded::new(key.0);
             }
             Event::AccountOpened { account, owner, signer, deposit, pairs } => {
                 assert_eq!(account.0, self.accounts.len(), "the ledger skipped an account");
                 let row = self.accounts.push(Account::default());
-                row.owner = owner.0;
-                row.signer = signer.0;
-                row.allowance = pairs;
+                row.keys = Guarded::new([owner.0, signer.0]);
+                row.allow(pairs);
                 self.deposit(account, deposit);
             }
             Event::Deposited { account, amount } => self.deposit(account, amount),
             Event::PairsBought { account, pairs } => {
-                self.accounts.change(account.0).allowance += pairs;
+                self.accounts.change(account.0).allow(pairs);
             }
             Event::WithdrawalRequested { account, amount } => {
                 self.fund(account, |leaf| leaf.released += amount.min(leaf.available()));
@@ -69,5 +69,12 @@ impl Escrow {
         account.leaf.set(leaf, index, self.head.epochs.open, &mut self.changed_accounts);
         account.checksum = account.computed();
         self.head.record([leaf.deposited.0, leaf.released.0]);
+    }
+}
+
+impl Account {
+    fn allow(&mut self, more_pairs: u32) {
+        self.allowance = self.verified().allowance + more_pairs;
+        self.checksum = self.computed();
     }
 }

@@ -5,7 +5,7 @@
 
 use std::{ops::Range, sync::OnceLock};
 
-use meterline_escrow::{AccountKeys, Escrow, Head};
+use meterline_escrow::{AccountKeys, Escrow, Guarded, Head};
 use meterline_protocol::{AccountIndex, ProviderId, PublicKey};
 use meterline_verify::{Key, Verifier};
 use parking_lot::Mutex;
@@ -16,23 +16,33 @@ const PREPARED_AHEAD: u32 = 200_000;
 
 #[derive(Default)]
 pub struct Directory {
-    providers: boxcar::Vec<Mutex<PublicKey>>,
+    providers: boxcar::Vec<Mutex<Guarded<PublicKey>>>,
     accounts: boxcar::Vec<Account>,
     /// Accounts below this are prepared, or about to be.
     prepared: Mutex<u32>,
 }
 
 pub struct Account {
-    pub keys: AccountKeys,
+    keys: Guarded<AccountKeys>,
     signer: OnceLock<Option<Key>>,
 }
 
 impl Account {
+    pub fn keys(&self) -> &AccountKeys {
+        self.keys.get()
+    }
+
+    /// Call it before a voucher is refused for its signature, since no majority compares that (R8).
+    pub fn verify_signer(&self) {
+        let is_sound = self.signer().is_none_or(|key| *key.bytes() == self.keys().signer.0);
+        assert!(is_sound, "a signer's key has changed: check this replica's memory");
+    }
+
     /// `None` if the key is weak, which only a genesis file can bring about.
     pub fn signer(&self) -> Option<&Key> {
         // Not `get_or_init`: a receipt must not wait for a background thread that has no core.
         if self.signer.get().is_none() {
-            let _ = self.signer.set(Key::prepare(&self.keys.signer.0));
+            let _ = self.signer.set(Key::prepare(&self.keys().signer.0));
         }
         self.signer.wait().as_ref()
     }
@@ -42,10 +52,10 @@ impl Directory {
     /// Adds the parties that are new. Only the state machine's thread calls it.
     pub fn catch_up(&self, escrow: &Escrow) {
         while let Some(key) = escrow.provider_key(ProviderId(self.providers.count() as u32)) {
-            self.providers.push(Mutex::new(key));
+            self.providers.push(Mutex::new(Guarded::new(key)));
         }
         while let Some(keys) = escrow.account_keys(AccountIndex(self.accounts.count() as u32)) {
-            self.accounts.push(Account { keys, signer: OnceLock::new() });
+            self.accounts.push(Account { keys: Guarded::new(keys), signer: OnceLock::new() });
         }
     }
 
@@ -55,7 +65,7 @@ impl Directory {
             if let Some(listed) = self.providers.get(provider.0 as usize)
                 && let Some(key) = escrow.provider_key(provider)
             {
-                *listed.lock() = key;
+                *listed.lock() = Guarded::new(key);
             }
         }
     }
@@ -65,7 +75,7 @@ impl Directory {
     }
 
     pub fn provider_key(&self, provider: ProviderId) -> Option<PublicKey> {
-        Some(*self.providers.get(provider.0 as usize)?.lock())
+        Some(*self.providers.get(provider.0 as usize)?.lock().get())
     }
 
     pub fn account(&self, index: AccountIndex) -> Option<&Account> {
@@ -96,5 +106,22 @@ pub async fn prepare_ahead(directory: &Directory, mut head: watch::Receiver<Head
         let signer = |index| directory.account(AccountIndex(index))?.signer();
         verifier.warm(&Vec::from_iter(run.filter_map(signer)));
         tokio::task::consume_budget().await;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use meterline_protocol::SecretKey;
+
+    use super::*;
+
+    #[test]
+    #[should_panic = "check this replica's memory"]
+    fn a_damaged_copy_of_a_signers_key_refuses_no_voucher() {
+        let key = SecretKey::from_seed([1; 32]).public();
+        let mut damaged = key.0;
+        damaged[3] ^= 1;
+        let keys = Guarded::new(AccountKeys { owner: key, signer: key });
+        Account { keys, signer: Some(Key::registered(&damaged)).into() }.verify_signer();
     }
 }

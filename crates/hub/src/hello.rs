@@ -85,12 +85,12 @@ pub fn speaks_for(hub: &Hub, key: Option<PublicKey>, party: Party) -> Option<boo
         Party::Anyone => true,
         Party::Provider(provider) => key == Some(directory.provider_key(provider)?),
         Party::Payer(index) => {
-            let keys = directory.account(index)?.keys;
+            let keys = directory.account(index)?.keys();
             key == Some(keys.owner) || key == Some(keys.signer)
         }
-        Party::Relay => key.is_some_and(|key| hub.view.head.borrow().terms.relays.contains(&key)),
+        Party::Relay => key.is_some_and(|key| hub.view.verified_head().terms.relays.contains(&key)),
         Party::Operator => {
-            let owner = hub.view.head.borrow().terms.owner;
+            let owner = hub.view.verified_head().terms.owner;
             key.is_some_and(|key| key == hub.key.public() || Some(key) == owner)
         }
     })

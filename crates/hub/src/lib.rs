@@ -28,7 +28,7 @@ mod testing;
 use std::{convert::Infallible, io, sync::Arc, time::Duration};
 
 use meterline_client::ledger::Remote;
-use meterline_escrow::{Command, Head};
+use meterline_escrow::{Checksummed, Command, Head};
 use meterline_host::{Host, Priority, Probe};
 use meterline_listener::Listening;
 use meterline_protocol::{
@@ -203,7 +203,7 @@ impl Hub {
 
     /// Whether a receipt may leave at this instant (R14).
     fn holds_lease(&self) -> bool {
-        self.host.system.unix_ms() < self.view.head.borrow().lease_ends_ms()
+        self.host.system.unix_ms() < self.view.verified_head().lease_ends_ms()
     }
 
     /// Waits for a while, since the replica is often only moments from serving.
@@ -224,7 +224,7 @@ impl Hub {
         let (mut status, mut head) = (self.replica.status(), self.view.head.subscribe());
         loop {
             // A frozen hub serves refusals, so that its clients learn what has happened.
-            let frozen = head.borrow_and_update().frozen;
+            let frozen = head.borrow_and_update().verified().frozen;
             let serving = status.borrow_and_update().serving && (frozen || self.holds_lease());
             let phase = if serving { Phase::Serving } else { Phase::Away };
             if self.phase.send_if_modified(|old| std::mem::replace(old, phase) != phase) {

@@ -9,7 +9,7 @@ use std::{
     },
 };
 
-use meterline_escrow::{Applied, Checked, Command, Escrow, Head, Verdicts};
+use meterline_escrow::{Applied, Checked, Checksummed, Command, Escrow, Head, Verdicts};
 use meterline_host::System;
 use meterline_protocol::{ProviderId, feed::Event, hub::Answer};
 use meterline_replica::ChunkReader;
@@ -32,6 +32,15 @@ pub struct View {
     pub receipts: AtomicU64,
 }
 
+impl View {
+    /// The head, for an answer that no majority compares (R8).
+    pub fn verified_head(&self) -> watch::Ref<'_, Head> {
+        let head = self.head.borrow();
+        head.verified();
+        head
+    }
+}
+
 pub struct Machine {
     pub escrow: Escrow,
     system: Arc<dyn System>,
@@ -43,15 +52,16 @@ pub struct Machine {
 impl Machine {
     pub fn new(system: Arc<dyn System>) -> (Self, Arc<View>, mpsc::Receiver<Work>) {
         let salt = system.random();
+        let escrow = Escrow::new(salt);
         let view = Arc::new(View {
-            head: watch::Sender::default(),
+            head: watch::Sender::new(escrow.head().clone()),
             directory: Directory::default(),
             load: Load::default(),
             pairs: AtomicU64::new(0),
             receipts: AtomicU64::new(0),
         });
         let (sealer, seals) = mpsc::channel(SEALS_QUEUED);
-        (Self { escrow: Escrow::new(salt), system, salt, view: view.clone(), sealer }, view, seals)
+        (Self { escrow, system, salt, view: view.clone(), sealer }, view, seals)
     }
 
     fn publish_counts(&self) {
@@ -63,7 +73,7 @@ impl Machine {
         self.publish_counts();
         self.view.directory.catch_up(&self.escrow);
         self.view.load.rates.grow_to(self.view.directory.provider_count() as usize);
-        self.view.load.rates.follow(&self.escrow.head().rules);
+        self.view.load.rates.follow(self.escrow.head().rules.get());
         self.view.head.send_replace(self.escrow.head().clone());
     }
 

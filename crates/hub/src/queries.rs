@@ -2,7 +2,7 @@
 
 use std::sync::atomic::Ordering::Relaxed;
 
-use meterline_escrow::Command;
+use meterline_escrow::{Checksummed, Command};
 use meterline_protocol::{
     AccountIndex, Amount, Epoch, Group, ProviderId, Receipt,
     hub::{Denied, Finding, Party, Query, Retirement, Status},
@@ -55,7 +55,7 @@ pub async fn answer(hub: &Hub, party: Party, query: Query) -> Result<Finding, De
 }
 
 async fn rules(hub: &Hub) -> Result<Finding, Denied> {
-    let rules = hub.replica.read(|machine| machine.escrow.head().rules.clone()).await;
+    let rules = hub.replica.read(|machine| machine.escrow.head().rules.get().clone()).await;
     Ok(Finding::Rules(Box::new(rules.map_err(|_| Denied::Again)?)))
 }
 
@@ -69,20 +69,20 @@ fn rates(hub: &Hub, from: ProviderId, relay_is_overloaded: bool) -> Finding {
 }
 
 fn has_stopped(hub: &Hub) -> bool {
-    let head = hub.view.head.borrow();
+    let head = hub.view.verified_head();
     head.foreign_root.is_some() && !head.frozen
 }
 
 /// A proposal can outlive its query, and draining cannot be undone. So a query that arrives while
 /// the hub is open proposes nothing, or it could stop intake the moment that the hub is closed.
 async fn drain(hub: &Hub) -> Result<Finding, Denied> {
-    let head = hub.view.head.borrow().clone();
+    let head = hub.view.verified_head().clone();
     match head.retirement() {
         Retirement::Drained => {}
         _ if head.frozen => return Err(Denied::Frozen),
         Retirement::Open => {
             // This replica's copy may lag, so only a read can tell that the hub is still open.
-            let is_open = hub.replica.read(|machine| machine.escrow.head().closed.is_none()).await;
+            let is_open = hub.replica.read(|it| it.escrow.head().verified().closed.is_none()).await;
             return Err(if is_open == Ok(true) { Denied::NotClosed } else { Denied::Again });
         }
         Retirement::Closed => hub.propose(Command::Drain).await.map_err(|_| Denied::Again)?,
@@ -94,7 +94,7 @@ async fn drain(hub: &Hub) -> Result<Finding, Denied> {
 async fn pair(hub: &Hub, account: AccountIndex, provider: ProviderId) -> Result<Finding, Denied> {
     let id = hub.config.hub;
     let read = hub.replica.read(move |machine| {
-        (machine.escrow.head().frozen, machine.escrow.newest(id, account, provider))
+        (machine.escrow.head().verified().frozen, machine.escrow.newest(id, account, provider))
     });
     match read.await.map_err(|_| Denied::Again)? {
         (true, _) => Err(Denied::Frozen),
@@ -112,7 +112,7 @@ pub fn status(hub: &Hub) -> Status {
     let replica = hub.replica.status().borrow().clone();
     let (computed, computed_at_ms) = hub.roots.newest_epoch().unwrap_or((Epoch(0), 0));
     let fees = *hub.fees.lock();
-    let head = hub.view.head.borrow().clone();
+    let head = hub.view.verified_head().clone();
     Status {
         replica: hub.config.replica.id.0,
         leader: replica.leader.map(|leader| leader.0),
@@ -144,6 +144,15 @@ mod tests {
     use meterline_protocol::rules::{Rule, RuleChange};
 
     use super::*;
+    use crate::testing::TestHub;
+
+    #[tokio::test]
+    #[should_panic = "check this replica's memory"]
+    async fn a_damaged_copy_of_the_head_gives_no_status() {
+        let (test, _seals) = TestHub::new().await;
+        test.hub.view.head.send_modify(|head| head.frozen = true);
+        status(&test.hub);
+    }
 
     #[test]
     fn a_pair_is_shown_only_to_its_parties_and_only_the_operator_drains() {

@@ -16,9 +16,10 @@ use meterline_protocol::{
     },
 };
 use meterline_replica::{Replica, ReplicaId};
+use meterline_settlement::Chain;
 use tokio::{
     io::{AsyncRead, AsyncWrite, AsyncWriteExt},
-    sync::mpsc,
+    sync::{mpsc, oneshot},
     time::{MissedTickBehavior, interval, timeout},
 };
 
@@ -117,7 +118,8 @@ impl Node {
         mouth: &mut Mouth<impl AsyncWrite + Unpin>,
     ) -> Result<Infallible, End> {
         if self.audience == Audience::Admitted {
-            let Some(key) = key.filter(|key| self.view.chain().book().is_admitted(key)) else {
+            let is_admitted = |key: &_| self.view.latest().read(|it| it.book().is_admitted(key));
+            let Some(key) = key.filter(is_admitted) else {
                 // A replica that is not serving may not have heard of the admission yet.
                 let serving = self.replica.status().borrow().serving;
                 return Err(if serving { Goodbye::NotAdmitted } else { Goodbye::Elsewhere }.into());
@@ -174,7 +176,8 @@ impl Node {
                     let notice = || std::future::ready(Ready::Waiting { id }).boxed();
                     let still_waiting = || drop(requests.try_send(notice()));
                     let decided = self.intake.offer(transaction, still_waiting).await;
-                    decided.map(move |verdict| Ready::Submit { id, verdict: verdict.ok() }).boxed()
+                    let confirmed = confirmed(self.view.clone(), decided);
+                    confirmed.map(move |verdict| Ready::Submit { id, verdict }).boxed()
                 }
                 Request::Ask { id, at_least, query } => {
                     let needed = match query {
@@ -232,7 +235,11 @@ impl Node {
             Ready::Ask { id, query: None } => Reply::NotYet { id },
             Ready::Ask { id, query: Some(query) } => {
                 let chain = self.view.chain();
-                Reply::Found { id, height: chain.newest().height, finding: chain.find(query) }
+                Reply::Found {
+                    id,
+                    height: chain.height(),
+                    finding: chain.read(|it| it.find(query)),
+                }
             }
             Ready::Status { id } => Reply::Status { id, status: self.status() },
             Ready::Waiting { id } => Reply::Waiting { id },
@@ -246,12 +253,19 @@ impl Node {
             leader: raft.leader.map(|leader| leader.0),
             serving: raft.serving,
             waiting_for: raft.waiting_for.iter().map(|replica| replica.0).collect(),
-            newest: chain.newest(),
-            queued: self.view.latest().queued(),
-            providers: chain.book().provider_count(),
-            terms: chain.book().terms(),
+            newest: chain.read(Chain::newest),
+            queued: self.view.latest().read(Chain::queued),
+            providers: chain.read(|chain| chain.book().provider_count()),
+            terms: chain.read(|chain| chain.book().terms()),
         }
     }
+}
+
+/// Intake may have taken a verdict from a block that no majority has confirmed yet (R8).
+async fn confirmed(view: View, decided: oneshot::Receiver<Verdict>) -> Option<Verdict> {
+    let verdict = decided.await.ok()?;
+    let height = view.latest().height();
+    reach(view, height).await.then_some(verdict)
 }
 
 /// Whether the block came in time.

@@ -14,6 +14,7 @@ mod config;
 mod connection;
 mod intake;
 mod machine;
+mod mirror;
 mod pacer;
 
 use std::{io, sync::Arc};
@@ -67,7 +68,7 @@ pub async fn run_with(
 ) -> Result<(), Error> {
     let (machine, view) = Mock::new(Chain::new(&genesis)?);
     drop(genesis);
-    let (id, ledger) = (config.replica.id, view.chain().book().ledger());
+    let (id, ledger) = (config.replica.id, view.chain().read(|chain| chain.book().ledger()));
     let public_socket = host.net.listen(&config.listen, &identity.key).await?;
     let admitted_socket = host.net.listen(&config.admitted_listen, &identity.key).await?;
     let group = config.replica.of_ledger(ledger);

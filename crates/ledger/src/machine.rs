@@ -7,9 +7,11 @@ use meterline_protocol::{
     Height,
     ledger::{Rejection, wire::Admitted},
 };
-use meterline_replica::{ChunkReader, Machine};
+use meterline_replica::{ChunkReader, Machine, Publication};
 use meterline_settlement::{Chain, Checked, Chunks};
 use tokio::{sync::watch, time::Instant};
+
+use crate::mirror::Mirror;
 
 #[derive(BorshSerialize, BorshDeserialize)]
 pub enum Command {
@@ -21,33 +23,45 @@ pub enum Command {
 
 pub type Verdict = Result<Admitted, Rejection>;
 
-/// The chain as of its newest block.
+/// The chain as of a block.
 pub struct Tip {
-    pub chain: Arc<Chain>,
+    pub chain: Arc<Mirror>,
     pub height: Height,
     /// When this replica came to that block, which is never before it was committed.
     pub reached: Instant,
 }
 
 impl Tip {
-    fn of(chain: &Chain, reached: Instant) -> Self {
-        Self { chain: Arc::new(chain.clone()), height: chain.newest().height, reached }
+    fn of(chain: &Mirror, reached: Instant) -> Self {
+        Self { chain: Arc::new(chain.clone()), height: chain.height(), reached }
+    }
+
+    /// A restored checkpoint may have overtaken a block that was waiting.
+    fn publish(self, to: &watch::Sender<Tip>) {
+        to.send_if_modified(|tip| {
+            let is_newest = self.height >= tip.height;
+            if is_newest {
+                *tip = self;
+            }
+            is_newest
+        });
     }
 }
 
 #[derive(Clone)]
 pub struct View {
+    /// The newest block that a majority has computed alike (R8).
     pub tip: watch::Receiver<Tip>,
-    /// The chain as of the newest log entry, with the fees and the mempool that came since the tip.
-    latest: watch::Receiver<Arc<Chain>>,
+    /// The chain as of the newest log entry, with all that came since the tip.
+    latest: watch::Receiver<Arc<Mirror>>,
 }
 
 impl View {
-    pub fn chain(&self) -> Arc<Chain> {
+    pub fn chain(&self) -> Arc<Mirror> {
         self.tip.borrow().chain.clone()
     }
 
-    pub fn latest(&self) -> Arc<Chain> {
+    pub fn latest(&self) -> Arc<Mirror> {
         self.latest.borrow().clone()
     }
 
@@ -57,26 +71,29 @@ impl View {
 }
 
 pub struct Mock {
-    chain: Chain,
+    chain: Mirror,
     saving: Option<Chunks>,
+    /// The block that the last command made.
+    made: Option<Tip>,
     tip: watch::Sender<Tip>,
-    latest: watch::Sender<Arc<Chain>>,
+    latest: watch::Sender<Arc<Mirror>>,
 }
 
 impl Mock {
     pub fn new(chain: Chain) -> (Self, View) {
+        let chain = Mirror::of(chain);
         let tip = watch::Sender::new(Tip::of(&chain, Instant::now()));
         let latest = watch::Sender::new(Arc::new(chain.clone()));
         let view = View { tip: tip.subscribe(), latest: latest.subscribe() };
-        (Self { chain, saving: None, tip, latest }, view)
+        (Self { chain, saving: None, made: None, tip, latest }, view)
     }
 
     /// Intake must have the block before any client hears of it. Otherwise it could reject a
     /// transaction whose expiry counts from that block, or whose fee that block has provided.
-    fn publish_block(&self, reached: Instant) {
+    fn show_to_intake(&self, reached: Instant) -> Tip {
         let tip = Tip::of(&self.chain, reached);
         self.latest.send_replace(tip.chain.clone());
-        self.tip.send_replace(tip);
+        tip
     }
 }
 
@@ -88,27 +105,26 @@ impl Machine for Mock {
     }
 
     fn apply(&mut self, command: &[u8]) -> Self::Output {
-        let mut verdicts = Vec::new();
-        match borsh::from_slice(command).expect("it was decoded before it was appended") {
-            Command::Admit(batch) => {
-                verdicts.extend(batch.into_iter().map(|checked| self.chain.admit(checked)));
-                self.latest.send_replace(Arc::new(self.chain.clone()));
-            }
-            Command::MakeBlock { height, unix_ms } => {
-                if height.0 == self.chain.newest().height.0 + 1 {
-                    let reached = Instant::now();
-                    self.chain.make_block(unix_ms);
-                    self.publish_block(reached);
-                }
-            }
+        let (before, reached) = (self.chain.height(), Instant::now());
+        let (verdicts, _) = self.chain.change(|chain| (execute(chain, command), chain.digest()));
+        if self.chain.height() > before {
+            self.made = Some(self.show_to_intake(reached));
+        } else if !verdicts.is_empty() {
+            self.latest.send_replace(Arc::new(self.chain.clone()));
         }
         verdicts
     }
 
+    fn take_publication(&mut self) -> Option<Publication> {
+        let (made, tip) = (self.made.take()?, self.tip.clone());
+        Some(Box::new(move || made.publish(&tip)))
+    }
+
     /// It covers the ledger's id, so a replica that was given another genesis stops at once.
     fn digest(&self) -> u64 {
-        let blocks = *self.chain.digest().0.first_chunk().expect("a hash is 32 bytes");
-        u64::from_le_bytes(blocks) ^ u64::from_le_bytes(self.chain.book().ledger().0)
+        let (blocks, ledger) = self.chain.read(|chain| (chain.digest(), chain.book().ledger()));
+        let blocks = *blocks.0.first_chunk().expect("a hash is 32 bytes");
+        u64::from_le_bytes(blocks) ^ u64::from_le_bytes(ledger.0)
     }
 
     /// The chain is small, so each checkpoint is one new layer.
@@ -122,14 +138,28 @@ impl Machine for Mock {
     }
 
     async fn restore(&mut self, chunks: ChunkReader) -> io::Result<()> {
-        let mut chain = Chain::default();
+        let mut chain = Mirror::default();
         while let Some(chunk) = chunks.next_chunk()? {
             chain.load(&chunk)?;
         }
         self.chain = chain;
         self.saving = None;
-        self.publish_block(Instant::now());
+        // A checkpoint takes effect only once a majority has the same results.
+        self.show_to_intake(Instant::now()).publish(&self.tip);
         Ok(())
+    }
+}
+
+/// Each copy of the chain decodes the command for itself, so that they share nothing.
+fn execute(chain: &mut Chain, command: &[u8]) -> Vec<Verdict> {
+    match borsh::from_slice(command).expect("it was decoded before it was appended") {
+        Command::Admit(batch) => batch.into_iter().map(|checked| chain.admit(checked)).collect(),
+        Command::MakeBlock { height, unix_ms } => {
+            if height.0 == chain.newest().height.0 + 1 {
+                chain.make_block(unix_ms);
+            }
+            Vec::new()
+        }
     }
 }
 
@@ -148,13 +178,29 @@ mod tests {
     }
 
     #[test]
+    fn no_client_hears_of_a_block_before_a_majority_has_the_same() {
+        let (mut machine, view) = Mock::new(Chain::default());
+        let [first, second] = [1, 2].map(|height| {
+            machine.apply(&encode(&Command::MakeBlock { height: Height(height), unix_ms: 1 }));
+            assert_eq!(view.height(), Height(0));
+            machine.take_publication().unwrap()
+        });
+        second();
+        first();
+        assert_eq!(view.height(), Height(2));
+    }
+
+    #[test]
     fn no_client_hears_of_a_block_before_intake_does() {
         let (mut machine, view) = Mock::new(Chain::default());
         let before = view.height();
         let block = encode(&Command::MakeBlock { height: Height(before.0 + 1), unix_ms: 1 });
         // While this is borrowed, the machine cannot replace the state that intake screens against.
         let screened_against = view.latest.borrow();
-        let applying = std::thread::spawn(move || machine.apply(&block));
+        let applying = std::thread::spawn(move || {
+            machine.apply(&block);
+            machine.take_publication().unwrap()();
+        });
         std::thread::sleep(std::time::Duration::from_millis(200));
         assert_eq!(view.height(), before);
         drop(screened_against);

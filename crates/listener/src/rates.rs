@@ -7,7 +7,7 @@
 //! A hub's replicas count the rates from the log, and its relays copy them from the hub.
 
 use std::{
-    sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::Relaxed},
+    sync::atomic::{AtomicBool, AtomicU8, AtomicU32, AtomicU64, Ordering::Relaxed},
     time::Duration,
 };
 
@@ -50,7 +50,8 @@ struct Rate {
     /// Whether the operator has fixed its rate, which is then `weight`.
     has_rule: AtomicBool,
     weight: AtomicU32,
-    is_refused: AtomicBool,
+    /// All ones if the operator refuses it, and otherwise zero, so that a flipped bit shows (R8).
+    refusal: AtomicU8,
     /// The time up to which its allowance has been spent, on the clock of [`Allowances`].
     spent_until_ns: AtomicU64,
 }
@@ -143,7 +144,11 @@ impl Rates {
     }
 
     pub fn is_refused(&self, provider: ProviderId) -> bool {
-        self.get(provider).is_some_and(|rate| rate.is_refused.load(Relaxed))
+        match self.get(provider).map_or(0, |rate| rate.refusal.load(Relaxed)) {
+            0 => false,
+            u8::MAX => true,
+            _ => panic!("a provider's rule is damaged: check this machine's memory"),
+        }
     }
 
     /// Vouchers a second, rounded up. It is 0 unless the provider is established.
@@ -269,7 +274,7 @@ impl Rate {
         };
         self.weight.store(weight, Relaxed);
         self.has_rule.store(rule.is_some(), Relaxed);
-        self.is_refused.store(rule == Some(&ProviderRule::Refuse), Relaxed);
+        self.refusal.store(if rule == Some(&ProviderRule::Refuse) { u8::MAX } else { 0 }, Relaxed);
     }
 }
 
@@ -393,5 +398,14 @@ mod tests {
             next = page.next;
         }
         assert!((0..COUNT).all(|id| relay.per_second(ProviderId(id)) == id % 2 * id));
+    }
+
+    #[test]
+    #[should_panic = "check this machine's memory"]
+    fn a_flipped_bit_refuses_no_provider() {
+        let rates = Rates::default();
+        rates.grow_to(1);
+        rates.by_provider[0].refusal.fetch_xor(1, Relaxed);
+        rates.is_refused(ProviderId(0));
     }
 }

@@ -70,6 +70,9 @@ pub use replica::{Replica, Status};
 /// The most that [`Machine::next_chunk`] may return.
 pub const MAX_CHUNK_BYTES: usize = 16 << 20;
 
+/// Shows readers a state of the machine. It runs on any thread, and must be brief.
+pub type Publication = Box<dyn FnOnce() + Send>;
+
 /// The state that is replicated. Every replica of a group must start from an equal one.
 pub trait Machine: Send + 'static {
     type Output: Send + 'static;
@@ -81,6 +84,13 @@ pub trait Machine: Send + 'static {
     /// Deterministic. If this process is the proposer, it gets the output once a majority has the
     /// same digest. Otherwise the output is dropped.
     fn apply(&mut self, command: &[u8]) -> Self::Output;
+
+    /// What the last command has made for readers that use neither a command nor a read. It runs
+    /// once a majority has the same digest (R8), and before any later answer leaves. Each stands for
+    /// all before it, which may then never run.
+    fn take_publication(&mut self) -> Option<Publication> {
+        None
+    }
 
     /// A rolling hash of all results so far (R8). It is part of the checkpoint, and cheap to read.
     fn digest(&self) -> u64;

@@ -42,6 +42,10 @@ impl Key {
     pub fn registered(bytes: &[u8; 32]) -> Key {
         Key { bytes: *bytes, table: lanes::LazyTable::new() }
     }
+
+    pub fn bytes(&self) -> &[u8; 32] {
+        &self.bytes
+    }
 }
 
 impl fmt::Debug for Key {

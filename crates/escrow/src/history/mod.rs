@@ -14,7 +14,7 @@ use meterline_protocol::{Amount, AttemptId, Epoch, hub::Step};
 
 pub use self::saved::LoadingHistory;
 use self::saved::Saving;
-use crate::checkpoint::layers::Layers;
+use crate::{Checksummed, checkpoint::layers::Layers, checksum::word, fold};
 
 const PAGE: usize = 8192;
 /// The mean length of a chain. Searches are rare, and a smaller index stays nearer the processor.
@@ -42,6 +42,23 @@ struct Page {
     statements: Vec<Overtaken>,
     /// For each, how far back the one before it on its chain lies.
     links: Vec<u32>,
+    /// Of the statements. It is verified only before they are copied, since replicas compare a retry's answer.
+    checksum: u64,
+}
+
+impl Checksummed for Page {
+    fn computed(&self) -> u64 {
+        self.statements.iter().fold(0, add)
+    }
+
+    fn stored(&self) -> u64 {
+        self.checksum
+    }
+}
+
+fn add(checksum: u64, &Overtaken { row, epoch, total, previous, attempt }: &Overtaken) -> u64 {
+    let words = [word(row, epoch.0), total.0, previous.0, u64::from_le_bytes(attempt.0)];
+    words.into_iter().fold(checksum, fold)
 }
 
 pub struct History {
@@ -104,10 +121,14 @@ impl History {
         let link = self.chain_next(&statement);
         self.filling.links.push(link);
         self.filling.statements.push(statement);
+        self.filling.checksum = add(self.filling.checksum, &statement);
         self.kept = self.kept.saturating_add(1).min(self.horizon);
         if self.filling.statements.len() == PAGE {
-            let fresh =
-                Page { statements: Vec::with_capacity(PAGE), links: Vec::with_capacity(PAGE) };
+            let fresh = Page {
+                statements: Vec::with_capacity(PAGE),
+                links: Vec::with_capacity(PAGE),
+                checksum: 0,
+            };
             self.full.push_back(Arc::new(replace(&mut self.filling, fresh)));
             if (self.full.len() - 1) * PAGE >= self.kept as usize {
                 self.full.pop_front();
@@ -175,7 +196,7 @@ impl Iterator for Pages {
         let page = self.pages.pop_front()?;
         let skipped = self.skip.min(page.statements.len());
         self.skip -= skipped;
-        Some(page.statements[skipped..].to_vec())
+        Some(page.verified().statements[skipped..].to_vec())
     }
 }
 
@@ -185,6 +206,16 @@ mod tests {
 
     fn step(n: u64) -> Step {
         Step { previous: Amount(n), epoch: Epoch(1), attempt: n.into() }
+    }
+
+    #[test]
+    #[should_panic = "check this replica's memory"]
+    fn a_damaged_statement_is_never_saved() {
+        let mut history = History::new(7, 100);
+        history.push(Overtaken::new(0, Amount(5), step(2)));
+        history.filling.statements[0].previous.0 ^= 1;
+        history.begin_saving(false);
+        history.next_piece();
     }
 
     /// There are more pairs than chains, so some pairs share a chain.

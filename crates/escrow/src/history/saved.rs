@@ -14,7 +14,7 @@ use std::{
 
 use meterline_protocol::{Amount, AttemptId, Epoch};
 
-use super::{History, Overtaken, PAGE, Page, Pages};
+use super::{History, Overtaken, PAGE, Page, Pages, add};
 use crate::checkpoint::{
     Shape,
     layers::Generation,
@@ -136,7 +136,7 @@ impl LoadingHistory {
             for statement in &statements {
                 links.push(history.chain_next(statement));
             }
-            let page = Page { statements, links };
+            let page = Page { checksum: statements.iter().fold(0, add), statements, links };
             if page.statements.len() == PAGE {
                 history.full.push_back(Arc::new(page));
             } else {

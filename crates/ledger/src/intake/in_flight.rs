@@ -6,10 +6,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use meterline_protocol::{PublicKey, ledger::TransactionId};
-use meterline_settlement::{Chain, Envelope};
+use meterline_settlement::Envelope;
 use tokio::sync::oneshot;
 
-use crate::machine::Verdict;
+use crate::{machine::Verdict, mirror::Mirror};
 
 type Asker = oneshot::Sender<Verdict>;
 
@@ -23,7 +23,7 @@ pub struct InFlight {
 impl InFlight {
     /// Returns whether the caller is to verify the transaction, and to [`Self::finish`] it. If not,
     /// `asker` has its answer, or gets that of the first copy. The signature must be verified.
-    pub fn begin(&mut self, chain: &Chain, envelope: &Envelope, asker: Asker) -> bool {
+    pub fn begin(&mut self, chain: &Mirror, envelope: &Envelope, asker: Asker) -> bool {
         let (id, sender) = (envelope.id(), envelope.sender());
         if let Some((_, askers)) = self.transactions.get_mut(&id) {
             if askers.len() == askers.capacity() {
@@ -32,8 +32,11 @@ impl InFlight {
             askers.push(asker);
             return false;
         }
-        let unfunded = || chain.can_pay_behind(&sender, self.by_sender.get(&sender)?).err();
-        if let Some(verdict) = chain.screen(envelope).or_else(|| unfunded().map(Err)) {
+        let verdict = chain.read(|chain| {
+            let unfunded = || chain.can_pay_behind(&sender, self.by_sender.get(&sender)?).err();
+            chain.screen(envelope).or_else(|| unfunded().map(Err))
+        });
+        if let Some(verdict) = verdict {
             let _ = asker.send(verdict);
             return false;
         }
@@ -63,6 +66,7 @@ mod tests {
         Amount, Height, SecretKey, encode,
         ledger::{Action, Genesis, Rejection, Terms, Transaction, wire::Admitted},
     };
+    use meterline_settlement::Chain;
 
     use super::*;
 
@@ -81,7 +85,7 @@ mod tests {
         let mut in_flight = InFlight::default();
         let mut begin = |chain: &Chain, nonce| {
             let (asker, verdict) = oneshot::channel();
-            (in_flight.begin(chain, &envelope(nonce), asker), verdict)
+            (in_flight.begin(&Mirror::of(chain.clone()), &envelope(nonce), asker), verdict)
         };
         assert!(begin(&chain, 0).0);
         let (is_verified_again, mut repeat) = begin(&chain, 0);

@@ -144,8 +144,9 @@ impl Shared {
     /// Decodes a transaction, unless it can be answered without verifying anything.
     fn screen(&self, transaction: Vec<u8>) -> Result<Envelope, Verdict> {
         let chain = self.view.latest();
-        let envelope = Envelope::decode(chain.book().ledger(), &transaction).map_err(Err)?;
-        chain.screen(&envelope).map_or(Ok(envelope), Err)
+        let ledger = chain.read(|chain| chain.book().ledger());
+        let envelope = Envelope::decode(ledger, &transaction).map_err(Err)?;
+        chain.read(|chain| chain.screen(&envelope)).map_or(Ok(envelope), Err)
     }
 
     /// Cancel-safe.

@@ -186,6 +186,9 @@ impl<M: Machine> Worker<M> {
                 (Item::Command { origin, ticket, .. }, command) => {
                     if self.sessions.admit(origin, ticket) {
                         let output = self.machine.apply(&command);
+                        if let Some(publication) = self.machine.take_publication() {
+                            self.progress.outbox.publish(index, publication);
+                        }
                         if origin == self.lanes.origin {
                             self.answer(index, ticket, output);
                         }

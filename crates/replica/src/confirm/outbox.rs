@@ -4,8 +4,12 @@ use std::collections::VecDeque;
 
 use parking_lot::Mutex;
 
+use crate::Publication;
+
 /// Far more than the lanes and reads that can be waiting. It bounds those whose callers have left.
 const MOST_HELD: usize = 65_536;
+/// Each may keep a whole old state alive. Only a replica that replays a long log has more.
+const MOST_PUBLICATIONS: usize = 16;
 
 /// It is called once: with `true` if the answer may leave, and with `false` if it never will.
 type Answer = Box<dyn FnOnce(bool) + Send>;
@@ -17,6 +21,7 @@ pub struct Outbox(Mutex<Held>);
 struct Held {
     /// Each with the index of the last entry that it rests on, oldest first.
     answers: VecDeque<(u64, Answer)>,
+    publications: VecDeque<(u64, Publication)>,
     /// What rests on entries up to this index may leave.
     confirmed: u64,
     released: u64,
@@ -33,10 +38,25 @@ impl Outbox {
         held.answers.push_back((index, Box::new(answer)));
     }
 
+    /// Like `hold`, but the oldest makes way if there are too many, since the newer ones stand for it.
+    pub fn publish(&self, index: u64, publication: Publication) {
+        let mut held = self.0.lock();
+        if index <= held.confirmed {
+            return publication();
+        }
+        if held.publications.len() == MOST_PUBLICATIONS {
+            held.publications.pop_front();
+        }
+        held.publications.push_back((index, publication));
+    }
+
     /// Lets all that rests on entries up to `index` leave. The lock is kept, to keep them in order.
     pub fn release(&self, index: u64) {
         let mut held = self.0.lock();
         held.confirmed = index.max(held.confirmed);
+        while let Some((_, publish)) = held.publications.pop_front_if(|(at, _)| *at <= index) {
+            publish();
+        }
         while let Some((_, answer)) = held.answers.pop_front_if(|(at, _)| *at <= index) {
             held.released += 1;
             answer(true);
@@ -45,7 +65,9 @@ impl Outbox {
 
     /// Gives up all that is held. Once the state is replaced, no digest says whether it was right.
     pub fn discard(&self) {
-        self.0.lock().answers.drain(..).for_each(|(_, answer)| answer(false));
+        let mut held = self.0.lock();
+        held.publications.clear();
+        held.answers.drain(..).for_each(|(_, answer)| answer(false));
     }
 
     /// If anything is held: a count that rises whenever something leaves.

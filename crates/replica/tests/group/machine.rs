@@ -13,11 +13,15 @@ use std::{
 };
 
 use bytes::Bytes;
-use meterline_replica::{ChunkReader, Machine};
+use meterline_replica::{ChunkReader, Machine, Publication};
 
 const COMMANDS_PER_CHUNK: usize = 100;
 /// A checkpoint keeps the oldest layers of the last one, up to this many.
 const LAYERS_KEPT: usize = 3;
+
+/// Each command of this writer makes its chunk 300,000 bytes longer.
+pub const BULKY_WRITER: u32 = 0xb01c;
+const PADDING: u64 = u64::MAX;
 
 /// Command number `count` of one `writer`.
 pub fn command(writer: u32, count: u32) -> Bytes {
@@ -37,6 +41,8 @@ pub struct Tape<const CHECKS: bool = true> {
     pub glitch: Arc<AtomicBool>,
     /// How long it takes over each command.
     pub apply_ms: Arc<AtomicU64>,
+    /// How many commands it had applied at its newest publication.
+    pub published: Arc<AtomicU64>,
 }
 
 impl<const CHECKS: bool> Tape<CHECKS> {
@@ -70,6 +76,11 @@ impl<const CHECKS: bool> Machine for Tape<CHECKS> {
         id as u32
     }
 
+    fn take_publication(&mut self) -> Option<Publication> {
+        let (published, count) = (self.published.clone(), self.ids.len() as u64);
+        Some(Box::new(move || published.store(count, Ordering::Relaxed)))
+    }
+
     fn digest(&self) -> u64 {
         self.digest
     }
@@ -91,16 +102,20 @@ impl<const CHECKS: bool> Machine for Tape<CHECKS> {
         }
         let label = self.saving.end as u64;
         let ids = self.saving.by_ref().take(COMMANDS_PER_CHUNK).map(|at| self.ids[at]);
-        Some((label, [label].into_iter().chain(ids).flat_map(u64::to_le_bytes).collect()))
+        let padding =
+            |id: u64| vec![PADDING; if id >> 32 == u64::from(BULKY_WRITER) { 37_500 } else { 0 }];
+        let words = ids.flat_map(|id: u64| [id].into_iter().chain(padding(id)));
+        Some((label, [label].into_iter().chain(words).flat_map(u64::to_le_bytes).collect()))
     }
 
     async fn restore(&mut self, chunks: ChunkReader) -> io::Result<()> {
         let (glitch, apply_ms) = (self.glitch.clone(), self.apply_ms.clone());
-        let mut tape = Self { glitch, apply_ms, ..Self::default() };
+        let mut tape =
+            Self { glitch, apply_ms, published: self.published.clone(), ..Self::default() };
         while let Some(chunk) = chunks.next_chunk()? {
             let mut words = chunk.as_chunks().0.iter().map(|word| u64::from_le_bytes(*word));
             tape.layer_ends.push(words.next().unwrap() as usize);
-            words.for_each(|id| tape.push(id));
+            words.filter(|word| *word != PADDING).for_each(|id| tape.push(id));
         }
         tape.layer_ends.dedup();
         *self = tape;
