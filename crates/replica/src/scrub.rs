@@ -1,7 +1,7 @@
 //! Rereads the checkpoint and the log in the background, so that rot and missing files are found
 //! before a restart depends on them.
 //!
-//! A running replica has its whole state in memory, so it needs no peer for the repair. The scrub
+//! A running replica has its whole state in memory, so it fetches nothing for the repair. The scrub
 //! only marks what is damaged. The `monitor` then has a checkpoint written that shares nothing with
 //! a damaged one, or purges the log past a damaged segment. A damaged file is removed only after
 //! that, like any other file that a durable checkpoint has replaced.

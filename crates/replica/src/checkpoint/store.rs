@@ -99,9 +99,13 @@ impl Checkpoints {
             let bytes = layers.values().map(|layer| layer.bytes()).sum();
             layers.extend(kept);
             // A peer that is rebuilt from a checkpoint takes its state on trust, and then sides with
-            // it (R8). So none takes effect before a majority has the same results.
-            let last = header.last.map_or(0, |last| last.index);
-            this.agreed.clone().wait_for(|agreed| *agreed >= last).await.map_err(|_| stopping())?;
+            // it (R8). So none takes effect before a majority has the same results. That is known
+            // already if this one repairs another of the same entry, as it may after a restart.
+            if this.current().is_none_or(|current| current.header.last != header.last) {
+                let last = header.last.map_or(0, |last| last.index);
+                let mut agreed = this.agreed.clone();
+                agreed.wait_for(|agreed| *agreed >= last).await.map_err(|_| stopping())?;
+            }
             let checkpoint = Checkpoint::new(header, layers);
             this.name(&checkpoint).await?;
             tracing::debug!(written = bytes, total = checkpoint.bytes(), "saved a checkpoint");

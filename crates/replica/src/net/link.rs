@@ -1,14 +1,15 @@
 //! One ordered stream of frames in each direction, over one TCP stream or over several.
 
-use std::{io, time::Duration};
+use std::{io, pin::pin, sync::Arc, time::Duration};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::{BufMut, Bytes};
 use meterline_host::Stream;
+use parking_lot::Mutex;
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt, ReadHalf, WriteHalf},
     sync::mpsc,
-    time::Instant,
+    time::{Instant, timeout_at},
 };
 
 use super::multipath;
@@ -37,8 +38,9 @@ impl Link {
         if streams.len() == 1 {
             return Self::new(streams.remove(0));
         }
-        let (frames, segments) = multipath::start(streams, stall_timeout);
-        let reader = Reader::Multipath { segments, unread: Bytes::new() };
+        let arrived_at = Arc::new(Mutex::new(Instant::now()));
+        let (frames, segments) = multipath::start(streams, arrived_at.clone(), stall_timeout);
+        let reader = Reader::Multipath { segments, unread: Bytes::new(), arrived_at };
         Self { reader, writer: Writer::Multipath(frames) }
     }
 }
@@ -72,7 +74,7 @@ impl Writer {
 
 pub enum Reader {
     Stream(ReadHalf<Stream>),
-    Multipath { segments: mpsc::Receiver<Bytes>, unread: Bytes },
+    Multipath { segments: mpsc::Receiver<Bytes>, unread: Bytes, arrived_at: Arc<Mutex<Instant>> },
 }
 
 impl Reader {
@@ -95,6 +97,25 @@ impl Reader {
         Ok((raft::take(&mut frame)?, frame))
     }
 
+    /// Like `receive`, but it fails once nothing has arrived on any stream for `silence`.
+    pub async fn receive_unless_silent<T: BorshDeserialize>(
+        &mut self,
+        silence: Duration,
+    ) -> io::Result<(T, Bytes)> {
+        let arrived_at = match self {
+            Self::Stream(_) => Arc::new(Mutex::new(Instant::now())),
+            Self::Multipath { arrived_at, .. } => arrived_at.clone(),
+        };
+        let mut frame = pin!(self.receive_timed(|_| *arrived_at.lock() = Instant::now()));
+        let mut since = Instant::now();
+        loop {
+            match timeout_at(since + silence, &mut frame).await {
+                Err(_) if *arrived_at.lock() > since => since = *arrived_at.lock(),
+                outcome => return outcome?,
+            }
+        }
+    }
+
     async fn read(&mut self, length: usize, on_progress: impl Fn()) -> io::Result<Bytes> {
         if let Self::Multipath { unread, .. } = self
             && unread.len() >= length
@@ -109,7 +130,7 @@ impl Reader {
                         return Err(io::ErrorKind::UnexpectedEof.into());
                     }
                 }
-                Self::Multipath { segments, unread } => {
+                Self::Multipath { segments, unread, .. } => {
                     if unread.is_empty() {
                         *unread = segments.recv().await.ok_or(io::ErrorKind::UnexpectedEof)?;
                     }

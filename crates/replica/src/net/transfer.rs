@@ -69,14 +69,15 @@ pub async fn send(
                 let layer = layer.clone();
                 let (chunk, next) = disk.reader.run(async move { layer.chunk_at(offset) }).await?;
                 let bytes = chunk.len();
-                within(patience, writer.send(&Sent::Chunk { label }, &[chunk])).await?;
+                writer.send(&Sent::Chunk { label }, &[chunk]).await?;
                 peers.rest(peer, bytes).await;
                 offset = next;
             }
         }
-        within(patience, writer.send(&Sent::End, &[])).await
+        writer.send(&Sent::End, &[]).await
     };
     // Answers are read throughout. A link with unread frames takes in no acknowledgements, and stalls.
+    // They also show that the receiver is still there, however long a chunk takes to reach it.
     let read = async {
         loop {
             if let (Answer::Done(vote), _) = within(patience, reader.receive()).await? {
@@ -107,7 +108,7 @@ pub async fn receive(node: &Node, raft: &Raft, link: Link) -> io::Result<()> {
     let given_up = || io::Error::other("the transfer was displaced, or its chunks did not fit");
     let mut install = pin!(async move {
         while let (Sent::Chunk { label }, chunk) =
-            within(patience(tuning), reader.receive()).await?
+            reader.receive_unless_silent(patience(tuning)).await?
         {
             chunks.send(Some((label, chunk))).await.map_err(|_| given_up())?;
         }

@@ -8,9 +8,11 @@ use std::{
 };
 
 use meterline_replica::Error;
+use tokio::time::timeout;
 
 use crate::{
-    harness::{Group, Writer, until},
+    harness::{Group, PROMISED, Writer, until},
+    machine::{BULKY_WRITER, command},
     repair::{flip, write_past_a_purge},
 };
 
@@ -123,6 +125,62 @@ async fn the_scrub_repairs_rot_on_every_replica_before_a_restart_needs_the_file(
     let group = group.started().await;
     group.expect(&[(1, written)]).await;
     assert!(group.all().all(|id| group.files(id, "kept-").is_empty()));
+}
+
+/// Replica 0 is down, and can catch up only from a checkpoint. Returns the count of commands.
+async fn with_one_far_behind(mut group: Group) -> (Group, u32) {
+    group.expect(&[]).await;
+    group.kill([0]).await;
+    let written = write_past_a_purge(&group, 1, 0).await;
+    group.kill([1, 2]).await;
+    group.nodes[1].config.tuning.checkpoint_floor_bytes = 1 << 40;
+    (group, written)
+}
+
+#[tokio::test]
+async fn a_transfer_is_not_timed_out_while_one_chunk_is_slow_to_arrive() {
+    let group = Group::serving(3).await;
+    group.write(1, BULKY_WRITER, 0..1).await;
+    let (mut group, written) = with_one_far_behind(group).await;
+    // The first chunk takes at least 6 s.
+    group.nodes[1].config.tuning.streams = 2;
+    group.nodes[1].faults.bulk_bytes_per_s.store(50_000, Relaxed);
+    group.start([1, 0]).await;
+    until("a checkpoint", async || group.files(0, "checkpoint-").pop()).await;
+    group.nodes[1].faults.bulk_bytes_per_s.store(0, Relaxed);
+    group.expect(&[(1, written), (BULKY_WRITER, 1)]).await;
+}
+
+fn rot_layers(group: &Group, id: usize) {
+    for layer in layers(group, id) {
+        File::options().write(true).open(&layer).unwrap().write_all_at(ROT, 4).unwrap();
+    }
+}
+
+#[tokio::test]
+async fn a_restarted_leader_repairs_the_checkpoint_that_its_only_peer_needs() {
+    let (mut group, written) = with_one_far_behind(Group::serving(3).await).await;
+    group.start([1]).await;
+    rot_layers(&group, 1);
+    group.start([0]).await;
+    group.expect(&[(1, written)]).await;
+}
+
+#[tokio::test]
+#[ignore = "known bug: journal/bug-new-repair-waits-for-a-majority.md"]
+async fn a_leader_with_unconfirmed_results_repairs_the_checkpoint_that_its_only_peer_needs() {
+    let (mut group, written) = with_one_far_behind(Group::serving(3).await).await;
+    group.start([1, 2]).await;
+    group.expect(&[(1, written)]).await;
+    // Replica 2 stores one more command, and stops before it has applied it.
+    group.nodes[2].apply_ms.store(2000, Relaxed);
+    group.write_unanswered(1, 1, written..written + 1).await;
+    group.nodes[2].faults.toggle_network();
+    group.kill([2]).await;
+    rot_layers(&group, 1);
+    group.start([0]).await;
+    let answer = timeout(PROMISED, group.replica(1).propose(command(2, 0))).await;
+    assert_eq!(answer, Ok(Ok(0)));
 }
 
 const ROT: &[u8] = b"this is rot";

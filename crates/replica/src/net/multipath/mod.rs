@@ -15,7 +15,7 @@ mod sender;
 #[cfg(test)]
 mod tests;
 
-use std::{io, pin::pin, time::Duration};
+use std::{io, pin::pin, sync::Arc, time::Duration};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::{BufMut, Bytes};
@@ -24,6 +24,7 @@ use futures_util::{
     stream::{self, FuturesUnordered},
 };
 use meterline_host::Stream;
+use parking_lot::Mutex;
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt, ReadHalf, WriteHalf},
     sync::mpsc,
@@ -73,15 +74,17 @@ struct Segment {
 /// received. The task ends when a stream does, or when both queues have been dropped.
 ///
 /// `stall_timeout` says how long a stream may go unacknowledged. It must exceed the round trip.
+/// `arrived_at` is set whenever a segment arrives, in order or not.
 pub fn start(
     streams: Vec<Stream>,
+    arrived_at: Arc<Mutex<Instant>>,
     stall_timeout: impl Fn() -> Duration + Send + 'static,
 ) -> (mpsc::Sender<Bytes>, mpsc::Receiver<Bytes>) {
     let (to_send, frames) = mpsc::channel(1);
     let (delivered, received) = mpsc::channel(SEGMENTS_AHEAD);
     tokio::spawn(async move {
         let reader_gone = delivered.clone();
-        let mut run = pin!(run(streams, frames, delivered, stall_timeout));
+        let mut run = pin!(run(streams, frames, delivered, &arrived_at, stall_timeout));
         let ended = tokio::select! {
             biased;
             ended = &mut run => ended,
@@ -108,6 +111,7 @@ async fn run(
     streams: Vec<Stream>,
     mut frames: mpsc::Receiver<Bytes>,
     delivered: mpsc::Sender<Bytes>,
+    arrived_at: &Mutex<Instant>,
     stall_timeout: impl Fn() -> Duration,
 ) -> io::Result<()> {
     let mut sender = Sender::new(streams.len());
@@ -150,6 +154,7 @@ async fn run(
                 } else {
                     reorder.insert(Segment { offset: header.number, bytes })?;
                     outlets[index].segments_received += 1;
+                    *arrived_at.lock() = Instant::now();
                     if !owes_acks {
                         owes_acks = true;
                         ack_timer.as_mut().reset(Instant::now() + ACK_DELAY);
