@@ -110,5 +110,5 @@ if __name__ == "__main__":
     try:
         asyncio.run(main(options))
     except Exception as error:
-        print("broke off:", first_cause(error), flush=True)
+        print(f"FAILED to finish {options.story} with --seed {options.seed}:", first_cause(error), flush=True)
         raise
