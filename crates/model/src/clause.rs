@@ -129,6 +129,8 @@ clauses! {
     PresentUsesOwnAccount,
     /// R12. Refunds wait until the window for presenting has closed.
     RefundsWait,
+    /// R12. An account is not refunded while a receipt of it is reserved.
+    ReservationsHoldRefunds,
 }
 
 /// The rules under test: all of them, or all but one clause.

@@ -84,6 +84,7 @@ const TABLE: &[(Clause, Model, Violation)] = {
         (PresentNeedsVoucher, Settlement("thief and payouts"), PayerLosesMoreThanSigned),
         (PresentUsesOwnAccount, Settlement("thief and two roots"), PayerLosesMoreThanSigned),
         (RefundsWait, Settlement("slow hub"), ReceiptUnpaid),
+        (ReservationsHoldRefunds, Settlement("reservations"), ReceiptUnpaid),
     ]
 };
 

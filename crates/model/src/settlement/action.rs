@@ -40,6 +40,15 @@ pub enum Action {
         provider: usize,
         total: u8,
     },
+    Reserve {
+        account: usize,
+        provider: usize,
+        total: u8,
+    },
+    Settle {
+        account: usize,
+        provider: usize,
+    },
     Refund {
         account: usize,
     },
@@ -140,8 +149,11 @@ impl World {
             Close | FreezeByOwner => is_live,
             FreezeForSilence => is_live && self.is_silent(scenario),
             FreezeForFraud => is_live && self.has_fraud_proof(scenario),
-            Refund { .. } => {
-                !is_live && rules.passes(Clause::RefundsWait, ledger.window_has_closed(scenario))
+            Refund { account } => {
+                let is_free = ledger.accounts[account].reserved == [0, 0];
+                !is_live
+                    && rules.passes(Clause::RefundsWait, ledger.window_has_closed(scenario))
+                    && rules.passes(Clause::ReservationsHoldRefunds, is_free)
             }
             PowerCut => !rules.has(Clause::SyncsFirst),
             ReplaceWithoutRoot => is_live && !rules.has(Clause::ReplacementNeedsRoot),
@@ -184,6 +196,10 @@ impl World {
             Present { account, provider, total } => {
                 return self.present(scenario, (account, provider), total);
             }
+            Reserve { account, provider, total } => {
+                return self.reserve(scenario, (account, provider), total);
+            }
+            Settle { account, provider } => return self.settle(scenario, (account, provider)),
             Refund { account } => {
                 let frozen = self.newest().leaves;
                 self.ledger.refund(scenario, account, &frozen);

@@ -82,7 +82,11 @@ impl World {
             // A thief can sign a receipt for any total.
             let forged = 1..=scenario.signed[account][provider] + 1;
             let totals = if scenario.hot_key_stolen { forged } else { held.max(1)..=held };
-            actions.extend(totals.map(|total| Present { account, provider, total }));
+            actions.extend(totals.clone().map(|total| Present { account, provider, total }));
+            if scenario.reservations {
+                actions.extend(totals.map(|total| Reserve { account, provider, total }));
+                actions.push(Settle { account, provider });
+            }
         }
     }
 

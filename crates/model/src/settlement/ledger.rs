@@ -54,6 +54,8 @@ pub struct Account {
     /// The highest total that each provider has presented, and what all of them were paid.
     pub presented: [u8; 2],
     pub charged: u8,
+    /// The highest total that each provider has reserved, until that is settled.
+    pub reserved: [u8; 2],
     /// Pairs bought on top of the allowance that came with the account.
     pub extra_pairs: u8,
 }
@@ -153,7 +155,7 @@ impl Ledger {
     }
 
     /// Takes as much of `due` as the pool holds, and returns that amount.
-    fn pay(&mut self, scenario: &Scenario, due: u8) -> u8 {
+    pub(super) fn pay(&mut self, scenario: &Scenario, due: u8) -> u8 {
         let mut paid = due.min(self.pool);
         self.pool -= paid;
         if !scenario.rules.has(Clause::PoolPerHub) {
@@ -178,7 +180,7 @@ impl Ledger {
     }
 
     /// What is left of an account at a frozen hub.
-    fn remainder(&self, account: usize, frozen: &Leaves) -> u8 {
+    pub(super) fn remainder(&self, account: usize, frozen: &Leaves) -> u8 {
         let Account { deposited, withdrawn, charged, .. } = self.accounts[account];
         deposited.saturating_sub(frozen.accounts[account].spent + withdrawn + charged)
     }
@@ -214,39 +216,6 @@ impl World {
         true
     }
 
-    /// A provider presents a receipt that the frozen root left out (R12).
-    pub(super) fn present(
-        &mut self,
-        scenario: &Scenario,
-        (account, provider): (usize, usize),
-        total: u8,
-    ) -> bool {
-        let rules = scenario.rules;
-        let frozen = self.newest().leaves;
-        let ledger = &mut self.ledger;
-        let covered =
-            ledger.accounts[account].presented[provider].max(frozen.pairs[account][provider]);
-        let is_accepted = ledger.frozen_at.is_some()
-            && !ledger.window_has_closed(scenario)
-            && provider < scenario.providers
-            && ledger.accounts[account].deposited > 0
-            && total > covered
-            && rules
-                .passes(Clause::PresentNeedsVoucher, total <= scenario.signed[account][provider]);
-        if !is_accepted {
-            return false;
-        }
-        let mut due = total - covered;
-        if rules.has(Clause::PresentUsesOwnAccount) {
-            due = due.min(ledger.remainder(account, &frozen));
-        }
-        let paid = ledger.pay(scenario, due);
-        ledger.accounts[account].presented[provider] = total;
-        ledger.accounts[account].charged += paid;
-        ledger.recovered[provider] += paid;
-        true
-    }
-
     /// Whether the hub has been silent for so long that anyone may freeze it (S6).
     pub(super) fn is_silent(&self, scenario: &Scenario) -> bool {
         let rules = scenario.rules;
@@ -275,13 +244,16 @@ impl World {
         })
     }
 
-    /// Time passes. Providers present every receipt they can just before the window closes.
+    /// Time passes. Providers present or reserve every receipt they can just before the window closes.
     pub(super) fn tick(&mut self, scenario: &Scenario) {
         let closes_at = self.ledger.frozen_at.map(|frozen_at| frozen_at + scenario.presentation);
-        if closes_at == Some(self.ledger.now + 1) && self.proofs_are_served(scenario) {
+        let show = if scenario.reservations { Self::reserve } else { Self::present };
+        if closes_at == Some(self.ledger.now + 1)
+            && (scenario.reservations || self.proofs_are_served(scenario))
+        {
             for (account, provider) in PAIRS {
                 let total = self.providers[provider].receipts[account].total;
-                self.present(scenario, (account, provider), total);
+                show(self, scenario, (account, provider), total);
             }
         }
         self.ledger.tick();

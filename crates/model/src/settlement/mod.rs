@@ -16,6 +16,7 @@ mod hub;
 mod ledger;
 mod promises;
 mod random;
+mod receipts;
 pub mod scenario;
 mod validator;
 

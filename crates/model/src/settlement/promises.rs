@@ -5,7 +5,7 @@
 //! more roots from each state, with no help from liars.
 
 use super::{
-    ACCOUNTS, Event, KeySet, NO_ROOT, PROVIDERS, QUORUM, SEATS, Scenario, World,
+    ACCOUNTS, Event, KeySet, NO_ROOT, PAIRS, PROVIDERS, QUORUM, SEATS, Scenario, World,
     ledger::OTHER_POOLS,
 };
 use crate::{Promises, Violation, Violation::*, search::require};
@@ -93,6 +93,9 @@ impl Scenario {
         require(world.ledger.pool == 0 || world.proofs_are_served(self), NobodyServesProofs)?;
         while !world.ledger.window_has_closed(self) {
             world.tick(self);
+        }
+        for pair in PAIRS {
+            world.settle(self, pair);
         }
         let frozen = world.newest().leaves;
         for account in ACCOUNTS {

@@ -17,10 +17,12 @@ pub enum Pace {
     Even,
     /// Twice the ticks, which come quickly during a notice, so that replacements take effect.
     QuickNotices,
+    /// As `Even`, but proofs may come only after the window, so that receipts are reserved.
+    LateProofs,
 }
 
 impl Pace {
-    pub const ALL: [Self; 2] = [Self::Even, Self::QuickNotices];
+    pub const ALL: [Self; 3] = [Self::Even, Self::QuickNotices, Self::LateProofs];
 }
 
 /// A run that starts at `World::new(&scenario)`.
@@ -69,6 +71,7 @@ fn random_scenario(rng: &mut ChaCha8Rng, pace: Pace) -> Scenario {
         replacements: 3,
         unused_keys_leak: rng.random_bool(0.3),
         payouts: true,
+        reservations: pace == Pace::LateProofs,
         lost_receipts: true,
         closing: true,
         providers: if rng.random_bool(0.1) { 1 } else { 2 },
@@ -84,7 +87,7 @@ fn random_scenario(rng: &mut ChaCha8Rng, pace: Pace) -> Scenario {
         cap: rng.random_range(1..6),
         roots: 12,
         admitted_at: rng.random_range(0..3),
-        ticks: if pace == Pace::Even { 12 } else { 24 },
+        ticks: if pace == Pace::QuickNotices { 24 } else { 12 },
         lease,
         silence: lease + rng.random_range(0..3),
         presentation: lease + rng.random_range(0..2),

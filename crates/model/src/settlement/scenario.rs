@@ -32,6 +32,8 @@ pub struct Scenario {
 
     /// Claims, withdrawals, presenting and refunds are steps. Otherwise only the exit makes them.
     pub payouts: bool,
+    /// Reserving and settling are steps too, and providers reserve at the end of the window.
+    pub reservations: bool,
     pub lost_receipts: bool,
     pub closing: bool,
     /// How many of the two providers are registered.
@@ -95,6 +97,7 @@ pub(super) const HONEST: Scenario = Scenario {
     replacements: 0,
     unused_keys_leak: false,
     payouts: false,
+    reservations: false,
     lost_receipts: false,
     closing: false,
     providers: 2,
@@ -128,6 +131,7 @@ pub const ALL: &[Scenario] = &[
     Scenario { name: "prompt hub", root_delay: Some(1), ticks: 4, roots: 5, lease: 3, silence: 4, presentation: 3, ..HONEST },
     Scenario { name: "slow hub", ticks: 3, payouts: true, closing: true, deposits: 1, ..HONEST },
     Scenario { name: "payouts", signed: BOTH_PAY, deposits: 1, requests: 1, ticks: 1, payouts: true, ..HONEST },
+    Scenario { name: "reservations", signed: [[2, 1], [0, 0]], deposits: 1, ticks: 1, payouts: true, reservations: true, roots: 1, ..HONEST },
     Scenario { name: "withdrawals", signed: [[2, 1], [0, 0]], deposits: 1, requests: 2, amounts: &[1, 2], lost_receipts: true, roots: 1, ..HONEST },
     Scenario { name: "busy pair", signed: [[2, 0], [0, 0]], requests: 1, lost_receipts: true, roots: 3, ..HONEST },
     Scenario { name: "buying pairs", signed: [[1, 1], [1, 1]], opening: [2, 2], allowance: 1, pair_limit: 2, purchases: 2, ticks: 1, ..HONEST },
@@ -143,6 +147,7 @@ pub const ALL: &[Scenario] = &[
     Scenario { name: "thief and time", requests: 1, ticks: 3, silence: 2, roots: 3, signed: [[0; 2]; 2], ..THIEF },
     Scenario { name: "thief and an unknown provider", providers: 1, signed: BOTH_PAY, opening: [2, 2], roots: 1, ..THIEF },
     Scenario { name: "thief and payouts", signed: BOTH_PAY, deposits: 1, requests: 1, ticks: 1, payouts: true, roots: 1, ..THIEF },
+    Scenario { name: "thief and reservations", signed: BOTH_PAY, opening: [2, 2], ticks: 1, payouts: true, reservations: true, roots: 1, ..THIEF },
     Scenario { name: "thief and two roots", signed: BOTH_PAY, opening: [2, 2], ticks: 1, payouts: true, ..THIEF },
     Scenario { name: "thief and one lost store at a time", lost_stores: 3, faulty_at_once: 1, roots: 1, ..THIEF_APART },
     Scenario { name: "thief, lost stores and a liar", liars: 1, lost_stores: 2, ..THIEF_APART },

@@ -137,11 +137,15 @@ impl Ledger {
         let after = &step.world_after;
         match step.action {
             Move::Tick => {
-                // The model's providers present their receipts just before the window closes.
-                for (account, provider) in PAIRS {
-                    let total = after.ledger.accounts[account].presented[provider];
-                    if total > before.ledger.accounts[account].presented[provider] {
-                        self.present(scenario, before, (account, provider), total);
+                // The model's providers show their receipts just before the window closes.
+                for pair @ (account, provider) in PAIRS {
+                    let shown = |world: &World| {
+                        let record = world.ledger.accounts[account];
+                        (record.presented[provider], record.reserved[provider])
+                    };
+                    if shown(after) != shown(before) {
+                        let total = before.providers[provider].receipts[account].total;
+                        self.show(scenario, before, pair, total, scenario.reservations);
                     }
                 }
                 while self.now.0 < u64::from(after.ledger.now) * u64::from(TICK) {
@@ -170,7 +174,10 @@ impl Ledger {
             }
             Move::AnnounceReplacement => self.announce(before),
             Move::Present { account, provider, total } => {
-                self.present(scenario, before, (account, provider), total);
+                self.show(scenario, before, (account, provider), total, false);
+            }
+            Move::Reserve { account, provider, total } => {
+                self.show(scenario, before, (account, provider), total, true);
             }
             payout => self.pay_out(before, payout),
         }
@@ -204,7 +211,7 @@ impl Ledger {
         self.send(&KEY.owner, Action::ReplaceValidator { replacement, validators });
     }
 
-    /// Does nothing for an action that is not a claim, a withdrawal or a refund.
+    /// Does nothing for an action that is not a claim, a withdrawal, a settlement or a refund.
     fn pay_out(&mut self, world: &World, action: Move) {
         let epoch = |id| Epoch(world.root(id).epoch.into());
         let action = match action {
@@ -220,6 +227,18 @@ impl Ledger {
             Move::Refund { account } => {
                 let proof = account_tree(&world.newest().leaves).prove(account as u32);
                 Action::Refund { account: account_id(account), proof }
+            }
+            Move::Settle { account, provider } => {
+                let frozen = &world.newest().leaves;
+                Action::Settle {
+                    account: account_id(account),
+                    provider: provider_id(provider),
+                    pair: PairProof {
+                        provider: provider_tree(frozen).prove(provider as u32),
+                        pair: pair_tree(frozen, provider).prove(account as u32),
+                    },
+                    leaf: account_tree(frozen).prove(account as u32),
+                }
             }
             _ => return,
         };
@@ -239,7 +258,15 @@ impl Ledger {
         Receipt { statement, proof: Group::sign(&[statement.hash()], &KEY.hot).prove(0..1) }
     }
 
-    fn present(&mut self, scenario: &Scenario, world: &World, pair: (usize, usize), total: u8) {
+    /// Presents a receipt, or reserves it.
+    fn show(
+        &mut self,
+        scenario: &Scenario,
+        world: &World,
+        pair: (usize, usize),
+        total: u8,
+        reserves: bool,
+    ) {
         let (account, provider) = pair;
         let frozen = &world.newest().leaves;
         let row = PresentedRow {
@@ -249,13 +276,13 @@ impl Ledger {
             pair: pair_tree(frozen, provider).prove(account as u32),
             account: account_tree(frozen).prove(account as u32),
         };
-        self.send_as_anyone(Action::Present {
-            hub: HUB,
-            hub_key: KEY.hot.public(),
-            provider: provider_id(provider),
-            proof: provider_tree(frozen).prove(provider as u32),
-            rows: vec![row],
-        });
+        let (hub, hub_key, rows) = (HUB, KEY.hot.public(), vec![row]);
+        let (key, proof) = (&KEY.providers[provider], provider_tree(frozen).prove(provider as u32));
+        let provider = provider_id(provider);
+        match reserves {
+            true => self.send(key, Action::Reserve { hub, hub_key, provider, rows }),
+            false => self.send_as_anyone(Action::Present { hub, hub_key, provider, proof, rows }),
+        }
     }
 
     /// Tries every receipt that a provider holds against each root that the model keeps.
@@ -296,6 +323,12 @@ impl Ledger {
             let real = self.book.account(account_id(index));
             assert_eq!(real.map_or(Amount::ZERO, |it| it.deposited), amount(account.deposited));
             assert_eq!(real.map_or(Amount::ZERO, |it| it.withdrawn), amount(account.withdrawn));
+        }
+        for (account, provider) in PAIRS {
+            let id = account_id(account);
+            let real = self.book.reserved(provider_id(provider), id).find(|(it, _)| *it == id);
+            let reserved = model.accounts[account].reserved[provider];
+            assert_eq!(real.map_or(Amount::ZERO, |(_, total)| total), amount(reserved));
         }
         for (index, payee) in KEY.providers.iter().enumerate() {
             assert_eq!(self.book.balance(&payee.public()), amount(model.paid_to(index)));

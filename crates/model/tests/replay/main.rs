@@ -127,6 +127,11 @@ fn the_real_code_agrees_with_the_model_when_notices_pass_quickly() {
     replay_all(Pace::QuickNotices);
 }
 
+#[test]
+fn the_real_code_agrees_with_the_model_when_receipts_are_reserved() {
+    replay_all(Pace::LateProofs);
+}
+
 fn replay_all(pace: Pace) {
     let seeds = std::env::var("RUNS").map_or(800, |runs| runs.parse().expect("RUNS is a number"));
     let runs = (0..seeds).into_par_iter().map(|seed| (seed, random_run(seed, pace)));
