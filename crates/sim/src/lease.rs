@@ -24,7 +24,8 @@ impl Lease {
     pub fn observe(&mut self, status: &Status, length: Millis, now: Millis) {
         self.began.insert(status.epoch, status.sealed_at_ms);
         self.posted = self.posted.max(status.posted);
-        // If that seal was never seen, the one before it stands in.
+        // If that seal was never seen, the one before it stands in. That can only make a lapse seem
+        // earlier, so a hub may be given more time than it is due, and never less.
         let sealed = self.began.range(..=self.posted.next()).next_back();
         if sealed.is_some_and(|(_, at)| at + length <= DAWN_UNIX_MS + now) {
             self.lapses.insert(now);

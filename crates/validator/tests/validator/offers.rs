@@ -1,26 +1,17 @@
 //! Who may offer a root, and what a signature costs the validator's store first.
 
-use std::{
-    io,
-    os::unix::fs::PermissionsExt,
-    sync::{
-        Arc,
-        atomic::{AtomicBool, Ordering},
-    },
-};
+use std::{os::unix::fs::PermissionsExt, sync::atomic::Ordering};
 
-use async_trait::async_trait;
-use bytes::Bytes;
 use futures_util::future::join_all;
-use meterline_host::{Host, Net, Tls};
+use meterline_host::{Net, Tls};
 use meterline_protocol::{
     Epoch, Hash, Height, HubId, Node, Root, Signature,
     validator::{FalseRoot, Refusal, Reply, Request},
 };
-use meterline_validator::{Store, store};
+use meterline_validator::Store;
 use tokio::{io::AsyncWriteExt, net::TcpStream};
 
-use crate::{Fleet, HUB, assert_proves, harness::hot_key, world::signer};
+use crate::{Fleet, HUB, assert_proves, faulty::Faulty, harness::hot_key, world::signer};
 
 #[tokio::test]
 async fn one_root_is_signed_for_an_epoch_through_restarts() {
@@ -156,39 +147,11 @@ async fn an_early_offer_is_signed_only_if_the_root_that_ends_it_is_true() {
     assert_eq!(validator.offer(root, &[]).await, Ok(false));
 }
 
-/// A store whose writes fail while `is_full` is set.
-struct Filling {
-    inner: Arc<dyn Store>,
-    is_full: AtomicBool,
-}
-
-#[async_trait]
-impl Store for Filling {
-    async fn get(&self, name: &str) -> io::Result<Bytes> {
-        self.inner.get(name).await
-    }
-
-    async fn put(&self, name: &str, bytes: Bytes) -> io::Result<()> {
-        if self.is_full.load(Ordering::SeqCst) {
-            return Err(io::ErrorKind::StorageFull.into());
-        }
-        self.inner.put(name, bytes).await
-    }
-
-    async fn list(&self, prefix: &str) -> io::Result<Vec<String>> {
-        self.inner.list(prefix).await
-    }
-
-    async fn remove(&self, name: &str) -> io::Result<()> {
-        self.inner.remove(name).await
-    }
-}
-
 #[tokio::test]
 async fn nothing_is_signed_until_it_is_stored() {
     let folder = tempfile::tempdir().unwrap();
-    let inner = store::on_disk(&Host::os(folder.path()).unwrap());
-    let store = Arc::new(Filling { inner, is_full: AtomicBool::new(true) });
+    let store = Faulty::in_folder(folder.path());
+    store.is_full.store(true, Ordering::SeqCst);
     let mut fleet = Fleet::new(1);
     fleet.validators[0].store = Some(store.clone());
     fleet.start(0).await;
