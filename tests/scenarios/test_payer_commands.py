@@ -178,6 +178,16 @@ def test_an_exit_that_has_presented_is_not_reported_as_failed(fleet, trigger):
     assert code != 1 or fleet.balance("payee") == 0, said
 
 
+def assert_true_reports(fleet, parts, may_be_shared):
+    """`parts` is what the hub released for each of two commands. Each gives its part, or says that it is shared."""
+    reports = [json.loads(fleet.log(it).splitlines()[-1]) for it in ("first", "second")]
+    paid = fleet.json("status --key payer.key")["account"]["withdrawn"]
+    assert sum(it["collected"] for it in reports) == paid == sum(parts), reports
+    for report, part in zip(reports, parts, strict=True):
+        is_shared = may_be_shared and report["paid"] is None and report["account_paid"] in (part, paid)
+        assert report["paid"] == part or is_shared, reports
+
+
 def test_two_withdrawals_do_not_report_more_than_was_paid(fleet, trigger):
     """Trigger: two withdrawals of 800,000 from 1,000,000 overlap."""
     fleet.launch()
@@ -187,9 +197,8 @@ def test_two_withdrawals_do_not_report_more_than_was_paid(fleet, trigger):
         if not trigger:
             running[-1].wait()
     require([it.wait() for it in running] == [0, 0])
-    said = [json.loads(fleet.log(it).splitlines()[-1])["paid"] for it in ("first", "second")]
-    paid = fleet.json("status --key payer.key")["account"]["withdrawn"]
-    assert sum(said) == paid, f"they reported {said}, and {paid} was paid"
+    is_second_earlier = json.loads(fleet.log("second").splitlines()[-1])["paid"] == 800000
+    assert_true_reports(fleet, [200000, 800000] if is_second_earlier else [800000, 200000], trigger)
 
 
 def test_the_advised_collect_finishes_the_withdrawal(fleet, trigger):
@@ -226,9 +235,8 @@ def test_overlapping_withdrawals_report_what_they_paid(fleet, trigger, case):
             fleet.do("deposit 500000 --hub 0 --key payer.key")
     if trigger:
         fleet.start(*VALIDATORS)
-    codes = [it.wait() for it in running]
-    said = [json.loads(fleet.log(it).splitlines()[-1]).get("paid") for it in ("first", "second")]
-    assert (codes, said) == ([0, 0], [10**6, 300000] if case == "top-up" else [800000, 200000])
+    assert [it.wait() for it in running] == [0, 0]
+    assert_true_reports(fleet, [10**6, 300000] if case == "top-up" else [800000, 200000], trigger)
 
 
 def test_a_second_withdrawal_reports_what_it_collects_for_the_first(fleet, trigger):
@@ -245,7 +253,6 @@ def test_a_second_withdrawal_reports_what_it_collects_for_the_first(fleet, trigg
     assert said.code == 0 and "1,000,000" in said.out, said
 
 
-@pytest.mark.xfail(reason="known bug: journal/bug-new-payment-between-withdrawals.md")
 def test_a_payment_between_two_withdrawals_does_not_change_their_reports(fleet, trigger):
     """Trigger: both requests wait for the same root."""
     fleet.launch(epoch_ms=2000)
@@ -259,7 +266,37 @@ def test_a_payment_between_two_withdrawals_does_not_change_their_reports(fleet, 
     time.sleep(3)
     fleet.start(*VALIDATORS[: 4 * trigger])
     require([it.wait() for it in running] == [0, 0])
-    assert [json.loads(fleet.log(it).splitlines()[-1])["paid"] for it in ("first", "second")] == [10**6, 400000]
+    assert_true_reports(fleet, [10**6, 400000], trigger)
+
+
+def test_a_move_leaves_the_money_of_an_overlapping_withdrawal(fleet, trigger):
+    """Trigger: both requests wait for the same root."""
+    fleet.launch(hubs=2)
+    fleet.kill(*VALIDATORS[: 4 * trigger])
+    running = []
+    for name, line in ("withdraw", "withdraw 300000"), ("move", "move --to 1"):
+        before = fleet.balance("payer")
+        running.append(fleet.spawn(name, f"{line} --key payer.key --json"))
+        until("the request's fee", lambda before=before: fleet.balance("payer") != before)
+        if not trigger:
+            running[-1].wait()
+    fleet.start(*VALIDATORS[: 4 * trigger])
+    require([it.wait() for it in running] == [0, 0])
+    moved = json.loads(fleet.log("move").splitlines()[-1])
+    assert (moved["recovered"], moved["deposited"]) == (700000, 700000)
+
+
+def test_commands_after_a_wind_up_say_that_the_money_is_back(fleet, trigger):
+    """Trigger: the operator has sent the refund, and no validator is left."""
+    fleet.launch(SHORT_TERMS)
+    fleet.claim()
+    fleet.freeze()
+    if trigger:
+        fleet.do("hub wind-up --hub 0 --key other.key")
+        fleet.kill(*VALIDATORS)
+    assert "1,000,000" in fleet.do("exit --key payer.key")
+    said = fleet.run("withdraw --collect --key payer.key")
+    assert "Withdrew 0" in said.out and "spend" not in said.out and "validator" not in said.err, said
 
 
 def each(job, items):

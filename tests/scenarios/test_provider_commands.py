@@ -92,6 +92,13 @@ def test_exit_succeeds_at_a_hub_that_has_paid_everything(fleet, trigger):
     assert said.code == 0, said
 
 
+def test_forget_store_waits_for_the_end_of_a_long_epoch(fleet, trigger):
+    """Trigger: the hub's epoch is longer than the minute that the command allows for a root."""
+    fleet.launch(epoch_ms=100_000 if trigger else 2000)
+    said = fleet.run("forget-store --lost --key shop.key", seconds=300)
+    assert said.code == 0 and "posted no root" not in said.err, said
+
+
 def test_the_retry_that_accept_suggests_keeps_the_price(fleet, trigger):
     """Trigger: the hub is down at the first try, and the provider runs the command that `accept` suggests."""
     fleet.launch()

@@ -1,17 +1,20 @@
 //! What payers and providers share: the ledger, and through it the way to every hub.
 
-use std::{collections::BTreeMap, fs, io, path::Path, sync::Arc};
+use std::{collections::BTreeMap, fs, io, path::Path, sync::Arc, time::Duration};
 
 use futures_util::future::join_all;
 use meterline_host::{Net, Os, System, Tls, frame};
 use meterline_protocol::{
     AccountId, Amount, Epoch, Height, HubId, PublicKey, Root, VERSION,
-    hub::{Hello, MAX_REPLY, Party, Reply, Request},
+    hub::{Hello, MAX_REPLY, Party, Reply, Request, Status},
     ledger::{AccountInfo, BLOCK_INTERVAL, HubInfo, Terms},
     relay::RelayInfo,
 };
 use parking_lot::Mutex;
-use tokio::sync::OnceCell;
+use tokio::{
+    sync::OnceCell,
+    time::{Instant, sleep, timeout_at},
+};
 
 use crate::{
     Error, Ledger, Network, PATIENCE, Route, Trouble,
@@ -199,7 +202,7 @@ impl Client {
             self.ledger.reach(Height(0)).await
         {
             tracing::warn!(%error, "waiting for the ledger");
-            tokio::time::sleep(BLOCK_INTERVAL).await;
+            sleep(BLOCK_INTERVAL).await;
         }
     }
 
@@ -216,7 +219,7 @@ impl Client {
                     return Ok(Error::Frozen(hub));
                 }
                 let posted = info.newest.map_or(info.admitted, |last| last.posted);
-                if height.0 > posted.0 + QUIET && !self.serves(&info).await {
+                if height.0 > posted.0 + QUIET && self.serving_status(&info).await.is_none() {
                     return Ok(Error::Down { hub, from: info.silent_from(&terms) });
                 }
             }
@@ -224,10 +227,34 @@ impl Client {
         watch.await.unwrap_or_else(|error| error)
     }
 
-    async fn serves(&self, hub: &HubInfo) -> bool {
+    /// Resolves after `patience`, which does not count the time that the hub needs to end its epoch.
+    /// Race it against a wait for a root, so that a long epoch is not taken for a fault.
+    pub async fn overdue(&self, hub: HubId, patience: Duration) {
+        let began = Instant::now();
+        let (mut deadline, mut first_epoch) = (began + patience, None);
+        // The open epoch, if the hub serves and no sealed one is waiting for its root.
+        let on_time = async || {
+            let status = self.serving_status(&self.hub(hub).await.ok()?).await?;
+            // Two epochs fit in the lease, so a hub cannot put the deadline off for ever.
+            let lease = self.terms().await.ok()?.lease();
+            let is_on_time = status.epoch == status.posted.next() && began.elapsed() < lease;
+            is_on_time.then_some(status.epoch)
+        };
+        while let Ok(epoch) = timeout_at(deadline, on_time()).await {
+            // The first root may have been sealed too early for the caller.
+            if epoch.is_some_and(|epoch| epoch <= first_epoch.get_or_insert(epoch).next()) {
+                deadline = Instant::now() + patience;
+            }
+            if timeout_at(deadline, sleep(BLOCK_INTERVAL)).await.is_err() {
+                break;
+            }
+        }
+    }
+
+    async fn serving_status(&self, hub: &HubInfo) -> Option<Status> {
         let route = self.route_to(hub);
         let asked = (0..hub.addresses.len()).map(|replica| route.status(replica, PATIENCE / 5));
-        join_all(asked).await.iter().flatten().any(|status| status.serving)
+        join_all(asked).await.into_iter().flatten().find(|status| status.serving)
     }
 
     /// Looks at the hub after each block, until its newest root is `wanted` or it is frozen.

@@ -19,6 +19,11 @@ pub enum Error {
          or transfer money to the owner's key first"
     )]
     FeeReserve { most: Amount },
+    #[error(
+        "{pairs} reserved receipts of hub {hub} are still due, since the hot key keeps its last \
+         fees for presenting: transfer money to it, or leave them to their payers' refunds"
+    )]
+    FeesKept { hub: HubId, pairs: usize },
     #[error("hub {hub}: {trouble}")]
     Hub { hub: HubId, trouble: Trouble },
     /// Its `refusal` of one copy of a voucher says nothing of an earlier copy.

@@ -4,34 +4,26 @@
 //! Collecting, freezing and refunding can be repeated, and then pay nothing more. A request for a
 //! withdrawal and a deposit cannot, so look at [`Error::is_unknown`] before beginning again.
 
-use std::{collections::BTreeSet, future::pending};
+use std::{collections::BTreeSet, convert::Infallible, future::pending};
 
 use meterline_protocol::{
-    AccountId, AccountLeaf, Amount, Height, HubId, Proof, SecretKey,
+    AccountId, AccountLeaf, Amount, Epoch, Height, HubId, Proof, SecretKey,
     feed::{Cursor, Event},
-    ledger::{AccountInfo, Action, Effect, Failure, Freeze, HubInfo, TransactionId},
+    ledger::{AccountInfo, Action, Effect, Failure, Freeze, HubInfo},
 };
 
-use crate::{
-    Client, Error, ledger,
-    releases::{self, Movement},
-};
+use crate::{Client, Error, ProvenLeaf, Withdrawal, ledger, withdrawal::Observed};
 
 /// The result of moving a deposit to another hub.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Moved {
     /// What the old hub's pool paid the owner during the move, whoever sent that payout.
+    /// It leaves out what was for a withdrawal of a given amount.
     pub recovered: Amount,
     /// The owner's account at the new hub, which has the same signer.
     pub account: AccountId,
     /// What went into that account. It is less than `recovered` if the owner needed some for fees.
     pub deposited: Amount,
-}
-
-/// A request for a withdrawal that is in a block.
-struct Request {
-    id: TransactionId,
-    height: Height,
 }
 
 impl Client {
@@ -42,35 +34,35 @@ impl Client {
         account: AccountId,
         amount: Amount,
     ) -> Result<Height, Error> {
-        Ok(self.request(owner, account, amount).await?.height)
-    }
-
-    async fn request(
-        &self,
-        owner: &SecretKey,
-        account: AccountId,
-        amount: Amount,
-    ) -> Result<Request, Error> {
         let action = Action::RequestWithdrawal { account, amount };
-        let (id, executed) = self.ledger().submit_with_id(owner, action).await?;
+        let executed = self.ledger().submit(owner, action).await?;
         executed.outcome.map_err(ledger::Error::from)?;
-        Ok(Request { id, height: executed.height })
+        Ok(executed.height)
     }
 
     /// Has the owner paid what the newest root shows as released and not yet withdrawn. Returns
     /// what that was. Any key that can pay the fee will do.
     pub async fn collect(&self, key: &SecretKey, account: AccountId) -> Result<Amount, Error> {
         let hub = self.hub(account.hub).await?;
-        if hub.newest.is_none() {
+        if hub.newest.is_none() || hub.has_paid_out() {
             return Ok(Amount::ZERO);
         }
         let mut proven = self.account_leaves(&hub, &[account.index]).await?;
-        let found = proven.items.remove(0);
+        self.send_payout(key, account, proven.root.epoch, proven.items.remove(0)).await
+    }
+
+    async fn send_payout(
+        &self,
+        key: &SecretKey,
+        account: AccountId,
+        epoch: Epoch,
+        found: ProvenLeaf<AccountLeaf>,
+    ) -> Result<Amount, Error> {
         let withdrawn = self.account(account).await?.withdrawn;
         if found.leaf.is_none_or(|leaf| leaf.released <= withdrawn) {
             return Ok(Amount::ZERO);
         }
-        let action = Action::Withdraw { account, epoch: proven.root.epoch, proof: found.proof };
+        let action = Action::Withdraw { account, epoch, proof: found.proof };
         match self.ledger().execute(key, action).await? {
             Effect::Withdrawn { paid, .. } => Ok(paid),
             _ => Err(ledger::Error::Nonsense.into()),
@@ -80,17 +72,15 @@ impl Client {
     /// Waits for a root that has seen every request for a withdrawal from `account` so far. Until
     /// there is one, [`Self::collect`] may pay nothing although money is on its way.
     pub async fn await_requests(&self, account: AccountId) -> Result<(), Error> {
-        let opened = self.account(account).await?.opened;
-        let seen = self.hub(account.hub).await?.newest.map_or(Height(0), |it| it.root.seen);
+        let first = first_unseen(&self.account(account).await?, &self.hub(account.hub).await?);
         let now = self.ledger().reach(Height(0)).await?;
-        let requests = self.requests(account, opened.max(Height(seen.0 + 1)), now).await?;
-        if let Some(&(asked, _)) = requests.last() {
+        if let Some(&(asked, _)) = self.requests(account, first, now).await?.last() {
             self.await_root(account.hub, |root| root.seen >= asked).await?;
         }
         Ok(())
     }
 
-    /// The account's requests from block `first` on, with their blocks, at least up to `last`.
+    /// The account's requests, with their blocks, from block `first` to block `last`.
     async fn requests(
         &self,
         account: AccountId,
@@ -99,7 +89,7 @@ impl Client {
     ) -> Result<Vec<(Height, Amount)>, Error> {
         let request = |block, event| match event {
             Event::WithdrawalRequested { account: index, amount } if index == account.index => {
-                Some((block, amount))
+                (block <= last).then_some((block, amount))
             }
             _ => None,
         };
@@ -129,15 +119,14 @@ impl Client {
         Ok(picked)
     }
 
-    /// Requests a withdrawal, waits for a root that has seen the request, and collects. Returns what
-    /// the account has paid out meanwhile, up to `amount`. After [`Error::Uncollected`], finish with
-    /// [`Self::await_requests`] and [`Self::collect`].
+    /// Requests a withdrawal, waits for a root that has seen the request, and collects. After
+    /// [`Error::Uncollected`], finish with [`Self::await_requests`] and [`Self::collect`].
     pub async fn withdraw(
         &self,
         owner: &SecretKey,
         account: AccountId,
         amount: Amount,
-    ) -> Result<Amount, Error> {
+    ) -> Result<Withdrawal, Error> {
         self.withdraw_until(owner, account, amount, pending()).await
     }
 
@@ -149,110 +138,63 @@ impl Client {
         account: AccountId,
         amount: Amount,
         give_up: impl Future<Output = Error>,
-    ) -> Result<Amount, Error> {
-        Ok(self.request_and_collect(owner, account, amount, give_up).await?.1)
+    ) -> Result<Withdrawal, Error> {
+        Ok(self.observe_withdrawal(owner, account, amount, give_up).await?.conclude())
     }
 
-    /// As [`Self::withdraw_until`], but it leaves out what was released for other requests, so
-    /// that withdrawals which overlap each report their own part. That takes a few more lookups.
-    /// It also returns what its own payout collected for other requests.
-    pub async fn withdraw_own_part(
+    async fn observe_withdrawal(
         &self,
         owner: &SecretKey,
         account: AccountId,
         amount: Amount,
         give_up: impl Future<Output = Error>,
-    ) -> Result<(Amount, Amount), Error> {
-        let (before, hub) = (self.account(account).await?, self.hub(account.hub).await?);
-        let mut proven = None;
-        let prove = async {
-            proven = self.account_leaves(&hub, &[account.index]).await.ok();
-            pending().await
-        };
-        let (request, paid, collected) = tokio::select! {
-            biased;
-            done = self.request_and_collect(owner, account, amount, give_up) => done?,
-            () = prove => unreachable!("it never ends"),
-        };
-        let (seen, released) = match proven.filter(|it| it.root.seen < request.height) {
-            Some(it) => (it.root.seen, it.items[0].leaf.unwrap_or_default().released),
-            None => (hub.newest.map_or(Height(0), |it| it.root.seen), before.withdrawn),
-        };
-        let first = before.opened.max(Height(seen.0 + 1));
-        let own_part = self.released_for(account, &request, first, released).await;
-        // The money has been paid, so a lookup that fails now must not fail the withdrawal.
-        let own_part = own_part.ok().flatten().map_or(paid, |own_part| own_part.min(paid));
-        Ok((own_part, collected.saturating_sub(own_part)))
-    }
-
-    /// What the hub released for `ours`, given that it had released `before` up to block `first`.
-    /// Returns `None` if the root that we are shown has not seen `ours`.
-    async fn released_for(
-        &self,
-        account: AccountId,
-        ours: &Request,
-        first: Height,
-        before: Amount,
-    ) -> Result<Option<Amount>, Error> {
-        let hub = self.hub(account.hub).await?;
-        let mut proven = self.account_leaves(&hub, &[account.index]).await?;
-        let released = proven.items.remove(0).leaf.unwrap_or_default().released;
-        let last = proven.root.seen;
-        let movement = |block, event| match event {
-            _ if block > last => None,
-            Event::Deposited { account: index, amount } if index == account.index => {
-                Some((block, Movement::Deposit(amount)))
+    ) -> Result<Observed, Error> {
+        let (hub, info) = (self.hub(account.hub).await?, self.account(account).await?);
+        let mut first = first_unseen(&info, &hub);
+        let mut before = hub.newest.is_none().then(AccountLeaf::default);
+        let mut earlier = None;
+        // The request does not wait for this, because the validators may be away.
+        let read_leaf = async {
+            if hub.newest.is_some() {
+                earlier = self.account_leaves(&hub, &[account.index]).await.ok();
             }
-            Event::WithdrawalRequested { account: index, amount } if index == account.index => {
-                Some((block, Movement::Request(amount)))
-            }
-            _ => None,
+            pending::<Infallible>().await
         };
-        let (blocks, movements): (Vec<_>, Vec<_>) =
-            self.events(account.hub, first, last, movement).await?.into_iter().unzip();
-        let is_earlier = |(block, it): &(&Height, &Movement)| {
-            **block < ours.height && matches!(it, Movement::Request(_))
-        };
-        let earlier = blocks.iter().zip(&movements).filter(is_earlier).count();
-        let block = self.ledger().block(ours.height).await?.ok_or(ledger::Error::Nonsense)?;
-        let entries = block.entries.iter().take_while(|entry| entry.id != ours.id);
-        let beside = entries.filter(|entry| {
-            matches!(entry.outcome, Ok(Effect::WithdrawalRequested { account: it, .. }) if it == account)
-        });
-        let parts = releases::split(&movements, released.saturating_sub(before));
-        Ok(parts.get(earlier + beside.count()).copied())
-    }
-
-    /// Returns the request, what the account has paid for it at most, and what our own payout paid.
-    async fn request_and_collect(
-        &self,
-        owner: &SecretKey,
-        account: AccountId,
-        amount: Amount,
-        give_up: impl Future<Output = Error>,
-    ) -> Result<(Request, Amount, Amount), Error> {
-        let before = self.account(account).await?.withdrawn;
-        let request = self.request(owner, account, amount).await?;
-        let asked = request.height;
-        let collected = async {
-            tokio::select! {
+        let request = async {
+            let asked = self.request_withdrawal(owner, account, amount).await?;
+            let root = tokio::select! {
                 biased;
-                root = self.await_root(account.hub, |root| root.seen >= asked) => root?,
-                why = give_up => return Err(why),
+                root = self.await_root(account.hub, |root| root.seen >= asked) => root,
+                why = give_up => Err(why),
             };
-            let own = self.collect(owner, account).await?;
-            // Anyone may send the payout, and one payout may cover several requests.
-            match self.account(account).await {
-                Ok(after) => Ok((amount.min(after.withdrawn - before), own)),
-                Err(_) if own > Amount::ZERO => Ok((amount.min(own), own)),
-                Err(error) => Err(error),
-            }
+            root.map(|_| asked).map_err(after_request)
         };
-        collected.await.map(|(paid, own)| (request, paid, own)).map_err(|why| match why {
-            // A frozen hub pays no withdrawal, so this one has failed for good.
-            _ if is_frozen(&why) => why,
-            _ => Error::Uncollected { why: Box::new(why) },
-        })
+        let asked = tokio::select! {
+            biased;
+            never = read_leaf => match never {},
+            asked = request => asked?,
+        };
+        if let Some(earlier) = earlier.filter(|it| it.root.seen < asked) {
+            first = first.max(Height(earlier.root.seen.0 + 1));
+            before = Some(earlier.items[0].leaf.unwrap_or_default());
+        }
+        let finish = async {
+            let hub = self.hub(account.hub).await?;
+            let mut proven = self.account_leaves(&hub, &[account.index]).await?;
+            let found = proven.items.remove(0);
+            let requests = self.requests(account, first, proven.root.seen).await?;
+            Ok(Observed {
+                asked: amount,
+                deposited: info.deposited,
+                withdrawn: info.withdrawn,
+                before,
+                after: found.leaf.unwrap_or_default(),
+                requests: requests.into_iter().map(|(_, amount)| amount).collect(),
+                // This comes last, so that nothing can fail once the money is paid.
+                collected: self.send_payout(owner, account, proven.root.epoch, found).await?,
+            })
+        };
+        finish.await.map_err(after_request)
     }
 
     /// Waits until the hub is silent, and freezes it unless someone else has. It fails if the hub
@@ -376,11 +318,13 @@ impl Client {
         if to == account.hub || target.closed.is_some() || target.frozen.is_some() {
             return Err(ledger::Error::Failed(Failure::BadSuccessor).into());
         }
-        match self.withdraw_until(owner, account, Amount::MAX, give_up).await {
-            Err(why) if is_frozen(&why) => self.refund(owner, account).await?,
-            withdrawn => withdrawn?,
+        let kept = match self.observe_withdrawal(owner, account, Amount::MAX, give_up).await {
+            Err(why) if is_frozen(&why) => {
+                self.refund(owner, account).await.map(|_| Amount::ZERO)?
+            }
+            observed => observed?.for_given_amounts(),
         };
-        self.redeposit(owner, &old, to).await.map_err(|why| match why {
+        self.redeposit(owner, &old, kept, to).await.map_err(|why| match why {
             Error::Ledger(ledger::Error::Failed(Failure::AlreadyMoved)) => why,
             _ if why.is_unknown() => why,
             _ => Error::NotRedeposited { why: Box::new(why) },
@@ -409,15 +353,18 @@ impl Client {
         Ok(self.ledger().submit(owner, action).await?.outcome == Err(Failure::AlreadyMoved))
     }
 
-    /// Opens an account like `old` at the hub `to`, or tops up the one that is there.
+    /// Opens an account like `old` at the hub `to`, or tops up the one that is there. It leaves
+    /// `kept` of the payout with the owner.
     async fn redeposit(
         &self,
         owner: &SecretKey,
         old: &AccountInfo,
+        kept: Amount,
         to: HubId,
     ) -> Result<Moved, Error> {
         // Anyone may send the payout, so our own transaction need not be the one that paid.
-        let recovered = self.account(old.id).await?.withdrawn - old.withdrawn;
+        let paid = self.account(old.id).await?.withdrawn - old.withdrawn;
+        let recovered = paid.saturating_sub(kept);
         let terms = self.terms().await?;
         let owned = self.ledger().accounts_of(old.owner).await?;
         let existing = owned.iter().find(|it| it.id.hub == to && it.signer == old.signer);
@@ -435,6 +382,17 @@ impl Client {
             _ => Err(ledger::Error::Nonsense.into()),
         }
     }
+}
+
+/// The first block that can hold a request of the account which the hub's newest root has not seen.
+fn first_unseen(account: &AccountInfo, hub: &HubInfo) -> Height {
+    let seen = hub.newest.map_or(Height(0), |newest| newest.root.seen);
+    account.opened.max(Height(seen.0 + 1))
+}
+
+fn after_request(why: Error) -> Error {
+    // A frozen hub pays no withdrawal, so this one has failed for good.
+    if is_frozen(&why) { why } else { Error::Uncollected { why: Box::new(why) } }
 }
 
 fn is_frozen(error: &Error) -> bool {

@@ -51,11 +51,11 @@ mod payer;
 mod proofs;
 mod provider;
 mod receipt_key;
-mod releases;
 mod retire;
 mod route;
 mod trouble;
 mod way;
+mod withdrawal;
 
 pub use abandoned::Abandoned;
 pub use client::Client;
@@ -76,6 +76,7 @@ pub use retire::WoundUp;
 pub use route::Route;
 pub use trouble::Trouble;
 pub use way::LinkCounts;
+pub use withdrawal::Withdrawal;
 
 /// How long a hub is waited for. A failover may take 10 s.
 const PATIENCE: std::time::Duration = std::time::Duration::from_secs(15);

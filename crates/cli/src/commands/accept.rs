@@ -2,17 +2,16 @@
 
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Result, bail};
 use meterline_client::{Client, Error as ClientError, Outcome, Reason};
 use meterline_keeper::{Error, Keeper, Policy};
 use meterline_protocol::{Amount, AttemptId, Refusal, Submission, Voucher};
 use serde_json::json;
-use tokio::time::timeout;
 
 use super::{ProviderFiles, positive, report_outcome, report_unknown};
 use crate::report::{Report, units};
 
-/// A recovery waits for a root, and then for a round. This is long enough for both.
+/// A recovery waits for a root, and then for a round. This is for both, after the hub's epoch ends.
 const RECOVERY_TIMEOUT: Duration = Duration::from_secs(90);
 
 #[derive(clap::Args)]
@@ -71,7 +70,8 @@ async fn conclude(
     let Outcome::Unknown { submission, why: ClientError::Inconclusive { .. } } = outcome else {
         return Ok(report_outcome(voucher, outcome, options));
     };
-    let ledger = keeper.provider().client().ledger();
+    let client = keeper.provider().client();
+    let ledger = client.ledger();
     let refusal = match ledger.account(voucher.account).await? {
         None => Refusal::UnknownAccount,
         Some(account) if !voucher.is_signed_by(&account.signer, ledger.id()) => {
@@ -83,11 +83,12 @@ async fn conclude(
         }
         Some(_) => {
             eprintln!("The hub can no longer tell. Finding out from its root...");
-            let owed =
-                timeout(RECOVERY_TIMEOUT, keeper.recover_work(&submission)).await.ok().context(
-                    "it waits for the hub's next root, a validator, another instance, or `exit`",
-                )?;
-            return Ok(report_recovery(submission, owed?));
+            return tokio::select! {
+                owed = keeper.recover_work(&submission) => Ok(report_recovery(submission, owed?)),
+                () = client.overdue(voucher.account.hub, RECOVERY_TIMEOUT) => bail!(
+                    "it waits for the hub's next root, a validator, another instance, or `exit`"
+                ),
+            };
         }
     };
     Ok(report_outcome(voucher, Outcome::Refused(Reason::Hub(refusal)), options))

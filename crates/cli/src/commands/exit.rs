@@ -105,7 +105,13 @@ impl Args {
             refunds.push(json!({ "account": account, "refunded": paid }));
             json["refunds"] = json!(refunds);
             json["payer"] = json!({ "account": account, "refunded": refunded });
-            text += &format!("Account {account} is refunded {}.\n", units(paid));
+            text += &format!("Account {account} is refunded {}.", units(paid));
+            // Anyone may send a refund, as `hub wind-up` does for every account.
+            if let (Amount::ZERO, Ok(info)) = (paid, client.account(account).await) {
+                let earlier = units(info.withdrawn);
+                text += &format!(" Nothing was left: it had paid its owner {earlier} already.");
+            }
+            text += "\n";
         }
         let report = Report::new(text, json);
         Ok(if whole { report } else { report.failed() })

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use futures_util::future::try_join_all;
-use meterline_client::{Client, Error, Keys, Moved, Payer, Provider};
+use meterline_client::{Client, Error, Keys, Moved, Payer, Provider, Withdrawal};
 use meterline_gate::{
     Binding, Origin,
     x402::{Text, WirePayload},
@@ -229,23 +229,21 @@ impl Withdraw {
         let (owner, account) = self.account.find(client).await?;
         let ask_hub = async || Payer::manage(client, owner.clone(), account).await;
         let mut waited = Ok(());
-        let (paid, for_others) = if self.collect {
+        let Withdrawal { paid, account_paid, collected } = if self.collect {
             waited = tokio::select! {
                 biased;
                 waited = client.await_requests(account) => waited,
                 why = client.outage(account.hub) => Err(why),
             };
-            (client.collect(&owner, account).await?, Amount::ZERO)
+            let collected = client.collect(&owner, account).await?;
+            Withdrawal { paid: Some(collected), account_paid: collected, collected }
         } else {
             // No request is left waiting at a hub that is known to be down.
             ask_hub().await?;
             eprintln!("Waiting for a root that releases it...");
             let amount = self.amount.unwrap_or(Amount::MAX);
             let collect = format!("`withdraw --collect --account {account}`");
-            match client
-                .withdraw_own_part(&owner, account, amount, client.outage(account.hub))
-                .await
-            {
+            match client.withdraw_until(&owner, account, amount, client.outage(account.hub)).await {
                 Err(error @ Error::Uncollected { .. }) => {
                     return Err(error)
                         .context(format!("do not run it again, but finish with {collect}"));
@@ -257,23 +255,32 @@ impl Withdraw {
                 paid => paid?,
             }
         };
-        let leaf = ask_hub().await.ok().and_then(|payer| payer.last_balance());
+        // A frozen hub's replicas may still answer, and know nothing of refunds.
+        let is_frozen = client.hub(account.hub).await.is_ok_and(|hub| hub.frozen.is_some());
+        let leaf = match is_frozen {
+            true => None,
+            false => ask_hub().await.ok().and_then(|payer| payer.last_balance()),
+        };
         let available = leaf.map(|leaf| leaf.available());
         let standing = match available {
             Some(available) => format!("Account {account} can still spend {}.", units(available)),
+            None if is_frozen => "Its hub is frozen, so `exit` gets back whatever is left.".into(),
             None => format!("Its hub has not said what account {account} can still spend."),
         };
-        let moved = match for_others {
-            Amount::ZERO => format!("Withdrew {}", units(paid)),
-            _ => format!(
-                "Collected {} for other requests, and {} for this one",
-                units(for_others),
-                units(paid)
-            ),
+        let all = units(account_paid);
+        let moved = match paid {
+            Some(paid) if paid == account_paid => format!("Withdrew {all}"),
+            Some(paid) => {
+                format!("Withdrew {}, of {all} paid out for several requests", units(paid))
+            }
+            None => format!("Withdrew {all} in all, which may be shared with other requests"),
         };
         let report = Report::new(
             format!("{moved}. {standing}"),
-            json!({ "account": account, "paid": paid, "for_other_requests": for_others, "available": available }),
+            json!({
+                "account": account, "paid": paid, "account_paid": account_paid,
+                "collected": collected, "available": available,
+            }),
         );
         let unfinished =
             Unfinished("a request may still be waiting for a root, so collect again later");

@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, path::PathBuf, time::Duration};
 
 use anyhow::{Context, Result, bail, ensure};
-use futures_util::{StreamExt, future::join_all, stream::FuturesUnordered};
+use futures_util::future::join_all;
 use meterline_client::{Client, Earnings, Error, Inclusion, Provider, keyfile};
 use meterline_keeper::{Keeper, Policy};
 use meterline_protocol::{
@@ -11,7 +11,6 @@ use meterline_protocol::{
     ledger::{Action, HubInfo, provider_key_message},
 };
 use serde_json::json;
-use tokio::time::{Instant, timeout_at};
 
 use super::{KeyFile, ProviderFiles, positive};
 use crate::{
@@ -19,7 +18,8 @@ use crate::{
     report::{Report, Unfinished, units},
 };
 
-/// How long `forget-store` waits for roots. The provider sells at no hub meanwhile.
+/// How long `forget-store` waits for a hub's root after its epoch ends. The provider sells at no hub
+/// meanwhile.
 const ROOT_PATIENCE: Duration = Duration::from_secs(60);
 
 #[derive(clap::Args)]
@@ -89,13 +89,14 @@ impl ForgetStore {
     pub async fn run(self, client: &Client) -> Result<Report> {
         let provider = Provider::resume(client, self.files.key.read()?).await?;
         // The next count starts at what the roots pay, so they should hold all that the old one took.
-        let mut unsettled = live_hubs(client).await?;
-        let mut waits =
-            FuturesUnordered::from_iter(unsettled.iter().map(|&it| await_root(client, it)));
-        let deadline = Instant::now() + ROOT_PATIENCE;
-        while let Ok(Some((hub, settled))) = timeout_at(deadline, waits.next()).await {
-            unsettled.retain(|&other| other != hub || settled.is_err());
-        }
+        let lacks_root = async |hub| {
+            tokio::select! {
+                (_, settled) = await_root(client, hub) => settled.is_err().then_some(hub),
+                () = client.overdue(hub, ROOT_PATIENCE) => Some(hub),
+            }
+        };
+        let waits = live_hubs(client).await?.into_iter().map(lacks_root);
+        let unsettled = Vec::from_iter(join_all(waits).await.into_iter().flatten());
         // No later command could tell that the old store has receipts whose time is running out.
         if !self.lost && provider.info().await?.store.is_some() {
             self.check_no_receipt_is_open(client, provider.id(), &unsettled).await?;

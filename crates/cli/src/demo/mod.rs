@@ -294,7 +294,7 @@ impl Cast {
     async fn withdraw(&self) -> Result<()> {
         let withdrawals = self.agents.iter().map(|agent| agent.acts.withdraw(Amount::MAX));
         for (agent, paid) in self.agents.iter().zip(try_join_all(withdrawals).await?) {
-            seen(format!("{} takes back {}", agent.name, units(paid)));
+            seen(format!("{} takes back {}", agent.name, units(paid.account_paid)));
         }
         Ok(())
     }

@@ -190,6 +190,34 @@ async fn a_payer_settles_a_reserved_receipt_and_is_refunded_without_its_provider
     assert!(with_another.is_err() && none.is_err());
 }
 
+#[tokio::test]
+async fn settling_leaves_fees_on_the_hot_key_and_takes_the_largest_dues_first() {
+    let shop = Shop::start(Terms::default()).await;
+    let (keeper, ledger) = (shop.keeper(Policy::default()), shop.fleet.ledger());
+    shop.pay(&keeper, 0, 1).await;
+    shop.fleet.client().settled(HUB).await.unwrap();
+    shop.kill(Group::Validators);
+    for (payer, total) in [(1, 10), (2, 90), (3, 20)] {
+        shop.pay(&keeper, payer, total).await;
+    }
+    shop.kill(Group::Hub(HUB));
+    shop.freeze().await;
+    assert!(keeper.exit(HUB).await.is_err(), "it can only reserve");
+    shop.restart(Group::Validators);
+
+    // The transfer leaves 51 fees.
+    let fee = Terms::default().fee.0;
+    let amount = shop.fee_money().await - Amount(52 * fee);
+    let transfer = Action::Transfer { to: shop.payers[0].public(), amount };
+    ledger.execute(&shop.key, transfer).await.unwrap();
+    let has_settled = async || {
+        let _ = keeper.provider().settle_reserved(HUB).await;
+        shop.earnings().await > Amount::ZERO
+    };
+    until("a settlement", has_settled).await;
+    assert_eq!((shop.earnings().await, shop.fee_money().await), (Amount(90), Amount(50 * fee)));
+}
+
 /// A validator of a dishonest quorum, which proves the provider's leaf in a false root.
 async fn serve_proofs(address: String, key: SecretKey, root: Root, books: Books) {
     let mut listener = Tls::default().listen(&address, &key).await.unwrap();

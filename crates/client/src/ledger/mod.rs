@@ -10,7 +10,7 @@ use meterline_protocol::{
     feed::{Cursor, Page},
     ledger::{
         AccountInfo, Action, Block, Effect, Executed, Failure, Freeze, HubInfo, PostedRoot,
-        ProviderInfo, Rejection, Status, Transaction, TransactionId, ValidatorInfo, wire::Goodbye,
+        ProviderInfo, Rejection, Status, Transaction, ValidatorInfo, wire::Goodbye,
     },
 };
 use serde::{Deserialize, Serialize};
@@ -79,16 +79,7 @@ pub trait Ledger: Send + Sync {
 
     /// Signs `action`, and sees it into a block exactly once, through failovers and full queues.
     /// After any error but [`Error::Undecided`], it was not executed and never will be.
-    async fn submit(&self, sender: &SecretKey, action: Action) -> Result<Executed, Error> {
-        Ok(self.submit_with_id(sender, action).await?.1)
-    }
-
-    /// As [`Self::submit`], with the id by which its block lists the transaction.
-    async fn submit_with_id(
-        &self,
-        sender: &SecretKey,
-        action: Action,
-    ) -> Result<(TransactionId, Executed), Error>;
+    async fn submit(&self, sender: &SecretKey, action: Action) -> Result<Executed, Error>;
 
     /// Signs `action` and sends nothing, for those who save a transaction before they send it.
     async fn sign(&self, sender: &SecretKey, action: Action) -> Result<Transaction, Error>;

@@ -199,18 +199,14 @@ impl Ledger for Remote {
         self.line.reach(height).await
     }
 
-    async fn submit_with_id(
-        &self,
-        sender: &SecretKey,
-        mut action: Action,
-    ) -> Result<(TransactionId, Executed), Error> {
+    async fn submit(&self, sender: &SecretKey, mut action: Action) -> Result<Executed, Error> {
         let _place = self.gate(&action).acquire().await;
         loop {
             let transaction = self.sign(sender, action).await?;
             match self.see_through(&transaction, 0).await {
                 // It is certain never to be executed, so a new one is no repeat.
                 Err(Error::Rejected(Rejection::Expired)) => action = transaction.body.action,
-                result => return Ok((transaction.id(), result?)),
+                result => return result,
             }
         }
     }

@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use tokio::time::{Duration, Instant, sleep};
 
 use self::purse::Purse;
-use crate::{Client, Error, Identity, Inquirer, PATIENCE, Route, ledger};
+use crate::{Client, Error, Identity, Inquirer, PATIENCE, Route, Withdrawal, ledger};
 
 /// An account's two keys. One key may be both.
 #[derive(Clone, Debug)]
@@ -220,9 +220,9 @@ impl Payer {
         Ok(())
     }
 
-    /// Takes back up to `amount` of what is unspent, and returns what was paid out. This waits
-    /// for a root. If it is interrupted, finish with [`Self::collect`].
-    pub async fn withdraw(&self, amount: Amount) -> Result<Amount, Error> {
+    /// Takes back up to `amount` of what is unspent. This waits for a root. If it is interrupted,
+    /// finish with [`Self::collect`].
+    pub async fn withdraw(&self, amount: Amount) -> Result<Withdrawal, Error> {
         let paid = self.client.withdraw(&self.keys.owner, self.account, amount).await?;
         // The money is paid, whether or not the hub now tells us what is left.
         let _ = self.balance().await;

@@ -4,7 +4,7 @@
 //! `kept` is always a list of vouchers with their receipts, in any order. Only each pair's highest
 //! matters.
 
-use std::{collections::BTreeMap, pin::pin, time::Duration};
+use std::{cmp::Reverse, collections::BTreeMap, pin::pin, time::Duration};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use futures_util::future::{join_all, try_join_all};
@@ -17,6 +17,10 @@ use tokio::time::timeout;
 
 use super::{Provider, settle::transactions};
 use crate::{Error, MAX_PROOFS, Proven, ProvenPair, ledger};
+
+/// Settling costs a fee for each pair, and has no deadline. So it leaves this many fees on the hot
+/// key, for presenting at other hubs and for fraud proofs.
+const KEPT_FEES: u64 = 50;
 
 type Kept = (Voucher, Receipt);
 
@@ -237,21 +241,43 @@ impl Provider {
     }
 
     /// Has the receipts paid that this provider has reserved at a frozen hub, from whichever store.
-    /// Returns what that paid.
+    /// Returns what that paid. If the hot key is short of fees, it settles the largest dues, and
+    /// then fails with [`Error::FeesKept`].
     pub async fn settle_reserved(&self, hub: HubId) -> Result<Amount, Error> {
         let reserved = self.client.ledger().reserved(hub, self.id).await?;
         if reserved.is_empty() {
             return Ok(Amount::ZERO);
         }
+        if self.spare_fees().await? == 0 {
+            return Err(Error::FeesKept { hub, pairs: reserved.len() });
+        }
         let accounts = Vec::from_iter(reserved.iter().map(|(account, _)| account.index));
         let proofs = self.exit_proofs(&self.client.hub(hub).await?, &accounts).await?;
+        let mut dues =
+            Vec::from_iter(proofs.into_iter().zip(&reserved).map(|(proof, (_, total))| {
+                let rooted =
+                    proof.pair.verify(&proof.root, proof.account, self.id).unwrap_or_default();
+                (total.saturating_sub(rooted), proof)
+            }));
+        dues.sort_by_key(|(due, _)| Reverse(*due));
+        let _turn = self.settling.lock().await;
+        dues.truncate(self.spare_fees().await?);
+        let pairs = reserved.len() - dues.len();
         let settle = |ExitProof { account: index, pair, leaf, .. }| Action::Settle {
             account: AccountId { hub, index },
             provider: self.id,
             pair,
             leaf,
         };
-        self.send_receipts(proofs.into_iter().map(settle).collect()).await
+        let paid = self.send_receipts(dues.into_iter().map(|it| settle(it.1)).collect()).await?;
+        if pairs == 0 { Ok(paid) } else { Err(Error::FeesKept { hub, pairs }) }
+    }
+
+    /// How many transactions the hot key can pay for, besides [`KEPT_FEES`].
+    async fn spare_fees(&self) -> Result<usize, Error> {
+        let balance = self.client.ledger().balance(self.key.public()).await?;
+        let fees = balance.0.checked_div(self.client.terms().await?.fee.0).unwrap_or(u64::MAX);
+        Ok(fees.saturating_sub(KEPT_FEES) as usize)
     }
 
     /// What the kept receipts come to beyond the frozen root and all that has been presented. It
