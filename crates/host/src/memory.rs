@@ -7,6 +7,8 @@
 //!
 //! A folder that is missing may be in the middle of a restore, which is when its file matters most.
 //! So files are removed only to make room.
+//!
+//! [`open_lasting`] keeps such a file on the machine's own disk instead, where it outlasts a reboot.
 
 use std::{
     fs, io,
@@ -15,6 +17,8 @@ use std::{
     time::{Duration, SystemTime},
 };
 
+const MEMORY: &str = "/dev/shm";
+const LASTING: &str = "/var/tmp";
 const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
 const LINK_EXTENSION: &str = "folder";
 /// A running replica writes to its file at every block of the ledger.
@@ -24,13 +28,18 @@ const FILES_KEPT: usize = 1024;
 
 /// Opens the memory file `name`, which describes `folder`, and creates it if need be.
 pub fn open(folder: &Path, name: &str) -> io::Result<fs::File> {
-    open_in(&private_directory()?, folder, name)
+    open_in(&private_directory(MEMORY)?, folder, &of_this_boot(name)?)
+}
+
+/// As [`open`], for a file that outlasts a reboot. A loss of power may undo its newest writes.
+pub fn open_lasting(folder: &Path, name: &str) -> io::Result<fs::File> {
+    open_in(&private_directory(LASTING)?, folder, name)
 }
 
 fn open_in(directory: &Path, folder: &Path, name: &str) -> io::Result<fs::File> {
     make_room(directory)?;
 
-    let path = path_of(directory, name)?;
+    let path = directory.join(name);
     let link = path.with_extension(LINK_EXTENSION);
     remove_if_present(&link)?;
     symlink(folder.canonicalize()?, link)?;
@@ -39,26 +48,36 @@ fn open_in(directory: &Path, folder: &Path, name: &str) -> io::Result<fs::File> 
 
 /// Removes the memory file `name`, and no other.
 pub fn remove(name: &str) -> io::Result<()> {
-    remove_with_file(&path_of(&private_directory()?, name)?.with_extension(LINK_EXTENSION))
+    let path = private_directory(MEMORY)?.join(of_this_boot(name)?);
+    remove_with_file(&path.with_extension(LINK_EXTENSION))
 }
 
 /// Removes the memory files of `folder`, as a loss of power would.
 pub fn forget(folder: &Path) -> io::Result<()> {
+    forget_in(MEMORY, folder)
+}
+
+/// Removes the lasting files of `folder`, as a move to another machine would.
+pub fn forget_lasting(folder: &Path) -> io::Result<()> {
+    forget_in(LASTING, folder)
+}
+
+fn forget_in(place: &str, folder: &Path) -> io::Result<()> {
     let folder = folder.canonicalize()?;
     // Without the directory, `open` cannot have made any file.
-    let Ok(directory) = private_directory() else { return Ok(()) };
+    let Ok(directory) = private_directory(place) else { return Ok(()) };
     let describes_it = |link: &&PathBuf| fs::read_link(link).is_ok_and(|to| to == folder);
     links(&directory)?.iter().filter(describes_it).try_for_each(|link| remove_with_file(link))
 }
 
-fn path_of(directory: &Path, name: &str) -> io::Result<PathBuf> {
-    Ok(directory.join(format!("{}-{name}", fs::read_to_string(BOOT_ID)?.trim())))
+fn of_this_boot(name: &str) -> io::Result<String> {
+    Ok(format!("{}-{name}", fs::read_to_string(BOOT_ID)?.trim()))
 }
 
-/// Anyone can write to `/dev/shm`, so we refuse a directory that another user could change.
-fn private_directory() -> io::Result<PathBuf> {
+/// Anyone can write to both places, so we refuse a directory that another user could change.
+fn private_directory(place: &str) -> io::Result<PathBuf> {
     let user = rustix::process::geteuid().as_raw();
-    let directory = PathBuf::from(format!("/dev/shm/meterline-{user}"));
+    let directory = PathBuf::from(format!("{place}/meterline-{user}"));
     match fs::DirBuilder::new().mode(0o700).create(&directory) {
         Err(error) if error.kind() != io::ErrorKind::AlreadyExists => return Err(error),
         _ => {}

@@ -83,6 +83,11 @@ impl Takings {
         sum(self.by_epoch.values().copied())
     }
 
+    /// Gives back all of a member's allowance that it has not used.
+    pub fn give_back_all(&mut self, limit: Amount) {
+        self.set_aside += limit.saturating_sub(self.used());
+    }
+
     /// Gives back the part of a member's allowance that its traffic does not call for.
     pub fn give_back_surplus(&mut self, limit: Amount) {
         let unused = limit.saturating_sub(self.used());
@@ -114,20 +119,6 @@ pub struct HubRecord {
     pub is_retired: bool,
     /// What it had left unpaid then. The receipts that showed it are dropped.
     pub lost: Amount,
-    pub forfeit: Forfeit,
-}
-
-/// The allowance that a member had in hand when it was restored from a backup.
-///
-/// The lost store may have spent it without reporting that. So the member neither uses it nor gives
-/// it back, and the holder keeps it reserved, as it does for a member that was killed.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Forfeit {
-    /// The time of the restore that this is for.
-    pub restored: u64,
-    /// The beginning of the count that had granted it. A later count knows nothing of it.
-    pub began: Option<Epoch>,
-    pub amount: Amount,
 }
 
 impl HubRecord {
@@ -215,6 +206,8 @@ pub struct Count {
     /// The takings of all instances over time, by our own clock, oldest first.
     samples: VecDeque<Sample>,
     members: BTreeMap<u64, Member>,
+    /// Whether the hub is known to be frozen.
+    is_frozen: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -233,16 +226,22 @@ struct Member {
     limit: Amount,
     /// It has stopped, and has left its tally with the holder.
     has_left: bool,
-    /// It has reported since the hub was known to be frozen.
-    has_reported_all: bool,
+    /// The [`Report::restored`] of the copy of its store that has the allowance.
+    restored: u64,
+    /// The part of the limit that earlier copies had in hand. They may have spent it without
+    /// reporting that, or may yet do so, and so it stays reserved.
+    forfeited: Amount,
     /// Its [`Takings::attempt_fence`].
     attempt_fence: Option<Epoch>,
 }
 
 /// A member's report to the holder of the count.
-#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
 pub struct Report {
     pub instance: u64,
+    /// When its store was restored from a backup, or zero. This tells copies of one store apart.
+    pub restored: u64,
+    pub knows_of_freeze: bool,
     pub takings: Takings,
     /// The step of a receipt that does not fit in its allowance, or zero. A member that is about
     /// to stop sends `None`, and is granted nothing.
@@ -284,9 +283,13 @@ impl Count {
 
     /// The count that follows this one when its store is named anew. `undecided` is what the store's
     /// open attempts come to.
-    pub fn successor(&self, rooted: Epoch, undecided: Amount) -> Self {
+    pub fn successor(&self, rooted: Epoch, undecided: Amount, own: &Takings) -> Self {
         let by_members = self.taken(&Takings::default());
-        let explained = self.base.map(|base| base + by_members).or(self.explained);
+        // What this count could not account for may still be owed, and late steps are in the takings.
+        let explain = |base: Amount| {
+            base.saturating_sub(self.late(own).max(self.unexplained(base))) + by_members
+        };
+        let explained = self.base.map(explain).or(self.explained);
         Self { not_before: rooted, explained, undecided, ..Self::default() }
     }
 
@@ -350,20 +353,34 @@ impl Count {
             before: report.takings.due(rooted),
             limit: Amount::ZERO,
             has_left: false,
-            has_reported_all: false,
+            restored: report.restored,
+            forfeited: Amount::ZERO,
             attempt_fence: None,
         });
         member.has_left &= report.need.is_none();
         member.hear(&report.takings);
+        // A backup replaces the store only for a payment, so that a trial of it does no harm.
+        if report.restored > member.restored && report.need > Some(Amount::ZERO) {
+            member.restored = report.restored;
+            member.forfeited = member.limit - member.takings.used();
+        }
+        let is_in_use = report.restored == member.restored;
         let others = sum(self.members.values().map(Member::held));
 
         let Allowance { limit, cap: whole_cap, .. } = self.allowance(own, cap);
         let mut spare = limit.saturating_sub(own.total + others + member.held());
-        let unused = member.limit - member.takings.used();
+        // After a freeze there is room only for receipts that were under way, and not for new sales.
+        if self.is_frozen && !report.knows_of_freeze {
+            spare = Amount::ZERO;
+        }
+        let unused = member.limit.saturating_sub(member.takings.used() + member.forfeited);
         // Allowances that are merely in hand never come to more than half of the cap.
         let fair_share = Amount(whole_cap.0 / 2 / (self.members.len() as u64 + 1));
-        let in_hand = member.takings.recent().min(fair_share);
-        let wanted = match report.need {
+        let in_hand = match report.knows_of_freeze {
+            true => Amount::ZERO,
+            false => member.takings.recent().min(fair_share),
+        };
+        let wanted = match report.need.filter(|_| is_in_use) {
             Some(need) if need <= unused + spare => in_hand + need,
             Some(_) => in_hand,
             None => Amount::ZERO,
@@ -374,7 +391,8 @@ impl Count {
         own.set_aside = others + member.held();
 
         let Takings { total, set_aside, .. } = member.takings;
-        let Member { limit, attempt_fence, .. } = member;
+        let attempt_fence = member.attempt_fence;
+        let limit = if is_in_use { member.limit - member.forfeited } else { Amount::ZERO };
         self.members.insert(report.instance, member);
         Grant {
             allowance: Allowance { limit, spare, ..self.allowance(own, cap) },
@@ -402,16 +420,18 @@ impl Count {
         }
     }
 
-    pub fn note_report_after_freeze(&mut self, instance: u64) {
-        if let Some(member) = self.members.get_mut(&instance) {
-            member.has_reported_all = true;
-        }
+    /// Whether a later backup of the reporting store has taken its place.
+    pub fn has_replaced(&self, report: &Report) -> bool {
+        self.members.get(&report.instance).is_some_and(|member| member.restored > report.restored)
     }
 
-    /// The most that members can have taken at a frozen hub beyond what they have reported.
+    pub fn note_freeze(&mut self) {
+        self.is_frozen = true;
+    }
+
+    /// The most that members can have taken beyond what they have reported, or can yet take.
     pub fn unreported(&self) -> Amount {
-        let unheard = self.members.values().filter(|member| !member.has_reported_all);
-        sum(unheard.map(|member| member.limit.saturating_sub(member.takings.used())))
+        sum(self.members.values().map(|member| member.limit.saturating_sub(member.takings.used())))
     }
 
     /// Notes that the steps up to `epoch` may be given as credit without the members that have
@@ -433,11 +453,18 @@ impl Count {
     /// The cap makes no such allowance, because a dishonest hub could have it by backdating.
     pub fn earned_for(&self, earned: Amount, own: &Takings) -> Option<Amount> {
         let base = self.base?;
-        let all = self.members.values().map(|member| &member.takings).chain([own]);
-        let late = sum(all.filter(|it| it.began == self.began).map(|it| it.late));
-        let unexplained = self.explained.map_or(Amount::ZERO, |it| base.saturating_sub(it));
-        let under_way = late.max(self.undecided.min(unexplained));
+        let under_way = self.late(own).max(self.undecided.min(self.unexplained(base)));
         Some(earned.saturating_sub(base.saturating_sub(under_way)))
+    }
+
+    /// The [`Takings::late`] of all instances.
+    fn late(&self, own: &Takings) -> Amount {
+        let all = self.members.values().map(|member| &member.takings).chain([own]);
+        sum(all.filter(|it| it.began == self.began).map(|it| it.late))
+    }
+
+    fn unexplained(&self, base: Amount) -> Amount {
+        self.explained.map_or(Amount::ZERO, |explained| base.saturating_sub(explained))
     }
 
     /// By how much a root falls short of what all instances took up to its epoch.

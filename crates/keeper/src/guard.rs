@@ -231,11 +231,13 @@ impl Guard {
     async fn retire(&self) -> Result<(), Error> {
         // A frozen hub is not followed, but its pool still changes.
         let info = &self.hubs.provider.client().hub(self.hub.id).await?;
-        self.hubs.provider.settle_reserved(info.id).await?;
+        // Receipts that must wait do not hold up the claim.
+        let settled = self.hubs.provider.settle_reserved(info.id).await;
         let mut claim = self.hubs.provider.claim_from(std::slice::from_ref(info)).await?;
         if let Some((_, error)) = claim.missed.pop() {
             return Err(error.into());
         }
+        settled?;
         let claimed = self.hubs.provider.info().await?.paid_by(info.id);
         let unpaid = self.hubs.unpaid(info, claimed).await?;
         if unpaid > Amount::ZERO {

@@ -58,6 +58,12 @@ pub struct Hub {
     looking: tokio::sync::Mutex<()>,
 }
 
+impl Hub {
+    pub fn is_frozen(&self) -> bool {
+        self.standing.lock().info.frozen.is_some()
+    }
+}
+
 pub struct Hubs {
     pub provider: Provider,
     pub store: Store,
@@ -215,16 +221,19 @@ impl Hubs {
         let cap = self.cap;
         let grant = move |view: &mut HubView| {
             let count = &mut view.record.count;
+            if count.has_replaced(&report) {
+                return Err(Error::Replaced);
+            }
             if count.asks_for_undecided(report.instance) {
-                count.note_undecided(undecided?);
+                let Some(undecided) = undecided else { return Ok(None) };
+                count.note_undecided(undecided);
             }
-            let grant = count.grant(&report, &mut view.takings, cap, rooted);
             if is_frozen {
-                count.note_report_after_freeze(report.instance);
+                count.note_freeze();
             }
-            Some(grant)
+            Ok(Some(count.grant(&report, &mut view.takings, cap, rooted)))
         };
-        let grant = self.store.update_hub(id, grant).await?;
+        let grant = self.store.update_hub(id, grant).await??;
         self.store.synced().await?;
         Ok(grant)
     }

@@ -130,6 +130,8 @@ pub enum Error {
         found.map_or("does not exist".into(), |it| format!("is store {it:016x}"))
     )]
     OtherStore { file: PathBuf, named: u64, found: Option<u64> },
+    #[error("this member's store is an old copy: a backup of it has been restored, and is selling")]
+    Replaced,
     #[error("that is not a hub's receipt for a payer's voucher to this provider: do not serve")]
     NoEvidence,
     #[error("this step may have become credit already: do not serve, and ask `Keeper::recover`")]
@@ -188,8 +190,11 @@ impl Keeper {
 
     /// As [`Self::open`], but it asks the ledger first. If that names another store, it creates no
     /// file, and opens only a store that is a member of the count or has taken payments before.
+    ///
+    /// It opens an old copy too, which takes no payment, so that [`Self::exit`] can present from it.
     pub async fn resume(provider: Provider, file: &Path, policy: Policy) -> Result<Self, Error> {
-        let open = || open_store(&provider, file, policy);
+        let ledger = provider.client().ledger().id();
+        let open = || Store::open_any_copy(file, ledger, provider.id(), policy.sync);
         let store = naming::open_known_store(&provider, file, open).await?;
         let (hubs, tasks) = start(provider, store, policy, Role::AsBefore);
         Ok(Self { hubs, policy, fee_balance: Arc::default(), _tasks: tasks.into() })
@@ -221,8 +226,8 @@ impl Keeper {
                 Role::Member(Holder::new(address.clone(), key.clone()).into())
             }
         };
-        let store = match role {
-            Role::Member(_) => open_store(&provider, file, policy)?,
+        let store = match sharing {
+            Sharing::Join(address) => naming::open_member(&provider, file, policy, address).await?,
             _ => naming::open_named_store(&provider, file, policy).await?,
         };
         // The first sync is slow, and no payment should wait for it.
@@ -274,7 +279,8 @@ impl Keeper {
         }
     }
 
-    /// Lets the other instances of a shared count do without this one. Call it before stopping.
+    /// Lets the other instances of a shared count do without this one, and lets commands find the
+    /// receipts of a store that was forgotten while it ran. Call it before stopping.
     pub async fn leave(&self) -> Result<(), Error> {
         self.hubs.leave().await
     }

@@ -2,15 +2,14 @@
 
 use std::{collections::BTreeSet, sync::atomic::Ordering::SeqCst};
 
-use meterline_protocol::{Amount, Epoch, HubId};
+use meterline_protocol::{Amount, Epoch};
 
 use crate::{
     Error,
-    exposure::{Allowance, Forfeit, Grant, Report, RootCheck},
+    exposure::{Allowance, Grant, Report, RootCheck, Takings},
     hubs::{Hub, Hubs, Role},
     recovery::PairTally,
     share::Holder,
-    standing::Standing,
     store::HubView,
 };
 
@@ -18,19 +17,18 @@ impl Hubs {
     /// Gives a member's unused allowances back, so that other instances can use that room, and
     /// leaves its tally with the holder, so that they can recover payments without it.
     pub async fn leave(&self) -> Result<(), Error> {
-        let Role::Member(holder) = &self.role else { return Ok(()) };
+        let Role::Member(holder) = &self.role else { return self.leave_named().await };
         self.has_left.store(true, SeqCst);
         for hub in self.all() {
             let _turn = hub.counting.lock().await;
             let limit = hub.standing.lock().allowance.limit;
             let give_back = move |view: &mut HubView| {
-                view.takings.set_aside += limit.saturating_sub(view.takings.used());
+                view.takings.give_back_all(limit);
                 view.takings.clone()
             };
             let takings = self.store.update_hub(hub.id, give_back).await?;
             self.store.synced().await?;
-            let instance = self.store.instance();
-            self.report(holder, hub.id, &Report { instance, takings, need: None }).await?;
+            self.report(holder, &hub, takings, None).await?;
         }
         let mut tally = self.store.tally(None, BTreeSet::new()).await?;
         // Nothing need wait for our open attempts, because the holder fences them.
@@ -61,28 +59,45 @@ impl Hubs {
         holder: &Holder,
         need: Amount,
     ) -> Result<(HubView, Allowance), Error> {
-        let Standing { earnings, allowance, .. } = *hub.standing.lock();
+        let limit = hub.standing.lock().allowance.limit;
+        let (view, allowance) = self.ask_once(hub, holder, need, limit).await?;
+        // After a restart only the holder knows what we have in hand. A frozen hub may be retired
+        // before the next recount, so that is given back now.
+        if need == Amount::ZERO && hub.is_frozen() && allowance.limit > view.takings.used() {
+            return self.ask_once(hub, holder, need, allowance.limit).await;
+        }
+        Ok((view, allowance))
+    }
+
+    /// It first gives back the part of `limit` that is not needed. At a frozen hub that is all of
+    /// it, so that the holder can tell that we will take no more than we have reported.
+    async fn ask_once(
+        &self,
+        hub: &Hub,
+        holder: &Holder,
+        need: Amount,
+        limit: Amount,
+    ) -> Result<(HubView, Allowance), Error> {
+        let earnings = hub.standing.lock().earnings;
+        let is_frozen = hub.is_frozen();
         let prepare = move |view: &mut HubView| {
             if let Some(earnings) = earnings {
                 view.record.count.note_root(earnings, &view.takings);
             }
             view.record.count.restart(Epoch(0));
             view.record.is_member = true;
-            if need == Amount::ZERO {
-                view.takings.give_back_surplus(allowance.limit);
+            match need {
+                Amount::ZERO if is_frozen => view.takings.give_back_all(limit),
+                Amount::ZERO => view.takings.give_back_surplus(limit),
+                _ => {}
             }
             view.clone()
         };
         let view = self.store.update_hub(hub.id, prepare).await?;
         // The holder may grant to others what we give back, so we must never forget that we did.
         self.store.synced().await?;
-        let ask = async {
-            let forfeit = self.forfeit(holder, hub.id, &view).await?;
-            let (takings, need) = (view.takings.clone(), Some(need.saturating_add(forfeit.amount)));
-            let report = Report { instance: self.store.instance(), takings, need };
-            Ok::<_, Error>((self.report(holder, hub.id, &report).await?, forfeit))
-        };
-        let (grant, mut forfeit) = ask.await.inspect_err(|_| {
+        let grant = self.report(holder, hub, view.takings.clone(), Some(need)).await;
+        let grant = grant.inspect_err(|_| {
             // The holder's figures grow old, but the watcher must still see our own receipts.
             let mut standing = hub.standing.lock();
             standing.allowance.spare = Amount::ZERO;
@@ -92,11 +107,7 @@ impl Hubs {
             standing.note_count(&view);
             standing.is_wanted = true;
         })?;
-        if forfeit.began != grant.began {
-            forfeit.amount = Amount::ZERO;
-        }
         let catch_up = move |view: &mut HubView| {
-            view.record.forfeit = forfeit;
             view.takings.total = view.takings.total.max(grant.total);
             view.takings.set_aside = view.takings.set_aside.max(grant.set_aside);
             view.takings.fence = view.takings.fence.max(grant.fence);
@@ -104,33 +115,25 @@ impl Hubs {
             view.takings.note_beginning(grant.began);
         };
         self.store.update_hub(hub.id, catch_up).await?;
-        let limit = grant.allowance.limit.saturating_sub(forfeit.amount);
-        Ok((view, Allowance { limit, ..grant.allowance }))
-    }
-
-    /// After a restore, this asks the holder what we have in hand, without asking for more.
-    async fn forfeit(&self, holder: &Holder, hub: HubId, view: &HubView) -> Result<Forfeit, Error> {
-        let restored = self.store.restored();
-        if view.record.forfeit.restored == restored {
-            return Ok(view.record.forfeit);
-        }
-        let takings = view.takings.clone();
-        let report = Report { instance: self.store.instance(), takings, need: None };
-        let grant = self.report(holder, hub, &report).await?;
-        let amount = grant.allowance.limit.saturating_sub(grant.total + grant.set_aside);
-        let forfeit = Forfeit { restored, began: grant.began, amount };
-        self.store.update_hub(hub, move |view| view.record.forfeit = forfeit).await?;
-        Ok(forfeit)
+        Ok((view, grant.allowance))
     }
 
     /// Sends a report. A count that is new to us may first ask about our open attempts.
-    async fn report(&self, holder: &Holder, hub: HubId, report: &Report) -> Result<Grant, Error> {
+    async fn report(
+        &self,
+        holder: &Holder,
+        hub: &Hub,
+        takings: Takings,
+        need: Option<Amount>,
+    ) -> Result<Grant, Error> {
+        let (instance, restored) = (self.store.instance(), self.store.restored());
+        let report = Report { instance, restored, knows_of_freeze: hub.is_frozen(), takings, need };
         let mut undecided = None;
         loop {
-            if let Some(grant) = holder.report(hub, report, undecided).await? {
+            if let Some(grant) = holder.report(hub.id, &report, undecided).await? {
                 return Ok(grant);
             }
-            undecided = Some(self.store.accounts().await?.undecided(hub));
+            undecided = Some(self.store.accounts().await?.undecided(hub.id));
         }
     }
 }

@@ -12,11 +12,13 @@ use std::path::Path;
 use meterline_client::{Provider, ledger};
 use meterline_protocol::{
     Amount,
-    ledger::{Failure, ProviderInfo},
+    ledger::{BLOCK_INTERVAL, Failure, ProviderInfo},
 };
+use tokio::time::timeout;
 
 use crate::{
     Error, Keeper, Policy,
+    exposure::Takings,
     hubs::{Hubs, Role},
     open_store,
     store::{HubView, Store},
@@ -31,6 +33,22 @@ pub async fn open_named_store(
     let us = provider.info().await?;
     let store = open_unless_missing(&us, file, || open_store(provider, file, policy))?;
     check_name(&store, &us)?;
+    Ok(store)
+}
+
+/// Opens any store but the one that the ledger names, which would drop its count by joining.
+pub async fn open_member(
+    provider: &Provider,
+    file: &Path,
+    policy: Policy,
+    address: &str,
+) -> Result<Store, Error> {
+    let store = open_store(provider, file, policy)?;
+    if provider.info().await?.store == Some(store.instance()) {
+        let why = "the ledger names this store as the one that holds the count. Give it \
+                   `count_listen`, or first run `meterline forget-store`";
+        return Err(Error::Count { address: address.into(), why: why.into() });
+    }
     Ok(store)
 }
 
@@ -83,6 +101,7 @@ async fn check_part_of_count(store: &Store, us: &ProviderInfo) -> Result<(), Err
 impl Keeper {
     /// Fails with [`Error::OtherStore`] if the provider's new receipts go to another store than
     /// this one: the ledger names another, and this one is no member of a shared count.
+    /// It also fails for an old copy.
     pub async fn check_store(&self) -> Result<(), Error> {
         self.hubs.check_store(&self.provider().info().await?).await
     }
@@ -96,6 +115,7 @@ impl Hubs {
 
     /// Has the ledger name this store, unless it does already or this store is a member.
     pub async fn become_named(&self) -> Result<(), Error> {
+        self.store.check_newest()?;
         if self.is_named() {
             return Ok(());
         }
@@ -105,10 +125,24 @@ impl Hubs {
 
     /// As [`Keeper::check_store`], with the ledger's record of the provider.
     pub async fn check_store(&self, us: &ProviderInfo) -> Result<(), Error> {
+        self.store.check_newest()?;
         match self.role {
             Role::Member(_) => Ok(()),
             Role::Holder => check_name(&self.store, us),
             Role::AsBefore => check_part_of_count(&self.store, us).await,
+        }
+    }
+
+    /// Names this store again if it was forgotten while it ran, and has receipts in no root. Only
+    /// the name leads a command to those. It does not hold up a stop for a ledger that is away.
+    pub async fn leave_named(&self) -> Result<(), Error> {
+        if !self.named.initialized() || !self.store.takings().await?.values().any(Takings::is_open)
+        {
+            return Ok(());
+        }
+        match timeout(BLOCK_INTERVAL, self.provider.info()).await {
+            Ok(Ok(us)) if us.store.is_none() => self.ask_to_be_named().await,
+            _ => Ok(()),
         }
     }
 
@@ -136,7 +170,7 @@ impl Hubs {
             let rooted = hub.standing.lock().rooted();
             let restart = move |view: &mut HubView| {
                 view.record.is_member = false;
-                view.record.count = view.record.count.successor(rooted, undecided);
+                view.record.count = view.record.count.successor(rooted, undecided, &view.takings);
                 view.takings.note_beginning(None);
                 view.takings.set_aside = Amount::ZERO;
             };

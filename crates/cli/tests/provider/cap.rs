@@ -318,11 +318,21 @@ async fn a_keeper_does_not_serve_from_an_old_copy_of_its_store() {
 }
 
 #[tokio::test]
-#[ignore = "known bug: journal/bug-new-old-copy-after-a-reboot.md"]
 async fn a_keeper_does_not_serve_from_an_old_copy_of_its_store_after_a_reboot() {
     let shop = Shop::start(Terms::default()).await;
     let copy = old_copy(&shop).await;
     shop.fleet.client().settled(HUB).await.unwrap();
     meterline_host::memory::forget(copy.parent().unwrap()).unwrap();
+    assert_no_old_books(&shop, &copy).await;
+}
+
+#[tokio::test]
+#[ignore = "known bug: journal/bug-new-old-copy-on-another-machine.md"]
+async fn a_keeper_does_not_serve_from_an_old_copy_of_its_store_on_another_machine() {
+    let shop = Shop::start(Terms::default()).await;
+    let copy = old_copy(&shop).await;
+    shop.fleet.client().settled(HUB).await.unwrap();
+    meterline_host::memory::forget(copy.parent().unwrap()).unwrap();
+    meterline_host::memory::forget_lasting(copy.parent().unwrap()).unwrap();
     assert_no_old_books(&shop, &copy).await;
 }

@@ -16,7 +16,7 @@ use crate::shop::{HUB, Shop, unused_address};
 const EVER: Duration = Duration::from_secs(100);
 
 /// Writes down an attempt at a payer's first step, of 1, as a gateway does.
-async fn begin(shop: &Shop, keeper: &Keeper, payer: u32) -> Submission {
+pub async fn begin(shop: &Shop, keeper: &Keeper, payer: u32) -> Submission {
     let submission = keeper.provider().attempt(shop.sign(payer, 1), Some(Amount(1)));
     assert_eq!(keeper.objection(&submission).await.unwrap(), None);
     let signer = shop.payers[payer as usize].public();
@@ -27,14 +27,14 @@ async fn begin(shop: &Shop, keeper: &Keeper, payer: u32) -> Submission {
 }
 
 /// The hub accepts that step, and `keeper` never hears of it.
-async fn lose_an_answer(shop: &Shop, keeper: &Keeper, payer: u32) -> Submission {
+pub async fn lose_an_answer(shop: &Shop, keeper: &Keeper, payer: u32) -> Submission {
     let submission = begin(shop, keeper, payer).await;
     assert!(matches!(keeper.provider().submit(submission).await, Outcome::Paid(_)));
     submission
 }
 
 /// Returns what a submission is owed, and closes its attempt as a gateway does.
-async fn recover(keeper: &Keeper, submission: Submission) -> u64 {
+pub async fn recover(keeper: &Keeper, submission: Submission) -> u64 {
     let owed = timeout(EVER, keeper.recover(&submission)).await.expect("no decision").unwrap();
     keeper.store().append(Change::Recovered(submission.attempt, owed));
     owed.0
@@ -133,5 +133,34 @@ async fn a_lost_answer_is_decided_while_its_payer_pays_on_and_the_log_is_compact
     tokio::select! {
         owed = recovered => assert_eq!(owed, 1),
         () = keep_paying => unreachable!(),
+    }
+}
+
+#[tokio::test]
+async fn a_lost_answer_keeps_its_credit_through_two_new_counts() {
+    let shop = Shop::start(Terms::default()).await;
+    let open = async || shop.instance("a", Policy::default(), Sharing::Alone, &shop.key).await;
+    let lost = lose_an_answer(&shop, &open().await, 0).await;
+    for _ in 0..2 {
+        shop.run("forget-store").await;
+        // This begins the count, at a root that holds the step.
+        assert_eq!(open().await.objection(&lost).await.unwrap(), None);
+    }
+    assert_eq!(recover(&open().await, lost).await, 1);
+}
+
+#[tokio::test]
+async fn a_lost_step_with_no_price_does_not_take_what_a_later_one_is_owed() {
+    let shop = Shop::start(Terms::default()).await;
+    let keeper = shop.keeper(Policy::default());
+    let [first, lower, upper, last] =
+        [100, 110, 130, 135].map(|total| keeper.provider().attempt(shop.sign(0, total), None));
+    assert!(matches!(keeper.submit_new(first).await, Ok(Outcome::Paid(_))));
+    for lost in [lower, upper] {
+        assert!(matches!(keeper.provider().submit(lost).await, Outcome::Paid(_)));
+    }
+    assert!(matches!(keeper.submit_new(last).await, Ok(Outcome::Paid(_))));
+    for (lost, step) in [(lower, 10), (upper, 20), (lower, 10)] {
+        assert_eq!(timeout(EVER, keeper.recover_work(&lost)).await.unwrap().unwrap(), Amount(step));
     }
 }

@@ -5,5 +5,6 @@ mod commands;
 mod lost_answers;
 mod order;
 mod outages;
+mod sharing;
 mod shop;
 mod watcher;

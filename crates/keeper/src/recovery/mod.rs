@@ -114,10 +114,19 @@ impl Keeper {
     /// the store remembers is owed only to the attempt that took it.
     pub async fn recover_work(&self, submission: &Submission) -> Result<Amount, Error> {
         let Submission { voucher, attempt, price } = *submission;
-        if let Some((taker, step)) = self.store().taken_step(voucher).await? {
-            return Ok(if taker == attempt { step } else { Amount::ZERO });
-        }
-        let owed = self.recover(submission).await?;
+        let most = match self.store().nearest_step(voucher).await? {
+            Some((taker, _, previous, total)) if total == voucher.total => {
+                return Ok(if taker == attempt {
+                    total.saturating_sub(previous)
+                } else {
+                    Amount::ZERO
+                });
+            }
+            // A step begins no lower than where an earlier one ended.
+            Some((.., total)) => price.or(Some(voucher.total - total)),
+            None => price,
+        };
+        let owed = self.recover(&Submission { price: most, ..*submission }).await?;
         if owed >= price.unwrap_or(Amount(1)) {
             self.store().remember_step(attempt, voucher, owed).await?;
         }

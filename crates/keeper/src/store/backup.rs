@@ -5,7 +5,7 @@
 //! its open attempts: the hub would repeat their receipts, although they have bought work since.
 //!
 //! A member's backup keeps its name. The holder knows what was taken under that name, and would
-//! count it all again under another. It [forfeits](crate::exposure::Forfeit) its old allowance.
+//! count it all again under another. The holder tells the copies apart by the time of the restore.
 
 use std::{fs, os::unix::fs::DirBuilderExt, path::Path};
 

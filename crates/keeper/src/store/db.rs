@@ -14,6 +14,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use meterline_protocol::{HubId, LedgerId, ProviderId};
 use rusqlite::{Connection, ErrorCode, Transaction, TransactionBehavior, config::DbConfig};
 
+use super::mark::companion;
 use crate::{exposure::Takings, sales::Day};
 
 /// Another process may be paused while it holds SQLite's write lock. That is no failure of the
@@ -25,7 +26,7 @@ const PAGE_BYTES: u32 = 2048;
 const WAL_BYTES: u32 = 16 << 20;
 
 /// It rises whenever any record changes. The first format had no number.
-pub const FORMAT: u32 = 4;
+pub const FORMAT: u32 = 5;
 
 const SCHEMA: &str = "
     CREATE TABLE meta (id INTEGER PRIMARY KEY, body BLOB);
@@ -174,8 +175,20 @@ impl Singleton for CompactFrom {
     const ID: u64 = 4;
 }
 
+/// Fails if there is a write-ahead log but no database, since SQLite would then delete that log.
+pub fn check_main_file(file: &Path) -> Result<()> {
+    let is_blank = |file: &Path| file.metadata().map_or(true, |found| found.len() == 0);
+    if !is_blank(&companion(file, "-wal")) && is_blank(file) {
+        return Err(Fault::Damaged(
+            "it is empty or missing, and its write-ahead log is not".into(),
+        ));
+    }
+    Ok(())
+}
+
 /// Opens a connection that writes nothing when it closes, so a damaged file stays as it was found.
 pub fn connect(file: &Path) -> Result<Connection> {
+    check_main_file(file)?;
     let db = Connection::open(file)?;
     db.set_db_config(DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, true)?;
     db.busy_timeout(BUSY_TIMEOUT)?;

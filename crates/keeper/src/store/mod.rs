@@ -87,6 +87,14 @@ struct Shared {
     failure: watch::Sender<Option<Error>>,
 }
 
+/// What opening does about a copy that the machine's witness shows to be old.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum OldCopy {
+    Ignore,
+    Note,
+    Refuse,
+}
+
 /// Ends the threads when the last handle is dropped. They first finish what is queued.
 struct Closer(Arc<Shared>);
 
@@ -98,9 +106,8 @@ impl Store {
         provider: ProviderId,
         syncs_receipts: bool,
     ) -> Result<Self, Error> {
-        let owner =
-            Owner { ledger, provider, instance: Os.random(), format: db::FORMAT, restored: 0 };
-        Self::start(file, owner, syncs_receipts, false).map_err(|fault| explain(file, fault))
+        Self::start(file, (ledger, provider), syncs_receipts, OldCopy::Ignore)
+            .map_err(|it| explain(file, it))
     }
 
     /// As [`Self::open`], but it also refuses an old copy of a store that has run on this machine.
@@ -110,18 +117,30 @@ impl Store {
         provider: ProviderId,
         syncs_receipts: bool,
     ) -> Result<Self, Error> {
-        let owner =
-            Owner { ledger, provider, instance: Os.random(), format: db::FORMAT, restored: 0 };
-        Self::start(file, owner, syncs_receipts, true).map_err(|fault| explain(file, fault))
+        Self::start(file, (ledger, provider), syncs_receipts, OldCopy::Refuse)
+            .map_err(|fault| explain(file, fault))
+    }
+
+    /// As [`Self::open_newest`], but an old copy is opened, and fails [`Self::check_newest`].
+    pub(crate) fn open_any_copy(
+        file: &Path,
+        ledger: LedgerId,
+        provider: ProviderId,
+        syncs_receipts: bool,
+    ) -> Result<Self, Error> {
+        Self::start(file, (ledger, provider), syncs_receipts, OldCopy::Note)
+            .map_err(|it| explain(file, it))
     }
 
     fn start(
         file: &Path,
-        owner: Owner,
+        (ledger, provider): (LedgerId, ProviderId),
         syncs_receipts: bool,
-        is_witnessed: bool,
+        old_copy: OldCopy,
     ) -> db::Result<Self> {
-        let (db, owner, witness) = open_checked(file, owner, is_witnessed)?;
+        let owner =
+            Owner { ledger, provider, instance: Os.random(), format: db::FORMAT, restored: 0 };
+        let (db, owner, witness) = open_checked(file, owner, old_copy)?;
         // SQLite takes no locks on this file, so our own handle on it cannot release any.
         let wal = File::options().read(true).write(true).open(mark::companion(file, "-wal"))?;
         let mark = Mark::open(file)?;
@@ -162,8 +181,11 @@ impl Store {
 
     /// Saves a receipt and takes its step, if that fits under its limit.
     pub async fn deposit(&self, deposit: Deposit) -> Result<Verdict, Error> {
-        self.shared.witness.note_payment();
-        self.wait(Some(deposit), self.syncs_receipts).await
+        let verdict = self.wait(Some(deposit), self.syncs_receipts).await?;
+        if verdict.is_taken {
+            self.shared.witness.note_payment();
+        }
+        Ok(verdict)
     }
 
     /// Waits until all changes so far would survive the end of the process.
@@ -179,6 +201,11 @@ impl Store {
     /// Fails if the store has failed.
     pub fn check(&self) -> Result<(), Error> {
         self.shared.failure.borrow().clone().map_or(Ok(()), Err)
+    }
+
+    /// Fails if this was an old copy when it was opened.
+    pub(crate) fn check_newest(&self) -> Result<(), Error> {
+        self.shared.witness.check().map_err(|fault| explain(&self.shared.file, fault))
     }
 
     /// Resolves if the store fails. Nothing is saved after that.
@@ -315,11 +342,12 @@ impl Drop for Closer {
 fn open_checked(
     file: &Path,
     new_owner: Owner,
-    is_witnessed: bool,
+    old_copy: OldCopy,
 ) -> db::Result<(Connection, Owner, Witness)> {
     let mark = Mark::open(file)?;
     mark.file.lock()?;
     let synced = mark.read()?;
+    db::check_main_file(file)?;
     // It is made here to be private. Closing a file that is in use would drop SQLite's locks.
     if !file.exists() {
         File::options().create(true).append(true).mode(0o600).open(file)?;
@@ -343,20 +371,12 @@ fn open_checked(
     }
     // This read also creates a backup's write-ahead log.
     let owner = Owner::load(&db)?;
-    let witness = if is_witnessed { Witness::open(file, owner) } else { Witness::default() };
-    if witness.is_superseded() {
-        let why = "it is an old copy: a backup of it has been restored on this machine, and has \
-                   taken payments since. Use that one (docs/store.md)";
-        return Err(Fault::Other(why.into()));
+    let mut witness = Witness::default();
+    if old_copy != OldCopy::Ignore {
+        witness = Witness::open(file, owner, || Ok(Head::load(&db)?.log_end))?;
     }
-    // The witness is read first, because another process may be writing to both.
-    let (witnessed, found) = (witness.read(), Head::load(&db)?.log_end);
-    if found < witnessed {
-        return Err(Fault::Other(format!(
-            "it is an old copy: this machine has synced {witnessed} records of its log, and it has \
-             {found}. Use the newest files. If they are lost, make a backup of this copy, and \
-             restore that (docs/store.md)"
-        )));
+    if old_copy == OldCopy::Refuse {
+        witness.check()?;
     }
     db.set_db_config(DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, false)?;
     Ok((db, owner, witness))

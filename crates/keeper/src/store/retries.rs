@@ -22,21 +22,20 @@ pub fn insert(db: &Connection, step: Step, today: Day) -> db::Result<()> {
 }
 
 impl Store {
-    /// The attempt that took the step up to this voucher's total, and the size of that step.
+    /// The step of the voucher's pair that ends nearest to its total, and not above it.
     /// It reads the whole table, and so is only for rare occasions.
-    pub(crate) async fn taken_step(
-        &self,
-        voucher: Voucher,
-    ) -> Result<Option<(AttemptId, Amount)>, Error> {
+    pub(crate) async fn nearest_step(&self, voucher: Voucher) -> Result<Option<Step>, Error> {
         self.read(move |db| {
             let mut select = db.prepare("SELECT payment FROM retries")?;
+            let mut nearest: Option<Step> = None;
             for bytes in select.query_map([], |row| row.get::<_, Vec<u8>>(0))? {
-                let (attempt, account, previous, total): Step = db::decode(&bytes?)?;
-                if (account, total) == (voucher.account, voucher.total) {
-                    return Ok(Some((attempt, total.saturating_sub(previous))));
+                let step @ (_, account, _, total): Step = db::decode(&bytes?)?;
+                let is_nearer = nearest.is_none_or(|(.., other)| total > other);
+                if account == voucher.account && total <= voucher.total && is_nearer {
+                    nearest = Some(step);
                 }
             }
-            Ok(None)
+            Ok(nearest)
         })
         .await
     }

@@ -204,6 +204,20 @@ async fn a_store_that_lost_a_file_is_reported() {
 }
 
 #[tokio::test]
+async fn a_store_whose_main_file_is_empty_or_missing_keeps_its_write_ahead_log() {
+    let (mut files, _) = small_store().await;
+    files[0].clear();
+    for is_missing in [false, true] {
+        let folder = lay_out(&files);
+        if is_missing {
+            fs::remove_file(folder.path().join("store")).unwrap();
+        }
+        assert!(matches!(open(folder.path()), Err(Error::Damaged { .. })));
+        assert!(read_files(folder.path()) == files, "missing: {is_missing}");
+    }
+}
+
+#[tokio::test]
 async fn a_backup_of_a_running_store_can_be_opened() {
     let (files, expected) = small_store().await;
     let running = lay_out(&files);

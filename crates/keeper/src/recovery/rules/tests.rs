@@ -21,7 +21,7 @@ impl World {
         let mut count = Count::default();
         let mut own = Takings::default();
         count.note_root(Earnings { epoch: Epoch(0), earned: Amount(base) }, &own);
-        let report = Report { instance: MEMBER, takings: Takings::default(), need: None };
+        let report = Report { instance: MEMBER, ..Report::default() };
         count.grant(&report, &mut own, None, Epoch(0));
         let facts = Facts {
             root: Earnings { epoch: ROOT, earned: Amount(30) },
@@ -166,7 +166,7 @@ fn the_tally_that_a_member_left_holds_until_it_is_back() {
     world.recoveries.left.insert(MEMBER, world.tallies.remove(&MEMBER).unwrap());
     world.count.note_leaving(MEMBER);
     assert_eq!(world.ask(1, 20), Some(10));
-    let report = Report { instance: MEMBER, takings: Takings::default(), need: Some(Amount::ZERO) };
+    let report = Report { instance: MEMBER, need: Some(Amount::ZERO), ..Report::default() };
     world.count.grant(&report, &mut Takings::default(), None, ROOT);
     assert_eq!(world.ask(2, 20), None);
 }
