@@ -8,6 +8,6 @@ The holder was stopped, a member made one more sale, and the hub died. With the 
 
 The count knew only what members had reported, and ignored the allowances that they still held.
 
-At a frozen hub, the unused allowance of a member that has not reported since the freeze now counts as not known. The commands say so, and exit with 1.
+At a frozen hub, the unused allowance of a member that has not reported since the freeze now counts as not known. The commands say so, and exit with 1. That was [later extended](bug-new-member-sells-after-its-last-report.md) to every member.
 
 Test: `a_holder_does_not_vouch_for_a_member_that_has_not_reported_since_the_freeze`.

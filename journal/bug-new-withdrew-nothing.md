@@ -6,7 +6,6 @@ Cost: A withdrawal makes two more lookups on the ledger.
 
 Two withdrawals of 1,000 and 2,000 from one account ran together, and reported 0 and 3,000. A script that believed the 0 would have asked again.
 
-Each reported what its own transaction had paid, but any key may send that payout. Each now reports what the account has paid out since its request, up to
-what it asked for.
+Each reported what its own transaction had paid, but any key may send that payout. Each now reports [what the hub released for it](bug-new-payment-between-withdrawals.md).
 
 Test: `outcomes::withdrawals_that_share_a_payout_each_report_their_own_part` in `e2e`.

@@ -1,0 +1,12 @@
+# A member and its backup, both running, each sold the whole cap
+
+State: fixed
+Found by: a tester of the fixes
+Cost: A member whose backup has made a sale gets no more allowance at that hub, even while it runs. If the backup's clock is behind that of an earlier restore, it is refused until `forget-store`.
+
+With a cap of 100 and no root, the two served 197. They reported under one name, so the holder gave both the same limit and counted only the higher takings.
+
+A report now says when its store was restored. The holder gives the allowance to one copy at a time: a later copy takes it over with its first payment, and earlier ones are refused from then on.
+What the earlier copy had in hand stays reserved. That replaces the [forfeit that the member kept](bug-new-members-backup-spends-again.md), and a backup that is only tried forfeits nothing.
+
+Test: `a_member_and_its_backup_together_keep_to_the_cap`.
