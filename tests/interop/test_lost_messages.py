@@ -90,14 +90,22 @@ def test_a_success_that_a_middleware_never_heard_is_credit(world, account, tag, 
 def test_an_answer_whose_payment_lost_its_reply_is_fetched_within_the_ceiling(world, streamer, account, tag):
     call = dict(way="openai chat whole", url=world.gate, model="counter", max_tokens=1000, prompt=f"tag={tag}")
     assert streamer.begin(account, per_call=1100).call(call, lose=[None, "answer"]) == [Result(numbered(1000))]
-    assert (world.charged(account), world.work(tag)["calls"]) == (1001, 1)
-
-
-AT_THE_CEILING = pytest.mark.xfail(reason="known bug: journal/bug-new-no-unit-left-to-fetch-an-answer.md")
+    assert (world.charged(account), world.work(tag)["calls"]) == (1000, 1)
 
 
 @pytest.mark.deposit(1000)
-@pytest.mark.parametrize("ceiling", [2000, pytest.param(1000, marks=AT_THE_CEILING)])
-def test_an_answer_that_took_the_last_unit_is_fetched_after_a_lost_reply(world, streamer, account, tag, ceiling):
+@pytest.mark.parametrize(
+    "limits, lose",
+    [
+        ({"per_call": 2000}, ["answer"]),
+        ({"per_call": 1000}, ["answer"]),
+        ({"budget": 1000}, ["answer", None, "answer"]),
+        ({"per_call": 1000}, ["proxy"]),
+        ({"per_call": 1000}, ["request"]),
+    ],
+    ids=["deposit", "ceiling", "budget, lost twice", "behind a proxy", "never paid"],
+)
+def test_an_answer_that_took_the_last_unit_is_fetched_after_a_lost_reply(world, streamer, account, tag, limits, lose):
     call = dict(way="openai chat whole", url=world.gate, model="counter", max_tokens=1000, prompt=f"tag={tag}")
-    assert streamer.begin(account, per_call=ceiling).call(call, lose=[None, "answer"]) == [Result(numbered(1000))]
+    assert streamer.begin(account, **limits).call(call, lose=[None, *lose]) == [Result(numbered(1000))]
+    assert (world.charged(account), streamer.spent, world.work(tag)["calls"]) == (1000, 1000, 1)

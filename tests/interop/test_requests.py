@@ -74,6 +74,13 @@ def test_an_empty_deposit_is_a_clear_error(world, agent, account, urls, tag):
     assert (world.charged(account), world.work(tag)["calls"]) == (PRICE, 1)
 
 
+@pytest.mark.deposit(PRICE)
+def test_an_empty_deposit_is_a_clear_error_for_each_of_many_parallel_calls(world, streamer, account, tag):
+    url = f"{world.gate}/work?tag={tag}"
+    assert streamer.get(url)[0].served
+    assert [it.complaint for it in streamer.get(*[url] * 20) if "insufficient_funds" not in it.complaint] == []
+
+
 def test_a_spent_budget_is_a_clear_error(world, agent, account, tag):
     gate, express, fastapi = (f"{world.servers[kind][0]}/work?tag={tag}" for kind in ("gate", "express", "fastapi"))
     agent.begin(account, budget=3 * PRICE, per_provider=2 * PRICE)

@@ -133,3 +133,5 @@ def test_a_refusal_says_nothing_of_a_copy_that_was_pending(refusal):
     for undecided in ["settlement_pending", "fetch failed", ""]:
         assert told_after(undecided, refusal) == (["unknown"], "settlement_pending")
     assert told_after("meterline_inconclusive") == (["unknown"], "settlement_pending")
+    assert told_after("settlement_pending", *["meterline_busy"] * 4) == (["unknown"], "settlement_pending")
+    assert told_after(*["meterline_busy"] * 5)[1] == "meterline_busy"

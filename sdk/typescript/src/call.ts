@@ -32,7 +32,6 @@ const MAX_TRIES = 5;
 const MAX_MISROUTES = 32;
 /** The backoff before a voucher is sent again grows by this much with each try. */
 const BACKOFF_MS = 250;
-const SPENT = ["meterline_replay", "meterline_superseded"];
 
 /** A request to make. By default it is the caller's own. */
 export interface Send {
@@ -98,7 +97,7 @@ export class Call {
   #paid = 0n;
   /** The credit that its first payment counted on. */
   #creditUsed = 0n;
-  /** Whether the last voucher that was answered may have been charged, although that answer does not say so. */
+  /** Whether the last voucher may have been charged, although no answer says so. */
   #isInDoubt = false;
   #declinedAmount = 0n;
   #declines = 0;
@@ -150,11 +149,7 @@ export class Call {
         const message = `the provider asks ${amount} more after ${this.#paid}, for a call worth ${most} at most`;
         throw new PaymentError("overcharged", message);
       }
-      let { reply, settlement } = await this.#pay(exchange, { path, method: "POST" }, { amount, isForAnswer });
-      const challenge = settlement?.challenge;
-      if (isForAnswer && codeOf(settlement) === "insufficient_funds" && challenge) {
-        ({ reply, settlement } = await this.#pay(exchange, { path, method: "POST" }, { challenge }));
-      }
+      const { reply, settlement } = await this.#pay(exchange, { path, method: "POST" }, { amount, isForAnswer });
       if (!settlement)
         throw new PaymentError("bad_response", `a payment got status ${reply.status}, and no settlement`);
       if (settlement.error) throw this.#failure(settlement.error);
@@ -257,31 +252,39 @@ export class Call {
   /**
    * Makes one payment: of `amount`, or from credit alone with a `challenge`, or else of the price less our credit.
    *
-   * A voucher whose outcome is unknown is sent again. One whose total was wrong is replaced.
+   * A voucher whose outcome is unknown is sent again. One whose total was wrong is replaced. If an earlier copy may
+   * have paid for a kept answer, that is fetched with a challenge.
    */
   async #pay(exchange: Exchange, send: Send, { amount, challenge, isForAnswer }: PayOptions = {}): Promise<Outcome> {
     if (this.#signed.length === 0 && this.#wallet.shouldInquire(this.#terms!)) challenge = "";
     let step: Step | undefined;
     let backoffMs = 0;
+    let hasLostAReply = false;
     try {
       for (let tries = 1; ; tries++) {
-        step ??= await this.#sign(amount, tries === 1 ? challenge : undefined);
+        step ??= await this.#sign(amount, challenge, { needsApproval: !(isForAnswer && challenge) });
         const payment = encodeHeader({ x402Version: 2, accepted: step.terms.accepted, payload: payloadOf(step) });
         const reply = await deliver(exchange, { ...send, payment, backoffMs });
         // The caller decides whether its own request is safe to repeat.
         if (reply.error && !send.method) throw reply.error;
         const settlement = settlementOf(reply);
-        const isUndecided = SEND_AGAIN.includes(codeOf(settlement) ?? "") || Boolean(reply.error);
-        if (!isUndecided) {
+        const code = codeOf(settlement) ?? "";
+        // A proxy in front of the gateway gives an error of its own for a reply that it has lost.
+        const isLost = Boolean(reply.error || (send.method && !settlement && reply.status >= 500));
+        const mayHavePaid = hasLostAReply || code === "meterline_replay";
+        challenge = isForAnswer && mayHavePaid ? settlement?.challenge : undefined;
+        hasLostAReply ||= isLost;
+        const isUndecided = (isLost || SEND_AGAIN.includes(code)) && !challenge;
+        if (isUndecided) {
+          this.#isInDoubt ||= code !== "meterline_busy";
+        } else {
           const status = statusOf(settlement, backoffMs > 0);
           this.#close(step, settlement, status);
           this.#isInDoubt = status === "unknown";
           step = undefined;
         }
-        const isCurable = isUndecided || SIGN_AGAIN.includes(codeOf(settlement) ?? "");
+        const isCurable = isUndecided || SIGN_AGAIN.includes(code) || challenge;
         if (!isCurable || tries === MAX_TRIES) return { reply, settlement };
-        // The lost copy has probably paid for the answer, which any fresh step then fetches.
-        if (isForAnswer && this.#isInDoubt && SPENT.includes(codeOf(settlement) ?? "")) amount = 1n;
         backoffMs = isUndecided ? BACKOFF_MS * tries : 0;
       }
     } finally {
@@ -291,15 +294,26 @@ export class Call {
 
   /** What the caller is told of a refusal, which says nothing of an earlier copy of the voucher. */
   #failure(error: PaymentError): PaymentError {
-    if (!this.#isInDoubt) return error;
+    if (!this.#isInDoubt || ["settlement_pending", "unreachable"].includes(error.code)) return error;
     const detail = `a voucher may have been charged before it was refused (${error.message})`;
     return new PaymentError("settlement_pending", detail);
   }
 
-  async #sign(amount?: bigint, challenge?: string): Promise<Step> {
+  async #sign(amount: bigint | undefined, challenge: string | undefined, { needsApproval = true }): Promise<Step> {
+    const { origin } = this.#url;
+    this.#wallet.checkOrigin(origin);
+    if (needsApproval) await this.#askApproval(amount);
+    const step =
+      challenge === undefined
+        ? this.#wallet.sign(this.#terms!, origin, amount, this.#signed)
+        : this.#wallet.signNoStep(this.#terms!, origin, challenge);
+    this.#signed.push(step);
+    return step;
+  }
+
+  async #askApproval(amount?: bigint): Promise<void> {
     const { origin, href: url } = this.#url;
     const terms = this.#terms!;
-    this.#wallet.checkOrigin(origin);
     const proposal: Payment = { url, provider: terms.provider, amount: amount ?? terms.price, status: "proposed" };
     let isApproved;
     try {
@@ -310,12 +324,6 @@ export class Call {
     if (!isApproved) {
       throw new PaymentError("not_approved", `a payment of ${proposal.amount} to ${origin} was not approved`);
     }
-    const step =
-      challenge === undefined
-        ? this.#wallet.sign(terms, origin, amount, this.#signed)
-        : this.#wallet.signNoStep(terms, origin, challenge);
-    this.#signed.push(step);
-    return step;
   }
 
   #close(step: Step, settlement: Settlement | undefined, status: Payment["status"]): void {

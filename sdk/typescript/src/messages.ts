@@ -83,7 +83,7 @@ export interface Settlement {
   readonly newest?: { total: bigint; signature: string };
   /** The hub's receipt, in hex. */
   readonly receipt?: string;
-  /** With `insufficient_funds`, what to sign in order to pay from credit alone. */
+  /** What to sign in order to pay from credit alone, or to fetch an answer that is paid for. */
   readonly challenge?: string;
   /** After `meterline_short` or a challenge, the request's path at the instance that holds the credit. */
   readonly again?: string;

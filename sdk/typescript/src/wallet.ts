@@ -95,7 +95,7 @@ class Pair {
   open: Step[] = [];
   /** Our estimate of our credit at each origin, over all of its instances. */
   readonly credit = new Map<string, bigint>();
-  /** Whether we are living on credit. A step on top of an open one would then wait in vain, and earn no challenge. */
+  /** Whether the deposit fell short. A step on top of an open one would then wait in vain, and not be told why. */
   isUnfunded = false;
   /** The steps whose totals count towards the ceiling of another call, which signed the same. */
   readonly duplicates = new WeakSet<Step>();
@@ -283,7 +283,7 @@ export class Wallet {
     this.#pairs.get(pairKey(terms))!.updateCredit(origin, { change: unused, reported: credit });
   }
 
-  #learn(pair: Pair, step: Step, { error, credit, total, newest, bill, challenge }: Settlement): void {
+  #learn(pair: Pair, step: Step, { error, credit, total, newest, bill }: Settlement): void {
     if (!error) {
       pair.adopt(step.voucher.total);
     } else if (newest && this.#signer.signed(step.terms.ledger, step.terms.provider, newest.total, newest.signature)) {
@@ -291,7 +291,7 @@ export class Wallet {
       pair.adopt(newest.total);
       this.#spent += pair.spent;
     }
-    if (error?.code === "insufficient_funds" && challenge) pair.isUnfunded = true;
+    if (error?.code === "insufficient_funds") pair.isUnfunded = true;
     if (error?.code === "meterline_early" && pair.open.includes(step)) pair.giveUpOnGap(step, total);
     if (!error || error.code === "meterline_short") pair.updateCredit(step.origin, { change: -step.credit });
     // Beside a bill, the figure includes what the call did not use. `noteBill` takes that in.

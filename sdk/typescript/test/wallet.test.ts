@@ -140,4 +140,7 @@ test("a refusal says nothing of a copy that was pending", async () => {
     }
   }
   assert.deepEqual(await toldAfter("meterline_inconclusive"), [["unknown"], "settlement_pending"]);
+  const busy = Array<string>(4).fill("meterline_busy");
+  assert.deepEqual(await toldAfter("settlement_pending", ...busy), [["unknown"], "settlement_pending"]);
+  assert.equal((await toldAfter("meterline_busy", ...busy))[1], "meterline_busy");
 });

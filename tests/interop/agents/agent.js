@@ -19,7 +19,7 @@ async function tap(input, init) {
   const response = await fetch(input, init);
   exchange.settlement = response.headers.get("payment-response");
   if (exchange.lost === "answer") throw new TypeError("the answer was lost");
-  return response;
+  return exchange.lost === "proxy" ? new Response(null, { status: 502 }) : response;
 }
 
 function begin({ key, per_provider, per_call, approve_up_to = Infinity, ...options }) {

@@ -1,8 +1,9 @@
 """An agent on the stock Python clients. Its argument says how it pays: x402, blocking or async.
 
 Each line of input is a job: a new `wallet`, or plain `requests` and model `calls` to make all at once. Its list
-`lose` says what to lose of each payment in turn: the "request", the "answer" or nothing. Each line of output has the
-`results`, the wallet's `spent`, the `payments` that its callback saw, and every HTTP exchange beneath the SDK.
+`lose` says what to lose of each payment in turn: the "request", the "answer", the answer behind a "proxy", or nothing.
+Each line of output has the `results`, the wallet's `spent`, the `payments` that its callback saw, and every HTTP
+exchange beneath the SDK.
 """
 
 import asyncio
@@ -50,7 +51,7 @@ class Tap:
         exchange["settlement"] = response.headers.get("payment-response")
         if exchange["lost"] == "answer":
             raise httpx2.ReadError("the answer was lost")
-        return response
+        return httpx2.Response(502) if exchange["lost"] == "proxy" else response
 
 
 def connect(wallet):

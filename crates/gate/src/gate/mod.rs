@@ -30,7 +30,6 @@ use hyper::{
     http::{Extensions, request::Parts},
 };
 use meterline_client::{Client, Network, keyfile};
-use meterline_protocol::Amount;
 use tokio::{
     net::TcpListener,
     sync::{Semaphore, oneshot},
@@ -56,7 +55,7 @@ use crate::{
     http::{self, Connection, Protection, Request, Response},
     till::{Funds, Sale},
     vitals::GateFigures,
-    x402::{self, Bill, Need, Payload, Payment},
+    x402::{self, Bill, Need, Payment, Settlement},
 };
 
 /// How many large answers are read at once. Each may take 64 MiB.
@@ -299,19 +298,20 @@ impl Gate {
             .and_then(|it| self.bindings.verify(&it.payload))
         {
             Ok(payload) => payload,
-            Err(failure) => return self.refuse(&failure, None),
+            Err(failure) => return refusal(&failure, &self.till.refusal(&failure, None)),
         };
         let (funds, sale) = match self.till.take(payload).await {
             Ok(taken) => taken,
-            Err(mut failure) => {
-                // A step of 1 asks for an answer that may have been paid for with the last unit.
-                if wants_answer && payload.step.0 == Amount(1) {
-                    self.till.offer_challenge(&payload, &mut failure);
-                }
+            Err(failure) => {
                 if failure.is_beyond_the_payer() {
                     self.calls.send(url, Message::TurnedAway(payload));
                 }
-                return self.refuse(&failure, Some(payload));
+                let mut settlement = self.till.refusal(&failure, Some(payload));
+                // An earlier copy may have paid for the answer. To fetch that needs no money and no hub.
+                if wants_answer {
+                    settlement.extra.challenge = self.till.challenge(&payload);
+                }
+                return refusal(&failure, &settlement);
             }
         };
         let paid = self.paid(sale, request.extensions());
@@ -354,13 +354,12 @@ impl Gate {
         };
         response.map(|body| body.map_err(keep_protection).boxed_unsync())
     }
+}
 
-    fn refuse(&self, failure: &Failure, payload: Option<Payload>) -> Response {
-        let mut response = http::error(failure.status(), failure.code(), &failure.to_string());
-        let settlement = self.till.refusal(failure, payload);
-        response.headers_mut().insert(x402::RESPONSE, x402::to_header(&settlement));
-        response
-    }
+fn refusal(failure: &Failure, settlement: &Settlement) -> Response {
+    let mut response = http::error(failure.status(), failure.code(), &failure.to_string());
+    response.headers_mut().insert(x402::RESPONSE, x402::to_header(settlement));
+    response
 }
 
 /// Runs paid work in a task of its own, so that it reaches its bill even if the payer hangs up.

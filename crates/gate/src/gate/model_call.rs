@@ -376,7 +376,8 @@ impl HeldAnswer {
     }
 }
 
-/// The response to the last payment may be lost. Its payer then pays again, and that is credit.
+/// The response to the last payment may be lost. Its payer then answers a challenge, or pays again,
+/// which is credit.
 async fn serve_again(answer: Arc<PaidAnswer>, mut inbox: Inbox) {
     let gate = &answer.gate;
     let memory = gate.kept_answers.reserve(Some(answer.signer));

@@ -1,4 +1,4 @@
-//! The proof of who is asking, for a payer that has credit and no deposit left for a fresh step.
+//! The proof of who is asking, for a payer that needs no fresh step: it has credit, or has paid.
 //!
 //! It signs a random number that we gave out, and each number counts once.
 

@@ -225,10 +225,11 @@ impl Till {
         mut taken: Result<(Funds, Sale), Failure>,
         price: Amount,
     ) -> Result<(Funds, Sale), Failure> {
-        if let Err(failure) = &mut taken
+        if let Err(Failure::Refused(reason, standing)) = &mut taken
+            && matches!(**reason, Reason::Hub(Refusal::OverLimit { .. }))
             && self.credit(payload.signer) >= price
         {
-            self.offer_challenge(payload, failure);
+            standing.challenge = self.challenge(payload);
         }
         let (mut funds, sale) = taken?;
         funds.fill(price);
@@ -242,14 +243,10 @@ impl Till {
         Ok((funds, sale))
     }
 
-    /// Adds a challenge to a refusal for want of funds, if its account has paid here before.
-    pub(crate) fn offer_challenge(&self, payload: &Payload, failure: &mut Failure) {
-        if let Failure::Refused(reason, standing) = failure
-            && matches!(**reason, Reason::Hub(Refusal::OverLimit { .. }))
-            && self.decider.book.signer(payload.voucher.account) == Some(payload.signer)
-        {
-            standing.challenge = Some(hex::encode(self.challenges.issue(payload.signer)));
-        }
+    /// A new challenge for the signer of a payload, if its account has paid here before.
+    pub(crate) fn challenge(&self, payload: &Payload) -> Option<String> {
+        let is_known = self.decider.book.signer(payload.voucher.account) == Some(payload.signer);
+        is_known.then(|| hex::encode(self.challenges.issue(payload.signer)))
     }
 
     /// Whether a voucher is genuine and not spent yet. Takes nothing.

@@ -34,7 +34,6 @@ MAX_TRIES = 5
 MAX_MISROUTES = 32
 #: The backoff before a voucher is sent again grows by this much with each try.
 BACKOFF_S = 0.25
-_SPENT = ("meterline_replay", "meterline_superseded")
 
 
 @dataclass(frozen=True)
@@ -111,7 +110,7 @@ class Call:
         self._paid = 0
         #: The credit that its first payment counted on.
         self._credit_used = 0
-        #: Whether the last voucher that was answered may have been charged, although that answer does not say so.
+        #: Whether the last voucher may have been charged, although no answer says so.
         self._is_in_doubt = False
 
     def start(self) -> Flow[None]:
@@ -152,8 +151,6 @@ class Call:
                 message = f"the provider asks {need.amount} more after {self._paid}, for a call worth {most} at most"
                 raise PaymentError("overcharged", message)
             reply, settlement = yield from self._pay(Send(need.path, "POST"), need.amount, is_for_answer=is_for_answer)
-            if is_for_answer and settlement and _code(settlement) == "insufficient_funds" and settlement.challenge:
-                reply, settlement = yield from self._pay(Send(need.path, "POST"), challenge=settlement.challenge)
             if not settlement:
                 raise PaymentError("bad_response", f"a payment got status {reply.status}, and no settlement")
             if settlement.error:
@@ -247,23 +244,32 @@ class Call:
     ) -> Flow[tuple[Reply, Settlement | None]]:
         """Makes one payment: of `amount`, of credit alone with a `challenge`, or else of the price less our credit.
 
-        A voucher whose outcome is unknown is sent again. One whose total was wrong is replaced.
+        A voucher whose outcome is unknown is sent again. One whose total was wrong is replaced. If an earlier copy may
+        have paid for a kept answer, that is fetched with a challenge.
         """
         assert self._terms
         if not self.signed and self._wallet.should_inquire(self._terms):
             challenge = ""
         step: Step | None = None
         backoff_s = 0.0
+        has_lost_a_reply = False
         try:
             for tries in range(1, MAX_TRIES + 1):
-                step = step or self._sign(amount, challenge if tries == 1 else None)
+                step = step or self._sign(amount, challenge, needs_approval=not (is_for_answer and challenge))
                 payment = {"x402Version": 2, "accepted": step.terms.accepted, "payload": step.payload()}
                 reply = yield from _deliver(replace(send, payment=encode_header(payment), backoff_s=backoff_s))
                 # The caller decides whether its own request is safe to repeat.
                 if reply.error and not send.method:
                     raise reply.error
                 settlement = _settlement_of(reply)
-                if _code(settlement) in SEND_AGAIN or reply.error:
+                code = _code(settlement)
+                # A proxy in front of the gateway gives an error of its own for a reply that it has lost.
+                is_lost = bool(reply.error or (send.method and not settlement and reply.status >= 500))
+                may_have_paid = has_lost_a_reply or code == "meterline_replay"
+                challenge = settlement.challenge if settlement and is_for_answer and may_have_paid else None
+                has_lost_a_reply |= is_lost
+                if (is_lost or code in SEND_AGAIN) and not challenge:
+                    self._is_in_doubt |= code != "meterline_busy"
                     backoff_s = BACKOFF_S * tries
                     continue
                 answered, step = step, None
@@ -271,11 +277,8 @@ class Call:
                 self._close(answered, settlement, status)
                 self._is_in_doubt = status == "unknown"
                 backoff_s = 0
-                if _code(settlement) not in SIGN_AGAIN:
+                if code not in SIGN_AGAIN and not challenge:
                     break
-                if is_for_answer and self._is_in_doubt and _code(settlement) in _SPENT:
-                    # The lost copy has probably paid for the answer, which any fresh step then fetches.
-                    amount = 1
             return reply, settlement
         finally:
             if step:
@@ -283,13 +286,24 @@ class Call:
 
     def _failure(self, error: PaymentError) -> PaymentError:
         """What the caller is told of a refusal, which says nothing of an earlier copy of the voucher."""
-        if not self._is_in_doubt:
+        if not self._is_in_doubt or error.code in ("settlement_pending", "unreachable"):
             return error
         return PaymentError("settlement_pending", f"a voucher may have been charged before it was refused ({error})")
 
-    def _sign(self, amount: int | None, challenge: str | None) -> Step:
+    def _sign(self, amount: int | None, challenge: str | None, needs_approval: bool) -> Step:
         assert self._terms
         self._wallet.check_origin(self.origin)
+        if needs_approval:
+            self._ask_approval(amount)
+        if challenge is None:
+            step = self._wallet.sign(self._terms, self.origin, amount, self.signed)
+        else:
+            step = self._wallet.sign_no_step(self._terms, self.origin, challenge)
+        self.signed.append(step)
+        return step
+
+    def _ask_approval(self, amount: int | None) -> None:
+        assert self._terms
         proposal = Payment(self._url, self._terms.provider, amount or self._terms.price, "proposed")
         try:
             is_approved = not self._wallet.approve or self._wallet.approve(proposal) is True
@@ -297,12 +311,6 @@ class Call:
             raise PaymentError("not_approved", f"the wallet's approve callback failed: {error!r}") from error
         if not is_approved:
             raise PaymentError("not_approved", f"a payment of {proposal.amount} to {self.origin} was not approved")
-        if challenge is None:
-            step = self._wallet.sign(self._terms, self.origin, amount, self.signed)
-        else:
-            step = self._wallet.sign_no_step(self._terms, self.origin, challenge)
-        self.signed.append(step)
-        return step
 
     def _close(self, step: Step, settlement: Settlement | None, status: str) -> None:
         self._wallet.close(step, settlement)

@@ -101,7 +101,7 @@ class Settlement:
     newest: tuple[int, str] | None = None
     #: The hub's receipt, in hex.
     receipt: str | None = None
-    #: With `insufficient_funds`, what to sign in order to pay from credit alone.
+    #: What to sign in order to pay from credit alone, or to fetch an answer that is paid for.
     challenge: str | None = None
     #: After `meterline_short` or a challenge, the request's path at the instance that holds the credit.
     again: str | None = None

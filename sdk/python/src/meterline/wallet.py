@@ -102,7 +102,7 @@ class _Pair:
     open: list[Step] = field(default_factory=list)
     #: Our estimate of our credit at each origin, over all of its instances.
     credit: dict[str, int] = field(default_factory=dict)
-    #: Whether we are living on credit. A step on top of an open one would then wait in vain, and earn no challenge.
+    #: Whether the deposit fell short. A step on top of an open one would then wait in vain, and not be told why.
     is_unfunded: bool = False
     #: The steps whose totals count towards the ceiling of another call, which signed the same.
     duplicates: WeakSet[Step] = field(default_factory=WeakSet)
@@ -272,7 +272,7 @@ class Wallet:
             self._spent -= pair.spent
             pair.adopt(settlement.newest[0])
             self._spent += pair.spent
-        if code == "insufficient_funds" and settlement.challenge:
+        if code == "insufficient_funds":
             pair.is_unfunded = True
         if code == "meterline_early" and step in pair.open:
             pair.give_up_on_gap(step, settlement.total)
