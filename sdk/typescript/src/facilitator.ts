@@ -11,8 +11,8 @@ import type { PaymentPayload, PaymentRequirements } from "@x402/core/types";
 
 /** The wrapper adds this to each supported kind, so that `ServerScheme` knows that it is in use. */
 export const CANCELS = "cancelsLostSettlements";
-/** The most cancellations that wait. The oldest are kept: a facilitator that is away makes no new charges. */
-const MAX_WAITING = 65_536;
+/** Once this many cancellations wait, each settlement must first send one of them. So none is ever dropped. */
+const MAX_WAITING = 1024;
 const RETRY_MS = 500;
 /** A proxy that repeats a request can turn a `success` into one of these. */
 const MAY_HIDE_A_SUCCESS: unknown[] = ["meterline_replay", "meterline_superseded", "meterline_bad_challenge"];
@@ -39,13 +39,17 @@ export class Facilitator implements FacilitatorClient {
 
   async settle(payload: PaymentPayload, requirements: PaymentRequirements) {
     if (!isOurs(requirements)) return this.#client.settle(payload, requirements);
-    const keyed = withExtra(requirements, { settlementKey: randomBytes(16).toString("hex") });
+    if (this.#waiting.length >= MAX_WAITING) await this.#send(...withoutPayment(this.#waiting.pop()!));
+    return this.#send(payload, withExtra(requirements, { settlementKey: randomBytes(16).toString("hex") }));
+  }
+
+  async #send(payload: PaymentPayload, keyed: PaymentRequirements) {
     let answer;
     try {
       answer = await this.#client.settle(payload, keyed);
       return answer;
     } finally {
-      if ((!answer || MAY_HIDE_A_SUCCESS.includes(answer.errorReason)) && this.#waiting.length < MAX_WAITING) {
+      if (!answer || MAY_HIDE_A_SUCCESS.includes(answer.errorReason)) {
         this.#waiting.push(withExtra(keyed, { cancel: true }));
         if (this.#waiting.length === 1) void this.#cancelAll();
       }
@@ -55,14 +59,18 @@ export class Facilitator implements FacilitatorClient {
   async #cancelAll() {
     for (let oldest; (oldest = this.#waiting[0]);) {
       try {
-        // It has nothing of the payer's, who could otherwise make a cancellation fail for ever.
-        await this.#client.settle({ x402Version: 2, accepted: oldest, payload: {} }, oldest);
+        await this.#client.settle(...withoutPayment(oldest));
         this.#waiting.shift();
       } catch {
         await sleep(RETRY_MS, undefined, { ref: false });
       }
     }
   }
+}
+
+/** It has nothing of the payer's, who could otherwise make a cancellation fail for ever. */
+function withoutPayment(cancellation: PaymentRequirements): [PaymentPayload, PaymentRequirements] {
+  return [{ x402Version: 2, accepted: cancellation, payload: {} }, cancellation];
 }
 
 function isOurs({ network }: { network: string }): boolean {

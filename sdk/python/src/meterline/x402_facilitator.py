@@ -15,8 +15,8 @@ from x402.server import FacilitatorClient, FacilitatorClientSync
 
 #: The wrappers add this to each supported kind, so that `ServerScheme` knows that one is in use.
 CANCELS = "cancelsLostSettlements"
-#: The most cancellations that wait. The oldest are kept: a facilitator that is away makes no new charges.
-MAX_WAITING = 65_536
+#: Once this many cancellations wait, each settlement must first send one of them. So none is ever dropped.
+MAX_WAITING = 1024
 RETRY_S = 0.5
 #: A proxy that repeats a request can turn a `success` into one of these.
 _MAY_HIDE_A_SUCCESS = ("meterline_replay", "meterline_superseded", "meterline_bad_challenge")
@@ -28,6 +28,11 @@ def _is_ours(network: str) -> bool:
 
 def _with_extra(requirements: PaymentRequirements, **extra: object) -> PaymentRequirements:
     return requirements.model_copy(update={"extra": {**requirements.extra, **extra}})
+
+
+def _without_payment(cancellation: PaymentRequirements) -> tuple[PaymentPayload, PaymentRequirements]:
+    """It has nothing of the payer's, who could otherwise make a cancellation fail for ever."""
+    return PaymentPayload(accepted=cancellation, payload={}), cancellation
 
 
 def _marked(supported: SupportedResponse) -> SupportedResponse:
@@ -48,14 +53,18 @@ class _Cancellations:
     def note(self, keyed: PaymentRequirements, answer: SettleResponse | None) -> bool:
         """Takes in how a settlement ended. Returns whether the caller must start a sender."""
         with self._lock:
-            if (answer and answer.error_reason not in _MAY_HIDE_A_SUCCESS) or len(self._waiting) >= MAX_WAITING:
+            if answer and answer.error_reason not in _MAY_HIDE_A_SUCCESS:
                 return False
             self._waiting.append(_with_extra(keyed, cancel=True))
             return len(self._waiting) == 1
 
     def oldest(self) -> tuple[PaymentPayload, PaymentRequirements]:
-        """It has nothing of the payer's, who could otherwise make a cancellation fail for ever."""
-        return PaymentPayload(accepted=self._waiting[0], payload={}), self._waiting[0]
+        return _without_payment(self._waiting[0])
+
+    def take_excess(self) -> tuple[PaymentPayload, PaymentRequirements] | None:
+        """The newest, if too many wait. Note how it ends, as for a settlement."""
+        with self._lock:
+            return _without_payment(self._waiting.pop()) if len(self._waiting) >= MAX_WAITING else None
 
     def finish_oldest(self) -> bool:
         """Returns whether the sender must go on."""
@@ -81,7 +90,11 @@ class Facilitator:
     async def settle(self, payload: PaymentPayload, requirements: PaymentRequirements) -> SettleResponse:
         if not _is_ours(requirements.network):
             return await self._client.settle(payload, requirements)
-        keyed = _with_extra(requirements, settlementKey=secrets.token_hex(16))
+        if excess := self._cancellations.take_excess():
+            await self._send(*excess)
+        return await self._send(payload, _with_extra(requirements, settlementKey=secrets.token_hex(16)))
+
+    async def _send(self, payload: PaymentPayload, keyed: PaymentRequirements) -> SettleResponse:
         answer = None
         try:
             answer = await self._client.settle(payload, keyed)
@@ -117,7 +130,11 @@ class FacilitatorSync:
     def settle(self, payload: PaymentPayload, requirements: PaymentRequirements) -> SettleResponse:
         if not _is_ours(requirements.network):
             return self._client.settle(payload, requirements)
-        keyed = _with_extra(requirements, settlementKey=secrets.token_hex(16))
+        if excess := self._cancellations.take_excess():
+            self._send(*excess)
+        return self._send(payload, _with_extra(requirements, settlementKey=secrets.token_hex(16)))
+
+    def _send(self, payload: PaymentPayload, keyed: PaymentRequirements) -> SettleResponse:
         answer = None
         try:
             answer = self._client.settle(payload, keyed)

@@ -1,0 +1,40 @@
+"""The wrapper that cancels lost settlements."""
+
+import asyncio
+
+from x402.schemas import PaymentPayload, PaymentRequirements, SettleResponse
+
+from meterline.x402_facilitator import MAX_WAITING, Facilitator
+
+TERMS = PaymentRequirements(
+    scheme="batch-settlement", network="meterline:00", asset="meterline", amount="1", pay_to="0", max_timeout_seconds=30
+)
+
+
+def test_a_flood_of_replays_drops_no_cancellation():
+    """The first cancellation is held up until the flood is over."""
+    owed, is_over = set(), asyncio.Event()
+
+    class Client:
+        async def settle(self, payload, terms):
+            if not terms.extra.get("cancel"):
+                owed.add(terms.extra["settlementKey"])
+            else:
+                if asyncio.current_task() is not flooder:
+                    await is_over.wait()
+                owed.remove(terms.extra["settlementKey"])
+            reason = "meterline_cancelled" if terms.extra.get("cancel") else "meterline_replay"
+            return SettleResponse(success=False, error_reason=reason, transaction="", network=terms.network)
+
+    async def flood():
+        wrapper, payload = Facilitator(Client()), PaymentPayload(accepted=TERMS, payload={})
+        for _ in range(MAX_WAITING + 10):
+            await wrapper.settle(payload, TERMS)
+        waiting = len(owed)
+        is_over.set()
+        await asyncio.gather(*asyncio.all_tasks() - {flooder})
+        return waiting
+
+    with asyncio.Runner() as runner:
+        flooder = runner.get_loop().create_task(flood())
+        assert (runner.get_loop().run_until_complete(flooder), len(owed)) == (MAX_WAITING, 0)
