@@ -1,44 +1,33 @@
 //! Serving HTTP/1.1 within bounds, and the few shapes of answer that we make ourselves.
 
 mod connections;
+mod conversation;
 mod request_body;
 mod socket;
 mod stall;
 
-use std::{
-    convert::Infallible,
-    pin::pin,
-    sync::{
-        Arc,
-        atomic::{AtomicBool, Ordering::Relaxed},
-    },
-    time::Duration,
-};
+use std::{pin::pin, time::Duration};
 
 use bytes::Bytes;
 use http_body_util::{BodyExt, Full, Limited, combinators::UnsyncBoxBody};
 use hyper::{
-    StatusCode, Version,
-    body::Incoming,
-    header::{CONNECTION, CONTENT_TYPE, HeaderValue},
+    StatusCode,
+    header::{CONTENT_TYPE, HeaderValue},
     server::conn::http1,
-    service::service_fn,
 };
-use hyper_util::{
-    rt::{TokioIo, TokioTimer},
-    server::graceful::GracefulShutdown,
-};
+use hyper_util::rt::TokioTimer;
 use serde::Serialize;
 use tokio::{
     net::{TcpListener, TcpStream},
+    sync::watch,
     task::JoinSet,
     time::{Instant, MissedTickBehavior, interval, sleep, timeout, timeout_at},
 };
 
-use self::{connections::Connections, socket::Socket};
+use self::{connections::Connections, conversation::converse};
 pub use self::{
     connections::{Connection, Protection},
-    request_body::RequestBody,
+    request_body::{End, RequestBody},
     stall::Stall,
 };
 
@@ -84,12 +73,11 @@ pub async fn serve_until<F: Future<Output = Response> + Send + 'static>(
     builder.timer(TokioTimer::new()).header_read_timeout(SLOWEST).max_buf_size(BUFFER);
     // Tokens are small, so copying them together costs less than a vectored write.
     builder.writev(false);
-    let graceful = GracefulShutdown::new();
     let mut connections = Connections::default();
     let mut evictions = interval(EVICTION_INTERVAL);
     evictions.set_missed_tick_behavior(MissedTickBehavior::Delay);
     let mut shutdown = pin!(shutdown);
-    let is_stopping = Arc::new(AtomicBool::new(false));
+    let (stop, is_stopping) = watch::channel(false);
     let deadline = loop {
         let is_full = connections.tasks.len() >= most;
         let accepted = tokio::select! {
@@ -103,10 +91,7 @@ pub async fn serve_until<F: Future<Output = Response> + Send + 'static>(
         };
         match accepted.and_then(|(stream, _)| tune(stream)) {
             Ok(stream) => connections.spawn(|connection| {
-                let answer = answer.clone();
-                let stream = Socket::new(stream, connection.clone(), is_stopping.clone());
-                let service = service_fn(move |request| respond(request, &connection, &answer));
-                graceful.watch(builder.serve_connection(TokioIo::new(stream), service))
+                converse(builder.clone(), stream, connection, answer.clone(), is_stopping.clone())
             }),
             Err(error) => {
                 tracing::warn!(%error, "cannot accept a connection");
@@ -115,30 +100,9 @@ pub async fn serve_until<F: Future<Output = Response> + Send + 'static>(
         }
     };
     drop(listener);
-    is_stopping.store(true, Relaxed);
-    let _ = timeout_at(deadline, graceful.shutdown()).await;
+    stop.send_replace(true);
+    let _ = timeout_at(deadline, async { while connections.reap().await.is_some() {} }).await;
     connections.tasks
-}
-
-fn respond<F: Future<Output = Response>, A: Fn(Request) -> F>(
-    request: hyper::Request<Incoming>,
-    connection: &Connection,
-    answer: &A,
-) -> impl Future<Output = Result<Response, Infallible>> + use<F, A> {
-    if request.version() < Version::HTTP_11 {
-        connection.set_close_delimited();
-    }
-    let mut request = request.map(RequestBody::new);
-    request.extensions_mut().insert(connection.clone());
-    let is_read = request.body().is_read.clone();
-    let response = answer(request);
-    async move {
-        let mut response = response.await;
-        if !is_read.load(Relaxed) {
-            response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
-        }
-        Ok(response)
-    }
 }
 
 fn tune(stream: TcpStream) -> std::io::Result<TcpStream> {

@@ -1,28 +1,44 @@
-//! A request's body, which notes whether all of it was read.
-//!
-//! Hyper closes a connection whose body was left unread, but decides that after it has written the
-//! answer's head. A client that is not told would send its next request into the closing connection.
+//! A request's body, which notes how it has ended.
 
 use std::{
     pin::Pin,
-    sync::{
-        Arc,
-        atomic::{AtomicBool, Ordering::Relaxed},
-    },
+    sync::{Arc, Mutex, MutexGuard, OnceLock},
     task::{Context, Poll, ready},
 };
 
 use bytes::Bytes;
 use hyper::body::{Body, Frame, Incoming, SizeHint};
 
+/// How a body ended.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum End {
+    Whole,
+    Broken,
+}
+
 pub struct RequestBody {
-    body: Incoming,
-    pub(crate) is_read: Arc<AtomicBool>,
+    body: Arc<Mutex<Incoming>>,
+    end: Arc<OnceLock<End>>,
 }
 
 impl RequestBody {
     pub(crate) fn new(body: Incoming) -> Self {
-        Self { is_read: Arc::new(body.is_end_stream().into()), body }
+        let end = if body.is_end_stream() { End::Whole.into() } else { OnceLock::new() };
+        Self { body: Arc::new(body.into()), end: end.into() }
+    }
+
+    /// It is set once all of the body has been read, or its sender has broken it off.
+    pub fn end(&self) -> Arc<OnceLock<End>> {
+        self.end.clone()
+    }
+
+    /// While this lives, hyper does not learn that the handler has dropped the body.
+    pub(crate) fn share(&self) -> Self {
+        Self { body: self.body.clone(), end: self.end() }
+    }
+
+    fn body(&self) -> MutexGuard<'_, Incoming> {
+        self.body.lock().expect("nothing panics while it holds this lock")
     }
 }
 
@@ -31,21 +47,24 @@ impl Body for RequestBody {
     type Error = hyper::Error;
 
     fn poll_frame(
-        mut self: Pin<&mut Self>,
+        self: Pin<&mut Self>,
         context: &mut Context,
     ) -> Poll<Option<hyper::Result<Frame<Bytes>>>> {
-        let frame = ready!(Pin::new(&mut self.body).poll_frame(context));
-        if frame.is_none() || self.body.is_end_stream() {
-            self.is_read.store(true, Relaxed);
-        }
+        let mut body = self.body();
+        let frame = ready!(Pin::new(&mut *body).poll_frame(context));
+        let _ = match &frame {
+            Some(Err(_)) => self.end.set(End::Broken),
+            Some(Ok(frame)) if frame.is_data() && !body.is_end_stream() => Ok(()),
+            _ => self.end.set(End::Whole),
+        };
         Poll::Ready(frame)
     }
 
     fn is_end_stream(&self) -> bool {
-        self.body.is_end_stream()
+        self.body().is_end_stream()
     }
 
     fn size_hint(&self) -> SizeHint {
-        self.body.size_hint()
+        self.body().size_hint()
     }
 }

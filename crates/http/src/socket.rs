@@ -10,10 +10,6 @@
 use std::{
     io,
     pin::Pin,
-    sync::{
-        Arc,
-        atomic::{AtomicBool, Ordering::Relaxed},
-    },
     task::{Context, Poll, ready},
     time::Duration,
 };
@@ -22,6 +18,7 @@ use socket2::SockRef;
 use tokio::{
     io::{AsyncRead, AsyncWrite, ReadBuf},
     net::TcpStream,
+    sync::watch,
     time::{Instant, Sleep, sleep},
 };
 
@@ -38,7 +35,7 @@ pub(crate) struct Socket {
     resets: bool,
     lingering: Option<Lingering>,
     /// A server that is stopping does not wait for its idle peers to close.
-    is_stopping: Arc<AtomicBool>,
+    is_stopping: watch::Receiver<bool>,
 }
 
 struct Lingering {
@@ -47,7 +44,11 @@ struct Lingering {
 }
 
 impl Socket {
-    pub fn new(stream: TcpStream, connection: Connection, is_stopping: Arc<AtomicBool>) -> Self {
+    pub fn new(
+        stream: TcpStream,
+        connection: Connection,
+        is_stopping: watch::Receiver<bool>,
+    ) -> Self {
         let stall = Stall::new(connection.clone(), Direction::Download);
         Self { stream, connection, stall, resets: false, lingering: None, is_stopping }
     }
@@ -115,7 +116,7 @@ impl AsyncWrite for Socket {
             self.set_resets(false)?;
             ready!(Pin::new(&mut self.stream).poll_shutdown(context))?;
         }
-        if self.is_stopping.load(Relaxed) {
+        if *self.is_stopping.borrow() {
             return Poll::Ready(Ok(()));
         }
         let Self { stream, lingering, .. } = &mut *self;

@@ -20,9 +20,9 @@ use super::{
     lines::{Answer, is_orderly_close},
     pieces::{self, Piece},
     spool::Spool,
-    upload::{End, Progress},
+    upload::Progress,
 };
-use crate::http::{self, Body};
+use crate::http::{self, Body, End};
 
 /// A payer that keeps the API waiting for this long may be why it gave up. The waits are added up,
 /// since many short ones here can be one long one to the API.

@@ -16,14 +16,7 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use super::spool::Spool;
-use crate::http::{RequestBody, Stall};
-
-/// How a body ended.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum End {
-    Whole,
-    Broken,
-}
+use crate::http::{End, RequestBody, Stall};
 
 /// A payer that is this far behind the least rate of a [`Stall`] may be why the API gave up.
 const MAX_STALL: Duration = Duration::from_secs(1);
@@ -32,7 +25,7 @@ const MAX_STALL: Duration = Duration::from_secs(1);
 pub struct Progress {
     pub has_body: bool,
     /// It is set once all of it has reached the gateway, or its payer has broken it off.
-    pub end: OnceLock<End>,
+    pub end: Arc<OnceLock<End>>,
     /// As [`Stall::since`], while the API could take more.
     awaited_since: Mutex<Option<Instant>>,
 }
@@ -59,31 +52,24 @@ pub struct Upload {
 impl Upload {
     pub fn new(body: RequestBody, ahead: Spool, stall: Stall) -> Self {
         let has_body = !body.is_end_stream();
-        let end = if has_body { OnceLock::new() } else { End::Whole.into() };
-        let progress = Progress { has_body, end, awaited_since: Mutex::default() };
+        let progress = Progress { has_body, end: body.end(), awaited_since: Mutex::default() };
         Self { body, ahead, stall, progress: progress.into() }
     }
 
     /// Reads while the payment is being decided. A hang-up shows only behind all that was sent.
     pub async fn read_ahead(&mut self) -> Infallible {
         while self.progress.end.get().is_none() && self.ahead.make_room() {
-            let frame = self.body.frame().await;
-            if let Ok(bytes) = self.note(frame) {
+            if let Ok(bytes) = bytes_of(self.body.frame().await) {
                 self.ahead.push(&bytes);
             }
         }
         pending().await
     }
+}
 
-    /// Notes whether this is the end of the upload. Returns its bytes, which may be none.
-    fn note(&self, frame: Option<hyper::Result<Frame<Bytes>>>) -> hyper::Result<Bytes> {
-        let frame = frame.transpose().inspect_err(|_| _ = self.progress.end.set(End::Broken))?;
-        let bytes = frame.and_then(|frame| frame.into_data().ok());
-        if bytes.is_none() || self.body.is_end_stream() {
-            let _ = self.progress.end.set(End::Whole);
-        }
-        Ok(bytes.unwrap_or_default())
-    }
+/// They are none at a body's end.
+fn bytes_of(frame: Option<hyper::Result<Frame<Bytes>>>) -> hyper::Result<Bytes> {
+    Ok(frame.transpose()?.and_then(|frame| frame.into_data().ok()).unwrap_or_default())
 }
 
 impl Body for Upload {
@@ -106,7 +92,7 @@ impl Body for Upload {
             return Poll::Pending;
         };
         *self.progress.awaited_since.lock() = None;
-        let bytes = self.note(frame)?;
+        let bytes = bytes_of(frame)?;
         self.stall.note_progress(bytes.len());
         Poll::Ready(Some(Ok(Frame::data(bytes))))
     }
