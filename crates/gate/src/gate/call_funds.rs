@@ -28,6 +28,8 @@ pub struct CallFunds {
     has_turned_away: bool,
     last_tick: Option<Instant>,
     lost_time: Duration,
+    /// When the last of that ended.
+    lost_until: Instant,
 }
 
 impl CallFunds {
@@ -44,6 +46,7 @@ impl CallFunds {
             has_turned_away: false,
             last_tick: None,
             lost_time: Duration::ZERO,
+            lost_until: Instant::now(),
         }
     }
 
@@ -66,12 +69,15 @@ impl CallFunds {
         let gap = self.last_tick.replace(now).map_or(Duration::ZERO, |last| now - last);
         if gap > 2 * TICK || self.gate.till.sync_delay() > TICK {
             self.lost_time += gap;
+            self.lost_until = now;
         }
     }
 
-    /// For how long we were paused or our store was stalled. That is not the payer's time to pay.
-    pub fn lost_time(&self) -> Duration {
-        self.lost_time
+    /// The time that the payer has had to pay since `start`. It leaves out the time in which we were
+    /// paused or our store was stalled, as far as that can have been after `start`.
+    pub fn time_since(&self, start: Instant) -> Duration {
+        let lost = self.lost_time.min(self.lost_until.saturating_duration_since(start));
+        start.elapsed().saturating_sub(lost)
     }
 
     /// Notes a payment that could not be taken. One from another account, or one that is larger than

@@ -334,7 +334,7 @@ impl HeldAnswer {
         let began = Instant::now();
         loop {
             self.funds.tick();
-            if began.elapsed() >= self.funds.payment_timeout() + self.funds.lost_time() {
+            if self.funds.time_since(began) >= self.funds.payment_timeout() {
                 break;
             }
             let message = tokio::select! {

@@ -282,10 +282,10 @@ impl Stream {
         if !self.is_paused || self.awaits_report() {
             return false;
         }
-        let now = self.began.elapsed().saturating_sub(self.funds.lost_time());
+        let waited = |since| self.funds.time_since(self.began + since);
         let usual = self.funds.gate.config.payment_timeout();
         let is_working = self.meter.end().is_none();
-        now >= since.max(self.asked_at) + time_to_pay || (is_working && now >= since + usual)
+        waited(since.max(self.asked_at)) >= time_to_pay || (is_working && waited(since) >= usual)
     }
 
     /// A server works on while it is not read. One with running counts has been paid nothing for that.
