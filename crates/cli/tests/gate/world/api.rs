@@ -66,6 +66,8 @@ pub struct Api {
     pub url: String,
     /// Told each time that a `/rows` breaks off.
     pub gave_up: Arc<Notify>,
+    /// That answer then breaks off once this is notified.
+    pub may_break: Arc<Notify>,
     calls: Arc<AtomicU64>,
     connections: Arc<AtomicU64>,
 }
@@ -77,12 +79,13 @@ impl Api {
         socket.bind(([127, 0, 0, 1], 0).into()).unwrap();
         let (listener, (calls, connections)) = (socket.listen(4096).unwrap(), Default::default());
         let url = format!("http://{}", listener.local_addr().unwrap());
-        let api = Self { url, gave_up: Arc::default(), calls, connections };
-        let gave_up = api.gave_up.clone();
+        let api =
+            Self { url, gave_up: Arc::default(), may_break: Arc::default(), calls, connections };
+        let (gave_up, may_break) = (api.gave_up.clone(), api.may_break.clone());
         let (calls, connections) = (api.calls.clone(), api.connections.clone());
         let service = service_fn(move |request| {
             calls.fetch_add(1, SeqCst);
-            answer(request, gave_up.clone())
+            answer(request, gave_up.clone(), may_break.clone())
         });
         tokio::spawn(async move {
             while let Ok((stream, _)) = listener.accept().await {
@@ -107,13 +110,18 @@ impl Api {
 type Body = UnsyncBoxBody<Bytes, io::Error>;
 
 /// Chats and any `/rows` stream. Anything else echoes the request, unless its path says to fail or never to end.
-async fn answer(request: Request<Incoming>, gave_up: Arc<Notify>) -> io::Result<Response<Body>> {
+async fn answer(
+    request: Request<Incoming>,
+    gave_up: Arc<Notify>,
+    may_break: Arc<Notify>,
+) -> io::Result<Response<Body>> {
     let (head, body) = request.into_parts();
     if head.uri.path().ends_with("/rows") {
         let (out, mut made) = mpsc::channel(1);
         tokio::spawn(async move {
             rows(body, &out).await;
             gave_up.notify_one();
+            may_break.notified().await;
         });
         let made = stream::poll_fn(move |context| made.poll_recv(context));
         let pieces = made.map(|piece| Ok(Frame::data(piece))).chain(stream::once(break_off()));
@@ -162,9 +170,16 @@ async fn rows(mut request: Incoming, out: &mpsc::Sender<Bytes>) -> Option<()> {
         for row in frame?.ok()?.into_data().ok()? {
             match row {
                 b'w' => out.send("work".into()).await.ok()?,
-                b'm' => loop {
-                    out.send_timeout("work".repeat(4096).into(), patience).await.ok()?;
-                },
+                b'm' => {
+                    let piece = Bytes::from("work".repeat(4096));
+                    // The gate reads 32 MiB ahead. A wait before then is the machine's, not the payer's.
+                    for _ in 0..(32 << 20) / piece.len() {
+                        out.send(piece.clone()).await.ok()?;
+                    }
+                    loop {
+                        out.send_timeout(piece.clone(), patience).await.ok()?;
+                    }
+                }
                 _ => return None,
             }
         }
