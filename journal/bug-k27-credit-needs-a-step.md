@@ -6,7 +6,7 @@ Cost: The binding gains steps of 0. Each such call takes one more request, and `
 
 A payer with credit for a whole request and nothing left of its deposit got `insufficient_funds`, because a fresh step was the only proof of who is asking. That refusal now comes with a random challenge if credit covers the price. The wallet signs it with its binding, and is served from credit, once for each challenge.
 
-A restarted wallet guessed its pair's total, and the guess counted towards its limits, so a first call above half of its ceiling failed once, and one above half of a budget failed for good. Before such a call the wallet now asks for the pair's newest voucher, with a step of 0 that costs nothing. If the hub cannot be asked just then, it guesses as before.
+A restarted wallet guessed its pair's total, and the guess counted towards its limits, so a first call above half of its ceiling failed once, and one above half of a budget failed for good. Before such a call the wallet now asks for the pair's newest voucher, with a step of 0 that costs nothing. If the hub cannot be asked just then, [it asks again](bug-new-inquiry-in-a-failover.md).
 
 The same search listed two more, which no change can cure without breaking another promise.
 

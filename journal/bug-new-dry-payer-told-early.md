@@ -8,4 +8,4 @@ Only the lowest of a wallet's open steps is refused for want of funds. The other
 
 The wallets already signed every step from the settled total after a refusal that had a challenge. They now do so after any `insufficient_funds`, until the total rises.
 
-The tests are `test_an_empty_deposit_is_a_clear_error_for_each_of_many_parallel_calls` in `tests/interop`, and the last case in `sdk/wallet-cases.txt`.
+The tests are `test_an_empty_deposit_is_a_clear_error_for_each_of_many_parallel_calls` in `tests/interop`, and the case "Once the deposit has fallen short" in `sdk/wallet-cases.txt`.

@@ -10,6 +10,6 @@ A charge survives a kill as soon as it is written, but its answer waits until it
 
 The gateway now lists each charge before it writes it, and takes it off the list just before the answer's end leaves. The sales that are on the list when a process ends are cancelled: at once if it is stopped, and by the next process if it is killed. The list is in the machine's memory. On the disk, a power cut could bring back an entry whose answer had left, and one payment would again buy an answer and stay credit too.
 
-What no list can decide has [an entry of its own](bug-new-last-bytes-in-doubt.md).
+[A loss of power](bug-new-power-cut-before-the-answer.md), and [what nothing can decide](bug-new-last-bytes-in-doubt.md), have entries of their own.
 
 The test is `test_a_call_whose_gateway_ends_while_it_saves_the_charge_is_credit` in `tests/scenarios/test_gateway.py`.

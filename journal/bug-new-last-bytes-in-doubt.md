@@ -1,14 +1,24 @@
-# A call stays charged if its server's machine goes down during the charge's sync, or its last bytes are lost
+# A call stays charged if its last bytes are lost, or if its gateway loses power and its wallet never says so
 
 State: open
 Found by: the end-to-end check of the promises
 
-This is what is left of [the kill between a charge and its answer](bug-new-killed-between-charge-and-answer.md). A payer loses the price of one call, whose work the API has done, if the gateway loses power while that charge is being synced, or is killed between taking the charge off its list and the write to the socket. The same holds for a service that dies after a facilitator's `success`, or before it has cancelled a lost one.
+This is what is left of [the kill between a charge and its answer](bug-new-killed-between-charge-and-answer.md) and of [the loss of power](bug-new-power-cut-before-the-answer.md), which are fixed. A payer still loses the price of one call, whose work the API has done, in these cases:
 
-No rule at the server is right for both parties. Take the last thing that it saves before it sends an answer's end, and two runs: in one the power fails just before that send, and in the other just after it. The disk is the same in both, so the next process decides both alike. If it keeps the charge, the first payer has paid for nothing. If it gives credit, the second has the answer and its money.
+1. The gateway's machine goes down during the charge's sync, and the payer does not name the call afterwards. Its client does not know how, or its wallet has been restarted too, or had 64 other failed calls at that origin.
+2. The gateway is killed between taking the charge off its list and the write to the socket, or the network loses the answer.
+3. A service dies after a facilitator's `success`, or before it has cancelled a lost one.
 
-Asking the payer does not help. The second payer can say all that the first can, so a retry that is served again at no charge gives it two pieces of work for one payment. To repeat the stored answer would give nothing away, but every answer would have to be synced to the disk, and a payer that does not come back after the restart would still have paid for nothing. So that narrows the case and does not close it, and it was not built.
+**No rule is right for both parties.** Take two runs. In one the answer's last bytes are lost, and in the other they arrive. Let the payer of the second run do and say just what the payer of the first does, which it can, since it knows all that the first knows. The server then has the same disk, the same memory and the same messages in both runs, so it decides both alike. If it keeps the charge, the first payer has paid for nothing. If it gives credit, the second has the answer and its money. More messages, such as an acknowledgement, only make another message the last one.
 
-The payer bears this doubt, as it does when the network loses an answer. Its loss is bounded by the calls that it had in their last sync.
+So a rule can only choose who bears the doubt.
 
-The case `reboot` of `test_a_call_whose_gateway_ends_while_it_saves_the_charge_is_credit` in `tests/scenarios/test_gateway.py` shows it. Line `G2 G5` of `tests/promises/run` can show it too. Line `G2` makes the same check, but allows the price of a call that its gateway's end broke off, and must hold.
+- In case 1 the payer says nothing, and so does every honest payer that did get its answer in that last sync. Credit for all of them would be [the earlier loss](bug-l1-power-cut-at-a-gateway.md) again.
+- In case 2 a payer can pretend at will that the network lost its answer, so to take its word would make every answer free. After a kill, it would undo the promise that a kill loses no sale that was served.
+- In case 3 the facilitator never learns how the work went.
+
+**The one way out is to give the same answer again,** which gives nothing away. The gateway does that [where the wallet is sure to be waiting](bug-new-no-unit-left-to-fetch-an-answer.md). It cannot close these cases. An answer is of use only to the call that asked for it, and a call that has failed or whose wallet has gone fetches nothing. A priced route's answer also has no bound on its size, so not all of them can be kept. We did not build a store of answers.
+
+What was built and run is the payer's word after a loss of power, which closes that case for a wallet that lives on.
+
+The case `reboot` of `test_a_call_whose_gateway_ends_while_it_saves_the_charge_is_credit` in `tests/scenarios/test_gateway.py` shows case 1. Line `G2 G5` of `tests/promises/run` can show it too. Line `G2` makes the same check, but allows the price of a call that its gateway's end broke off, and must hold.

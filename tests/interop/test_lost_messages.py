@@ -32,8 +32,9 @@ def test_a_payment_whose_answer_was_lost_is_not_taken_for_the_next(world, agent,
     assert world.work(tag)["calls"] == 2
 
 
-def test_a_stream_outlives_lost_payments_and_answers(world, streamer, account, tag):
-    lose = [None, "request", None, "answer"]
+@pytest.mark.parametrize("answer", ["answer", "proxy"])
+def test_a_stream_outlives_lost_payments_and_answers(world, streamer, account, tag, answer):
+    lose = [None, "request", None, answer]
     assert streamer.stream(world.gate, tag, 950, lose=lose) == [Result(numbered(950))]
     # The payment whose answer was lost is made again. Nothing else is paid twice.
     [in_doubt] = [payment["amount"] for payment in streamer.payments if payment["status"] == "unknown"]
@@ -109,3 +110,15 @@ def test_an_answer_that_took_the_last_unit_is_fetched_after_a_lost_reply(world, 
     call = dict(way="openai chat whole", url=world.gate, model="counter", max_tokens=1000, prompt=f"tag={tag}")
     assert streamer.begin(account, **limits).call(call, lose=[None, *lose]) == [Result(numbered(1000))]
     assert (world.charged(account), streamer.spent, world.work(tag)["calls"]) == (1000, 1000, 1)
+
+
+def test_a_wallet_names_the_calls_whose_answers_it_missed_and_no_others(world, agent):
+    world.http.get(f"{world.dishonest}/named")
+    stream = {"model": "counter", "messages": [], "stream": True}
+    for trick in ["impostor", "silent", "bad-gateway", "half"]:
+        agent.get(f"{world.dishonest}/{trick}")
+    for trick in ["half", "honest"]:
+        agent.post(f"{world.dishonest}/{trick}/v1/chat/completions", stream)
+    agent.get(f"{world.dishonest}/impostor")
+    named = world.http.get(f"{world.dishonest}/named").json()
+    assert (len(named), named[-1][1]) == (7, [call for call, _ in named[1:5]])

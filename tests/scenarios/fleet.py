@@ -249,11 +249,7 @@ class Fleet:
 
     # Gateways
 
-    def gate(self, name="gate", port=8402, settings="", price=PRICE, **options):
-        if not self.api:
-            self.api = ThreadingHTTPServer((self.host, 8000), Api)
-            self.api.on_work = lambda: None
-            threading.Thread(target=self.api.serve_forever, daemon=True).start()
+    def write_gate_config(self, name="gate", port=8402, settings="", price=PRICE):
         (self.folder / f"{name}.toml").write_text(f"""
             listen = "{self.host}:{port}"
             upstream = "http://{self.host}:8000"
@@ -263,6 +259,13 @@ class Fleet:
             route = [{{ path = "/work", per_request = {price} }}]
             {settings}
         """)
+
+    def gate(self, name="gate", port=8402, settings="", price=PRICE, **options):
+        if not self.api:
+            self.api = ThreadingHTTPServer((self.host, 8000), Api)
+            self.api.on_work = lambda: None
+            threading.Thread(target=self.api.serve_forever, daemon=True).start()
+        self.write_gate_config(name, port, settings, price)
         (self.folder / f"{name}.log").write_text("")
         self.spawn(name, f"gate {name}.toml --http {self.monitor(name)}", **options)
         until("the gateway", lambda: "listening on" in self.log(name))

@@ -12,11 +12,13 @@ from contextlib import suppress
 from http.client import HTTPException
 from pathlib import Path
 
+import httpx2
 import pytest
 
 from callers import ORIGIN, Signer
 from disks import slow_syncs
 from fleet import PRICE, SHORT_WINDOW, VALIDATORS, get, require, until, within
+from meterline import PayingTransport, Wallet
 from proxies import Delay
 
 
@@ -205,6 +207,17 @@ def test_a_copy_that_another_instance_left_on_its_way_is_not_charged_after_a_ref
     assert fleet.buy(holder, header)[0] == 200, "the voucher is good for a new request"
 
 
+def charged(fleet):
+    return sum(int(it["charged"]) for it in fleet.json(f"sales --key shop.key --receipts {fleet.store()}")["sold"])
+
+
+def lose_shared_memory(fleet):
+    """As the gateway's machine does when it is restarted."""
+    for link in Path(f"/dev/shm/meterline-{os.getuid()}").glob("*.folder"):
+        if link.resolve() == fleet.store().parent.resolve():
+            link.with_suffix("").unlink()
+
+
 REBOOT = pytest.param("reboot", marks=pytest.mark.xfail(reason="known bug: journal/bug-new-last-bytes-in-doubt.md"))
 
 
@@ -218,21 +231,59 @@ def test_a_call_whose_gateway_ends_while_it_saves_the_charge_is_credit(fleet, tr
     if trigger:
         fleet.api.on_work = lambda: delay_ms.write_text("25000")
 
-    def charged():
-        return sum(int(it["charged"]) for it in fleet.json(f"sales --key shop.key --receipts {fleet.store()}")["sold"])
-
     with ThreadPoolExecutor() as threads:
         call = threads.submit(fleet.buy, gate, fleet.payment(gate))
-        until("the charge", lambda: charged() == 2 * PRICE and (trigger or call.done()))
+        until("the charge", lambda: charged(fleet) == 2 * PRICE and (trigger or call.done()))
         delay_ms.unlink(missing_ok=True)
         fleet.kill("gate", how=signal.SIGTERM if end == "stop" else signal.SIGKILL)
         served = 1 + (call.exception() is None)
     if end != "kill":
-        # A machine that is restarted loses its shared memory.
-        for link in Path(f"/dev/shm/meterline-{os.getuid()}").glob("*.folder"):
-            if link.resolve() == fleet.store().parent.resolve():
-                link.with_suffix("").unlink()
+        lose_shared_memory(fleet)
     for _ in range(2):
         fleet.gate()
-        assert (fleet.received(), charged()) == (2 * PRICE, served * PRICE)
+        assert (fleet.received(), charged(fleet)) == (2 * PRICE, served * PRICE)
         fleet.kill("gate")
+
+
+def test_a_wallet_whose_answer_a_reboot_cut_off_has_credit_for_that_call_alone(fleet, trigger):
+    """Trigger: the machine goes down during a slow sync of the second call's charge, and not just after its answer."""
+    fleet.launch()
+    fleet.json("deposit 1000 --hub 0 --key other.key")
+    environment, delay_ms = slow_syncs(fleet)
+    gate, ids = fleet.gate(env=environment), []
+
+    class Tap(httpx2.HTTPTransport):
+        def handle_request(self, request):
+            if header := request.headers.get("payment-signature"):
+                ids.append(json.loads(base64.b64decode(header))["payload"]["call"])
+            return super().handle_request(request)
+
+    def buy(wallet):
+        with httpx2.Client(transport=PayingTransport(wallet, Tap()), timeout=90) as client:
+            return client.get(f"{gate}/work").text
+
+    payer, stranger = (
+        Wallet.from_key_file(fleet.folder / f"{name}.key", account=f"0/{index}", budget=10 * PRICE)
+        for index, name in enumerate(["payer", "other"])
+    )
+    require(buy(payer) == "work")
+    if trigger:
+        fleet.api.on_work = lambda: delay_ms.write_text("25000")
+    with ThreadPoolExecutor() as threads:
+        call = threads.submit(buy, payer)
+        until("the charge", lambda: charged(fleet) == 2 * PRICE and (trigger or call.done()))
+        delay_ms.unlink(missing_ok=True)
+        fleet.kill("gate")
+        served = 1 + (call.exception() is None)
+    fleet.api.on_work = lambda: None
+    lose_shared_memory(fleet)
+    fleet.gate()
+    fleet.kill("gate")
+    fleet.gate()
+
+    # Neither of these gains anything by its lie.
+    stranger.unanswered.add(gate, ids[1])
+    payer.unanswered.add(gate, ids[0])
+    for number, wallet in enumerate([stranger, payer, payer]):
+        assert buy(wallet) == "work"
+        assert charged(fleet) == (3 if wallet is stranger else served + 1 + number) * PRICE

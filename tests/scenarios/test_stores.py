@@ -8,6 +8,7 @@ from contextlib import closing, suppress
 
 import pytest
 
+from disks import slow_syncs
 from fleet import PRICE, SHORT_WINDOW, VALIDATORS, until, within
 
 
@@ -269,3 +270,24 @@ def test_a_gateway_that_starts_while_the_ledger_is_away_sells_once_it_is_back(fl
     fleet.start(*["ledger-0"] * trigger)
     until("the gateway", lambda: fleet.log("gate").count("listening on") == 2)
     fleet.sell(gate)
+
+
+@pytest.mark.parametrize("line", ["gate gate.toml", "claim --watch --key shop.key"], ids=["gateway", "watcher"])
+def test_a_service_whose_ledger_goes_away_in_the_middle_of_its_start_waits_for_it(fleet, trigger, line):
+    """Trigger: the ledger stops while the service makes its store, which is between two of its lookups."""
+    fleet.launch()
+    fleet.write_gate_config()
+    environment, delay_ms = slow_syncs(fleet)
+    delay_ms.write_text("3000")
+    service = fleet.spawn("service", line, env=environment)
+    until("the store", lambda: any(fleet.folder.glob("*.receipts*")) or any(fleet.folder.glob("gate-data/*/*")))
+    fleet.kill(*["ledger-0"] * trigger)
+    delay_ms.unlink()
+
+    def has_said(*words):
+        assert service.poll() is None, f"exit code {service.poll()}: {fleet.log('service')}"
+        return any(word in fleet.log("service") for word in words)
+
+    until("the service", lambda: has_said("waiting for the ledger", "listening on", "Watching"))
+    fleet.start(*["ledger-0"] * trigger)
+    until("its start", lambda: has_said("listening on", "Watching"))

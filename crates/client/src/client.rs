@@ -195,17 +195,6 @@ impl Client {
         self.await_root(hub, |root| root.seen > now).await
     }
 
-    /// Waits for as long as the ledger cannot be reached. A service calls it when it starts, since it
-    /// may be started during an outage.
-    pub async fn await_ledger(&self) {
-        while let Err(error @ crate::ledger::Error::Unreachable(_)) =
-            self.ledger.reach(Height(0)).await
-        {
-            tracing::warn!(%error, "waiting for the ledger");
-            sleep(BLOCK_INTERVAL).await;
-        }
-    }
-
     /// Resolves once the hub has posted nothing for a while, and no replica of it serves. Race it
     /// against a wait for a root, which otherwise lasts until the hub is frozen.
     pub async fn outage(&self, hub: HubId) -> Error {

@@ -173,7 +173,8 @@ impl BindingChecker {
         if !is_valid[1] {
             return Err(Failure::BadBinding);
         }
-        Ok(Payload { voucher: payload.voucher, step: payload.step, signer: binding.key, intent })
+        let WirePayload { voucher, step, .. } = *payload;
+        Ok(Payload { voucher, step, signer: binding.key, intent, call: payload.calls.call })
     }
 
     /// Notes a signer that has paid. A table is dear to build, so strangers get none, and a full cache
@@ -244,6 +245,7 @@ mod tests {
                 step: Text(Amount(1)),
                 binding,
                 challenge: None,
+                calls: Default::default(),
             };
             for verified in [fresh.verify(&payload), familiar.verify(&payload)] {
                 assert_eq!(verified.map(|it| it.signer).map_err(|it| it.code()), expected);

@@ -130,9 +130,27 @@ pub struct WirePayload {
     /// Only a step of 0 has one. It is empty in an inquiry.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub challenge: Option<String>,
+    #[serde(flatten)]
+    pub calls: CallIds,
 }
 
 pub type Challenge = [u8; 16];
+
+/// A random number by which a payer names one of its calls.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct CallId(#[serde(with = "hex")] pub [u8; 8]);
+
+/// What lets a payer have credit for an answer that a power cut kept from it.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default)]
+pub struct CallIds {
+    /// The call that the payment is for.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub call: Option<CallId>,
+    /// Earlier calls whose answers never came whole.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub unanswered: Vec<CallId>,
+}
 
 /// What a payload asks of us.
 #[derive(Clone, Copy, Debug)]
@@ -153,6 +171,7 @@ pub struct Payload {
     pub step: Text<Amount>,
     pub signer: PublicKey,
     pub intent: Intent,
+    pub call: Option<CallId>,
 }
 
 impl Payment {

@@ -26,6 +26,7 @@ mod hubs;
 mod line;
 mod member;
 mod naming;
+mod outage;
 mod recovery;
 pub mod sales;
 mod share;
@@ -47,7 +48,7 @@ use meterline_host::{Net, Tls};
 use meterline_protocol::{Amount, HubId, SecretKey, Submission, ledger::BLOCK_INTERVAL};
 use tokio::{task::JoinSet, time::sleep};
 
-pub use crate::exposure::MIN_DEFAULT_CAP;
+pub use crate::{exposure::MIN_DEFAULT_CAP, outage::despite_outages};
 use crate::{
     hubs::{Hubs, Role},
     share::Holder,
@@ -212,7 +213,7 @@ impl Keeper {
 
     /// As [`Self::open`], for one of several instances. `key` is the provider's, and every
     /// instance proves to the others that it holds it. Unless this instance joins another, its store
-    /// is named on the ledger at once.
+    /// is named on the ledger at once. It waits for as long as the ledger is away.
     pub async fn open_shared(
         provider: Provider,
         file: &Path,
@@ -227,14 +228,16 @@ impl Keeper {
             }
         };
         let store = match sharing {
-            Sharing::Join(address) => naming::open_member(&provider, file, policy, address).await?,
-            _ => naming::open_named_store(&provider, file, policy).await?,
+            Sharing::Join(address) => {
+                despite_outages(|| naming::open_member(&provider, file, policy, address)).await?
+            }
+            _ => despite_outages(|| naming::open_named_store(&provider, file, policy)).await?,
         };
         // The first sync is slow, and no payment should wait for it.
         store.synced().await?;
         let (hubs, mut tasks) = start(provider, store, policy, role);
-        hubs.become_named().await?;
-        hubs.find_those_in_use().await?;
+        despite_outages(|| hubs.become_named()).await?;
+        despite_outages(|| hubs.find_those_in_use()).await?;
         if let Sharing::Hold(address) = sharing {
             let failed = |why: std::io::Error| Error::Count {
                 address: address.clone(),

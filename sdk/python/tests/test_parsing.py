@@ -20,7 +20,7 @@ BILL = b': meterline {"bill":{"charged":"7"}}\n\n'
 def read(*chunks):
     """The caller's bytes, the needs and the bills in a stream."""
     bills = []
-    reader = StreamReader(SimpleNamespace(check_bill=bills.append, declined=None))
+    reader = StreamReader(SimpleNamespace(check_bill=bills.append, declined=None, note_unanswered=lambda: None))
     events = [event for chunk in chunks for event in reader.feed(chunk)]
     reader.finish()
     needs = [event for event in events if isinstance(event, Need)]

@@ -135,3 +135,12 @@ def test_a_refusal_says_nothing_of_a_copy_that_was_pending(refusal):
     assert told_after("meterline_inconclusive") == (["unknown"], "settlement_pending")
     assert told_after("settlement_pending", *["meterline_busy"] * 4) == (["unknown"], "settlement_pending")
     assert told_after(*["meterline_busy"] * 5)[1] == "meterline_busy"
+
+
+def test_a_full_list_of_unanswered_calls_gives_up_only_those_that_it_has_told_of():
+    unanswered, calls = Wallet(SIGNER, budget=1).unanswered, [str(number) for number in range(66)]
+    for told, expected in [([], calls[:64]), (calls[:1], calls[1:65])]:
+        unanswered.note_told("site", told)
+        for call in calls[len(told) * 64 :]:
+            unanswered.add("site", call)
+        assert (unanswered.at("site"), unanswered.at("another")) == (expected, [])

@@ -2,6 +2,8 @@
 //
 // This is the agent's side of docs/x402.md. It decides what to send, and fetch.ts does the I/O.
 
+import { randomBytes } from "node:crypto";
+
 import {
   billsByUsage,
   decodeHeader,
@@ -83,6 +85,9 @@ export class Call {
   isMeteredStream = false;
   /** Why the wallet stopped paying. A stream reports it in place of the gateway's bare `payment_declined`. */
   declined?: PaymentError;
+  /** Whether the response is an answer that was paid for, and that is not a metered stream. */
+  isPaidAnswer = false;
+  readonly #id = randomBytes(8).toString("hex");
   readonly #wallet: Wallet;
   readonly #offers: OfferCache;
   readonly #approved?: Terms;
@@ -99,6 +104,8 @@ export class Call {
   #creditUsed = 0n;
   /** Whether the last voucher may have been charged, although no answer says so. */
   #isInDoubt = false;
+  /** Whether a payment was sent and had no settlement in reply. */
+  #hasMissedAReply = false;
   #declinedAmount = 0n;
   #declines = 0;
 
@@ -113,6 +120,19 @@ export class Call {
 
   /** Makes the caller's request, and pays for it. The last response is the caller's. */
   async start(exchange: Exchange): Promise<void> {
+    try {
+      await this.#start(exchange);
+    } finally {
+      if (this.#hasMissedAReply && !this.isPaidAnswer && !this.isMeteredStream) this.noteUnanswered();
+    }
+  }
+
+  /** The answer did not come, or broke off. If a power cut at the gateway was the cause, it will be credit. */
+  noteUnanswered(): void {
+    this.#wallet.unanswered.add(this.#url.origin, this.#id);
+  }
+
+  async #start(exchange: Exchange): Promise<void> {
     const hasFixedPrice = this.#approved && !billsByUsage(this.#approved);
     const offer = hasFixedPrice ? { terms: this.#approved, prices: {} } : this.#offers.get(this.#route);
     if (offer) this.#adopt(offer);
@@ -137,6 +157,8 @@ export class Call {
     } else if (bill || (this.#quote && outcome.reply.status < 400)) {
       this.checkBill(bill ?? {});
     }
+    // A model's whole answer has a bill. Without one, this says that the gateway no longer has it.
+    this.isPaidAnswer = Boolean(bill || !this.#quote);
   }
 
   /** Pays what the gateway asks for during the call. If that fails it tells the gateway, and throws. */
@@ -263,11 +285,9 @@ export class Call {
     try {
       for (let tries = 1; ; tries++) {
         step ??= await this.#sign(amount, challenge, { needsApproval: !(isForAnswer && challenge) });
-        const payment = encodeHeader({ x402Version: 2, accepted: step.terms.accepted, payload: payloadOf(step) });
-        const reply = await deliver(exchange, { ...send, payment, backoffMs });
+        const { reply, settlement } = await this.#sendStep(exchange, { ...send, backoffMs }, step);
         // The caller decides whether its own request is safe to repeat.
         if (reply.error && !send.method) throw reply.error;
-        const settlement = settlementOf(reply);
         const code = codeOf(settlement) ?? "";
         // A proxy in front of the gateway gives an error of its own for a reply that it has lost.
         const isLost = Boolean(reply.error || (send.method && !settlement && reply.status >= 500));
@@ -290,6 +310,18 @@ export class Call {
     } finally {
       if (step) this.#close(step, undefined, "unknown");
     }
+  }
+
+  async #sendStep(exchange: Exchange, send: Send, step: Step): Promise<Outcome> {
+    // The gateway reads these only in a call's first payment.
+    const unanswered = send.method ? [] : this.#wallet.unanswered.at(this.#url.origin);
+    const payload = { ...payloadOf(step), call: this.#id, unanswered };
+    const payment = encodeHeader({ x402Version: 2, accepted: step.terms.accepted, payload });
+    const reply = await deliver(exchange, { ...send, payment });
+    const settlement = settlementOf(reply);
+    if (settlement && !reply.error) this.#wallet.unanswered.noteTold(this.#url.origin, unanswered);
+    else this.#hasMissedAReply = true;
+    return { reply, settlement };
   }
 
   /** What the caller is told of a refusal, which says nothing of an earlier copy of the voucher. */

@@ -48,6 +48,7 @@ export async function payFor(
     if (!(error instanceof PaymentError)) throw error;
     return Response.json(error, { status: 402 });
   }
+  if (call.isPaidAnswer) return watchedResponse(sender.response!, call);
   if (!call.isMeteredStream) return sender.response!;
 
   // A payment does not take the caller's signal. Cut off, it would leave a gap for the pair's other calls to wait at.
@@ -69,6 +70,10 @@ class Sender {
     await this.discard();
     const options = this.#optionsFor(send);
     if (send.backoffMs) await sleep(send.backoffMs, undefined, { signal: options.signal ?? undefined });
+    // A payment must be sent again before the gateway drops its answer. That answer's body may take any time.
+    const silence = new AbortController();
+    const timer = send.method && setTimeout(() => silence.abort(new Error("no reply came")), PAYMENT_TIMEOUT_MS);
+    if (timer) options.signal = AbortSignal.any([silence.signal, ...(options.signal ? [options.signal] : [])]);
     try {
       const response = await this.inner.call(
         undefined,
@@ -85,6 +90,8 @@ class Sender {
       return { status, headers, body: await readOffer(response) };
     } catch (error) {
       return { status: 0, headers: new Headers(), error };
+    } finally {
+      clearTimeout(timer);
     }
   };
 
@@ -112,6 +119,23 @@ async function readOffer(response: Response): Promise<string> {
     if (length > MAX_OFFER_BYTES) break;
   }
   return Buffer.concat(chunks).toString();
+}
+
+/** A paid answer whose body tells its call if it breaks off. */
+function watchedResponse(response: Response, call: Call): Response {
+  const source = response.body?.getReader();
+  if (!source) return response;
+  async function pull(controller: ReadableStreamDefaultController<Uint8Array>): Promise<void> {
+    const chunk = await source!.read().catch((error) => {
+      call.noteUnanswered();
+      throw error;
+    });
+    if (chunk.done) controller.close();
+    else controller.enqueue(chunk.value);
+  }
+  const body = new ReadableStream({ pull, cancel: (reason) => source.cancel(reason) }, { highWaterMark: 0 });
+  const { url, type } = response;
+  return Object.defineProperties(new Response(body, response), { url: { value: url }, type: { value: type } });
 }
 
 /** The model's stream without the gateway's notes. It pays on the side, so that reading goes on meanwhile. */

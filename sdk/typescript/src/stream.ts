@@ -20,7 +20,7 @@ export class StreamReader {
   #isComplete = false;
   #unfinished = "";
 
-  constructor(private readonly call: Pick<Call, "checkBill" | "declined">) {}
+  constructor(private readonly call: Pick<Call, "checkBill" | "declined" | "noteUnanswered">) {}
 
   /** The events that `chunk` completes: text for the caller, and needs for the transport to pay. */
   *feed(chunk: string): Generator<string | Need> {
@@ -39,6 +39,7 @@ export class StreamReader {
   }
 
   finish(cause = "the connection was closed"): void {
+    if (!this.#isBilled) this.call.noteUnanswered();
     if (this.#isComplete) return;
     throw this.call.declined ?? new PaymentError("stream_broken", `the stream ended early: ${cause}`);
   }

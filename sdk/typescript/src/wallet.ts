@@ -2,6 +2,7 @@
 // This is "Choosing the next total" in docs/x402.md. It does no I/O, and keeps nothing on disk.
 
 import { type Json, max, min, PaymentError, type Settlement, type Terms } from "./messages.js";
+import { Unanswered } from "./unanswered.js";
 import { type Binding, Signer, type Voucher } from "./voucher.js";
 
 /** 1.00 of the currency. */
@@ -97,8 +98,8 @@ class Pair {
   readonly credit = new Map<string, bigint>();
   /** Whether the deposit fell short. A step on top of an open one would then wait in vain, and not be told why. */
   isUnfunded = false;
-  /** The steps whose totals count towards the ceiling of another call, which signed the same. */
-  readonly duplicates = new WeakSet<Step>();
+  /** What is left of the steps that another call's steps overlap. */
+  readonly remainders = new WeakMap<Step, Range[]>();
 
   constructor(isExclusive: boolean) {
     this.fresh = isExclusive;
@@ -112,14 +113,18 @@ class Pair {
     return start;
   }
 
-  /** Equal steps can be charged only once. They count for the one that is paid, or else for the last to end. */
-  noteDuplicates(step: Step, isPaid: boolean): void {
-    const equal = this.open.filter((it) => it !== step && it.start === step.start && it.amount === step.amount);
-    if (isPaid) {
-      for (const other of equal) this.duplicates.add(other);
-      this.duplicates.delete(step);
-    } else if (equal.some((it) => !this.duplicates.has(it))) {
-      this.duplicates.add(step);
+  /** The totals of a step that count towards its own call's ceiling. */
+  counted(step: Step): Range[] {
+    return this.remainders.get(step) ?? [[step.start, step.voucher.total]];
+  }
+
+  /** A total can be charged only once. It counts for the step that is paid, or else for the last to end. */
+  noteOverlaps(step: Step, isPaid: boolean): void {
+    if (isPaid) this.remainders.delete(step);
+    for (const other of this.open) {
+      if (other === step || other.start >= step.voucher.total || step.start >= other.voucher.total) continue;
+      const [keeper, loser] = isPaid ? [step, other] : [other, step];
+      this.remainders.set(loser, difference(this.counted(loser), this.counted(keeper)));
     }
   }
 
@@ -170,6 +175,7 @@ export class Wallet {
   readonly exclusive: boolean;
   readonly approve: WalletOptions["approve"];
   readonly onPayment: WalletOptions["onPayment"];
+  readonly unanswered = new Unanswered();
   readonly #signer: Signer;
   readonly #pairs = new Map<string, Pair>();
   /** The origins that have sent a false bill, and what was wrong with it. */
@@ -272,7 +278,7 @@ export class Wallet {
   close(step: Step, settlement?: Settlement): void {
     const pair = this.#pairs.get(pairKey(step.terms))!;
     if (settlement) {
-      pair.noteDuplicates(step, !settlement.error);
+      pair.noteOverlaps(step, !settlement.error);
       this.#learn(pair, step, settlement);
     }
     pair.open = pair.open.filter((other) => other !== step);
@@ -322,10 +328,9 @@ export class Wallet {
     const ranges = new Map([[pairKey(terms), [range]]]);
     for (const step of earlier) {
       const key = pairKey(step.terms);
-      const { voidUpTo, duplicates } = this.#pairs.get(key)!;
-      if (step.voucher.total <= voidUpTo || duplicates.has(step)) continue;
+      const pair = this.#pairs.get(key)!;
       if (!ranges.has(key)) ranges.set(key, []);
-      ranges.get(key)!.push([max(step.start, voidUpTo), step.voucher.total]);
+      ranges.get(key)!.push(...difference(pair.counted(step), [[0n, pair.voidUpTo]]));
     }
     const signed = [...ranges.values()].reduce((sum, ofPair) => sum + lengthOfUnion(ofPair), 0n);
     if (signed > this.perCall) {
@@ -333,6 +338,17 @@ export class Wallet {
       throw new PaymentError("over_ceiling", message);
     }
   }
+}
+
+function difference(ranges: Range[], cuts: Range[]): Range[] {
+  for (const [low, high] of cuts) {
+    const parts = ranges.flatMap(([start, end]): Range[] => [
+      [start, min(end, low)],
+      [max(start, high), end],
+    ]);
+    ranges = parts.filter(([start, end]) => start < end);
+  }
+  return ranges;
 }
 
 function lengthOfUnion(ranges: Range[]): bigint {

@@ -17,7 +17,7 @@ const BILL = ': meterline {"bill":{"charged":"7"}}\n\n';
 /** The caller's text, the needs and the bills in a stream. */
 function read(...chunks: string[]) {
   const bills: Json[] = [];
-  const reader = new StreamReader({ checkBill: (bill) => void bills.push(bill) });
+  const reader = new StreamReader({ checkBill: (bill) => void bills.push(bill), noteUnanswered() {} });
   const events = chunks.flatMap((chunk) => [...reader.feed(chunk)]);
   reader.finish();
   const output = events.filter((event) => typeof event === "string").join("");

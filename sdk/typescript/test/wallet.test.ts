@@ -144,3 +144,13 @@ test("a refusal says nothing of a copy that was pending", async () => {
   assert.deepEqual(await toldAfter("settlement_pending", ...busy), [["unknown"], "settlement_pending"]);
   assert.equal((await toldAfter("meterline_busy", ...busy))[1], "meterline_busy");
 });
+
+test("a full list of unanswered calls gives up only those that it has told of", () => {
+  const { unanswered } = new Wallet(signer, { budget: 1 });
+  const calls = Array.from({ length: 66 }, (_, number) => `${number}`);
+  for (const call of calls) unanswered.add("site", call);
+  assert.deepEqual([unanswered.at("site"), unanswered.at("another")], [calls.slice(0, 64), []]);
+  unanswered.noteTold("site", calls.slice(0, 1));
+  for (const call of calls.slice(64)) unanswered.add("site", call);
+  assert.deepEqual(unanswered.at("site"), calls.slice(1, 65));
+});

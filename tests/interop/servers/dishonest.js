@@ -1,6 +1,7 @@
 // Sites that cheat, one for each first part of a path. None has a hub. Argument: the network.
 //
 //   GET /seen    lists the totals that were sent since it was last asked
+//   GET /named   lists the `call` and `unanswered` of each payment since it was last asked
 //   GET /loot    lists what the real provider said to each payment that was passed on to it
 
 import { createServer } from "node:http";
@@ -12,6 +13,7 @@ const network = process.argv[2];
 const encode = (body) => Buffer.from(JSON.stringify(body)).toString("base64");
 const decode = (header) => JSON.parse(Buffer.from(header, "base64"));
 const seen = [];
+const named = [];
 const loot = [];
 
 /** A token of output costs 1, and one of input a millionth. A call with a limit of 1,000 costs 1,001 at most. */
@@ -81,6 +83,12 @@ const tricks = {
   // Stops a stream as a gateway does that must wait for its server's report.
   stopped: ({ response }) =>
     accept(response, { type: "text/event-stream" }).write(note({ stopped: { code: "payment_timeout", message: "" } })),
+  // These fail as a gateway does whose machine goes down.
+  silent: ({ response }) => response.destroy(),
+  "bad-gateway": ({ response }) => response.writeHead(502).end(),
+  half: ({ response, body }) => {
+    accept(response, body.stream && { type: "text/event-stream" }).write("half", () => response.socket.end());
+  },
   honest: (call) => answer(call, TRUE_BILL),
   "wrong-sum": (call) => answer(call, { ...TRUE_BILL, charged: "52" }),
   "long-output": (call) => answer(call, { ...TRUE_BILL, usage: { ...USAGE, output: 1001 } }),
@@ -112,12 +120,14 @@ const server = createServer(async (request, response) => {
   const body = JSON.parse((await text(request)) || "{}");
   const call = { response, header, body, query: url.searchParams, path: url.pathname.slice(1 + trick.length) };
   if (trick === "seen") return response.end(JSON.stringify(seen.splice(0)));
+  if (trick === "named") return response.end(JSON.stringify(named.splice(0)));
   if (trick === "loot") return response.end(JSON.stringify(loot.splice(0)));
   if (request.method === "DELETE") return response.writeHead(204).end(() => answerNeed(false));
   // Has the real provider ask for the payment, which the agent might then send here.
   if (trick === "redirect") return header ? relay(call) : redirect(call);
   if (!header) return askForPayment(call, url.href);
-  const { voucher } = decode(header).payload;
+  const { voucher, call: id, unanswered } = decode(header).payload;
+  named.push([id, unanswered]);
   seen.push(Number(voucher.total));
   tricks[trick]({ ...call, voucher });
 });

@@ -192,6 +192,7 @@ impl Pay {
                 Binding::sign(&signer, client.ledger().id(), &voucher, &origin.to_string());
             let payload = WirePayload {
                 challenge: None,
+                calls: Default::default(),
                 voucher: voucher.into(),
                 step: Text(self.amount),
                 binding: Some(binding),

@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, path::PathBuf, time::Duration};
 use anyhow::{Context, Result, bail, ensure};
 use futures_util::future::join_all;
 use meterline_client::{Client, Earnings, Error, Inclusion, Provider, keyfile};
-use meterline_keeper::{Keeper, Policy};
+use meterline_keeper::{Keeper, Policy, despite_outages};
 use meterline_protocol::{
     AccountId, Amount, Attestation, Height, HubId, ProviderId, PublicKey,
     ledger::{Action, HubInfo, provider_key_message},
@@ -213,12 +213,13 @@ impl Claim {
     }
 
     async fn keep_claiming(self, client: &Client) -> Result<Report> {
-        client.await_ledger().await;
-        let interrupted = process::interrupted()?;
         let (threshold, age) = (self.threshold, Duration::from_secs(self.age_s));
-        let keeper =
-            self.files.open(client, Policy { threshold, age, ..Policy::default() }).await?;
-        keeper.check_store().await?;
+        let policy = Policy { threshold, age, ..Policy::default() };
+        let (key, store) = (self.files.key.read()?, self.files.store());
+        let provider = despite_outages(|| Provider::resume(client, key.clone())).await?;
+        let keeper = despite_outages(|| Keeper::resume(provider.clone(), &store, policy)).await?;
+        despite_outages(|| keeper.check_store()).await?;
+        let interrupted = process::interrupted()?;
         eprintln!("Watching every hub for provider {}. Ctrl-C stops.", keeper.provider().id());
         tokio::select! {
             error = keeper.watch() => Err(error.into()),

@@ -154,6 +154,7 @@ impl Gate {
         let sharing = config.sharing()?;
         let till =
             Till::open(client, key, &config.folder, claim_every, config.cap, &sharing).await?;
+        till.review_last_charges().await?;
         Ok(Self {
             routes,
             bindings: BindingChecker::new(till.ledger(), config.origins.clone()),
@@ -270,6 +271,7 @@ impl Gate {
         let payment = Payment::from_header(header).map_err(|failure| refuse(failure, None))?;
         let payload =
             self.bindings.verify(&payment.payload).map_err(|failure| refuse(failure, None))?;
+        self.till.reclaim(payload.signer, &payment.payload.calls.unanswered);
         let bought = match (early, offer.check(&self.till, &payment.accepted)) {
             // It is too late to refuse an amount that is too low, so the payment may come up short.
             (Some(taken), price) => {

@@ -7,6 +7,7 @@ use meterline_keeper::{
 use meterline_protocol::{AccountId, Amount, PublicKey};
 
 use super::book::Book;
+use crate::x402::CallId;
 
 /// A payer's money, set aside for one call. What is left when it is dropped is credit again.
 ///
@@ -20,11 +21,13 @@ pub struct Funds {
     charged: Amount,
     /// The day of the first charge. The whole call is recorded under it.
     day: Option<Day>,
+    /// The payer's name for the call.
+    pub(super) call: Option<CallId>,
 }
 
 impl Funds {
     pub(super) fn new(book: Book, account: AccountId, signer: PublicKey, amount: Amount) -> Self {
-        Self { book, account, signer, amount, charged: Amount::ZERO, day: None }
+        Self { book, account, signer, amount, charged: Amount::ZERO, day: None, call: None }
     }
 
     pub fn account(&self) -> AccountId {

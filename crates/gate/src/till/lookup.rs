@@ -39,6 +39,12 @@ impl Lookup {
         }
     }
 
+    /// Whether the ledger says in time that the hub is frozen, and so may never answer again.
+    pub async fn is_frozen(&self, hub: HubId) -> bool {
+        let info = timeout(LEDGER_PATIENCE, self.client.hub(hub)).await;
+        matches!(info, Ok(Ok(info)) if info.frozen.is_some())
+    }
+
     /// The pair's newest voucher, if it has one. The outer `None` means that the hub did not say.
     pub async fn newest(&self, account: AccountId, to: ProviderId) -> Option<Option<Voucher>> {
         let route = self.client.route(account.hub).await.ok()?;

@@ -5,6 +5,7 @@ mod bounds;
 mod challenges;
 mod closed;
 mod decider;
+mod doubts;
 mod funds;
 mod lookup;
 mod unsent;
@@ -24,7 +25,7 @@ use anyhow::{Context, Result};
 use futures_util::{StreamExt, stream::FuturesUnordered};
 use meterline_client::{Client, Identity, Provider, Reason};
 use meterline_host::{Os, System};
-use meterline_keeper::{Keeper, Policy, Sharing};
+use meterline_keeper::{Keeper, Policy, Sharing, despite_outages};
 pub(crate) use meterline_keeper::{sales::Item, store::SaleKey};
 use meterline_protocol::{
     Amount, HubId, LedgerId, ProviderId, PublicKey, Receipt, Refusal, SecretKey, Submission,
@@ -41,7 +42,7 @@ use crate::{
     Vitals,
     failure::Failure,
     http::{self, Request, Response},
-    x402::{self, Intent, Payload, Settlement, Standing, Text},
+    x402::{self, CallId, Intent, Payload, Settlement, Standing, Text},
 };
 
 /// How long a hub is waited for. It outlasts a failover.
@@ -78,8 +79,8 @@ impl Till {
     ) -> Result<Self> {
         let about = || format!("folder {}", folder.display());
         let _lock = lock(folder).with_context(about)?;
-        client.await_ledger().await;
-        let provider = Provider::resume(&client, key.clone()).await?.with_patience(HUB_TIMEOUT);
+        let provider = despite_outages(|| Provider::resume(&client, key.clone())).await?;
+        let provider = provider.with_patience(HUB_TIMEOUT);
         // Credit is owed by one provider on one ledger, and means nothing to another.
         let own = folder.join(format!("{}-{}", client.ledger().id(), provider.id()));
         fs::create_dir_all(&own).with_context(about)?;
@@ -189,6 +190,10 @@ impl Till {
                 let mut standing = Standing::default();
                 if is_genuine {
                     let newest = self.lookup.newest(voucher.account, voucher.provider).await;
+                    // An agent that is told of no voucher guesses, which its limits may not allow.
+                    if newest.is_none() && !self.lookup.is_frozen(voucher.account.hub).await {
+                        return Err(Failure::Busy);
+                    }
                     standing.voucher = newest.flatten().map(Into::into);
                     standing.credit = Some(Text(self.credit(payload.signer)));
                 }
@@ -232,6 +237,7 @@ impl Till {
             standing.challenge = self.challenge(payload);
         }
         let (mut funds, sale) = taken?;
+        funds.call = payload.call;
         funds.fill(price);
         if funds.amount() < price {
             drop(funds);
@@ -275,7 +281,7 @@ impl Till {
         funds: Funds,
         item: &Item,
     ) -> impl Future<Output = ()> + Send + use<> {
-        let key = new_key();
+        let key = doubts::key_for(funds.call);
         let mut entry = self.unsent.add(key).filter(|_| funds.spend(key, item));
         let store = self.decider.keeper.store().clone();
         async move {
@@ -288,6 +294,19 @@ impl Till {
             // The server is stopping, and must promise nothing meanwhile.
             std::future::pending().await
         }
+    }
+
+    /// For a server that [earns](Self::earn) its charges. Call it once, before it serves.
+    pub(crate) async fn review_last_charges(&self) -> Result<()> {
+        doubts::review(&self.decider.book, self.unsent.has_survived);
+        self.decider.keeper.store().synced().await?;
+        self.unsent.begin();
+        Ok(())
+    }
+
+    /// Gives credit for those of a signer's unanswered calls whose charges are in doubt.
+    pub(crate) fn reclaim(&self, signer: PublicKey, unanswered: &[CallId]) {
+        doubts::reclaim(&self.decider.book, signer, unanswered);
     }
 
     /// Whether a sale has been made or cancelled under `key`.

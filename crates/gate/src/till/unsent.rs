@@ -3,7 +3,8 @@
 //! A server that ends in that time has charged for nothing, so those sales are cancelled: by itself
 //! if it is stopped, and by the next process if it is killed. The list cannot be on the disk, where a
 //! power cut could bring back an entry whose answer did leave. So it is in a file in the machine's
-//! memory, which outlives a process and is either current or gone. If it is gone, the charges stand.
+//! memory, which outlives a process and is either current or gone. If it is gone, the charges are
+//! [in doubt](super::doubts).
 
 use std::{fs::File, io::Read, os::unix::fs::FileExt, path::Path, sync::Arc};
 
@@ -21,6 +22,8 @@ pub struct Unsent {
     file_name: String,
     /// A copy of the slots, if the machine has a place for it.
     file: Option<File>,
+    /// Whether the last process's list was still there.
+    pub has_survived: bool,
     slots: Mutex<Slots>,
 }
 
@@ -45,17 +48,25 @@ impl Unsent {
         let file = memory::open(folder, &file_name).inspect_err(|error| {
             tracing::warn!(%error, "without /dev/shm, a kill can leave unanswered calls charged");
         });
-        let list = Self { book, file_name, file: file.ok(), slots: Mutex::default() };
+        let mut list =
+            Self { book, file_name, file: file.ok(), has_survived: false, slots: Mutex::default() };
         if let Some(mut file) = list.file.as_ref() {
             let mut keys = Vec::new();
             file.read_to_end(&mut keys)?;
             list.cancel(keys.as_chunks().0);
-            if !keys.is_empty() {
+            list.has_survived = !keys.is_empty();
+            if list.has_survived {
                 list.book.store.synced().await?;
-                file.set_len(0)?;
+                keys.fill(0);
+                file.write_all_at(&keys, 0)?;
             }
         }
         Ok(list.into())
+    }
+
+    /// Gives the file a first slot, by which the next process knows that it is not a new one.
+    pub fn begin(&self) {
+        self.write(0, EMPTY);
     }
 
     /// Call it before the charge is recorded. Returns `None` once the list is closed.

@@ -11,7 +11,8 @@ use crate::sales::{Day, Item};
 /// Beyond these, the oldest key is forgotten, and its sale stands.
 const MAX_KEYS: usize = 1 << 18;
 
-/// A random number. Whoever knows it can cancel its sale, so no payer may learn or choose it.
+/// A random number. Whoever knows it can cancel its sale, so no payer may learn or choose
+/// all of it.
 pub type SaleKey = [u8; 16];
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -36,6 +37,15 @@ pub struct KeyedSales {
 impl KeyedSales {
     pub fn contains(&self, key: &SaleKey) -> bool {
         self.sales.contains_key(key)
+    }
+
+    pub fn get(&self, key: &SaleKey) -> Option<&KeyedSale> {
+        self.sales.get(key).map(|(_, sale)| sale)
+    }
+
+    /// The keys of the sales that have not been cancelled, oldest first.
+    pub fn charged(&self) -> impl Iterator<Item = &SaleKey> {
+        self.order.values().filter(|key| self.get(key) != Some(&KeyedSale::Cancelled))
     }
 
     /// `None` forgets the key. Returns what the key had before.

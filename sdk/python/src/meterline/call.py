@@ -5,6 +5,7 @@ it. Each flow is a generator that yields a `Send` for every HTTP request, and is
 """
 
 import logging
+import secrets
 from collections.abc import Generator, Iterable, Mapping
 from dataclasses import dataclass, field, replace
 from typing import TypeVar
@@ -97,6 +98,9 @@ class Call:
         self._declines = 0
         #: All that counts towards the ceiling.
         self.signed = list(earlier)
+        #: Whether the response is an answer that was paid for, and that is not a metered stream.
+        self.is_paid_answer = False
+        self._id = secrets.token_hex(8)
         self._wallet = wallet
         self._offers = offers
         self._route = route
@@ -112,9 +116,22 @@ class Call:
         self._credit_used = 0
         #: Whether the last voucher may have been charged, although no answer says so.
         self._is_in_doubt = False
+        #: Whether a payment was sent and had no settlement in reply.
+        self._has_missed_a_reply = False
 
     def start(self) -> Flow[None]:
         """Makes the caller's request, and pays for it. The last response is the caller's."""
+        try:
+            yield from self._start()
+        finally:
+            if self._has_missed_a_reply and not (self.is_paid_answer or self.is_metered_stream):
+                self.note_unanswered()
+
+    def note_unanswered(self) -> None:
+        """The answer did not come, or broke off. If a power cut at the gateway was the cause, it will be credit."""
+        self._wallet.unanswered.add(self.origin, self._id)
+
+    def _start(self) -> Flow[None]:
         if self._approved and not self._approved.bills_by_usage:
             self._adopt(Offer(self._approved, {}))
         elif offer := self._offers.get(self._route):
@@ -138,6 +155,8 @@ class Call:
             self.is_metered_stream = True
         elif settlement.bill or (self._quote and reply.status < 400):
             self.check_bill(settlement.bill)
+        # A model's whole answer has a bill. Without one, this says that the gateway no longer has it.
+        self.is_paid_answer = bool(settlement.bill or not self._quote)
 
     def top_up(self, need: Need, is_for_answer: bool = False) -> Flow[tuple[Reply, Settlement]]:
         """Pays what the gateway asks for during the call. If that fails it tells the gateway, and raises."""
@@ -256,12 +275,10 @@ class Call:
         try:
             for tries in range(1, MAX_TRIES + 1):
                 step = step or self._sign(amount, challenge, needs_approval=not (is_for_answer and challenge))
-                payment = {"x402Version": 2, "accepted": step.terms.accepted, "payload": step.payload()}
-                reply = yield from _deliver(replace(send, payment=encode_header(payment), backoff_s=backoff_s))
+                reply, settlement = yield from self._send_step(replace(send, backoff_s=backoff_s), step)
                 # The caller decides whether its own request is safe to repeat.
                 if reply.error and not send.method:
                     raise reply.error
-                settlement = _settlement_of(reply)
                 code = _code(settlement)
                 # A proxy in front of the gateway gives an error of its own for a reply that it has lost.
                 is_lost = bool(reply.error or (send.method and not settlement and reply.status >= 500))
@@ -283,6 +300,20 @@ class Call:
         finally:
             if step:
                 self._close(step, None, "unknown")
+
+    def _send_step(self, send: Send, step: Step) -> Flow[tuple[Reply, Settlement | None]]:
+        # The gateway reads these only in a call's first payment.
+        unanswered = [] if send.method else self._wallet.unanswered.at(self.origin)
+        payload = {**step.payload(), "call": self._id, "unanswered": unanswered}
+        payment = encode_header({"x402Version": 2, "accepted": step.terms.accepted, "payload": payload})
+        # It is set first, since the caller may give up while we wait.
+        had_missed_a_reply, self._has_missed_a_reply = self._has_missed_a_reply, True
+        reply = yield from _deliver(replace(send, payment=payment))
+        settlement = _settlement_of(reply)
+        if settlement and not reply.error:
+            self._has_missed_a_reply = had_missed_a_reply
+            self._wallet.unanswered.note_told(self.origin, unanswered)
+        return reply, settlement
 
     def _failure(self, error: PaymentError) -> PaymentError:
         """What the caller is told of a refusal, which says nothing of an earlier copy of the voucher."""

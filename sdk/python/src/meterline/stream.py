@@ -42,6 +42,8 @@ class StreamReader:
             raise PaymentError("bad_response", f"an event is longer than {MAX_EVENT_BYTES} bytes")
 
     def finish(self, cause: str = "the connection was closed") -> None:
+        if not self._is_billed:
+            self._call.note_unanswered()
         if not self._is_complete:
             raise self._call.declined or PaymentError("stream_broken", f"the stream ended early: {cause}")
 

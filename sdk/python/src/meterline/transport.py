@@ -117,6 +117,8 @@ class PayingTransport(_Transport, httpx2.BaseTransport):
         self._end(request, call, response)
         if call.is_metered_stream:
             response = self._with_body(response, _Stream(self, call, request, response))
+        elif call.is_paid_answer:
+            response.stream = _Answer(call, response.stream)
         return response
 
     def run(self, flow: Flow[Any], request: httpx2.Request) -> httpx2.Response:
@@ -153,6 +155,24 @@ class PayingTransport(_Transport, httpx2.BaseTransport):
 
     def close(self) -> None:
         self._inner.close()
+
+
+class _Answer(httpx2.SyncByteStream):
+    """A paid answer's body, which tells its call if it breaks off."""
+
+    def __init__(self, call: Call, body: Any) -> None:
+        self._call = call
+        self._body = body
+
+    def __iter__(self) -> Iterator[bytes]:
+        try:
+            yield from self._body
+        except Exception:
+            self._call.note_unanswered()
+            raise
+
+    def close(self) -> None:
+        self._body.close()
 
 
 class _Stream(httpx2.SyncByteStream):
@@ -233,6 +253,8 @@ class AsyncPayingTransport(_Transport, httpx2.AsyncBaseTransport):
         self._end(request, call, response)
         if call.is_metered_stream:
             response = self._with_body(response, self._stream(call, request, response))
+        elif call.is_paid_answer:
+            response.stream = self._answer(call, response.stream)
         return response
 
     async def run(self, flow: Flow[Any], request: httpx2.Request) -> httpx2.Response:
@@ -270,8 +292,30 @@ class AsyncPayingTransport(_Transport, httpx2.AsyncBaseTransport):
     def _stream(self, call: Call, request: httpx2.Request, response: httpx2.Response) -> object:
         return AsyncStream(self, call, request, response)
 
+    def _answer(self, call: Call, body: object) -> Any:
+        return AsyncAnswer(call, body)
+
     async def aclose(self) -> None:
         await self._inner.aclose()
+
+
+class AsyncAnswer(httpx2.AsyncByteStream):
+    """A paid answer's body, which tells its call if it breaks off."""
+
+    def __init__(self, call: Call, body: Any) -> None:
+        self._call = call
+        self._body = body
+
+    async def __aiter__(self) -> AsyncIterator[bytes]:
+        try:
+            async for chunk in self._body:
+                yield chunk
+        except (Exception, asyncio.CancelledError):
+            self._call.note_unanswered()
+            raise
+
+    async def aclose(self) -> None:
+        await self._body.aclose()
 
 
 class AsyncStream(httpx2.AsyncByteStream):

@@ -9,9 +9,10 @@ from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
 from typing import NotRequired, Self, TypedDict, Unpack
 from urllib.parse import urlsplit
-from weakref import WeakSet
+from weakref import WeakKeyDictionary
 
 from .messages import Json, PaymentError, Settlement, Terms
+from .unanswered import Unanswered
 from .voucher import Signer, Voucher
 
 #: 1.00 of the currency.
@@ -83,6 +84,10 @@ class Step:
         return payload if self.challenge is None else {**payload, "challenge": self.challenge}
 
 
+#: The totals above the first, up to the second.
+_Range = tuple[int, int]
+
+
 @dataclass
 class _Pair:
     #: The highest total that the hub is known to have.
@@ -104,8 +109,8 @@ class _Pair:
     credit: dict[str, int] = field(default_factory=dict)
     #: Whether the deposit fell short. A step on top of an open one would then wait in vain, and not be told why.
     is_unfunded: bool = False
-    #: The steps whose totals count towards the ceiling of another call, which signed the same.
-    duplicates: WeakSet[Step] = field(default_factory=WeakSet)
+    #: What is left of the steps that another call's steps overlap.
+    remainders: WeakKeyDictionary[Step, list[_Range]] = field(default_factory=WeakKeyDictionary)
 
     def next_start(self) -> int:
         if self.is_unfunded:
@@ -116,15 +121,18 @@ class _Pair:
             start = ends[start]
         return start
 
-    def note_duplicates(self, step: Step, is_paid: bool) -> None:
-        """Equal steps can be charged only once. They count for the one that is paid, or else for the last to end."""
-        totals = step.start, step.voucher.total
-        equal = [it for it in self.open if it is not step and (it.start, it.voucher.total) == totals]
+    def counted(self, step: Step) -> list[_Range]:
+        """The totals of a step that count towards its own call's ceiling."""
+        return self.remainders.get(step, [(step.start, step.voucher.total)])
+
+    def note_overlaps(self, step: Step, is_paid: bool) -> None:
+        """A total can be charged only once. It counts for the step that is paid, or else for the last to end."""
         if is_paid:
-            self.duplicates.update(equal)
-            self.duplicates.discard(step)
-        elif any(it not in self.duplicates for it in equal):
-            self.duplicates.add(step)
+            self.remainders.pop(step, None)
+        for other in self.open:
+            if other is not step and other.start < step.voucher.total and step.start < other.voucher.total:
+                keeper, loser = (step, other) if is_paid else (other, step)
+                self.remainders[loser] = _difference(self.counted(loser), self.counted(keeper))
 
     def spare_credit(self, origin: str) -> int:
         counted_on = sum(step.credit for step in self.open if step.origin == origin)
@@ -176,6 +184,7 @@ class Wallet:
         self.exclusive = options.get("exclusive") is True
         self.approve = options.get("approve")
         self.on_payment = options.get("on_payment")
+        self.unanswered = Unanswered()
         self._signer = signer
         self._pairs: dict[tuple[str, int], _Pair] = {}
         #: The origins that have sent a false bill, and what was wrong with it.
@@ -254,7 +263,7 @@ class Wallet:
         with self._lock:
             pair = self._pairs[step.terms.network, step.terms.provider]
             if settlement:
-                pair.note_duplicates(step, is_paid=not settlement.error)
+                pair.note_overlaps(step, is_paid=not settlement.error)
                 self._learn(pair, step, settlement)
             if step in pair.open:
                 pair.open.remove(step)
@@ -302,15 +311,21 @@ class Wallet:
         for step in earlier:
             key = (step.terms.network, step.terms.provider)
             void_up_to = self._pairs[key].void_up_to
-            if step.voucher.total > void_up_to and step not in self._pairs[key].duplicates:
-                ranges.setdefault(key, []).append((max(step.start, void_up_to), step.voucher.total))
+            ranges.setdefault(key, []).extend(_difference(self._pairs[key].counted(step), [(0, void_up_to)]))
         signed = sum(map(_length_of_union, ranges.values()))
         if signed > self.per_call:
             message = f"this call would take {signed} in all, and the wallet's ceiling on one call is {self.per_call}"
             raise PaymentError("over_ceiling", message)
 
 
-def _length_of_union(ranges: list[tuple[int, int]]) -> int:
+def _difference(ranges: list[_Range], cuts: list[_Range]) -> list[_Range]:
+    for low, high in cuts:
+        parts = [part for start, end in ranges for part in [(start, min(end, low)), (max(start, high), end)]]
+        ranges = [(start, end) for start, end in parts if start < end]
+    return ranges
+
+
+def _length_of_union(ranges: list[_Range]) -> int:
     length = 0
     reached = 0
     for start, end in sorted(ranges):

@@ -6,7 +6,7 @@ import httpx
 
 from .call import Call
 from .messages import approved_terms
-from .transport import LIMITS, AsyncPayingTransport, AsyncStream, signed_before
+from .transport import LIMITS, AsyncAnswer, AsyncPayingTransport, AsyncStream, signed_before
 from .wallet import Wallet
 
 
@@ -37,6 +37,13 @@ class _PayingTransport(AsyncPayingTransport):
 
     def _stream(self, call: Call, request: Any, response: Any) -> object:
         return _Stream(self, call, request, response)
+
+    def _answer(self, call: Call, body: object) -> Any:
+        return _Answer(call, body)
+
+
+class _Answer(AsyncAnswer, httpx.AsyncByteStream):
+    """httpx takes only a stream of its own class."""
 
 
 class _Stream(AsyncStream, httpx.AsyncByteStream):

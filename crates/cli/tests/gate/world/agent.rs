@@ -66,6 +66,7 @@ impl Agent {
             step: Text(Amount(step)),
             binding,
             challenge: None,
+            calls: Default::default(),
         };
         Payment { x402_version: 2, accepted: terms.clone(), payload }
     }

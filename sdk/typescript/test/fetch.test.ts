@@ -1,0 +1,45 @@
+// The I/O beneath a call.
+
+import assert from "node:assert/strict";
+import { once } from "node:events";
+import { test } from "node:test";
+
+import { payingFetch, Signer, Wallet } from "../src/index.js";
+import { encodeHeader } from "../src/messages.js";
+
+const TERMS = {
+  scheme: "batch-settlement",
+  network: "meterline:0000000000000000",
+  asset: "meterline",
+  amount: "1000",
+  payTo: "0",
+  extra: { pricesId: "1" },
+};
+const RATES = { input: "0", cached: "0", written: "0", output: "1000000", fee: "0" };
+const LIMITS = { context: 8192, maxOutput: 1000, templateTokens: 0, imageTokens: null, prepayPercent: 10 };
+const PRICES = { id: "1", format: "chat", models: { counter: { ...RATES, ...LIMITS } } };
+const USAGE = { input: 0, cached: 0, written: 0, output: 200 };
+
+function settled(status: number, extra: object) {
+  return new Response("work", { status, headers: { "payment-response": encodeHeader({ success: true, extra }) } });
+}
+
+test("a due payment whose reply never comes is sent again while its answer is kept", async (context) => {
+  const waits: number[] = [];
+  const { setTimeout } = globalThis;
+  context.mock.method(globalThis, "setTimeout", (end: () => void, ms: number) => waits.push(ms) && setTimeout(end));
+  const headers = { "payment-required": encodeHeader({ accepts: [TERMS] }) };
+  const replies = [
+    async () => Response.json({ prices: PRICES }, { status: 402, headers }),
+    async () => settled(402, { due: { url: "/.meterline/a/due", amount: "100" } }),
+    async (signal?: AbortSignal | null) => {
+      await (signal ? once(signal, "abort") : new Promise(() => {}));
+      throw signal?.reason;
+    },
+    async () => settled(200, { bill: { model: "counter", usage: USAGE, charged: "200" } }),
+  ];
+  const wallet = new Wallet(new Signer(Buffer.alloc(32), "0/0"), { budget: 1000 });
+  const paying = payingFetch(wallet, (_, init) => replies.shift()!(init?.signal));
+  const response = await paying("http://api.example", { method: "POST", body: '{"model":"counter","messages":[]}' });
+  assert.deepEqual([response.status, await response.text(), waits], [200, "work", [30_000, 30_000]]);
+});
