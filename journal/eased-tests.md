@@ -54,3 +54,5 @@ The change of the planted `cut-off-relay-keeps-its-providers` was checked by a d
 | The test of a transfer that resumes | Both possible senders have the same layers | The old test was wrong. It failed whenever the lead moved, as it may on a slow machine, since a transfer from another replica starts again. The new one must also resume then |
 | The test of a transfer that resumes | Both possible senders have the same layers. The harness's 60 s apply to each 10,000 bytes of layers that it writes first, and not to all 40,000 | The old test was wrong. It failed whenever the lead moved, as it may on a slow machine, since a transfer from another replica starts again. The new one must also resume then |
 | `every_receipt_survives_killing_all_nodes_after_the_log_was_purged` | It waits for the purge, where it looked at once | The old test was wrong: it failed on a busy machine, since the log is kept while a follower lags. The size that it demands before the kill is the same |
+| The attacks on a busy gateway, on stalled uploads and on few descriptors | Their three controls were removed | **Restored,** each as a case with a gateway of its own |
+| Interop: the Responses helper at llama.cpp | It was held to the error that llama.cpp's first events cause in it, and not to `over_ceiling` | **Restored.** A second call has a prompt that alone passes the ceiling, so that no event is released, and must fail with `over_ceiling` |

@@ -47,7 +47,7 @@ def test_an_early_end_raises(providers, streamer, account, script, limits, code,
             assert result.error and result.text
 
 
-def test_a_stream_from_llama_cpp_that_runs_out_of_money_raises(providers, streamer, account):
+def test_a_stream_from_llama_cpp_that_runs_out_of_money_raises(providers, streamer, account, tag):
     provider = providers["llama.cpp"]
     streamer.begin(account, per_call=5000)
     for way in ways(streamer.name, ["stream", "helper"]):
@@ -55,8 +55,10 @@ def test_a_stream_from_llama_cpp_that_runs_out_of_money_raises(providers, stream
         if way == "openai responses helper":
             # It fails at llama.cpp's first events, paid for or not, since they lack fields that it needs.
             assert "list indices must be integers" in result.error or "output is not iterable" in result.error
-        else:
-            check_raises(way, result, "over_ceiling")
+            # This prompt alone costs more than the ceiling, so no event comes before the error.
+            [result] = streamer.call(provider.call(way, tag + "x" * 2000))
+            assert streamer.payments[0]["status"] == "paid"
+        check_raises(way, result, "over_ceiling")
 
 
 def test_a_reader_is_told_of_a_stop_though_its_stream_stays_open(world, streamer, account):

@@ -6,7 +6,7 @@ from pathlib import Path
 
 import httpx
 
-from meterline import Signer
+from meterline import Signer, Wallet
 from processes import reserve_port
 from receipts import decode, encode
 from world import PRICE, PROGRAM, scrape
@@ -149,11 +149,19 @@ class Payer:
         return Haul(response.status_code, text, bill=extra.get("bill"), due=extra.get("due"))
 
 
+def wallet_of(account, **limits):
+    return Wallet.from_key_file(account.key, account=account.id, budget=5_000_000, **limits)
+
+
+def charged(gateway):
+    return gateway.metric("till_received_total") - gateway.metric("till_owed")
+
+
 def as_bytes(body):
     return (body if isinstance(body, str) else json.dumps(body)).encode()
 
 
-def read_stream(response, on_need):
+def read_stream(response, on_need, on_text=lambda text: None):
     haul = Haul(response.status_code)
     try:
         for line in response.iter_lines():
@@ -164,7 +172,9 @@ def read_stream(response, on_need):
                     on_need(note["need"])
             elif line.startswith("data: {"):
                 haul.events.append(json.loads(line.removeprefix("data: ")))
-                haul.text += text_of(haul.events[-1])
+                if text := text_of(haul.events[-1]):
+                    haul.text += text
+                    on_text(haul.text)
     except httpx.RemoteProtocolError:
         haul.is_cut = True
     return haul
