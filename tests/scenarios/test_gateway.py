@@ -151,6 +151,38 @@ def test_a_gateway_whose_only_hub_is_frozen_is_not_ready(fleet, trigger):
     assert_ready_only_if_it_can_be_paid(fleet, gate, payment)
 
 
+def test_a_gateway_that_starts_beside_a_dead_hub_is_not_ready_until_that_is_back(fleet, trigger):
+    """Trigger: the gateway is restarted after its only hub has died."""
+    fleet.launch(epoch_ms=2000)
+    fleet.sell(fleet.gate())
+    fleet.kill("hub0-0")
+    if trigger:
+        fleet.kill("gate")
+        fleet.gate()
+    assert within(60, lambda: not fleet.is_ready("gate"))
+    fleet.start("hub0-0")
+    assert within(90, lambda: fleet.is_ready("gate"))
+
+
+IDLE = pytest.mark.xfail(reason="known bug: journal/bug-new-idle-gateway-behind-a-relay.md")
+
+
+@pytest.mark.parametrize("is_paid", [True, pytest.param(False, marks=IDLE)])
+def test_a_gateway_whose_hub_has_no_lease_is_not_ready_until_it_has_one(fleet, trigger, is_paid):
+    """Trigger: the gateway reaches the hub through a relay."""
+    fleet.launch("lease_s = 40", relays=int(trigger), epoch_ms=2000)
+    gate = fleet.gate()
+    fleet.sell(gate)
+    payment = fleet.payment(gate)
+    fleet.kill(*VALIDATORS[:2])
+    until("the lease's end", lambda: not fleet.is_ready("hub0-0"))
+    if is_paid:
+        require(fleet.buy(gate, payment)[0] == 503)
+    assert within(40, lambda: not fleet.is_ready("gate"))
+    fleet.start(*VALIDATORS[:2])
+    assert within(90, lambda: fleet.is_ready("gate"))
+
+
 def test_a_payment_that_one_instance_refused_is_not_charged_by_another(fleet, trigger):
     """Trigger: the member is killed with the payment on its disk, before it has the hub's answer."""
     fleet.launch()

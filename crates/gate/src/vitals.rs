@@ -86,7 +86,7 @@ impl Default for Figures {
 impl Vitals {
     /// Why no payment through this hub can be taken just now, if none can.
     fn obstacle(&self, exposure: &Exposure) -> Option<&'static str> {
-        let Decider { keeper, book, closed_hubs, .. } = &*self.till;
+        let Decider { keeper, book, closed_hubs, silent_hubs, .. } = &*self.till;
         if exposure.is_frozen {
             Some("is frozen")
         } else if let Some(why) = closed_hubs.all().remove(&exposure.hub) {
@@ -95,6 +95,8 @@ impl Vitals {
             Some("has no room under the cap")
         } else if keeper.provider().is_unreachable(exposure.hub) {
             Some("cannot be reached")
+        } else if silent_hubs.lock().contains(&exposure.hub) {
+            Some("does not answer payments")
         } else if book.is_full(exposure.hub) {
             Some("has too many undecided payments")
         } else {

@@ -137,6 +137,7 @@ impl Till {
         let ended = tokio::select! {
             unfinished = &mut serving => Ok(unfinished),
             () = self.keep_adopting() => unreachable!("it never ends"),
+            () = self.decider.keep_connecting() => unreachable!("it never ends"),
             () = self.decider.closed_hubs.keep_looking(keeper) => unreachable!("it never ends"),
             error = keeper.watch() => Err(error),
         };
