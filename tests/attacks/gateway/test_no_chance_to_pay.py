@@ -260,3 +260,16 @@ def test_a_restarted_wallets_inquiry_outlasts_an_outage_of_its_hub(world, start_
         outcomes = ["meterline_busy", "meterline_inquiry"]
         until(lambda: any(gateway.metric("till_payments_total", it) for it in outcomes), "the first inquiry's end")
     assert call.result().text == "work"
+
+
+def test_an_answer_that_is_dropped_before_its_payer_pays_in_time_is_free(start_gateway, stand_in, account):
+    """The gateway keeps four answers of 60 MiB. The one that it drops for a fifth has waited for over 2 s."""
+    gateway = start_gateway(stand_in, settings="payment_timeout_s = 600")
+    payer, dues = Payer(gateway, account), []
+    for wait_s in [0, 0, 0, 0, 2.5]:
+        time.sleep(wait_s)
+        dues.append(payer.call(ask("tokens=1000 pad=60"), on_need=lambda due: None).due)
+    statuses = [payer.top_up(due).status_code for due in dues]
+    assert sorted(statuses) == [200] * 4 + [410]
+    until(lambda: sum(gateway.metric("gate_calls_total", it) for it in ["reported", "none"]) == 5, "the bills")
+    assert charged(gateway) == 4 * 10_059

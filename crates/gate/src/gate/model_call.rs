@@ -367,11 +367,35 @@ impl HeldAnswer {
             }
             let _ = reply.send(payment_due(&inbox, missing));
         }
-        let had_no_time = memory.is_evicted() && began.elapsed() < MIN_PAYMENT_TIMEOUT;
-        if had_no_time || self.funds.was_unable_to_pay() {
+        let is_evicted = memory.is_evicted();
+        self.body = Bytes::new();
+        drop(memory);
+        let had_no_chance = is_evicted
+            && (began.elapsed() < MIN_PAYMENT_TIMEOUT || self.tries_to_pay(began, inbox).await);
+        if had_no_chance || self.funds.was_unable_to_pay() {
             self.funds.close_free(self.outcome).await;
         } else {
             self.funds.close(self.outcome).await;
+        }
+    }
+
+    /// Whether the payer of an answer that was dropped early pays within its time, or is unable to.
+    /// Its payment may have been on its way already, and is credit.
+    async fn tries_to_pay(&mut self, began: Instant, mut inbox: Inbox) -> bool {
+        loop {
+            self.funds.tick();
+            let is_late = self.funds.time_since(began) >= self.funds.payment_timeout();
+            let is_paid = self.funds.total() >= self.funds.call.price(self.outcome.usage);
+            if is_paid || self.funds.was_unable_to_pay() {
+                return true;
+            }
+            match timeout(stream::TICK, inbox.messages.recv()).await {
+                _ if is_late => return false,
+                Ok(Some(Message::Paid(payment, _))) => self.funds.add(payment),
+                Ok(Some(Message::TurnedAway(payment))) => self.funds.note_turned_away(&payment),
+                Ok(Some(Message::Declined) | None) => return false,
+                Err(_) => {}
+            }
         }
     }
 }
