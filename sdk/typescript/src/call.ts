@@ -146,8 +146,8 @@ export class Call {
     // The route is free, or the request was refused before its payment was looked at.
     if (!outcome.settlement) return this.#offers.forget(this.#route);
 
-    // It is due a second time if a payment that we took for lost had never been made.
-    for (let dues = 0; dues < 2 && outcome.reply.status === 402 && outcome.settlement?.due; dues++) {
+    // It is due again if a payment that we took for lost had never been made.
+    for (let dues = 0; dues < MAX_TRIES && outcome.reply.status === 402 && outcome.settlement?.due; dues++) {
       outcome = await this.topUp(exchange, parseNeed(outcome.settlement.due), true);
     }
     const bill = outcome.settlement?.bill;

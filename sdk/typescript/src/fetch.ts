@@ -73,7 +73,7 @@ class Sender {
     // A payment must be sent again before the gateway drops its answer. That answer's body may take any time.
     const silence = new AbortController();
     const timer = send.method && setTimeout(() => silence.abort(new Error("no reply came")), PAYMENT_TIMEOUT_MS);
-    if (timer) options.signal = AbortSignal.any([silence.signal, ...(options.signal ? [options.signal] : [])]);
+    if (timer) options.signal = follow(silence, options.signal);
     try {
       const response = await this.inner.call(
         undefined,
@@ -105,9 +105,18 @@ class Sender {
     const headers = new Headers(options.headers);
     if (!payment) return { ...options, headers };
     headers.set("payment-signature", payment);
+    // After `Connection: close`, Node takes an answer that breaks off for a whole one.
+    headers.delete("connection");
     // The binding names this origin, so a redirect could only hand the voucher to a stranger.
     return { ...options, headers, redirect: "manual" };
   }
+}
+
+/** A controller's signal, which is also aborted with `signal`. */
+function follow(controller: AbortController, signal?: AbortSignal | null): AbortSignal {
+  if (signal?.aborted) return signal;
+  signal?.addEventListener("abort", () => controller.abort(signal.reason), { once: true });
+  return controller.signal;
 }
 
 async function readOffer(response: Response): Promise<string> {

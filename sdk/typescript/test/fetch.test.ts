@@ -43,3 +43,18 @@ test("a due payment whose reply never comes is sent again while its answer is ke
   const response = await paying("http://api.example", { method: "POST", body: '{"model":"counter","messages":[]}' });
   assert.deepEqual([response.status, await response.text(), waits], [200, "work", [30_000, 30_000]]);
 });
+
+test("a paid request does not ask to close, and a due that was never paid is paid again and again", async () => {
+  const headers = { "payment-required": encodeHeader({ accepts: [TERMS] }) };
+  const due = () => settled(402, { due: { url: "/.meterline/a/due", amount: "100" } });
+  const bill = { model: "counter", usage: USAGE, charged: "200" };
+  const replies = [Response.json({ prices: PRICES }, { status: 402, headers }), due(), due(), due()];
+  const wallet = new Wallet(new Signer(Buffer.alloc(32), "0/0"), { budget: 1000 });
+  const paying = payingFetch(wallet, async (_, init) => {
+    const sent = new Headers(init?.headers);
+    assert(!(sent.has("payment-signature") && sent.has("connection")));
+    return replies.shift() ?? settled(200, { bill });
+  });
+  const request = { method: "POST", headers: { connection: "close" }, body: '{"model":"counter","messages":[]}' };
+  assert.equal((await paying("http://api.example", request)).status, 200);
+});

@@ -146,8 +146,8 @@ class Call:
             self._offers.forget(self._route)
             return
 
-        # It is due a second time if a payment that we took for lost had never been made.
-        for _ in range(2):
+        # It is due again if a payment that we took for lost had never been made.
+        for _ in range(MAX_TRIES):
             if reply.status == 402 and settlement.due:
                 reply, settlement = yield from self.top_up(Need.parse(settlement.due), is_for_answer=True)
         is_event_stream = reply.headers.get("content-type", "").startswith("text/event-stream")
