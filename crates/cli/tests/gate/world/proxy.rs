@@ -57,6 +57,11 @@ impl Proxy {
         self.valves.lock().len()
     }
 
+    /// How many of the `first` connections their clients have closed.
+    pub fn closed(&self, first: usize) -> usize {
+        self.valves.lock()[..first].iter().filter(|valve| valve.is_closed()).count()
+    }
+
     pub fn deliver(&self) {
         self.valves.lock().iter().for_each(|valve| _ = valve.send(true));
     }
@@ -82,5 +87,6 @@ async fn pass(
         let _ = open.wait_for(|open| *open).await;
         replica.write_all(&bytes[..count]).await?;
     }
+    drop(open);
     pending().await
 }
