@@ -19,7 +19,7 @@ import httpx
 from prometheus_client.openmetrics.parser import text_string_to_metric_families
 
 from meterline import Signer
-from processes import PATIENCE_S, Process, reserve_port
+from processes import PATIENCE_S, Process, reserve_port, until
 from receipts import Receipts, decode
 
 HERE = Path(__file__).parent
@@ -158,8 +158,13 @@ class World:
         return self.accounts[first:]
 
     def charged(self, account):
-        """On the hub's own word."""
-        return self.run("status", "--key", account.key)["account"]["spent"]
+        """On the hub's own word, which `status` leaves out if the hub is slow to answer."""
+
+        def ask():
+            found = self.run("status", "--key", account.key)["account"]
+            return "spent" in found and found
+
+        return until(ask, "the hub's word")["spent"]
 
     def work(self, tag):
         return self.http.get(f"{self.upstream}/count", params={"tag": tag}).json()
