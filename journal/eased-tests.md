@@ -42,17 +42,38 @@ The change of the planted `cut-off-relay-keeps-its-providers` was checked by a d
 | The independent check: order | It trusts a relay's `resent` flag | The old form knew no relays, and a direct connection is judged as it was. It excused a client's own second copies too, and the flag extends that to a relay's. None of 1,770 such answers in nine records needed it |
 | The independent check: `CannotPayFee` | It judges by the connection's block | **Still eased.** A `Submit` names no block, so a follower cannot know that it is behind the client. The old form would have failed one of three runs on a slow host |
 | The independent check: a damaged checkpoint | It waits for the file | The old test was wrong. It opened a file that a young group does not have yet, and so broke off before it had judged anything |
-| The independent check on a slow host | The recorder's stalls, a lease lost with the ledger, and an election after a stall are excused | The old check [blamed the system for those](independent-check-on-a-slow-host.md) |
 | The independent check and the attacks on the listener | They got cores of their own | **Still eased.** On three cores the independent check still missed the 10 s, while its own recorder was kept waiting for 82 s. Its stories passed there one at a time, with the same seed |
 | The watcher's test of retirement, a gateway's count of connections, the validator's harness | They wait where they looked at once | The old tests were wrong, as the search of the project's records found: each race was the test's own |
 | The check of the promises: line `G2` | It excused the price of any call that a gateway's end broke off | **Restored** for a gateway that is stopped, and for a stream that the API had not finished. [The open bug](bug-new-last-bytes-in-doubt.md) needs the rest |
 | The check of the promises: a validator's 90 s to be ready | While a hub is dead, they begin with its freeze, if that is all that the validator waits for | The old check was wrong, since the freeze can take longer. A tester made the change, and a developer checked it |
-| The check of the promises: line `H2` | A deposit that its hub has not confirmed, and could not read, counts up to 10 s after that fault and not at once | [The old check was wrong](bug-new-unconfirmed-deposit-counted-by-the-check.md). A tester made the change |
 | The check of the promises: lines `B9`, `G7` and `G9` | A store that has taken no payment at a hub is excused there while it has no ledger | [The old check was wrong](bug-new-first-payment-without-the-ledger-counted.md). A tester made the change |
 | The benchmark's count of unserved vouchers | A voucher whose refusal as over the limit was lost is unfunded | [The old test was wrong](bug-new-lost-refusal-counted-as-unserved.md), and a tester agreed |
-| The simulation's guard against endless loops | It counts 300 s of CPU time, and not of real time | [The old guard was wrong](bug-new-simulation-timed-in-real-time.md) |
-| The test of a transfer that resumes | Both possible senders have the same layers | The old test was wrong. It failed whenever the lead moved, as it may on a slow machine, since a transfer from another replica starts again. The new one must also resume then |
-| The test of a transfer that resumes | Both possible senders have the same layers. The harness's 60 s apply to each 10,000 bytes of layers that it writes first, and not to all 40,000 | The old test was wrong. It failed whenever the lead moved, as it may on a slow machine, since a transfer from another replica starts again. The new one must also resume then |
-| `every_receipt_survives_killing_all_nodes_after_the_log_was_purged` | It waits for the purge, where it looked at once | The old test was wrong: it failed on a busy machine, since the log is kept while a follower lags. The size that it demands before the kill is the same |
 | The attacks on a busy gateway, on stalled uploads and on few descriptors | Their three controls were removed | **Restored,** each as a case with a gateway of its own |
 | Interop: the Responses helper at llama.cpp | It was held to the error that llama.cpp's first events cause in it, and not to `over_ceiling` | **Restored.** A second call has a prompt that alone passes the ceiling, so that no event is released, and must fail with `over_ceiling` |
+
+## After a run of CI on a slow host
+
+A reviewer who made none of these changes checked each row, by reading the change. The reviewer built nothing, and ran only what a row says.
+
+| Test | What changed | The reviewer's verdict |
+|---|---|---|
+| The simulation's guard against endless loops | It counts 300 s of CPU time, and ends a seed that has not computed for 30 s | [The old guard was wrong](bug-new-simulation-timed-in-real-time.md). As strict: no simulated limit changed, and both a loop and a block are caught |
+| The search for planted bugs | One seed at a time, from one queue | As strict. The 600 seeds, the violations and the control without the bug are the same |
+| `check` | The simulations and the tightest tests have a stage each | It runs the same suites. With stand-ins for its 26 steps, each one's failure made it fail, both with lanes and without |
+| The test of a transfer that resumes | Both possible senders have the same layers | The old test was wrong, since a transfer is documented to start again when the lead moves. The limits and the assertions are the same |
+| `every_receipt_survives_killing_all_nodes_after_the_log_was_purged` | It waits up to 120 s for the purge, where it looked at once | The old test was wrong, since nothing says when a purge is done. As strict about the receipts and the size. **Still eased** in one respect: it would not notice a purge that happens only once the load has ended |
+| The independent check: the 10 s | Up to 20 s of [the recorder's stalls](independent-check-on-a-slow-host.md) are left out of a wait | **Still eased.** The old check blamed the system for a recorder that was not sending. But the nodes run on during a stall, so a real outage of up to 30 s can pass on a machine that stalls. In two records from a slow host, waits of 24 and 26 s counted as 8 and 6 s, and those records cannot show that the 10 s were kept. The bound, and a check of the blocks' own dates with no allowance, were added after the review |
+| The independent check: a lost lease | The time without a lease is excused if the ledger's lack of a majority used the lease up | The old check was wrong, since the promise needs a lease. After the review, the excuse ends at most 10 s after the outage |
+| The independent check: a change of leader | It is excused within 10 s of a stall | **Still eased.** The old check was wrong, since a stalled leader must be replaced. But in two records from a slow host the excuse covered the whole span. There it catches only a handover for `ledger` or `settle`, or a change in four of the five outages of a quorum |
+| The independent check: its load | Links take turns at a replica that is not serving, and with under 12 cores the first story plays alone | **Still eased.** The nodes meet fewer handshakes during a failover. The vouchers are the same, and the validators are now sure to meet every fault |
+| The independent check: its harness | A frozen hub has 60 s more to say so, a pause waits for every thread, each node has its own proxies, and two doctored records are chosen otherwise | The old forms were wrong. No promise is judged less strictly: the frozen hub must still return no receipt, for longer |
+| The check of the promises: line `H2` | A deposit that its hub has not confirmed, and could not read, counts up to 10 s after that fault | [The old check was wrong](bug-new-unconfirmed-deposit-counted-by-the-check.md). After the review, a follower's loss of the ledger excuses nothing |
+| The check of the promises: a new store | It is excused while it has no ledger, until its first payment at a hub | [The old check was wrong](bug-new-first-payment-without-the-ledger-counted.md): the frozen promise's source makes that exception. A gateway that alone loses the ledger is judged more strictly than before |
+| The check of the promises: its files and its harness | The checks are split by subject, and a cut's links are switched at once | As strict. A comparison of the syntax trees showed that the split changed only the order of the lines |
+| The reports of overlapping withdrawals, in three scenarios | A report may say that its payout is shared, where it had to give its own part | **Still eased,** as [the cost of a fix](bug-new-payment-between-withdrawals.md). Two of the three passed in the old form. A figure that is given must still be exact, and what the commands collected must add up |
+| A gateway's count of connections | A new connection is allowed for each old one that closed | The old test was wrong, since a relay may reconnect. **Still eased,** narrowly: a gateway's connection would pass if a relay had closed one and not yet replaced it |
+| The broken-answer test | The API breaks off once the payer has the first part, and counts a stall only after 32 MiB | The old test was wrong, since it raced the gateway. The expectations are the same |
+| Three attacks on the gateway: a restart during a stream, a payer that hangs up, and a pause | They wait for the text, the gateway's close and its stop, where they used a timer or did not wait | As strict. The races were the tests' own, and no assertion was dropped |
+| Interop: what an account has spent | It asks again if `status` leaves the figure out | As strict. The first figure that the hub gives is judged |
+| An old copy of a store after a reboot | It keeps the witness that a reboot keeps | The case without that witness is a new test, which is [expected to fail](bug-new-old-copy-on-another-machine.md) |
+| `a_full_segment_is_the_tail_until_the_next_is_begun` | An emptied later segment now counts as damage | Stricter. The old expectation is kept for a segment that was never begun |
