@@ -135,7 +135,7 @@ class History:
         """A span of the run, and the faults within it."""
         faults = [f"{it.fault} {'+'.join(it.nodes)}" for it in self.faults if it.began < ended and it.undone > began]
         stalls = (it for it in self.of["stall"] if it.began < ended and it.at > began)
-        faults += [f"a stall of the check itself for {it.at - it.began:.1f} s" for it in stalls]
+        faults += [f"a stall of {it.of} for {it.at - it.began:.1f} s" for it in stalls]
         return f"at {began - self.run.at:.1f} to {ended - self.run.at:.1f} s, during {', '.join(faults) or 'no fault'}"
 
     def excuses(self, account, gateway):
