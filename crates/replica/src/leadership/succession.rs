@@ -243,7 +243,7 @@ mod tests {
     #[test]
     fn a_missing_report_pauses_the_grace_period_and_does_not_restart_it() {
         let at_times_unheard = |ms: u64| {
-            let follower = (ms % 1000 < 800).then(|| failing(&[]));
+            let follower = (ms % 1000 < 800 || ms > 10_000).then(|| failing(&[]));
             Vec::from_iter([failing(&[LEDGER])].into_iter().chain(follower))
         };
         assert_eq!(handovers(at_times_unheard), [(10_000, 1)]);
