@@ -46,7 +46,6 @@ The change of the planted `cut-off-relay-keeps-its-providers` was checked by a d
 | The watcher's test of retirement, a gateway's count of connections, the validator's harness | They wait where they looked at once | The old tests were wrong, as the search of the project's records found: each race was the test's own |
 | The check of the promises: line `G2` | It excused the price of any call that a gateway's end broke off | **Restored** for a gateway that is stopped, and for a stream that the API had not finished. [The open bug](bug-new-last-bytes-in-doubt.md) needs the rest |
 | The check of the promises: a validator's 90 s to be ready | While a hub is dead, they begin with its freeze, if that is all that the validator waits for | The old check was wrong, since the freeze can take longer. A tester made the change, and a developer checked it |
-| The check of the promises: lines `B9`, `G7` and `G9` | A store that has taken no payment at a hub is excused there while it has no ledger | [The old check was wrong](bug-new-first-payment-without-the-ledger-counted.md). A tester made the change |
 | The benchmark's count of unserved vouchers | A voucher whose refusal as over the limit was lost is unfunded | [The old test was wrong](bug-new-lost-refusal-counted-as-unserved.md), and a tester agreed |
 | The attacks on a busy gateway, on stalled uploads and on few descriptors | Their three controls were removed | **Restored,** each as a case with a gateway of its own |
 | Interop: the Responses helper at llama.cpp | It was held to the error that llama.cpp's first events cause in it, and not to `over_ceiling` | **Restored.** A second call has a prompt that alone passes the ceiling, so that no event is released, and must fail with `over_ceiling` |
@@ -68,12 +67,15 @@ A reviewer who made none of these changes checked each row, by reading the chang
 | The independent check: its load | Links take turns at a replica that is not serving, and with under 12 cores the first story plays alone | **Still eased.** The nodes meet fewer handshakes during a failover. The vouchers are the same, and the validators are now sure to meet every fault |
 | The independent check: its harness | A frozen hub has 60 s more to say so, a pause waits for every thread, each node has its own proxies, and two doctored records are chosen otherwise | The old forms were wrong. No promise is judged less strictly: the frozen hub must still return no receipt, for longer |
 | The check of the promises: line `H2` | A deposit that its hub has not confirmed, and could not read, counts up to 10 s after that fault | [The old check was wrong](bug-new-unconfirmed-deposit-counted-by-the-check.md). After the review, a follower's loss of the ledger excuses nothing |
-| The check of the promises: a new store | It is excused while it has no ledger, until its first payment at a hub | [The old check was wrong](bug-new-first-payment-without-the-ledger-counted.md): the frozen promise's source makes that exception. A gateway that alone loses the ledger is judged more strictly than before |
+| The check of the promises: lines `B9`, `G7` and `G9` at a new store | It is excused while it has no ledger, until its first payment at a hub | [The old check was wrong](bug-new-first-payment-without-the-ledger-counted.md): the frozen promise's source makes that exception. A gateway that alone loses the ledger is judged more strictly than before |
 | The check of the promises: its files and its harness | The checks are split by subject, and a cut's links are switched at once | As strict. A comparison of the syntax trees showed that the split changed only the order of the lines |
-| The reports of overlapping withdrawals, in three scenarios | A report may say that its payout is shared, where it had to give its own part | **Still eased,** as [the cost of a fix](bug-new-payment-between-withdrawals.md). Two of the three passed in the old form. A figure that is given must still be exact, and what the commands collected must add up |
-| A gateway's count of connections | A new connection is allowed for each old one that closed | The old test was wrong, since a relay may reconnect. **Still eased,** narrowly: a gateway's connection would pass if a relay had closed one and not yet replaced it |
+| The reports of overlapping withdrawals, in three scenarios | A report may say that its payout is shared, where it had to give its own part | **Still eased,** as [the cost of a fix](bug-new-payment-between-withdrawals.md). Two of the three passed in the old form. A figure that is given must still be exact, and what the commands collected must add up. The check of the promises uses that sum for a shared payout, and the unit test of the deleted replay went with it |
+| A gateway's count of connections | A new connection is allowed for each old one that closed | A relay may reconnect, but nobody traced the one failure to that. **Still eased:** a gateway's connection would pass if a relay had closed one and not yet replaced it |
 | The broken-answer test | The API breaks off once the payer has the first part, and counts a stall only after 32 MiB | The old test was wrong, since it raced the gateway. The expectations are the same |
 | Three attacks on the gateway: a restart during a stream, a payer that hangs up, and a pause | They wait for the text, the gateway's close and its stop, where they used a timer or did not wait | As strict. The races were the tests' own, and no assertion was dropped |
 | Interop: what an account has spent | It asks again if `status` leaves the figure out | As strict. The first figure that the hub gives is judged |
 | An old copy of a store after a reboot | It keeps the witness that a reboot keeps | The case without that witness is a new test, which is [expected to fail](bug-new-old-copy-on-another-machine.md) |
 | `a_full_segment_is_the_tail_until_the_next_is_begun` | An emptied later segment now counts as damage | Stricter. The old expectation is kept for a segment that was never begun |
+| `a_file_whose_folder_cannot_be_seen_is_removed_only_once_it_is_unused` | It fills the directory first | It follows [a fix](bug-new-witness-removed-in-a-slow-restore.md) that removes less. As strict: it still demands one removal, and now of the oldest file alone |
+| `a_missing_report_pauses_the_grace_period_and_does_not_restart_it` | No report is missing after the handover | The old test was wrong, since the new leader's own report cannot be missing. The gaps before the handover and its time are the same |
+| Three unit tests of the hub and the ledger, and those that pin a version | Their setup follows the code | As strict. Only the pinned version numbers changed in their assertions |
