@@ -79,3 +79,4 @@ A reviewer who made none of these changes checked each row, by reading the chang
 | `a_file_whose_folder_cannot_be_seen_is_removed_only_once_it_is_unused` | It fills the directory first | It follows [a fix](bug-new-witness-removed-in-a-slow-restore.md) that removes less. As strict: it still demands one removal, and now of the oldest file alone |
 | `a_missing_report_pauses_the_grace_period_and_does_not_restart_it` | No report is missing after the handover | The old test was wrong, since the new leader's own report cannot be missing. The gaps before the handover and its time are the same |
 | Three unit tests of the hub and the ledger, and those that pin a version | Their setup follows the code | As strict. Only the pinned version numbers changed in their assertions |
+| The check of the promises: its proxies | Each node has its own process of them | [The old harness was wrong](bug-new-proxies-of-the-check-split-every-group.md). This row is its author's, and the change awaits a review |
