@@ -11,3 +11,5 @@ Only an upload that broke was blamed on its payer. The gateway now also notes wh
 The test is `test_a_payer_that_stalls_its_upload_while_the_api_works_has_paid` in `tests/attacks/gateway`.
 
 The first version also blamed a payer for a pause of the gateway itself, as a tester found. That time no longer counts. The test is `test_a_pause_of_the_gateway_is_not_taken_for_a_stalled_upload`.
+
+A payer that uploads steadily until the API's own deadline has credit, and that is no bug. We tried charging it when the API answers 408, and undid that: a tester showed that an honest payer on a slow line then pays for a request that a stock server has failed without any work, although a status of 400 or more is promised to be credit. The gateway sees the same from both payers. A provider whose API works on a request's head can set `upstream_timeout_s` below that deadline. The test is `test_a_steady_upload_that_meets_the_apis_deadline_is_credit`.

@@ -132,19 +132,29 @@ async function readOffer(response: Response): Promise<string> {
 
 /** A paid answer whose body tells its call if it breaks off. */
 function watchedResponse(response: Response, call: Call): Response {
-  const source = response.body?.getReader();
-  if (!source) return response;
-  async function pull(controller: ReadableStreamDefaultController<Uint8Array>): Promise<void> {
-    const chunk = await source!.read().catch((error) => {
+  // No Response can be made with a higher status, and such an answer is credit anyway.
+  if (!response.body || response.status > 599) return response;
+  const source = response.body.getReader();
+  async function pull(controller: ReadableByteStreamController): Promise<void> {
+    const chunk = await source.read().catch((error) => {
       call.noteUnanswered();
       throw error;
     });
-    if (chunk.done) controller.close();
-    else controller.enqueue(chunk.value);
+    if (chunk.done) {
+      controller.close();
+      return controller.byobRequest?.respond(0);
+    }
+    // A stream of bytes takes no empty chunk. It takes over a chunk's buffer, which may hold other data too.
+    return chunk.value.length > 0 ? controller.enqueue(new Uint8Array(chunk.value)) : pull(controller);
   }
-  const body = new ReadableStream({ pull, cancel: (reason) => source.cancel(reason) }, { highWaterMark: 0 });
-  const { url, type } = response;
-  return Object.defineProperties(new Response(body, response), { url: { value: url }, type: { value: type } });
+  const body = new ReadableStream({ type: "bytes", pull, cancel: (reason) => source.cancel(reason) });
+  return withSource(new Response(body, response), response);
+}
+
+/** Gives a response, and its clones, the fields that only `fetch` can set. */
+function withSource(response: Response, { url, type }: Response): Response {
+  const clone = () => withSource(Response.prototype.clone.call(response), response);
+  return Object.defineProperties(response, { url: { value: url }, type: { value: type }, clone: { value: clone } });
 }
 
 /** The model's stream without the gateway's notes. It pays on the side, so that reading goes on meanwhile. */

@@ -58,3 +58,21 @@ test("a paid request does not ask to close, and a due that was never paid is pai
   const request = { method: "POST", headers: { connection: "close" }, body: '{"model":"counter","messages":[]}' };
   assert.equal((await paying("http://api.example", request)).status, 200);
 });
+
+test("a paid answer can be used as one of fetch's own", async () => {
+  function pay(fields: object) {
+    const headers = { "payment-required": encodeHeader({ accepts: [{ ...TERMS, extra: {} }] }) };
+    const answer = settled(200, {});
+    for (const [name, value] of Object.entries(fields)) Object.defineProperty(answer, name, { value });
+    const replies = [new Response("{}", { status: 402, headers }), answer];
+    const wallet = new Wallet(new Signer(Buffer.alloc(32), "0/0"), { budget: 2000 });
+    return payingFetch(wallet, async () => replies.shift()!)("http://api.example");
+  }
+  const reader = (await pay({})).body!.getReader({ mode: "byob" });
+  assert.equal((await reader.read(new Uint8Array(9))).value?.length, 4);
+  assert((await reader.read(new Uint8Array(9))).done);
+  const answer = await pay({ url: "http://api.example/" });
+  const clone = answer.clone();
+  assert.deepEqual([clone.url, await clone.text(), await answer.text()], ["http://api.example/", "work", "work"]);
+  assert.equal((await pay({ status: 999 })).status, 999);
+});

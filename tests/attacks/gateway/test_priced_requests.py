@@ -18,7 +18,7 @@ from meterline import async_paying_client, paying_client
 from meterline.x402 import ANY_LEDGER, ClientScheme
 from parties import Payer, charged, wallet_of
 from processes import PATIENCE_S, until
-from props import add_routes, paused_hub, send, serving
+from props import add_routes, is_readable, paused_hub, send, serving, status_of
 from receipts import decode
 from world import HERE, PRICE
 
@@ -295,3 +295,21 @@ def test_node_sees_the_break_in_an_answer_on_a_connection_that_will_close(start_
             status = node.stdout.readline()
             has_head.set()
             assert (status, node.stdout.read()) == ("200\n", "broken\n")
+
+
+def test_a_steady_upload_that_meets_the_apis_deadline_is_credit(start_gateway, account):
+    """The payer sends until it is answered, at far more than the least rate."""
+
+    def answer(handler):
+        handler.rfile.read(1 << 20)
+        handler.begin(status=408, content_length="0")
+        handler.rfile.read()
+
+    with serving(answer) as api:
+        gateway = start_gateway(api)
+        headers = {"content-length": 1 << 30, **Payer(gateway, account).pay(gateway.terms, PRICE)}
+        with send(gateway, "POST /work", headers) as call:
+            while not is_readable(call):
+                call.sendall(bytes(32 << 10))
+                time.sleep(0.02)
+            assert (status_of(call), charged(gateway)) == (408, 0)

@@ -204,13 +204,12 @@ fn is_withheld(
     answer: &Result<hyper::Response<Answer>, Silence>,
     paused: Duration,
 ) -> bool {
-    let is_timeout = match answer {
-        Ok(answer) if answer.status() == StatusCode::REQUEST_TIMEOUT => true,
-        Ok(_) => return false,
-        Err(_) if upload.end.get() == Some(&End::Broken) => return true,
-        Err(silence) => silence.is_timeout(),
-    };
-    if is_timeout && paused.is_zero() { upload.is_awaited() } else { upload.is_stalled(paused) }
+    match answer {
+        Ok(answer) => answer.status() == StatusCode::REQUEST_TIMEOUT && upload.is_stalled(paused),
+        Err(_) if upload.end.get() == Some(&End::Broken) => true,
+        Err(silence) if silence.is_timeout() && paused.is_zero() => upload.is_awaited(),
+        Err(_) => upload.is_stalled(paused),
+    }
 }
 
 /// Resolves a relative path against a request's, as RFC 3986 does but for a last slash.
