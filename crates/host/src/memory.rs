@@ -23,7 +23,7 @@ const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
 const LINK_EXTENSION: &str = "folder";
 /// A running replica writes to its file at every block of the ledger.
 const UNUSED_AFTER: Duration = Duration::from_secs(600);
-/// While there are no more files than this, none is removed. Each takes about one page of memory.
+/// This many abandoned files are kept, however many others there are. Each takes about one page of memory.
 const FILES_KEPT: usize = 1024;
 
 /// Opens the memory file `name`, which describes `folder`, and creates it if need be.
@@ -37,12 +37,12 @@ pub fn open_lasting(folder: &Path, name: &str) -> io::Result<fs::File> {
 }
 
 fn open_in(directory: &Path, folder: &Path, name: &str) -> io::Result<fs::File> {
-    make_room(directory)?;
-
     let path = directory.join(name);
     let link = path.with_extension(LINK_EXTENSION);
     remove_if_present(&link)?;
     symlink(folder.canonicalize()?, link)?;
+    // With its new link, this file is no longer abandoned.
+    make_room(directory)?;
     fs::File::options().read(true).write(true).create(true).truncate(false).mode(0o600).open(path)
 }
 
@@ -93,10 +93,10 @@ fn private_directory(place: &str) -> io::Result<PathBuf> {
 /// Removes abandoned files, those that were written longest ago first, while there are too many.
 fn make_room(directory: &Path) -> io::Result<()> {
     let links = links(directory)?;
-    let Some(surplus @ 1..) = links.len().checked_sub(FILES_KEPT) else { return Ok(()) };
     let mut abandoned =
         Vec::from_iter(links.iter().filter_map(|link| Some((abandoned_since(link)?, link))));
     abandoned.sort_unstable();
+    let surplus = abandoned.len().saturating_sub(FILES_KEPT);
     abandoned.into_iter().take(surplus).try_for_each(|(_, link)| remove_with_file(link))
 }
 
@@ -142,10 +142,32 @@ mod tests {
     fn a_file_outlasts_a_slow_restore_of_its_folder() {
         let [directory, ours, theirs] = temporary();
         let file = open_in(directory.path(), theirs.path(), "theirs").unwrap();
+        plant(directory.path(), ours.path());
         drop(theirs);
         file.set_modified(SystemTime::now() - UNUSED_AFTER * 1000).unwrap();
         open_in(directory.path(), ours.path(), "ours").unwrap();
         assert_eq!(file.metadata().unwrap().nlink(), 1);
+    }
+
+    #[test]
+    fn the_file_that_is_being_opened_is_never_removed() {
+        let [directory, old, new] = temporary();
+        let file = open_in(directory.path(), old.path(), "moved").unwrap();
+        file.set_modified(SystemTime::now() - UNUSED_AFTER * 1000).unwrap();
+        plant(directory.path(), old.path());
+        drop(old);
+        open_in(directory.path(), new.path(), "moved").unwrap();
+        assert_eq!(file.metadata().unwrap().nlink(), 1);
+    }
+
+    /// Adds as many unused files for `folder` as are kept.
+    fn plant(directory: &Path, folder: &Path) {
+        for other in 0..FILES_KEPT {
+            let path = directory.join(format!("other-{other}"));
+            symlink(folder, path.with_extension(LINK_EXTENSION)).unwrap();
+            let file = fs::File::create(path).unwrap();
+            file.set_modified(SystemTime::now() - UNUSED_AFTER * 2).unwrap();
+        }
     }
 
     #[test]
@@ -154,12 +176,9 @@ mod tests {
         let open = |folder: &Path, name: &str| open_in(directory.path(), folder, name).unwrap();
         let files = [(&theirs, "theirs"), (&theirs, "newer"), (&ours, "ours")];
         let files = files.map(|(folder, name)| open(folder.path(), name));
+        plant(directory.path(), theirs.path());
         drop(theirs);
-        // There is then one file too many.
-        for other in files.len()..=FILES_KEPT {
-            open(ours.path(), &format!("other-{other}"));
-        }
-        for (ages, links) in [([0, 0, 9], [1, 1, 1]), ([3, 2, 9], [0, 1, 1])] {
+        for (ages, links) in [([0, 0, 9], [1, 1, 1]), ([3, 1, 9], [0, 1, 1])] {
             for (file, age) in files.iter().zip(ages) {
                 file.set_modified(SystemTime::now() - UNUSED_AFTER * age).unwrap();
             }
