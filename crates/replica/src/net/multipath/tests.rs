@@ -23,6 +23,11 @@ struct Rig {
 }
 
 fn rig() -> Rig {
+    slow_rig(Duration::ZERO)
+}
+
+/// The first stream takes `delay` over each 4 KiB, and each of the others a little longer.
+fn slow_rig(delay: Duration) -> Rig {
     let stalled = watch::Sender::new(0);
     let bytes_carried = Arc::new(AtomicUsize::new(0));
     let mut near_streams = Vec::<Stream>::new();
@@ -41,6 +46,9 @@ fn rig() -> Rig {
                 let mut buffer = vec![0; 4096];
                 while let Ok(length @ 1..) = from.read(&mut buffer).await {
                     drop(stalled.wait_for(|stalled| stalled & (1 << index) == 0).await);
+                    if !delay.is_zero() && length > Header::BYTES {
+                        sleep(delay + delay * index as u32 / 7).await;
+                    }
                     bytes_carried.fetch_add(length, Relaxed);
                     let _ = to.write_all(&buffer[..length]).await;
                 }
@@ -110,6 +118,27 @@ async fn nothing_is_sent_twice_when_all_streams_stall_alike() {
     rig.far.reader.receive::<()>().await.unwrap();
     sleep(Duration::from_secs(10)).await;
     assert!((LENGTH..LENGTH + 500).contains(&rig.bytes_carried.load(Relaxed)));
+}
+
+#[tokio::test(start_paused = true)]
+#[ignore = "known bug: journal/bug-new-checkpoint-through-a-narrow-link.md"]
+async fn a_transfer_learns_that_its_streams_are_slow_and_sends_little_twice() {
+    const LENGTH: usize = 256 << 10;
+    const FRAMES: usize = 40;
+    let mut rig = slow_rig(Duration::from_millis(100));
+    let send = async {
+        for _ in 0..FRAMES {
+            rig.near.writer.send(&(), &[payload(0, LENGTH)]).await.unwrap();
+        }
+    };
+    let receive = async {
+        for _ in 0..FRAMES {
+            rig.far.reader.receive::<()>().await.unwrap();
+        }
+    };
+    tokio::join!(send, receive);
+    let carried = rig.bytes_carried.load(Relaxed);
+    assert!(carried < FRAMES * LENGTH * 5 / 4, "{carried}");
 }
 
 #[tokio::test(start_paused = true)]
