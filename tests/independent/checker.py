@@ -14,7 +14,7 @@ def summary(h):
     unknown = sum(not call.reply or call.reply["is"] == "Again" for call in h.submissions)
     faults = Counter(event["kind"] for event in h.events["fault"])
     stalls = service.recorder_stalls(h)
-    (longest, what), (with_stalls, _) = max(service.waits(h, stalls)), max(service.waits(h, []))
+    longest, what = max(service.waits(h))
     syncs = sorted(((event["seconds"], round(event["at"])) for event in h.events["slow sync"]), reverse=True)
     fullest = max((header["transactions"] for header, _ in h.blocks), default=0)
     relayed = [call for call in h.submissions if call.reply and "relay" in call.connection]
@@ -26,7 +26,7 @@ def summary(h):
         f"{len(h.hub_asks)} hub queries, {len(h.events['proved'])} proofs, {len(h.roots)} roots,"
         f" {len(h.transactions)} transactions in {len(h.blocks)} blocks (the fullest held {fullest})\n"
         f"{faults.total()} faults: {dict(faults)}\n"
-        f"longest wait with a majority up: {longest:.1f} s, for {what}; {with_stalls:.1f} s if stalls count\n"
+        f"longest wait with a majority up: {longest:.1f} s, for {what}\n"
         f"{len(syncs)} slow syncs on this machine's disk; the worst, as (seconds, at): {syncs[:5]}\n"
         f"the recorder was kept waiting for {sum(late):.0f} s in all, and {max(late, default=0)} s at worst;"
         f" {stalled:.0f} s of that were stalls; the host stalled a core in {len(h.events['stolen'])} s"

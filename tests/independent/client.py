@@ -12,6 +12,7 @@ import protocol_ledger
 import protocol_validator
 from borsh import a
 from connection import LOST, Connection, Record
+from knocker import knock_for
 from stalls import patience
 
 SILENCE_S = 2
@@ -70,13 +71,15 @@ class Group:
         return a("Hello", version=protocol.VERSION, ledger=self.ledger, hub=self.hub, party=party)
 
     @contextlib.contextmanager
-    def turn_at(self, replica):
+    def turn_at(self, replica, key, party):
         """Links take turns to greet a replica that is not serving, and all may come once it has welcomed one.
 
         If each tried for itself, their handshakes would take all of the recorder's CPU during every failover.
+        Another process makes the ones that they skip.
         """
         if (due := self.next_knock.get(replica)) is not None:
             if self.record.now() < due:
+                knock_for(key, self.addresses[replica], protocol.Request.encode(self.hello(party)))
                 raise ConnectionRefusedError("another link has just tried")
             self.next_knock[replica] = self.record.now() + KNOCK_S
         try:
@@ -207,7 +210,8 @@ class HubLink:
                 if self.is_relayed:
                     await self.greet(self.relay.open_channel(self.group, self.key))
                 else:
-                    with self.group.turn_at(replica := self.replica % len(self.group.addresses)):
+                    replica = self.replica % len(self.group.addresses)
+                    with self.group.turn_at(replica, self.key, self.party):
                         await self.greet(await self.group.connect(replica, self.key))
         return self.connection
 

@@ -69,9 +69,9 @@ def stall(seconds):
 
 
 def outage_within_a_stall():
-    events = stall(30.1)
+    events = stall(10.1)
     first = next(event["at"] for event in events if event["event"] == "fault")
-    return [*events, {"at": first, "event": "late", "seconds": 30.1}]
+    return [*events, {"at": first, "event": "late", "seconds": 10.1}]
 
 
 @functools.cache
@@ -217,7 +217,7 @@ FAULTS = {
     ],
     "only_its_provider_gets_a_pairs_proof": [lambda: doctor(pairs_denied, replace(a("Ok", value=some_pairs())))],
     "a_posted_root_can_be_proven_within_ten_seconds": [
-        lambda: with_no_stall(doctor(having("began"), add("began", -10.1), "proved"))
+        lambda: doctor(having("began"), add("began", -10.1), "proved")
     ],
     "roots_do_not_queue_behind_strangers": [
         lambda: doctor(root_behind_a_stranger, lambda block: block["entries"].reverse(), every=True),
@@ -258,7 +258,7 @@ FAULTS = {
         lambda: doctor(having("fee", "lease_s"), add("fee"), "started"),
     ],
     "no_receipts_without_a_lease": [lambda: doctor(having("lease_s"), add("lease_s", -20), "started")],
-    "service_is_back_within_ten_seconds": [lambda: with_no_stall(stall(10.1)), outage_within_a_stall],
+    "service_is_back_within_ten_seconds": [lambda: stall(10.1), outage_within_a_stall],
     "nodes_recover_with_no_operator": [lambda: without("healed")],
 }
 EXITS = {

@@ -9,7 +9,6 @@ from checks import check
 from stalls import STALL_S
 
 LONGEST_GAP_S = 10
-MOST_STALLS_S = 20  # that one wait may leave out
 
 
 @check
@@ -72,11 +71,6 @@ def uncovered(start, end, spans):
     return seconds + (end - start if start < end else 0)
 
 
-def waited(start, end, excused, stalls):
-    """The same, less the recorder's stalls. The nodes run on during those, so only so many can be left out."""
-    return max(uncovered(start, end, excused + stalls), uncovered(start, end, excused) - MOST_STALLS_S)
-
-
 def signs_of_life(h, hub):
     """When each new receipt of this hub was first heard of, or each new block for None."""
     if hub is not None:
@@ -85,8 +79,8 @@ def signs_of_life(h, hub):
     return sorted({height: time for time, height in sorted(heard, reverse=True)}.values())
 
 
-def waits(h, stalls):
-    """(seconds, what for) under load, not counting outages or stalls: between signs of life, and for each verdict."""
+def waits(h):
+    """(seconds, what for) under load, not counting outages: between signs of life, and for each verdict."""
     last = max(events[-1]["at"] for events in h.events.values() if events)  # for a run that was cut short
     began, ended = (next((event["at"] for event in h.events[name]), last) for name in ("load began", "load ended"))
     excused = {hub: list(outages(h, hub)) for hub in (None, *range(len(h.hub_keys)))}
@@ -97,13 +91,13 @@ def waits(h, stalls):
 
     @functools.cache
     def wait(hub, start, end):
-        return waited(start, max(start, min(end, lost.get(hub, end))), excused[hub], stalls)
+        return uncovered(start, max(start, min(end, lost.get(hub, end))), excused[hub])
 
     for hub in excused:
         what = "a new block" if hub is None else f"a new receipt of hub {hub}"
         for start, end in itertools.pairwise([began, *(t for t in signs_of_life(h, hub) if began < t < ended), ended]):
             yield wait(hub, start, end), f"{what}, from {start}"
-    made = (h.made(height) for height in range(1, len(h.blocks) + 1))  # by the ledger's own clock, so stalls count
+    made = (h.made(height) for height in range(1, len(h.blocks) + 1))  # by the ledger's own clock
     for start, end in itertools.pairwise(time for time in made if began < time < ended):
         yield uncovered(start, end, excused[None]), f"the block after that of {start:.1f}"
     eavesdroppers = {event["connection"] for event in h.events["eavesdropping"]}  # who are owed no verdict
@@ -116,7 +110,7 @@ def waits(h, stalls):
 
 @check
 def service_is_back_within_ten_seconds(h):
-    for seconds, what in waits(h, recorder_stalls(h)):
+    for seconds, what in waits(h):
         if not seconds <= LONGEST_GAP_S:
             yield f"waited {seconds:.1f} s for {what}"
 

@@ -4,7 +4,7 @@ import itertools
 import math
 
 from checks import check
-from checks.service import LONGEST_GAP_S, outages, recorder_stalls, waited
+from checks.service import LONGEST_GAP_S, outages, recorder_stalls
 from protocol import ACCOUNTS, PROVIDERS, open_pair, root_id
 from stalls import STALL_S
 
@@ -52,8 +52,8 @@ def only_its_provider_gets_a_pairs_proof(h):
 @check
 def a_posted_root_can_be_proven_within_ten_seconds(h):
     """The time for which the ledger lacked a majority does not count, since a validator must read the root there."""
-    excused, stalls = list(outages(h, None)), recorder_stalls(h)
-    return (it for it in h.events["proved"] if waited(it["began"], it["at"], excused, stalls) > LONGEST_GAP_S)
+    excused = list(outages(h, None))
+    return (it for it in h.events["proved"] if uncovered(it["began"], it["at"], excused) > LONGEST_GAP_S)
 
 
 @check

@@ -7,7 +7,7 @@ use meterline_cluster::{Group, Launch, Node, Plan};
 use meterline_protocol::Amount;
 use tokio::time::{sleep, timeout};
 
-use crate::rig::{EVER, HUB, PRICE, PROGRAM, Rig, buy, eventually};
+use crate::rig::{EVER, HUB, PRICE, PROGRAM, Rig, buy};
 
 /// Pays provider 0 through three instances all the while, and returns what was receipted.
 async fn while_paying(rig: &Rig, faults: impl Future<Output = ()>) -> Amount {
@@ -112,17 +112,20 @@ async fn every_receipt_survives_killing_all_nodes_after_the_log_was_purged() {
         };
         let rig = Rig::start_with(plan, Launch::new(PROGRAM)).await;
         let (payer, provider) = (rig.payer(0).await, rig.provider(0));
-        for _ in 0..VOUCHERS / 200 {
-            join_all((0..200).map(|_| buy(&payer, &provider))).await;
-        }
         // Each voucher put at least its signature in the log, and the state is small.
         let purged = |node: &Node| size(&node.data) < VOUCHERS * 64 / 2;
-        eventually("purged the log", async || rig.fleet.members(HUB).all(purged)).await;
+        // The log is kept while a follower lags, so the load goes on until none does.
+        let mut bought = 0;
+        while bought < VOUCHERS || !rig.fleet.members(HUB).all(purged) {
+            assert!(bought < 2 * VOUCHERS, "the log was purged under load");
+            join_all((0..200).map(|_| buy(&payer, &provider))).await;
+            bought += 200;
+        }
 
         rig.fleet.nodes().iter().for_each(Node::kill);
         rig.fleet.nodes().iter().try_for_each(Node::start).unwrap();
         rig.fleet.ready().await.unwrap();
-        let receipted = Amount((VOUCHERS + 1) * PRICE.0);
+        let receipted = Amount((bought + 1) * PRICE.0);
         assert_eq!(buy(&rig.payer(0).await, &provider).await.statement.total, receipted);
         rig.assert_paid(receipted).await;
     }
