@@ -4,7 +4,7 @@ import itertools
 import math
 
 from checks import check
-from checks.service import LONGEST_GAP_S, outages, recorder_stalls
+from checks.service import LONGEST_GAP_S, outages, recorder_stalls, uncovered
 from protocol import ACCOUNTS, PROVIDERS, open_pair, root_id
 from stalls import STALL_S
 
