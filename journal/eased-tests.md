@@ -60,11 +60,11 @@ A reviewer who made none of these changes checked each row, by reading the chang
 | The search for planted bugs | One seed at a time, from one queue | As strict. The 600 seeds, the violations and the control without the bug are the same |
 | `check` | The simulations and the tightest tests have a stage each | It runs the same suites. With stand-ins for its 26 steps, each one's failure made it fail, both with lanes and without |
 | The test of a transfer that resumes | Both possible senders have the same layers | The old test was wrong, since a transfer is documented to start again when the lead moves. The limits and the assertions are the same |
-| `every_receipt_survives_killing_all_nodes_after_the_log_was_purged` | It waits up to 120 s for the purge, where it looked at once | The old test was wrong, since nothing says when a purge is done. As strict about the receipts and the size. **Still eased** in one respect: it would not notice a purge that happens only once the load has ended |
-| The independent check: the 10 s | Up to 20 s of [the recorder's stalls](independent-check-on-a-slow-host.md) are left out of a wait | **Still eased.** The old check blamed the system for a recorder that was not sending. But the nodes run on during a stall, so a real outage of up to 30 s can pass on a machine that stalls. In two records from a slow host, waits of 24 and 26 s counted as 8 and 6 s, and those records cannot show that the 10 s were kept. The bound, and a check of the blocks' own dates with no allowance, were added after the review |
+| `every_receipt_survives_killing_all_nodes_after_the_log_was_purged` | The load goes on, for at most as many vouchers again, until the logs are purged. It looked only once | The old test was wrong, since the log is kept while a follower lags. A first form waited without load, which the review found less strict |
+| The independent check: the 10 s | Up to 20 s of [the recorder's stalls](independent-check-on-a-slow-host.md) were left out of a wait | **Restored,** since the review found that a real outage of up to 30 s could pass. A check of the blocks' own dates was added |
 | The independent check: a lost lease | The time without a lease is excused if the ledger's lack of a majority used the lease up | The old check was wrong, since the promise needs a lease. After the review, the excuse ends at most 10 s after the outage |
 | The independent check: a change of leader | It is excused within 10 s of a stall | **Still eased.** The old check was wrong, since a stalled leader must be replaced. But in two records from a slow host the excuse covered the whole span. There it catches only a handover for `ledger` or `settle`, or a change in four of the five outages of a quorum |
-| The independent check: its load | Links take turns at a replica that is not serving, and with under 12 cores the first story plays alone | **Still eased.** The nodes meet fewer handshakes during a failover. The vouchers are the same, and the validators are now sure to meet every fault |
+| The independent check: its load | Links take turns at a replica that is not serving, and another process makes the handshakes that they skip. With under 12 cores the first story plays alone | A first form left those handshakes out, which the review found less strict. The vouchers are the same, and the validators are now sure to meet every fault |
 | The independent check: its harness | A frozen hub has 60 s more to say so, a pause waits for every thread, each node has its own proxies, and two doctored records are chosen otherwise | The old forms were wrong. No promise is judged less strictly: the frozen hub must still return no receipt, for longer |
 | The check of the promises: line `H2` | A deposit that its hub has not confirmed, and could not read, counts up to 10 s after that fault | [The old check was wrong](bug-new-unconfirmed-deposit-counted-by-the-check.md). After the review, a follower's loss of the ledger excuses nothing |
 | The check of the promises: lines `B9`, `G7` and `G9` at a new store | It is excused while it has no ledger, until its first payment at a hub | [The old check was wrong](bug-new-first-payment-without-the-ledger-counted.md): the frozen promise's source makes that exception. A gateway that alone loses the ledger is judged more strictly than before |
@@ -79,4 +79,4 @@ A reviewer who made none of these changes checked each row, by reading the chang
 | `a_file_whose_folder_cannot_be_seen_is_removed_only_once_it_is_unused` | It fills the directory first | It follows [a fix](bug-new-witness-removed-in-a-slow-restore.md) that removes less. As strict: it still demands one removal, and now of the oldest file alone |
 | `a_missing_report_pauses_the_grace_period_and_does_not_restart_it` | No report is missing after the handover | The old test was wrong, since the new leader's own report cannot be missing. The gaps before the handover and its time are the same |
 | Three unit tests of the hub and the ledger, and those that pin a version | Their setup follows the code | As strict. Only the pinned version numbers changed in their assertions |
-| The check of the promises: its proxies | Each node has its own process of them | [The old harness was wrong](bug-new-proxies-of-the-check-split-every-group.md). This row is its author's, and the change awaits a review |
+| The check of the promises: its proxies | Each node has its own process of them | [The old harness was wrong](bug-new-proxies-of-the-check-split-every-group.md). A developer who did not make the change read it: the faults, limits and excuses are the same |
