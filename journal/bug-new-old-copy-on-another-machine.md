@@ -4,6 +4,7 @@ State: open
 Found by: the check of the promises
 
 This is what is left of [the old copy](bug-p8-old-copy-of-a-folder.md), now that its record [outlasts a reboot](bug-new-old-copy-after-a-reboot.md). A machine that is itself restored, or a new container without the host's `/var/tmp` and `/dev/shm`, is another machine.
+So is a machine after a reboot, if another user made `/var/tmp/meterline-UID` before the gateway first ran. The gateway then warns, and keeps no record there. A folder with a random name would cure that case, and has not been built.
 
 A witness outside the machine was built and run: at its start, a keeper read its leaf in the hub's newest root, and took itself for an old copy if that paid more than its takings and its open attempts.
 It told the copy from the store once a root held the later sale. It failed in three other runs:

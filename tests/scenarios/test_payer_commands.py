@@ -286,6 +286,23 @@ def test_a_move_leaves_the_money_of_an_overlapping_withdrawal(fleet, trigger):
     assert (moved["recovered"], moved["deposited"]) == (700000, 700000)
 
 
+@pytest.mark.xfail(reason="known bug: journal/bug-new-repeated-move-after-a-top-up.md")
+def test_a_move_that_is_run_again_after_a_top_up_moves_everything(fleet, trigger):
+    """Trigger: the account is topped up between a move that was killed and its repeat."""
+    fleet.launch(hubs=2)
+    fleet.claim()
+    fleet.kill(*VALIDATORS)
+    before = fleet.balance("payer")
+    fleet.spawn("move", "move --to 1 --key payer.key")
+    until("the request's fee", lambda: fleet.balance("payer") != before)
+    fleet.kill("move")
+    fleet.start(*VALIDATORS)
+    if trigger:
+        fleet.do("deposit 5000 --hub 0 --key payer.key")
+    fleet.claim()
+    assert fleet.json("move --to 1 --key payer.key")["deposited"] == 10**6 + 5000 * trigger
+
+
 def test_commands_after_a_wind_up_say_that_the_money_is_back(fleet, trigger):
     """Trigger: the operator has sent the refund, and no validator is left."""
     fleet.launch(SHORT_TERMS)

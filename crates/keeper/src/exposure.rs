@@ -353,7 +353,7 @@ impl Count {
             before: report.takings.due(rooted),
             limit: Amount::ZERO,
             has_left: false,
-            restored: report.restored,
+            restored: 0,
             forfeited: Amount::ZERO,
             attempt_fence: None,
         });

@@ -190,26 +190,50 @@ async fn a_payer_settles_a_reserved_receipt_and_is_refunded_without_its_provider
     assert!(with_another.is_err() && none.is_err());
 }
 
-#[tokio::test]
-async fn settling_leaves_fees_on_the_hot_key_and_takes_the_largest_dues_first() {
-    let shop = Shop::start(Terms::default()).await;
-    let (keeper, ledger) = (shop.keeper(Policy::default()), shop.fleet.ledger());
+/// Has a receipt reserved for each of `totals`, and leaves the hot key with this many fees.
+async fn reserve_and_leave_fees(
+    shop: &Shop,
+    totals: &[u64],
+    fees: u64,
+) -> meterline_keeper::Keeper {
+    let keeper = shop.keeper(Policy::default());
     shop.pay(&keeper, 0, 1).await;
     shop.fleet.client().settled(HUB).await.unwrap();
     shop.kill(Group::Validators);
-    for (payer, total) in [(1, 10), (2, 90), (3, 20)] {
+    for (payer, &total) in (1..).zip(totals) {
         shop.pay(&keeper, payer, total).await;
     }
     shop.kill(Group::Hub(HUB));
     shop.freeze().await;
     assert!(keeper.exit(HUB).await.is_err(), "it can only reserve");
     shop.restart(Group::Validators);
-
-    // The transfer leaves 51 fees.
-    let fee = Terms::default().fee.0;
-    let amount = shop.fee_money().await - Amount(52 * fee);
+    let amount = shop.fee_money().await - Amount((fees + 1) * Terms::default().fee.0);
     let transfer = Action::Transfer { to: shop.payers[0].public(), amount };
-    ledger.execute(&shop.key, transfer).await.unwrap();
+    shop.fleet.ledger().execute(&shop.key, transfer).await.unwrap();
+    keeper
+}
+
+#[tokio::test]
+#[ignore = "known bug: journal/bug-new-two-instances-empty-the-hot-key.md"]
+async fn two_instances_that_settle_together_leave_fees_on_the_hot_key() {
+    let shop = Shop::start(Terms::default()).await;
+    reserve_and_leave_fees(&shop, &[10; 12], 60).await;
+    let (one, other) = (shop.provider(), shop.provider());
+    let has_settled = async || {
+        let _ = tokio::join!(one.settle_reserved(HUB), other.settle_reserved(HUB));
+        shop.earnings().await > Amount::ZERO
+    };
+    until("a settlement", has_settled).await;
+    // Both may spend the last spare fee.
+    let fees = shop.fee_money().await.0 / Terms::default().fee.0;
+    assert!(fees >= 49, "{fees}");
+}
+
+#[tokio::test]
+async fn settling_leaves_fees_on_the_hot_key_and_takes_the_largest_dues_first() {
+    let shop = Shop::start(Terms::default()).await;
+    let keeper = reserve_and_leave_fees(&shop, &[10, 90, 20], 51).await;
+    let fee = Terms::default().fee.0;
     let has_settled = async || {
         let _ = keeper.provider().settle_reserved(HUB).await;
         shop.earnings().await > Amount::ZERO
