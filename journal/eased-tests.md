@@ -53,6 +53,7 @@ The change of the planted `cut-off-relay-keeps-its-providers` was checked by a d
 ## After a run of CI on a slow host
 
 A reviewer who made none of these changes checked each row, by reading the change. The reviewer built nothing, and ran only what a row says.
+A second reviewer, who made none of them either, checked the last changes in the same way, and is named in those rows.
 
 | Test | What changed | The reviewer's verdict |
 |---|---|---|
@@ -60,11 +61,11 @@ A reviewer who made none of these changes checked each row, by reading the chang
 | The search for planted bugs | One seed at a time, from one queue | As strict. The 600 seeds, the violations and the control without the bug are the same |
 | `check` | The simulations and the tightest tests have a stage each | It runs the same suites. With stand-ins for its 26 steps, each one's failure made it fail, both with lanes and without |
 | The test of a transfer that resumes | Both possible senders have the same layers | The old test was wrong, since a transfer is documented to start again when the lead moves. The limits and the assertions are the same |
-| `every_receipt_survives_killing_all_nodes_after_the_log_was_purged` | The load goes on, for at most as many vouchers again, until the logs are purged. It looked only once | The old test was wrong, since the log is kept while a follower lags. A first form waited without load, which the review found less strict |
-| The independent check: the 10 s | Up to 20 s of [the recorder's stalls](independent-check-on-a-slow-host.md) were left out of a wait | **Restored,** since the review found that a real outage of up to 30 s could pass. A check of the blocks' own dates was added |
+| `every_receipt_survives_killing_all_nodes_after_the_log_was_purged` | The load goes on, for at most as many vouchers again, until the logs are purged. It looked only once | The old test was wrong with three replicas, since the log is kept while a follower lags. The second reviewer found it as strict about the receipts and the size, and the purge must again happen under load. **Still eased:** it may come after up to 80,000 vouchers, where it had to be done at 40,000, and that holds for a single replica too |
+| The independent check: the 10 s | Up to 20 s of [the recorder's stalls](independent-check-on-a-slow-host.md) were left out of a wait | **Restored,** since the review found that a real outage of up to 30 s could pass. The second reviewer compared it with the old form: no stall is left out of a wait or of a proof's 10 s, and a check of the blocks' own dates is new. A client's own timeout of 2 s still leaves stalls out |
 | The independent check: a lost lease | The time without a lease is excused if the ledger's lack of a majority used the lease up | The old check was wrong, since the promise needs a lease. After the review, the excuse ends at most 10 s after the outage |
 | The independent check: a change of leader | It is excused within 10 s of a stall | **Still eased.** The old check was wrong, since a stalled leader must be replaced. But in two records from a slow host the excuse covered the whole span. There it catches only a handover for `ledger` or `settle`, or a change in four of the five outages of a quorum |
-| The independent check: its load | Links take turns at a replica that is not serving, and another process makes the handshakes that they skip. With under 12 cores the first story plays alone | A first form left those handshakes out, which the review found less strict. The vouchers are the same, and the validators are now sure to meet every fault |
+| The independent check: its load | Links take turns at a replica that is not serving, and another process makes the handshakes that they skip. With under 12 cores the first story plays alone | The vouchers are the same, and the validators are now sure to meet every fault. The second reviewer ran that process against a small TLS server: 200 of 200 hellos arrived, no call waited, and no check reads them. **Still eased:** it makes 64 handshakes at once, so behind a silent replica the others come late or are dropped, and no check notices if it dies. A link that skips its turn does not wait 2 s for such a replica, and with under 12 cores the machine is less busy |
 | The independent check: its harness | A frozen hub has 60 s more to say so, a pause waits for every thread, each node has its own proxies, and two doctored records are chosen otherwise | The old forms were wrong. No promise is judged less strictly: the frozen hub must still return no receipt, for longer |
 | The check of the promises: line `H2` | A deposit that its hub has not confirmed, and could not read, counts up to 10 s after that fault | [The old check was wrong](bug-new-unconfirmed-deposit-counted-by-the-check.md). After the review, a follower's loss of the ledger excuses nothing |
 | The check of the promises: lines `B9`, `G7` and `G9` at a new store | It is excused while it has no ledger, until its first payment at a hub | [The old check was wrong](bug-new-first-payment-without-the-ledger-counted.md): the frozen promise's source makes that exception. A gateway that alone loses the ledger is judged more strictly than before |
@@ -76,7 +77,9 @@ A reviewer who made none of these changes checked each row, by reading the chang
 | Interop: what an account has spent | It asks again if `status` leaves the figure out | As strict. The first figure that the hub gives is judged |
 | An old copy of a store after a reboot | It keeps the witness that a reboot keeps | The case without that witness is a new test, which is [expected to fail](bug-new-old-copy-on-another-machine.md) |
 | `a_full_segment_is_the_tail_until_the_next_is_begun` | An emptied later segment now counts as damage | Stricter. The old expectation is kept for a segment that was never begun |
-| `a_file_whose_folder_cannot_be_seen_is_removed_only_once_it_is_unused` | It fills the directory first | It follows [a fix](bug-new-witness-removed-in-a-slow-restore.md) that removes less. As strict: it still demands one removal, and now of the oldest file alone |
+| `a_file_whose_folder_cannot_be_seen_is_removed_only_once_it_is_unused` | It first fills the directory with abandoned files | It follows [a fix](bug-new-witness-removed-in-a-slow-restore.md) that removes less. The second reviewer found it as strict: the oldest abandoned file must go, and one that is in use or has a folder must stay |
 | `a_missing_report_pauses_the_grace_period_and_does_not_restart_it` | No report is missing after the handover | The old test was wrong, since the new leader's own report cannot be missing. The gaps before the handover and its time are the same |
 | Three unit tests of the hub and the ledger, and those that pin a version | Their setup follows the code | As strict. Only the pinned version numbers changed in their assertions |
-| The check of the promises: its proxies | Each node has its own process of them | [The old harness was wrong](bug-new-proxies-of-the-check-split-every-group.md). A developer who did not make the change read it: the faults, limits and excuses are the same |
+| The check of the promises: its proxies | Each node has its own process of them | [The old harness was wrong](bug-new-proxies-of-the-check-split-every-group.md). The second reviewer found it as strict: the faults, limits and excuses are the same, except that a cut now holds back a reset too |
+| An upload that goes on until the API answers 408 | The test that demanded a charge is replaced by one that demands credit | The second reviewer found that the old test contradicted the promise that a status of 400 or more is credit. It came with [a change that was undone](bug-new-stalled-upload-is-free.md), so such a payer again has the API's work for nothing |
+| `a_file_outlasts_a_slow_restore_of_its_folder`, `settling_leaves_fees_on_the_hot_key_and_takes_the_largest_dues_first` and the rig of a link's streams | The first fills the directory, and the others share their setup with a new test | The second reviewer found the first stricter, and the others the same in their figures and assertions |

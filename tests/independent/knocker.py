@@ -20,7 +20,7 @@ SILENCE_S = 2
 
 @functools.cache
 def process():
-    """It ends when its input does, so it cannot outlive us."""
+    """It ends after us, once it has tried the handshakes that are still queued."""
     started = subprocess.Popen([sys.executable, __file__], stdin=subprocess.PIPE, bufsize=0)
     os.set_blocking(started.stdin.fileno(), False)
     return started
