@@ -98,6 +98,8 @@ class Pair {
   readonly credit = new Map<string, bigint>();
   /** Whether the deposit fell short. A step on top of an open one would then wait in vain, and not be told why. */
   isUnfunded = false;
+  /** The origins whose last step ended with no answer. */
+  readonly failing = new Set<string>();
   /** What is left of the steps that another call's steps overlap. */
   readonly remainders = new WeakMap<Step, Range[]>();
 
@@ -161,7 +163,9 @@ class Pair {
     // Totals never fall, so some server claimed a payment that it never made. Signing lower is harmless.
     if (total !== undefined && total < behind.believed && behind.believed === this.settled) this.settled = total;
     const place = this.open.indexOf(behind);
-    this.open = this.open.filter((step, index) => !(step.start === this.settled && index < place));
+    // A newer step may have taken the lost one's place, on its way to the same dead server.
+    const isLost = (step: Step, index: number) => index < place || this.failing.has(step.origin);
+    this.open = this.open.filter((step, index) => !(step.start === this.settled && isLost(step, index)));
   }
 }
 
@@ -278,8 +282,11 @@ export class Wallet {
   close(step: Step, settlement?: Settlement): void {
     const pair = this.#pairs.get(pairKey(step.terms))!;
     if (settlement) {
+      pair.failing.delete(step.origin);
       pair.noteOverlaps(step, !settlement.error);
       this.#learn(pair, step, settlement);
+    } else {
+      pair.failing.add(step.origin);
     }
     pair.open = pair.open.filter((other) => other !== step);
   }

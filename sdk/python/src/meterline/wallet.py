@@ -109,6 +109,8 @@ class _Pair:
     credit: dict[str, int] = field(default_factory=dict)
     #: Whether the deposit fell short. A step on top of an open one would then wait in vain, and not be told why.
     is_unfunded: bool = False
+    #: The origins whose last step ended with no answer.
+    failing: set[str] = field(default_factory=set)
     #: What is left of the steps that another call's steps overlap.
     remainders: WeakKeyDictionary[Step, list[_Range]] = field(default_factory=WeakKeyDictionary)
 
@@ -166,7 +168,9 @@ class _Pair:
         if total is not None and total < behind.believed == self.settled:
             self.settled = total
         earlier = self.open[: self.open.index(behind)]
-        self.open = [step for step in self.open if not (step.start == self.settled and step in earlier)]
+        # A newer step may have taken the lost one's place, on its way to the same dead server.
+        lost = [step for step in self.open if step in earlier or step.origin in self.failing]
+        self.open = [step for step in self.open if not (step.start == self.settled and step in lost)]
 
 
 class Wallet:
@@ -263,8 +267,11 @@ class Wallet:
         with self._lock:
             pair = self._pairs[step.terms.network, step.terms.provider]
             if settlement:
+                pair.failing.discard(step.origin)
                 pair.note_overlaps(step, is_paid=not settlement.error)
                 self._learn(pair, step, settlement)
+            else:
+                pair.failing.add(step.origin)
             if step in pair.open:
                 pair.open.remove(step)
 
