@@ -57,3 +57,5 @@ it waited for a core as long as it ran. So we blame the shared cores, and change
 One run of CI took 65 minutes instead of 35, and failed. Soon afterwards, the host was seen to take away half of the time that the machine asked for. Its cores are virtual, so a lane's own cores do not shield it from another lane that keeps the rest busy.
 The simulations and the tests with the tightest limits now have a stage each. The search for planted bugs tries one seed at a time from one queue, and so no longer finishes a batch of 16 for a bug that is already caught.
 CI shows only the end of the output, so the reasons for each failure are repeated there.
+
+The tests of the benchmark each run a whole fleet. With 15 at once beside other lanes, the host took 19 cores away, and three of them failed for want of time: waits of up to 15 s, and a sender's full queue. None had a wrong answer. They now run five at a time, with the machine to themselves, and with the same workloads and limits.
