@@ -83,3 +83,5 @@ A second reviewer, who made none of them either, checked the last changes in the
 | The check of the promises: its proxies | Each node has its own process of them | [The old harness was wrong](bug-new-proxies-of-the-check-split-every-group.md). The second reviewer found it as strict: the faults, limits and excuses are the same, except that a cut now holds back a reset too |
 | An upload that goes on until the API answers 408 | The test that demanded a charge is replaced by one that demands credit | The second reviewer found that the old test contradicted the promise that a status of 400 or more is credit. It came with [a change that was undone](bug-new-stalled-upload-is-free.md), so such a payer again has the API's work for nothing |
 | `a_file_outlasts_a_slow_restore_of_its_folder`, `settling_leaves_fees_on_the_hot_key_and_takes_the_largest_dues_first` and the rig of a link's streams | The first fills the directory, and the others share their setup with a new test | The second reviewer found the first stricter, and the others the same in their figures and assertions |
+| Interop: a pause of a replica | It returns once every thread has stopped | No limit or assertion changed. On a busy machine, the test of a leader's death amid payments once never saw all three payments open. We infer that a follower ran on after the signal, but the logs were lost |
+| The benchmark's tests | [Five run at a time](check-time.md#a-host-that-takes-time-away), with the machine to themselves | No workload, limit or assertion changed |

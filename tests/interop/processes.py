@@ -1,5 +1,6 @@
 """Child processes that cannot outlive the tests, even if these are killed."""
 
+import contextlib
 import re
 import socket
 import subprocess
@@ -16,6 +17,15 @@ def until(look, what):
         assert time.monotonic() < deadline, f"gave up waiting for {what}"
         time.sleep(0.05)
     return found
+
+
+def is_running(pid):
+    """Whether any of its threads has neither stopped nor ended."""
+    for thread in Path(f"/proc/{pid}/task").glob("*/stat"):
+        with contextlib.suppress(OSError):  # A thread may have ended meanwhile.
+            if thread.read_text().rpartition(")")[2].split()[0] in "RSD":
+                return True
+    return False
 
 
 _reservations = []

@@ -19,7 +19,7 @@ import httpx
 from prometheus_client.openmetrics.parser import text_string_to_metric_families
 
 from meterline import Signer
-from processes import PATIENCE_S, Process, reserve_port, until
+from processes import PATIENCE_S, Process, is_running, reserve_port, until
 from receipts import Receipts, decode
 
 HERE = Path(__file__).parent
@@ -192,7 +192,11 @@ class World:
         return next((it["replica"] for it in statuses if it and it["leader"] == it["replica"]), None)
 
     def kill(self, hub, replica, how=signal.SIGKILL):
-        os.kill(int(re.search(rf"hub{hub}-{replica} +pid (\d+)", self.dev.log.read_text())[1]), how)
+        pid = int(re.search(rf"hub{hub}-{replica} +pid (\d+)", self.dev.log.read_text())[1])
+        os.kill(pid, how)
+        if how == signal.SIGSTOP:
+            # Its other threads go on until the one that takes the signal has run.
+            until(lambda: not is_running(pid), "a replica to stop")
 
 
 class Agent:
