@@ -1,12 +1,13 @@
-# A `move` that is run again after a top-up moves only the top-up, and reports success
+# A `move` that was run again after a top-up moved only the top-up, and reported success
 
-State: open
+State: fixed
 Found by: a tester of the fixes
+Cost: `Redeposit` has one more field, and the ledger's record of an account shows `moved` (protocol version 6, format 12). A move that overlaps a withdrawal, or follows an interrupted move, needs an answer from the hub. Without one it leaves the money on the key, and exits with 3.
 
-A move was killed while it waited for a root, and the account was topped up with 5,000. The second move collected 1,005,000, deposited 5,000, and did not say that the rest was on the owner's key. No money is lost.
+A move was killed while it waited for a root, and the account was topped up with 5,000. The second move collected 1,005,000, deposited 5,000, and did not say that the rest was on the owner's key. No money was lost. A move also took the money of an overlapping withdrawal of everything.
 
-This came from [leaving a withdrawal's money](bug-new-move-takes-a-withdrawal.md). A move takes uncollected money for a withdrawal's if the account is not empty, and a top-up makes that false. It also cannot tell an earlier move from a withdrawal of everything, whose money it takes.
+To [leave a withdrawal's money](bug-new-move-takes-a-withdrawal.md), a move guessed whose payout it was from the amounts asked for and from whether the account was empty.
 
-The fix left to try is for a move to ask for an amount of its own, to look the recent requests up in the feed, and to say what it left on the key. That was written and its unit tests pass, and it has not been run against a fleet.
+A move now asks for an amount that only moves use, and the hub [records what it released for each request](bug-new-payment-between-withdrawals.md). A move deposits exactly what was released for moves and paid while it ran. It reports the rest as `left`, and exits with 3 if an earlier move's money may be among that. After a freeze it takes only the refund.
 
-`test_a_move_that_is_run_again_after_a_top_up_moves_everything` in `tests/scenarios/test_payer_commands.py` shows it.
+Tests: `a_move_leaves_a_withdrawals_money_and_takes_an_earlier_moves`, and the scenarios `test_a_move_that_is_run_again_after_a_top_up_moves_everything`, `test_a_move_leaves_the_money_of_a_withdrawal_of_everything` and `test_a_move_says_that_an_earlier_moves_money_is_on_the_key`.

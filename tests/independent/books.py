@@ -103,7 +103,7 @@ class Books:
         account = {"hub": hub, "index": sum(at == hub for at, _ in self.accounts)}
         self.accounts[account_of(account)] = dict(
             id=account, owner=sender, signer=signer, opened=self.height, deposited=deposit, withdrawn=0, pairs=pairs
-        )
+        ) | dict(requests=0, moved=0)
         return a("AccountOpened", account=account, deposit=deposit)
 
     def Deposit(self, sender, account, amount):
@@ -123,8 +123,10 @@ class Books:
 
     def RequestWithdrawal(self, sender, account, amount):
         self.live(account["hub"])
-        require(sender == self.accounts[account_of(account)]["owner"], "NotOwner")
-        return a("WithdrawalRequested", account=account, amount=amount)
+        info = self.accounts[account_of(account)]
+        require(sender == info["owner"], "NotOwner")
+        info["requests"] += 1
+        return a("WithdrawalRequested", account=account, amount=amount, request=info["requests"])
 
     # Hubs and validators
 

@@ -12,7 +12,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey,
 import zip215
 from borsh import Bool, Choice, List, Option, Result, String, Struct, Type, fixed, u8, u16, u32, u64
 
-VERSION = 5
+VERSION = 6
 Hash, PublicKey, Signature, LedgerId, AttemptId = fixed(32), fixed(32), fixed(64), fixed(8), fixed(8)
 AccountId = Struct(hub=u16, index=u32)
 

@@ -7,7 +7,7 @@ from protocol import (
     ACCOUNTS, PAIRS, PROVIDERS, AccountId, H, Hash, LedgerId, PairProof, PublicKey, Receipt, Root, Signature, root_id,
 )  # fmt: skip
 
-VERSION = 5
+VERSION = 6
 ROOTS_KEPT = 256
 
 Terms = Struct(
@@ -69,9 +69,9 @@ Action = Choice(
     Refund={"account": AccountId, "proof": ACCOUNTS.Proof},
     SetHubRelays={"hub": u16, "relays": Relays},
     NameStore={"store": Option(u64)},
-    Redeposit={"from": AccountId, "since": u64, "hub": u16, "amount": u64},
+    Redeposit={"from": AccountId, "since": u64, "until": u64, "hub": u16, "amount": u64},
     Reserve={"hub": u16, "hub_key": PublicKey, "provider": u32, "rows": List(PresentedRow)},
-    Settle={"account": AccountId, "provider": u32, "pair": PairProof, "leaf": ACCOUNTS.Proof},
+    Settle={"account": AccountId, "provider": u32, "pair": PairProof, "leaf": ACCOUNTS.Proof, "keep": u64},
 )
 Body = Struct(ledger=LedgerId, sender=PublicKey, expires=u64, nonce=u64, action=Action)
 Transaction = Struct(body=Body, signature=Signature)
@@ -121,7 +121,7 @@ Effect = Choice(
     AccountOpened={"account": AccountId, "deposit": u64},
     Deposited={"account": AccountId, "amount": u64},
     PairsBought={"account": AccountId, "pairs": u32},
-    WithdrawalRequested={"account": AccountId, "amount": u64},
+    WithdrawalRequested={"account": AccountId, "amount": u64, "request": u64},
     RootPosted={"hub": u16, "epoch": u32},
     Claimed={"provider": u32, "paid": u64, "bad_rows": BadRows},
     Withdrawn={"account": AccountId, "paid": u64},
@@ -162,8 +162,9 @@ HubInfo = Struct(
     window_closed=Bool,
 )  # fmt: skip
 AccountInfo = Struct(
-    id=AccountId, owner=PublicKey, signer=PublicKey, opened=u64, deposited=u64, withdrawn=u64, pairs=u32
-)
+    id=AccountId, owner=PublicKey, signer=PublicKey, opened=u64, deposited=u64, withdrawn=u64, pairs=u32,
+    requests=u64, moved=u64,
+)  # fmt: skip
 ProviderInfo = Struct(id=u32, key=PublicKey, payee=PublicKey, paid=List(Struct(hub=u16, amount=u64)), store=Option(u64))
 Freeze = Struct(height=u64, cause=Cause, root=Option(Root), closes=u64)
 Status = Struct(

@@ -5,7 +5,7 @@ from types import SimpleNamespace
 from borsh import Bool, Choice, List, Option, Result, Sized, String, Struct, Type, u16, u32, u64
 from protocol import ACCOUNTS, PAIRS, PROVIDERS, Hash, LedgerId, Root, Signature
 
-VERSION = 5
+VERSION = 6
 
 Status = Struct(hub=u16, read=u64, newest=u32, held=u32, signed=Option(Hash), faulty=Bool, frozen=Bool)
 Query = Choice(

@@ -5,7 +5,7 @@ from itertools import pairwise
 from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
 
-from history import MAY_BE_CHARGED, OUTAGE_S, Rising, by, is_ledger_away, promise, rises, withdrawn_by
+from history import MAY_BE_CHARGED, OUTAGE_S, Rising, by, is_ledger_away, promise, rises
 
 
 @promise("B1 B11", "a returned receipt is saved, and ends in a root or is paid by presenting")
@@ -32,7 +32,7 @@ def no_overdraft(h):
     for account, payments in by(h.receipted, lambda it: it.account).items():
         deposits = Rising((it.began, it.amount) for it in h.of["deposit"] if it.payer == h.accounts[account].payer)
         withdrawn = Rising(
-            (it.at, withdrawn_by(it)) for it in h.of["withdraw"] if it.account == account and it.code == 0
+            (it.at, it.said["paid"]) for it in h.of["withdraw"] if it.account == account and it.code == 0
         )
         spent = Rising(rises((it.at, it.pair, it.statement.total) for it in payments))
         for it in payments:

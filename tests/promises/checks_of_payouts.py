@@ -1,6 +1,6 @@
 """What the ledger must pay to whom, and what the commands must say of it."""
 
-from history import Rising, by, promise, withdrawn_by
+from history import Rising, by, promise
 
 
 @promise("B7 G17", "a provider is paid exactly its highest receipted totals, once")
@@ -71,7 +71,7 @@ def withdrawals_are_exact(h):
         )
     for account, withdrawals in by(h.of["withdraw"], lambda it: it.account).items():
         asked = Rising((it.began, it.amount or h.run.balance) for it in withdrawals)
-        paid = Rising((it.at, withdrawn_by(it)) for it in withdrawals if it.code == 0)
+        paid = Rising((it.at, it.said["paid"]) for it in withdrawals if it.code == 0)
         yield from (
             paid.by(it.at) <= asked.by(it.at) or f"{account} was paid more than it had asked for: {it.said}"
             for it in withdrawals
@@ -109,7 +109,7 @@ def withdrawals_are_true(h):
     """After a freeze, the ledger's sum also holds the refund."""
     for account, withdrawals in by(h.of["withdraw"], lambda it: it.account).items():
         asked = Rising((it.began, it.amount or h.run.balance) for it in withdrawals if it.code != 1)
-        paid = Rising((it.at, withdrawn_by(it)) for it in withdrawals if it.code == 0)
+        paid = Rising((it.at, it.said["paid"]) for it in withdrawals if it.code == 0)
         failures = f"these failures: {sorted({str(it.said) for it in withdrawals if it.code == 1})}"
         late = next((it for it in withdrawals if paid.by(it.at) > asked.by(it.at)), None)
         yield not late or f"{account} had been paid {paid.by(late.at)}, asking for {asked.by(late.at)}, and {failures}"

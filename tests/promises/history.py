@@ -209,9 +209,3 @@ def is_ledger_away(fault):
 
 def is_served(call):
     return call.status == 200 and not call.error and call.is_whole
-
-
-def withdrawn_by(withdrawal):
-    """The part that a `withdraw` reports as its own. If the payout is shared, it is what its transaction paid."""
-    said = withdrawal.said
-    return said["collected"] if said["paid"] is None else said["paid"]

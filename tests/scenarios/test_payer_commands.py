@@ -178,14 +178,12 @@ def test_an_exit_that_has_presented_is_not_reported_as_failed(fleet, trigger):
     assert code != 1 or fleet.balance("payee") == 0, said
 
 
-def assert_true_reports(fleet, parts, may_be_shared):
-    """`parts` is what the hub released for each of two commands. Each gives its part, or says that it is shared."""
+def assert_true_reports(fleet, parts):
+    """`parts` is what the hub released for each of two commands."""
     reports = [json.loads(fleet.log(it).splitlines()[-1]) for it in ("first", "second")]
     paid = fleet.json("status --key payer.key")["account"]["withdrawn"]
+    assert [it["paid"] for it in reports] == parts, reports
     assert sum(it["collected"] for it in reports) == paid == sum(parts), reports
-    for report, part in zip(reports, parts, strict=True):
-        is_shared = may_be_shared and report["paid"] is None and report["account_paid"] in (part, paid)
-        assert report["paid"] == part or is_shared, reports
 
 
 def test_two_withdrawals_do_not_report_more_than_was_paid(fleet, trigger):
@@ -198,7 +196,7 @@ def test_two_withdrawals_do_not_report_more_than_was_paid(fleet, trigger):
             running[-1].wait()
     require([it.wait() for it in running] == [0, 0])
     is_second_earlier = json.loads(fleet.log("second").splitlines()[-1])["paid"] == 800000
-    assert_true_reports(fleet, [200000, 800000] if is_second_earlier else [800000, 200000], trigger)
+    assert_true_reports(fleet, [200000, 800000] if is_second_earlier else [800000, 200000])
 
 
 def test_the_advised_collect_finishes_the_withdrawal(fleet, trigger):
@@ -236,7 +234,7 @@ def test_overlapping_withdrawals_report_what_they_paid(fleet, trigger, case):
     if trigger:
         fleet.start(*VALIDATORS)
     assert [it.wait() for it in running] == [0, 0]
-    assert_true_reports(fleet, [10**6, 300000] if case == "top-up" else [800000, 200000], trigger)
+    assert_true_reports(fleet, [10**6, 300000] if case == "top-up" else [800000, 200000])
 
 
 def test_a_second_withdrawal_reports_what_it_collects_for_the_first(fleet, trigger):
@@ -266,7 +264,7 @@ def test_a_payment_between_two_withdrawals_does_not_change_their_reports(fleet, 
     time.sleep(3)
     fleet.start(*VALIDATORS[: 4 * trigger])
     require([it.wait() for it in running] == [0, 0])
-    assert_true_reports(fleet, [10**6, 400000], trigger)
+    assert_true_reports(fleet, [10**6, 400000])
 
 
 def test_a_move_leaves_the_money_of_an_overlapping_withdrawal(fleet, trigger):
@@ -286,7 +284,46 @@ def test_a_move_leaves_the_money_of_an_overlapping_withdrawal(fleet, trigger):
     assert (moved["recovered"], moved["deposited"]) == (700000, 700000)
 
 
-@pytest.mark.xfail(reason="known bug: journal/bug-new-repeated-move-after-a-top-up.md")
+def test_a_move_leaves_the_money_of_a_withdrawal_of_everything(fleet, trigger):
+    """Trigger: both requests wait for the same root, with a top-up between them."""
+    fleet.launch(hubs=2)
+    fleet.kill(*VALIDATORS[: 4 * trigger])
+    running = []
+    for name, line in ("withdraw", "withdraw"), ("move", "move --to 1"):
+        before = fleet.balance("payer")
+        running.append(fleet.spawn(name, f"{line} --key payer.key --json"))
+        until("the request's fee", lambda before=before: fleet.balance("payer") != before)
+        if not trigger:
+            running[-1].wait()
+        if name == "withdraw":
+            fleet.do("deposit 5000 --hub 0 --key payer.key")
+    fleet.start(*VALIDATORS[: 4 * trigger])
+    require([it.wait() for it in running] == [0, 0])
+    withdrew, moved = (json.loads(fleet.log(it).splitlines()[-1]) for it in ("withdraw", "move"))
+    assert (moved["deposited"], withdrew["paid"]) == (5000, 10**6)
+
+
+def test_a_move_says_that_an_earlier_moves_money_is_on_the_key(fleet, trigger):
+    """Trigger: the first move was killed, and its money collected. Else it finished. A top-up follows."""
+    fleet.launch(hubs=2)
+    line = "move --to 1 --account 0/0 --key payer.key"
+    if trigger:
+        fleet.kill(*VALIDATORS)
+        before = fleet.balance("payer")
+        fleet.spawn("move", line)
+        until("the request's fee", lambda: fleet.balance("payer") != before)
+        fleet.kill("move")
+        fleet.start(*VALIDATORS)
+    else:
+        fleet.do(line)
+    fleet.do("deposit 5000 --hub 0 --key payer.key")
+    fleet.do("withdraw --collect --account 0/0 --key payer.key")
+    said = fleet.run(f"{line} --json")
+    assert said.code == 3 * trigger, said
+    moved = json.loads(said.out)
+    assert (moved["deposited"], moved["left"]) == (5000, 10**6 * trigger)
+
+
 def test_a_move_that_is_run_again_after_a_top_up_moves_everything(fleet, trigger):
     """Trigger: the account is topped up between a move that was killed and its repeat."""
     fleet.launch(hubs=2)

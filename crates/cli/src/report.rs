@@ -12,7 +12,10 @@ use std::{
 
 use anyhow::{Error, Result};
 use meterline_client::ledger::Undecided;
-use meterline_protocol::{Amount, encode, ledger::Action};
+use meterline_protocol::{
+    Amount, encode,
+    ledger::{ALL_FOR_A_MOVE, Action},
+};
 use serde_json::{Value, json};
 
 pub struct Report {
@@ -106,7 +109,7 @@ fn is_safe_to_repeat(action: &Action) -> bool {
             | Action::Present { .. }
             | Action::Reserve { .. }
             | Action::Settle { .. }
-            | Action::RequestWithdrawal { amount: Amount::MAX, .. }
+            | Action::RequestWithdrawal { amount: Amount::MAX | ALL_FOR_A_MOVE, .. }
             | Action::Withdraw { .. }
             | Action::Refund { .. }
             | Action::Freeze { .. }

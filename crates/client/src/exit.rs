@@ -1,5 +1,5 @@
 //! Getting a payer's money out of a hub: by withdrawal while the hub lives, and by refund once it
-//! is frozen (R12). None of this contacts the hub.
+//! is frozen (R12). The hub is asked only how a payout divides, and no money waits for its answer.
 //!
 //! Collecting, freezing and refunding can be repeated, and then pay nothing more. A request for a
 //! withdrawal and a deposit cannot, so look at [`Error::is_unknown`] before beginning again.
@@ -9,22 +9,17 @@ use std::{collections::BTreeSet, convert::Infallible, future::pending};
 use meterline_protocol::{
     AccountId, AccountLeaf, Amount, Epoch, Height, HubId, Proof, SecretKey,
     feed::{Cursor, Event},
-    ledger::{AccountInfo, Action, Effect, Failure, Freeze, HubInfo},
+    hub::{Finding, Party, Query, Releases},
+    ledger::{
+        ALL_FOR_A_MOVE, AccountInfo, Action, BLOCK_INTERVAL, Effect, Failure, Freeze, HubInfo,
+    },
 };
+use tokio::time::{sleep, timeout};
 
-use crate::{Client, Error, ProvenLeaf, Withdrawal, ledger, withdrawal::Observed};
-
-/// The result of moving a deposit to another hub.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Moved {
-    /// What the old hub's pool paid the owner during the move, whoever sent that payout.
-    /// It leaves out what was for a withdrawal of a given amount.
-    pub recovered: Amount,
-    /// The owner's account at the new hub, which has the same signer.
-    pub account: AccountId,
-    /// What went into that account. It is less than `recovered` if the owner needed some for fees.
-    pub deposited: Amount,
-}
+use crate::{
+    Client, Error, Identity, Inquirer, PATIENCE, ProvenLeaf, Withdrawal, ledger,
+    withdrawal::Observed,
+};
 
 impl Client {
     /// Asks the hub, through the ledger, to release up to `amount`. Returns the request's block.
@@ -34,10 +29,41 @@ impl Client {
         account: AccountId,
         amount: Amount,
     ) -> Result<Height, Error> {
+        Ok(self.send_request(owner, account, not_a_moves(amount)).await?.0)
+    }
+
+    /// Returns the request's block, and its number among the account's requests.
+    async fn send_request(
+        &self,
+        owner: &SecretKey,
+        account: AccountId,
+        amount: Amount,
+    ) -> Result<(Height, u64), Error> {
         let action = Action::RequestWithdrawal { account, amount };
         let executed = self.ledger().submit(owner, action).await?;
-        executed.outcome.map_err(ledger::Error::from)?;
-        Ok(executed.height)
+        match executed.outcome.map_err(ledger::Error::from)? {
+            Effect::WithdrawalRequested { request, .. } => Ok((executed.height, request)),
+            _ => Err(ledger::Error::Nonsense.into()),
+        }
+    }
+
+    /// The hub's record of the account's requests, as soon as it has seen number `request`. It asks
+    /// until it is dropped, unless the hub refuses for good.
+    async fn releases(
+        &self,
+        owner: &SecretKey,
+        account: AccountId,
+        request: u64,
+    ) -> Option<Releases> {
+        let identity = Identity::new(Party::Payer(account.index), owner.clone());
+        let mut hub = Inquirer::new(self.route(account.hub).await.ok()?, identity);
+        loop {
+            match hub.ask(Query::Releases { account: account.index }, PATIENCE).await {
+                Ok(Finding::Releases(found)) if found.requests >= request => return Some(*found),
+                Err(trouble) if trouble.is_lasting() => return None,
+                _ => sleep(BLOCK_INTERVAL / 10).await,
+            }
+        }
     }
 
     /// Has the owner paid what the newest root shows as released and not yet withdrawn. Returns
@@ -139,10 +165,10 @@ impl Client {
         amount: Amount,
         give_up: impl Future<Output = Error>,
     ) -> Result<Withdrawal, Error> {
-        Ok(self.observe_withdrawal(owner, account, amount, give_up).await?.conclude())
+        Ok(self.observe_withdrawal(owner, account, not_a_moves(amount), give_up).await?.conclude())
     }
 
-    async fn observe_withdrawal(
+    pub(crate) async fn observe_withdrawal(
         &self,
         owner: &SecretKey,
         account: AccountId,
@@ -160,19 +186,26 @@ impl Client {
             }
             pending::<Infallible>().await
         };
-        let request = async {
-            let asked = self.request_withdrawal(owner, account, amount).await?;
+        let mut releases = None;
+        let wait = async {
+            let (asked, request) = self.send_request(owner, account, amount).await?;
+            // The hub is asked at once, because it may be gone by the time that its root is final.
+            let ask_hub = async {
+                releases = self.releases(owner, account, request).await;
+                pending::<Infallible>().await
+            };
             let root = tokio::select! {
                 biased;
                 root = self.await_root(account.hub, |root| root.seen >= asked) => root,
                 why = give_up => Err(why),
+                never = ask_hub => match never {},
             };
-            root.map(|_| asked).map_err(after_request)
+            root.map(|_| (asked, request)).map_err(after_request)
         };
-        let asked = tokio::select! {
+        let (asked, request) = tokio::select! {
             biased;
             never = read_leaf => match never {},
-            asked = request => asked?,
+            waited = wait => waited?,
         };
         if let Some(earlier) = earlier.filter(|it| it.root.seen < asked) {
             first = first.max(Height(earlier.root.seen.0 + 1));
@@ -185,16 +218,23 @@ impl Client {
             let requests = self.requests(account, first, proven.root.seen).await?;
             Ok(Observed {
                 asked: amount,
+                request,
                 deposited: info.deposited,
                 withdrawn: info.withdrawn,
                 before,
                 after: found.leaf.unwrap_or_default(),
                 requests: requests.into_iter().map(|(_, amount)| amount).collect(),
+                releases,
                 // This comes last, so that nothing can fail once the money is paid.
                 collected: self.send_payout(owner, account, proven.root.epoch, found).await?,
             })
         };
-        finish.await.map_err(after_request)
+        let mut observed = finish.await.map_err(after_request)?;
+        if observed.needs_the_hub() {
+            let asked = timeout(PATIENCE, self.releases(owner, account, request)).await;
+            observed.releases = asked.ok().flatten();
+        }
+        Ok(observed)
     }
 
     /// Waits until the hub is silent, and freezes it unless someone else has. It fails if the hub
@@ -281,106 +321,17 @@ impl Client {
             if reserved.iter().any(|(it, _)| *it == account) {
                 let mut pairs = self.pair_leaves(hub, provider, key, &[account.index]).await?.items;
                 let pair = pairs.remove(0).proof;
-                let settle = Action::Settle { account, provider, pair, leaf: leaf.clone() };
+                let settle = Action::Settle {
+                    account,
+                    provider,
+                    pair,
+                    leaf: leaf.clone(),
+                    keep: Amount::ZERO,
+                };
                 self.ledger().execute(key, settle).await?;
             }
         }
         Ok(())
-    }
-
-    /// Takes all that is unspent out of `account`, and deposits it at the hub `to` (S6).
-    ///
-    /// At a live hub that takes one root. At a frozen hub it waits for the refund. If it is
-    /// interrupted, the money is either still in the old account or on the owner's key. Of two
-    /// moves that wait for the same payout, one fails with [`Failure::AlreadyMoved`].
-    pub async fn move_account(
-        &self,
-        owner: &SecretKey,
-        account: AccountId,
-        to: HubId,
-    ) -> Result<Moved, Error> {
-        self.move_account_until(owner, account, to, pending()).await
-    }
-
-    /// As [`Self::move_account`], with the `give_up` of [`Self::withdraw_until`].
-    pub async fn move_account_until(
-        &self,
-        owner: &SecretKey,
-        account: AccountId,
-        to: HubId,
-        give_up: impl Future<Output = Error>,
-    ) -> Result<Moved, Error> {
-        let old = self.account(account).await?;
-        if old.owner != owner.public() {
-            return Err(ledger::Error::Failed(Failure::NotOwner).into());
-        }
-        let target = self.hub(to).await?;
-        if to == account.hub || target.closed.is_some() || target.frozen.is_some() {
-            return Err(ledger::Error::Failed(Failure::BadSuccessor).into());
-        }
-        let kept = match self.observe_withdrawal(owner, account, Amount::MAX, give_up).await {
-            Err(why) if is_frozen(&why) => {
-                self.refund(owner, account).await.map(|_| Amount::ZERO)?
-            }
-            observed => observed?.for_given_amounts(),
-        };
-        self.redeposit(owner, &old, kept, to).await.map_err(|why| match why {
-            Error::Ledger(ledger::Error::Failed(Failure::AlreadyMoved)) => why,
-            _ if why.is_unknown() => why,
-            _ => Error::NotRedeposited { why: Box::new(why) },
-        })
-    }
-
-    /// Whether a move has deposited the last payout of `account`, or it has had none. `to` is a hub
-    /// at which the owner has an account with the same signer.
-    ///
-    /// The ledger tells this only to a `Redeposit`, so this sends one of nothing, for a fee.
-    pub async fn is_moved(
-        &self,
-        owner: &SecretKey,
-        account: AccountId,
-        to: HubId,
-    ) -> Result<bool, Error> {
-        let Some(since) = self.account(account).await?.withdrawn.0.checked_sub(1) else {
-            return Ok(true);
-        };
-        let action = Action::Redeposit {
-            from: account,
-            since: Amount(since),
-            hub: to,
-            amount: Amount::ZERO,
-        };
-        Ok(self.ledger().submit(owner, action).await?.outcome == Err(Failure::AlreadyMoved))
-    }
-
-    /// Opens an account like `old` at the hub `to`, or tops up the one that is there. It leaves
-    /// `kept` of the payout with the owner.
-    async fn redeposit(
-        &self,
-        owner: &SecretKey,
-        old: &AccountInfo,
-        kept: Amount,
-        to: HubId,
-    ) -> Result<Moved, Error> {
-        // Anyone may send the payout, so our own transaction need not be the one that paid.
-        let paid = self.account(old.id).await?.withdrawn - old.withdrawn;
-        let recovered = paid.saturating_sub(kept);
-        let terms = self.terms().await?;
-        let owned = self.ledger().accounts_of(old.owner).await?;
-        let existing = owned.iter().find(|it| it.id.hub == to && it.signer == old.signer);
-        let cost = if existing.is_some() { terms.fee } else { terms.opening_cost() };
-        let deposited = recovered.min(self.depositable(old.owner, cost).await?);
-        if let Some(existing) = existing.filter(|_| deposited == Amount::ZERO) {
-            return Ok(Moved { recovered, account: existing.id, deposited });
-        }
-        let action =
-            Action::Redeposit { from: old.id, since: old.withdrawn, hub: to, amount: deposited };
-        match self.ledger().execute(owner, action).await? {
-            Effect::AccountOpened { account, .. } | Effect::Deposited { account, .. } => {
-                Ok(Moved { recovered, account, deposited })
-            }
-            _ => Err(ledger::Error::Nonsense.into()),
-        }
     }
 }
 
@@ -390,11 +341,16 @@ fn first_unseen(account: &AccountInfo, hub: &HubInfo) -> Height {
     account.opened.max(Height(seen.0 + 1))
 }
 
+/// Both amounts ask for everything, but only a move may use its own.
+fn not_a_moves(amount: Amount) -> Amount {
+    if amount == ALL_FOR_A_MOVE { Amount::MAX } else { amount }
+}
+
 fn after_request(why: Error) -> Error {
     // A frozen hub pays no withdrawal, so this one has failed for good.
     if is_frozen(&why) { why } else { Error::Uncollected { why: Box::new(why) } }
 }
 
-fn is_frozen(error: &Error) -> bool {
+pub(crate) fn is_frozen(error: &Error) -> bool {
     matches!(error, Error::Frozen(_) | Error::Ledger(ledger::Error::Failed(Failure::Frozen)))
 }

@@ -1,15 +1,21 @@
 //! What can be said of a withdrawal once it is paid. This module does no I/O.
 //!
 //! The ledger pays an account and not a request, and a root shows only the sum that was released.
-//! So when requests overlap, it is not always known how much was released for each.
+//! Where the roots do not prove how that sum divides, the hub's record of its releases says it.
 
-use meterline_protocol::{AccountLeaf, Amount};
+use std::ops::Range;
+
+use meterline_protocol::{
+    AccountLeaf, Amount,
+    hub::{MAX_RELEASES, Release, Releases},
+    ledger::ALL_FOR_A_MOVE,
+};
 
 /// A withdrawal that has been paid. The owner has its money, whatever these figures say.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Withdrawal {
-    /// What the hub released for this request. It is `None` if the payout may be shared with another
-    /// request, and nothing shows how it divides. That can happen only if the account ran empty.
+    /// What the hub released for this request. It is `None` only if requests overlapped, the
+    /// account ran empty, and the hub would not say how the payout divides.
     pub paid: Option<Amount>,
     /// All that the account has paid its owner since the withdrawal began, for whichever request.
     pub account_paid: Amount,
@@ -20,6 +26,8 @@ pub struct Withdrawal {
 /// What a withdrawal has seen.
 pub struct Observed {
     pub asked: Amount,
+    /// The request's number among the account's.
+    pub request: u64,
     /// The ledger's record of the account before the request.
     pub deposited: Amount,
     pub withdrawn: Amount,
@@ -29,32 +37,130 @@ pub struct Observed {
     pub after: AccountLeaf,
     /// What each request between those two roots asked for, in order, and with this one among them.
     pub requests: Vec<Amount>,
+    /// The hub's record, from after the request, if it has given that.
+    pub releases: Option<Releases>,
     pub collected: Amount,
 }
 
 impl Observed {
     pub fn conclude(&self) -> Withdrawal {
-        let Self { asked, deposited, withdrawn, before, after, ref requests, collected } = *self;
-        let released = before.map(|before| after.released.saturating_sub(before.released));
-        let account_paid = after.released.saturating_sub(withdrawn);
-        // A request that is not met in full uses up all that was deposited before it.
-        let paid = if after.spent.saturating_add(after.released) < deposited {
-            Some(asked)
-        } else if account_paid == Amount::ZERO {
-            Some(Amount::ZERO)
-        } else {
-            released.filter(|&released| requests.len() == 1 || released == Amount::ZERO)
-        };
-        Withdrawal { paid, account_paid, collected }
+        let paid = self.proven_part().or_else(|| self.recorded_part());
+        Withdrawal { paid, account_paid: self.account_paid(), collected: self.collected }
     }
 
-    /// For a request for everything, the most of the payout that is for earlier requests of a given
-    /// amount. A move leaves that with the owner. It takes the rest, which may be an earlier move's.
-    pub fn for_given_amounts(&self) -> Amount {
-        let not_emptied = self.before.filter(|leaf| leaf.available() > Amount::ZERO);
-        let uncollected = not_emptied.unwrap_or_default().released.saturating_sub(self.withdrawn);
-        let earlier = self.requests.iter().take_while(|&&amount| amount != Amount::MAX);
-        earlier.fold(uncollected, |sum, &amount| sum.saturating_add(amount))
+    /// Whether the hub has yet to say something that the roots do not.
+    pub fn needs_the_hub(&self) -> bool {
+        let is_proven = match self.asked {
+            ALL_FOR_A_MOVE => self.is_all_for_moves(),
+            _ => self.proven_part().is_some(),
+        };
+        self.releases.is_none() && !is_proven
+    }
+
+    fn account_paid(&self) -> Amount {
+        self.after.released.saturating_sub(self.withdrawn)
+    }
+
+    fn proven_part(&self) -> Option<Amount> {
+        let Self { asked, deposited, before, after, ref requests, .. } = *self;
+        // A request that is not met in full uses up all that was deposited before it.
+        if after.spent.saturating_add(after.released) < deposited {
+            return Some(asked);
+        }
+        if self.account_paid() == Amount::ZERO {
+            return Some(Amount::ZERO);
+        }
+        let released = after.released.saturating_sub(before?.released);
+        (requests.len() == 1 || released == Amount::ZERO).then_some(released)
+    }
+
+    fn recorded_part(&self) -> Option<Amount> {
+        let last = self.record()?.last();
+        let ours = last.filter(|last| last.request == self.request);
+        Some(ours.map_or(Amount::ZERO, |ours| ours.to - ours.from))
+    }
+
+    /// The hub's releases up to this request's, if they reach that far back and fit the root.
+    fn record(&self) -> Option<&[Release]> {
+        let all = &self.releases.as_ref()?.newest;
+        let record = &all[..all.iter().take_while(|it| it.request <= self.request).count()];
+        let fits = |it: &Release| {
+            it.from < it.to && it.to <= self.after.released && it.to - it.from <= it.asked
+        };
+        let is_sound =
+            record.iter().all(fits) && record.windows(2).all(|it| it[0].to == it[1].from);
+        (is_sound && (!record.is_empty() || all.len() < MAX_RELEASES)).then_some(record)
+    }
+
+    /// Whether the roots prove that no withdrawal has a part in the payout.
+    fn is_all_for_moves(&self) -> bool {
+        let was_collected = self.before.is_some_and(|before| before.released <= self.withdrawn);
+        let only_moves = self.requests.iter().all(|&asked| asked == ALL_FOR_A_MOVE);
+        (was_collected && only_moves) || self.account_paid() == Amount::ZERO
+    }
+
+    /// What was released for this move, and for earlier ones.
+    pub fn for_moves(&self) -> ForMoves {
+        let record = self.record();
+        let of_moves = record.into_iter().flatten().filter(|it| it.asked == ALL_FOR_A_MOVE);
+        let mut parts = Vec::from_iter(of_moves.map(|it| it.from..it.to));
+        let mut is_complete =
+            record.is_some_and(|it| it.first().is_none_or(|oldest| oldest.from <= self.withdrawn));
+        if self.is_all_for_moves() {
+            parts.retain(|part| part.end <= self.withdrawn);
+            parts.push(self.withdrawn..self.after.released);
+            is_complete = true;
+        }
+        ForMoves { since: self.withdrawn, parts, is_complete }
+    }
+}
+
+/// Which of an account's payouts were for moves. Its amounts are places in the account's `withdrawn`.
+pub struct ForMoves {
+    /// Where this move began. What was paid before is the owner's, who may have deposited it.
+    since: Amount,
+    parts: Vec<Range<Amount>>,
+    /// Whether `parts` has all of them from `since` on.
+    is_complete: bool,
+}
+
+/// How a move divides what its account has paid out since the last one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Division {
+    pub recovered: Amount,
+    /// Where the last of `recovered` ends.
+    pub until: Amount,
+    pub left: Amount,
+    pub is_in_doubt: bool,
+}
+
+impl ForMoves {
+    pub fn all_from(since: Amount) -> Self {
+        Self { since, parts: vec![since..Amount::MAX], is_complete: true }
+    }
+
+    /// Takes the ledger's record of the account. `None` if another move has deposited our part.
+    pub fn divide(&self, moved: Amount, withdrawn: Amount) -> Option<Division> {
+        let above = |start: Amount| -> Amount {
+            let overlap = |part: &Range<Amount>| {
+                part.end.min(withdrawn).saturating_sub(part.start.max(start))
+            };
+            self.parts.iter().map(overlap).sum()
+        };
+        let recovered = above(self.since.max(moved));
+        if recovered == Amount::ZERO && above(self.since) > Amount::ZERO {
+            return None;
+        }
+        let until = self.parts.last().map_or(moved, |last| last.end.min(withdrawn));
+        let left = withdrawn.saturating_sub(moved) - recovered;
+        let was_cut_short = above(moved) > recovered;
+        let may_be_a_moves = was_cut_short || !self.is_complete || recovered == Amount::ZERO;
+        Some(Division {
+            recovered,
+            until,
+            left,
+            is_in_doubt: left > Amount::ZERO && may_be_a_moves,
+        })
     }
 }
 
@@ -74,6 +180,8 @@ mod tests {
         let requests = Vec::from_iter(requests.iter().copied().map(Amount));
         Observed {
             asked: *requests.last().unwrap(),
+            request: requests.len() as u64,
+            releases: None,
             deposited,
             withdrawn: Amount::ZERO,
             before: released.0.map(leaf),
@@ -99,16 +207,71 @@ mod tests {
         }
     }
 
+    /// As [`observed`], with the hub's record. Each request comes with what was released for it.
+    fn recorded(requests: &[(u64, u64)], before: u64) -> Observed {
+        let (mut releases, mut released) = (Releases::default(), 0);
+        for &(asked, part) in requests {
+            releases.note(Amount(asked), Amount(released), Amount(released + part));
+            released += part;
+        }
+        let unseen = requests.iter().scan(0, |sum, &(asked, part)| {
+            *sum += part;
+            Some((*sum - part >= before).then_some(asked))
+        });
+        let roots = observed(&Vec::from_iter(unseen.flatten()), 0, (Some(before), released));
+        Observed { request: releases.requests, releases: Some(releases), ..roots }
+    }
+
+    #[test]
+    fn the_hubs_record_gives_each_request_its_part_if_it_fits_the_root() {
+        let three = || recorded(&[(800, 800), (800, 200), (800, 0)], 0);
+        for (request, paid) in [(1, 800), (2, 200), (3, 0)] {
+            assert_eq!(Observed { request, ..three() }.conclude().paid, Some(Amount(paid)));
+        }
+        let mut beyond_the_root = three();
+        beyond_the_root.releases.as_mut().unwrap().newest[1].to.0 += 1;
+        assert_eq!(beyond_the_root.conclude().paid, None);
+        let forgotten = Observed { request: 1, ..recorded(&[(10, 10); 100], 0) };
+        assert_eq!(forgotten.conclude().paid, None);
+    }
+
+    const MOVE: u64 = ALL_FOR_A_MOVE.0;
+
+    /// What the move recovers and leaves, and whether it has doubts.
+    fn divide(observed: &Observed, moved: u64) -> Option<(u64, u64, bool)> {
+        let division = observed.for_moves().divide(Amount(moved), observed.after.released)?;
+        Some((division.recovered.0, division.left.0, division.is_in_doubt))
+    }
+
     #[test]
     fn a_move_leaves_a_withdrawals_money_and_takes_an_earlier_moves() {
         for (name, requests, before, left) in [
-            ("a withdrawal waits for the same root", &[300, ALL][..], 0, 300),
-            ("it is about to be collected", &[ALL], 300, 300),
-            ("an earlier move waits for the same root", &[ALL, 300, ALL], 0, 0),
-            ("it was never collected", &[ALL], 1000, 0),
+            ("a withdrawal waits for the same root", &[(300, 300), (MOVE, 700)][..], 0, 300),
+            ("it is about to be collected", &[(300, 300), (MOVE, 700)], 300, 300),
+            ("a move waits for the same root", &[(MOVE, 1000), (300, 0), (MOVE, 0)], 0, 0),
+            ("it was never collected", &[(MOVE, 1000), (MOVE, 0)], 1000, 0),
+            ("and there was a top-up", &[(MOVE, 995), (MOVE, 5)], 995, 0),
+            ("a withdrawal of everything, and a top-up", &[(ALL, 995), (MOVE, 5)], 0, 995),
+            ("a withdrawal that was not met", &[(5000, 900), (MOVE, 100)], 0, 900),
+            ("one between two moves", &[(MOVE, 900), (70, 70), (MOVE, 30)], 0, 70),
         ] {
-            let observed = observed(requests, 0, (Some(before), 1000));
-            assert_eq!(observed.for_given_amounts(), Amount(left), "{name}");
+            let expected = Some((1000 - left, left, false));
+            assert_eq!(divide(&recorded(requests, before), 0), expected, "{name}");
         }
+    }
+
+    #[test]
+    fn a_move_says_when_it_may_have_left_a_moves_money_on_the_key() {
+        let two = || recorded(&[(MOVE, 995), (MOVE, 5)], 995);
+        assert_eq!(divide(&two(), 995), Some((5, 0, false)), "the first has just deposited");
+        assert_eq!(divide(&two(), 1000), None, "a third has deposited both");
+        let collected = Observed { withdrawn: Amount(995), ..two() };
+        assert_eq!(divide(&collected, 0), Some((5, 995, true)), "the first ended after its payout");
+        let unrecorded = Observed { releases: None, ..two() };
+        assert!(unrecorded.needs_the_hub());
+        assert_eq!(divide(&unrecorded, 0), Some((0, 1000, true)));
+        let alone = observed(&[MOVE], 0, (Some(0), 1000));
+        assert!(!alone.needs_the_hub());
+        assert_eq!(divide(&alone, 0), Some((1000, 0, false)));
     }
 }

@@ -269,12 +269,13 @@ mod tests {
     /// A peer that is rebuilt from a checkpoint would get the damage too.
     #[test]
     fn no_damaged_field_of_a_row_is_saved() {
-        let damages: [Action; 6] = [
+        let damages: [Action; 7] = [
             |it| it.pairs.change_derived(0).provider.0 ^= 4,
             |it| it.pairs.change_derived(0).account.0 ^= 4,
             |it| it.pairs.change_derived(0).total.sealed_mut()[0].0 ^= 1,
             |it| it.accounts.change_derived(0).leaf.sealed_mut()[1].spent.0 ^= 1,
             |it| it.accounts.change_derived(0).allowance ^= 1,
+            |it| it.accounts.change_derived(0).releases.value.requests ^= 1,
             |it| it.providers.change_derived(0).floor.value ^= 1,
         ];
         damages.into_iter().for_each(|damage| assert_stops(damage, &[save]));

@@ -42,9 +42,7 @@ impl Escrow {
             Event::PairsBought { account, pairs } => {
                 self.accounts.change(account.0).allow(pairs);
             }
-            Event::WithdrawalRequested { account, amount } => {
-                self.fund(account, |leaf| leaf.released += amount.min(leaf.available()));
-            }
+            Event::WithdrawalRequested { account, amount } => self.release(account, amount),
             Event::RootPosted { epoch, id } => {
                 // A root that we did not make means that someone else holds our key, or that we
                 // were restored from a backup. Either way, no root would honour our receipts.
@@ -60,6 +58,14 @@ impl Escrow {
     fn deposit(&mut self, account: AccountIndex, amount: Amount) {
         self.head.deposited += amount;
         self.fund(account, |leaf| leaf.deposited += amount);
+    }
+
+    fn release(&mut self, index: AccountIndex, asked: Amount) {
+        let account = self.accounts.change(index.0);
+        let leaf = account.verified().leaf.now();
+        let released = leaf.released + asked.min(leaf.available());
+        account.releases.change(|releases| releases.note(asked, leaf.released, released));
+        self.fund(index, |leaf| leaf.released = released);
     }
 
     fn fund(&mut self, index: AccountIndex, change: impl FnOnce(&mut AccountLeaf)) {

@@ -16,7 +16,7 @@ const KEYS_A_PAGE: usize = 4096;
 fn may_ask(party: Party, query: Query) -> bool {
     match query {
         Query::Status | Query::Traffic => true,
-        Query::Balance { account } => party == Party::Payer(account),
+        Query::Balance { account } | Query::Releases { account } => party == Party::Payer(account),
         Query::Pair { account, provider } => {
             [Party::Payer(account), Party::Provider(provider), Party::Relay].contains(&party)
         }
@@ -43,6 +43,11 @@ pub async fn answer(hub: &Hub, party: Party, query: Query) -> Result<Finding, De
         Query::Balance { account } => {
             let leaf = hub.replica.read(move |machine| machine.escrow.balance(account)).await;
             Ok(Finding::Balance(leaf.map_err(|_| Denied::Again)?.ok_or(Denied::UnknownAccount)?))
+        }
+        Query::Releases { account } => {
+            let found = hub.replica.read(move |machine| machine.escrow.releases(account)).await;
+            let releases = found.map_err(|_| Denied::Again)?.ok_or(Denied::UnknownAccount)?;
+            Ok(Finding::Releases(Box::new(releases)))
         }
         Query::Pair { account, provider } => pair(hub, account, provider).await,
         Query::Drain => drain(hub).await,
@@ -171,6 +176,7 @@ mod tests {
         let rates = Query::Rates { from: provider, is_overloaded: true };
         for (query, allowed) in [
             (Query::Balance { account }, [true, false, false, false, false, false, false]),
+            (Query::Releases { account }, [true, false, false, false, false, false, false]),
             (Query::Pair { account, provider }, [true, true, false, false, false, false, true]),
             (Query::Drain, [false, false, false, false, false, true, false]),
             (Query::ChangeRule(change), [false, false, false, false, false, true, false]),

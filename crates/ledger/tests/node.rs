@@ -232,7 +232,7 @@ async fn hostile_connections_are_told_why_and_keep_nobody_out() {
     let framed = |request: Request| encode(&encode(&request));
     let hello = |version| framed(Request::Hello { version, ledger: group.network.ledger });
     let cases = [
-        (hello(VERSION + 1), "version 5"),
+        (hello(VERSION + 1), "version 6"),
         (framed(Request::Submit { id: 0, transaction: vec![] }), "open with a hello"),
         ([hello(VERSION), hello(VERSION)].concat(), "only once"),
         ([hello(VERSION), encode(&vec![9u8])].concat(), "malformed"),

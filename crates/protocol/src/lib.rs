@@ -31,7 +31,7 @@ pub use root::{AccountLeaf, PairLeaf, PairProof, ProviderLeaf, Root};
 pub use voucher::{Submission, Voucher};
 
 /// The version of the wire protocol that this build speaks.
-pub const VERSION: u16 = 5;
+pub const VERSION: u16 = 6;
 
 /// The encoding of `value`.
 pub fn encode(value: &impl borsh::BorshSerialize) -> Vec<u8> {

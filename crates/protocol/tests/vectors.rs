@@ -177,7 +177,8 @@ fn exits() -> Value {
         PresentedRow { pair: Default::default(), account: Default::default(), ..rows[0].clone() };
     let reserve = Action::Reserve { hub, hub_key, provider: PROVIDER, rows: vec![unproven] };
     let (pair, leaf) = (fraud.proof.clone(), account.clone());
-    let settle = Action::Settle { account: ACCOUNT, provider: PROVIDER, pair, leaf };
+    let settle =
+        Action::Settle { account: ACCOUNT, provider: PROVIDER, pair, leaf, keep: Amount(50) };
     let freeze =
         Freeze { height: Height(20), cause: Cause::Fraud, root: Some(root), closes: Height(1820) };
     json!({

@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, io};
 
 use meterline_protocol::{
-    Amount, Hash, Height, PublicKey,
+    Amount, Hash, Height,
     ledger::{
         BadGenesis, Entry, Genesis, Header, MAX_LIFETIME, Queued, Rejection, TransactionId,
         wire::{Admitted, Finding, MAX_ENTRIES, MAX_LISTED_HUBS, Query},
@@ -59,22 +59,20 @@ impl Chain {
         }
     }
 
-    /// Checks that `sender` can pay one more fee after those of `ahead`, which are its transactions
-    /// that are on their way to [`Self::admit`], or have just passed it.
+    /// Checks that the sender can pay this transaction's fee after those of `ahead`, which are its
+    /// transactions that are on their way to [`Self::admit`], or have just passed it.
     pub fn can_pay_behind(
         &self,
-        sender: &PublicKey,
+        envelope: &Envelope,
         ahead: &BTreeSet<TransactionId>,
     ) -> Result<(), Rejection> {
-        let fee = self.book.terms().fee;
-        let left_after = |count: usize| {
-            self.book.balance(sender).saturating_sub(Amount(fee.0.saturating_mul(count as u64)))
+        let Summary { sender, keep, .. } = envelope.summary;
+        let can_pay_after = |count: usize| {
+            let fees = Amount(self.book.terms().fee.0.saturating_mul(count as u64));
+            self.book.can_pay_fee(&sender, keep.saturating_add(fees))
         };
-        if left_after(ahead.len()) >= fee {
-            return Ok(());
-        }
-        let balance = left_after(ahead.iter().filter(|id| !self.history.knows(id)).count());
-        if balance < fee { Err(Rejection::CannotPayFee { balance, fee }) } else { Ok(()) }
+        can_pay_after(ahead.len())
+            .or_else(|_| can_pay_after(ahead.iter().filter(|id| !self.history.knows(id)).count()))
     }
 
     /// Charges a transaction's fee and queues it. It is then certain to be executed. A repeat does
@@ -112,7 +110,7 @@ impl Chain {
             let would_know = self.history.oldest().0 <= earliest.0 + 1;
             return Err(if would_know { Rejection::Expired } else { Rejection::Forgotten });
         }
-        self.book.can_pay_fee(&summary.sender)?;
+        self.book.can_pay_fee(&summary.sender, summary.keep)?;
         let class = match summary.class {
             TxClass::Root(hub) if !self.book.is_hot_key(hub, &summary.sender) => TxClass::Ordinary,
             class => class,

@@ -274,7 +274,9 @@ impl Withdraw {
             Some(paid) => {
                 format!("Withdrew {}, of {all} paid out for several requests", units(paid))
             }
-            None => format!("Withdrew {all} in all, which may be shared with other requests"),
+            None => format!(
+                "Withdrew {all} for several requests, and the hub has not said how it divides"
+            ),
         };
         let report = Report::new(
             format!("{moved}. {standing}"),
@@ -353,23 +355,28 @@ impl Move {
             }
             moved => moved?,
         };
-        let Moved { recovered, account, deposited } = moved;
-        let json = json!({ "from": old, "recovered": recovered, "account": account, "deposited": deposited });
-        if recovered > Amount::ZERO {
-            let text = format!(
+        let Moved { recovered, account, deposited, left, is_in_doubt } = moved;
+        let json = json!({
+            "from": old, "recovered": recovered, "account": account, "deposited": deposited,
+            "left": left,
+        });
+        let mut text = match recovered {
+            Amount::ZERO => format!("Nothing went from account {old} into account {account}."),
+            _ => format!(
                 "Took {} out of account {old}, and deposited {} in account {account}. It has the \
                  same signer, so give your agents the new account's id.",
                 units(recovered),
                 units(deposited)
-            );
+            ),
+        };
+        if left > Amount::ZERO {
+            text += &format!(" Account {old} has also paid {} to the owner's key.", units(left));
+        }
+        if !is_in_doubt {
             return Ok(Report::new(text, json));
         }
-        let text = format!("Account {old} was empty, so nothing went into account {account}.");
-        if client.is_moved(&owner, old, to).await.is_ok_and(|is_moved| is_moved) {
-            return Ok(Report::new(text, json));
-        }
-        let advice = "If it had been refunded, or an earlier move was cut short, its money is on \
-                      the owner's key: use `deposit`, unless you have already.";
+        let advice = "If that money was to be moved, as after a refund or a move that was cut \
+                      short, use `deposit`, unless you have already.";
         Ok(Report::new(format!("{text} {advice}"), json).unknown())
     }
 }

@@ -214,7 +214,6 @@ async fn reserve_and_leave_fees(
 }
 
 #[tokio::test]
-#[ignore = "known bug: journal/bug-new-two-instances-empty-the-hot-key.md"]
 async fn two_instances_that_settle_together_leave_fees_on_the_hot_key() {
     let shop = Shop::start(Terms::default()).await;
     reserve_and_leave_fees(&shop, &[10; 12], 60).await;
@@ -224,9 +223,8 @@ async fn two_instances_that_settle_together_leave_fees_on_the_hot_key() {
         shop.earnings().await > Amount::ZERO
     };
     until("a settlement", has_settled).await;
-    // Both may spend the last spare fee.
     let fees = shop.fee_money().await.0 / Terms::default().fee.0;
-    assert!(fees >= 49, "{fees}");
+    assert_eq!(fees, 50);
 }
 
 #[tokio::test]

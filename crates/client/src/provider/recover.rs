@@ -11,7 +11,10 @@ use futures_util::future::{join_all, try_join_all};
 use meterline_protocol::{
     AccountId, AccountIndex, AccountLeaf, Amount, Height, HubId, PairProof, Proof, Receipt, Root,
     Voucher, encode,
-    ledger::{Action, BLOCK_INTERVAL, Effect, Failure, FraudProof, Freeze, HubInfo, PresentedRow},
+    ledger::{
+        Action, BLOCK_INTERVAL, Effect, Failure, FraudProof, Freeze, HubInfo, PresentedRow,
+        Rejection,
+    },
 };
 use tokio::time::timeout;
 
@@ -19,7 +22,8 @@ use super::{Provider, settle::transactions};
 use crate::{Error, MAX_PROOFS, Proven, ProvenPair, ledger};
 
 /// Settling costs a fee for each pair, and has no deadline. So it leaves this many fees on the hot
-/// key, for presenting at other hubs and for fraud proofs.
+/// key, for presenting at other hubs and for fraud proofs. The ledger enforces that, since any number
+/// of instances may be settling at once.
 const KEPT_FEES: u64 = 50;
 
 type Kept = (Voucher, Receipt);
@@ -135,7 +139,7 @@ impl Provider {
         // Only presenting has a deadline, so it goes first. Its failure must not cost the claim.
         let presented = match self.present(hub, &freeze, kept, saved).await {
             Ok(_) => self.settle_reserved(hub).await,
-            failed => failed,
+            Err(error) => Err(error),
         };
         let claim = async { self.claim_from(&[self.client.hub(hub).await?]).await }.await;
         // An unknown outcome must not be hidden by the other step's failure.
@@ -241,14 +245,18 @@ impl Provider {
     }
 
     /// Has the receipts paid that this provider has reserved at a frozen hub, from whichever store.
-    /// Returns what that paid. If the hot key is short of fees, it settles the largest dues, and
-    /// then fails with [`Error::FeesKept`].
-    pub async fn settle_reserved(&self, hub: HubId) -> Result<Amount, Error> {
+    /// If the hot key is short of fees, it settles the largest dues, and then fails with
+    /// [`Error::FeesKept`].
+    pub async fn settle_reserved(&self, hub: HubId) -> Result<(), Error> {
         let reserved = self.client.ledger().reserved(hub, self.id).await?;
         if reserved.is_empty() {
-            return Ok(Amount::ZERO);
+            return Ok(());
         }
-        if self.spare_fees().await? == 0 {
+        let fee = self.client.terms().await?.fee;
+        let keep = Amount(fee.0.saturating_mul(KEPT_FEES));
+        let spare = self.client.ledger().balance(self.key.public()).await?.saturating_sub(keep);
+        let affordable = spare.0.checked_div(fee.0).unwrap_or(u64::MAX) as usize;
+        if affordable == 0 {
             return Err(Error::FeesKept { hub, pairs: reserved.len() });
         }
         let accounts = Vec::from_iter(reserved.iter().map(|(account, _)| account.index));
@@ -260,24 +268,25 @@ impl Provider {
                 (total.saturating_sub(rooted), proof)
             }));
         dues.sort_by_key(|(due, _)| Reverse(*due));
-        let _turn = self.settling.lock().await;
-        dues.truncate(self.spare_fees().await?);
-        let pairs = reserved.len() - dues.len();
+        dues.truncate(affordable);
         let settle = |ExitProof { account: index, pair, leaf, .. }| Action::Settle {
             account: AccountId { hub, index },
             provider: self.id,
             pair,
             leaf,
+            keep,
         };
-        let paid = self.send_receipts(dues.into_iter().map(|it| settle(it.1)).collect()).await?;
-        if pairs == 0 { Ok(paid) } else { Err(Error::FeesKept { hub, pairs }) }
-    }
-
-    /// How many transactions the hot key can pay for, besides [`KEPT_FEES`].
-    async fn spare_fees(&self) -> Result<usize, Error> {
-        let balance = self.client.ledger().balance(self.key.public()).await?;
-        let fees = balance.0.checked_div(self.client.terms().await?.fee.0).unwrap_or(u64::MAX);
-        Ok(fees.saturating_sub(KEPT_FEES) as usize)
+        match self.send_receipts(dues.into_iter().map(|it| settle(it.1)).collect()).await {
+            Ok(_) if affordable >= reserved.len() => Ok(()),
+            // Another instance, or another hub's receipts, may have had the spare fees first.
+            Ok(_) | Err(Error::Ledger(ledger::Error::Rejected(Rejection::CannotPayFee { .. }))) => {
+                match self.client.ledger().reserved(hub, self.id).await?.len() {
+                    0 => Ok(()),
+                    pairs => Err(Error::FeesKept { hub, pairs }),
+                }
+            }
+            Err(error) => Err(error),
+        }
     }
 
     /// What the kept receipts come to beyond the frozen root and all that has been presented. It

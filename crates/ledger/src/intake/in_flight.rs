@@ -33,7 +33,7 @@ impl InFlight {
             return false;
         }
         let verdict = chain.read(|chain| {
-            let unfunded = || chain.can_pay_behind(&sender, self.by_sender.get(&sender)?).err();
+            let unfunded = || chain.can_pay_behind(envelope, self.by_sender.get(&sender)?).err();
             chain.screen(envelope).or_else(|| unfunded().map(Err))
         });
         if let Some(verdict) = verdict {

@@ -238,6 +238,7 @@ impl Ledger {
                         pair: pair_tree(frozen, provider).prove(account as u32),
                     },
                     leaf: account_tree(frozen).prove(account as u32),
+                    keep: amount(0),
                 }
             }
             _ => return,

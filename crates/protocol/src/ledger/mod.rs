@@ -20,7 +20,9 @@ pub use freeze::{Cause, FraudProof, Freeze, PresentedRow};
 pub use genesis::{BadGenesis, Genesis, GenesisAccount, GenesisHub, GenesisProvider};
 pub use outcome::{BadRow, Effect, Executed, Failure, Outcome, Rejection};
 pub use terms::{BadTerms, Terms};
-pub use transaction::{Action, Body, ClaimRow, Transaction, TransactionId, provider_key_message};
+pub use transaction::{
+    ALL_FOR_A_MOVE, Action, Body, ClaimRow, Transaction, TransactionId, provider_key_message,
+};
 pub use view::{AccountInfo, Closed, HubInfo, PostedRoot, ProviderInfo, Queued, Status};
 
 /// The least time between two blocks (R10).

@@ -61,9 +61,11 @@ pub enum Effect {
         account: AccountId,
         pairs: u32,
     },
+    /// `request` is its number among the account's requests, from 1.
     WithdrawalRequested {
         account: AccountId,
         amount: Amount,
+        request: u64,
     },
     RootPosted {
         hub: HubId,

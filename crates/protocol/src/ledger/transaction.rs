@@ -73,17 +73,28 @@ pub enum Action {
     /// Names the store that counts all of a provider's payments (S5), unless another is named.
     /// `None` removes the name. The sender must be the provider's hot key.
     NameStore { store: Option<u64> },
-    /// Deposits `amount` at `hub`, for the signer of `from`. It fails if that has been done since
-    /// the `withdrawn` of `from` rose above `since`, so two moves deposit one payout once. The
-    /// sender must be the owner of `from`.
-    Redeposit { from: AccountId, since: Amount, hub: HubId, amount: Amount },
+    /// Deposits `amount` at `hub`, for the signer of `from`, out of what `from` paid while its
+    /// `withdrawn` rose from `since` to `until`. It fails if the account's `moved` is above `since`,
+    /// so two moves deposit one payout once. The sender must be the owner of `from`.
+    Redeposit { from: AccountId, since: Amount, until: Amount, hub: HubId, amount: Amount },
     /// As `Present`, for a provider that can get no proofs. The rows' proofs are not read. Each
     /// receipt stays due after the window, and its account is not refunded until it is settled.
     /// The sender must be the provider's hot key.
     Reserve { hub: HubId, hub_key: PublicKey, provider: ProviderId, rows: Vec<PresentedRow> },
     /// Pays a reserved receipt, at any time. The proofs are of its leaves in the frozen root.
-    Settle { account: AccountId, provider: ProviderId, pair: PairProof, leaf: Proof<AccountLeaf> },
+    /// It is rejected, at no cost, if its fee would leave the sender with less than `keep`.
+    Settle {
+        account: AccountId,
+        provider: ProviderId,
+        pair: PairProof,
+        leaf: Proof<AccountLeaf>,
+        keep: Amount,
+    },
 }
+
+/// What a move asks for, where a withdrawal of everything asks for [`Amount::MAX`]. No rule treats
+/// it specially. It lets a later move tell whose money the hub has released.
+pub const ALL_FOR_A_MOVE: Amount = Amount(u64::MAX - 1);
 
 /// What a key signs to agree to become the hot key of `provider`.
 ///

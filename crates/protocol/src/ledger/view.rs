@@ -87,6 +87,10 @@ pub struct AccountInfo {
     pub withdrawn: Amount,
     /// Its allowance: the most pairs that it may have (S8).
     pub pairs: u32,
+    /// How many withdrawals its owner has requested.
+    pub requests: u64,
+    /// How far into `withdrawn` the payouts reach that moves have deposited at other hubs.
+    pub moved: Amount,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]

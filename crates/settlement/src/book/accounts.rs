@@ -1,5 +1,7 @@
 //! Accounts: opening one, topping it up, buying pairs for it, and asking for its money back.
 
+use std::ops::Range;
+
 use meterline_protocol::{
     AccountId, AccountIndex, Amount, HubId, PublicKey,
     feed::Event,
@@ -66,6 +68,8 @@ impl Book {
             deposited: deposit,
             withdrawn: Amount::ZERO,
             pairs,
+            requests: 0,
+            moved: Amount::ZERO,
         };
         self.accounts.insert(id, account);
         self.account_ids.insert((owner, hub, signer), id);
@@ -91,16 +95,16 @@ impl Book {
         &mut self,
         sender: PublicKey,
         from: AccountId,
-        since: Amount,
+        payout: Range<Amount>,
         hub: HubId,
         amount: Amount,
     ) -> Outcome {
-        let &AccountInfo { owner, signer, withdrawn, .. } =
+        let &AccountInfo { owner, signer, withdrawn, moved, .. } =
             self.accounts.get(&from).ok_or(Failure::UnknownAccount)?;
         if owner != sender {
             return Err(Failure::NotOwner);
         }
-        if self.moved.get(&from).is_some_and(|moved| *moved > since) {
+        if moved > payout.start {
             return Err(Failure::AlreadyMoved);
         }
         let effect = match self.account_ids.get(&(owner, hub, signer)) {
@@ -109,7 +113,7 @@ impl Book {
         };
         // A move that found nothing to deposit must not stop one that has.
         if amount > Amount::ZERO {
-            self.moved.insert(from, withdrawn);
+            self.accounts[&from].moved = payout.end.min(withdrawn).max(moved);
         }
         Ok(effect)
     }
@@ -134,7 +138,12 @@ impl Book {
         self.owned_account(from, id)?;
         positive(amount)?;
         self.tell(id.hub, Event::WithdrawalRequested { account: id.index, amount });
-        Ok(Effect::WithdrawalRequested { account: id, amount })
+        self.accounts[&id].requests += 1;
+        Ok(Effect::WithdrawalRequested {
+            account: id,
+            amount,
+            request: self.accounts[&id].requests,
+        })
     }
 
     pub(super) fn live_account(&self, id: AccountId) -> Result<&AccountInfo, Failure> {

@@ -43,8 +43,6 @@ pub struct Book {
     accounts: OrdMap<AccountId, AccountInfo>,
     /// The accounts by owner, hub and signer.
     account_ids: OrdMap<(PublicKey, HubId, PublicKey), AccountId>,
-    /// For each account whose money was moved to another hub, what it had paid out by then.
-    moved: OrdMap<AccountId, Amount>,
     /// Each hub's newest roots.
     roots: OrdMap<(HubId, Epoch), PostedRoot>,
     /// What claims have been paid. A provider's rows are neighbours, as one claim touches them all.
@@ -70,7 +68,7 @@ impl Book {
     /// Burns the fee of one transaction (S8). The ledger does that when it queues a transaction, so
     /// nobody can fill the mempool with transactions that will not pay.
     pub fn charge_fee(&mut self, sender: PublicKey) -> Result<(), Rejection> {
-        self.can_pay_fee(&sender)?;
+        self.can_pay_fee(&sender, Amount::ZERO)?;
         let fee = self.head.terms.fee;
         self.debit(sender, fee).expect("the balance covers the fee");
         self.head.burned += fee;
@@ -84,8 +82,9 @@ impl Book {
         self.credit(sender, fee);
     }
 
-    pub(crate) fn can_pay_fee(&self, sender: &PublicKey) -> Result<(), Rejection> {
-        let balance = self.balance(sender);
+    /// Checks that the fee can be paid without touching `keep` of the sender's balance.
+    pub(crate) fn can_pay_fee(&self, sender: &PublicKey, keep: Amount) -> Result<(), Rejection> {
+        let balance = self.balance(sender).saturating_sub(keep);
         let fee = self.head.terms.fee;
         if balance < fee { Err(Rejection::CannotPayFee { balance, fee }) } else { Ok(()) }
     }
@@ -113,8 +112,8 @@ impl Book {
             Op::NameStore { store } => self.name_store(sender, store),
             Op::OpenAccount { hub, signer, deposit } => self.open(sender, hub, signer, deposit),
             Op::Deposit { account, amount } => self.deposit(sender, account, amount),
-            Op::Redeposit { from, since, hub, amount } => {
-                self.redeposit(sender, from, since, hub, amount)
+            Op::Redeposit { from, since, until, hub, amount } => {
+                self.redeposit(sender, from, since..until, hub, amount)
             }
             Op::BuyPairs { account, pairs } => self.buy_pairs(sender, account, pairs),
             Op::RequestWithdrawal { account, amount } => self.request(sender, account, amount),
@@ -192,7 +191,6 @@ impl Book {
             &mut self.roots,
             &mut self.paid,
             self.feed.table(),
-            &mut self.moved,
         ];
         tables.into_iter().chain(self.exits.tables())
     }

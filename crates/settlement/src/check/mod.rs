@@ -8,7 +8,7 @@ mod proofs;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use meterline_protocol::{
-    Height, LedgerId, PublicKey,
+    Amount, Height, LedgerId, PublicKey,
     ledger::{Action, MAX_ROWS, MAX_TRANSACTION, Rejection, Transaction, TransactionId},
 };
 use meterline_verify::Key;
@@ -34,6 +34,8 @@ pub(crate) struct Summary {
     pub class: TxClass,
     /// Its size as it was sent.
     pub bytes: u32,
+    /// What its fee must leave of the sender's balance.
+    pub keep: Amount,
 }
 
 /// A well-formed transaction for this ledger, whose signature has not been verified.
@@ -77,6 +79,10 @@ impl Envelope {
             expires: body.expires,
             class: TxClass::of(&body.action),
             bytes: bytes.len() as u32,
+            keep: match body.action {
+                Action::Settle { keep, .. } => keep,
+                _ => Amount::ZERO,
+            },
         };
         Ok(Self { summary, transaction })
     }

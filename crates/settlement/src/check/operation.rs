@@ -113,6 +113,7 @@ pub(crate) enum Op {
     Redeposit {
         from: AccountId,
         since: Amount,
+        until: Amount,
         hub: HubId,
         amount: Amount,
     },
@@ -161,8 +162,8 @@ fn reduce(ledger: LedgerId, action: Action) -> Result<Op, Failure> {
         Action::NameStore { store } => Op::NameStore { store },
         Action::OpenAccount { hub, signer, deposit } => Op::OpenAccount { hub, signer, deposit },
         Action::Deposit { account, amount } => Op::Deposit { account, amount },
-        Action::Redeposit { from, since, hub, amount } => {
-            Op::Redeposit { from, since, hub, amount }
+        Action::Redeposit { from, since, until, hub, amount } => {
+            Op::Redeposit { from, since, until, hub, amount }
         }
         Action::BuyPairs { account, pairs } => Op::BuyPairs { account, pairs },
         Action::RequestWithdrawal { account, amount } => Op::RequestWithdrawal { account, amount },
@@ -190,7 +191,7 @@ fn reduce(ledger: LedgerId, action: Action) -> Result<Op, Failure> {
             let rows = rows.iter().map(|row| presenter.row(row)).collect();
             Op::Reserve { hub, hub_key, provider, rows }
         }
-        Action::Settle { account, provider, pair, leaf } => Op::Settle {
+        Action::Settle { account, provider, pair, leaf, .. } => Op::Settle {
             account,
             provider,
             rooted: proofs::pair_total(&pair, account.index, provider),

@@ -236,7 +236,7 @@ fn one_payout_is_deposited_at_another_hub_once() {
         (owner, 0, 7, Err(Failure::AlreadyMoved)),
     ] {
         let (since, amount) = (Amount(since), Amount(amount));
-        let action = Action::Redeposit { from, since, hub: HubId(1), amount };
+        let action = Action::Redeposit { from, since, until: Amount(7), hub: HubId(1), amount };
         assert_eq!(act(&mut book, sender, action), outcome);
         assert_eq!(money(&book), SUPPLY);
     }

@@ -148,6 +148,29 @@ fn every_transaction_pays_its_fee_once_and_one_that_cannot_is_not_even_verified(
 }
 
 #[test]
+fn a_settlement_that_would_spend_what_its_sender_keeps_costs_nothing() {
+    const FEE: u64 = 400;
+    let mut genesis = genesis();
+    genesis.terms.fee = Amount(FEE);
+    let mut chain = Chain::new(&genesis).unwrap();
+    let ledger = chain.book().ledger();
+    let settle = |chain: &Chain, kept, expires| {
+        let mut action = Leaves::at_genesis().settle(0, 0);
+        let Action::Settle { keep, .. } = &mut action else { unreachable!() };
+        *keep = Amount(kept);
+        signed(chain, RICH, expires, action)
+    };
+    let [first, second] = [8, 9].map(|expires| settle(&chain, BALANCE - FEE, expires));
+    let cannot_pay = Rejection::CannotPayFee { balance: Amount::ZERO, fee: Amount(FEE) };
+    let envelope = |bytes| Envelope::decode(ledger, bytes).unwrap();
+    let ahead = [envelope(&first).id()].into();
+    assert_eq!(chain.can_pay_behind(&envelope(&second), &ahead), Err(cannot_pay));
+    assert!(chain.admit(check(ledger, &first).unwrap()).is_ok());
+    assert_eq!(chain.admit(check(ledger, &second).unwrap()), Err(cannot_pay));
+    assert_eq!(balances(chain.book(), [RICH]), [BALANCE - FEE]);
+}
+
+#[test]
 fn roots_go_first_no_class_starves_and_a_full_queue_says_so() {
     let mut chain = chain();
     let root = certified(Leaves::at_genesis().root(chain.book(), 0, 0));
@@ -178,7 +201,7 @@ fn one_claim_covers_forty_hubs_of_forty_thousand_providers() {
         (0..40).map(|hub| ClaimRow { hub: HubId(hub), epoch: Epoch(1), proof: proof.clone() });
     let (chain, claim) = (chain(), Action::Claim { provider: ProviderId(0), rows: rows.collect() });
     assert_eq!(signed(&chain, RICH, 1, claim.clone()).len(), 28_409);
-    assert_eq!(encode(&checked(&chain, RICH, 1, claim)).len(), 2327, "proofs are not kept");
+    assert_eq!(encode(&checked(&chain, RICH, 1, claim)).len(), 2335, "proofs are not kept");
 }
 
 #[test]

@@ -11,7 +11,7 @@ use crate::{
 };
 
 const PAYER: usize = OWNERS[0][0];
-const TABLES: u8 = 23;
+const TABLES: u8 = 22;
 
 /// A hub's life and end, block by block, with every kind of action.
 fn story() -> Vec<Vec<(usize, Action)>> {
@@ -34,7 +34,13 @@ fn story() -> Vec<Vec<(usize, Action)>> {
         (RICH, Action::Deposit { account: account(1, 0), amount }),
         (
             RICH,
-            Action::Redeposit { from: account(1, 2), since: Amount::ZERO, hub: HubId(1), amount },
+            Action::Redeposit {
+                from: account(1, 2),
+                since: Amount::ZERO,
+                until: amount,
+                hub: HubId(1),
+                amount,
+            },
         ),
         (PAYER, Action::BuyPairs { account: mine, pairs: 2 }),
         (PAYER, Action::RequestWithdrawal { account: mine, amount }),
@@ -79,8 +85,8 @@ fn the_bytes_of_transactions_and_checkpoints_never_change() {
     assert_eq!(
         digests,
         [
-            "6d707f3692806ca33153650e1a8341be050006ddc830fb2fb8117aa55380cab2",
-            "72314f7214bc5e191b5b9ed772799390fd2baa66427022d73559c2a5ec7f32f1"
+            "b8ef5db9aac12ecfa26779187070debf0441b6f9e9a6f472e3ac61fa7aa7e239",
+            "4cd712ecfdae84cef8ae996a037d5992c95c9c1e1b4935326dc2fa4ab77b6f7e"
         ]
     );
 }

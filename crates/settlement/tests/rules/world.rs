@@ -287,7 +287,13 @@ impl Leaves {
         let pair = self.pair_tree(provider).prove(index);
         let pair = PairProof { provider: self.provider_tree().prove(provider), pair };
         let leaf = self.account_tree().prove(index);
-        Action::Settle { account: account(0, index), provider: ProviderId(provider), pair, leaf }
+        Action::Settle {
+            account: account(0, index),
+            provider: ProviderId(provider),
+            pair,
+            leaf,
+            keep: Amount::ZERO,
+        }
     }
 
     pub fn refund(&self, index: u32) -> Action {

@@ -47,7 +47,7 @@ impl Funds {
                 let (moves, account, amount) = match *effect {
                     Effect::AccountOpened { account, deposit: amount }
                     | Effect::Deposited { account, amount } => (&mut deposits, account, amount),
-                    Effect::WithdrawalRequested { account, amount } => {
+                    Effect::WithdrawalRequested { account, amount, .. } => {
                         (&mut requests, account, amount)
                     }
                     _ => continue,

@@ -25,6 +25,7 @@ struct Books<'a> {
     sealed: &'a Sealed,
     paid: BTreeMap<(ProviderId, HubId), Amount>,
     withdrawn: BTreeMap<AccountId, Amount>,
+    requests: BTreeMap<AccountId, u64>,
     /// The account of each payer of the scenario.
     accounts: Vec<Option<AccountId>>,
 }
@@ -41,8 +42,8 @@ pub fn check(
         require!(then == now, "lost block: {then:?} has become {now:?}");
     }
     let accounts = scenario.payers.iter().map(|payer| payer.account).collect();
-    let (paid, withdrawn) = Default::default();
-    let mut books = Books { closing, funds, sealed, paid, withdrawn, accounts };
+    let (paid, withdrawn, requests) = Default::default();
+    let mut books = Books { closing, funds, sealed, paid, withdrawn, requests, accounts };
 
     let (mut sent, mut seen) = (BTreeMap::<_, Vec<_>>::new(), BTreeSet::new());
     for told in &record.transactions {
@@ -91,7 +92,9 @@ impl Books<'_> {
             // The run waits for the replacement to take effect, and it moves no money.
             (Action::ReplaceValidator { .. }, Ok(announced), _) => announced.clone(),
             (&Action::RequestWithdrawal { account, amount }, ..) => {
-                Effect::WithdrawalRequested { account, amount }
+                let request = self.requests.entry(account).or_default();
+                *request += 1;
+                Effect::WithdrawalRequested { account, amount, request: *request }
             }
             (&Action::Claim { provider, ref rows }, ..) => {
                 let mut paid = Amount::ZERO;

@@ -53,7 +53,7 @@ impl Run {
         let first = root(1, Hash::default(), [100, 30, 0]);
         let asks = vec![
             Effect::Deposited { account: ACCOUNT, amount: Amount(20) },
-            Effect::WithdrawalRequested { account: ACCOUNT, amount: Amount::MAX },
+            Effect::WithdrawalRequested { account: ACCOUNT, amount: Amount::MAX, request: 1 },
         ];
         let mut run = Self {
             payer: Payer { deposit: Amount(100), ..Payer::default() },
