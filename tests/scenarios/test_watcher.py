@@ -5,7 +5,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 from callers import Signer
-from fleet import FEE, PRICE, VALIDATORS, require
+from fleet import FEE, PRICE, SHORT_WINDOW, VALIDATORS, require, until, within
 
 
 def test_a_watcher_does_not_spend_its_fees_on_rows_that_are_paid(fleet, trigger):
@@ -103,3 +103,23 @@ def test_a_member_that_restarts_without_the_holder_guards_its_receipts(fleet, tr
         time.sleep(1)
     paid = fleet.balance("payee")
     assert paid == PRICE, f"paid {paid} of {PRICE}, after up to 70 s with a silence of 28 s"
+
+
+def test_a_gateway_whose_key_was_replaced_stops_and_presents_with_the_new_one(fleet, trigger):
+    """Trigger: the hot key is replaced while the hub is dead. The operator does as the gateway says."""
+    fleet.launch(SHORT_WINDOW)
+    gate = fleet.gate()
+    fleet.sell(gate)
+    fleet.claim()
+    fleet.lose_the_hub(lambda: fleet.sell(gate))
+    if trigger:
+        for key in fleet.new_key("new"), fleet.keys["payee"]:
+            fleet.do(f"transfer 100000000 --to {key} --key other.key")
+        fleet.do("replace-key --provider 0 --new-key new.key --key payee.key")
+        assert within(60, lambda: "has been replaced" in fleet.log("gate")), fleet.log("gate")
+        assert fleet.processes["gate"].wait(60) == 1
+        (fleet.folder / "new.key").replace(fleet.folder / "shop.key")
+        fleet.gate()
+    before = fleet.balance("payee")
+    fleet.freeze()
+    until("the receipt's payment", lambda: fleet.balance("payee") == before + PRICE)

@@ -37,8 +37,13 @@ pub enum Error {
     UnknownAccount(AccountId),
     #[error("key {0} owns no account: open one with a first deposit")]
     NoAccount(PublicKey),
-    #[error("key {0} is no provider's: register it first")]
+    #[error("key {0} is no provider's: register it first, or use the key that has replaced it")]
     NotRegistered(PublicKey),
+    #[error(
+        "this provider's hot key has been replaced by {0}, and only that can take payments and \
+         present receipts: start again with it, and with the same store"
+    )]
+    KeyReplaced(PublicKey),
     #[error("the account's signer is {0}: use that key to sign")]
     WrongSigner(PublicKey),
     #[error("only {left} may still be signed for: top up the deposit, or raise the budget")]

@@ -10,7 +10,7 @@ use std::{
     time::Duration,
 };
 
-use meterline_client::STRAGGLERS;
+use meterline_client::{Error as ClientError, STRAGGLERS};
 use meterline_host::{Os, System};
 use meterline_protocol::{Amount, HubId, ledger::BLOCK_INTERVAL};
 use tokio::{
@@ -25,6 +25,7 @@ use crate::{Error, Keeper, exposure::sum, guard::Guard, tasks::HubTasks};
 const MIN_SWEEP_INTERVAL: Duration = Duration::from_secs(600);
 
 const NEW_HUB_INTERVAL: Duration = Duration::from_secs(10);
+const KEY_INTERVAL: Duration = Duration::from_secs(10);
 const BALANCE_INTERVAL: Duration = Duration::from_secs(60);
 
 /// What the watcher knows of its claims.
@@ -45,11 +46,12 @@ impl Claims {
 }
 
 impl Keeper {
-    /// Runs until the store fails, or the ledger names [another](Self::check_store). Trouble with a
-    /// hub or the ledger is logged, and outlasted.
+    /// Runs until the store fails, the ledger names [another](Self::check_store), or the hot key is
+    /// replaced. Trouble with a hub or the ledger is logged, and outlasted.
     pub async fn watch(&self) -> Error {
         tokio::select! {
             error = self.store().failed() => error,
+            error = self.key_replaced() => error,
             Err(error) = self.keep_sweeping() => error,
             Err(error) = self.keep_guarding() => error,
             Err(error) = self.keep_claiming() => error,
@@ -76,6 +78,17 @@ impl Keeper {
                 }
             }
             sleep(BALANCE_INTERVAL).await;
+        }
+    }
+
+    /// A replaced key can still claim, so all would look well. But it gets no proofs of pairs and
+    /// cannot reserve, so its receipts would be lost at a freeze.
+    async fn key_replaced(&self) -> Error {
+        loop {
+            if let Err(error @ ClientError::KeyReplaced(_)) = self.provider().check_key().await {
+                return error.into();
+            }
+            sleep(KEY_INTERVAL).await;
         }
     }
 

@@ -68,7 +68,9 @@ impl ReplaceKey {
         client.ledger().execute(&self.payee.read()?, action).await?;
         Ok(Report::new(
             format!(
-                "The hot key of provider {provider} is now {}. Give it money for fees.",
+                "The hot key of provider {provider} is now {}. Give it money for fees, and start \
+                 every gateway and watcher again with it: they stop, and until then nobody guards \
+                 their receipts.",
                 new_key.key
             ),
             json!({ "provider": provider, "key": new_key.key }),
