@@ -40,7 +40,7 @@ The change of the planted `cut-off-relay-keeps-its-providers` was checked by a d
 | Interop: streams that end early | One at a time, and a higher ceiling | **Restored.** They run in turn and at once, at both ceilings |
 | `faults/sick.toml`, the ledger's rows | They lasted 8 s | **Restored.** They last 12 s |
 | The independent check: order | It trusts a relay's `resent` flag | The old form knew no relays, and a direct connection is judged as it was. It excused a client's own second copies too, and the flag extends that to a relay's. None of 1,770 such answers in nine records needed it |
-| The independent check: `CannotPayFee` | It judges by the connection's block | **Still eased.** A `Submit` names no block, so a follower cannot know that it is behind the client. The old form would have failed one of three runs on a slow host |
+| The independent check: `CannotPayFee` | It judged by the connection's block | **Restored.** It judges by the newest block that any connection had shown. It had hidden [a bug](bug-new-stale-rejection-by-a-follower.md) |
 | The independent check: a damaged checkpoint | It waits for the file | The old test was wrong. It opened a file that a young group does not have yet, and so broke off before it had judged anything |
 | The independent check and the attacks on the listener | They got cores of their own | **Still eased.** On three cores the independent check still missed the 10 s, while its own recorder was kept waiting for 82 s. Its stories passed there one at a time, with the same seed |
 | The watcher's test of retirement, a gateway's count of connections, the validator's harness | They wait where they looked at once | The old tests were wrong, as the search of the project's records found: each race was the test's own |
@@ -61,11 +61,11 @@ A second reviewer, who made none of them either, checked the last changes in the
 | The search for planted bugs | One seed at a time, from one queue | As strict. The 600 seeds, the violations and the control without the bug are the same |
 | `check` | The simulations and the tightest tests have a stage each | It runs the same suites. With stand-ins for its 26 steps, each one's failure made it fail, both with lanes and without |
 | The test of a transfer that resumes | Both possible senders have the same layers | The old test was wrong, since a transfer is documented to start again when the lead moves. The limits and the assertions are the same |
-| `every_receipt_survives_killing_all_nodes_after_the_log_was_purged` | The load goes on, for at most as many vouchers again, until the logs are purged. It looked only once | The old test was wrong with three replicas, since the log is kept while a follower lags. The second reviewer found it as strict about the receipts and the size, and the purge must again happen under load. **Still eased:** it may come after up to 80,000 vouchers, where it had to be done at 40,000, and that holds for a single replica too |
+| `every_receipt_survives_killing_all_nodes_after_the_log_was_purged` | It looked once at the size of each folder, after 40,000 vouchers. For a while it could send as many again | The 40,000 are **restored.** The old measure of the precondition was wrong: it counted up to 24 spare files, which have been purged, and whatever arrived during the last checkpoint, which nothing bounds. With one replica and no fault it failed in 8 of 8 runs side by side, in each of which at least 28 of under 40 log files had been purged. Now every log file that is full at 20,000 vouchers must be gone at 40,000, at one look, and each folder must then come under the old size, spares aside, with no more load |
 | The independent check: the 10 s | Up to 20 s of [the recorder's stalls](independent-check-on-a-slow-host.md) were left out of a wait | **Restored,** since the review found that a real outage of up to 30 s could pass. The second reviewer compared it with the old form: no stall is left out of a wait or of a proof's 10 s, and a check of the blocks' own dates is new. A client's own timeout of 2 s still leaves stalls out |
 | The independent check: a lost lease | The time without a lease is excused if the ledger's lack of a majority used the lease up | The old check was wrong, since the promise needs a lease. After the review, the excuse ends at most 10 s after the outage |
-| The independent check: a change of leader | It is excused within 10 s of a stall | **Still eased.** The old check was wrong, since a stalled leader must be replaced. But in two records from a slow host the excuse covered the whole span. There it catches only a handover for `ledger` or `settle`, or a change in four of the five outages of a quorum |
-| The independent check: its load | Links take turns at a replica that is not serving, and another process makes the handshakes that they skip. With under 12 cores the first story plays alone | The vouchers are the same, and the validators are now sure to meet every fault. The second reviewer ran that process against a small TLS server: 200 of 200 hellos arrived, no call waited, and no check reads them. **Still eased:** it makes 64 handshakes at once, so behind a silent replica the others come late or are dropped, and no check notices if it dies. A link that skips its turn does not wait 2 s for such a replica, and with under 12 cores the machine is less busy |
+| The independent check: a change of leader | It was excused within 10 s of a stall | **Restored,** since the review found that on a slow host the excuse covered the whole span. Any change of leader fails again |
+| The independent check: its load | Links took turns at a replica that was not serving, and another process made the handshakes that they skipped. With under 12 cores the first story played alone | **Restored.** Every link makes its own handshakes again, and the three stories always play at once. The arithmetic of a handshake now runs on another thread, so that it does not keep the recorder waiting |
 | The independent check: its harness | A frozen hub has 60 s more to say so, a pause waits for every thread, each node has its own proxies, and two doctored records are chosen otherwise | The old forms were wrong. No promise is judged less strictly: the frozen hub must still return no receipt, for longer |
 | The check of the promises: line `H2` | A deposit that its hub has not confirmed, and could not read, counts up to 10 s after that fault | [The old check was wrong](bug-new-unconfirmed-deposit-counted-by-the-check.md). After the review, a follower's loss of the ledger excuses nothing |
 | The check of the promises: lines `B9`, `G7` and `G9` at a new store | It is excused while it has no ledger, until its first payment at a hub | [The old check was wrong](bug-new-first-payment-without-the-ledger-counted.md): the frozen promise's source makes that exception. A gateway that alone loses the ledger is judged more strictly than before |

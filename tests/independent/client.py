@@ -12,12 +12,10 @@ import protocol_ledger
 import protocol_validator
 from borsh import a
 from connection import LOST, Connection, Record
-from knocker import knock_for
 from stalls import patience
 
 SILENCE_S = 2
 PAUSE_S = 0.05
-KNOCK_S = 0.25  # between tries at a replica that is not serving
 VALIDATOR_WAIT_S = 2  # how long a validator may wait for a root before it answers
 
 
@@ -38,7 +36,6 @@ class Group:
     kept: dict = field(default_factory=lambda: defaultdict(dict))  # each receipt, by (index, provider) and by total
     voids: int = 0  # the most that the hub has told any of our connections of
     attempts: set = field(default_factory=set)  # all that have been sent
-    next_knock: dict = field(default_factory=dict)  # for each replica that is down or said `Elsewhere`
 
     def stamp(self, submission):
         """A copy to send now."""
@@ -69,26 +66,6 @@ class Group:
 
     def hello(self, party):
         return a("Hello", version=protocol.VERSION, ledger=self.ledger, hub=self.hub, party=party)
-
-    @contextlib.contextmanager
-    def turn_at(self, replica, key, party):
-        """Links take turns to greet a replica that is not serving, and all may come once it has welcomed one.
-
-        If each tried for itself, their handshakes would take all of the recorder's CPU during every failover.
-        Another process makes the ones that they skip.
-        """
-        if (due := self.next_knock.get(replica)) is not None:
-            if self.record.now() < due:
-                knock_for(key, self.addresses[replica], protocol.Request.encode(self.hello(party)))
-                raise ConnectionRefusedError("another link has just tried")
-            self.next_knock[replica] = self.record.now() + KNOCK_S
-        try:
-            yield
-        except ConnectionError as error:
-            if isinstance(error, ConnectionRefusedError) or error.args == ("Elsewhere",):
-                self.next_knock[replica] = self.record.now() + KNOCK_S
-            raise
-        self.next_knock.pop(replica, None)
 
     async def status(self, replica):
         """What one replica says of itself, or None if it does not answer."""
@@ -210,9 +187,7 @@ class HubLink:
                 if self.is_relayed:
                     await self.greet(self.relay.open_channel(self.group, self.key))
                 else:
-                    replica = self.replica % len(self.group.addresses)
-                    with self.group.turn_at(replica, self.key, self.party):
-                        await self.greet(await self.group.connect(replica, self.key))
+                    await self.greet(await self.group.connect(self.replica % len(self.group.addresses), self.key))
         return self.connection
 
     async def greet(self, connection):

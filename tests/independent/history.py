@@ -4,7 +4,7 @@ import bisect
 import itertools
 import json
 import math
-from collections import Counter, defaultdict, deque
+from collections import defaultdict, deque
 from dataclasses import dataclass
 from functools import cached_property
 
@@ -25,7 +25,7 @@ class Call:
     request: dict
     sent: float
     number: int  # in the order of sending
-    shown: int = 0  # the newest block that a ledger's connection had shown by then
+    shown: int = 0  # the newest block that any connection to the ledger had shown by then
     reply: dict | None = None
     answered: float = math.inf
     resent: bool = False  # whether a relay said that it sent the submission more than once
@@ -111,7 +111,7 @@ class History:
 
     def match_replies(self, events):
         connections, waiting, numbers = {}, defaultdict(deque), itertools.count()
-        shown = Counter()
+        shown = 0
         submitted = defaultdict(list)  # on each connection, by number
         for event in events:
             if event["event"] == "opened":
@@ -122,7 +122,7 @@ class History:
             elif event["event"] == "sent":
                 connection, message = connections[event["connection"]], event["message"]
                 for request in message.get("submissions", [message]):
-                    call = Call(connection, request, event["at"], next(numbers), shown[event["connection"]])
+                    call = Call(connection, request, event["at"], next(numbers), shown)
                     self.file(call, message)
                     if "submissions" in message:
                         submitted[event["connection"]].append(call)
@@ -132,7 +132,8 @@ class History:
                 self.match_answers(event, submitted[event["connection"]])
             elif event["event"] == "received":
                 message = event["message"]
-                shown[event["connection"]] = max(shown[event["connection"]], message.get("height", 0))
+                if connections[event["connection"]]["group"] == "ledger":
+                    shown = max(shown, message.get("height", 0))
                 slot = "Hello" if message["is"] in ("Welcome", "Goodbye") else message.get("id")
                 queue = waiting[event["connection"], slot]
                 if queue or slot not in (None, "Hello"):  # a reply to nothing raises, and fails the run

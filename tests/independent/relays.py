@@ -46,23 +46,23 @@ class Multiplexer:
     async def run(self, relay, key):
         with contextlib.suppress(*LOST):
             async with asyncio.timeout(HEALING_S):
-                reader, writer = await dial(relay, relay.address, key)
-            writing = asyncio.create_task(self.write(writer))
+                stream = await dial(relay, relay.address, key)
+            writing = asyncio.create_task(self.write(stream))
             try:
-                await self.read(reader)
+                await self.read(stream)
             finally:
                 writing.cancel()
-                writer.transport.abort()
+                stream.close()
         for inbox in self.inboxes.values():
             inbox.put_nowait(None)
 
-    async def write(self, writer):
+    async def write(self, stream):
         while data := await self.unsent.get():
-            writer.write(u32.encode(len(data)) + data)
+            stream.write(u32.encode(len(data)) + data)
 
-    async def read(self, reader):
-        while (length := u32.decode(await reader.readexactly(4))) <= LARGEST_REPLY + ENVELOPE_BYTES:
-            envelope = protocol.RELAY.Reply.decode(await reader.readexactly(length))
+    async def read(self, stream):
+        while (length := u32.decode(await stream.read(4))) <= LARGEST_REPLY + ENVELOPE_BYTES:
+            envelope = protocol.RELAY.Reply.decode(await stream.read(length))
             if inbox := self.inboxes.get(envelope["channel"]):
                 inbox.put_nowait(envelope["message"])
         raise ValueError(f"a reply of {length} bytes")

@@ -165,10 +165,6 @@ def status_of_replica_1(part):
     return part.get("replica") == 1 and "retirement" in part
 
 
-def with_no_stall(events):
-    return [event for event in events if event["event"] not in ("late", "slow sync", "stolen")]
-
-
 def root_behind_a_stranger(block):
     entries = block.get("entries", [])
     return any(entry["outcome"].get("value", {}).get("is") == "RootPosted" for entry in entries[:1]) and any(
@@ -311,9 +307,7 @@ UPKEEP = {
     "no_root_lands_without_a_quorum": [lambda: doctor(having("began"), add("began", -15), "quorum was away")],
     "roots_keep_coming_while_a_quorum_is_up": [lambda: doctor(having("at"), add("at", 1000), "calm ended")],
     "no_leader_is_deposed_for_its_validators_faults": [
-        lambda: with_no_stall(doctor(status_of_replica_1, put(leader=7), every=True)),
         lambda: doctor(status_of_replica_1, put(leader=7), every=True),
-        lambda: doctor(having("at"), put(handovers=["settle"]), "calm ended"),
     ],
     "validators_change_only_as_announced": [
         lambda: doctor(having("pending_replacement"), put(pending_replacement=None)),

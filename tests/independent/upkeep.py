@@ -5,7 +5,6 @@ Hub 0 suffers no fault of its own, so it shows what the validators' faults cost.
 
 import asyncio
 import contextlib
-import re
 
 from borsh import a
 from client import HubLink
@@ -103,8 +102,7 @@ async def validators_fail(cluster, load, nemeses, validators):
             each.validators = [it for it in each.validators if it is not cluster.validators[3]]
         await validators.nodes[3].end()
         await validators.inflict(validators.kill, validators.rng.sample(staying, 1))
-    logs = "".join((node.folder / "log").read_text() for node in cluster.nodes[hub.name])
-    load.record.write("calm ended", hub=hub.hub, handovers=re.findall(r'handing over duty="(\w+)"', logs))
+    load.record.write("calm ended", hub=hub.hub)
     await nemeses[0].deal(nemeses[0].upkeep_faults())
 
 

@@ -88,7 +88,7 @@ def a_queued_transaction_is_executed_exactly_once(h):
 def a_transaction_that_cannot_pay_its_fee_is_dropped(h):
     """The load's senders have either plenty or nothing. `money_is_conserved` shows that all the others paid.
 
-    A replica may not have applied the block that funded a sender, unless this connection has already shown it.
+    A sender is funded once any connection has shown the block that funded it.
     """
     funded = {key: books.height for books in reversed(h.books) for key, amount in books.balances.items() if amount > 0}
     broke = {"is": "Err", "error": {"is": "CannotPayFee", "balance": 0, "fee": h.genesis["terms"]["fee"]}}

@@ -4,9 +4,8 @@ import itertools
 import math
 
 from checks import check
-from checks.service import LONGEST_GAP_S, outages, recorder_stalls, uncovered
+from checks.service import LONGEST_GAP_S, outages, uncovered
 from protocol import ACCOUNTS, PROVIDERS, open_pair, root_id
-from stalls import STALL_S
 
 HARM_TO_A_STORE = ("wipe", "rewind", "corrupt")
 
@@ -107,37 +106,15 @@ def roots_keep_coming_while_a_quorum_is_up(h):
                 yield f"hub {hub} had no root from {start:.1f} to {end:.1f}, and a quorum from {back:.1f}"
 
 
-def machine_stalled_before(h, time):
-    """Whether the recorder's own probes saw this machine's disk or cores stall, within a failover's length.
-
-    A run of shorter slow syncs counts only if a leader did hand over for its syncs.
-    """
-    were_syncs_blamed = any("sync" in calm["handovers"] for calm in h.events["calm ended"])
-    syncs = [it for it in h.events["slow sync"] if were_syncs_blamed or it["seconds"] >= STALL_S]
-    stalls = [(it["at"] - it["seconds"], it["at"]) for it in syncs + h.events["stolen"]]
-    return any(time - LONGEST_GAP_S < until and since < time for since, until in stalls + recorder_stalls(h))
-
-
 @check
 def no_leader_is_deposed_for_its_validators_faults(h):
-    """A leader whose machine stalls must be replaced. But none may give way because its roots do not land.
-
-    Four of the five outages of a quorum are crashes. A change of leader in as many is no accident, whatever stalled.
-    """
     for hub, began, ended in calm_spans(h):
-        asked = (it for it in h.hub_findings("Status") if it[0].hub == hub and began < it[0].sent < ended)
-        said = ((call.answered, found["status"]["leader"]) for call, _, found in asked)
-        named = sorted((time, leader) for time, leader in said if leader is not None)
-        if not named:
-            yield f"hub {hub} named no leader"
-        changes = [time for (_, old), (time, new) in itertools.pairwise(named) if new != old]
-        yield from (f"hub {hub} named a new leader at {it}" for it in changes if not machine_stalled_before(h, it))
-        spans = [(away["began"], away["at"] + 3) for away in h.events["quorum was away"]]
-        if sum(any(since < time < until for time in changes) for since, until in spans) >= 4:
-            yield f"hub {hub} named new leaders at {changes}, and its quorum was away during {spans}"
-    for calm in h.events["calm ended"]:
-        if {"ledger", "settle"} & {*calm["handovers"]}:
-            yield f"leaders of hub {calm['hub']} gave way for failing at {calm['handovers']}"
+        first_named = {}
+        for call, _, found in h.hub_findings("Status"):
+            if call.hub == hub and began < call.sent < ended and found["status"]["leader"] is not None:
+                first_named.setdefault(found["status"]["leader"], call.answered)
+        if len(first_named) != 1:
+            yield f"hub {hub} named these leaders, first at these times: {first_named}"
 
 
 @check

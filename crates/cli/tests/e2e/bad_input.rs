@@ -4,7 +4,7 @@ use meterline_client::{Outcome, Reason, ledger::Error};
 use meterline_cluster::Group;
 use meterline_protocol::{
     AccountId, Amount, Delegation, Epoch, HubId, LedgerId, Proof, ProviderId, ProviderLeaf,
-    Refusal, Submission, VERSION, Voucher, encode,
+    Refusal, SecretKey, Submission, VERSION, Voucher, encode,
     hub::{self, Answer, Answers, Goodbye, Hello, MAX_SUBMISSIONS, Party, Reply, Request},
     ledger::{Action, BadRow, ClaimRow, Effect, Failure, Rejection, Transaction, wire},
 };
@@ -101,6 +101,27 @@ async fn ledger_reply(raw: &mut Raw, bytes: &[u8]) -> wire::Reply {
             reply => return reply,
         }
     }
+}
+
+#[tokio::test]
+async fn a_ledger_replica_that_is_behind_does_not_reject_a_sender_that_has_been_funded() {
+    let rig = Rig::start(3).await;
+    let (ledger, sender) = (rig.fleet.ledger(), &rig.payees[0]);
+    // `dial` reaches the first replica.
+    let behind = rig.fleet.members(Group::Ledger).next().unwrap();
+    let mut raw = rig.dial(Group::Ledger, None).await;
+    let hello = wire::Request::Hello { version: VERSION, ledger: rig.ledger_id() };
+    ledger_reply(&mut raw, &framed(&hello)).await;
+
+    behind.pause().unwrap();
+    let transfer = |to: &SecretKey, amount| Action::Transfer { to: to.public(), amount };
+    ledger.execute(&rig.payers[0], transfer(sender, DEPOSIT)).await.unwrap();
+    let signed = ledger.sign(sender, transfer(&rig.payers[0], PRICE)).await.unwrap();
+    let request = wire::Request::Submit { id: 1, transaction: encode(&signed) };
+    raw.write(&framed(&request)).await;
+    behind.resume().unwrap();
+    let reply = ledger_reply(&mut raw, &[]).await;
+    assert!(!matches!(reply, wire::Reply::Submitted { result: Err(_), .. }), "{reply:?}");
 }
 
 #[tokio::test]

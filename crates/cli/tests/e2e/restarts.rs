@@ -1,13 +1,18 @@
 //! Nodes stop and start while payments flow.
 
-use std::{cell::Cell, fs, path::Path, time::Duration};
+use std::{
+    cell::Cell,
+    fs::{self, DirEntry},
+    path::{Path, PathBuf},
+    time::Duration,
+};
 
 use futures_util::future::join_all;
 use meterline_cluster::{Group, Launch, Node, Plan};
 use meterline_protocol::Amount;
 use tokio::time::{sleep, timeout};
 
-use crate::rig::{EVER, HUB, PRICE, PROGRAM, Rig, buy};
+use crate::rig::{EVER, HUB, PRICE, PROGRAM, Rig, buy, eventually};
 
 /// Pays provider 0 through three instances all the while, and returns what was receipted.
 async fn while_paying(rig: &Rig, faults: impl Future<Output = ()>) -> Amount {
@@ -92,9 +97,23 @@ async fn five_replicas_outlive_a_killed_leader_and_a_frozen_one() {
     rig.assert_paid(while_paying(&rig, faults).await).await;
 }
 
-fn size(folder: &Path) -> u64 {
-    let entries = fs::read_dir(folder).unwrap().flatten();
-    entries.filter_map(|entry| entry.metadata().ok()).map(|file| file.len()).sum()
+fn is_named(file: &DirEntry, prefix: &str) -> bool {
+    file.file_name().to_string_lossy().starts_with(prefix)
+}
+
+/// A spare is a log file that has been purged, and is kept to be written again.
+fn size_without_spares(folder: &Path) -> u64 {
+    let files = fs::read_dir(folder).unwrap().flatten().filter(|file| !is_named(file, "spare-"));
+    files.filter_map(|file| file.metadata().ok()).map(|file| file.len()).sum()
+}
+
+/// All but the one that is being written, and the one that is ready to follow it.
+fn full_log_files(node: &Node) -> Vec<PathBuf> {
+    let files = fs::read_dir(&node.data).unwrap().flatten().filter(|file| is_named(file, "log-"));
+    let mut paths = Vec::from_iter(files.map(|file| file.path()));
+    paths.sort();
+    paths.truncate(paths.len().saturating_sub(2));
+    paths
 }
 
 #[tokio::test]
@@ -112,20 +131,24 @@ async fn every_receipt_survives_killing_all_nodes_after_the_log_was_purged() {
         };
         let rig = Rig::start_with(plan, Launch::new(PROGRAM)).await;
         let (payer, provider) = (rig.payer(0).await, rig.provider(0));
+        let buy_half = async || {
+            for _ in 0..VOUCHERS / 2 / 200 {
+                join_all((0..200).map(|_| buy(&payer, &provider))).await;
+            }
+        };
+        buy_half().await;
+        let early = Vec::from_iter(rig.fleet.members(HUB).flat_map(full_log_files));
+        buy_half().await;
+        let kept = Vec::from_iter(early.iter().filter(|file| file.exists()));
+        assert!(kept.is_empty(), "the log was not purged under load: {kept:?}");
         // Each voucher put at least its signature in the log, and the state is small.
-        let purged = |node: &Node| size(&node.data) < VOUCHERS * 64 / 2;
-        // The log is kept while a follower lags, so the load goes on until none does.
-        let mut bought = 0;
-        while bought < VOUCHERS || !rig.fleet.members(HUB).all(purged) {
-            assert!(bought < 2 * VOUCHERS, "the log was purged under load");
-            join_all((0..200).map(|_| buy(&payer, &provider))).await;
-            bought += 200;
-        }
+        let purged = |node: &Node| size_without_spares(&node.data) < VOUCHERS * 64 / 2;
+        eventually("purged the log", async || rig.fleet.members(HUB).all(purged)).await;
 
         rig.fleet.nodes().iter().for_each(Node::kill);
         rig.fleet.nodes().iter().try_for_each(Node::start).unwrap();
         rig.fleet.ready().await.unwrap();
-        let receipted = Amount((bought + 1) * PRICE.0);
+        let receipted = Amount((VOUCHERS + 1) * PRICE.0);
         assert_eq!(buy(&rig.payer(0).await, &provider).await.statement.total, receipted);
         rig.assert_paid(receipted).await;
     }

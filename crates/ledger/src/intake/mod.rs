@@ -1,7 +1,7 @@
 //! Threads that verify transactions, and propose the sound ones to the log in batches.
 //!
 //! A transaction is first screened against this replica's newest state. So a repeat, or one that
-//! is expired or cannot pay its fee, does not wait, and never reaches the log (S8). The others wait
+//! is expired or cannot pay its fee, is not queued, and never reaches the log (S8). The others wait
 //! in a [`Queue`] that shares the threads by cost, and each is verified once ([`InFlight`]).
 
 mod in_flight;
@@ -10,7 +10,10 @@ mod queue;
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use meterline_host::{Host, Priority};
-use meterline_protocol::{encode, ledger::TransactionId};
+use meterline_protocol::{
+    encode,
+    ledger::{Rejection, TransactionId},
+};
 use meterline_replica::{Lane, Replica};
 use meterline_settlement::{Checked, Envelope};
 use parking_lot::Mutex;
@@ -53,6 +56,7 @@ struct Shared {
 /// Its threads end when it is dropped.
 pub struct Intake {
     shared: Arc<Shared>,
+    replica: Replica<Mock>,
     _running: watch::Sender<()>,
 }
 
@@ -78,7 +82,7 @@ impl Intake {
             let thread = run(shared.clone(), replica.clone(), running.subscribe());
             host.spawn("intake", Priority::Foreground, thread);
         }
-        Self { shared, _running: running }
+        Self { shared, replica: replica.clone(), _running: running }
     }
 
     /// Waits for the transaction's turn, and calls `still_waiting` now and then while the queue
@@ -90,7 +94,16 @@ impl Intake {
     ) -> oneshot::Receiver<Verdict> {
         let shared = &*self.shared;
         let (verdict, decided) = oneshot::channel();
-        let envelope = match shared.screen(transaction) {
+        let mut screened = shared.screen(&transaction);
+        if let Err(Err(Rejection::CannotPayFee { .. } | Rejection::TooEarly { .. })) = screened {
+            // The sender may have seen a block that this replica lacks. The read is a barrier.
+            if self.replica.read(|_| ()).await.is_err() {
+                return decided;
+            }
+            screened = shared.screen(&transaction);
+        }
+        drop(transaction);
+        let envelope = match screened {
             Ok(envelope) => envelope,
             Err(answer) => {
                 let _ = verdict.send(answer);
@@ -142,10 +155,10 @@ async fn run(shared: Arc<Shared>, replica: Replica<Mock>, mut running: watch::Re
 
 impl Shared {
     /// Decodes a transaction, unless it can be answered without verifying anything.
-    fn screen(&self, transaction: Vec<u8>) -> Result<Envelope, Verdict> {
+    fn screen(&self, transaction: &[u8]) -> Result<Envelope, Verdict> {
         let chain = self.view.latest();
         let ledger = chain.read(|chain| chain.book().ledger());
-        let envelope = Envelope::decode(ledger, &transaction).map_err(Err)?;
+        let envelope = Envelope::decode(ledger, transaction).map_err(Err)?;
         chain.read(|chain| chain.screen(&envelope)).map_or(Ok(envelope), Err)
     }
 
