@@ -15,6 +15,7 @@ const LEDGER_TIMEOUT: Duration = Duration::from_secs(30);
 pub struct Vitals {
     /// How long ago it last read a new block. `None` until it has reached the ledger.
     pub ledger_age: Option<Duration>,
+    pub is_read_only: bool,
     pub hubs: Vec<HubVitals>,
     pub proofs: ProofCounters,
     pub listeners: Vec<meterline_listener::Report>,
@@ -69,6 +70,7 @@ impl Vitals {
     pub(crate) fn of(node: &Node) -> Self {
         Self {
             ledger_age: node.vitals.ledger_read_at.lock().map(|read_at| read_at.elapsed()),
+            is_read_only: node.config.read_only,
             hubs: node.hubs.read().values().map(|hub| HubVitals::of(node, hub)).collect(),
             proofs: *node.vitals.proofs.lock(),
             listeners: vec![node.proof_listener.report(), node.peer_listener.report()],
@@ -84,6 +86,8 @@ impl Vitals {
         let mut problems = Vec::new();
         if self.ledger_age.is_none_or(|age| age > LEDGER_TIMEOUT) {
             problems.push("it reads no new blocks from the ledger".to_string());
+        } else if self.is_read_only && self.hubs.is_empty() {
+            problems.push("its store held no hub's objects when it started".to_string());
         }
         for hub in &self.hubs {
             problems

@@ -162,6 +162,11 @@ impl Validator {
 
     /// Returns once it has loaded hub 0.
     pub async fn start(&mut self, ledger: &Arc<ScriptedLedger>) {
+        self.launch(ledger).await;
+        self.until("it has loaded its store", |hub| hub.is_loaded).await;
+    }
+
+    pub async fn launch(&mut self, ledger: &Arc<ScriptedLedger>) {
         // The threads of an earlier run keep the folder until they have ended.
         let host =
             eventually("the folder is free", async || Host::os(self.folder.path()).ok()).await;
@@ -178,7 +183,6 @@ impl Validator {
             std::future::pending(),
         );
         self.task = Some(tokio::spawn(async { run.await.unwrap() }));
-        self.until("it has loaded its store", |hub| hub.is_loaded).await;
     }
 
     /// Stops it wherever it is, and waits until its threads have ended.

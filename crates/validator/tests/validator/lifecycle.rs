@@ -134,3 +134,13 @@ async fn a_copy_of_a_store_serves_an_exit_under_any_key() {
     copy.kill().await;
     assert_eq!(back_up(&copy), before);
 }
+
+#[tokio::test]
+async fn a_copy_that_holds_nothing_is_not_healthy() {
+    let fleet = Fleet::started(1).await;
+    let mut copy = Validator::new(9);
+    copy.config.read_only = true;
+    copy.launch(&fleet.ledger).await;
+    eventually("it has read the ledger", async || copy.vitals().ledger_age).await;
+    assert_eq!(copy.vitals().problems(), ["its store held no hub's objects when it started"]);
+}
