@@ -85,3 +85,4 @@ A second reviewer, who made none of them either, checked the last changes in the
 | `a_file_outlasts_a_slow_restore_of_its_folder`, `settling_leaves_fees_on_the_hot_key_and_takes_the_largest_dues_first` and the rig of a link's streams | The first fills the directory, and the others share their setup with a new test | The second reviewer found the first stricter, and the others the same in their figures and assertions |
 | Interop: a pause of a replica | It returns once every thread has stopped | No limit or assertion changed. On a busy machine, the test of a leader's death amid payments once never saw all three payments open. We infer that a follower ran on after the signal, but the logs were lost |
 | The benchmark's tests | [Five run at a time](check-time.md#a-host-that-takes-time-away), with the machine to themselves | No workload, limit or assertion changed |
+| `waiting_for_a_dead_hub_ends_with_advice` | `withdraw` must exit with 3, where it had to exit with 1 | **Replaced by one as strict.** The old test demanded that no request be sent to a hub that does not answer, which [let a hub keep a deposit](bug-new-hub-holds-a-withdrawal.md). It now demands the request on the ledger, the words that the hub is down, and the advice to collect |

@@ -385,3 +385,12 @@ def test_reserved_receipts_do_not_use_up_the_fees_for_a_refund(fleet, trigger):
     said = fleet.run("exit --hub 0 --key payer.key")
     left = fleet.balance("payer")
     assert left > most, f"the payer has {left} on its key, and {most + 10**6 - 5 * PRICE} in the pool: {said}"
+
+
+def test_a_payer_can_leave_a_hub_that_shuts_out_its_clients_and_posts_roots(fleet, trigger):
+    """Trigger: the hub cannot be reached at its listed address, as behind a firewall. It goes on posting roots."""
+    fleet.launch()
+    if trigger:
+        fleet.do(f"hub set-addresses {fleet.address()} {fleet.as_owner()}")
+    said = fleet.run("withdraw --key payer.key")
+    assert (said.code, fleet.status()["hubs"][0]["pool"]) == (0, 0), said

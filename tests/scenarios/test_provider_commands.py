@@ -9,6 +9,7 @@ import time
 import pytest
 
 from fleet import FEE, PRICE, SHORT_WINDOW, VALIDATORS, require, until, within
+from proxies import Proxy
 
 
 def stopped_gateway_with_a_receipt(fleet):
@@ -230,3 +231,23 @@ def test_the_retry_that_accept_suggests_keeps_the_cap(fleet, trigger):
     line = first.out.split("find out with: ")[1].replace("'", "")
     said = fleet.run(f"{line} --key shop.key" + " --cap 100" * (not trigger))
     assert said.code != 0, f"5000 was taken with no root, at a cap of 100; first: {first}; then: {said}"
+
+
+def test_commands_wait_for_a_long_epoch_behind_relays(fleet, trigger):
+    """Trigger: the provider cannot reach the hub's listed address. Its relay uses the private port."""
+    fleet.launch(relays=1, epoch_ms=70_000)
+    site, listed = fleet.hubs[0][0][0], fleet.address()
+    voucher = fleet.voucher(PRICE)
+    if not trigger:
+        Proxy(listed, site["clients"])
+    config = fleet.folder / "out/relay-0/node.toml"
+    config.write_text(config.read_text().replace(site["clients"], listed))
+    fleet.do(f"hub set-addresses {listed} {fleet.as_owner()}")
+    fleet.kill("relay-0")
+    fleet.start("relay-0")
+    until("the relay", lambda: fleet.is_ready("relay-0"))
+    fleet.do(f"accept {voucher} --key shop.key")
+    lines = {"claim": "claim --wait", "forget": "forget-store --lost"}
+    running = [fleet.spawn(name, f"{line} --key shop.key") for name, line in lines.items()]
+    codes, said = [it.wait(200) for it in running], [fleet.log(it) for it in lines]
+    assert codes == [0, 0] and "posted no root" not in said[1], said

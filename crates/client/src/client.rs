@@ -6,7 +6,7 @@ use futures_util::future::join_all;
 use meterline_host::{Net, Os, System, Tls, frame};
 use meterline_protocol::{
     AccountId, Amount, Epoch, Height, HubId, PublicKey, Root, VERSION,
-    hub::{Hello, MAX_REPLY, Party, Reply, Request, Status},
+    hub::{Finding, Hello, MAX_REPLY, Party, Query, Reply, Request, Status},
     ledger::{AccountInfo, BLOCK_INTERVAL, HubInfo, Terms},
     relay::RelayInfo,
 };
@@ -17,7 +17,7 @@ use tokio::{
 };
 
 use crate::{
-    Error, Ledger, Network, PATIENCE, Route, Trouble,
+    Error, Identity, Inquirer, Ledger, Network, PATIENCE, Route, Trouble,
     ledger::{ProofSource, Remote},
     proofs::ConnectionPool,
     receipt_key::ReceiptKey,
@@ -198,6 +198,10 @@ impl Client {
     /// Resolves once the hub has posted nothing for a while, and no replica of it serves. Race it
     /// against a wait for a root, which otherwise lasts until the hub is frozen.
     pub async fn outage(&self, hub: HubId) -> Error {
+        self.outage_for(hub, None).await
+    }
+
+    pub(crate) async fn outage_for(&self, hub: HubId, provider: Option<&Identity>) -> Error {
         let watch = async {
             let terms = self.terms().await?;
             let mut height = Height(0);
@@ -208,7 +212,8 @@ impl Client {
                     return Ok(Error::Frozen(hub));
                 }
                 let posted = info.newest.map_or(info.admitted, |last| last.posted);
-                if height.0 > posted.0 + QUIET && self.serving_status(&info).await.is_none() {
+                let is_quiet = height.0 > posted.0 + QUIET;
+                if is_quiet && self.serving_status(&info, provider).await.is_none() {
                     return Ok(Error::Down { hub, from: info.silent_from(&terms) });
                 }
             }
@@ -216,14 +221,13 @@ impl Client {
         watch.await.unwrap_or_else(|error| error)
     }
 
-    /// Resolves after `patience`, which does not count the time that the hub needs to end its epoch.
-    /// Race it against a wait for a root, so that a long epoch is not taken for a fault.
-    pub async fn overdue(&self, hub: HubId, patience: Duration) {
+    /// As [`crate::Provider::overdue`].
+    pub(crate) async fn overdue(&self, hub: HubId, patience: Duration, provider: &Identity) {
         let began = Instant::now();
         let (mut deadline, mut first_epoch) = (began + patience, None);
         // The open epoch, if the hub serves and no sealed one is waiting for its root.
         let on_time = async || {
-            let status = self.serving_status(&self.hub(hub).await.ok()?).await?;
+            let status = self.serving_status(&self.hub(hub).await.ok()?, Some(provider)).await?;
             // Two epochs fit in the lease, so a hub cannot put the deadline off for ever.
             let lease = self.terms().await.ok()?.lease();
             let is_on_time = status.epoch == status.posted.next() && began.elapsed() < lease;
@@ -240,10 +244,18 @@ impl Client {
         }
     }
 
-    async fn serving_status(&self, hub: &HubInfo) -> Option<Status> {
+    /// A hub's public port may be closed to providers, so a provider also asks through the relays.
+    async fn serving_status(&self, hub: &HubInfo, provider: Option<&Identity>) -> Option<Status> {
         let route = self.route_to(hub);
         let asked = (0..hub.addresses.len()).map(|replica| route.status(replica, PATIENCE / 5));
-        join_all(asked).await.into_iter().flatten().find(|status| status.serving)
+        let direct = join_all(asked).await.into_iter().flatten().find(|status| status.serving);
+        if direct.is_some() || hub.relays.is_empty() {
+            return direct;
+        }
+        match Inquirer::new(route, provider?.clone()).ask(Query::Status, PATIENCE).await {
+            Ok(Finding::Status(status)) if status.serving => Some(*status),
+            _ => None,
+        }
     }
 
     /// Looks at the hub after each block, until its newest root is `wanted` or it is frozen.

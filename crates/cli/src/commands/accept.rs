@@ -70,8 +70,7 @@ async fn conclude(
     let Outcome::Unknown { submission, why: ClientError::Inconclusive { .. } } = outcome else {
         return Ok(report_outcome(voucher, outcome, options));
     };
-    let client = keeper.provider().client();
-    let ledger = client.ledger();
+    let ledger = keeper.provider().client().ledger();
     let refusal = match ledger.account(voucher.account).await? {
         None => Refusal::UnknownAccount,
         Some(account) if !voucher.is_signed_by(&account.signer, ledger.id()) => {
@@ -85,7 +84,7 @@ async fn conclude(
             eprintln!("The hub can no longer tell. Finding out from its root...");
             return tokio::select! {
                 owed = keeper.recover_work(&submission) => Ok(report_recovery(submission, owed?)),
-                () = client.overdue(voucher.account.hub, RECOVERY_TIMEOUT) => bail!(
+                () = keeper.provider().overdue(voucher.account.hub, RECOVERY_TIMEOUT) => bail!(
                     "it waits for the hub's next root, a validator, another instance, or `exit`"
                 ),
             };

@@ -228,7 +228,6 @@ pub struct Withdraw {
 impl Withdraw {
     pub async fn run(self, client: &Client) -> Result<Report> {
         let (owner, account) = self.account.find(client).await?;
-        let ask_hub = async || Payer::manage(client, owner.clone(), account).await;
         let mut waited = Ok(());
         let Withdrawal { paid, account_paid, collected } = if self.collect {
             waited = tokio::select! {
@@ -239,8 +238,7 @@ impl Withdraw {
             let collected = client.collect(&owner, account).await?;
             Withdrawal { paid: Some(collected), account_paid: collected, collected }
         } else {
-            // No request is left waiting at a hub that is known to be down.
-            ask_hub().await?;
+            // The request must not depend on the hub's answer, or a hub could keep a deposit by silence.
             eprintln!("Waiting for a root that releases it...");
             let amount = self.amount.unwrap_or(Amount::MAX);
             let collect = format!("`withdraw --collect --account {account}`");
@@ -260,7 +258,9 @@ impl Withdraw {
         let is_frozen = client.hub(account.hub).await.is_ok_and(|hub| hub.frozen.is_some());
         let leaf = match is_frozen {
             true => None,
-            false => ask_hub().await.ok().and_then(|payer| payer.last_balance()),
+            false => {
+                Payer::manage(client, owner, account).await.ok().and_then(|it| it.last_balance())
+            }
         };
         let available = leaf.map(|leaf| leaf.available());
         let standing = match available {

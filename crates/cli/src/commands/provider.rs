@@ -93,8 +93,8 @@ impl ForgetStore {
         // The next count starts at what the roots pay, so they should hold all that the old one took.
         let lacks_root = async |hub| {
             tokio::select! {
-                (_, settled) = await_root(client, hub) => settled.is_err().then_some(hub),
-                () = client.overdue(hub, ROOT_PATIENCE) => Some(hub),
+                (_, settled) = await_root(&provider, hub) => settled.is_err().then_some(hub),
+                () = provider.overdue(hub, ROOT_PATIENCE) => Some(hub),
             }
         };
         let waits = live_hubs(client).await?.into_iter().map(lacks_root);
@@ -175,7 +175,7 @@ impl Claim {
         if self.files.receipts.is_some() {
             open_store(client, &self.files).await?;
         }
-        let unsettled = if self.wait { await_roots(client).await? } else { Vec::new() };
+        let unsettled = if self.wait { await_roots(&provider).await? } else { Vec::new() };
         let claim = provider.claim().await?;
         let mut lines = vec![format!("Provider {} was paid {}.", provider.id(), units(claim.paid))];
         let (mut rows, mut missed) = (Vec::new(), Vec::new());
@@ -285,8 +285,9 @@ async fn open_store(client: &Client, files: &ProviderFiles) -> Result<Keeper> {
 }
 
 /// Waits until all that is receipted by now is in a root. Returns the hubs at which it will not be.
-async fn await_roots(client: &Client) -> Result<Vec<(HubId, Error)>> {
-    let waits = live_hubs(client).await?.into_iter().map(|hub| await_root(client, hub));
+async fn await_roots(provider: &Provider) -> Result<Vec<(HubId, Error)>> {
+    let waits =
+        live_hubs(provider.client()).await?.into_iter().map(|hub| await_root(provider, hub));
     let waited = join_all(waits).await.into_iter();
     Ok(waited.filter_map(|(hub, settled)| Some((hub, settled.err()?))).collect())
 }
@@ -298,10 +299,10 @@ async fn live_hubs(client: &Client) -> Result<Vec<HubId>> {
     Ok(hubs.iter().filter(|hub| hub.frozen.is_none()).map(|hub| hub.id).collect())
 }
 
-async fn await_root(client: &Client, hub: HubId) -> (HubId, Result<(), Error>) {
+async fn await_root(provider: &Provider, hub: HubId) -> (HubId, Result<(), Error>) {
     tokio::select! {
-        settled = client.settled(hub) => (hub, settled.map(drop)),
-        error = client.outage(hub) => (hub, Err(error)),
+        settled = provider.client().settled(hub) => (hub, settled.map(drop)),
+        error = provider.outage(hub) => (hub, Err(error)),
     }
 }
 

@@ -99,11 +99,12 @@ async fn waiting_for_a_dead_hub_ends_with_advice() {
     rig.fleet.members(HUB).for_each(|node| node.kill());
     let (claim, withdraw, moved) = tokio::join!(
         terminal.run("claim --wait --key shop", 1),
-        terminal.run("withdraw --key agent", 1),
-        // Its request for a withdrawal is on the ledger, and the hub may yet honour it.
+        // Their requests for a withdrawal are on the ledger, and the hub may yet honour them.
+        terminal.run("withdraw --key agent", 3),
         terminal.run("move --to 1 --key agent", 3)
     );
     assert!(moved.contains("hub 0 is down"), "{moved}");
     assert!(claim.contains("hub 0 is down"), "{claim}");
-    assert!(withdraw.contains("hub 0"), "{withdraw}");
+    assert!(withdraw.contains("hub 0 is down") && withdraw.contains("--collect"), "{withdraw}");
+    assert_eq!(rig.client().account(account(0)).await.unwrap().requests, 2);
 }
