@@ -1,10 +1,11 @@
-# Behind a relay, a gateway stays ready at a hub that has no lease until one payment has failed
+# Behind a relay, a gateway stayed ready at a hub that had no lease until one payment had failed
 
-State: open
+State: fixed
 Found by: a tester of operations
+Cost: After 10 s with no serving replica, a relay's idle providers look for another way to the hub, as they do when it is dead.
 
-The hub's replicas run, but do not serve. The relay takes that for a failover, and answers the gateway's pings as usual. So `/readyz` is 200 until a payment has waited 25 s. No money is lost.
+The hub's replicas ran, but did not serve. The relay took that for a failover, however long it lasted, and answered the gateway's pings as usual. So `/readyz` was 200 until a payment had waited 25 s. No money was lost.
 
-[A fix in the gateway](bug-new-ready-beside-a-silent-hub.md) cured the time after that payment, but an idle gateway has nothing to go by. What is left to try is that a relay says `CutOff` once it has had no serving replica for longer than a failover takes.
+[A fix in the gateway](bug-new-ready-beside-a-silent-hub.md) had cured the time after that payment, but an idle gateway had nothing to go by. A relay now says `CutOff` once it has had no connection to a hub for the 10 s that a failover may take. It says the same to every ping until it has one again, since a `Pong` would take that back.
 
-The second case of `test_a_gateway_whose_hub_has_no_lease_is_not_ready_until_it_has_one` in `tests/scenarios/test_gateway.py` shows it.
+The second case of `test_a_gateway_whose_hub_has_no_lease_is_not_ready_until_it_has_one` in `tests/scenarios/test_gateway.py` fails without the fix.

@@ -6,11 +6,30 @@
 
 use std::{collections::BTreeSet, convert::Infallible, time::Duration};
 
+use parking_lot::Mutex;
 use tokio::time::sleep;
 
 use crate::Relay;
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(250);
+/// A failover is promised to take no longer. A hub that serves nobody after that is unreachable, even
+/// if its replicas answer, as they do when it has no lease.
+const MAX_FAILOVER: Duration = Duration::from_secs(10);
+
+/// For how long a hub has had no connection. It counts checks, so a pause of the relay adds nothing.
+#[derive(Default)]
+pub struct Absence(Mutex<Duration>);
+
+impl Absence {
+    fn note(&self, is_connected: bool) {
+        let mut length = self.0.lock();
+        *length = if is_connected { Duration::ZERO } else { *length + CHECK_INTERVAL };
+    }
+
+    pub fn is_longer_than_a_failover(&self) -> bool {
+        *self.0.lock() > MAX_FAILOVER
+    }
+}
 
 /// Wakes every session when the set of unreachable hubs changes.
 pub async fn follow(relay: &Relay) -> Infallible {
@@ -18,6 +37,7 @@ pub async fn follow(relay: &Relay) -> Infallible {
     loop {
         sleep(CHECK_INTERVAL).await;
         let hubs = relay.hubs.read();
+        hubs.values().for_each(|upstream| upstream.absence.note(upstream.is_connected()));
         let unreachable = hubs.iter().filter(|(_, upstream)| upstream.is_unreachable());
         let now = BTreeSet::from_iter(unreachable.map(|(hub, _)| *hub));
         if now != before {
