@@ -7,9 +7,11 @@ mod pin;
 mod tcp;
 
 use std::{
+    future::poll_fn,
     io,
     net::{IpAddr, SocketAddr},
     sync::Arc,
+    task::Poll,
     time::Duration,
 };
 
@@ -27,6 +29,10 @@ use self::{
     tcp::{Tcp, bind, connect},
 };
 use crate::{Incoming, Listener, Net, Stream};
+
+/// The most that a caller may send in its handshake, during which TLS keeps several copies of it.
+/// Two hellos with post-quantum keys and the largest certificate still fit.
+const MAX_HANDSHAKE_BYTES: usize = 8 << 10;
 
 #[derive(Default)]
 #[non_exhaustive]
@@ -66,7 +72,7 @@ impl Net for Tls {
         };
         config.resumption = Resumption::disabled();
         let name = ServerName::from(tcp.peer_addr()?.ip());
-        Ok(Box::new(TlsConnector::from(Arc::new(config)).connect(name, Tcp(tcp)).await?))
+        Ok(Box::new(TlsConnector::from(Arc::new(config)).connect(name, Tcp::new(tcp, None)).await?))
     }
 
     fn prepare(&self, address: &str) {
@@ -117,7 +123,16 @@ impl Incoming for Caller {
         socket2::SockRef::from(&self.tcp).set_tcp_keepalive(&probe)?;
         #[cfg(target_os = "linux")]
         linux::limit_unsent(&self.tcp);
-        let stream = self.tls.accept(Tcp(TcpStream::from_std(self.tcp)?)).await?;
+        let tcp = Tcp::new(TcpStream::from_std(self.tcp)?, Some(MAX_HANDSHAKE_BYTES));
+        let mut handshake = std::pin::pin!(self.tls.accept(tcp));
+        let mut stream = poll_fn(|cx| match handshake.as_mut().poll(cx) {
+            Poll::Pending if (*handshake).get_ref().is_some_and(|tcp| tcp.allowance == Some(0)) => {
+                Poll::Ready(Err(io::Error::other("the handshake is too long")))
+            }
+            polled => polled,
+        })
+        .await?;
+        stream.get_mut().0.allowance = None;
         let key = stream.get_ref().1.peer_certificates().and_then(|chain| key_in(chain.first()?));
         Ok((Box::new(stream), key))
     }

@@ -76,7 +76,17 @@ fn socket(address: SocketAddr) -> io::Result<TcpSocket> {
 
 /// Writes a lone record with `send`. rustls always asks for `writev`, which takes the long way
 /// through the file layer.
-pub struct Tcp(pub TcpStream);
+pub struct Tcp {
+    stream: TcpStream,
+    /// If it is set, no read starts once so many more bytes have been read.
+    pub allowance: Option<usize>,
+}
+
+impl Tcp {
+    pub fn new(stream: TcpStream, allowance: Option<usize>) -> Self {
+        Self { stream, allowance }
+    }
+}
 
 impl AsyncRead for Tcp {
     fn poll_read(
@@ -84,13 +94,19 @@ impl AsyncRead for Tcp {
         cx: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
+        // This is no error, since TLS reads ahead after the last message of a handshake.
+        if self.allowance == Some(0) {
+            return Poll::Pending;
+        }
         if turn::is_over() {
             cx.waker().wake_by_ref();
             return Poll::Pending;
         }
         let room = buffer.remaining();
-        let read = Pin::new(&mut self.0).poll_read(cx, buffer);
-        turn::count_read(room - buffer.remaining());
+        let read = Pin::new(&mut self.stream).poll_read(cx, buffer);
+        let count = room - buffer.remaining();
+        turn::count_read(count);
+        self.allowance = self.allowance.map(|left| left.saturating_sub(count));
         read
     }
 }
@@ -101,7 +117,7 @@ impl AsyncWrite for Tcp {
         cx: &mut Context<'_>,
         bytes: &[u8],
     ) -> Poll<io::Result<usize>> {
-        Pin::new(&mut self.0).poll_write(cx, bytes)
+        Pin::new(&mut self.stream).poll_write(cx, bytes)
     }
 
     fn poll_write_vectored(
@@ -111,7 +127,7 @@ impl AsyncWrite for Tcp {
     ) -> Poll<io::Result<usize>> {
         match records {
             [record] => self.poll_write(cx, record),
-            _ => Pin::new(&mut self.0).poll_write_vectored(cx, records),
+            _ => Pin::new(&mut self.stream).poll_write_vectored(cx, records),
         }
     }
 
@@ -120,11 +136,11 @@ impl AsyncWrite for Tcp {
     }
 
     fn poll_flush(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.0).poll_flush(cx)
+        Pin::new(&mut self.stream).poll_flush(cx)
     }
 
     fn poll_shutdown(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.0).poll_shutdown(cx)
+        Pin::new(&mut self.stream).poll_shutdown(cx)
     }
 }
 

@@ -1,4 +1,4 @@
-//! A stranger whose TLS certificate is followed by thousands of empty ones.
+//! A stranger whose TLS certificate is followed by thousands of empty ones, or whose hello is padded.
 
 use std::{sync::Arc, time::Duration};
 
@@ -7,11 +7,15 @@ use meterline_cluster::Group;
 use meterline_host::frame;
 use meterline_protocol::{SecretKey, VERSION, hub, ledger::wire};
 use rustls::{
-    ClientConfig,
+    ClientConfig, ClientConnection,
     crypto::aws_lc_rs,
     pki_types::{CertificateDer, PrivatePkcs8KeyDer},
 };
-use tokio::{io::AsyncWriteExt, net::TcpStream, time::sleep};
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    net::TcpStream,
+    time::sleep,
+};
 use tokio_rustls::TlsConnector;
 
 use super::{EPOCH_MS, HUB};
@@ -25,6 +29,8 @@ const CONNECTIONS: u64 = 1000;
 const EMPTY_CERTIFICATES: usize = 13_000;
 /// More than the buffers of TLS and the 16 KiB that are not counted can take together.
 const MOST_KIB_A_CONNECTION: u64 = 128;
+/// As docs/overload.md says.
+const MOST_KIB_A_HANDSHAKE: u64 = 64;
 
 fn der(tag: u8, parts: &[&[u8]]) -> Vec<u8> {
     let body = parts.concat();
@@ -102,4 +108,35 @@ async fn a_long_chain_of_certificates_takes_no_memory() {
 #[ignore = "run by tests/attacks/run"]
 async fn one_certificate_takes_little_memory() {
     strangers_take_little_memory(0).await;
+}
+
+/// The strangers never finish their handshakes.
+#[tokio::test]
+#[ignore = "run by tests/attacks/run"]
+async fn a_long_hello_takes_little_memory() {
+    // The first is about the longest that TLS allows, and the second that a node takes.
+    for padding_kib in [60, 6] {
+        let world = World::with_many_places(EPOCH_MS).await;
+        let mut config = ClientConfig::clone(connector(0).config());
+        config.alpn_protocols = vec![vec![b'a'; 255]; 4 * padding_kib];
+        let client = ClientConnection::new(config.into(), "127.0.0.1".try_into().unwrap());
+        let (mut client, mut hello) = (client.unwrap(), Vec::new());
+        while client.wants_write() {
+            client.write_tls(&mut hello).unwrap();
+        }
+        let node = world.fleet.members(Group::Ledger).next().unwrap();
+        let before = resident_mib(node);
+        let connect = async |_| {
+            let mut tcp = TcpStream::connect(&world.fleet.network().addresses[0]).await.ok()?;
+            tcp.write_all(&hello).await.ok()?;
+            tcp.read_u8().await.ok()?;
+            Some(tcp)
+        };
+        let connecting = stream::iter(0..CONNECTIONS).map(connect).buffer_unordered(16);
+        let _open: Vec<_> = connecting.collect().await;
+        let grown_kib = (resident_mib(node).saturating_sub(before) << 10) / CONNECTIONS;
+        println!("a hello of {} bytes took {grown_kib} KiB", hello.len());
+        world.fleet.crashed().unwrap();
+        assert!(grown_kib <= MOST_KIB_A_HANDSHAKE);
+    }
 }
