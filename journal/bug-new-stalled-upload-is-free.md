@@ -12,4 +12,4 @@ The test is `test_a_payer_that_stalls_its_upload_while_the_api_works_has_paid` i
 
 The first version also blamed a payer for a pause of the gateway itself, as a tester found. That time no longer counts. The test is `test_a_pause_of_the_gateway_is_not_taken_for_a_stalled_upload`.
 
-A payer that uploads steadily until the API's own deadline has credit, and that is no bug. We tried charging it when the API answers 408, and undid that: a tester showed that an honest payer on a slow line then pays for a request that a stock server has failed without any work, although a status of 400 or more is promised to be credit. The gateway sees the same from both payers. A provider whose API works on a request's head can set `upstream_timeout_s` below that deadline. The test is `test_a_steady_upload_that_meets_the_apis_deadline_is_credit`.
+A payer that uploads steadily until the API's own deadline has credit. That breaks no promise: line `G2` of [the promises](../tests/promises/promises.md) requires credit for every status of 400 or more, and the payer gets nothing but the API's own error, as for any other request that the API fails after some work. We tried charging it when the API answers 408, and undid that: a tester showed that an honest payer on a slow line then pays for a request that a stock server has failed without any work, although a status of 400 or more is promised to be credit. The gateway sees the same from both payers. A provider whose API works on a request's head can set `upstream_timeout_s` below that deadline, or name the work's cost in a `cost_header`, and is then paid. The tests are `test_a_steady_upload_that_meets_the_apis_deadline_is_credit` and `test_a_provider_can_charge_a_steady_upload_that_never_ends`.

@@ -243,8 +243,15 @@ def test_a_connection_of_http_1_0_ends_in_good_order_after_a_whole_answer(start_
 UNFRAMED = pytest.mark.xfail(reason="known bug: journal/bug-new-crash-without-framing.md")
 
 
-@pytest.mark.parametrize("settings", [pytest.param("", marks=UNFRAMED), "upstream_drains_bodies = true"])
-def test_a_crash_is_credit_at_a_server_that_drops_chunking_when_told_to_close(start_gateway, account, settings):
+@pytest.mark.parametrize(
+    "settings, body",
+    [
+        ("", b"body"),
+        ("upstream_drains_bodies = true", b"body"),
+        pytest.param("", b"GET /work HTTP/1.1", marks=UNFRAMED),
+    ],
+)
+def test_a_crash_is_credit_at_a_server_that_drops_chunking_when_told_to_close(start_gateway, account, settings, body):
     def answer(handler):
         handler.read_body()
         is_chunked = handler.headers["connection"] != "close"
@@ -255,8 +262,29 @@ def test_a_crash_is_credit_at_a_server_that_drops_chunking_when_told_to_close(st
         gateway = start_gateway(api, settings=settings)
         payer = Payer(gateway, account)
         with pytest.raises(httpx.TransportError):
-            payer.http.post(f"{gateway.url}/work", content=b"body", headers=payer.pay(gateway.terms, PRICE))
+            payer.http.post(f"{gateway.url}/work", content=body, headers=payer.pay(gateway.terms, PRICE))
         assert charged(gateway) == 0
+
+
+def test_json_with_no_framing_is_charged_only_if_it_is_whole(start_gateway, account):
+    """The API sends back the request's body, and closes."""
+    document = b'{"rows": ["GET /work", "]}"]}'
+
+    def answer(handler):
+        handler.begin()
+        handler.wfile.write(handler.read_body())
+
+    with serving(answer) as api:
+        gateway = start_gateway(api)
+        payer = Payer(gateway, account)
+
+        def echo(body):
+            return payer.http.post(f"{gateway.url}/work", content=body, headers=payer.pay(gateway.terms, PRICE)).content
+
+        assert (echo(document), charged(gateway)) == (document, PRICE)
+        with pytest.raises(httpx.TransportError):
+            echo(document[:-3])
+        assert charged(gateway) == PRICE
 
 
 FETCH = """
@@ -295,6 +323,27 @@ def test_node_sees_the_break_in_an_answer_on_a_connection_that_will_close(start_
             status = node.stdout.readline()
             has_head.set()
             assert (status, node.stdout.read()) == ("200\n", "broken\n")
+
+
+def test_a_provider_can_charge_a_steady_upload_that_never_ends(start_gateway, account):
+    """The API names a cost in its 408 on one route. On the other the gateway's deadline comes first."""
+
+    def answer(handler):
+        if handler.path == "/named":
+            handler.rfile.read(1 << 16)
+            handler.begin(status=408, content_length="0", x_cost=str(PRICE))
+        handler.rfile.read()
+
+    with serving(answer) as api:
+        route = f'{{ path = "/named", most = {PRICE}, cost_header = "x-cost" }}'
+        gateway = add_routes(start_gateway(api, settings="upstream_timeout_s = 5"), route)
+        payer = Payer(gateway, account)
+        for path, expected in [("/named", (408, PRICE)), ("/work", (400, 2 * PRICE))]:
+            with send(gateway, f"POST {path}", {"content-length": 1 << 30, **payer.pay(gateway.terms, PRICE)}) as call:
+                while not is_readable(call):
+                    call.sendall(bytes(2 << 10))
+                    time.sleep(0.02)
+                assert (status_of(call), charged(gateway)) == expected
 
 
 def test_a_steady_upload_that_meets_the_apis_deadline_is_credit(start_gateway, account):

@@ -8,6 +8,7 @@ import pytest
 
 from parties import Payer
 from processes import PATIENCE_S
+from world import PRICE
 
 SMUGGLED = b"GET /work?smuggled HTTP/1.1\r\nhost: api\r\nmeterline-payer: 0/0\r\n\r\n"
 
@@ -52,3 +53,12 @@ def test_a_body_that_the_api_does_not_read_is_not_run_as_a_request(start_gateway
     assert response.status_code == (200 if path == "/free" else 400)
     gateway.crash()
     assert careless.connections.get(timeout=PATIENCE_S) == [path]
+
+
+@pytest.mark.parametrize("body", [b"GET /work?smuggled", b"GET\xa0work\n\n", b"no request\r\n\r\n"])
+def test_a_body_with_no_version_in_it_is_not_run_as_a_request_either(start_gateway, careless, account, body):
+    gateway = start_gateway(f"http://127.0.0.1:{careless.server_port}")
+    payer = Payer(gateway, account)
+    response = payer.http.post(f"{gateway.url}/work", content=body, headers=payer.pay(gateway.terms, PRICE))
+    assert response.status_code == 200
+    assert careless.connections.get(timeout=PATIENCE_S) == ["/work"]

@@ -62,7 +62,7 @@ pub struct Answer {
     body: Incoming,
     loan: Loan,
     /// Whether only the close of the connection marks its end.
-    is_close_delimited: bool,
+    pub is_close_delimited: bool,
 }
 
 /// Gives a line back, if it may and can take another request.
@@ -72,6 +72,9 @@ struct Loan(Option<Line>, Idle, Reuse);
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Reuse {
     Allowed,
+    /// We send no other.
+    Avoided,
+    /// The API is also told to read no other.
     Forbidden,
 }
 
@@ -190,7 +193,7 @@ pub fn is_orderly_close(error: &hyper::Error) -> bool {
 
 impl Drop for Loan {
     fn drop(&mut self) {
-        if self.2 == Reuse::Forbidden {
+        if self.2 != Reuse::Allowed {
             return;
         }
         let Some(line) = self.0.take_if(Line::is_ready) else { return };

@@ -6,6 +6,7 @@ mod charge;
 mod config;
 mod download;
 mod fairness;
+mod framing;
 mod lines;
 mod memory;
 mod model_call;
@@ -236,7 +237,8 @@ impl Gate {
             Err(why) => return http::error(StatusCode::BAD_REQUEST, "ambiguous_path", why),
         };
         match &route.price {
-            Price::Free => match self.upstream.pass_on(request.map(http::boxed), None).await {
+            Price::Free => match self.upstream.pass_on(request.map(http::boxed), None, false).await
+            {
                 Ok(response) => response.map(http::boxed),
                 Err(silence) => silence.into(),
             },

@@ -62,6 +62,9 @@ impl Gate {
             Ok(taken) => taken,
             Err(refusal) => return refusal,
         };
+        if !self.config.upstream_drains_bodies {
+            upload.await_short_body().await;
+        }
         let served = match self.open_requests.take(funds.signer()).filter(|_| paid.has_place()) {
             _ if upload.progress.end.get() == Some(&End::Broken) => {
                 drop(funds);
@@ -88,7 +91,9 @@ impl Gate {
         let target = request.uri().clone();
         let upload = request.body().progress.clone();
         let method = request.method().clone();
-        let asking = self.upstream.pass_on(request.map(http::boxed), Some(funds.account()));
+        let holds_no_request = request.body().holds_no_request();
+        let payer = Some(funds.account());
+        let asking = self.upstream.pass_on(request.map(http::boxed), payer, holds_no_request);
         let (mut answer, paused) = count_pauses(asking).await;
         let is_withheld = is_withheld(&upload, &answer, paused);
         let cost = match &mut answer {
@@ -107,7 +112,8 @@ impl Gate {
             Ok(answer) if !is_withheld => {
                 let (head, body) = answer.into_parts();
                 let spool = self.download_spools.spool();
-                let download = Download::new(body, spool, upload, price.earned_at_first_byte);
+                let download =
+                    Download::new(&head, body, spool, upload, price.earned_at_first_byte);
                 Response::from_parts(
                     head,
                     download.start(charge, place, self.upstream.patience).await,

@@ -10,7 +10,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use crate::http;
 
-const PIECE_BYTES: usize = http::BUFFER;
+pub const PIECE_BYTES: usize = http::BUFFER;
 /// A spool always has room for this many pieces. The limit on connections bounds those.
 const FREE_PIECES: usize = 2;
 /// The most in one spool, which is 32 MiB.
@@ -62,6 +62,11 @@ impl Spool {
     pub fn pop(&mut self) -> Option<Bytes> {
         self.permits.pop();
         self.pieces.pop_front().map(BytesMut::freeze)
+    }
+
+    /// All of its bytes, if they are in one piece.
+    pub fn only_piece(&self) -> Option<&[u8]> {
+        self.pieces.front().filter(|_| self.pieces.len() == 1).map(|piece| &piece[..])
     }
 
     pub fn pieces(&self) -> usize {

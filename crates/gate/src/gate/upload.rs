@@ -13,9 +13,12 @@ use bytes::Bytes;
 use http_body_util::BodyExt;
 use hyper::body::{Body, Frame, SizeHint};
 use parking_lot::Mutex;
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 
-use super::spool::Spool;
+use super::{
+    framing::may_hold_request,
+    spool::{PIECE_BYTES, Spool},
+};
 use crate::http::{End, RequestBody, Stall};
 
 /// A payer that is this far behind the least rate of a [`Stall`] may be why the API gave up.
@@ -58,12 +61,29 @@ impl Upload {
 
     /// Reads while the payment is being decided. A hang-up shows only behind all that was sent.
     pub async fn read_ahead(&mut self) -> Infallible {
+        self.fill_spool().await;
+        pending().await
+    }
+
+    /// Waits for the rest of a body that is declared to be short, unless its payer stalls.
+    pub async fn await_short_body(&mut self) {
+        if self.size_hint().exact().is_some_and(|size| size <= PIECE_BYTES as u64) {
+            let _ = timeout(MAX_STALL, self.fill_spool()).await;
+        }
+    }
+
+    /// Whether all of it is here, and no part of it could be taken for a request.
+    pub fn holds_no_request(&self) -> bool {
+        self.progress.end.get() == Some(&End::Whole)
+            && self.ahead.only_piece().is_some_and(|body| !may_hold_request(body))
+    }
+
+    async fn fill_spool(&mut self) {
         while self.progress.end.get().is_none() && self.ahead.make_room() {
             if let Ok(bytes) = bytes_of(self.body.frame().await) {
                 self.ahead.push(&bytes);
             }
         }
-        pending().await
     }
 }
 

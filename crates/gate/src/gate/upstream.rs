@@ -121,14 +121,21 @@ impl Upstream {
     ///
     /// That prevents request smuggling. An API that answers without reading a body may read it as
     /// the next request, which would then run unpaid, and with any `meterline-payer` that it names.
+    /// So it is told to close, unless the body `holds_no_request`: some servers then leave out the
+    /// chunks by which a crash can be told from the end of an answer.
     pub async fn pass_on(
         &self,
         mut request: hyper::Request<Body>,
         payer: Option<AccountId>,
+        holds_no_request: bool,
     ) -> Result<hyper::Response<Answer>, Silence> {
         strip_ambiguous(request.headers_mut());
         let is_safe = self.drains_bodies || request.body().is_end_stream();
-        let reuse = if is_safe { Reuse::Allowed } else { Reuse::Forbidden };
+        let reuse = match (is_safe, holds_no_request) {
+            (true, _) => Reuse::Allowed,
+            (false, true) => Reuse::Avoided,
+            (false, false) => Reuse::Forbidden,
+        };
         self.send(request, payer, reuse).await
     }
 
