@@ -1,24 +1,30 @@
-# A call stays charged if its last bytes are lost, or if its gateway loses power and its wallet never says so
+# A call whose last bytes are lost can stay charged, and after a loss of power a lying payer can take back a call that was answered
 
 State: open
 Found by: the end-to-end check of the promises
 
 This is what is left of [the kill between a charge and its answer](bug-new-killed-between-charge-and-answer.md) and of [the loss of power](bug-new-power-cut-before-the-answer.md), which are fixed. A payer still loses the price of one call, whose work the API has done, in these cases:
 
-1. The gateway's machine goes down during the charge's sync, and the payer does not name the call afterwards. Its client does not know how, or its wallet has been restarted too, or had 64 other failed calls at that origin.
+1. The gateway's machine goes down during the charge's sync, and the payer does not name the call afterwards. Its client does not know how, or its wallet has been restarted too, or has had [16,384 other failed calls](bug-new-unanswered-calls-forgotten.md) at that origin.
 2. The gateway is killed between taking the charge off its list and the write to the socket, or the network loses the answer.
 3. A service dies after a facilitator's `success`, or before it has cancelled a lost one.
+
+And a provider loses the price of a call in this one:
+
+4. The gateway's machine goes down after an answer has left, and before that fact is on the disk, which takes up to 50 ms and one sync. The payer then says falsely that it had no answer. A kill is enough if the gateway's `/dev/shm` is lost with it.
 
 **No rule is right for both parties.** Take two runs. In one the answer's last bytes are lost, and in the other they arrive. Let the payer of the second run do and say just what the payer of the first does, which it can, since it knows all that the first knows. The server then has the same disk, the same memory and the same messages in both runs, so it decides both alike. If it keeps the charge, the first payer has paid for nothing. If it gives credit, the second has the answer and its money. More messages, such as an acknowledgement, only make another message the last one.
 
 So a rule can only choose who bears the doubt.
 
 - In case 1 the payer says nothing, and so does every honest payer that did get its answer in that last sync. Credit for all of them would be [the earlier loss](bug-l1-power-cut-at-a-gateway.md) again.
+  A wallet that saved its calls before it made them could still speak after its restart. It would be in the same doubt about each answer that came just before its own end, and our wallets keep no files, so we did not build that.
 - In case 2 a payer can pretend at will that the network lost its answer, so to take its word would make every answer free. After a kill, it would undo the promise that a kill loses no sale that was served.
 - In case 3 the facilitator never learns how the work went.
+- Case 4 is the second run itself. The disk holds the charge and nothing later, just as when the power fails before the answer leaves, and the payer says the same. We have run both rules: to ignore the payer was [the earlier bug](bug-new-power-cut-before-the-answer.md), and to believe it is this case. An earlier or a further sync would make the time shorter, but a write to a disk and one to a socket are never one step.
 
 **The one way out is to give the same answer again,** which gives nothing away. The gateway does that [where the wallet is sure to be waiting](bug-new-no-unit-left-to-fetch-an-answer.md). It cannot close these cases. An answer is of use only to the call that asked for it, and a call that has failed or whose wallet has gone fetches nothing. A priced route's answer also has no bound on its size, so not all of them can be kept. We did not build a store of answers.
 
 What was built and run is the payer's word after a loss of power, which closes that case for a wallet that lives on.
 
-The case `reboot` of `test_a_call_whose_gateway_ends_while_it_saves_the_charge_is_credit` in `tests/scenarios/test_gateway.py` shows case 1. Line `G2 G5` of `tests/promises/run` can show it too. Line `G2` makes the same check, but allows the price of a call that its gateway's end broke off, and must hold.
+The case `reboot` of `test_a_call_whose_gateway_ends_while_it_saves_the_charge_is_credit` in `tests/scenarios/test_gateway.py` shows case 1, and `test_a_payer_cannot_take_back_an_answer_that_left_just_before_a_power_cut` there shows case 4. Line `G2 G5` of `tests/promises/run` can show case 1 too. Line `G2` makes the same check, but allows the price of a call that its gateway's end broke off, and must hold.

@@ -9,6 +9,6 @@ The wallet should then have signed from the settled total. But it gave up only o
 If such calls take a second to fail and follow each other, all five tries go that way, and the call fails as `meterline_early`.
 
 Both wallets now remember the origins whose last step ended with no answer, and give up on a step to such an origin whatever its age.
-This does not help if the dead gateway and the healthy one are behind one origin.
+That at first did not help if the dead gateway and the healthy one were behind one origin, since the healthy one's refusal made the wallet forget the failure before it had acted on it. It now forgets only afterwards.
 
-The case "A newer step to the server that lost the last one" in `sdk/wallet-cases.txt` fails without the fix.
+The case "A newer step to the server that lost the last one" in `sdk/wallet-cases.txt` fails without the fix, and the case after it without that second part.

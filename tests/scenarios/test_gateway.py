@@ -16,7 +16,7 @@ import httpx2
 import pytest
 
 from callers import ORIGIN, Signer
-from disks import slow_syncs
+from disks import Disk, slow_syncs
 from fleet import PRICE, SHORT_WINDOW, VALIDATORS, get, require, until, within
 from meterline import PayingTransport, Wallet
 from proxies import Delay
@@ -164,10 +164,7 @@ def test_a_gateway_that_starts_beside_a_dead_hub_is_not_ready_until_that_is_back
     assert within(90, lambda: fleet.is_ready("gate"))
 
 
-IDLE = pytest.mark.xfail(reason="known bug: journal/bug-new-idle-gateway-behind-a-relay.md")
-
-
-@pytest.mark.parametrize("is_paid", [True, pytest.param(False, marks=IDLE)])
+@pytest.mark.parametrize("is_paid", [True, False])
 def test_a_gateway_whose_hub_has_no_lease_is_not_ready_until_it_has_one(fleet, trigger, is_paid):
     """Trigger: the gateway reaches the hub through a relay."""
     fleet.launch("lease_s = 40", relays=int(trigger), epoch_ms=2000)
@@ -250,7 +247,21 @@ def lose_shared_memory(fleet):
             link.with_suffix("").unlink()
 
 
-REBOOT = pytest.param("reboot", marks=pytest.mark.xfail(reason="known bug: journal/bug-new-last-bytes-in-doubt.md"))
+class Tap(httpx2.HTTPTransport):
+    """Adds to `ids` the call's id from each payment."""
+
+    def __init__(self, ids):
+        super().__init__()
+        self.ids = ids
+
+    def handle_request(self, request):
+        if header := request.headers.get("payment-signature"):
+            self.ids.append(json.loads(base64.b64decode(header))["payload"]["call"])
+        return super().handle_request(request)
+
+
+IN_DOUBT = pytest.mark.xfail(reason="known bug: journal/bug-new-last-bytes-in-doubt.md")
+REBOOT = pytest.param("reboot", marks=IN_DOUBT)
 
 
 @pytest.mark.parametrize("end", ["kill", "stop", REBOOT])
@@ -277,6 +288,30 @@ def test_a_call_whose_gateway_ends_while_it_saves_the_charge_is_credit(fleet, tr
         fleet.kill("gate")
 
 
+@IN_DOUBT
+def test_a_payer_cannot_take_back_an_answer_that_left_just_before_a_power_cut(fleet, trigger):
+    """Trigger: the machine loses power during the sync after an answer. Else only the process is killed."""
+    fleet.launch()
+    environment, delay_ms = slow_syncs(fleet)
+    wallet, ids = Wallet.from_key_file(fleet.folder / "payer.key", account="0/0", budget=10 * PRICE), []
+
+    def buy():
+        with httpx2.Client(transport=PayingTransport(wallet, Tap(ids)), timeout=90) as client:
+            require(client.get(f"{gate}/work").text == "work")
+
+    with Disk(fleet, "gate") as disk:
+        gate = fleet.gate(env=environment)
+        fleet.api.on_work = lambda: delay_ms.write_text("3000")
+        buy()
+        disk.crash(loses_power=trigger)
+        if trigger:
+            lose_shared_memory(fleet)
+        fleet.gate()
+        wallet.unanswered.add(gate, ids[0])
+        buy()
+        assert within(10, lambda: charged(fleet) == 2 * PRICE)
+
+
 def test_a_wallet_whose_answer_a_reboot_cut_off_has_credit_for_that_call_alone(fleet, trigger):
     """Trigger: the machine goes down during a slow sync of the second call's charge, and not just after its answer."""
     fleet.launch()
@@ -284,14 +319,8 @@ def test_a_wallet_whose_answer_a_reboot_cut_off_has_credit_for_that_call_alone(f
     environment, delay_ms = slow_syncs(fleet)
     gate, ids = fleet.gate(env=environment), []
 
-    class Tap(httpx2.HTTPTransport):
-        def handle_request(self, request):
-            if header := request.headers.get("payment-signature"):
-                ids.append(json.loads(base64.b64decode(header))["payload"]["call"])
-            return super().handle_request(request)
-
     def buy(wallet):
-        with httpx2.Client(transport=PayingTransport(wallet, Tap()), timeout=90) as client:
+        with httpx2.Client(transport=PayingTransport(wallet, Tap(ids)), timeout=90) as client:
             return client.get(f"{gate}/work").text
 
     payer, stranger = (

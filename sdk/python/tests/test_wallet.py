@@ -137,10 +137,35 @@ def test_a_refusal_says_nothing_of_a_copy_that_was_pending(refusal):
     assert told_after(*["meterline_busy"] * 5)[1] == "meterline_busy"
 
 
-def test_a_full_list_of_unanswered_calls_gives_up_only_those_that_it_has_told_of():
+def test_unanswered_calls_that_no_server_has_been_told_of_are_named_first():
     unanswered, calls = Wallet(SIGNER, budget=1).unanswered, [str(number) for number in range(66)]
     for told, expected in [([], calls[:64]), (calls[:1], calls[1:65])]:
         unanswered.note_told("site", told)
         for call in calls[len(told) * 64 :]:
             unanswered.add("site", call)
         assert (unanswered.at("site"), unanswered.at("another")) == (expected, [])
+
+
+def test_each_of_two_instances_is_told_of_all_unanswered_calls():
+    unanswered, calls = Wallet(SIGNER, budget=1).unanswered, [str(number) for number in range(128)]
+    for call in calls:
+        unanswered.add("site", call)
+    instances = [set(), set()]
+    for heard in instances * 100:
+        heard.update(named := unanswered.at("site"))
+        unanswered.note_told("site", named)
+    assert instances == [set(calls)] * 2
+
+
+def test_a_full_list_of_unanswered_calls_gives_up_only_those_that_it_has_told_of():
+    unanswered, calls = Wallet(SIGNER, budget=1).unanswered, [str(number) for number in range(16_384)]
+    for call in [*calls, "no room"]:
+        unanswered.add("site", call)
+    unanswered.note_told("site", calls[:1])
+    for call in ["room", "no room"]:
+        unanswered.add("site", call)
+    heard = []
+    for _ in range(16_384 // 64):
+        heard += (named := unanswered.at("site"))
+        unanswered.note_told("site", named)
+    assert heard == [*calls[1:], "room"]

@@ -282,9 +282,10 @@ export class Wallet {
   close(step: Step, settlement?: Settlement): void {
     const pair = this.#pairs.get(pairKey(step.terms))!;
     if (settlement) {
-      pair.failing.delete(step.origin);
       pair.noteOverlaps(step, !settlement.error);
       this.#learn(pair, step, settlement);
+      // Only now, since this answer may come from a healthy instance behind the origin of a dead one.
+      pair.failing.delete(step.origin);
     } else {
       pair.failing.add(step.origin);
     }

@@ -145,7 +145,7 @@ test("a refusal says nothing of a copy that was pending", async () => {
   assert.equal((await toldAfter("meterline_busy", ...busy))[1], "meterline_busy");
 });
 
-test("a full list of unanswered calls gives up only those that it has told of", () => {
+test("unanswered calls that no server has been told of are named first", () => {
   const { unanswered } = new Wallet(signer, { budget: 1 });
   const calls = Array.from({ length: 66 }, (_, number) => `${number}`);
   for (const call of calls) unanswered.add("site", call);
@@ -153,4 +153,32 @@ test("a full list of unanswered calls gives up only those that it has told of", 
   unanswered.noteTold("site", calls.slice(0, 1));
   for (const call of calls.slice(64)) unanswered.add("site", call);
   assert.deepEqual(unanswered.at("site"), calls.slice(1, 65));
+});
+
+test("each of two instances is told of all unanswered calls", () => {
+  const { unanswered } = new Wallet(signer, { budget: 1 });
+  const calls = Array.from({ length: 128 }, (_, number) => String(number));
+  for (const call of calls) unanswered.add("site", call);
+  const instances = [new Set<string>(), new Set<string>()];
+  for (let payment = 0; payment < 200; payment++) {
+    const named = unanswered.at("site");
+    for (const call of named) instances[payment % 2]!.add(call);
+    unanswered.noteTold("site", named);
+  }
+  assert.deepEqual(instances, [new Set(calls), new Set(calls)]);
+});
+
+test("a full list of unanswered calls gives up only those that it has told of", () => {
+  const { unanswered } = new Wallet(signer, { budget: 1 });
+  const calls = Array.from({ length: 16_384 }, (_, number) => String(number));
+  for (const call of [...calls, "no room"]) unanswered.add("site", call);
+  unanswered.noteTold("site", calls.slice(0, 1));
+  for (const call of ["room", "no room"]) unanswered.add("site", call);
+  const heard: string[] = [];
+  for (let payment = 0; payment < 16_384 / 64; payment++) {
+    const named = unanswered.at("site");
+    heard.push(...named);
+    unanswered.noteTold("site", named);
+  }
+  assert.deepEqual(heard, [...calls.slice(1), "room"]);
 });

@@ -267,9 +267,10 @@ class Wallet:
         with self._lock:
             pair = self._pairs[step.terms.network, step.terms.provider]
             if settlement:
-                pair.failing.discard(step.origin)
                 pair.note_overlaps(step, is_paid=not settlement.error)
                 self._learn(pair, step, settlement)
+                # Only now, since this answer may come from a healthy instance behind the origin of a dead one.
+                pair.failing.discard(step.origin)
             else:
                 pair.failing.add(step.origin)
             if step in pair.open:
