@@ -1,15 +1,15 @@
-# After the lead has left a replica with a narrow link, some vouchers still wait over 10 s
+# After the lead had left a replica with a narrow link, some vouchers still waited over 10 s
 
-State: open
+State: fixed
 Found by: the repair of a leader with a narrow link
+Cost: A follower whose commands alone wait for 3 s drops its clients' connections, and does so again if they come back to the same trouble. A client that reaches no other replica must then send its vouchers again.
 
-**How it shows.** The leader's outgoing traffic was limited to 13 Mbit/s at 10,000 vouchers a second. [The lead moved](bug-new-leader-behind-a-narrow-link.md) after about 6 s, and most waits were short again at once. The longest was 14.5 s. Every voucher was served, and no answer was wrong.
+**How it showed.** The leader's outgoing traffic was limited to 13 Mbit/s at 10,000 vouchers a second. [The lead moved](bug-new-leader-behind-a-narrow-link.md) after about 6 s, and most waits were short again at once. The longest was 14.5 s. Every voucher was served, and no answer was wrong.
 
-**The cause.** It was traced only in part. The leader [waited 5 s in vain before it gave way](bug-new-narrow-leader-drains-in-vain.md), which is fixed, but this run was not repeated afterwards.
-A narrow link also carries far less than it could: in a test with three streams, 300 KB took 31 s at 50 KB a second. By the code, a stream that is slow to deliver one segment is taken for dead, and its segments are sent again.
-And the old leader goes on serving, so its own clients' backlog must probably pass its narrow link twice, as commands and as answers.
+**The cause.** The leader [waited 5 s in vain before it gave way](bug-new-narrow-leader-drains-in-vain.md). Then it went on serving as a follower, although its clients' commands did not fit through its link.
+It stopped serving only if none of them moved at all, and its clients stayed since some answers kept coming.
 
-**What is left to try.** Let a replica send its clients elsewhere while its own commands wait far longer than its peers' do.
-Let a stream acknowledge a part of a segment, so that a slow one counts as alive. One slow path among quick ones would then stay in use, so that needs a rule of its own.
+**The fix.** A follower stops serving while its oldest command has waited for 3 s under one leader, if the leader and every other peer that serves report waits of under 1 s (`promptness`).
+A first try allowed for the store time and the round trip, as other limits do, and did not pass the test.
 
-**The test.** `a_replica_whose_link_is_too_narrow_for_its_clients_sends_them_elsewhere`.
+**The tests.** `a_replica_whose_link_is_too_narrow_for_its_clients_sends_them_elsewhere`, and that of `promptness`. The run on real processes was not repeated.

@@ -11,6 +11,6 @@ Cost: If every link is too narrow for the load, each replica now gets a turn at 
 **The fix.** The new duty `send` looks at how long the oldest entry has waited, while the followers' disks are prompt and their entries are slow to arrive (`leadership::uplink`).
 Such a leader lets the entries that are on their way commit, and then hands over. A trial resigned at once. Where all links were narrow, each successor then had to send those entries again.
 
-On real processes the lead then moved within 10 s, in two runs of two. The longest waits fell from 24.6 and 24.0 s to 14.5 and 9.3 s, so [some clients still wait too long](bug-new-clients-behind-a-narrow-link.md).
+On real processes the lead then moved within 10 s, in two runs of two. The longest waits fell from 24.6 and 24.0 s to 14.5 and 9.3 s, so [some clients still waited too long](bug-new-clients-behind-a-narrow-link.md).
 
 **The tests.** `a_leader_whose_link_is_too_narrow_for_the_load_hands_over`, which failed in two runs of three without the fix, and that of `leadership::uplink`.

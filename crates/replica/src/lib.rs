@@ -44,6 +44,7 @@ mod monitor;
 mod net;
 mod node;
 mod policy;
+mod promptness;
 mod quarantine;
 mod raft;
 mod reads;

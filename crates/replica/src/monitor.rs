@@ -27,9 +27,10 @@ use crate::{
         succession::{self, Handover, Succession},
         uplink::{Sending, Uplink},
     },
-    net::{Call, Report},
+    net::{Call, Report, detour},
     node::Node,
     policy::{self, Lag, Standing},
+    promptness::Promptness,
     raft::{Raft, next_index},
     rejoin, timeouts,
 };
@@ -118,10 +119,12 @@ struct Monitor {
     self_check: SelfCheck,
     cpu_steal: CpuStealMonitor,
     uplink: Uplink,
+    detours: detour::Planner,
     succession: Succession,
     /// The handover that is under way, if any.
     handover: JoinSet<()>,
     apply_lag: Lag,
+    promptness: Promptness,
     standing: Standing,
     /// These four time what can stand still: the log, our own commands, their answers, and our calls
     /// to the leader.
@@ -169,6 +172,9 @@ impl Monitor {
         };
 
         note_quorum_store_time(node, &view);
+        let (timeouts, others) = (node.peers.timeouts(), node.config.others());
+        let detours = self.detours.look(view.now, timeouts, others, &node.report(), &view.reports);
+        *node.peers.detours.lock() = detours;
 
         let is_own_majority = view.is_leader && node.config.majority() == 1;
         let (_, heard_at) = election::last_contact(raft);
@@ -190,10 +196,15 @@ impl Monitor {
         let goal = (is_led && is_answered).then_some(view.committed);
         let is_level = self.standing.look(is_away, goal, status.applied);
         let is_stalled = self.is_stalled(node, &view, lanes, status);
+        let entries = (node.log.last().map_or(0, |last| last.index), status.applied);
+        let (tuning, work) = (&node.config.tuning, [lanes.proposed_and_ended(), entries]);
+        let promptness = self.promptness.look(view.now, tuning, leader, work, &view.reports);
+        node.is_prompt.store(promptness.is_prompt, Ordering::Relaxed);
         status.serving = is_level
             && lanes.is_open()
             && node.barrier.lock().is_open()
             && !is_stalled
+            && !promptness.is_slow_alone
             && !are_clients_better_off_elsewhere(&view, &health);
 
         self.hand_over_if_outdone(node, raft, &view, &health);
@@ -249,7 +260,9 @@ impl Monitor {
         // Commands travel on connections that we make, and a firewall can cut just those.
         // An election does not restart this timer, since the cut may be on our side.
         let is_unreached = match status.leader {
-            Some(leader) => !view.is_leader && !node.reaches(leader),
+            Some(leader) => {
+                !(view.is_leader || node.reaches(leader) || node.peers.has_detour(leader))
+            }
             None => self.leader_unreached.is_running(),
         };
         let unreached = self.leader_unreached.look(view.now, is_unreached.then_some(()));

@@ -64,6 +64,8 @@ pub struct Node {
     /// When we last heard from a leader or, as one, from a majority.
     pub contact: Mutex<Option<Instant>>,
     pub is_stranded: AtomicBool,
+    /// See `promptness`.
+    pub is_prompt: AtomicBool,
     /// The last leader that has said it is handing over, and when it said so.
     pub resignation: Mutex<Option<(Ballot, Instant)>>,
     /// The highest loss mark that this replica has stored (see `quarantine`).
@@ -100,6 +102,7 @@ impl Node {
             stranded: self.is_stranded.load(Ordering::Relaxed),
             silence_ms: self.silence().as_millis().try_into().unwrap_or(u64::MAX),
             serving: self.status.borrow().serving,
+            is_prompt: self.is_prompt.load(Ordering::Relaxed),
             checkpointing: self.checkpoints.is_building.load(Ordering::Relaxed),
             is_voter,
             able: health.able(),
@@ -279,6 +282,7 @@ async fn assemble<M: Machine>(
         inlet: Inlet::closed(),
         contact: Mutex::default(),
         is_stranded: false.into(),
+        is_prompt: false.into(),
         resignation: Mutex::default(),
         loss_mark: quarantine::stored_loss_mark(&host.disk.list()?).into(),
         health: Mutex::default(),

@@ -77,6 +77,7 @@ impl<O> Lane<O> {
         if let Some(open) = table.lane(slot, lane) {
             open.commands.push_back(command);
             table.kept += 1;
+            table.proposed += 1;
             table.unsent.insert(slot);
             drop(table);
             self.lanes.news.notify_one();
@@ -123,6 +124,7 @@ struct Table<O> {
     /// Commands not yet applied, and those that have been.
     kept: usize,
     applied: u64,
+    proposed: u64,
     stage: Stage,
 }
 
@@ -174,6 +176,7 @@ impl<O> Lanes<O> {
             lanes_made: 0,
             kept: 0,
             applied: 0,
+            proposed: 0,
             stage: Stage::Opening { generation: 1, is_sent: false },
         };
         Self { origin, is_well_formed, table: Mutex::new(table), news: Notify::new() }
@@ -202,6 +205,12 @@ impl<O> Lanes<O> {
     pub fn progress(&self) -> Option<u64> {
         let table = self.table.lock();
         (table.kept > 0 || table.stage != Stage::Open).then_some(table.applied)
+    }
+
+    /// How many commands have been proposed, and how many of those were applied or abandoned.
+    pub fn proposed_and_ended(&self) -> (u64, u64) {
+        let table = self.table.lock();
+        (table.proposed, table.proposed - table.kept as u64)
     }
 
     /// One of our commands has been applied, and need not be sent again.

@@ -36,8 +36,8 @@ impl Duty {
     /// Getting CPU time from a virtual machine's host. A single window of steal time moves nothing.
     pub(crate) const CPU: Self =
         Self { grace: cpu_steal::WINDOW.saturating_mul(2), ..Self::built_in(13, "cpu") };
-    /// Being linked to every replica that a peer is linked to. A follower serves only while it is
-    /// linked to the leader.
+    /// Being linked to every replica that a peer is linked to. A follower that is not linked
+    /// to the leader needs a detour.
     pub(crate) const REACH: Self = Self::built_in(14, "reach");
 
     /// Defines a duty of the replica's owner. `rank` is below 8, differs between duties, and is

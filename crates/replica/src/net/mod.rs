@@ -3,10 +3,11 @@
 //! Whoever dials a link also watches it: if an answer does not come in time the link is dropped,
 //! and the next use dials afresh. So a frozen peer or a black hole costs only time. A link is
 //! made of whichever streams open (see `dial`), and it survives the death of all but one of them
-//! (see `multipath`).
+//! (see `multipath`). If the way to a peer is cut, its streams go through a third replica (see `detour`).
 
 mod append;
 mod client;
+pub mod detour;
 mod dial;
 mod link;
 pub mod message;
@@ -38,7 +39,7 @@ pub use self::{
     link::Link,
     message::{Call, Purpose, Reply, Report},
 };
-use self::{dial::Hedger, message::Hello, throttle::Throttle};
+use self::{detour::Detours, dial::Hedger, message::Hello, throttle::Throttle};
 use crate::{
     Config, ReplicaId,
     error::invalid,
@@ -48,6 +49,9 @@ use crate::{
 /// One for TCP, and one for TLS 1.3.
 const HANDSHAKE_ROUND_TRIPS: u32 = 2;
 
+/// A peer, and the replica through which it is reached, unless it is reached directly.
+type Path = (ReplicaId, Option<ReplicaId>);
+
 /// The way out to the other members.
 pub struct Peers {
     net: Arc<dyn Net>,
@@ -55,7 +59,8 @@ pub struct Peers {
     config: Arc<Config>,
     key: SecretKey,
     /// Links for calls, and since when each has been idle. A link carries one call at a time.
-    idle: Mutex<BTreeMap<ReplicaId, Vec<(Instant, Link)>>>,
+    idle: Mutex<BTreeMap<Path, Vec<(Instant, Link)>>>,
+    pub detours: Mutex<Detours>,
     /// The last index of the latest checkpoint sent to each. It needs the log from there on.
     checkpoints_sent: Mutex<BTreeMap<ReplicaId, u64>>,
     pub throttle: Mutex<Throttle>,
@@ -81,6 +86,7 @@ impl Peers {
             config,
             key,
             idle: Mutex::default(),
+            detours: Mutex::default(),
             round_trips: Mutex::default(),
             store_times: Mutex::default(),
             quorum_store_time: Mutex::default(),
@@ -164,13 +170,21 @@ impl Peers {
         let wanted = usize::from(self.config.tuning.streams);
         let grace = self.hedge_delay(peer);
         let opened = async {
-            let streams = dial::up_to(wanted, grace, || self.connect(peer)).await?;
+            let connect = || self.connect((peer, self.choose_detour(peer)));
+            let streams = dial::up_to(wanted, grace, connect).await?;
             self.greet(peer, streams, purpose).await
         };
         within(self.timeouts().link(), opened).await
     }
 
-    async fn connect(&self, peer: ReplicaId) -> io::Result<Stream> {
+    async fn connect(&self, (peer, between): Path) -> io::Result<Stream> {
+        match between {
+            None => self.connect_directly(peer).await,
+            Some(between) => self.connect_through(between, peer).await,
+        }
+    }
+
+    async fn connect_directly(&self, peer: ReplicaId) -> io::Result<Stream> {
         let member = self.config.member(peer).ok_or_else(|| invalid("no such member"))?;
         let began = Instant::now();
         let stream = self.net.dial(&member.address, member.key, Some(&self.key)).await?;
@@ -183,6 +197,12 @@ impl Peers {
         Ok(stream)
     }
 
+    /// The greeting for a new link of one stream.
+    fn hello(&self, purpose: Purpose) -> Hello {
+        let (link, group) = (self.system.random(), self.config.group_hash());
+        Hello { version: Hello::VERSION, purpose, link, stream: 0, streams: 1, group }
+    }
+
     /// Tells the peer that these streams form one link.
     async fn greet(
         self: &Arc<Self>,
@@ -190,17 +210,9 @@ impl Peers {
         mut streams: Vec<Stream>,
         purpose: Purpose,
     ) -> io::Result<Link> {
-        let link = self.system.random();
-        let (count, group) = (streams.len() as u8, self.config.group_hash());
+        let first = Hello { streams: streams.len() as u8, ..self.hello(purpose) };
         for (index, stream) in (0..).zip(&mut streams) {
-            let hello = Hello {
-                version: Hello::VERSION,
-                purpose,
-                link,
-                stream: index,
-                streams: count,
-                group,
-            };
+            let hello = Hello { stream: index, ..first };
             stream.write_all(&borsh::to_vec(&hello)?).await?;
             stream.flush().await?;
         }
@@ -231,33 +243,36 @@ impl Peers {
     }
 
     async fn call_once(self: &Arc<Self>, peer: ReplicaId, call: &Call) -> io::Result<Reply> {
+        let between = if matches!(call, Call::Probe) { None } else { self.choose_detour(peer) };
+        let path = (peer, between);
         // The peer may have restarted since the link was last used.
-        if let Some(link) = self.take_idle_link(peer)
-            && let Ok(reply) = self.call_on(link, peer, call).await
+        if let Some(link) = self.take_idle_link(path)
+            && let Ok(reply) = self.call_on(link, path, call).await
         {
             return Ok(reply);
         }
-        let link = self.greet(peer, vec![self.connect(peer).await?], Purpose::Calls).await?;
-        self.call_on(link, peer, call).await
+        let link = self.greet(peer, vec![self.connect(path).await?], Purpose::Calls).await?;
+        self.call_on(link, path, call).await
     }
 
     /// Takes the link that answered last, and closes those that are no longer needed.
-    fn take_idle_link(&self, peer: ReplicaId) -> Option<Link> {
+    fn take_idle_link(&self, path: Path) -> Option<Link> {
         let limit = self.timeouts().link();
         let mut idle = self.idle.lock();
-        let links = idle.entry(peer).or_default();
+        let links = idle.entry(path).or_default();
         links.retain(|(idle_since, _)| idle_since.elapsed() < limit);
         links.pop().map(|(_, link)| link)
     }
 
-    async fn call_on(&self, mut link: Link, peer: ReplicaId, call: &Call) -> io::Result<Reply> {
+    async fn call_on(&self, mut link: Link, path: Path, call: &Call) -> io::Result<Reply> {
+        let (peer, _) = path;
         let began = Instant::now();
         link.writer.send(call, &[call.padding()]).await?;
         let (reply, _) = link.reader.receive().await?;
         if matches!(call, Call::Poll) {
             self.round_trips.lock().entry(peer).or_default().record(began.elapsed());
         }
-        self.idle.lock().entry(peer).or_default().push((Instant::now(), link));
+        self.idle.lock().entry(path).or_default().push((Instant::now(), link));
         Ok(reply)
     }
 

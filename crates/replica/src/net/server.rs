@@ -19,7 +19,7 @@ use tokio::{
     time::Instant,
 };
 
-use super::{Call, Link, Purpose, Reply, append, message::Hello, transfer, within};
+use super::{Call, Link, Purpose, Reply, append, detour, message::Hello, transfer, within};
 use crate::{
     ReplicaId,
     config::MAX_STREAMS,
@@ -38,6 +38,8 @@ const HANDSHAKES: usize = 256;
 const PARTIAL_LINKS: usize = 32;
 /// For each peer. It needs only one link of each other purpose.
 const CALL_LINKS: usize = 32;
+/// The streams that are passed on for one peer, to all others.
+const DETOURS: usize = 128;
 const WARN_EVERY: Duration = Duration::from_secs(10);
 
 pub async fn run(node: Arc<Node>, mut listener: Box<dyn Listener>) {
@@ -50,9 +52,15 @@ pub async fn run(node: Arc<Node>, mut listener: Box<dyn Listener>) {
             Some(_) = serving.join_next() => {}
             Some(greeted) = greeting.join_next() => {
                 let Ok(Ok((peer, hello, stream))) = greeted else { continue };
+                let Hello { purpose, .. } = hello;
+                if purpose == Purpose::DetourTo {
+                    let pass_on = detour::pass_on(node.clone(), peer, stream);
+                    let task = serving.spawn(async { drop(pass_on.await) });
+                    links.entry((peer, purpose)).or_default().add(task, DETOURS);
+                    continue;
+                }
                 let Some(streams) = partial.add(peer, hello, stream) else { continue };
                 let link = node.peers.link_over(peer, streams);
-                let Hello { purpose, .. } = hello;
                 let serve = serve(node.clone(), peer, purpose, link);
                 let task = serving.spawn(Runtime::scope(node.host.system.random(), serve));
                 let limit = if purpose == Purpose::Calls { CALL_LINKS } else { 1 };
@@ -107,26 +115,37 @@ async fn greet(
         let (mut stream, key) = incoming.secure().await?;
         let peer = config.others().find(|id| config.member(*id).map(|member| member.key) == key);
         let peer = peer.ok_or(io::ErrorKind::PermissionDenied)?;
-        let mut hello = [0; Hello::BYTES];
-        // Another version's greeting may have another length.
-        stream.read_exact(&mut hello[..1]).await?;
-        if hello[0] != Hello::VERSION {
-            warn_of_mismatch(&node, peer, "speaks another version: run the same one on all");
-            return Err(invalid("another version"));
+        let hello = read_hello(&node, peer, &mut stream).await?;
+        if hello.purpose != Purpose::DetourFrom {
+            return Ok((peer, hello, stream));
         }
-        stream.read_exact(&mut hello[1..]).await?;
-        let hello: Hello = borsh::from_slice(&hello)?;
-        if hello.group != config.group_hash() {
-            let advice = format!("is not of {}: check its configuration and ours", config.group);
-            warn_of_mismatch(&node, peer, &advice);
-            return Err(invalid("another group"));
-        }
-        if hello.stream >= hello.streams || hello.streams > MAX_STREAMS {
-            return Err(invalid("too many streams"));
-        }
+        let peer = detour::far_end(&node, peer, &mut stream).await?;
+        let hello = read_hello(&node, peer, &mut stream).await?;
         Ok((peer, hello, stream))
     })
     .await
+}
+
+async fn read_hello(node: &Node, peer: ReplicaId, stream: &mut Stream) -> io::Result<Hello> {
+    let config = &node.config;
+    let mut hello = [0; Hello::BYTES];
+    // Another version's greeting may have another length.
+    stream.read_exact(&mut hello[..1]).await?;
+    if hello[0] != Hello::VERSION {
+        warn_of_mismatch(node, peer, "speaks another version: run the same one on all");
+        return Err(invalid("another version"));
+    }
+    stream.read_exact(&mut hello[1..]).await?;
+    let hello: Hello = borsh::from_slice(&hello)?;
+    if hello.group != config.group_hash() {
+        let advice = format!("is not of {}: check its configuration and ours", config.group);
+        warn_of_mismatch(node, peer, &advice);
+        return Err(invalid("another group"));
+    }
+    if hello.stream >= hello.streams || hello.streams > MAX_STREAMS {
+        return Err(invalid("too many streams"));
+    }
+    Ok(hello)
 }
 
 /// Such a peer dials many times a second.
@@ -142,7 +161,7 @@ async fn serve(node: Arc<Node>, peer: ReplicaId, purpose: Purpose, link: Link) {
     let served = match (purpose, node.raft.get()) {
         (Purpose::Calls, _) => answer_calls(&node, peer, link).await,
         (Purpose::Digests, _) => confirm::send(&node, link).await,
-        (_, None) => Ok(()),
+        (Purpose::DetourTo | Purpose::DetourFrom, _) | (_, None) => Ok(()),
         (Purpose::Append, Some(raft)) => append::receive(&node, raft, link).await,
         (Purpose::Forward, Some(_)) => merge::receive(&node, peer, link).await,
         (Purpose::Checkpoint, Some(raft)) => transfer::receive(&node, raft, link).await,

@@ -119,7 +119,6 @@ async fn the_lead_moves_to_the_replica_that_reaches_both_ends_of_a_cut_link() {
 }
 
 #[tokio::test]
-#[ignore = "known bug: journal/bug-new-several-cut-links.md"]
 async fn a_follower_serves_though_no_replica_of_five_reaches_all_the_others() {
     let (group, leader, writer) = busy_group(5).await;
     for (from, to) in [(0, 1), (2, 3), (3, 4)] {
@@ -128,4 +127,8 @@ async fn a_follower_serves_though_no_replica_of_five_reaches_all_the_others() {
     }
     // It writes through the follower that is cut off from the leader.
     writer.makes_progress().await;
+    for id in group.all() {
+        group.until_status(id, "serving", |status| status.serving).await;
+    }
+    group.expect(&[writer.finish().await]).await;
 }
