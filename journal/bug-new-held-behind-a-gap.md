@@ -2,10 +2,10 @@
 
 State: fixed
 Found by: the end-to-end check of the promises
-Cost: A chain of early vouchers that is still moving after 7 s is refused as early, uncharged, and must be signed again.
+Cost: A voucher that is still early 8 s after it was submitted is refused, uncharged, and must be signed again. After a long outage it therefore hardly waits for its predecessors.
 
 A gateway was killed with a voucher in its hands. The payer's next payment was early, and waited for that predecessor. Its later calls signed small steps inside the gap, and each one lengthened the wait by 1.5 s. A tester's script made it 22.9 s, against 3.5 s without those calls.
 
-The wait was meant to last while predecessors arrive, and the library cannot tell them from newer steps. It now ends after 7 s at the latest, which leaves 3 s for the first and the last commit.
+The wait was meant to last while predecessors arrive, and the library cannot tell them from newer steps. It now ends 8 s after the call began at the latest, which leaves 2 s for the last commit. A first fix counted 7 s from the first refusal, so a failover before that still made it over 10 s.
 
-The last case of `a_total_that_moves_lengthens_the_hold_only_by_the_wait_for_its_next_step` shows it.
+`an_early_voucher_is_answered_within_ten_seconds_of_its_call_whatever_held_it_up` shows both.
