@@ -58,7 +58,7 @@ The simulator now has a CPU budget, and its first 8 seeds of `--story overload` 
 The story's own limits were set while it was being written. We first guessed 1 s for an established provider, and one seed in 24 took 1,005 ms, on a hub where one batch takes up to 256 ms. The limit is now the aim of 2 s.
 
 One failure was the simulator's. Two intake threads shared one budget, so a flood on one took half the CPU from the other, which real threads on their own cores do not suffer. The story now has one thread for each replica.
-Its check of flooders' shares was eased from a quarter of the mean to a tenth, since links carry unequal numbers of them, and the hub has 2 s to reach its limit, not 1.
+Its check of flooders' shares was eased from a quarter of the mean to a tenth, since links carry unequal numbers of them, and the hub has 2 s to reach its limit, not 1. All of this was [later restored](eased-tests.md).
 
 **Three wrong guesses** were each dropped after 64 seeds.
 

@@ -65,6 +65,11 @@ pub struct Allowances<'a> {
 }
 
 impl Allowances<'_> {
+    /// See [`Rates::per_second`].
+    pub fn rate(self, provider: ProviderId) -> u32 {
+        self.rates.per_second(provider)
+    }
+
     /// Takes one voucher from the provider's allowance. Returns false if it has none left.
     pub fn spend(self, provider: ProviderId) -> bool {
         let Some(rate) = self.rates.get(provider) else { return false };

@@ -209,8 +209,6 @@ impl Seat {
         }
         if scenario.settings.is_overload() {
             config.tuning.window = crate::overload::WINDOW;
-            // The budget stands for one core. A real intake thread does not share its core with another.
-            config.tuning.intake_threads = Some(1);
         }
         if scenario.settings.hub_ends() {
             config.tuning.lent_batch = Some(Dice::new(host.system.random()).pick(&[1, 2, 96]));

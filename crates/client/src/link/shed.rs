@@ -139,10 +139,10 @@ impl Shedder {
             self.excused_until = None;
         }
         let is_far_behind = self.backlog as f64 > per_second * MAX_DELAY.as_secs_f64();
-        let is_falling_behind = is_far_behind && has_grown && !is_excused;
+        let is_falling_behind = is_far_behind && has_grown;
         let is_overloaded = match self.limit {
             Some(_) => period.has_shed || has_grown,
-            None => is_falling_behind && self.was_falling_behind,
+            None => is_falling_behind && self.was_falling_behind && !is_excused,
         };
         self.was_falling_behind = is_falling_behind;
         let is_lagging = has_grown && self.backlog as f64 > per_second * LAGGING.as_secs_f64();
@@ -216,6 +216,13 @@ mod tests {
         let overload = [(3000, 60, 10), idle];
         let busy_again = [&overload[..], &[(1, 600, 20), (100, 0, 20)]].concat();
         assert_eq!(run(&busy_again).0, run(&overload).0, "long after an overload");
+    }
+
+    #[test]
+    fn a_link_that_fell_further_behind_all_through_its_excuse_sheds_as_soon_as_that_ends() {
+        let after_an_outage = |ticks| run(&[(100, 5, 10), (200, 60, 0), (ticks, 60, 10)]).0;
+        assert_eq!(after_an_outage(990), 0);
+        assert!(after_an_outage(1010) > 0);
     }
 
     #[test]

@@ -10,8 +10,10 @@
 //! ```
 //!
 //! The desk keeps each pair's vouchers in order, and every later step is first in, first out. So
-//! one pair's vouchers cannot overtake each other.
+//! one pair's vouchers cannot overtake each other. In an overload, a connection may move to another
+//! thread's desk (see `balance`).
 
+mod balance;
 mod batch;
 mod checkers;
 mod connection;
@@ -46,31 +48,40 @@ const OVERLOAD_TIME: Duration = Duration::from_millis(200);
 /// Starts the intake threads, and the threads that accept connections for them.
 pub fn start(hub: &Arc<Hub>, ports: Ports) {
     let checkers = Checkers::start(hub);
-    let start = |_| {
+    let count = hub.config.tuning.intake_threads(&hub.host);
+    let desks = Arc::from_iter((0..count).map(|_| Desk::new(hub.config.tuning.window)));
+    let start = |index| {
         let (thread, arrivals) = mpsc::channel(ports::MAX_ARRIVALS);
         hub.spawn(
             "intake",
             Priority::Coalesced(BEAT),
-            serve(hub.clone(), checkers.clone(), arrivals),
+            serve(hub.clone(), checkers.clone(), Arc::clone(&desks), index, arrivals),
         );
         thread
     };
-    let threads: Vec<_> = (0..hub.config.tuning.intake_threads(&hub.host)).map(start).collect();
+    let threads: Vec<_> = (0..count).map(start).collect();
     ports.accept_for(hub, &threads);
 }
 
-async fn serve(hub: Arc<Hub>, checkers: Arc<Checkers>, mut arrivals: mpsc::Receiver<Arrival>) {
-    let desk = Arc::new(Desk::new(hub.config.tuning.window));
+async fn serve(
+    hub: Arc<Hub>,
+    checkers: Arc<Checkers>,
+    desks: Arc<[Desk]>,
+    own: usize,
+    mut arrivals: mpsc::Receiver<Arrival>,
+) {
     let mut tasks = JoinSet::new();
-    tasks.spawn(work(hub.clone(), checkers, desk.clone()));
+    tasks.spawn(work(hub.clone(), checkers, desks.clone(), own));
     let mut runner = Runner::start();
     while let Some(arrival) = arrivals.recv().await {
-        runner.spawn(arrival.place.clone(), connection::run(hub.clone(), desk.clone(), arrival));
+        let place = arrival.place.clone();
+        runner.spawn(place, connection::run(hub.clone(), desks.clone(), own, arrival));
     }
 }
 
 /// Works for as long as the replica serves, and then sends its clients elsewhere.
-async fn work(hub: Arc<Hub>, checkers: Arc<Checkers>, desk: Arc<Desk>) {
+async fn work(hub: Arc<Hub>, checkers: Arc<Checkers>, desks: Arc<[Desk]>, own: usize) {
+    let desk = &desks[own];
     let mut phase = hub.phase.subscribe();
     loop {
         let _ = phase.wait_for(|phase| *phase == Phase::Serving).await;
@@ -78,7 +89,7 @@ async fn work(hub: Arc<Hub>, checkers: Arc<Checkers>, desk: Arc<Desk>) {
         tokio::select! {
             biased;
             _ = phase.changed() => {}
-            () = pump(&hub, &checkers, &desk) => {}
+            () = pump(&hub, &checkers, desk) => {}
         }
         desk.close(&Goodbye::Elsewhere);
     }

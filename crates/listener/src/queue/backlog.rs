@@ -1,6 +1,6 @@
 //! One sender's waiting submissions, and the order in which its payers are served.
 //!
-//! Submissions that an allowance covers are first in, first out. The rest wait in a queue for each
+//! Submissions that an allowance [covers](super::covered) keep each provider's order. The rest wait in a queue for each
 //! payer, so that a payer's own never change their order. Those queues are served in the order of
 //! arrival too, which lets neighbours share one proof, except that *heavy* payers, who hold a large part
 //! of the backlog, take turns in a small share of their own.
@@ -10,6 +10,7 @@ use std::collections::{VecDeque, hash_map::Entry};
 use foldhash::HashMap;
 use meterline_protocol::{AccountIndex, ProviderId, Submission, Voucher};
 
+use super::covered::Covered;
 use crate::rates::Allowances;
 
 /// A payer is heavy if it holds more than one in this many of its sender's uncovered submissions.
@@ -19,17 +20,13 @@ const HEAVY_TURN: usize = 4;
 /// The sender is asked to hold its heaviest payer back once this many uncovered submissions wait. That
 /// is a little less than the number at which a crowded hub stops reading it.
 const HOLD_BACK_AT: usize = 48;
-/// An empty backlog keeps room for this many submissions.
-const KEPT_ROOM: usize = 32;
 
 /// The provider is given only on a link that many providers share. Anyone can put any payer's name
 /// on a forgery, so one provider could otherwise queue junk ahead of another's customer.
 type PayerKey = (AccountIndex, Option<ProviderId>);
 
 pub struct Backlog<T> {
-    covered: VecDeque<(Submission, T)>,
-    /// How many have been taken from `covered`.
-    covered_taken: u64,
+    covered: Covered<T>,
     payers: HashMap<PayerKey, Payer<T>>,
     uncovered: usize,
     /// Each entry lets that payer's oldest submission go. An entry whose payer has none is skipped.
@@ -46,15 +43,14 @@ struct Payer<T> {
     entries: usize,
     /// It stays so until it has nothing waiting.
     is_heavy: bool,
-    /// Once `covered_taken` has reached this, none of its earlier submissions is left in `covered`.
+    /// Its submissions in `covered` all have lower numbers than this.
     follows: u64,
 }
 
 impl<T> Default for Backlog<T> {
     fn default() -> Self {
         Self {
-            covered: VecDeque::new(),
-            covered_taken: 0,
+            covered: Covered::default(),
             payers: HashMap::default(),
             uncovered: 0,
             light: VecDeque::new(),
@@ -79,15 +75,20 @@ impl<T> Backlog<T> {
 
     /// About how much memory it takes.
     pub fn bytes(&self) -> usize {
-        (self.covered.capacity() + 2 * self.uncovered) * size_of::<(Submission, T)>()
+        self.covered.bytes()
+            + 2 * self.uncovered * size_of::<(Submission, T)>()
             + self.payers.capacity() * size_of::<(PayerKey, Payer<T>)>()
             + (self.light.capacity() + self.heavy.capacity()) * size_of::<PayerKey>()
     }
 
     /// Queues submissions as covered, without asking any allowance. Nothing uncovered may be waiting.
-    pub fn extend_covered(&mut self, items: impl Iterator<Item = (Submission, T)>) {
+    pub fn extend_covered(
+        &mut self,
+        items: impl Iterator<Item = (Submission, T)>,
+        allowances: Allowances<'_>,
+    ) {
         assert_eq!(self.uncovered, 0, "they would overtake their payers' earlier submissions");
-        self.covered.extend(items);
+        self.covered.extend(items, allowances);
     }
 
     /// Queues one submission, unless it is not covered and `max_uncovered` are waiting already.
@@ -103,16 +104,16 @@ impl<T> Backlog<T> {
         let key = (account.index, is_shared.then_some(provider));
         // On a shared link, the next in order may be another provider's, which has no allowance.
         while is_shared && self.spend_on_oldest(key, allowances) {
-            self.cover_oldest(key);
+            self.cover_oldest(key, allowances);
         }
         if !self.payers.contains_key(&key) && allowances.spend(provider) {
-            self.covered.push_back(item);
+            self.covered.push(item, is_shared, allowances);
             return true;
         }
         if self.uncovered >= max_uncovered {
             return false;
         }
-        let follows = self.covered_end();
+        let follows = self.covered.next_number();
         let new_payer =
             || Payer { waiting: VecDeque::with_capacity(1), entries: 0, is_heavy: false, follows };
         let payer = self.payers.entry(key).or_insert_with(new_payer);
@@ -144,35 +145,26 @@ impl<T> Backlog<T> {
             && self.spend_on_oldest(key, allowances)
         {
             self.use_turn();
-            self.cover_oldest(key);
+            self.cover_oldest(key, allowances);
         }
     }
 
     /// Takes up to `most` covered submissions.
     pub fn take_covered(&mut self, most: usize, out: &mut Vec<(Submission, T)>) {
-        let count = most.min(self.covered.len());
-        out.extend(self.covered.drain(..count));
-        self.covered_taken += count as u64;
-        if self.covered.is_empty() {
-            self.covered.shrink_to(KEPT_ROOM);
-        }
+        self.covered.take(most, out);
     }
 
     /// Takes up to `most` of any kind. Uncovered ones go first, as far as each payer's order allows.
     pub fn take(&mut self, most: usize, out: &mut Vec<(Submission, T)>) {
         for _ in 0..most.min(self.len()) {
             match self.next_payer() {
-                Some(key) if self.payers[&key].follows <= self.covered_taken => {
+                Some(key) if !self.covered.has_earlier(self.payers[&key].follows, key.1) => {
                     self.use_turn();
                     out.push(self.pop_oldest(key));
                 }
                 _ => self.take_covered(1, out),
             }
         }
-    }
-
-    fn covered_end(&self) -> u64 {
-        self.covered_taken + self.covered.len() as u64
     }
 
     fn is_heavy_turn(&self) -> bool {
@@ -204,10 +196,10 @@ impl<T> Backlog<T> {
         payer.is_some_and(|payer| allowances.spend(payer.waiting[0].0.voucher.provider))
     }
 
-    fn cover_oldest(&mut self, key: PayerKey) {
+    fn cover_oldest(&mut self, key: PayerKey, allowances: Allowances<'_>) {
         let item = self.pop_oldest(key);
-        self.covered.push_back(item);
-        let follows = self.covered_end();
+        self.covered.push(item, key.1.is_some(), allowances);
+        let follows = self.covered.next_number();
         if let Some(payer) = self.payers.get_mut(&key) {
             payer.follows = follows;
         }

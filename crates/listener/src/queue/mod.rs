@@ -12,6 +12,7 @@
 //! the spare line that are on their way, and a flood waits here and not further on.
 
 mod backlog;
+mod covered;
 mod line;
 #[cfg(test)]
 mod tests;
@@ -33,7 +34,8 @@ use crate::rates::Allowances;
 
 /// How many vouchers the reserved line gets for each one of the spare line, while both are in use.
 const RESERVED_RATIO: isize = 4;
-/// One turn for everyone in the spare line makes about this many vouchers.
+/// One turn for everyone in the spare line makes about this many vouchers, or one window if that is
+/// less. A sender that waited a second for its turn would take that for an outage, and shed nothing.
 const SPARE_ROUND: usize = 1024;
 /// But no such turn is smaller than this, since each needs a proof of its own.
 const MIN_TURN: usize = 8;
@@ -128,6 +130,11 @@ impl<T> FairQueue<T> {
         self.senders.get(&sender).map_or((0, 0), |it| (it.backlog.len(), it.backlog.uncovered()))
     }
 
+    /// The weight of all the senders that wait in the spare line.
+    pub fn spare_parties(&self) -> f64 {
+        self.spare.senders().map(|id| self.senders[&id].share.parties).sum()
+    }
+
     /// About how much memory a sender's backlog takes.
     pub fn bytes(&self, sender: SenderId) -> usize {
         self.senders.get(&sender).map_or(0, |it| it.backlog.bytes())
@@ -150,7 +157,7 @@ impl<T> FairQueue<T> {
         let backlog = &mut sender.backlog;
         let before = backlog.len();
         if !is_congested && backlog.uncovered() == 0 {
-            backlog.extend_covered(items);
+            backlog.extend_covered(items, allowances);
         } else {
             backlog.cover(allowances);
             for item in items {
@@ -181,7 +188,7 @@ impl<T> FairQueue<T> {
         let is_congested = self.is_congested();
         let is_contested = !self.reserved.is_empty() && self.spare_may_go();
         let is_spare = if is_contested { self.owed_to_spare > 0 } else { self.spare_may_go() };
-        let round_part = SPARE_ROUND / self.spare.len().max(1);
+        let round_part = SPARE_ROUND.min(self.spare_window.size()) / self.spare.len().max(1);
         let line = if is_spare { &mut self.spare } else { &mut self.reserved };
         let id = line.pop()?;
         let sender = self.senders.get_mut(&id).expect("a sender leaves the lines when it goes");
@@ -193,8 +200,7 @@ impl<T> FairQueue<T> {
             line.charge(&mut sender.spare, out.len() - before, parties);
             self.spare_window.sent(out.len() - before);
         } else if is_congested {
-            let turn = 1 + (rate / RESERVED_TURNS_A_SECOND) as usize;
-            sender.backlog.take_covered(room.min(turn), out);
+            sender.backlog.take_covered(room.min(reserved_turn(rate)), out);
             line.charge(&mut sender.reserved, out.len() - before, rate.max(1.0));
         } else {
             sender.backlog.take_covered(room, out);
@@ -280,6 +286,10 @@ impl<T> FairQueue<T> {
     fn spare_may_go(&self) -> bool {
         !self.spare.is_empty() && self.spare_window.room() > 0
     }
+}
+
+fn reserved_turn(rate: f64) -> usize {
+    1 + (rate / RESERVED_TURNS_A_SECOND) as usize
 }
 
 impl<T> Sender<T> {

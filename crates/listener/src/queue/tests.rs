@@ -199,6 +199,28 @@ fn junk_in_a_payers_name_does_not_delay_that_payer_at_another_provider_on_a_shar
     assert_eq!(out, [(honest, ())]);
 }
 
+#[test]
+fn a_provider_that_uses_all_of_its_allowance_delays_no_other_on_a_shared_link() {
+    let (rates, began) = (rates_of([400, 200].into_iter()), Instant::now());
+    let share = Share { rate: 600.0, parties: 1.0, is_shared: true };
+    let mut queue = FairQueue::new(0);
+    // The first sends its rate, and the second twice its own. There is room for 700 a second.
+    for tick in 0..10 * TICKS_A_SECOND {
+        let (now, mut out) = (began + TICK * tick, Vec::new());
+        let allowances = rates.allowances(now);
+        let items = (0..8).map(|index| (submission(index % 2, 8 * tick + index), tick));
+        queue.push(0, share, items, allowances, WINDOW);
+        while let before @ ..7 = out.len()
+            && let Some(turn) = queue.next_turn(7 - before, allowances, &mut out)
+        {
+            queue.answered(if turn.is_spare { out.len() - before } else { 0 }, now);
+        }
+        for (Submission { voucher, .. }, sent_at) in out {
+            assert!(voucher.provider == ProviderId(1) || tick - sent_at <= 10, "at tick {tick}");
+        }
+    }
+}
+
 /// Bursts, turns of any size, allowances that run out and grow back, and senders that leave.
 #[test]
 fn every_voucher_leaves_once_and_in_its_pairs_order_whatever_happens() {

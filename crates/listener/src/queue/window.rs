@@ -30,8 +30,11 @@ impl SpareWindow {
         if self.is_closed {
             return 0;
         }
-        let answered = self.this_period.max(self.last_period);
-        answered.clamp(MIN_SPARE_WINDOW, MAX_SPARE_WINDOW).saturating_sub(self.in_flight)
+        self.size().saturating_sub(self.in_flight)
+    }
+
+    pub fn size(&self) -> usize {
+        self.this_period.max(self.last_period).clamp(MIN_SPARE_WINDOW, MAX_SPARE_WINDOW)
     }
 
     pub fn sent(&mut self, count: usize) {

@@ -1,6 +1,6 @@
 //! What must hold while a hub is overloaded.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, ops::Range};
 
 use meterline_protocol::Refusal;
 
@@ -32,11 +32,7 @@ pub fn everything(settings: &Settings, log: &Log) -> Verdict {
     the_hub_serves_at_its_limit(settings, log)?;
     the_innocent_are_served(settings, log)?;
     no_flooder_is_starved(log)?;
-    // After an outage, links queue for 10 s before they shed again, which outlasts the flood.
-    if !settings.kills_leader {
-        the_backlog_stops_growing(log)?;
-    }
-    Ok(())
+    the_backlog_stops_growing(log)
 }
 
 /// Load is no reason for a refusal, and a voucher that was overtaken would be refused as superseded.
@@ -95,11 +91,24 @@ fn the_hub_serves_at_its_limit(settings: &Settings, log: &Log) -> Verdict {
     Ok(())
 }
 
+/// The longest time after the leader's death in which the hub answered nobody. No queue can shorten it.
+fn silence_of_the_failover(log: &Log) -> Range<Millis> {
+    let mut times = Vec::from_iter(log.calls.iter().filter_map(|call| Some(call.answer?.0)));
+    times.sort_unstable();
+    let gaps = times.windows(2).map(|pair| pair[0]..pair[1]);
+    let in_failover = gaps.filter(|gap| gap.end > KILL_AT && gap.start < KILL_AT + FAILOVER);
+    in_failover.max_by_key(|gap| gap.end - gap.start).unwrap_or_default()
+}
+
 fn the_innocent_are_served(settings: &Settings, log: &Log) -> Verdict {
     let failover = if settings.kills_leader { 1000 } else { 0 };
+    let silence = silence_of_the_failover(log);
     for call in &log.calls {
+        let waited_until = call.answer.map_or(END, |(at, _)| at);
+        let in_silence =
+            waited_until.min(silence.end).saturating_sub(call.offered_at.max(silence.start));
         let most_wait = match call.role {
-            Role::Established => 1000 + failover,
+            Role::Established => 1000 + in_silence.min(failover),
             Role::Bystander | Role::Newcomer => 5000 + failover,
             Role::Flood => continue,
         };
@@ -113,7 +122,6 @@ fn the_innocent_are_served(settings: &Settings, log: &Log) -> Verdict {
     Ok(())
 }
 
-/// Their shares differ, since some threads and links have more of them than others.
 fn no_flooder_is_starved(log: &Log) -> Verdict {
     let mut served = BTreeMap::<u32, usize>::new();
     for call in log.calls.iter().filter(|call| call.role == Role::Flood) {
@@ -123,7 +131,7 @@ fn no_flooder_is_starved(log: &Log) -> Verdict {
     let mean = served.values().sum::<usize>() / served.len();
     for (provider, count) in served {
         require!(
-            count >= mean / 10,
+            count >= mean / 4,
             "unfair: provider {provider} got {count}, and the mean is {mean}"
         );
     }
