@@ -137,6 +137,32 @@ fn a_caller_with_many_connections_gets_one_turn_ahead_of_another_and_not_one_for
 }
 
 #[test]
+#[ignore = "known bug: journal/bug-new-many-names-with-a-rate-of-one.md"]
+fn many_callers_of_a_small_weight_do_not_each_get_a_turn_ahead_of_a_large_one() {
+    const SMALL: usize = 15_000;
+    let mut schedule = Schedule::default();
+    let mut usages = Vec::from_iter((0..=SMALL).map(|it| join(&mut schedule, Established, it)));
+    let mut runnable = Vec::from_iter(0..=SMALL);
+    // Caller 0 always wants a short turn, and each of the others wants one of a millisecond.
+    let (mut waited_ms, mut ended) = (0, 0);
+    while ended < SMALL {
+        for index in runnable {
+            while schedule.request_turn(&mut usages[index], || index) {
+                if index > 0 {
+                    schedule.charge(&mut usages[index], 1_000_000, 1.0);
+                    (waited_ms, ended) = (waited_ms + 1, ended + 1);
+                    break;
+                }
+                schedule.charge(&mut usages[0], 50_000, 200.0);
+                waited_ms = 0;
+            }
+        }
+        assert!(waited_ms < 1000, "the large caller has waited for {waited_ms} ms");
+        runnable = schedule.next_round(0);
+    }
+}
+
+#[test]
 fn connections_may_end_at_any_point_and_leave_nobody_waiting() {
     let mut schedule = Schedule::default();
     let mut usages = Vec::from_iter((0..60).map(|it| join(&mut schedule, Registered, it % 4)));
