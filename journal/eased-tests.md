@@ -88,3 +88,4 @@ A second reviewer, who made none of them either, checked the last changes in the
 | Interop: a pause of a replica | It returns once every thread has stopped | No limit or assertion changed. On a busy machine, the test of a leader's death amid payments once never saw all three payments open. We infer that a follower ran on after the signal, but the logs were lost |
 | The benchmark's tests | [Five run at a time](check-time.md#a-host-that-takes-time-away), with the machine to themselves | No workload, limit or assertion changed |
 | `waiting_for_a_dead_hub_ends_with_advice` | `withdraw` must exit with 3, where it had to exit with 1 | **Replaced by one as strict.** The old test demanded that no request be sent to a hub that does not answer, which [let a hub keep a deposit](bug-new-hub-holds-a-withdrawal.md). It now demands the request on the ledger, the words that the hub is down, and the advice to collect |
+| Interop: the list of payments to lose, and the site that asks for money without end | An inquiry is not counted as one of those payments, and that site answers it as an inquiry | As strict. A wallet [now inquires in more cases](bug-new-ceiling-after-the-first-payment.md), and the harness took that for the first payment. The same payments are lost as before, and no limit or assertion changed |

@@ -103,13 +103,21 @@ def test_an_answer_whose_payment_lost_its_reply_is_fetched_within_the_ceiling(wo
         ({"budget": 1000}, ["answer", None, "answer"]),
         ({"per_call": 1000}, ["proxy"]),
         ({"per_call": 1000}, ["request"]),
+        ({"per_call": 1000}, ["answer"] * 6),
     ],
-    ids=["deposit", "ceiling", "budget, lost twice", "behind a proxy", "never paid"],
+    ids=["deposit", "ceiling", "budget, lost twice", "behind a proxy", "never paid", "a longer outage"],
 )
 def test_an_answer_that_took_the_last_unit_is_fetched_after_a_lost_reply(world, streamer, account, tag, limits, lose):
     call = dict(way="openai chat whole", url=world.gate, model="counter", max_tokens=1000, prompt=f"tag={tag}")
     assert streamer.begin(account, **limits).call(call, lose=[None, *lose]) == [Result(numbered(1000))]
     assert (world.charged(account), streamer.spent, world.work(tag)["calls"]) == (1000, 1000, 1)
+
+
+def test_a_restarted_agents_guess_leaves_room_for_all_of_its_call(world, streamer, account, tag):
+    call = dict(way="openai chat whole", url=world.gate, model="counter", max_tokens=1000, prompt=f"tag={tag}")
+    for _ in range(2):
+        assert streamer.begin(account, per_call=1000).call(call) == [Result(numbered(1000))]
+    assert world.charged(account) == 2000
 
 
 def test_a_wallet_names_the_calls_whose_answers_it_missed_and_no_others(world, agent):

@@ -348,3 +348,32 @@ def test_a_wallet_whose_answer_a_reboot_cut_off_has_credit_for_that_call_alone(f
     for number, wallet in enumerate([stranger, payer, payer]):
         assert buy(wallet) == "work"
         assert charged(fleet) == (3 if wallet is stranger else served + 1 + number) * PRICE
+
+
+def test_a_wallet_does_not_call_a_forgotten_attempt_refused(fleet, trigger):
+    """Trigger: the hub's answers are lost for 1.5 s, and it has forgotten the attempts when the gateway asks again."""
+    fleet.launch()
+    fleet.kill("hub0-0")
+    with open(fleet.folder / fleet.folders["hub0-0"] / "node.toml", "a") as settings:
+        settings.write(f"\n[limits]\nretry_horizon = {2 if trigger else 1000}\n")
+    fleet.start("hub0-0")
+    until("the hub", lambda: fleet.is_ready("hub0-0"))
+    proxy, gate, told = fleet.proxy_hub(), fleet.gate(), []
+    wallet = Wallet.from_key_file(fleet.folder / "payer.key", account="0/0", budget=10**5, on_payment=told.append)
+    with httpx2.Client(transport=PayingTransport(wallet), timeout=60) as client, ThreadPoolExecutor(6) as pool:
+
+        def buy():
+            return client.get(f"{gate}/work").status_code
+
+        require(buy() == 200 and buy() == 200)
+        proxy.mutes_after = 0
+        calls = []
+        # They go in order, since an early voucher would wait for an answer.
+        for _ in range(6):
+            calls.append(pool.submit(buy))
+            time.sleep(0.25)
+        proxy.mutes_after = None
+        require([call.result() for call in calls] == [200] * 6)
+    may_be_charged = sum(it.amount for it in told if it.status != "refused")
+    words = [(it.status, it.amount, it.reason) for it in told]
+    assert fleet.spent() <= may_be_charged, f"charged {fleet.spent()} for work of {8 * PRICE}, and told {words}"

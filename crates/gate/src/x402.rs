@@ -258,6 +258,9 @@ pub struct Standing {
     /// Borsh, in hex.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub receipt: Option<String>,
+    /// With `meterline_superseded`: an earlier copy may have been taken, and is then credit.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub inconclusive: Option<bool>,
     /// With `insufficient_funds`: credit covers the request, if its signer signs this.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub challenge: Option<String>,

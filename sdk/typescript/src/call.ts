@@ -34,6 +34,8 @@ const MAX_TRIES = 5;
 const MAX_MISROUTES = 32;
 /** The backoff before a voucher is sent again grows by this much with each try. */
 const BACKOFF_MS = 250;
+/** How long a gateway keeps an answer by default. Until then, a payment for it that gets no reply uses up no try. */
+const ANSWER_KEPT_MS = 60_000;
 
 /** A request to make. By default it is the caller's own. */
 export interface Send {
@@ -278,12 +280,14 @@ export class Call {
    * have paid for a kept answer, that is fetched with a challenge.
    */
   async #pay(exchange: Exchange, send: Send, { amount, challenge, isForAnswer }: PayOptions = {}): Promise<Outcome> {
-    if (this.#signed.length === 0 && this.#wallet.shouldInquire(this.#terms!)) challenge = "";
+    const most = this.#quote?.most ?? this.#terms!.price;
+    if (this.#signed.length === 0 && this.#wallet.shouldInquire(this.#terms!, most)) challenge = "";
     let step: Step | undefined;
     let backoffMs = 0;
     let hasLostAReply = false;
+    const deadline = performance.now() + ANSWER_KEPT_MS;
     try {
-      for (let tries = 1; ; tries++) {
+      for (let tries = 0; ;) {
         step ??= await this.#sign(amount, challenge, { needsApproval: !(isForAnswer && challenge) });
         const { reply, settlement } = await this.#sendStep(exchange, { ...send, backoffMs }, step);
         // The caller decides whether its own request is safe to repeat.
@@ -294,6 +298,7 @@ export class Call {
         const mayHavePaid = hasLostAReply || code === "meterline_replay";
         challenge = isForAnswer && mayHavePaid ? settlement?.challenge : undefined;
         hasLostAReply ||= isLost;
+        if (!(isLost && isForAnswer && performance.now() < deadline)) tries++;
         const isUndecided = (isLost || SEND_AGAIN.includes(code)) && !challenge;
         if (isUndecided) {
           this.#isInDoubt ||= code !== "meterline_busy";
@@ -305,7 +310,7 @@ export class Call {
         }
         const isCurable = isUndecided || SIGN_AGAIN.includes(code) || challenge;
         if (!isCurable || tries === MAX_TRIES) return { reply, settlement };
-        backoffMs = isUndecided ? BACKOFF_MS * tries : 0;
+        backoffMs = isUndecided ? Math.min(backoffMs + BACKOFF_MS, BACKOFF_MS * MAX_TRIES) : 0;
       }
     } finally {
       if (step) this.#close(step, undefined, "unknown");
@@ -400,7 +405,7 @@ function codeOf(settlement?: Settlement): string | undefined {
 
 function statusOf(settlement: Settlement | undefined, wasResent: boolean): Payment["status"] {
   const code = codeOf(settlement);
-  if (!settlement || code === "meterline_inconclusive") return "unknown";
+  if (!settlement || settlement.isInconclusive) return "unknown";
   if (code === undefined || code === "meterline_short") return "paid";
   // An earlier copy of the voucher may have been accepted, and a refusal speaks only of this one.
   return wasResent ? "unknown" : "refused";

@@ -83,6 +83,8 @@ export interface Settlement {
   readonly newest?: { total: bigint; signature: string };
   /** The hub's receipt, in hex. */
   readonly receipt?: string;
+  /** Whether an earlier copy may have been taken, in spite of the error. */
+  readonly isInconclusive?: boolean;
   /** What to sign in order to pay from credit alone, or to fetch an answer that is paid for. */
   readonly challenge?: string;
   /** After `meterline_short` or a challenge, the request's path at the instance that holds the credit. */
@@ -108,6 +110,7 @@ export function parseSettlement(body: Json): Settlement | undefined {
     total: whole(extra.total),
     newest: total ? { total, signature: text(voucher.signature) } : undefined,
     receipt: text(extra.receipt) || undefined,
+    isInconclusive: code === "meterline_inconclusive" || extra.inconclusive === true,
     challenge: /^[0-9a-f]{32}$/.exec(text(extra.challenge))?.[0],
     again: instancePath(extra.again),
     due: extra.due ? fields(extra.due) : undefined,

@@ -98,18 +98,21 @@ class Pair {
   readonly credit = new Map<string, bigint>();
   /** Whether the deposit fell short. A step on top of an open one would then wait in vain, and not be told why. */
   isUnfunded = false;
-  /** The origins whose last step ended with no answer. */
+  /** The origins whose last step ended with no answer, or was given up on. */
   readonly failing = new Set<string>();
   /** What is left of the steps that another call's steps overlap. */
   readonly remainders = new WeakMap<Step, Range[]>();
+  /** The steps that were refused for a gap below them. */
+  readonly early = new WeakSet<Step>();
 
   constructor(isExclusive: boolean) {
     this.fresh = isExclusive;
   }
 
-  nextStart(): bigint {
+  nextStart(origin: string): bigint {
     if (this.isUnfunded) return this.settled;
-    const ends = new Map(this.open.map((step) => [step.start, step.voucher.total]));
+    const hopeful = this.open.filter((step) => step.origin === origin || !this.failing.has(step.origin));
+    const ends = new Map(hopeful.map((step) => [step.start, step.voucher.total]));
     let start = this.settled;
     for (let end; (end = ends.get(start));) start = end;
     return start;
@@ -158,14 +161,17 @@ class Pair {
     this.highest = max(this.highest, total);
   }
 
-  /** The step that `behind` waited for in vain is lost, so its total can be signed again. */
+  /** The steps that `behind` waited for in vain are lost or early too, so their totals can be signed again. */
   giveUpOnGap(behind: Step, total: bigint | undefined): void {
     // Totals never fall, so some server claimed a payment that it never made. Signing lower is harmless.
     if (total !== undefined && total < behind.believed && behind.believed === this.settled) this.settled = total;
     const place = this.open.indexOf(behind);
     // A newer step may have taken the lost one's place, on its way to the same dead server.
-    const isLost = (step: Step, index: number) => index < place || this.failing.has(step.origin);
-    this.open = this.open.filter((step, index) => !(step.start === this.settled && isLost(step, index)));
+    const isLost = ({ start, origin }: Step, index: number) =>
+      index < place ? start >= this.settled : start === this.settled && this.failing.has(origin);
+    const lost = new Set(this.open.filter(isLost));
+    for (const step of lost) if (step.start === this.settled) this.failing.add(step.origin);
+    this.open = this.open.filter((step) => !lost.has(step));
   }
 }
 
@@ -242,11 +248,13 @@ export class Wallet {
     this.checkOrigin(origin);
     const pair = this.#pairs.get(pairKey(terms)) ?? new Pair(this.exclusive);
     const credit = amount ? 0n : min(pair.spareCredit(origin), terms.price - 1n);
-    const start = pair.nextStart();
+    const start = pair.nextStart(origin);
     const total = start + (amount ?? terms.price - credit);
     const rise = max(0n, total - pair.highest);
     this.#checkBudgets(terms, pair, rise);
-    this.#checkCeiling(terms, [start, total], earlier);
+    // A total that is not new gives nothing more away, so it may take the place of an early step.
+    const counted = earlier.filter((step) => rise > 0n || !pair.early.has(step));
+    this.#checkCeiling(terms, [start, total], counted);
     const voucher = this.#signer.sign(terms.ledger, terms.provider, total);
     const binding = this.#signer.bind(terms.ledger, terms.provider, total, origin);
     const step = { terms, origin, voucher, binding, start, amount: total - start, credit, believed: pair.settled };
@@ -259,11 +267,11 @@ export class Wallet {
     return step;
   }
 
-  /** Whether a first step would be a guess that, if it were wrong, left no room in our limits for the next. */
-  shouldInquire(terms: Terms): boolean {
+  /** Whether a first step would be a guess that, if wrong, left no room in our limits for a call worth `most`. */
+  shouldInquire(terms: Terms, most: bigint): boolean {
     const room = min(min(this.perCall, this.perProvider), this.budget - this.#spent);
     const isGuess = !this.exclusive && !this.#pairs.get(pairKey(terms))?.highest;
-    return isGuess && terms.price <= room && room < 2n * terms.price;
+    return isGuess && terms.price <= room && room < terms.price + most;
   }
 
   /** Signs a total that is spent already, which costs nothing: to use credit alone, or with "" to inquire. */
@@ -306,7 +314,10 @@ export class Wallet {
       this.#spent += pair.spent;
     }
     if (error?.code === "insufficient_funds") pair.isUnfunded = true;
-    if (error?.code === "meterline_early" && pair.open.includes(step)) pair.giveUpOnGap(step, total);
+    if (error?.code === "meterline_early") {
+      pair.early.add(step);
+      if (pair.open.includes(step)) pair.giveUpOnGap(step, total);
+    }
     if (!error || error.code === "meterline_short") pair.updateCredit(step.origin, { change: -step.credit });
     // Beside a bill, the figure includes what the call did not use. `noteBill` takes that in.
     if (!bill) pair.updateCredit(step.origin, { reported: credit });

@@ -21,7 +21,7 @@ def world(tmp_path_factory):
         world.start_cluster()
         # The spare key alone has too little for so many accounts.
         spare = world.run("keys", "show", ".meterline/spare.key")["public"]
-        world.run("transfer", 900_000_000, "--to", spare, "--key", ".meterline/payer.key")
+        world.run("transfer", 990_000_000, "--to", spare, "--key", ".meterline/payer.key")
         yield world
     finally:
         world.stop()

@@ -250,6 +250,35 @@ def test_a_pause_of_the_gateway_does_not_lengthen_a_later_wait(world, start_gate
         assert time.monotonic() - began < 10
 
 
+@pytest.mark.parametrize("streams", [False, True])
+def test_the_time_to_pay_does_not_run_while_the_gateway_holds_the_payment(start_gateway, stand_in, account, streams):
+    """The payment waits twice for 3 s behind a voucher that is lost, and is then signed again."""
+    gateway = start_gateway(stand_in, settings="payment_timeout_s = 5")
+    payer = Payer(gateway, account)
+
+    def pay_behind_a_gap(need):
+        step = int(need["amount"])
+        early = {"payment-signature": payer.header(payer.terms, payer.total + PRICE + step, step)}
+        for _ in range(2):
+            refusal = payer.http.post(gateway.url + need["url"], headers=early)
+            assert decode(refusal.headers["payment-response"])["errorReason"] == "meterline_early"
+        return payer.top_up(need)
+
+    assert payer.call(ask("tokens=900", stream=streams), on_need=pay_behind_a_gap).text == numbered(900)
+
+
+def test_a_payer_cannot_hold_its_place_with_payments_that_are_always_early(start_gateway, stand_in, account):
+    gateway = start_gateway(stand_in, settings="payment_timeout_s = 2")
+    payer = Payer(gateway, account)
+
+    def never_pay(need):
+        early = {"payment-signature": payer.header(payer.terms, payer.total + PRICE, 1)}
+        until(lambda: payer.http.post(gateway.url + need["url"], headers=early) and charged(gateway), "the charge")
+
+    payer.call(ask("tokens=900"), on_need=never_pay)
+    assert charged(gateway) == payer.total
+
+
 def test_a_restarted_wallets_inquiry_outlasts_an_outage_of_its_hub(world, start_gateway, stand_in, account):
     """Its ceiling has no room for a wrong guess."""
     gateway = start_gateway(stand_in)

@@ -12,8 +12,11 @@ const kind = process.argv[2];
 let wallet, paying, exchanges, losses, payments;
 
 async function tap(input, init) {
-  const paid = new Request(input instanceof Request ? input.clone() : input, init).headers.has("payment-signature");
-  const exchange = { paid, lost: paid ? losses.shift() : null };
+  const header = new Request(input instanceof Request ? input.clone() : input, init).headers.get("payment-signature");
+  const paid = header !== null;
+  // An inquiry is no payment.
+  const isDue = paid && JSON.parse(Buffer.from(header, "base64")).payload.challenge !== "";
+  const exchange = { paid, lost: isDue ? losses.shift() : null };
   exchanges.push(exchange);
   if (exchange.lost === "request") throw new TypeError("the request was lost");
   const response = await fetch(input, init);

@@ -7,6 +7,7 @@ exchange beneath the SDK.
 """
 
 import asyncio
+import base64
 import json
 import math
 import sys
@@ -42,7 +43,10 @@ class Tap:
 
     def begin(self, request):
         paid = "payment-signature" in request.headers
-        exchanges.append(exchange := {"paid": paid, "lost": losses.pop(0) if paid and losses else None})
+        payload = json.loads(base64.b64decode(request.headers["payment-signature"]))["payload"] if paid else {}
+        # An inquiry is no payment.
+        is_due = losses and paid and payload.get("challenge") != ""
+        exchanges.append(exchange := {"paid": paid, "lost": losses.pop(0) if is_due else None})
         if exchange["lost"] == "request":
             raise httpx2.ConnectError("the request was lost")
         return exchange

@@ -126,7 +126,8 @@ const server = createServer(async (request, response) => {
   // Has the real provider ask for the payment, which the agent might then send here.
   if (trick === "redirect") return header ? relay(call) : redirect(call);
   if (!header) return askForPayment(call, url.href);
-  const { voucher, call: id, unanswered } = decode(header).payload;
+  const { voucher, call: id, unanswered, challenge } = decode(header).payload;
+  if (trick === "endless" && challenge === "") return refuse(response, "meterline_inquiry");
   named.push([id, unanswered]);
   seen.push(Number(voucher.total));
   tricks[trick]({ ...call, voucher });

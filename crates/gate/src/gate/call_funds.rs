@@ -1,6 +1,9 @@
 //! The money of one model call, from its first payment to its bill.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{Arc, Weak},
+    time::Duration,
+};
 
 use meterline_protocol::{Amount, PublicKey};
 use tokio::time::Instant;
@@ -11,6 +14,10 @@ use crate::{
     till::{Funds, Item},
     x402::{Bill, CallBill, Payload, Text},
 };
+
+/// A payer can have a payment held at will, by leaving a gap below it. So once its time has been
+/// extended by this much, a further payment adds nothing.
+const MAX_EXTENSION: Duration = Duration::from_secs(7);
 
 /// If this is dropped without a bill, what was not charged at a checkpoint is credit.
 pub struct CallFunds {
@@ -30,6 +37,10 @@ pub struct CallFunds {
     lost_time: Duration,
     /// When the last of that ended.
     lost_until: Instant,
+    /// Its payer's newest payment, if that was undecided at the last tick or has come since.
+    paying: Option<Weak<()>>,
+    /// For how long we have held its payer's payments since it was asked for money.
+    extension: Duration,
 }
 
 impl CallFunds {
@@ -47,6 +58,8 @@ impl CallFunds {
             last_tick: None,
             lost_time: Duration::ZERO,
             lost_until: Instant::now(),
+            paying: None,
+            extension: Duration::ZERO,
         }
     }
 
@@ -56,11 +69,14 @@ impl CallFunds {
     }
 
     /// How long the call may wait for its money. That is shorter while the places for calls are
-    /// scarce, unless the payer may be unable to pay because of its hub.
+    /// scarce, unless the payer may be unable to pay because of its hub. It is longer by the time for
+    /// which we have held its payments.
     pub fn payment_timeout(&mut self) -> Duration {
         let usual = self.gate.config.payment_timeout();
         self.has_met_outage |= !self.gate.till.is_answering(self.funds.account().hub);
-        if self.has_met_outage { usual } else { self.gate.open_calls.payment_timeout(usual) }
+        let given =
+            if self.has_met_outage { usual } else { self.gate.open_calls.payment_timeout(usual) };
+        given + self.extension
     }
 
     /// Call it at least every [`TICK`] while the call may be waiting for money.
@@ -70,6 +86,20 @@ impl CallFunds {
         if gap > 2 * TICK || self.gate.till.sync_delay() > TICK {
             self.lost_time += gap;
             self.lost_until = now;
+        } else if self.paying.is_some() {
+            self.extension += gap;
+        }
+        self.paying.take_if(|payment| payment.strong_count() == 0);
+    }
+
+    /// The payer is asked for more money, and its time starts again.
+    pub fn note_asked(&mut self) {
+        self.extension = Duration::ZERO;
+    }
+
+    pub fn note_paying(&mut self, payment: &Payload, undecided: Weak<()>) {
+        if self.is_asked_for(payment) && self.extension < MAX_EXTENSION {
+            self.paying = Some(undecided);
         }
     }
 
@@ -80,12 +110,17 @@ impl CallFunds {
         start.elapsed().saturating_sub(lost)
     }
 
-    /// Notes a payment that could not be taken. One from another account, or one that is larger than
-    /// any that the call asks for, may have been made to fail.
+    /// Notes a payment that could not be taken.
     pub fn note_turned_away(&mut self, payment: &Payload) {
-        self.has_turned_away |= payment.voucher.account == self.funds.account()
+        self.has_turned_away |= self.is_asked_for(payment);
+    }
+
+    /// A payment from another account, or one that is larger than any that the call asks for, may
+    /// have been made to fail.
+    fn is_asked_for(&self, payment: &Payload) -> bool {
+        payment.voucher.account == self.funds.account()
             && payment.signer == self.signer()
-            && payment.step.0 <= self.call.quote.most.0;
+            && payment.step.0 <= self.call.quote.most.0
     }
 
     /// Whether the payer may have been willing to pay, and unable to through no fault of its own.

@@ -1,6 +1,9 @@
 //! Routes a payment, which arrives in a request of its own, to the call that asked for it.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, Weak},
+};
 
 use meterline_host::{Os, System};
 use parking_lot::Mutex;
@@ -14,11 +17,14 @@ pub const PREFIX: &str = "/.meterline/";
 /// What follows the instance in the URL of a stream, and in that of an answer that waits for money.
 pub const STREAMS: &str = "/.streams/";
 pub const ANSWERS: &str = "/.answers/";
-/// A call asks for one payment at a time. A payment that does not fit in its queue becomes credit.
-const QUEUE: usize = 4;
+/// A call asks for one payment at a time, and each makes two messages. A payment that does not fit in
+/// its queue becomes credit.
+const QUEUE: usize = 8;
 
 /// What a payer does about a request for money.
 pub enum Message {
+    /// Its payment has come, and is undecided for as long as the reference is alive.
+    Paying(Payload, Weak<()>),
     /// A held answer sends the response for this payment through the channel.
     Paid(Funds, oneshot::Sender<Served>),
     Declined,

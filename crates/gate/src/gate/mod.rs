@@ -304,7 +304,11 @@ impl Gate {
             Ok(payload) => payload,
             Err(failure) => return refusal(&failure, &self.till.refusal(&failure, None)),
         };
-        let (funds, sale) = match self.till.take(payload).await {
+        let undecided = Arc::new(());
+        self.calls.send(url, Message::Paying(payload, Arc::downgrade(&undecided)));
+        let taken = self.till.take(payload).await;
+        drop(undecided);
+        let (funds, sale) = match taken {
             Ok(taken) => taken,
             Err(failure) => {
                 if failure.is_beyond_the_payer() {

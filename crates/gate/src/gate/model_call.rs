@@ -344,6 +344,10 @@ impl HeldAnswer {
             };
             let (payment, reply) = match message {
                 Some(Message::Paid(payment, reply)) => (payment, reply),
+                Some(Message::Paying(payment, undecided)) => {
+                    self.funds.note_paying(&payment, undecided);
+                    continue;
+                }
                 Some(Message::TurnedAway(payment)) => {
                     self.funds.note_turned_away(&payment);
                     continue;
@@ -391,6 +395,9 @@ impl HeldAnswer {
             }
             match timeout(stream::TICK, inbox.messages.recv()).await {
                 _ if is_late => return false,
+                Ok(Some(Message::Paying(payment, undecided))) => {
+                    self.funds.note_paying(&payment, undecided)
+                }
                 Ok(Some(Message::Paid(payment, _))) => self.funds.add(payment),
                 Ok(Some(Message::TurnedAway(payment))) => self.funds.note_turned_away(&payment),
                 Ok(Some(Message::Declined) | None) => return false,

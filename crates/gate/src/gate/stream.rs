@@ -117,6 +117,9 @@ impl Stream {
                 && let Poll::Ready(Some(message)) = self.inbox.messages.poll_recv(context)
             {
                 match message {
+                    Message::Paying(payment, undecided) => {
+                        self.funds.note_paying(&payment, undecided)
+                    }
                     Message::Paid(payment, _) => self.funds.add(payment),
                     Message::TurnedAway(payment) => self.funds.note_turned_away(&payment),
                     Message::Declined => self.is_declined = true,
@@ -218,6 +221,7 @@ impl Stream {
         if self.funds.total() < wanted && !self.is_declined {
             self.asked = target;
             self.asked_at = self.began.elapsed();
+            self.funds.note_asked();
             Note::Need(Need { url: self.inbox.url.clone(), amount: Text(missing) })
                 .write(&mut self.out);
         }

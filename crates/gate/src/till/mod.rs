@@ -205,12 +205,23 @@ impl Till {
             Submission { voucher, attempt: Os.random().into(), price: Some(payload.step.0) };
         let decided = self.decider.pay(fresh, payload.signer).await;
         self.decider.figures.waits.observe(began.elapsed().as_secs_f64());
-        match decided? {
-            Ok((funds, receipt)) => Ok((funds, Sale { payload, receipt: Some(receipt) })),
-            Err(reason) => {
+        match decided {
+            Ok(Ok((funds, receipt))) => Ok((funds, Sale { payload, receipt: Some(receipt) })),
+            Ok(Err(reason)) => {
                 self.decider.closed_hubs.note(voucher.account.hub, &reason);
                 Err(self.correct(&payload, reason).await)
             }
+            // Unlike a frozen hub's payer, this one can go on with a new voucher.
+            Err(Failure::Inconclusive(reason))
+                if matches!(*reason, Reason::Hub(Refusal::Superseded { .. })) =>
+            {
+                let mut failure = self.correct(&payload, *reason).await;
+                if let Failure::Refused(_, standing) = &mut failure {
+                    standing.inconclusive = Some(true);
+                }
+                Err(failure)
+            }
+            Err(failure) => Err(failure),
         }
     }
 

@@ -6,6 +6,7 @@ it. Each flow is a generator that yields a `Send` for every HTTP request, and is
 
 import logging
 import secrets
+import time
 from collections.abc import Generator, Iterable, Mapping
 from dataclasses import dataclass, field, replace
 from typing import TypeVar
@@ -35,6 +36,8 @@ MAX_TRIES = 5
 MAX_MISROUTES = 32
 #: The backoff before a voucher is sent again grows by this much with each try.
 BACKOFF_S = 0.25
+#: How long a gateway keeps an answer by default. Until then, a payment for it that gets no reply uses up no try.
+ANSWER_KEPT_S = 60
 
 
 @dataclass(frozen=True)
@@ -160,8 +163,7 @@ class Call:
 
     def top_up(self, need: Need, is_for_answer: bool = False) -> Flow[tuple[Reply, Settlement]]:
         """Pays what the gateway asks for during the call. If that fails it tells the gateway, and raises."""
-        assert self._terms
-        most = self._quote.most if self._quote else self._terms.price
+        most = self._most()
         try:
             # A stream's first need may be far above its true price, which the gateway then asks for once.
             if self.declined and (self._declines > 1 or need.amount >= self._declined_amount):
@@ -199,6 +201,10 @@ class Call:
             raise PaymentError("false_bill", f"{self.origin} sent a false bill: {fault}")
         unused = self._paid + self._credit_used - charged
         self._wallet.note_bill(self._terms, self.origin, unused, whole(bill.get("credit")) or 0)
+
+    def _most(self) -> int:
+        assert self._terms
+        return self._quote.most if self._quote else self._terms.price
 
     def _pay_first(self) -> Flow[tuple[Reply, Settlement | None]]:
         """Sends the request until it is accepted. The settlement is None if no payment was taken."""
@@ -267,13 +273,14 @@ class Call:
         have paid for a kept answer, that is fetched with a challenge.
         """
         assert self._terms
-        if not self.signed and self._wallet.should_inquire(self._terms):
+        if not self.signed and self._wallet.should_inquire(self._terms, self._most()):
             challenge = ""
         step: Step | None = None
         backoff_s = 0.0
         has_lost_a_reply = False
+        tries, deadline = 0, time.monotonic() + ANSWER_KEPT_S
         try:
-            for tries in range(1, MAX_TRIES + 1):
+            while tries < MAX_TRIES:
                 step = step or self._sign(amount, challenge, needs_approval=not (is_for_answer and challenge))
                 reply, settlement = yield from self._send_step(replace(send, backoff_s=backoff_s), step)
                 # The caller decides whether its own request is safe to repeat.
@@ -285,9 +292,11 @@ class Call:
                 may_have_paid = has_lost_a_reply or code == "meterline_replay"
                 challenge = settlement.challenge if settlement and is_for_answer and may_have_paid else None
                 has_lost_a_reply |= is_lost
+                if not (is_lost and is_for_answer and time.monotonic() < deadline):
+                    tries += 1
                 if (is_lost or code in SEND_AGAIN) and not challenge:
                     self._is_in_doubt |= code != "meterline_busy"
-                    backoff_s = BACKOFF_S * tries
+                    backoff_s = min(backoff_s + BACKOFF_S, BACKOFF_S * MAX_TRIES)
                     continue
                 answered, step = step, None
                 status = _status(settlement, was_resent=backoff_s > 0)
@@ -380,7 +389,7 @@ def _code(settlement: Settlement | None) -> str | None:
 
 
 def _status(settlement: Settlement | None, was_resent: bool) -> str:
-    if not settlement or _code(settlement) == "meterline_inconclusive":
+    if not settlement or settlement.is_inconclusive:
         return "unknown"
     if _code(settlement) in (None, "meterline_short"):
         return "paid"

@@ -101,6 +101,8 @@ class Settlement:
     newest: tuple[int, str] | None = None
     #: The hub's receipt, in hex.
     receipt: str | None = None
+    #: Whether an earlier copy may have been taken, in spite of the error.
+    is_inconclusive: bool = False
     #: What to sign in order to pay from credit alone, or to fetch an answer that is paid for.
     challenge: str | None = None
     #: After `meterline_short` or a challenge, the request's path at the instance that holds the credit.
@@ -128,6 +130,7 @@ class Settlement:
             total=whole(extra.get("total")),
             newest=(total, text(voucher.get("signature"))) if total else None,
             receipt=text(extra.get("receipt")) or None,
+            is_inconclusive=code == "meterline_inconclusive" or extra.get("inconclusive") is True,
             challenge=challenge if re.fullmatch("[0-9a-f]{32}", challenge) else None,
             again=instance_path(extra.get("again")),
             due=fields(extra.get("due")),

@@ -9,7 +9,7 @@ from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
 from typing import NotRequired, Self, TypedDict, Unpack
 from urllib.parse import urlsplit
-from weakref import WeakKeyDictionary
+from weakref import WeakKeyDictionary, WeakSet
 
 from .messages import Json, PaymentError, Settlement, Terms
 from .unanswered import Unanswered
@@ -109,15 +109,18 @@ class _Pair:
     credit: dict[str, int] = field(default_factory=dict)
     #: Whether the deposit fell short. A step on top of an open one would then wait in vain, and not be told why.
     is_unfunded: bool = False
-    #: The origins whose last step ended with no answer.
+    #: The origins whose last step ended with no answer, or was given up on.
     failing: set[str] = field(default_factory=set)
     #: What is left of the steps that another call's steps overlap.
     remainders: WeakKeyDictionary[Step, list[_Range]] = field(default_factory=WeakKeyDictionary)
+    #: The steps that were refused for a gap below them.
+    early: WeakSet[Step] = field(default_factory=WeakSet)
 
-    def next_start(self) -> int:
+    def next_start(self, origin: str) -> int:
         if self.is_unfunded:
             return self.settled
-        ends = {step.start: step.voucher.total for step in self.open}
+        hopeful = [step for step in self.open if step.origin == origin or step.origin not in self.failing]
+        ends = {step.start: step.voucher.total for step in hopeful}
         start = self.settled
         while start in ends:
             start = ends[start]
@@ -163,14 +166,15 @@ class _Pair:
         self.highest = max(self.highest, total)
 
     def give_up_on_gap(self, behind: Step, total: int | None) -> None:
-        """The step that `behind` waited for in vain is lost, so its total can be signed again."""
+        """The steps that `behind` waited for in vain are lost or early too, so their totals can be signed again."""
         # Totals never fall, so some server claimed a payment that it never made. Signing lower is harmless.
         if total is not None and total < behind.believed == self.settled:
             self.settled = total
-        earlier = self.open[: self.open.index(behind)]
+        lost = {step for step in self.open[: self.open.index(behind)] if step.start >= self.settled}
         # A newer step may have taken the lost one's place, on its way to the same dead server.
-        lost = [step for step in self.open if step in earlier or step.origin in self.failing]
-        self.open = [step for step in self.open if not (step.start == self.settled and step in lost)]
+        lost |= {step for step in self.open if step.start == self.settled and step.origin in self.failing}
+        self.failing |= {step.origin for step in lost if step.start == self.settled}
+        self.open = [step for step in self.open if step not in lost]
 
 
 class Wallet:
@@ -230,11 +234,13 @@ class Wallet:
         with self._lock:
             pair = self._pairs.get((terms.network, terms.provider), _Pair(fresh=self.exclusive))
             credit = 0 if amount else min(pair.spare_credit(origin), terms.price - 1)
-            start = pair.next_start()
+            start = pair.next_start(origin)
             total = start + (amount or terms.price - credit)
             rise = max(0, total - pair.highest)
             self._check_budgets(terms, pair, rise)
-            self._check_ceiling(terms, start, total, earlier)
+            # A total that is not new gives nothing more away, so it may take the place of an early step.
+            counted = [step for step in earlier if rise or step not in pair.early]
+            self._check_ceiling(terms, start, total, counted)
             voucher = self._signer.sign(terms.ledger, terms.provider, total)
             binding = self._signer.bind(terms.ledger, terms.provider, total, origin)
             pair.open.append(Step(terms, origin, voucher, binding, start, credit, pair.settled))
@@ -246,12 +252,12 @@ class Wallet:
             self._pairs[terms.network, terms.provider] = pair
             return pair.open[-1]
 
-    def should_inquire(self, terms: Terms) -> bool:
-        """Whether a first step would be a guess that, if it were wrong, left no room in our limits for the next."""
+    def should_inquire(self, terms: Terms, most: int) -> bool:
+        """Whether a first step would be a guess that, if wrong, left no room in our limits for a call worth `most`."""
         with self._lock:
             pair = self._pairs.get((terms.network, terms.provider), _Pair())
             room = min(self.per_call, self.per_provider, self.budget - self._spent)
-            return not self.exclusive and pair.highest == 0 and terms.price <= room < 2 * terms.price
+            return not self.exclusive and pair.highest == 0 and terms.price <= room < terms.price + most
 
     def sign_no_step(self, terms: Terms, origin: str, challenge: str) -> Step:
         """Signs a total that is spent already, which costs nothing: to use credit alone, or with "" to inquire."""
@@ -291,8 +297,10 @@ class Wallet:
             self._spent += pair.spent
         if code == "insufficient_funds":
             pair.is_unfunded = True
-        if code == "meterline_early" and step in pair.open:
-            pair.give_up_on_gap(step, settlement.total)
+        if code == "meterline_early":
+            pair.early.add(step)
+            if step in pair.open:
+                pair.give_up_on_gap(step, settlement.total)
         if code in (None, "meterline_short"):
             pair.update_credit(step.origin, change=-step.credit)
         # Beside a bill, the figure includes what the call did not use. `note_bill` takes that in.
