@@ -35,7 +35,7 @@ The change of the planted `cut-off-relay-keeps-its-providers` was checked by a d
 |---|---|---|
 | `provider_load` | A warm start | **Restored.** It had hidden [a bug](bug-k6-first-payments-out-of-order.md) |
 | The broken-answer test | Its honest answers had at most 4 bytes | **Restored** by a scenario with a large answer. It had hidden [a bug](bug-k4-large-broken-answer.md) |
-| The unit test of the default cap | Refusals are allowed for the first minutes | **Still eased.** The floor of the cap stays, and [its refusal now says to try again](bug-k9-cap-says-stop.md) |
+| The unit test of the default cap | A second's takings came as 100 payments, and not as one. The check of the ceiling was dropped | **Restored.** Every limit of the first form holds with one payment a second, and with 100. That form already allowed refusals for 150 s at a new hub, and [they say to try again](bug-k9-cap-says-stop.md). Its last line was wrong: it required a ceiling of 100,000.00, under which a provider that takes 1,000.00 a second rides out 100 s with no root, and not the promised nine minutes. It now requires exactly ten minutes' takings for the same load |
 | Interop: a model server's failure on a whole call | Only some clients | **Restored** for every client. LangChain's TypeScript package makes two retries, as the official clients do, and not its default of six |
 | Interop: streams that end early | One at a time, and a higher ceiling | **Restored.** They run in turn and at once, at both ceilings |
 | `faults/sick.toml`, the ledger's rows | They lasted 8 s | **Restored.** They last 12 s |
