@@ -1,25 +1,21 @@
-# On another machine, a gateway that is started on an old copy of its folder serves from old books
+# On another machine, a gateway that was started on an old copy of its folder served from old books
 
-State: open
+State: fixed
 Found by: the check of the promises
+Cost: A store that moves to another machine, or to a container without the host's `/var/tmp`, waits for `adopt-store`. Each commit syncs one more file, beside the mark. A provider that sells pays a fee every ten minutes. The ledger has a new action, so the protocol's version is 6, and the folders' format 12.
 
-This is what is left of [the old copy](bug-p8-old-copy-of-a-folder.md), now that its record [outlasts a reboot](bug-new-old-copy-after-a-reboot.md). A machine that is itself restored, or a new container without the host's `/var/tmp` and `/dev/shm`, is another machine.
-So is a machine after a reboot, if another user made `/var/tmp/meterline-UID` before the gateway first ran. The gateway then warns, and keeps no record there. A folder with a random name would cure that case, and has not been built.
+This was what was left of [the old copy](bug-p8-old-copy-of-a-folder.md). The same happened on one machine after a reboot, if another user had made `/var/tmp/meterline-UID` first, and after a power cut, for a copy from the last seconds.
 
-A witness outside the machine was built and run: at its start, a keeper read its leaf in the hub's newest root, and took itself for an old copy if that paid more than its takings and its open attempts.
-It told the copy from the store once a root held the later sale. It failed in three other runs:
+**The cause.** A store was trusted unless its witness spoke against it. So each way of losing the witness let an old copy pass.
 
-- Before the hub's next root, the copy passed.
-- With the validators away, the copy passed. A gateway must be able to start without them.
-- A hub with a stolen key put one unit into a root that the provider had never been offered, and the sound store was refused. Any hub could so keep every gateway from starting.
+**The fix.** A store is now trusted only if its witness speaks for it, as a replica is at the restart barrier.
 
-No witness in the fleet can catch every copy. Take two histories. In both, a payer has credit, the folder is copied, the gateway's machine and that payer's hub then die, and the copy is started elsewhere.
-In the second, the payer also spends its credit on one call just before they die, within the same block. Only the dead machine, the dead hub and the payer know of that call.
-So the copy, the ledger, the validators and all other hubs are the same in both histories, and the gateway must act alike in both.
-In the first it is the sound store, and must serve the payers of other hubs and honour the credit. So it does that in the second too.
+- The witness is made before the store, and is synced before any payment is confirmed. A name that another user has taken is skipped.
+- A store with no witness is refused until its provider runs `adopt-store`, which gives it a new generation.
+- The ledger holds the named store's generation and the length of its log. Adopting raises them, and so does the watcher, every ten minutes. A copy that is behind them is refused on any machine, and cannot be adopted. For a member, the holder knows the generation.
 
-That covers a counter on the ledger, which was not built: a raise that precedes the call is in both histories, and one that follows it is in neither.
-The histories differ only if every sale first waits for a write to some other machine. On the ledger that is a block and a fee for each call, which is what a hub exists to avoid. Otherwise it is a replicated store, which a provider can have by putting the folder on a replicated disk.
-A counter that is raised at intervals, or a hub's own record of the provider's newest payment, would catch more copies than today, and not all.
+The ledger's counter cannot replace the witness, since it lags behind the sales. [One case is left](bug-new-machine-restored-with-its-store.md), in which the witness is as old as the store.
 
-Test, expected to fail: `a_keeper_does_not_serve_from_an_old_copy_of_its_store_on_another_machine`.
+**What failed.** A keeper once compared its takings with its leaf in the newest root. A copy passed before the next root, and while the validators were away. And a hub with a stolen key could put one unit into a root, and so keep the sound store from starting.
+
+**The tests.** `a_keeper_does_not_serve_from_an_old_copy_of_its_store_on_another_machine`, `whoever_takes_a_directorys_name_first_does_not_keep_a_file_from_lasting`, the scenario `test_a_copy_from_just_before_a_power_cut_is_refused`, and those in `crates/cli/tests/provider/copies.rs`.

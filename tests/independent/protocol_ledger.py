@@ -47,6 +47,7 @@ def ledger_id(genesis):
 Attestation = Struct(key=PublicKey, signature=Signature)
 Replacement = Struct(hub=u16, old=PublicKey, new=PublicKey, earlier=u32, expires=u64)
 PresentedRow = Struct(receipt=Receipt, signer=PublicKey, voucher=Signature, pair=PAIRS.Proof, account=ACCOUNTS.Proof)
+StorePosition = Struct(store=u64, generation=u64, records=u64)
 Action = Choice(
     Transfer={"to": PublicKey, "amount": u64},
     RegisterValidator={"address": String, "proof_address": String},
@@ -72,6 +73,7 @@ Action = Choice(
     Redeposit={"from": AccountId, "since": u64, "until": u64, "hub": u16, "amount": u64},
     Reserve={"hub": u16, "hub_key": PublicKey, "provider": u32, "rows": List(PresentedRow)},
     Settle={"account": AccountId, "provider": u32, "pair": PairProof, "leaf": ACCOUNTS.Proof, "keep": u64},
+    AdvanceStore={"position": StorePosition},
 )
 Body = Struct(ledger=LedgerId, sender=PublicKey, expires=u64, nonce=u64, action=Action)
 Transaction = Struct(body=Body, signature=Signature)
@@ -165,7 +167,14 @@ AccountInfo = Struct(
     id=AccountId, owner=PublicKey, signer=PublicKey, opened=u64, deposited=u64, withdrawn=u64, pairs=u32,
     requests=u64, moved=u64,
 )  # fmt: skip
-ProviderInfo = Struct(id=u32, key=PublicKey, payee=PublicKey, paid=List(Struct(hub=u16, amount=u64)), store=Option(u64))
+ProviderInfo = Struct(
+    id=u32,
+    key=PublicKey,
+    payee=PublicKey,
+    paid=List(Struct(hub=u16, amount=u64)),
+    store=Option(u64),
+    last_store=Option(StorePosition),
+)
 Freeze = Struct(height=u64, cause=Cause, root=Option(Root), closes=u64)
 Status = Struct(
     replica=u8, leader=Option(u8), serving=Bool, waiting_for=List(u8), newest=Header,

@@ -1,12 +1,15 @@
 """An old copy of a store is refused, a sound store is not, and a member's backup keeps the cap."""
 
+import os
 import shutil
 import signal
 import time
+from pathlib import Path
 
 import pytest
 
 from callers import signer_for
+from disks import Disk
 from fleet import PRICE, VALIDATORS, until
 from test_stores import back_up, instances, restore
 
@@ -37,6 +40,38 @@ def test_an_old_copy_is_refused_after_an_orderly_stop(fleet, trigger):
         again = fleet.buy(gate, fleet.payment(gate, step=1))[0]
         raise AssertionError(f"its books have {fleet.received()} of {fleet.spent()}; the spent credit got {again}")
     assert "old copy" in fleet.log("gate")
+
+
+def witnesses(fleet, place):
+    links = Path(f"{place}/meterline-{os.getuid()}").glob("*.folder")
+    return [link.with_suffix("") for link in links if link.resolve() == fleet.store().parent.resolve()]
+
+
+def test_a_copy_from_just_before_a_power_cut_is_refused(fleet, trigger):
+    """Trigger: the gateway's machine loses power just after a sale. Else it is restarted in order."""
+    fleet.launch()
+    with Disk(fleet, "gate") as disk:
+        gate = fleet.gate()
+        fleet.sell(gate)
+        fleet.kill("gate", how=signal.SIGTERM)
+        # The machine's own records must lose power too, so they move to the gateway's disk.
+        for file in witnesses(fleet, "/var/tmp"):
+            file.symlink_to(shutil.move(file, disk.path))
+        data, copy, newest = fleet.store().parent, fleet.folder / "copy", fleet.folder / "newest"
+        shutil.copytree(data, copy)
+        disk.crash(loses_power=False)
+        fleet.gate()
+        fleet.sell(gate)
+        disk.crash(loses_power=trigger)
+        for file in witnesses(fleet, "/dev/shm"):
+            file.unlink(missing_ok=True)
+        shutil.move(data, newest)
+        shutil.copytree(copy, data)
+        assert not starts(fleet, "gate"), f"its books have {fleet.received()} of {fleet.spent()}"
+        assert "it is an old copy" in fleet.log("gate")
+        shutil.rmtree(data)
+        shutil.move(newest, data)
+        fleet.sell(fleet.gate())
 
 
 @pytest.mark.parametrize("sells", [False, True])

@@ -86,6 +86,8 @@ enum Command {
     ReplaceKey(Reported<provider::ReplaceKey>),
     /// As a provider: let a new store take the place of one that is lost, or has stopped for good
     ForgetStore(Reported<provider::ForgetStore>),
+    /// As a provider: let a store that has moved to this machine take payments here
+    AdoptStore(Reported<provider::AdoptStore>),
     /// As a provider: turn a payer's voucher into a receipt
     Accept(Reported<accept::Args>),
     /// As a provider: claim earnings from every hub
@@ -213,6 +215,7 @@ async fn run(Cli { network, command, .. }: Cli) -> Result<ExitCode> {
         Command::Move(it) => it.run(async |args| args.run(&network.client()?).await).await,
         Command::ReplaceKey(it) => it.run(async |args| args.run(&network.client()?).await).await,
         Command::Register(it) => it.run(async |args| args.run(&network.client()?).await).await,
+        Command::AdoptStore(it) => it.run(async |args| args.run(&network.client()?).await).await,
         Command::ForgetStore(it) => it.run(async |args| args.run(&network.client()?).await).await,
         Command::Accept(it) => it.run(async |args| args.run(&network.client()?).await).await,
         Command::Claim(it) => it.run(async |args| args.run(&network.client()?).await).await,

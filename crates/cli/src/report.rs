@@ -109,6 +109,7 @@ fn is_safe_to_repeat(action: &Action) -> bool {
             | Action::Present { .. }
             | Action::Reserve { .. }
             | Action::Settle { .. }
+            | Action::AdvanceStore { .. }
             | Action::RequestWithdrawal { amount: Amount::MAX | ALL_FOR_A_MOVE, .. }
             | Action::Withdraw { .. }
             | Action::Refund { .. }

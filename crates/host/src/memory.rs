@@ -31,9 +31,14 @@ pub fn open(folder: &Path, name: &str) -> io::Result<fs::File> {
     open_in(&private_directory(MEMORY)?, folder, &of_this_boot(name)?)
 }
 
-/// As [`open`], for a file that outlasts a reboot. A loss of power may undo its newest writes.
+/// As [`open`], for a file that outlasts a reboot. Its writes must be synced to outlast a power cut.
 pub fn open_lasting(folder: &Path, name: &str) -> io::Result<fs::File> {
-    open_in(&private_directory(LASTING)?, folder, name)
+    let directory = private_directory(LASTING)?;
+    let file = open_in(&directory, folder, name)?;
+    if file.metadata()?.len() == 0 {
+        fs::File::open(directory)?.sync_all()?;
+    }
+    Ok(file)
 }
 
 fn open_in(directory: &Path, folder: &Path, name: &str) -> io::Result<fs::File> {
@@ -74,20 +79,37 @@ fn of_this_boot(name: &str) -> io::Result<String> {
     Ok(format!("{}-{name}", fs::read_to_string(BOOT_ID)?.trim()))
 }
 
-/// Anyone can write to both places, so we refuse a directory that another user could change.
+/// Anyone can write to both places, and so can take a name first. Our directory is the first one of
+/// `meterline-UID`, `meterline-UID-1` and so on that no other user could change.
 fn private_directory(place: &str) -> io::Result<PathBuf> {
     let user = rustix::process::geteuid().as_raw();
-    let directory = PathBuf::from(format!("{place}/meterline-{user}"));
-    match fs::DirBuilder::new().mode(0o700).create(&directory) {
-        Err(error) if error.kind() != io::ErrorKind::AlreadyExists => return Err(error),
-        _ => {}
+    let is_private = |directory: &Path| {
+        fs::symlink_metadata(directory)
+            .is_ok_and(|found| found.is_dir() && found.uid() == user && found.mode() & 0o077 == 0)
+    };
+    let usual = format!("{place}/meterline-{user}");
+    if is_private(usual.as_ref()) {
+        return Ok(usual.into());
     }
-    let found = fs::symlink_metadata(&directory)?;
-    if !found.is_dir() || found.uid() != user || found.mode() & 0o077 != 0 {
-        let why = format!("{} is not private to this user", directory.display());
-        return Err(io::Error::new(io::ErrorKind::PermissionDenied, why));
+    // The names before ours may have become free since we made it.
+    let number_of =
+        |path: &Path| path.to_str()?.strip_prefix(&usual)?.strip_prefix('-')?.parse().ok();
+    let entries = fs::read_dir(place).into_iter().flatten().flatten();
+    let ours = entries.filter_map(|it| number_of(&it.path()).filter(|_| is_private(&it.path())));
+    for number in ours.min().unwrap_or(0)..u32::MAX {
+        let name = if number == 0 { usual.clone() } else { format!("{usual}-{number}") };
+        let created = fs::DirBuilder::new().mode(0o700).create(&name);
+        if is_private(name.as_ref()) {
+            return Ok(name.into());
+        }
+        match created {
+            Err(error) if error.kind() == io::ErrorKind::AlreadyExists => {}
+            Err(error) => return Err(error),
+            Ok(()) => break,
+        }
     }
-    Ok(directory)
+    let why = format!("no directory in {place} is private to this user");
+    Err(io::Error::new(io::ErrorKind::PermissionDenied, why))
 }
 
 /// Removes abandoned files, those that were written longest ago first, while there are too many.
@@ -158,6 +180,23 @@ mod tests {
         drop(old);
         open_in(directory.path(), new.path(), "moved").unwrap();
         assert_eq!(file.metadata().unwrap().nlink(), 1);
+    }
+
+    #[test]
+    fn whoever_takes_a_directorys_name_first_does_not_keep_a_file_from_lasting() {
+        let [place, folder] = temporary();
+        let place_name = place.path().to_str().unwrap();
+        let taken = place.path().join(format!("meterline-{}", rustix::process::geteuid().as_raw()));
+        symlink(folder.path(), &taken).unwrap();
+        let open = || {
+            let file = open_in(&private_directory(place_name).unwrap(), folder.path(), "ours");
+            file.unwrap().metadata().unwrap().ino()
+        };
+        let first = open();
+        assert_eq!(open(), first);
+        fs::remove_file(taken).unwrap();
+        assert_eq!(open(), first);
+        assert_eq!(fs::read_dir(folder.path()).unwrap().count(), 0);
     }
 
     /// Adds as many unused files for `folder` as are kept.

@@ -198,6 +198,9 @@ pub struct Count {
     /// If this count follows another in the same store, the part of the base that the old one can
     /// account for. The rest may be steps whose answers were lost.
     explained: Option<Amount>,
+    /// The part of that which the old count's members took in each epoch. The base holds only the
+    /// epochs up to its own, so the rest is taken off when it is set.
+    explained_by_epoch: BTreeMap<Epoch, Amount>,
     /// The prices of the attempts that each instance had open when it began to count here.
     undecided: Amount,
     /// The root that set the base, if the base had to assume that it held our receipts. That
@@ -241,11 +244,19 @@ pub struct Report {
     pub instance: u64,
     /// When its store was restored from a backup, or zero. This tells copies of one store apart.
     pub restored: u64,
+    /// Whether that copy has taken the place of all earlier ones. If not, it does so for a `need`.
+    pub is_in_use: bool,
     pub knows_of_freeze: bool,
     pub takings: Takings,
     /// The step of a receipt that does not fit in its allowance, or zero. A member that is about
     /// to stop sends `None`, and is granted nothing.
     pub need: Option<Amount>,
+}
+
+impl Report {
+    fn replaces_earlier_copies(&self) -> bool {
+        self.is_in_use || self.need > Some(Amount::ZERO)
+    }
 }
 
 /// The answer to a [`Report`].
@@ -272,6 +283,10 @@ impl Count {
             let due = self.due(root.epoch, own);
             self.base = Some(root.earned.saturating_sub(due));
             self.began = Some(root.epoch);
+            let unrooted =
+                std::mem::take(&mut self.explained_by_epoch).split_off(&root.epoch.next());
+            self.explained =
+                self.explained.map(|it| it.saturating_sub(sum(unrooted.into_values())));
             self.assumed = (due > Amount::ZERO).then_some(root.epoch);
         }
     }
@@ -290,7 +305,13 @@ impl Count {
             base.saturating_sub(self.late(own).max(self.unexplained(base))) + by_members
         };
         let explained = self.base.map(explain).or(self.explained);
-        Self { not_before: rooted, explained, undecided, ..Self::default() }
+        let mut explained_by_epoch = self.explained_by_epoch.clone();
+        for member in self.members.values().filter(|_| self.base.is_some()) {
+            for (&epoch, &amount) in &member.takings.by_epoch {
+                *explained_by_epoch.entry(epoch).or_default() += amount;
+            }
+        }
+        Self { not_before: rooted, explained, explained_by_epoch, undecided, ..Self::default() }
     }
 
     /// Whether an instance must say what its open attempts come to, before it joins.
@@ -348,6 +369,21 @@ impl Count {
         cap: Option<Amount>,
         rooted: Epoch,
     ) -> Grant {
+        let known = self.members.get(&report.instance).map_or(0, |member| member.restored);
+        // A backup on trial is told how things stand, and changes nothing.
+        if report.restored > known && !report.replaces_earlier_copies() {
+            return self.clone().take_report(report, &mut own.clone(), cap, rooted);
+        }
+        self.take_report(report, own, cap, rooted)
+    }
+
+    fn take_report(
+        &mut self,
+        report: &Report,
+        own: &mut Takings,
+        cap: Option<Amount>,
+        rooted: Epoch,
+    ) -> Grant {
         let mut member = self.members.remove(&report.instance).unwrap_or_else(|| Member {
             takings: Takings::default(),
             before: report.takings.due(rooted),
@@ -359,9 +395,10 @@ impl Count {
         });
         member.has_left &= report.need.is_none();
         member.hear(&report.takings);
-        // A backup replaces the store only for a payment, so that a trial of it does no harm.
-        if report.restored > member.restored && report.need > Some(Amount::ZERO) {
+        if report.restored > member.restored && report.replaces_earlier_copies() {
             member.restored = report.restored;
+            // No round of recovery so far has waited for this copy's attempts.
+            member.attempt_fence = member.attempt_fence.max(own.fence);
             member.forfeited = member.limit - member.takings.used();
         }
         let is_in_use = report.restored == member.restored;
@@ -432,6 +469,12 @@ impl Count {
     /// The most that members can have taken beyond what they have reported, or can yet take.
     pub fn unreported(&self) -> Amount {
         sum(self.members.values().map(|member| member.limit.saturating_sub(member.takings.used())))
+    }
+
+    /// Whether a member may have receipts that the root of `epoch` does not hold.
+    pub fn has_members_beyond(&self, epoch: Epoch) -> bool {
+        let is_beyond = |member: &Member| member.takings.total > member.takings.due(epoch);
+        self.unreported() > Amount::ZERO || self.members.values().any(is_beyond)
     }
 
     /// Notes that the steps up to `epoch` may be given as credit without the members that have

@@ -37,6 +37,7 @@ impl Keeper {
         let proofs = self.store().exit_proofs(hub).await?;
         let exit = self.provider().exit(hub, &receipts, &proofs).await?;
         self.check_store().await?;
+        self.hubs.check_none_forgotten().await?;
         let unpaid = self.hubs.unpaid(&self.client().hub(hub).await?, exit.claimed).await?;
         Ok(Exit { unpaid: unpaid.max(exit.unpaid), ..exit })
     }

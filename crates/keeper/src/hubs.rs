@@ -234,7 +234,7 @@ impl Hubs {
             Ok(Some(count.grant(&report, &mut view.takings, cap, rooted)))
         };
         let grant = self.store.update_hub(id, grant).await??;
-        self.store.synced().await?;
+        self.store.witnessed().await?;
         Ok(grant)
     }
 

@@ -20,6 +20,7 @@
 //! # }
 //! ```
 
+mod copies;
 mod exposure;
 mod guard;
 mod hubs;
@@ -68,6 +69,9 @@ pub struct Policy {
     /// Whether `Paid` waits for the disk. If not, a receipt survives the end of the process at
     /// once, and a power cut about 50 ms later.
     pub sync: bool,
+    /// How often the watcher tells the ledger how far the store has come, for one fee, unless it has
+    /// been idle. A machine that is restored to before that moment refuses its store.
+    pub position_interval: Duration,
 }
 
 impl Default for Policy {
@@ -77,6 +81,7 @@ impl Default for Policy {
             age: Duration::from_secs(3600),
             cap: None,
             sync: true,
+            position_interval: Duration::from_secs(600),
         }
     }
 }
@@ -131,7 +136,12 @@ pub enum Error {
         found.map_or("does not exist".into(), |it| format!("is store {it:016x}"))
     )]
     OtherStore { file: PathBuf, named: u64, found: Option<u64> },
-    #[error("this member's store is an old copy: a backup of it has been restored, and is selling")]
+    #[error(
+        "store {0:016x} may have receipts that need presenting. It was forgotten, and no other has \
+         been named since. Give it as `--receipts`, unless it is lost"
+    )]
+    Forgotten(u64),
+    #[error("this member's store is an old copy: a later copy of it is selling")]
     Replaced,
     #[error("that is not a hub's receipt for a payer's voucher to this provider: do not serve")]
     NoEvidence,
@@ -306,6 +316,8 @@ fn start(provider: Provider, store: Store, policy: Policy, role: Role) -> (Arc<H
     tasks.spawn(async { drop(following.await) });
     let polling = hubs.clone();
     tasks.spawn(async move { drop(polling.keep_polling().await) });
+    let saving = hubs.clone();
+    tasks.spawn(async move { drop(saving.keep_saving_tally().await) });
     let deciding = hubs.clone();
     tasks.spawn(async move { drop(deciding.keep_deciding().await) });
     tasks.spawn(async move {

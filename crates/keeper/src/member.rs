@@ -8,7 +8,6 @@ use crate::{
     Error,
     exposure::{Allowance, Grant, Report, RootCheck, Takings},
     hubs::{Hub, Hubs, Role},
-    recovery::PairTally,
     share::Holder,
     store::HubView,
 };
@@ -18,6 +17,9 @@ impl Hubs {
     /// leaves its tally with the holder, so that they can recover payments without it.
     pub async fn leave(&self) -> Result<(), Error> {
         let Role::Member(holder) = &self.role else { return self.leave_named().await };
+        if self.store.is_trial() {
+            return Ok(());
+        }
         self.has_left.store(true, SeqCst);
         for hub in self.all() {
             let _turn = hub.counting.lock().await;
@@ -30,10 +32,8 @@ impl Hubs {
             self.store.synced().await?;
             self.report(holder, &hub, takings, None).await?;
         }
-        let mut tally = self.store.tally(None, BTreeSet::new()).await?;
-        // Nothing need wait for our open attempts, because the holder fences them.
-        tally.values_mut().flat_map(|hub| hub.pairs.values_mut()).for_each(PairTally::forget_open);
-        holder.leave(self.store.instance(), tally).await
+        let tally = self.store.tally(None, BTreeSet::new()).await?;
+        holder.save_tally(self.store.instance(), tally, true).await
     }
 
     /// Undoes [`Self::leave`]. The holder learns of it from the next report.
@@ -126,8 +126,18 @@ impl Hubs {
         takings: Takings,
         need: Option<Amount>,
     ) -> Result<Grant, Error> {
+        if need > Some(Amount::ZERO) {
+            self.end_trial().await?;
+        }
         let (instance, restored) = (self.store.instance(), self.store.restored());
-        let report = Report { instance, restored, knows_of_freeze: hub.is_frozen(), takings, need };
+        let report = Report {
+            instance,
+            restored,
+            is_in_use: !self.store.is_trial(),
+            knows_of_freeze: hub.is_frozen(),
+            takings,
+            need,
+        };
         let mut undecided = None;
         loop {
             if let Some(grant) = holder.report(hub.id, &report, undecided).await? {

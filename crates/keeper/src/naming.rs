@@ -126,10 +126,23 @@ impl Hubs {
     /// As [`Keeper::check_store`], with the ledger's record of the provider.
     pub async fn check_store(&self, us: &ProviderInfo) -> Result<(), Error> {
         self.store.check_newest()?;
+        self.store.check_position(us.last_store).await?;
         match self.role {
             Role::Member(_) => Ok(()),
             Role::Holder => check_name(&self.store, us),
             Role::AsBefore => check_part_of_count(&self.store, us).await,
+        }
+    }
+
+    /// Fails if another store was forgotten and has no successor. It may have sold on until it was
+    /// killed, so this one cannot say that a frozen hub has paid everything.
+    pub async fn check_none_forgotten(&self) -> Result<(), Error> {
+        let us = self.provider.info().await?;
+        match us.last_store.map(|last| last.store).filter(|_| us.store.is_none()) {
+            Some(last) if last != self.store.instance() && !self.store.is_member().await? => {
+                Err(Error::Forgotten(last))
+            }
+            _ => Ok(()),
         }
     }
 
@@ -148,6 +161,7 @@ impl Hubs {
 
     pub async fn ask_to_be_named(&self) -> Result<(), Error> {
         let mut us = self.provider.info().await?;
+        self.store.check_position(us.last_store).await?;
         while us.store.is_none() {
             self.start_new_count().await?;
             match self.provider.name_store(Some(self.store.instance())).await {
@@ -177,6 +191,6 @@ impl Hubs {
             self.store.update_hub(id, restart).await?;
             hub.standing.lock().is_counted = false;
         }
-        self.store.synced().await
+        self.store.witnessed().await
     }
 }

@@ -24,12 +24,12 @@ const TIMEOUT: Duration = Duration::from_secs(3);
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(20);
 /// The holder closes a connection that has been idle for this long.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
-/// The largest message is the tally of a member that leaves, with 21 bytes for each of its pairs.
+/// The largest message is a member's tally, with 21 bytes for each of its pairs.
 const MAX_FRAME: usize = 256 << 20;
 const MAX_CONNECTIONS: usize = 4096;
 
 /// It precedes each request, and rises whenever a message changes. The first had no number.
-const VERSION: u16 = 3;
+const VERSION: u16 = 4;
 
 type Failure = Box<dyn std::error::Error + Send + Sync>;
 
@@ -40,10 +40,13 @@ enum Request {
     Report(HubId, Report, Option<Amount>),
     /// It is answered with [`News`].
     Poll(Poll),
-    Leave {
+    SaveTally {
         instance: u64,
         tally: Tally,
+        is_leaving: bool,
     },
+    /// It is answered with the [`Tally`] that the holder has saved for this instance.
+    ReadTally(u64),
 }
 
 /// A member's way to the holder of the count.
@@ -86,8 +89,17 @@ impl Holder {
         self.call(None, &Request::Poll(poll)).await
     }
 
-    pub async fn leave(&self, instance: u64, tally: Tally) -> Result<(), Error> {
-        self.call(None, &Request::Leave { instance, tally }).await
+    pub async fn save_tally(
+        &self,
+        instance: u64,
+        tally: Tally,
+        is_leaving: bool,
+    ) -> Result<(), Error> {
+        self.call(None, &Request::SaveTally { instance, tally, is_leaving }).await
+    }
+
+    pub async fn read_tally(&self, instance: u64) -> Result<Tally, Error> {
+        self.call(None, &Request::ReadTally(instance)).await
     }
 
     async fn call<T: BorshDeserialize>(
@@ -171,8 +183,11 @@ async fn answer(
                 reply(&mut stream, hubs.grant(hub, report, undecided).await).await?
             }
             Request::Poll(poll) => reply(&mut stream, Ok(hubs.recovery.answer(poll))).await?,
-            Request::Leave { instance, tally } => {
-                reply(&mut stream, hubs.keep_tally(instance, tally).await).await?;
+            Request::SaveTally { instance, tally, is_leaving } => {
+                reply(&mut stream, hubs.keep_tally(instance, tally, is_leaving).await).await?;
+            }
+            Request::ReadTally(instance) => {
+                reply(&mut stream, hubs.store.saved_tally(instance).await).await?;
             }
         }
     }

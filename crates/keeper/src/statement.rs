@@ -83,12 +83,21 @@ impl Keeper {
         try_join_all(hubs.iter().map(|hub| self.line(hub, us.paid_by(hub.id)))).await
     }
 
+    /// Whether this store, or a member of its count, may have receipts that no root of `hub` holds.
+    pub async fn has_open_receipts(&self, hub: HubId) -> Result<bool, Error> {
+        let rooted = self.client().hub(hub).await?.newest_epoch();
+        let count = self.store().view(hub).await?.unwrap_or_default().record.count;
+        Ok(count.has_members_beyond(rooted) || !self.store().receipts(hub).await?.is_empty())
+    }
+
     /// What a frozen hub has yet to pay for the receipts of this store, and of its members.
     pub async fn unpaid(&self, info: &HubInfo) -> Result<Option<Unpaid>, Error> {
         let hub = info.id;
-        let Some(view) = self.store().view(hub).await?.filter(|_| info.frozen.is_some()) else {
+        if info.frozen.is_none() {
             return Ok(None);
-        };
+        }
+        self.hubs.check_none_forgotten().await?;
+        let Some(view) = self.store().view(hub).await? else { return Ok(None) };
         let earned = self.hubs.earnings(info).await?.earned;
         let amount = self.hubs.unpaid(info, earned).await?;
         let closes = self.provider().freeze(hub).await?.closes;
@@ -106,6 +115,7 @@ impl Keeper {
         let sealed = root.as_ref().ok().map(|root| root.earned);
         let trouble = match async { self.trouble(info, root?, &view).await }.await {
             Err(Error::Client(error)) => Some(error.to_string()),
+            Err(error @ Error::Forgotten(_)) => Some(error.to_string()),
             trouble => trouble?,
         };
         let presented = self.client().ledger().recovered(info.id, self.provider().id()).await?;

@@ -56,6 +56,7 @@ impl Keeper {
             Err(error) = self.keep_guarding() => error,
             Err(error) = self.keep_claiming() => error,
             Err(error) = self.keep_reading_our_record() => error,
+            Err(error) = self.keep_recording_position() => error,
         }
     }
 

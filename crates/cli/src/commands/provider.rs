@@ -79,6 +79,23 @@ impl ReplaceKey {
 }
 
 #[derive(clap::Args)]
+pub struct AdoptStore {
+    #[command(flatten)]
+    files: ProviderFiles,
+}
+
+impl AdoptStore {
+    pub async fn run(self, client: &Client) -> Result<Report> {
+        let provider = Provider::resume(client, self.files.key.read()?).await?;
+        Keeper::adopt(&provider, &self.files.store()).await?;
+        Ok(Report::new(
+            "This copy of the store takes payments on this machine. Do not start any other.",
+            json!({ "provider": provider.id() }),
+        ))
+    }
+}
+
+#[derive(clap::Args)]
 pub struct ForgetStore {
     /// Go on although there may be receipts that no root holds, because their store is lost
     #[arg(long)]
@@ -115,7 +132,7 @@ impl ForgetStore {
         ))
     }
 
-    /// Fails if the named store may have receipts that need presenting, now or after a freeze.
+    /// Fails if the named store or a member may have receipts that need presenting, now or after a freeze.
     async fn check_no_receipt_is_open(
         &self,
         client: &Client,
@@ -136,7 +153,7 @@ impl ForgetStore {
         let keeper = open_store(client, &self.files).await.with_context(|| refusal(first))?;
         ensure!(!keeper.store().is_member().await?, "{}. This is a member's store", refusal(first));
         for &hub in unsettled {
-            ensure!(keeper.store().receipts(hub).await?.is_empty(), refusal(hub));
+            ensure!(!keeper.has_open_receipts(hub).await?, refusal(hub));
         }
         for hub in frozen {
             if let Some(unpaid) = keeper.unpaid(&hub).await.with_context(|| refusal(hub.id))? {

@@ -285,17 +285,22 @@ async fn a_count_that_is_restarted_does_not_begin_at_the_old_root_in_its_store()
 async fn old_copy(shop: &Shop) -> PathBuf {
     let keeper = shop.keeper(Policy::default());
     shop.pay(&keeper, 0, 1).await;
-    let copy = shop.file().with_file_name("copy");
+    let copy = copy_store(shop, "copy");
+    shop.pay(&keeper, 1, 500).await;
+    copy
+}
+
+pub fn copy_store(shop: &Shop, name: &str) -> PathBuf {
+    let copy = shop.file().with_file_name(name);
     // Another process copies, because closing these files here would drop SQLite's locks.
     for suffix in ["-synced", "", "-wal"] {
         let [from, to] = [&shop.file(), &copy].map(|it| format!("{}{suffix}", it.display()));
         assert!(std::process::Command::new("cp").args([from, to]).status().unwrap().success());
     }
-    shop.pay(&keeper, 1, 500).await;
     copy
 }
 
-async fn assert_no_old_books(shop: &Shop, copy: &Path) {
+pub async fn assert_no_old_books(shop: &Shop, copy: &Path) {
     let policy = Policy::default();
     match Keeper::open_shared(shop.provider(), copy, policy, &Sharing::Alone, &shop.key).await {
         Ok(old) => {
@@ -327,7 +332,6 @@ async fn a_keeper_does_not_serve_from_an_old_copy_of_its_store_after_a_reboot() 
 }
 
 #[tokio::test]
-#[ignore = "known bug: journal/bug-new-old-copy-on-another-machine.md"]
 async fn a_keeper_does_not_serve_from_an_old_copy_of_its_store_on_another_machine() {
     let shop = Shop::start(Terms::default()).await;
     let copy = old_copy(&shop).await;

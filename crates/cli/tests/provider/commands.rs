@@ -68,6 +68,23 @@ async fn a_member_and_a_store_that_was_replaced_can_still_present_their_receipts
 }
 
 #[tokio::test]
+async fn no_other_store_vouches_for_a_holder_that_was_killed_just_after_forget_store() {
+    let shop = Shop::start(Terms::default()).await;
+    let gateway = shop.instance("gate", Policy::default(), Sharing::Alone, &shop.key).await;
+    let name = format!("{:016x}", gateway.store().instance());
+    shop.run("forget-store").await;
+    lose_the_hub_with_a_receipt_open(&shop, gateway).await;
+    shop.freeze().await;
+
+    for command in ["exit --hub 0", "claim", "statement"] {
+        let (code, said) = shop.try_run(command).await;
+        assert!(code == 1 && said.contains(&name), "{command}: {code}: {said}");
+    }
+    shop.run("exit --hub 0 --receipts gate").await;
+    assert_eq!(shop.earnings().await, Amount(90));
+}
+
+#[tokio::test]
 async fn claim_and_statement_fail_while_a_frozen_hub_has_receipts_to_be_presented() {
     let shop = Shop::start(Terms::default()).await;
     let gateway = shop.instance("gate", Policy::default(), Sharing::Alone, &shop.key).await;

@@ -164,3 +164,24 @@ async fn a_lost_step_with_no_price_does_not_take_what_a_later_one_is_owed() {
         assert_eq!(timeout(EVER, keeper.recover_work(&lost)).await.unwrap().unwrap(), Amount(step));
     }
 }
+
+/// The two payers' pairs look alike in the root and in the store, so one answer must be wrong.
+#[tokio::test]
+#[ignore = "known bug: journal/bug-new-two-lost-steps-with-no-price.md"]
+async fn the_upper_of_two_lost_steps_with_no_price_is_owed_only_its_own_part() {
+    let shop = Shop::start(Terms::default()).await;
+    let keeper = shop.keeper(Policy::default());
+    let mut owed = Vec::new();
+    for (payer, reaches_the_hub) in [(0, true), (1, false)] {
+        let [first, lower, upper] =
+            [100, 110, 130].map(|total| keeper.provider().attempt(shop.sign(payer, total), None));
+        assert!(matches!(keeper.submit_new(first).await, Ok(Outcome::Paid(_))));
+        for lost in reaches_the_hub.then_some(lower).into_iter().chain([upper]) {
+            assert!(matches!(keeper.provider().submit(lost).await, Outcome::Paid(_)));
+        }
+        for lost in [upper, lower] {
+            owed.push(timeout(EVER, keeper.recover_work(&lost)).await.unwrap().unwrap().0);
+        }
+    }
+    assert_eq!(owed, [20, 10, 30, 0]);
+}

@@ -2,6 +2,7 @@
 
 mod cap;
 mod commands;
+mod copies;
 mod lost_answers;
 mod order;
 mod outages;

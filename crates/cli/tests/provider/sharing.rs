@@ -137,7 +137,6 @@ async fn a_holder_that_stops_with_open_receipts_does_not_stay_forgotten() {
 }
 
 #[tokio::test]
-#[ignore = "known bug: journal/bug-new-replay-of-a-lost-stores-step.md"]
 async fn a_replay_of_a_step_that_a_members_backup_lacks_gets_no_credit() {
     let shop = Shop::start(Terms::default()).await;
     let (hold, join) = roles();
@@ -149,6 +148,46 @@ async fn a_replay_of_a_step_that_a_members_backup_lacks_gets_no_credit() {
     drop(member);
     let restored = open(&shop, "copy", &join).await;
     shop.pay(&restored, 0, 2).await;
+    let lost = lose_an_answer(&shop, &holder, 2).await;
+    shop.fleet.client().settled(HUB).await.unwrap();
+    let replay = begin(&shop, &holder, 1).await;
+    assert_eq!((recover(&holder, replay).await, recover(&holder, lost).await), (0, 1));
+}
+
+#[tokio::test]
+async fn a_replay_of_a_lost_members_step_gets_no_credit_after_forget_store() {
+    let shop = Shop::start(Terms::default()).await;
+    let (hold, join) = roles();
+    let (holder, member) = (open(&shop, "a", &hold).await, open(&shop, "b", &join).await);
+    shop.pay(&member, 1, 1).await;
+    until("no open receipt", async || member.store().receipts(HUB).await.unwrap().is_empty()).await;
+    let lost = lose_an_answer(&shop, &holder, 2).await;
+    drop((holder, member));
+    shop.run("forget-store").await;
+    let holder = open(&shop, "a", &Sharing::Alone).await;
+    let replay = begin(&shop, &holder, 1).await;
+    assert_eq!((recover(&holder, replay).await, recover(&holder, lost).await), (0, 1));
+}
+
+#[tokio::test]
+#[ignore = "known bug: journal/bug-new-replay-of-a-step-that-the-holder-never-saw.md"]
+async fn a_replay_of_a_step_that_only_a_lost_store_knew_of_gets_no_credit() {
+    let shop = Shop::start(Terms::default()).await;
+    let (hold, join) = roles();
+    let (holder, member) = (open(&shop, "a", &hold).await, open(&shop, "b", &join).await);
+    // With no root, the member keeps an allowance in hand.
+    shop.kill(Group::Validators);
+    shop.pay(&member, 0, 10).await;
+    shop.pay(&member, 0, 30).await;
+    back_up(&shop, "b", "copy");
+    drop(holder);
+    until("the holder to be gone", async || member.sharing_trouble().is_some()).await;
+    shop.pay(&member, 1, 1).await;
+    drop(member);
+    shop.restart(Group::Validators);
+
+    let (holder, restored) = (open(&shop, "a", &hold).await, open(&shop, "copy", &join).await);
+    shop.pay(&restored, 0, 31).await;
     let lost = lose_an_answer(&shop, &holder, 2).await;
     shop.fleet.client().settled(HUB).await.unwrap();
     let replay = begin(&shop, &holder, 1).await;

@@ -86,7 +86,13 @@ impl Till {
         fs::create_dir_all(&own).with_context(about)?;
         File::open(folder).and_then(|folder| folder.sync_all()).with_context(about)?;
         // A receipt closes its attempt. If a power cut opened that again, a replay would be served.
-        let policy = Policy { threshold: Amount::MAX, age: claim_every, cap, sync: true };
+        let policy = Policy {
+            threshold: Amount::MAX,
+            age: claim_every,
+            cap,
+            sync: true,
+            ..Policy::default()
+        };
         let identity = Identity::new(Party::Provider(provider.id()), key.clone());
         let file = own.join("provider.receipts");
         let keeper = Keeper::open_shared(provider, &file, policy, sharing, &key).await?;

@@ -19,6 +19,7 @@
 
 mod rounds;
 mod rules;
+mod saved;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -28,9 +29,12 @@ use std::{
 use borsh::{BorshDeserialize, BorshSerialize};
 use meterline_protocol::{AccountId, Amount, Epoch, HubId, Submission, ledger::BLOCK_INTERVAL};
 use parking_lot::Mutex;
-use tokio::{sync::watch, time::sleep};
+use tokio::{
+    sync::{OnceCell, watch},
+    time::sleep,
+};
 
-pub use self::rules::{HubTally, PairTakings, PairTally, Recoveries, Tally};
+pub use self::rules::{HubTally, PairTakings, Recoveries, Tally};
 use self::{rounds::Desk, rules::Unanswered};
 use crate::{
     Error, Keeper,
@@ -48,12 +52,16 @@ pub struct Recovery {
     waiting: Mutex<BTreeMap<[u8; 8], (Unanswered, Callers)>>,
     /// It is used only if this instance holds the count.
     desk: Mutex<Desk>,
+    /// It is set when this member's trial ends, which must happen only once.
+    inherited: OnceCell<()>,
 }
 
 /// What an instance tells the holder, once a second.
 #[derive(BorshSerialize, BorshDeserialize)]
 pub struct Poll {
     instance: u64,
+    /// Which copy of its store this is. A backup on trial has none, and polls only to see the holder.
+    generation: Option<u64>,
     unanswered: Vec<Unanswered>,
     /// The answer to the question of this round.
     tally: Option<(u64, Tally)>,
@@ -174,6 +182,10 @@ impl Hubs {
     }
 
     async fn poll(&self) -> Result<(), Error> {
+        // A backup speaks for its member once it has a payment of its own to take, or to ask about.
+        if !self.recovery.unanswered().is_empty() {
+            self.end_trial().await?;
+        }
         let Some(question) = self.send_poll(None).await? else { return Ok(()) };
         for &hub in &question.frozen {
             if self.look_up(hub).await?.standing.lock().info.frozen.is_none() {
@@ -192,7 +204,9 @@ impl Hubs {
 
     async fn send_poll(&self, tally: Option<(u64, Tally)>) -> Result<Option<Question>, Error> {
         let instance = self.store.instance();
-        let poll = Poll { instance, unanswered: self.recovery.unanswered(), tally };
+        let is_trial = self.store.is_trial() && matches!(self.role, Role::Member(_));
+        let generation = (!is_trial).then(|| self.store.restored());
+        let poll = Poll { instance, generation, unanswered: self.recovery.unanswered(), tally };
         let news = match &self.role {
             Role::Member(holder) => {
                 // The holder may have begun a new count, which we join by reporting.

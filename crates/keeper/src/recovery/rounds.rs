@@ -36,7 +36,9 @@ const MAX_PAUSE: Duration = Duration::from_secs(30);
 pub struct Desk {
     /// Each instance's unanswered payments, and when it last polled.
     polls: BTreeMap<u64, (Vec<Unanswered>, Instant)>,
-    /// What each of those payments is owed, until its instance stops asking.
+    /// The newest copy of each instance's store that has polled. No other speaks for it.
+    generations: BTreeMap<u64, u64>,
+    /// What each unanswered payment is owed, until its instance stops asking.
     decided: BTreeMap<[u8; 8], Amount>,
     question: Option<Question>,
     /// The answers to the question so far.
@@ -44,7 +46,13 @@ pub struct Desk {
 }
 
 impl Desk {
-    pub(super) fn answer(&mut self, Poll { instance, unanswered, tally }: Poll) -> News {
+    pub(super) fn answer(&mut self, poll: Poll) -> News {
+        let Poll { instance, generation, unanswered, tally } = poll;
+        let newest = self.generations.entry(instance).or_default();
+        if generation < Some(*newest) {
+            return News { decided: Vec::new(), question: None };
+        }
+        *newest = generation.unwrap_or_default();
         if let (Some((round, tally)), Some(question)) = (tally, &self.question)
             && round == question.round
         {
@@ -105,19 +113,6 @@ impl Hubs {
         }
     }
 
-    /// Saves the tally of a member that is stopping.
-    pub async fn keep_tally(&self, instance: u64, tally: Tally) -> Result<(), Error> {
-        for (hub, tally) in tally {
-            self.store
-                .update_recoveries(hub, move |view, recoveries| {
-                    view.record.count.note_leaving(instance);
-                    recoveries.left.insert(instance, tally);
-                })
-                .await?;
-        }
-        self.store.synced().await
-    }
-
     /// Returns how many payments it decided.
     async fn run_round(&self, undecided: BTreeMap<HubId, Vec<Unanswered>>) -> Result<usize, Error> {
         self.check_store(&self.provider.info().await?).await?;
@@ -140,7 +135,7 @@ impl Hubs {
         for case in cases {
             decided.extend(self.decide(case, &mut tallies).await?);
         }
-        self.store.synced().await?;
+        self.store.witnessed().await?;
         let count = decided.len();
         self.recovery.desk.lock().decided.extend(decided);
         Ok(count)

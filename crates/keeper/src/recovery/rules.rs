@@ -53,10 +53,6 @@ impl PairTally {
         self.lowest_open = Some(self.lowest_open.map_or(total, |lowest| lowest.min(total)));
     }
 
-    pub fn forget_open(&mut self) {
-        self.lowest_open = None;
-    }
-
     /// Whether the takings are all that the store will ever take up to `ceiling`, and no more.
     fn is_complete(&self, ceiling: Amount) -> bool {
         self.takings.highest <= ceiling && self.lowest_open.is_none_or(|open| open > ceiling)
@@ -76,17 +72,45 @@ impl HubTally {
     pub fn pair(&mut self, account: AccountIndex) -> &mut PairTally {
         self.pairs.entry(account).or_default()
     }
+
+    /// Takes in another tally of the same store, which may be late, or an old backup's.
+    /// It leaves out the open attempts. Nothing need wait for them, because the holder fences them.
+    pub fn merge(&mut self, other: Self) {
+        if other.takings.total >= self.takings.total {
+            (self.takings, self.checked_epoch) = (other.takings, other.checked_epoch);
+        }
+        for (account, PairTally { takings: other, .. }) in other.pairs {
+            let ours = &mut self.pair(account).takings;
+            ours.taken = ours.taken.max(other.taken);
+            ours.highest = ours.highest.max(other.highest);
+        }
+    }
 }
 
 pub type Tally = BTreeMap<HubId, HubTally>;
 
-/// What the holder of the count remembers about one hub's recoveries.
+/// What a store remembers for one hub's recoveries. All but the last field are the holder's.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Recoveries {
     /// What each attempt was given, so that asking again gets the same answer.
     pub given: BTreeMap<[u8; 8], (AccountIndex, Amount)>,
-    /// The tally of each member as it last left.
-    pub left: BTreeMap<u64, HubTally>,
+    /// The newest tally of each store that is or was a member. It is complete if that has left.
+    pub saved: BTreeMap<u64, HubTally>,
+    /// What earlier copies of this member's store took from each pair, and its own log lacks.
+    pub inherited: BTreeMap<AccountIndex, PairTakings>,
+}
+
+impl Recoveries {
+    /// Notes what the holder's `saved` tally of this store has beyond its `own`.
+    pub fn inherit(&mut self, saved: &HubTally, own: &HubTally) {
+        for (&account, PairTally { takings, .. }) in &saved.pairs {
+            let known = own.pairs.get(&account).map_or(Amount::ZERO, |it| it.takings.taken);
+            if takings.taken > known {
+                let missing = PairTakings { taken: takings.taken - known, ..*takings };
+                self.inherited.entry(account).or_default().add(missing);
+            }
+        }
+    }
 }
 
 /// What the ledger and the validators said about a hub, before the stores were asked for tallies.
@@ -137,9 +161,12 @@ impl Round<'_> {
         own: &mut Takings,
         recoveries: &mut Recoveries,
     ) -> Vec<([u8; 8], Amount)> {
-        let Recoveries { given, left } = recoveries;
-        let Some(tallies) = self.all_tallies(left) else { return Vec::new() };
+        let Recoveries { given, saved, .. } = recoveries;
+        let Some(tallies) = self.all_tallies(saved) else { return Vec::new() };
         let Some(mut surplus) = self.surplus(&tallies, own) else { return Vec::new() };
+        // The members of earlier counts have no part in the surplus, but they did take their steps.
+        let mut by_store = BTreeMap::from_iter(saved.iter().map(|(&instance, it)| (instance, it)));
+        by_store.extend(tallies.iter().copied());
         let presented = self.facts.freeze.map_or(Amount::ZERO, |freeze| freeze.presented);
         let mut given_by_pair = BTreeMap::<AccountIndex, Amount>::new();
         for &(account, amount) in given.values() {
@@ -155,7 +182,7 @@ impl Round<'_> {
                 decided.push((payment.attempt, amount));
                 continue;
             }
-            let Some((gap, within_reach)) = self.gap(payment, &tallies) else { continue };
+            let Some((gap, within_reach)) = self.gap(payment, &by_store) else { continue };
             let given_to_pair = given_by_pair.entry(payment.account.index).or_default();
             let owed = gap.saturating_sub(*given_to_pair).min(within_reach).min(payment.price);
             let room = self.limit.saturating_add(presented).saturating_sub(own.used());
@@ -177,10 +204,10 @@ impl Round<'_> {
     /// Every instance's tally, or `None` if one is missing.
     fn all_tallies<'a>(
         &'a self,
-        left: &'a BTreeMap<u64, HubTally>,
+        saved: &'a BTreeMap<u64, HubTally>,
     ) -> Option<Vec<(u64, &'a HubTally)>> {
         let tally_of = |instance| {
-            let saved = left.get(&instance).filter(|_| self.count.has_left(instance));
+            let saved = saved.get(&instance).filter(|_| self.count.has_left(instance));
             Some((instance, self.tallies.get(&instance).or(saved)?))
         };
         self.count.members().chain([self.holder]).map(tally_of).collect()
@@ -191,14 +218,18 @@ impl Round<'_> {
     ///
     /// With it comes the part of that gap which can hold the payment's step. What lies above both
     /// the payment and every receipt is some later step's.
-    fn gap(&self, payment: &Unanswered, tallies: &[(u64, &HubTally)]) -> Option<(Amount, Amount)> {
+    fn gap(
+        &self,
+        payment: &Unanswered,
+        tallies: &BTreeMap<u64, &HubTally>,
+    ) -> Option<(Amount, Amount)> {
         let account = payment.account.index;
         let ceiling = self.facts.ceiling(account);
         if ceiling < payment.total {
             return None;
         }
         let mut all = PairTakings::default();
-        for pair in tallies.iter().filter_map(|(_, tally)| tally.pairs.get(&account)) {
+        for pair in tallies.values().filter_map(|tally| tally.pairs.get(&account)) {
             if !pair.is_complete(ceiling) {
                 return None;
             }

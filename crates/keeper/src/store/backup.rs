@@ -6,8 +6,9 @@
 //!
 //! A member's backup keeps its name. The holder knows what was taken under that name, and would
 //! count it all again under another. The holder tells the copies apart by the time of the restore.
+//! Until it has a payment to take, such a backup is on trial, and changes nothing at the holder.
 
-use std::{fs, os::unix::fs::DirBuilderExt, path::Path};
+use std::{fs, os::unix::fs::DirBuilderExt, path::Path, sync::atomic::Ordering::SeqCst};
 
 use meterline_host::{Os, System};
 use meterline_protocol::{LedgerId, ProviderId};
@@ -26,8 +27,8 @@ pub fn is_backup(db: &Connection) -> Result<bool> {
     Ok(db.query_one("PRAGMA journal_mode", [], |row| row.get::<_, String>(0))? != "wal")
 }
 
-/// The caller holds the mark's lock exclusively.
-pub fn restore(db: &mut Connection, owner: Owner) -> Result<()> {
+/// The caller holds the mark's lock exclusively. `prepare` is told who the store will be.
+pub fn restore(db: &mut Connection, owner: Owner, prepare: impl FnOnce(Owner)) -> Result<()> {
     let open = state::load(db, |_| false)?.state.accounts.attempts;
     let refusals = Vec::from_iter(open.values().map(|attempt| attempt.submission.attempt));
     tracing::warn!(
@@ -35,8 +36,12 @@ pub fn restore(db: &mut Connection, owner: Owner) -> Result<()> {
         "restoring a backup, without its undecided payments"
     );
     let old = Owner::load(db)?;
-    let restored = Os.unix_ms().max(old.restored + 1);
-    let owner = if hubs::is_member(db)? { Owner { restored, ..old } } else { owner };
+    let owner = if hubs::is_member(db)? {
+        Owner { is_trial: true, ..old.next_generation() }
+    } else {
+        owner
+    };
+    prepare(owner);
     db::commit(db, |db, head| {
         head.log_bytes +=
             db::put(db, Table::Log, head.log_end, &Batch { refusals, ..Batch::default() })?;
@@ -47,6 +52,19 @@ pub fn restore(db: &mut Connection, owner: Owner) -> Result<()> {
 }
 
 impl Store {
+    pub(crate) fn is_trial(&self) -> bool {
+        self.shared.is_trial.load(SeqCst)
+    }
+
+    pub(crate) async fn end_trial(&self) -> std::result::Result<(), Error> {
+        let owner = Owner { is_trial: false, ..self.shared.owner };
+        self.blocking(move |shared| db::commit(&mut shared.writer.lock(), |db, _| owner.save(db)))
+            .await?;
+        self.witnessed().await?;
+        self.shared.is_trial.store(false, SeqCst);
+        Ok(())
+    }
+
     /// As [`Self::open_newest`], for a caller that only reads. A backup must stay one, so in its
     /// place this opens a private copy, which has no files left once it is open.
     pub(crate) fn open_to_read(

@@ -11,6 +11,7 @@ use std::{
 };
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use meterline_host::{Os, System};
 use meterline_protocol::{HubId, LedgerId, ProviderId};
 use rusqlite::{Connection, ErrorCode, Transaction, TransactionBehavior, config::DbConfig};
 
@@ -26,7 +27,7 @@ const PAGE_BYTES: u32 = 2048;
 const WAL_BYTES: u32 = 16 << 20;
 
 /// It rises whenever any record changes. The first format had no number.
-pub const FORMAT: u32 = 5;
+pub const FORMAT: u32 = 6;
 
 const SCHEMA: &str = "
     CREATE TABLE meta (id INTEGER PRIMARY KEY, body BLOB);
@@ -107,7 +108,7 @@ pub trait Singleton: BorshSerialize + BorshDeserialize {
     }
 }
 
-/// Whose store this is. It changes only when a backup is restored.
+/// Whose store this is. It changes only when one copy takes the place of another.
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
 pub struct Owner {
     pub ledger: LedgerId,
@@ -116,9 +117,17 @@ pub struct Owner {
     pub instance: u64,
     /// The [`FORMAT`] of all its records.
     pub format: u32,
-    /// When this member's store was restored from a backup, in Unix milliseconds, or else zero.
-    /// It tells apart the copies that have the same name.
+    /// Its generation, which tells apart the copies that have the same name. It is when the store was
+    /// adopted, or restored from a member's backup, in Unix milliseconds, or else zero.
     pub restored: u64,
+    /// Whether it is a member's backup that has not taken that member's place yet.
+    pub is_trial: bool,
+}
+
+impl Owner {
+    pub fn next_generation(self) -> Self {
+        Self { restored: Os.unix_ms().max(self.restored + 1), ..self }
+    }
 }
 
 impl Singleton for Owner {

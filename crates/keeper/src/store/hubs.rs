@@ -33,7 +33,7 @@ impl Store {
         self.shared.owner.instance
     }
 
-    /// When this member's store was restored from a backup, or zero if it never was.
+    /// When this store was adopted or restored from a member's backup, or zero if it never was.
     pub(crate) fn restored(&self) -> u64 {
         self.shared.owner.restored
     }

@@ -5,7 +5,7 @@
 //! ```text
 //! payments --> queue --> writer --> log ---.--> compaction --> snapshot, and past days' sales
 //!                          |               '--> readers: a gateway's start, a statement, an exit
-//!                          '--> syncer --> the high-water mark
+//!                          '--> syncer --> the high-water mark, and the witness
 //! ```
 //!
 //! A payment updates no index, because a row for each payer would cost a page for each payment.
@@ -19,6 +19,7 @@ mod db;
 mod hubs;
 mod keyed;
 mod mark;
+mod position;
 mod reader;
 mod retries;
 mod run;
@@ -33,7 +34,7 @@ use std::{
     ops::RangeBounds,
     os::unix::fs::OpenOptionsExt,
     path::{Path, PathBuf},
-    sync::{Arc, mpsc},
+    sync::{Arc, atomic::AtomicBool, mpsc},
     thread,
     time::{Duration, Instant},
 };
@@ -74,7 +75,9 @@ pub struct Store {
 
 struct Shared {
     file: PathBuf,
+    /// As it was when the store was opened.
     owner: Owner,
+    is_trial: AtomicBool,
     witness: Witness,
     /// It is dropped before the writer, because only the last connection to close tidies the log.
     reader: Mutex<Reader>,
@@ -87,7 +90,7 @@ struct Shared {
     failure: watch::Sender<Option<Error>>,
 }
 
-/// What opening does about a copy that the machine's witness shows to be old.
+/// What opening does about a copy that the machine's witness does not show to be the newest.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum OldCopy {
     Ignore,
@@ -110,7 +113,7 @@ impl Store {
             .map_err(|it| explain(file, it))
     }
 
-    /// As [`Self::open`], but it also refuses an old copy of a store that has run on this machine.
+    /// As [`Self::open`], but it also refuses an old copy, and a store from another machine.
     pub fn open_newest(
         file: &Path,
         ledger: LedgerId,
@@ -138,8 +141,14 @@ impl Store {
         syncs_receipts: bool,
         old_copy: OldCopy,
     ) -> db::Result<Self> {
-        let owner =
-            Owner { ledger, provider, instance: Os.random(), format: db::FORMAT, restored: 0 };
+        let owner = Owner {
+            ledger,
+            provider,
+            instance: Os.random(),
+            format: db::FORMAT,
+            restored: 0,
+            is_trial: false,
+        };
         let (db, owner, witness) = open_checked(file, owner, old_copy)?;
         // SQLite takes no locks on this file, so our own handle on it cannot release any.
         let wal = File::options().read(true).write(true).open(mark::companion(file, "-wal"))?;
@@ -148,6 +157,7 @@ impl Store {
         let shared = Arc::new(Shared {
             file: file.into(),
             owner,
+            is_trial: owner.is_trial.into(),
             witness,
             reader: Reader::open(file)?.into(),
             writer: db.into(),
@@ -196,6 +206,13 @@ impl Store {
     /// Waits until all changes so far would survive a power cut.
     pub async fn synced(&self) -> Result<(), Error> {
         self.wait(None, true).await.map(drop)
+    }
+
+    /// As [`Self::synced`], for changes outside the log that others will rely on. It adds an empty
+    /// record to the log, so that a copy without those changes is an old one.
+    pub(crate) async fn witnessed(&self) -> Result<(), Error> {
+        self.append_together([]);
+        self.synced().await
     }
 
     /// Fails if the store has failed.
@@ -353,7 +370,13 @@ fn open_checked(
         File::options().create(true).append(true).mode(0o600).open(file)?;
     }
     let mut db = db::connect(file)?;
+    let witness_for = |owner| {
+        if old_copy != OldCopy::Ignore {
+            Witness::create(file, owner);
+        }
+    };
     if synced == 0 && db::is_empty(&db)? {
+        witness_for(new_owner);
         db::create(&mut db, new_owner)?;
     }
     let commits = if db::is_empty(&db)? { 0 } else { db::verify(&db)?.commits };
@@ -367,7 +390,7 @@ fn open_checked(
         return Err(Fault::Other(why));
     }
     if backup::is_backup(&db)? {
-        backup::restore(&mut db, new_owner)?;
+        backup::restore(&mut db, new_owner, witness_for)?;
     }
     // This read also creates a backup's write-ahead log.
     let owner = Owner::load(&db)?;

@@ -7,20 +7,20 @@ use meterline_protocol::{AccountId, Amount};
 
 use super::{
     Store, compact,
-    db::{self, Table},
+    db::{self, Head, Manifest, Singleton, Table},
     state,
 };
 use crate::{
     Error,
     exposure::HubRecord,
-    recovery::{HubTally, Tally},
+    recovery::{HubTally, Recoveries, Tally},
 };
 
 impl Store {
     /// Tallies each account in `ceilings` up to its ceiling, or else every account in full.
     /// The attempts in `unanswered` can get no receipt, so they do not count as open.
     ///
-    /// It replays the log, and so is only for rare occasions.
+    /// It replays the log, and so must be rare or paced.
     pub(crate) async fn tally(
         &self,
         ceilings: Option<HashMap<AccountId, Amount>>,
@@ -34,7 +34,14 @@ impl Store {
             for (hub, takings) in loaded.head.takings {
                 // This record may be newer than the takings, which only makes a tally more cautious.
                 let HubRecord { checked_epoch, .. } = db::get(db, Table::Hubs, hub.0.into())?;
-                tally.insert(hub, HubTally { takings, checked_epoch, ..HubTally::default() });
+                let mut of_hub = HubTally { takings, checked_epoch, ..HubTally::default() };
+                let Recoveries { inherited, .. } = db::get(db, Table::Recoveries, hub.0.into())?;
+                for (index, takings) in inherited {
+                    if is_wanted(AccountId { hub, index }) {
+                        of_hub.pair(index).takings = takings;
+                    }
+                }
+                tally.insert(hub, of_hub);
             }
             let is_above = |(account, ceiling): (&AccountId, &Amount)| {
                 loaded.state.pairs.get(account).is_some_and(|pair| pair.highest > *ceiling)
@@ -42,7 +49,7 @@ impl Store {
             let is_snapshot_ahead = ceilings.iter().flatten().any(is_above);
             for (account, takings) in loaded.state.pairs {
                 if is_wanted(account) {
-                    tally.entry(account.hub).or_default().pair(account.index).takings = takings;
+                    tally.entry(account.hub).or_default().pair(account.index).takings.add(takings);
                 }
             }
             for (id, attempt) in loaded.state.accounts.attempts {
@@ -60,5 +67,27 @@ impl Store {
             self.blocking(|shared| compact::postpone(&shared.writer.lock())).await?;
         }
         Ok(tally)
+    }
+
+    /// How much [`Self::tally`] would read.
+    pub(crate) async fn tally_bytes(&self) -> Result<u64, Error> {
+        self.read(|db| {
+            let manifest = Manifest::load(db)?;
+            Ok(manifest.snapshot_bytes + Head::load(db)?.log_bytes - manifest.log_bytes)
+        })
+        .await
+    }
+
+    /// The tally that this store has saved for one of its members.
+    pub(crate) async fn saved_tally(&self, instance: u64) -> Result<Tally, Error> {
+        self.read(move |db| {
+            let mut tally = Tally::new();
+            for hub in Head::load(db)?.takings.into_keys() {
+                let Recoveries { mut saved, .. } = db::get(db, Table::Recoveries, hub.0.into())?;
+                tally.extend(saved.remove(&instance).map(|it| (hub, it)));
+            }
+            Ok(tally)
+        })
+        .await
     }
 }

@@ -6,6 +6,7 @@
 
 use std::{
     fs::File,
+    io,
     sync::{Arc, mpsc},
     thread,
     time::{Duration, Instant},
@@ -226,6 +227,12 @@ pub fn sync(
     mark: &Mark,
     commits: &mpsc::Receiver<Unsynced>,
 ) -> Result<()> {
+    let (to_witness, log_ends) = mpsc::channel();
+    let (to_syncer, witnessed) = mpsc::channel();
+    shared.spawn("store-witness", move |shared| {
+        let _ = log_ends.iter().try_for_each(|end| to_syncer.send(shared.witness.record(end)));
+        Ok(())
+    })?;
     let mut is_first = true;
     while let Ok(mut unsynced) = commits.recv() {
         let deadline = Instant::now() + SYNC_INTERVAL;
@@ -243,8 +250,15 @@ pub fn sync(
         }
         wal.sync_data()?;
         mark.write(unsynced.commits)?;
+        // The two may be on different disks, and neither waits for the other.
+        let is_witness_due = shared.witness.is_behind(unsynced.log_end);
+        if is_witness_due {
+            let _ = to_witness.send(unsynced.log_end);
+        }
         mark.file.sync_data()?;
-        shared.witness.write(unsynced.log_end);
+        if is_witness_due {
+            witnessed.recv().map_err(io::Error::other)??;
+        }
         *shared.syncing_since.lock() = None;
         for (reply, verdict) in unsynced.replies {
             let _ = reply.send(verdict);

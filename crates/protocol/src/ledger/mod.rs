@@ -23,7 +23,9 @@ pub use terms::{BadTerms, Terms};
 pub use transaction::{
     ALL_FOR_A_MOVE, Action, Body, ClaimRow, Transaction, TransactionId, provider_key_message,
 };
-pub use view::{AccountInfo, Closed, HubInfo, PostedRoot, ProviderInfo, Queued, Status};
+pub use view::{
+    AccountInfo, Closed, HubInfo, PostedRoot, ProviderInfo, Queued, Status, StorePosition,
+};
 
 /// The least time between two blocks (R10).
 pub const BLOCK_INTERVAL: Duration = Duration::from_secs(2);

@@ -90,6 +90,9 @@ pub enum Action {
         leaf: Proof<AccountLeaf>,
         keep: Amount,
     },
+    /// Records how far the named store has come, unless a later position is recorded. The sender
+    /// must be the provider's hot key.
+    AdvanceStore { position: super::StorePosition },
 }
 
 /// What a move asks for, where a withdrawal of everything asks for [`Amount::MAX`]. No rule treats

@@ -104,6 +104,19 @@ pub struct ProviderInfo {
     pub paid: Vec<(HubId, Amount)>,
     /// The store that counts all its payments (S5), if it has named one.
     pub store: Option<u64>,
+    /// The store that was named last, even if that name has been removed.
+    pub last_store: Option<StorePosition>,
+}
+
+/// How far a provider's store has come. A copy of that store with a lower position is an old one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct StorePosition {
+    pub store: u64,
+    /// It rises when the store moves to another machine.
+    pub generation: u64,
+    /// How many records its log has had.
+    pub records: u64,
 }
 
 impl ProviderInfo {

@@ -106,10 +106,10 @@ impl Book {
     }
 
     pub fn provider(&self, id: ProviderId) -> Option<ProviderInfo> {
-        let &Provider { key, payee, store } = self.providers.get(&id)?;
+        let &Provider { key, payee, store, last_store } = self.providers.get(&id)?;
         let paid = self.paid.range((id, HubId(0))..=(id, HubId(u16::MAX)));
         let paid = paid.map(|(&(_, hub), &amount)| (hub, amount)).collect();
-        Some(ProviderInfo { id, key, payee, paid, store })
+        Some(ProviderInfo { id, key, payee, paid, store, last_store })
     }
 
     pub fn provider_of(&self, key: &PublicKey) -> Option<ProviderInfo> {

@@ -110,6 +110,7 @@ impl Book {
                 self.replace_provider_key(sender, provider, key)
             }
             Op::NameStore { store } => self.name_store(sender, store),
+            Op::AdvanceStore { position } => self.advance_store(sender, position),
             Op::OpenAccount { hub, signer, deposit } => self.open(sender, hub, signer, deposit),
             Op::Deposit { account, amount } => self.deposit(sender, account, amount),
             Op::Redeposit { from, since, until, hub, amount } => {

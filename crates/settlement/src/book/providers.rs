@@ -4,7 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use meterline_protocol::{
     ProviderId, PublicKey,
     feed::Event,
-    ledger::{Effect, Failure, Outcome},
+    ledger::{Effect, Failure, Outcome, StorePosition},
 };
 
 use super::Book;
@@ -14,6 +14,7 @@ pub(super) struct Provider {
     pub key: PublicKey,
     pub payee: PublicKey,
     pub store: Option<u64>,
+    pub last_store: Option<StorePosition>,
 }
 
 impl Book {
@@ -25,7 +26,7 @@ impl Book {
 
     pub(super) fn add_provider(&mut self, key: PublicKey, payee: PublicKey) -> ProviderId {
         let provider = ProviderId(self.provider_count());
-        self.providers.insert(provider, Provider { key, payee, store: None });
+        self.providers.insert(provider, Provider { key, payee, store: None, last_store: None });
         self.provider_ids.insert(key, provider);
         self.feed.tell(None, self.head.now, Event::ProviderRegistered { provider, key });
         provider
@@ -59,7 +60,23 @@ impl Book {
         if named.is_some() && store.is_some() && named != store {
             return Err(Failure::OtherStore);
         }
-        self.providers[&provider].store = store;
+        let record = &mut self.providers[&provider];
+        record.store = store;
+        if let Some(store) = store
+            && record.last_store.is_none_or(|last| last.store != store)
+        {
+            record.last_store = Some(StorePosition { store, generation: 0, records: 0 });
+        }
+        Ok(Effect::StoreNamed { provider })
+    }
+
+    pub(super) fn advance_store(&mut self, sender: PublicKey, position: StorePosition) -> Outcome {
+        let &provider = self.provider_ids.get(&sender).ok_or(Failure::UnknownProvider)?;
+        if self.known_provider(provider)?.store != Some(position.store) {
+            return Err(Failure::OtherStore);
+        }
+        let last = &mut self.providers[&provider].last_store;
+        *last = Some(position).max(*last);
         Ok(Effect::StoreNamed { provider })
     }
 

@@ -11,8 +11,8 @@ use meterline_protocol::{
     AccountId, AccountLeaf, Amount, Attestation, Certificate, Epoch, HubId, LedgerId, Proof,
     ProviderId, PublicKey, Root,
     ledger::{
-        Action, Admission, BadRow, Failure, MAX_VALIDATORS, Replacement, addresses_fit,
-        provider_key_message,
+        Action, Admission, BadRow, Failure, MAX_VALIDATORS, Replacement, StorePosition,
+        addresses_fit, provider_key_message,
     },
     relay::{MAX_RELAYS, RelayInfo},
 };
@@ -129,6 +129,9 @@ pub(crate) enum Op {
         rooted: Proven<Amount>,
         leaf: Proven<AccountLeaf>,
     },
+    AdvanceStore {
+        position: StorePosition,
+    },
 }
 
 impl Operation {
@@ -160,6 +163,7 @@ fn reduce(ledger: LedgerId, action: Action) -> Result<Op, Failure> {
             Op::ReplaceProviderKey { provider, key: new_key.key }
         }
         Action::NameStore { store } => Op::NameStore { store },
+        Action::AdvanceStore { position } => Op::AdvanceStore { position },
         Action::OpenAccount { hub, signer, deposit } => Op::OpenAccount { hub, signer, deposit },
         Action::Deposit { account, amount } => Op::Deposit { account, amount },
         Action::Redeposit { from, since, until, hub, amount } => {

@@ -106,6 +106,31 @@ fn a_provider_names_one_store_at_a_time() {
 }
 
 #[test]
+fn a_stores_position_only_rises_and_outlasts_its_name() {
+    let mut book = book();
+    let at = |store, generation, records| StorePosition { store, generation, records };
+    let name = |store| Action::NameStore { store };
+    let advance = |position| Action::AdvanceStore { position };
+    let steps = [
+        (name(Some(2)), None, at(2, 0, 0)),
+        (advance(at(2, 0, 9)), None, at(2, 0, 9)),
+        (advance(at(2, 1, 5)), None, at(2, 1, 5)),
+        (advance(at(2, 0, 10)), None, at(2, 1, 5)),
+        (advance(at(3, 2, 6)), Some(Failure::OtherStore), at(2, 1, 5)),
+        (name(None), None, at(2, 1, 5)),
+        (advance(at(2, 1, 6)), Some(Failure::OtherStore), at(2, 1, 5)),
+        (name(Some(2)), None, at(2, 1, 5)),
+        (name(None), None, at(2, 1, 5)),
+        (name(Some(1)), None, at(1, 0, 0)),
+    ];
+    for (action, failure, afterwards) in steps {
+        assert_eq!(act(&mut book, PROVIDERS[0], action).err(), failure);
+        assert_eq!(book.provider(ProviderId(0)).unwrap().last_store, Some(afterwards));
+    }
+    assert_eq!(act(&mut book, PAYEES[0], advance(at(1, 0, 1))), Err(Failure::UnknownProvider));
+}
+
+#[test]
 fn only_the_payee_replaces_a_hot_key_and_only_by_one_that_agrees() {
     let mut book = book();
     let provider = ProviderId(0);

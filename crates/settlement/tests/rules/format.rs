@@ -29,6 +29,12 @@ fn story() -> Vec<Vec<(usize, Action)>> {
         (HUB_OWNER, approved(replacement(), &VALIDATORS)),
         (RICH, Action::RegisterProvider { payee: key(RICH) }),
         (RICH, Action::NameStore { store: Some(7) }),
+        (
+            RICH,
+            Action::AdvanceStore {
+                position: StorePosition { store: 7, generation: 8, records: 9 },
+            },
+        ),
         (RICH, Action::ReplaceProviderKey { provider: ProviderId(3), new_key }),
         (RICH, Action::OpenAccount { hub: HubId(1), signer: key(RICH), deposit: amount }),
         (RICH, Action::Deposit { account: account(1, 0), amount }),

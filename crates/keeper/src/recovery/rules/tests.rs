@@ -163,7 +163,7 @@ fn a_gap_is_given_once_and_asking_again_gets_the_same_answer() {
 #[test]
 fn the_tally_that_a_member_left_holds_until_it_is_back() {
     let mut world = World::new(0);
-    world.recoveries.left.insert(MEMBER, world.tallies.remove(&MEMBER).unwrap());
+    world.recoveries.saved.insert(MEMBER, world.tallies.remove(&MEMBER).unwrap());
     world.count.note_leaving(MEMBER);
     assert_eq!(world.ask(1, 20), Some(10));
     let report = Report { instance: MEMBER, need: Some(Amount::ZERO), ..Report::default() };

@@ -1,0 +1,134 @@
+//! A store can move to another machine, and no copy that it leaves behind takes payments.
+
+use std::{fs::File, os::unix::fs::FileExt, time::Duration};
+
+use meterline_host::memory;
+use meterline_keeper::{Keeper, Policy, Sharing};
+use meterline_protocol::{Amount, ledger::Terms};
+
+use crate::{
+    cap::{assert_no_old_books, copy_store},
+    lost_answers::{lose_an_answer, recover},
+    shop::{HUB, Shop, until, unused_address},
+};
+
+/// What a machine's disk says of a store that was made on it.
+struct Machine {
+    name: String,
+    record: [u8; 16],
+}
+
+impl Machine {
+    fn snapshot(shop: &Shop, keeper: &Keeper) -> Self {
+        let name = format!("store-{:016x}-0", keeper.store().instance());
+        let mut machine = Self { name, record: [0; 16] };
+        machine.file(shop).read_exact_at(&mut machine.record, 0).unwrap();
+        machine
+    }
+
+    fn restore(&self, shop: &Shop) {
+        change_machines(shop);
+        self.file(shop).write_all_at(&self.record, 0).unwrap();
+    }
+
+    fn file(&self, shop: &Shop) -> File {
+        memory::open_lasting(shop.file().parent().unwrap(), &self.name).unwrap()
+    }
+}
+
+fn change_machines(shop: &Shop) {
+    memory::forget(shop.file().parent().unwrap()).unwrap();
+    memory::forget_lasting(shop.file().parent().unwrap()).unwrap();
+}
+
+#[tokio::test]
+async fn an_adopted_store_keeps_its_books_and_the_one_left_behind_is_refused() {
+    let shop = Shop::start(Terms::default()).await;
+    let keeper = shop.keeper(Policy::default());
+    shop.pay(&keeper, 0, 1).await;
+    let lost = lose_an_answer(&shop, &keeper, 1).await;
+    let first = Machine::snapshot(&shop, &keeper);
+    let moved = copy_store(&shop, "moved");
+    drop(keeper);
+
+    change_machines(&shop);
+    let (code, said) = shop.try_run("statement --receipts moved").await;
+    assert!(code == 1 && said.contains("adopt-store"), "{code}: {said}");
+    for _ in 0..2 {
+        shop.run("adopt-store --receipts moved").await;
+    }
+    let keeper = Keeper::open(shop.provider(), &moved, Policy::default()).unwrap();
+    assert_eq!(keeper.store().accounts().await.unwrap().attempts.len(), 1);
+    assert_eq!(recover(&keeper, lost).await, 1);
+    shop.pay(&keeper, 2, 499).await;
+    assert_eq!(keeper.statement().await.unwrap()[0].receipted, Amount(501));
+    drop(keeper);
+
+    first.restore(&shop);
+    assert_no_old_books(&shop, &shop.file()).await;
+    change_machines(&shop);
+    let (code, said) = shop.try_run("adopt-store").await;
+    assert!(code == 1 && said.contains("it is an old copy"), "{code}: {said}");
+}
+
+#[tokio::test]
+async fn an_adopted_member_sells_and_the_one_left_behind_does_not() {
+    let shop = Shop::start(Terms::default()).await;
+    let (policy, address) = (Policy::default(), unused_address());
+    let _holder = shop.instance("a", policy, Sharing::Hold(address.clone()), &shop.key).await;
+    let join =
+        async |name| shop.instance(name, policy, Sharing::Join(address.clone()), &shop.key).await;
+    let member = join("shop.receipts").await;
+    shop.pay(&member, 0, 1).await;
+    member.leave().await.unwrap();
+    let first = Machine::snapshot(&shop, &member);
+    copy_store(&shop, "moved");
+    drop(member);
+
+    change_machines(&shop);
+    shop.run("adopt-store --receipts moved").await;
+    shop.pay(&join("moved").await, 0, 2).await;
+
+    first.restore(&shop);
+    let left_behind = join("shop.receipts").await;
+    let outcome = left_behind.accept(shop.sign(1, 1), None).await.unwrap();
+    assert!(matches!(outcome, meterline_client::Outcome::Refused(_)), "{outcome:?}");
+}
+
+/// Restores a whole machine to a moment before a sale of 500.
+async fn restore_a_machine(records_the_sale: bool) {
+    let shop = Shop::start(Terms::default()).await;
+    let policy = Policy { position_interval: Duration::from_secs(1), ..Policy::default() };
+    let keeper = shop.keeper(policy);
+    let await_position = async || {
+        let position = async || shop.provider().info().await.unwrap().last_store;
+        let before = position().await;
+        tokio::select! {
+            error = keeper.watch() => panic!("{error}"),
+            () = until("a position", async || position().await > before) => {}
+        }
+    };
+    shop.pay(&keeper, 0, 1).await;
+    await_position().await;
+    let (machine, copy) = (Machine::snapshot(&shop, &keeper), copy_store(&shop, "copy"));
+    shop.pay(&keeper, 1, 500).await;
+    if records_the_sale {
+        await_position().await;
+    }
+    drop(keeper);
+    shop.fleet.client().settled(HUB).await.unwrap();
+    machine.restore(&shop);
+    assert_no_old_books(&shop, &copy).await;
+    shop.pay(&shop.keeper(policy), 2, 1).await;
+}
+
+#[tokio::test]
+async fn a_machine_that_is_restored_to_before_the_ledgers_position_refuses_its_store() {
+    restore_a_machine(true).await;
+}
+
+#[tokio::test]
+#[ignore = "known bug: journal/bug-new-machine-restored-with-its-store.md"]
+async fn a_machine_that_is_restored_to_after_the_ledgers_position_refuses_its_store() {
+    restore_a_machine(false).await;
+}

@@ -1,0 +1,66 @@
+//! Only the newest copy of a store may take payments.
+//!
+//! A machine's witness vouches for a store that has stayed on it. A store that has moved needs its
+//! provider's word. The ledger's record of the named store's position then stops the copy that was
+//! left behind, and a machine that was restored together with its witness.
+
+use std::{convert::Infallible, path::Path};
+
+use meterline_client::Provider;
+use meterline_protocol::ledger::ProviderInfo;
+use tokio::time::sleep;
+
+use crate::{Error, Keeper, Policy, naming, open_store, store::Store, watch::outlast};
+
+/// The watcher records no position with the hot key's last fees, which it needs for presenting.
+const KEPT_FEES: u64 = 100;
+
+impl Keeper {
+    /// Lets a store that has come from another machine take payments on this one. The caller
+    /// vouches that these are its newest files. It still refuses a copy that is known to be old.
+    ///
+    /// It can be repeated, and must be if it fails for want of the ledger.
+    pub async fn adopt(provider: &Provider, file: &Path) -> Result<(), Error> {
+        if matches!(file.try_exists(), Ok(false)) {
+            return Err(Error::Store { file: file.into(), why: "it does not exist".into() });
+        }
+        let ledger = provider.client().ledger().id();
+        let open = || Store::open_any_copy(file, ledger, provider.id(), true);
+        let store = naming::open_known_store(provider, file, open).await?;
+        let us = provider.info().await?;
+        store.check_position(us.last_store).await?;
+        store.adopt().await?;
+        record_position(provider, &open_store(provider, file, Policy::default())?, &us).await
+    }
+
+    pub(crate) async fn keep_recording_position(&self) -> Result<Infallible, Error> {
+        loop {
+            sleep(self.policy.position_interval).await;
+            let record = async {
+                let us = self.provider().info().await?;
+                let fee = self.client().terms().await?.fee;
+                if self.client().ledger().balance(us.key).await?.0 / KEPT_FEES < fee.0 {
+                    return Ok(());
+                }
+                record_position(self.provider(), self.store(), &us).await
+            };
+            outlast("record the store's position", record.await).await?;
+        }
+    }
+}
+
+/// Tells the ledger how far the named store has come, if that is news.
+async fn record_position(
+    provider: &Provider,
+    store: &Store,
+    us: &ProviderInfo,
+) -> Result<(), Error> {
+    store.check_newest()?;
+    let position = store.position().await?;
+    // No crash may leave the store behind what the ledger says of it.
+    store.synced().await?;
+    if us.store == Some(position.store) && us.last_store < Some(position) {
+        provider.advance_store(position).await?;
+    }
+    Ok(())
+}

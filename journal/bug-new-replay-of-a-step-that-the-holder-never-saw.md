@@ -1,0 +1,14 @@
+# If a store is lost, a replay of a step that only it knew of can get credit
+
+State: open
+Found by: the repair of the replay after a member's backup
+
+A member served a payer while the holder was away, and its files were then lost. That payer sent the same voucher to the holder, and the hub's answer was lost. So was the answer to another payer's new payment. The replay got credit, which can be the other payer's.
+The provider gives no more than it was paid.
+
+[A second copy of each member's tally](bug-new-replay-of-a-lost-stores-step.md) was built, and covers the steps up to the last one that arrived. That is a second ago for a small store, and one more for each MiB of a large one. The holder's own steps have no second copy but its backup.
+
+For the rest, the facts are lost with the files. Exchange the two payers: the lost store served the second, and the first one's payment is new. The root, the backup, the holder's count and the two open attempts are then all the same, and the credit is due to the other payer. So no rule is right in both cases.
+Only a second copy of every sale, written before its work is released, would tell them apart. A member could then sell nothing while the holder is away, which it must.
+
+Test, expected to fail: `a_replay_of_a_step_that_only_a_lost_store_knew_of_gets_no_credit`.
