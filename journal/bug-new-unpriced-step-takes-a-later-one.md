@@ -8,6 +8,6 @@ The answers to a pair's steps from 100 to 110 and from 110 to 130 were lost. A p
 
 A step begins no lower than where an earlier one ended. It is now owed at most the distance from the nearest lower step that the store remembers.
 
-If the upper of two adjacent lost steps is asked about first, [it is still owed both](bug-new-two-lost-steps-with-no-price.md).
+If the upper of two adjacent lost steps is asked about first, [it is still owed both](bug-new-lost-steps-divided-wrongly.md).
 
 Test: `a_lost_step_with_no_price_does_not_take_what_a_later_one_is_owed`.

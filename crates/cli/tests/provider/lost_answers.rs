@@ -167,7 +167,7 @@ async fn a_lost_step_with_no_price_does_not_take_what_a_later_one_is_owed() {
 
 /// The two payers' pairs look alike in the root and in the store, so one answer must be wrong.
 #[tokio::test]
-#[ignore = "known bug: journal/bug-new-two-lost-steps-with-no-price.md"]
+#[ignore = "known bug: journal/bug-new-lost-steps-divided-wrongly.md"]
 async fn the_upper_of_two_lost_steps_with_no_price_is_owed_only_its_own_part() {
     let shop = Shop::start(Terms::default()).await;
     let keeper = shop.keeper(Policy::default());
@@ -184,4 +184,44 @@ async fn the_upper_of_two_lost_steps_with_no_price_is_owed_only_its_own_part() {
         }
     }
     assert_eq!(owed, [20, 10, 30, 0]);
+}
+
+#[tokio::test]
+async fn a_voucher_that_a_receipted_step_overlaps_gets_nothing_of_a_lost_one() {
+    let shop = Shop::start(Terms::default()).await;
+    let keeper = shop.keeper(Policy::default());
+    let step = |from: u64, to| keeper.provider().attempt(shop.sign(0, to), Some(Amount(to - from)));
+    for paid in [step(0, 100), step(100, 130)] {
+        assert!(matches!(keeper.submit_new(paid).await, Ok(Outcome::Paid(_))));
+    }
+    let lost = step(130, 200);
+    assert!(matches!(keeper.provider().submit(lost).await, Outcome::Paid(_)));
+    assert!(matches!(keeper.submit_new(step(200, 205)).await, Ok(Outcome::Paid(_))));
+    // The hub never saw the first three.
+    let unpriced = Submission { price: None, ..step(100, 120) };
+    for (asked, owed) in [(step(100, 110), 0), (unpriced, 0), (step(100, 140), 0), (lost, 70)] {
+        assert_eq!(timeout(EVER, keeper.recover_work(&asked)).await.unwrap().unwrap().0, owed);
+    }
+}
+
+/// The two payers' pairs look alike here too.
+#[tokio::test]
+#[ignore = "known bug: journal/bug-new-lost-steps-divided-wrongly.md"]
+async fn of_lost_steps_that_overlap_only_those_that_the_hub_accepted_are_owed() {
+    let shop = Shop::start(Terms::default()).await;
+    let keeper = shop.keeper(Policy::default());
+    let mut owed = Vec::new();
+    for (payer, accepted) in [(0, 0..2), (1, 2..3)] {
+        let steps = [(10, 10), (30, 20), (30, 30)].map(|(total, price)| {
+            keeper.provider().attempt(shop.sign(payer, total), Some(Amount(price)))
+        });
+        assert_eq!(keeper.objection(&steps[0]).await.unwrap(), None);
+        for &lost in &steps[accepted] {
+            assert!(matches!(keeper.provider().submit(lost).await, Outcome::Paid(_)));
+        }
+        for lost in steps {
+            owed.push(timeout(EVER, keeper.recover_work(&lost)).await.unwrap().unwrap().0);
+        }
+    }
+    assert_eq!(owed, [10, 20, 0, 0, 0, 30]);
 }

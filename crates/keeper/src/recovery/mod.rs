@@ -122,18 +122,26 @@ impl Keeper {
     /// the store remembers is owed only to the attempt that took it.
     pub async fn recover_work(&self, submission: &Submission) -> Result<Amount, Error> {
         let Submission { voucher, attempt, price } = *submission;
-        let most = match self.store().nearest_step(voucher).await? {
-            Some((taker, _, previous, total)) if total == voucher.total => {
-                return Ok(if taker == attempt {
-                    total.saturating_sub(previous)
-                } else {
-                    Amount::ZERO
-                });
+        let steps = self.store().steps_of(voucher.account).await?;
+        let start = voucher.total.saturating_sub(price.unwrap_or(Amount(1)));
+        let mut most = price;
+        if let Some(((.., previous, _), _)) = steps
+            .iter()
+            .find(|((taker, .., total), _)| (*taker, *total) == (attempt, voucher.total))
+        {
+            return Ok(voucher.total.saturating_sub(*previous));
+        }
+        for ((_, _, previous, total), is_recovered) in steps {
+            // A pair's receipts do not overlap, so the hub cannot have accepted this voucher too.
+            let overlaps = previous < voucher.total && start < total;
+            if total == voucher.total || (overlaps && !is_recovered) {
+                return Ok(Amount::ZERO);
             }
             // A step begins no lower than where an earlier one ended.
-            Some((.., total)) => price.or(Some(voucher.total - total)),
-            None => price,
-        };
+            if price.is_none() && total < voucher.total {
+                most = Some(most.unwrap_or(Amount::MAX).min(voucher.total - total));
+            }
+        }
         let owed = self.recover(&Submission { price: most, ..*submission }).await?;
         if owed >= price.unwrap_or(Amount(1)) {
             self.store().remember_step(attempt, voucher, owed).await?;

@@ -15,27 +15,25 @@ pub fn contains(db: &Connection, step: Step) -> db::Result<bool> {
     Ok(select.exists([borsh::to_vec(&step)?])?)
 }
 
-pub fn insert(db: &Connection, step: Step, today: Day) -> db::Result<()> {
-    let mut insert = db.prepare_cached("INSERT OR IGNORE INTO retries VALUES (?, ?)")?;
-    insert.execute((borsh::to_vec(&step)?, today.0))?;
+pub fn insert(db: &Connection, step: Step, today: Day, is_recovered: bool) -> db::Result<()> {
+    let mut insert = db.prepare_cached("INSERT OR IGNORE INTO retries VALUES (?, ?, ?)")?;
+    insert.execute((borsh::to_vec(&step)?, today.0, is_recovered))?;
     Ok(())
 }
 
 impl Store {
-    /// The step of the voucher's pair that ends nearest to its total, and not above it.
+    /// The steps of one pair, each with whether it was recovered, and so has no receipt.
     /// It reads the whole table, and so is only for rare occasions.
-    pub(crate) async fn nearest_step(&self, voucher: Voucher) -> Result<Option<Step>, Error> {
+    pub(crate) async fn steps_of(&self, pair: AccountId) -> Result<Vec<(Step, bool)>, Error> {
         self.read(move |db| {
-            let mut select = db.prepare("SELECT payment FROM retries")?;
-            let mut nearest: Option<Step> = None;
-            for bytes in select.query_map([], |row| row.get::<_, Vec<u8>>(0))? {
-                let step @ (_, account, _, total): Step = db::decode(&bytes?)?;
-                let is_nearer = nearest.is_none_or(|(.., other)| total > other);
-                if account == voucher.account && total <= voucher.total && is_nearer {
-                    nearest = Some(step);
-                }
+            let mut select = db.prepare("SELECT payment, is_recovered FROM retries")?;
+            let mut steps = Vec::new();
+            for row in select.query_map([], |row| Ok((row.get::<_, Vec<u8>>(0)?, row.get(1)?)))? {
+                let (bytes, is_recovered) = row?;
+                let step @ (_, account, ..): Step = db::decode(&bytes)?;
+                steps.extend((account == pair).then_some((step, is_recovered)));
             }
-            Ok(nearest)
+            Ok(steps)
         })
         .await
     }
@@ -48,7 +46,8 @@ impl Store {
         amount: Amount,
     ) -> Result<(), Error> {
         let step = (attempt, account, total.saturating_sub(amount), total);
-        self.blocking(move |shared| insert(&shared.writer.lock(), step, Day::today())).await?;
+        self.blocking(move |shared| insert(&shared.writer.lock(), step, Day::today(), true))
+            .await?;
         self.synced().await
     }
 }

@@ -201,7 +201,7 @@ fn decide(
             if retries::contains(db, step)? {
                 true
             } else if take() {
-                retries::insert(db, step, today)?;
+                retries::insert(db, step, today, false)?;
                 true
             } else {
                 false

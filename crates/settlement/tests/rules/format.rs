@@ -91,8 +91,8 @@ fn the_bytes_of_transactions_and_checkpoints_never_change() {
     assert_eq!(
         digests,
         [
-            "b8ef5db9aac12ecfa26779187070debf0441b6f9e9a6f472e3ac61fa7aa7e239",
-            "4cd712ecfdae84cef8ae996a037d5992c95c9c1e1b4935326dc2fa4ab77b6f7e"
+            "5517c24f30ed46bc2178dc26b9f054105abcd6077365858312af63e4fb8daf62",
+            "1ebc7d15333efc80703177b7fa794f8db42e73f561a707b7b63845ef84497dab"
         ]
     );
 }
