@@ -29,6 +29,12 @@ fn story() -> Vec<Vec<(usize, Action)>> {
         (HUB_OWNER, approved(replacement(), &VALIDATORS)),
         (RICH, Action::RegisterProvider { payee: key(RICH) }),
         (RICH, Action::NameStore { store: Some(7) }),
+        (
+            RICH,
+            Action::AdvanceStore {
+                position: StorePosition { store: 7, generation: 8, records: 9 },
+            },
+        ),
         (RICH, Action::ReplaceProviderKey { provider: ProviderId(3), new_key }),
         (RICH, Action::OpenAccount { hub: HubId(1), signer: key(RICH), deposit: amount }),
         (RICH, Action::Deposit { account: account(1, 0), amount }),
@@ -85,8 +91,8 @@ fn the_bytes_of_transactions_and_checkpoints_never_change() {
     assert_eq!(
         digests,
         [
-            "b8ef5db9aac12ecfa26779187070debf0441b6f9e9a6f472e3ac61fa7aa7e239",
-            "4cd712ecfdae84cef8ae996a037d5992c95c9c1e1b4935326dc2fa4ab77b6f7e"
+            "5517c24f30ed46bc2178dc26b9f054105abcd6077365858312af63e4fb8daf62",
+            "1ebc7d15333efc80703177b7fa794f8db42e73f561a707b7b63845ef84497dab"
         ]
     );
 }
