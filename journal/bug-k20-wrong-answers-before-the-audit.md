@@ -12,6 +12,6 @@ On real processes, a flipped bit in a deposit gave one receipt beyond that depos
 **The fix.** Replicas stream their digests to each other, and each holds its outputs and reads until a majority has the same digest at that entry or a later one (`replica::confirm`).
 What is held when a checkpoint replaces the state is given up as unknown, since later digests say nothing about it. A replica whose answers stay unconfirmed sends its clients elsewhere.
 
-[One case is left](bug-new-unchecked-beside-a-backlog.md), in which no second replica can have a result in time. [Reads of damaged state](bug-new-read-of-a-damaged-row.md) needed a fix of their own.
+[An exception for a peer with a backlog](bug-new-unchecked-beside-a-backlog.md) was removed later. [Reads of damaged state](bug-new-read-of-a-damaged-row.md) needed a fix of their own.
 
 **The tests.** `a_replica_whose_results_differ_gives_no_answer_from_them`, `a_replica_whose_results_differ_answers_no_read_from_them`, and those of `confirm::tally` and `confirm::outbox`.

@@ -85,3 +85,9 @@ A second reviewer, who made none of them either, checked the last changes in the
 | `a_file_outlasts_a_slow_restore_of_its_folder`, `settling_leaves_fees_on_the_hot_key_and_takes_the_largest_dues_first` and the rig of a link's streams | The first fills the directory, and the others share their setup with a new test | The second reviewer found the first stricter, and the others the same in their figures and assertions |
 | Interop: a pause of a replica | It returns once every thread has stopped | No limit or assertion changed. On a busy machine, the test of a leader's death amid payments once never saw all three payments open. We infer that a follower ran on after the signal, but the logs were lost |
 | The benchmark's tests | [Five run at a time](check-time.md#a-host-that-takes-time-away), with the machine to themselves | No workload, limit or assertion changed |
+
+## Replication
+
+| Test | How it was eased | Now |
+|---|---|---|
+| `a_failover_does_not_wait_for_a_follower_to_apply_its_backlog` | It passed, and is now marked as expected to fail. Its text is unchanged | It could pass only while answers left unchecked, which was [a bug that gave wrong answers](bug-new-unchecked-beside-a-backlog.md). That bug's test has the same faults and one wrong result, and demands that no answer leaves. This one now shows [the delay that the fix costs](bug-x2-leader-dies-while-a-follower-is-behind.md) |

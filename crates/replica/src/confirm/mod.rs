@@ -10,10 +10,9 @@ mod tally;
 use std::{convert::Infallible, io, sync::Arc};
 
 use futures_util::future::join_all;
-use meterline_host::note_rare;
 use tokio::{
     sync::mpsc,
-    time::{Instant, sleep, timeout},
+    time::{sleep, timeout},
 };
 
 use self::tally::Tally;
@@ -40,23 +39,16 @@ pub async fn run(node: Arc<Node>) {
 async fn count(node: &Node, mut samples: mpsc::Receiver<(ReplicaId, Sample)>) {
     let mut tally = Tally::new(node.config.others(), node.config.majority());
     let mut applied = node.progress.subscribe();
-    let mut was_unchecked = false;
     loop {
         tokio::select! {
             biased;
-            Some((peer, sample)) = samples.recv() => tally.hear(Instant::now(), peer, sample),
+            Some((peer, sample)) = samples.recv() => tally.hear(peer, sample),
             _ = applied.changed() => {}
         }
-        let (ours, lag) = (*applied.borrow_and_update(), node.peers.timeouts().apply_lag());
+        let ours = *applied.borrow_and_update();
         let agreed = tally.compare(ours, |index| node.progress.digest_at(index));
         node.agreed.send_if_modified(|old| std::mem::replace(old, agreed.max(*old)) < agreed);
-        let unchecked = tally.unchecked(Instant::now(), ours, lag);
-        if unchecked.is_some() && !was_unchecked {
-            tracing::warn!("too few replicas are level to check this one's answers");
-            note_rare("unchecked-answers");
-        }
-        was_unchecked = unchecked.is_some();
-        node.progress.outbox.release(agreed.max(unchecked.unwrap_or(0)));
+        node.progress.outbox.release(agreed);
     }
 }
 
