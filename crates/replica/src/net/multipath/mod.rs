@@ -4,12 +4,13 @@
 //! One TCP stream may be capped far below what the log needs, and a network with several paths can
 //! lose all packets of some streams and none of the others. So the bytes are cut into **segments**,
 //! which are dealt round the streams and put back in order by their offsets. Each stream
-//! acknowledges what arrived on it. If a stream stalls while another one answers, its segments are
+//! acknowledges what arrived on it, even a part of a segment. If a stream stalls while another one answers, its segments are
 //! sent again on those that answer.
 //!
 //! A stream that is closed or reset ends the whole link, since that comes from the peer and not
 //! from a path. This module has no timeout for a link whose streams are all dead. Its users do.
 
+mod arrivals;
 mod reorder;
 mod sender;
 #[cfg(test)]
@@ -18,7 +19,7 @@ mod tests;
 use std::{io, pin::pin, sync::Arc, time::Duration};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use bytes::{BufMut, Bytes};
+use bytes::Bytes;
 use futures_util::{
     StreamExt,
     stream::{self, FuturesUnordered},
@@ -26,13 +27,17 @@ use futures_util::{
 use meterline_host::Stream;
 use parking_lot::Mutex;
 use tokio::{
-    io::{AsyncReadExt, AsyncWriteExt, ReadHalf, WriteHalf},
+    io::{AsyncWriteExt, WriteHalf},
     sync::mpsc,
     time::{Instant, sleep, timeout},
 };
 
-use self::{reorder::ReorderBuffer, sender::Sender};
-use crate::{error::invalid, raft};
+use self::{
+    arrivals::{Arrival, arrivals},
+    reorder::ReorderBuffer,
+    sender::Sender,
+};
+use crate::raft;
 
 const SEGMENT_BYTES: usize = 32 << 10;
 /// The sender takes no new frame while it is this far ahead of its oldest unacknowledged byte. That
@@ -49,7 +54,7 @@ const LINGER: Duration = Duration::from_secs(5);
 enum Kind {
     /// `length` bytes follow, which begin at offset `number`. An empty segment tests its stream.
     Segment,
-    /// `number` segments have arrived on this stream so far.
+    /// `number` segments have arrived on this stream so far. It is repeated while more bytes arrive.
     Ack,
 }
 
@@ -74,7 +79,7 @@ struct Segment {
 /// received. The task ends when a stream does, or when both queues have been dropped.
 ///
 /// `stall_timeout` says how long a stream may go unacknowledged. It must exceed the round trip.
-/// `arrived_at` is set whenever a segment arrives, in order or not.
+/// `arrived_at` is set whenever anything arrives, be it a part of a segment or an acknowledgement.
 pub fn start(
     streams: Vec<Stream>,
     arrived_at: Arc<Mutex<Instant>>,
@@ -104,7 +109,8 @@ struct Outlet {
     segments_received: u64,
     /// The count that the next acknowledgement carries, if one is due.
     ack_due: Option<u64>,
-    acked: u64,
+    /// Whether anything has arrived since the last acknowledgement.
+    has_news: bool,
 }
 
 async fn run(
@@ -148,13 +154,16 @@ async fn run(
                 }
             }
             Some(arrival) = arrivals.next(), if !reorder.has_next() => {
-                let (index, header, bytes) = arrival?;
-                if header.kind == Kind::Ack {
-                    sender.acknowledged(index, header.number)?;
+                let (index, arrival) = arrival?;
+                *arrived_at.lock() = Instant::now();
+                if let Arrival::Ack(count) = arrival {
+                    sender.acknowledged(index, count)?;
                 } else {
-                    reorder.insert(Segment { offset: header.number, bytes })?;
-                    outlets[index].segments_received += 1;
-                    *arrived_at.lock() = Instant::now();
+                    if let Arrival::Segment(segment) = arrival {
+                        reorder.insert(segment)?;
+                        outlets[index].segments_received += 1;
+                    }
+                    outlets[index].has_news = true;
                     if !owes_acks {
                         owes_acks = true;
                         ack_timer.as_mut().reset(Instant::now() + ACK_DELAY);
@@ -175,13 +184,12 @@ async fn run(
 
 impl Outlet {
     fn new(half: WriteHalf<Stream>) -> Self {
-        Self { half: Some(half), segments_received: 0, ack_due: None, acked: 0 }
+        Self { half: Some(half), segments_received: 0, ack_due: None, has_news: false }
     }
 
     fn acknowledge(&mut self) {
-        if self.acked < self.segments_received {
-            self.acked = self.segments_received;
-            self.ack_due = Some(self.acked);
+        if std::mem::take(&mut self.has_news) {
+            self.ack_due = Some(self.segments_received);
         }
     }
 
@@ -210,26 +218,4 @@ impl Outlet {
             Ok((index, half))
         })
     }
-}
-
-/// All that arrives on one stream, each with the stream's index.
-fn arrivals(
-    (index, half): (usize, ReadHalf<Stream>),
-) -> impl stream::Stream<Item = io::Result<(usize, Header, Bytes)>> + Unpin {
-    Box::pin(stream::try_unfold(half, move |mut half| async move {
-        let mut header = [0; Header::BYTES];
-        half.read_exact(&mut header).await?;
-        let header: Header = borsh::from_slice(&header)?;
-        let length = usize::from(header.length);
-        if length > SEGMENT_BYTES {
-            return Err(invalid("a segment that is too long"));
-        }
-        let mut bytes = Vec::with_capacity(length).limit(length);
-        while bytes.has_remaining_mut() {
-            if half.read_buf(&mut bytes).await? == 0 {
-                return Err(io::ErrorKind::UnexpectedEof.into());
-            }
-        }
-        Ok(Some(((index, header, bytes.into_inner().into()), half)))
-    }))
 }

@@ -3,6 +3,8 @@
 //!
 //! A stream counts as dead only by comparison with one that answers. A congested path or a busy peer
 //! stalls all streams alike, and then nothing is sent twice, which would only add to the load.
+//! On a narrow path the streams answer seldom and in turn, so a stream may be silent for a few times
+//! as long as those that work have lately been.
 
 use std::{collections::VecDeque, io};
 
@@ -11,6 +13,9 @@ use meterline_host::note_rare;
 
 use super::{SEGMENT_BYTES, Segment, WINDOW_BYTES};
 use crate::error::invalid;
+
+/// A stream has stalled once its silence is over this many times the usual one.
+const USUAL_SILENCES: u32 = 3;
 
 pub struct Sender {
     streams: Vec<StreamState>,
@@ -21,6 +26,8 @@ pub struct Sender {
     /// therefore mostly stay on one stream.
     current: usize,
     bytes_in_turn: usize,
+    /// For how many looks live streams have lately been silent before their bytes arrived.
+    usual_silence: u32,
 }
 
 #[derive(Default)]
@@ -34,13 +41,15 @@ struct StreamState {
     was_waiting: bool,
     /// Whether it has had an acknowledgement since that look.
     has_answered: bool,
+    /// How many looks in a row have found it waiting, with no acknowledgement since the one before.
+    silence: u32,
     /// A dead stream is given nothing until it has acknowledged all that it was given before.
     is_dead: bool,
 }
 
 impl StreamState {
-    fn is_stalled(&self) -> bool {
-        !self.is_dead && self.was_waiting && !self.has_answered
+    fn is_stalled(&self, usual_silence: u32) -> bool {
+        !self.is_dead && self.silence > usual_silence.saturating_mul(USUAL_SILENCES)
     }
 
     fn is_working(&self) -> bool {
@@ -51,7 +60,14 @@ impl StreamState {
 impl Sender {
     pub fn new(streams: usize) -> Self {
         let streams = (0..streams).map(|_| StreamState::default()).collect();
-        Self { streams, next_offset: 0, window_start: 0, current: 0, bytes_in_turn: 0 }
+        Self {
+            streams,
+            next_offset: 0,
+            window_start: 0,
+            current: 0,
+            bytes_in_turn: 0,
+            usual_silence: 0,
+        }
     }
 
     fn live(&self) -> impl Iterator<Item = &StreamState> {
@@ -98,11 +114,17 @@ impl Sender {
         stream.unacked.range(first..)
     }
 
-    /// Takes the peer's word that `count` segments have arrived on this stream so far.
+    /// Takes the peer's word that `count` segments have arrived on this stream so far. It
+    /// repeats a count while the next segment is arriving.
     pub fn acknowledged(&mut self, index: usize, count: u64) -> io::Result<()> {
         let stream = &mut self.streams[index];
         let newly = count.checked_sub(stream.acked_count).filter(|it| *it <= stream.written as u64);
         let newly = newly.ok_or_else(|| invalid("an acknowledgement of what was not sent"))?;
+        let silence = std::mem::take(&mut stream.silence);
+        // An empty segment passes a narrow path at once, and a dead stream has only such.
+        if stream.unacked.front().is_some_and(|segment| !segment.bytes.is_empty()) {
+            self.usual_silence = silence.max(self.usual_silence.saturating_sub(1));
+        }
         stream.unacked.drain(..newly as usize);
         stream.written -= newly as usize;
         stream.acked_count = count;
@@ -116,7 +138,10 @@ impl Sender {
 
     /// Call this at intervals of more than a round trip, while [`Self::awaits_acks`].
     pub fn look_for_stalls(&mut self) {
-        if self.streams.iter().any(StreamState::is_stalled) {
+        for stream in self.streams.iter_mut().filter(|it| it.was_waiting && !it.has_answered) {
+            stream.silence = stream.silence.saturating_add(1);
+        }
+        if self.streams.iter().any(|stream| stream.is_stalled(self.usual_silence)) {
             self.move_stalled_segments();
             // An idle stream has nothing to answer, so it gets an empty segment.
             for stream in self.streams.iter_mut().filter(|stream| stream.unacked.is_empty()) {
@@ -138,7 +163,8 @@ impl Sender {
         }
         note_rare("dead-stream");
         let mut moved = Vec::new();
-        for stream in self.streams.iter_mut().filter(|stream| stream.is_stalled()) {
+        for stream in self.streams.iter_mut().filter(|stream| stream.is_stalled(self.usual_silence))
+        {
             stream.is_dead = true;
             // Empty segments keep their places, so that the stream's count stays right.
             moved.extend(stream.unacked.iter_mut().map(std::mem::take));

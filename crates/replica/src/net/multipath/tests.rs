@@ -5,7 +5,10 @@ use std::sync::{
     atomic::{AtomicUsize, Ordering::Relaxed},
 };
 
-use tokio::{io::duplex, sync::watch};
+use tokio::{
+    io::{AsyncReadExt, duplex},
+    sync::watch,
+};
 
 use super::*;
 use crate::net::Link;
@@ -121,7 +124,6 @@ async fn nothing_is_sent_twice_when_all_streams_stall_alike() {
 }
 
 #[tokio::test(start_paused = true)]
-#[ignore = "known bug: journal/bug-new-checkpoint-through-a-narrow-link.md"]
 async fn a_transfer_learns_that_its_streams_are_slow_and_sends_little_twice() {
     const LENGTH: usize = 256 << 10;
     const FRAMES: usize = 40;
