@@ -8,6 +8,9 @@ Found by: a search of the project's own records
 **The cause.** A reboot erases the only record that shows the disk to be current. The rebooted replica and its peer then see exactly what they would if that disk were an old copy, and the missing replica held the only other copy of a receipt.
 Going on would lose that receipt. So no rule that uses only these two replicas' disks can keep both this promise and the one about old disks.
 
+**The promises.** Two of three replicas have failed here within the same outage, and only one has run throughout. The rebooted one's disk is in fact sound, so a sound majority exists, but nothing in the group can know that.
+The 10 s are therefore missed, and the only way to keep them would let an old disk lose a receipt.
+
 **What was done.** A replica now logs why it does not trust its record, and [a neighbour no longer erases it](bug-new-witness-removed-by-a-neighbour.md). Neither is a fix.
 A fix needs a record that outlives a reboot and is not rewound with the disk, such as a hardware counter. A group of five rides out both faults.
 

@@ -8,7 +8,8 @@ The group then answers nothing until the first returns. Nothing is lost, and no 
 
 **The cause.** The repair writes the state in memory, and a checkpoint takes effect only once a majority has the same results. The only peer can compute those only from the damaged checkpoint.
 
-**Why it stays.** The one state left to send is one that nobody has checked. A peer that is rebuilt from it agrees with it whether it is right or not, so sending it brings back [a wrong answer](bug-r6-wrong-state-passed-on.md) to cure a delay.
+**Why it stays.** No sound majority exists: one replica is down, one lacks the state, and the third has a damaged disk. The state at the last confirmed entry is gone, since the checkpoint has rotted and the memory has moved on.
+The one state left to send is one that nobody has checked. A peer that is rebuilt from it agrees with it whether it is right or not, so sending it brings back [a wrong answer](bug-r6-wrong-state-passed-on.md) to cure a delay.
 [The case in which that state had been confirmed](bug-new-repair-after-a-restart.md) is fixed.
 
 **What is left to try.** A replica could write the repair at once, marked as unconfirmed, and only hold back its transfer. That would protect its own next start, but the group would still wait.

@@ -18,6 +18,8 @@ The run at full size needs a whole machine and was not repeated, so the effect o
 **Why it stays.** Until the follower has caught up, only one running replica of three has the state. No second one can say whether its results are right, and what the follower lacks can take any time to send.
 Letting the follower acknowledge new entries ahead of the older ones would make them durable sooner, but their answers would wait just as long. So that was not built. A group of five rides out both faults.
 
+The leader could admit commands only as fast as a live follower applies them. That was not built either: one slow replica would then set the pace of the whole hub, which breaks the 10 s with a single fault, and a follower that was paused would be no less behind.
+
 **What is left to try.** Send the follower only the rows that have changed since it fell behind, in place of the log. Under a load that pays the same pairs again and again, that is far less to send and to apply. It shortens the outage, and does not bound it.
 
 **The tests.** `a_failover_does_not_wait_for_a_follower_that_is_far_behind` is a small form of it, in which a narrow link stands for a large state. In `a_failover_does_not_wait_for_a_follower_to_apply_its_backlog`, the follower is slow to apply.

@@ -7,7 +7,7 @@ These tests had their limits, loads or seeds changed after they failed. Each row
 | Test | How it was eased | Now |
 |---|---|---|
 | `outage` | Every voucher had 20 s if its seed had a short lease | **Restored.** A voucher has 20 s only if its own hub's lease was seen to have run out within the voucher's first 10 s. Two of the 200 `faults` seeds needed that, with 10.1 and 10.2 s |
-| `gray`, distant replicas | Tiny thresholds only with 8 entries in flight | **Restored** for the default of 3. Eighteen such seeds passed, within 6.4 s. With 1 the old test was wrong: one command for each round trip is 5 a second, which is less than the load even with no fault |
+| `gray`, distant replicas | Tiny thresholds only with 8 entries in flight | **Restored** for the default of 3. Eighteen such seeds passed, within 6.4 s. With 1 the old test was wrong, since one command for each round trip is only 5 a second. A run has shown that: with the old settings, seed 71 of 80 failed, and with every fault left out it still failed, with a wait of 12.4 s |
 | `gray`, the admission in the documents; slow catching up | Not eased | There is nothing to restore |
 | Planted `lent-batch-overtaken` | Caught only by a unit test | **Restored.** The `busy` story catches it as `overtaken` |
 | Planted `cut-off-relay-keeps-its-providers` | Moved from the relay's answer to a ping into the link | The old place is no longer enough to cause an outage, since a relay also says `CutOff` unasked. `a_relay_that_has_lost_its_hub_says_so_to_every_ping` now guards that answer. The planted bug must still be caught as `outage`, now by `split`, in which 7 of 9 seeds show it. `relays` had not shown it when we stopped the search after some minutes |

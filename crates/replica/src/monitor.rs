@@ -37,8 +37,10 @@ use crate::{
 /// A replica that has had work for this many ticks, and has finished none, stops serving. That is
 /// long enough for a sick leader to be replaced, so clients are sent away only if that did not help.
 const STALLED_TICKS: u32 = 60;
-/// A healthy peer is polled and probed once in this many heartbeats.
+/// A healthy peer is polled once in this many heartbeats.
 const POLL_HEARTBEATS: u32 = 3;
+/// Ticks lengthen with the queue of a narrow link, so probes leave most of it to the log.
+const PROBE_TICKS: u32 = 3;
 
 /// Keeps a fresh report from one peer. It also keeps a link to it warm, for an election.
 pub async fn follow_peer(node: Arc<Node>, peer: ReplicaId) {
@@ -59,7 +61,7 @@ pub async fn probe_peer(node: Arc<Node>, peer: ReplicaId) {
         if node.peers.call(peer, &Call::Probe).await.is_ok() {
             node.probed.lock().insert(peer, Instant::now());
         }
-        sleep(node.config.tuning.heartbeats(POLL_HEARTBEATS)).await;
+        sleep(node.peers.timeouts().ticks(PROBE_TICKS)).await;
     }
 }
 
@@ -271,6 +273,9 @@ impl Monitor {
         let mut followers = if may_hand_over { view.reports.clone() } else { Vec::new() };
         let purged = node.log.with_index(|log| log.purged());
         succession::discount_stragglers(&mut followers, purged);
+        if health.is_failing(Duty::SEND) {
+            succession::discount_narrow_links(&mut followers);
+        }
         if health.is_failing(Duty::COMMIT) || health.is_failing(Duty::SEND) {
             let (id, majority) = (node.config.id, node.config.majority());
             succession::keep_those_with_a_majority(&mut followers, id, majority);
@@ -285,12 +290,10 @@ impl Monitor {
         note_rare(&format!("handover-{}", duty.name));
         let node = node.clone();
         let raft = raft.clone();
-        self.handover.spawn(async move {
-            match duty {
-                Duty::SEND => election::drain_and_give_way(&node, &raft, successor).await,
-                _ => election::give_way(&node, &raft, successor, commit_stall).await,
-            }
-        });
+        // Entries that are slow to arrive are not waited for, since the successor sends them sooner.
+        let commit_stall = if duty == Duty::SEND { Duration::MAX } else { commit_stall };
+        self.handover
+            .spawn(async move { election::give_way(&node, &raft, successor, commit_stall).await });
     }
 }
 
@@ -385,11 +388,12 @@ fn wanted_by_followers(node: &Node, raft: &Raft, covered: u64, state_bytes: u64)
         .filter_map(|(id, _)| needs.get(id).copied());
     let catching_up = Vec::from_iter(catching_up);
     // Any replica may lead next and need an absent peer to commit, so each keeps the log for it.
+    // A peer that has just left still seems to serve, so this holds for all peers.
     // The end of that peer's log may not match ours, but what it has applied does.
-    let absentees = node.reports_of_absentees().into_iter();
-    let absentees = absentees.flat_map(|report| [next_index(report.last), report.applied]);
+    let peers = node.last_reports().into_iter();
+    let peers = peers.flat_map(|report| [next_index(report.last), report.applied]);
     node.log.with_index(|log| {
-        let needs = needs.into_values().chain(absentees);
+        let needs = needs.into_values().chain(peers);
         let usual = policy::keep_from(log, covered, state_bytes, needs);
         usual.min(policy::keep_for_catching_up(log, covered, catching_up.into_iter()))
     })

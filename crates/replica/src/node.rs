@@ -33,7 +33,7 @@ use crate::{
     leadership::{duty::OwnerReports, election, health::Health},
     log::{DiskThreads, Log},
     monitor,
-    net::{Peers, Report, server},
+    net::{Peers, Report, burst, server},
     quarantine,
     raft::{Ballot, Raft, Runtime},
     reads::{self, Barrier},
@@ -64,6 +64,9 @@ pub struct Node {
     /// When we last heard from a leader or, as one, from a majority.
     pub contact: Mutex<Option<Instant>>,
     pub is_stranded: AtomicBool,
+    /// How many bytes of entries have arrived from leaders.
+    pub entry_bytes: AtomicU64,
+    pub has_wider_link: AtomicBool,
     /// The last leader that has said it is handing over, and when it said so.
     pub resignation: Mutex<Option<(Ballot, Instant)>>,
     /// The highest loss mark that this replica has stored (see `quarantine`).
@@ -106,6 +109,7 @@ impl Node {
             reaches: self.config.others().filter(|id| self.reaches(*id)).map(|id| 1 << id.0).sum(),
             loss_mark: self.loss_mark.load(Ordering::Relaxed),
             store_ms: self.store_time().map(|time| time.as_millis().try_into().unwrap_or(u32::MAX)),
+            has_wider_link: self.has_wider_link.load(Ordering::Relaxed),
         }
     }
 
@@ -140,12 +144,9 @@ impl Node {
         fresh.into_iter().map(|(peer, _, report)| (peer, report)).collect()
     }
 
-    /// The last reports of the peers that do not serve, or have fallen silent.
-    pub fn reports_of_absentees(&self) -> Vec<Report> {
-        let fresh = self.reports();
-        let serves = |id| fresh.iter().any(|(peer, report)| *peer == id && report.serving);
-        let last = self.last_reports.lock();
-        last.iter().filter(|(id, _)| !serves(**id)).map(|(_, report)| *report).collect()
+    /// Each peer's last report, however old it is.
+    pub fn last_reports(&self) -> Vec<Report> {
+        self.last_reports.lock().values().copied().collect()
     }
 
     /// When this peer was asked for its latest report.
@@ -279,6 +280,8 @@ async fn assemble<M: Machine>(
         inlet: Inlet::closed(),
         contact: Mutex::default(),
         is_stranded: false.into(),
+        entry_bytes: AtomicU64::new(0),
+        has_wider_link: AtomicBool::new(false),
         resignation: Mutex::default(),
         loss_mark: quarantine::stored_loss_mark(&host.disk.list()?).into(),
         health: Mutex::default(),
@@ -369,6 +372,7 @@ fn start_tasks<O: Send + 'static>(
     tasks.spawn(forward::run(node.clone(), lanes));
     tasks.spawn(confirm::run(node.clone()));
     tasks.spawn(audit::run(node.clone()));
+    tasks.spawn(burst::run(node.clone()));
     tasks.spawn(quarantine::run(node.clone()));
     let scrub = scrub::run(
         node.host.disk.clone(),

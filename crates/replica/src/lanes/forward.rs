@@ -1,13 +1,21 @@
 //! Sends this replica's commands to whoever leads, and starts over when any may have been lost:
-//! the leader changed, it hung up, or nothing has come of them for a while.
+//! the leader changed, it hung up, or its link has stopped carrying them.
+//! Commands that only wait their turn are not sent again, since that would lengthen the wait.
 
-use std::{convert::Infallible, io, sync::Arc};
+use std::{
+    convert::Infallible,
+    io,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+};
 
 use bytes::Bytes;
 use meterline_host::note_rare;
 use tokio::time::{Instant, sleep};
 
-use super::{Item, Lanes};
+use super::{Item, Lanes, merge::Intake};
 use crate::{
     ReplicaId,
     leadership::health::Stall,
@@ -28,13 +36,8 @@ pub async fn run<O>(node: Arc<Node>, lanes: Arc<Lanes<O>>) {
         let attempt = async {
             let Some(leader) = node.log.leader() else { return std::future::pending().await };
             lanes.rewind();
-            tokio::select! {
-                biased;
-                Err(error) = send_to(&node, leader, &lanes) => {
-                    tracing::debug!(%leader, %error, "forwarding starts over");
-                }
-                () = stalled(&node, leader, &lanes) => {}
-            }
+            let Err(error) = send_to(&node, leader, &lanes).await;
+            tracing::debug!(%leader, %error, "forwarding starts over");
             sleep(node.config.tuning.heartbeats(1)).await;
         };
         tokio::select! {
@@ -58,25 +61,39 @@ async fn send_to<O>(node: &Node, leader: ReplicaId, lanes: &Lanes<O>) -> io::Res
         }
     } else {
         let Link { mut reader, mut writer } = node.peers.dial(leader, Purpose::Forward).await?;
-        let send = async { while writer.send(&(), &[unsent.next_piece().await]).await.is_ok() {} };
+        let (sent, signs_of_life) = <(AtomicU64, AtomicU64)>::default();
+        let send = async {
+            loop {
+                let piece = unsent.next_piece().await;
+                sent.fetch_add(1, Relaxed);
+                let Ok(()) = writer.send(&(), &[piece]).await else { return };
+            }
+        };
+        let listen = async {
+            while let Ok((Intake { pieces, is_busy }, _)) = reader.receive().await {
+                if is_busy || pieces == sent.load(Relaxed) {
+                    signs_of_life.fetch_add(1, Relaxed);
+                }
+            }
+        };
         tokio::select! {
             biased;
-            // The leader never says anything, other than by hanging up.
-            _ = reader.receive::<()>() => {}
+            () = listen => {}
             () = send => {}
+            () = stalled(node, leader, || Some((lanes.progress()?, signs_of_life.load(Relaxed)))) => {}
         }
     }
     Err(io::ErrorKind::ConnectionAborted.into())
 }
 
-/// Resolves once commands have waited for a while and none has been applied.
-async fn stalled<O>(node: &Node, leader: ReplicaId, lanes: &Lanes<O>) {
+/// Resolves once commands have waited for a while with no change in their `progress`.
+async fn stalled(node: &Node, leader: ReplicaId, progress: impl Fn() -> Option<(u64, u64)>) {
     const LOOKS: u32 = 4;
     let mut stall = Stall::default();
     loop {
         sleep(node.peers.timeouts().link() / LOOKS).await;
         let limit = node.peers.timeouts_for(leader).stored_answer();
-        if stall.look(Instant::now(), lanes.progress()) >= limit {
+        if stall.look(Instant::now(), progress()) >= limit {
             return;
         }
     }

@@ -4,14 +4,25 @@
 //! gap since the last entry, so under load entries grow instead of multiplying. There is no timer:
 //! whatever waits is behind an entry, and leaves with its commit at the latest.
 
-use std::{io, sync::Arc, time::Duration};
+use std::{
+    io,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use futures_util::{StreamExt, TryFutureExt, stream::FuturesOrdered};
 use meterline_host::note_rare;
 use openraft::impls::ProgressResponder;
 use parking_lot::Mutex;
-use tokio::{sync::mpsc, time::Instant};
+use tokio::{
+    sync::mpsc,
+    time::{Instant, sleep},
+};
 
 use super::check_batch;
 use crate::{
@@ -27,18 +38,17 @@ const ENTRY_BYTES: usize = 2 << 20;
 /// An entry costs each replica about 100 µs of CPU whatever its size.
 const ENTRY_GAP: Duration = Duration::from_micros(500);
 const PIECES_WAITING: usize = 128;
+const REPORT_HEARTBEATS: u32 = 5;
 
 /// Where pieces of encoded items go. It is replaced whenever one may have been lost, which tells
 /// everyone who was sending into it to start over.
 pub struct Inlet {
     sender: Mutex<mpsc::Sender<Bytes>>,
-    /// No entry is begun while somebody holds this.
-    pub pause: tokio::sync::Mutex<()>,
 }
 
 impl Inlet {
     pub fn closed() -> Self {
-        Self { sender: Mutex::new(mpsc::channel(1).0), pause: Default::default() }
+        Self { sender: Mutex::new(mpsc::channel(1).0) }
     }
 
     pub fn current(&self) -> mpsc::Sender<Bytes> {
@@ -93,7 +103,6 @@ async fn merge(node: &Node, raft: &Raft, mut pieces: mpsc::Receiver<Bytes>) {
         let batch = if waiting.len() == 1 { waiting.remove(0) } else { waiting.concat().into() };
         waiting.clear();
         let size = std::mem::take(&mut bytes);
-        drop(node.inlet.pause.lock().await);
         last_entry = Instant::now();
         let (responder, committed, _) = ProgressResponder::new();
         if raft.client_write_ff(Batch(batch), Some(responder)).await.is_err() {
@@ -103,21 +112,48 @@ async fn merge(node: &Node, raft: &Raft, mut pieces: mpsc::Receiver<Bytes>) {
     }
 }
 
+/// What the leader tells a follower at intervals, so that a slow link is not taken for a dead one.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub struct Intake {
+    /// How many pieces have arrived on this link.
+    pub pieces: u64,
+    /// Whether bytes have arrived since the last report, or a piece is waiting for room.
+    pub is_busy: bool,
+}
+
 /// Takes in what a follower forwards.
-pub async fn receive(node: &Node, peer: ReplicaId, mut link: Link) -> io::Result<()> {
-    let inlet = node.inlet.current();
-    loop {
-        let ((), piece) = tokio::select! {
-            biased;
-            () = inlet.closed() => return Ok(()),
-            frame = link.reader.receive_timed(|took| node.peers.note_receive_time(took)) => frame?,
-        };
-        if piece.is_empty() {
-            return Err(invalid("a replica forwarded nothing"));
+pub async fn receive(node: &Node, peer: ReplicaId, link: Link) -> io::Result<()> {
+    let Link { mut reader, mut writer } = link;
+    let (inlet, pieces) = (node.inlet.current(), AtomicU64::new(0));
+    let has_received = AtomicBool::new(false);
+    let take = async {
+        loop {
+            let note = |took, _| {
+                node.peers.note_receive_time(took);
+                has_received.store(true, Relaxed);
+            };
+            let ((), piece) = reader.receive_timed(note).await?;
+            if piece.is_empty() {
+                return Err(invalid("a replica forwarded nothing"));
+            }
+            check_batch(piece.clone(), Some(peer), node.is_well_formed)?;
+            pieces.fetch_add(1, Relaxed);
+            if inlet.send(piece).await.is_err() {
+                return Ok(());
+            }
         }
-        check_batch(piece.clone(), Some(peer), node.is_well_formed)?;
-        if inlet.send(piece).await.is_err() {
-            return Ok(());
+    };
+    let report = async {
+        loop {
+            sleep(node.config.tuning.heartbeats(REPORT_HEARTBEATS)).await;
+            let is_busy = has_received.swap(false, Relaxed) || inlet.capacity() == 0;
+            writer.send(&Intake { pieces: pieces.load(Relaxed), is_busy }, &[]).await?;
         }
+    };
+    tokio::select! {
+        biased;
+        () = inlet.closed() => Ok(()),
+        ended = take => ended,
+        ended = report => ended,
     }
 }

@@ -12,15 +12,14 @@ use std::{sync::Arc, time::Duration};
 
 use meterline_host::note_rare;
 use openraft::{
-    Instant as _, LogIdOptionExt, TokioInstant, async_runtime::watch::WatchReceiver,
-    raft::TransferLeaderRequest,
+    Instant as _, TokioInstant, async_runtime::watch::WatchReceiver, raft::TransferLeaderRequest,
 };
 use tokio::time::{Instant, sleep};
 
 use super::candidates;
 use crate::{
-    Duty, ReplicaId,
-    net::{Call, Report, message::Candidacy},
+    ReplicaId,
+    net::{Call, message::Candidacy},
     node::Node,
     raft::{Ballot, Raft},
 };
@@ -38,8 +37,6 @@ const LONGEST_BACKOFF: u32 = 4;
 const SILENCE_TICKS: u32 = 30;
 /// A leadership transfer that has not worked after this long is followed by silence.
 const TRANSFER_TICKS: u32 = 4;
-/// Half of the promised 10 s. The rest is for noticing the trouble, and for an election.
-const LONGEST_DRAIN: Duration = Duration::from_secs(5);
 
 pub async fn run(node: Arc<Node>, raft: Raft) {
     if node.config.majority() == 1 {
@@ -232,29 +229,6 @@ pub async fn give_way(node: &Node, raft: &Raft, successor: ReplicaId, commit_sta
         biased;
         _ = votes.changed() => {}
         () = attempt => {}
-    }
-}
-
-/// The same, for a leader whose entries are slow to arrive. If no peer has had that trouble, the
-/// successor is likely to send them sooner, so it resigns at once.
-///
-/// Otherwise it first lets them commit, and begins no more, since the successor's link may be as narrow.
-pub async fn drain_and_give_way(node: &Node, raft: &Raft, successor: ReplicaId) {
-    let has_failed = |report: &Report| report.is_electable() && !report.able.contains(Duty::SEND);
-    if !node.reports().iter().any(|(_, report)| has_failed(report)) {
-        return give_way(node, raft, successor, Duration::MAX).await;
-    }
-    let (ballot, pause) = (node.log.ballot(), node.inlet.pause.lock().await);
-    let last = node.log.last().map(|last| last.index);
-    let is_committed = || raft.metrics().borrow_watched().cluster_committed.index() >= last;
-    let began = Instant::now();
-    while node.log.ballot() == ballot && !is_committed() && began.elapsed() < LONGEST_DRAIN {
-        sleep(node.config.tuning.heartbeats(1)).await;
-    }
-    drop(pause);
-    if node.log.ballot() == ballot {
-        let commit_stall = if is_committed() { Duration::ZERO } else { LONGEST_DRAIN };
-        give_way(node, raft, successor, commit_stall).await;
     }
 }
 

@@ -84,6 +84,13 @@ pub fn discount_stragglers(followers: &mut [(ReplicaId, Report)], purged: Option
     }
 }
 
+/// A follower is better at sending only if it has shown that its link is wider than the leader's.
+pub fn discount_narrow_links(followers: &mut [(ReplicaId, Report)]) {
+    for (_, report) in followers.iter_mut().filter(|(_, report)| !report.has_wider_link) {
+        report.able = report.able.without(Duty::SEND);
+    }
+}
+
 /// Leaves out the followers that could win only with the leader's vote.
 ///
 /// A leader that cannot commit has a longer log than they have, and so would not give it. It would

@@ -2,6 +2,7 @@
 //!
 //! Such a leader goes on committing, and the timeouts allow for the time that its entries take to
 //! arrive. But it commits less than it is offered, so its entries wait longer and longer.
+//! Its followers then test whether their own links are wider (see `net::burst`).
 
 use std::time::Duration;
 
@@ -10,8 +11,7 @@ use tokio::time::Instant;
 use super::{duty::Condition, health::SYNC_SLOW};
 use crate::{policy::Lag, timeouts::Timeouts};
 
-/// Only a leader can find out whether its link is wide enough. One that failed does not offer itself
-/// for this long, so a narrow network that all replicas share moves the lead only rarely.
+/// A replica that failed as the leader does not offer itself for this long.
 const RETRY: Duration = Duration::from_secs(60);
 
 #[derive(Default)]
@@ -42,9 +42,9 @@ impl Uplink {
                 self.failed_at = Some(now);
                 return Condition::Failing;
             }
-        } else {
-            self.commit_lag = Lag::default();
+            return Condition::Able;
         }
+        self.commit_lag = Lag::default();
         let has_failed = self.failed_at.is_some_and(|at| now - at < RETRY);
         if has_failed { Condition::Marginal } else { Condition::Able }
     }

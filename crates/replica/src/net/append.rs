@@ -4,7 +4,12 @@
 //! Followers answer their clients when they apply, so each commit is pushed to them at once. Such
 //! a **notice** has no entries and gets no answer, and it rides on the next append if one is ready.
 
-use std::{collections::VecDeque, io, pin::pin, sync::Arc};
+use std::{
+    collections::VecDeque,
+    io,
+    pin::pin,
+    sync::{Arc, atomic::Ordering::Relaxed},
+};
 
 use futures_util::{FutureExt, Stream, StreamExt, stream};
 use meterline_host::note_rare;
@@ -83,7 +88,8 @@ impl Pipeline {
         let write = async { self.write(requests, &mut writer, window).await.map_err(Err) };
         let read = async {
             while unanswered.recv().await.is_some() {
-                let frame = self.peers.once_stored(self.peer, reader.receive()).await;
+                let silence = || self.peers.timeouts_for(self.peer).stored_answer();
+                let frame = reader.receive_unless_silent(silence).await;
                 let (appended, _): (Appended, _) = frame.map_err(Err)?;
                 let synced = AppendResult::from(appended).map_err(|refusal| Ok(Err(refusal)))?;
                 answers.send(Ok(Ok(synced))).await.map_err(|_| Err(stopping()))?;
@@ -173,7 +179,10 @@ pub async fn receive(node: &Node, raft: &Raft, link: Link) -> io::Result<()> {
     let (requests, mut received) = mpsc::channel(1);
     let answers_wanted = Mutex::new(VecDeque::new());
     let read = async {
-        let note = |took| node.peers.note_receive_time(took);
+        let note = |took, bytes| {
+            node.peers.note_receive_time(took);
+            node.entry_bytes.fetch_add(bytes as u64, Relaxed);
+        };
         while let Ok((frame, batches)) = reader.receive_timed(note).await {
             let (wants_answer, append): (bool, Append) = frame;
             // After a refusal nobody takes these. We read on until the leader hangs up, since

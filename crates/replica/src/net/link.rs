@@ -80,50 +80,55 @@ pub enum Reader {
 impl Reader {
     /// The next frame's message, and the raw bytes after it.
     pub async fn receive<T: BorshDeserialize>(&mut self) -> io::Result<(T, Bytes)> {
-        self.receive_timed(|_| ()).await
+        self.receive_timed(|_, _| ()).await
     }
 
-    /// The same. Whenever more of the frame has come, `on_progress` is told how long that has taken.
+    /// The same. Whenever more of the frame has come, `on_progress` is told how long the frame has
+    /// taken so far, and how many bytes are new.
     pub async fn receive_timed<T: BorshDeserialize>(
         &mut self,
-        on_progress: impl Fn(Duration),
+        on_progress: impl Fn(Duration, usize),
     ) -> io::Result<(T, Bytes)> {
-        let length = raft::take::<u32>(&mut self.read(4, || ()).await?)? as usize;
+        let length = raft::take::<u32>(&mut self.read(4, |_| ()).await?)? as usize;
         if length > MAX_FRAME_BYTES {
             return Err(invalid(format!("a frame of {length} bytes")));
         }
         let began = Instant::now();
-        let mut frame = self.read(length, || on_progress(began.elapsed())).await?;
+        let mut frame = self.read(length, |bytes| on_progress(began.elapsed(), bytes)).await?;
         Ok((raft::take(&mut frame)?, frame))
     }
 
-    /// Like `receive`, but it fails once nothing has arrived on any stream for `silence`.
+    /// Like `receive`, but it fails once nothing has arrived on any stream for `silence`, not even an
+    /// acknowledgement of what we send. The limit is asked for again when it is reached.
     pub async fn receive_unless_silent<T: BorshDeserialize>(
         &mut self,
-        silence: Duration,
+        silence: impl Fn() -> Duration,
     ) -> io::Result<(T, Bytes)> {
+        let began = Instant::now();
         let arrived_at = match self {
-            Self::Stream(_) => Arc::new(Mutex::new(Instant::now())),
+            Self::Stream(_) => Arc::new(Mutex::new(began)),
             Self::Multipath { arrived_at, .. } => arrived_at.clone(),
         };
-        let mut frame = pin!(self.receive_timed(|_| *arrived_at.lock() = Instant::now()));
-        let mut since = Instant::now();
+        let mut frame = pin!(self.receive_timed(|_, _| *arrived_at.lock() = Instant::now()));
+        let deadline = || began.max(*arrived_at.lock()) + silence();
         loop {
-            match timeout_at(since + silence, &mut frame).await {
-                Err(_) if *arrived_at.lock() > since => since = *arrived_at.lock(),
+            match timeout_at(deadline(), &mut frame).await {
+                Err(_) if Instant::now() < deadline() => {}
                 outcome => return outcome?,
             }
         }
     }
 
-    async fn read(&mut self, length: usize, on_progress: impl Fn()) -> io::Result<Bytes> {
+    async fn read(&mut self, length: usize, on_progress: impl Fn(usize)) -> io::Result<Bytes> {
         if let Self::Multipath { unread, .. } = self
             && unread.len() >= length
         {
+            on_progress(length);
             return Ok(unread.split_to(length));
         }
         let mut bytes = Vec::with_capacity(length).limit(length);
         while bytes.has_remaining_mut() {
+            let before = bytes.remaining_mut();
             match self {
                 Self::Stream(stream) => {
                     if stream.read_buf(&mut bytes).await? == 0 {
@@ -138,7 +143,7 @@ impl Reader {
                     bytes.put_slice(&unread.split_to(wanted));
                 }
             }
-            on_progress();
+            on_progress(before - bytes.remaining_mut());
         }
         Ok(bytes.into_inner().into())
     }

@@ -6,6 +6,7 @@
 //! (see `multipath`).
 
 mod append;
+pub mod burst;
 mod client;
 mod dial;
 mod link;

@@ -19,7 +19,7 @@ use tokio::{
     time::Instant,
 };
 
-use super::{Call, Link, Purpose, Reply, append, message::Hello, transfer, within};
+use super::{Call, Link, Purpose, Reply, append, burst, message::Hello, transfer, within};
 use crate::{
     ReplicaId,
     config::MAX_STREAMS,
@@ -142,6 +142,7 @@ async fn serve(node: Arc<Node>, peer: ReplicaId, purpose: Purpose, link: Link) {
     let served = match (purpose, node.raft.get()) {
         (Purpose::Calls, _) => answer_calls(&node, peer, link).await,
         (Purpose::Digests, _) => confirm::send(&node, link).await,
+        (Purpose::Burst, _) => burst::receive(link).await,
         (_, None) => Ok(()),
         (Purpose::Append, Some(raft)) => append::receive(&node, raft, link).await,
         (Purpose::Forward, Some(_)) => merge::receive(&node, peer, link).await,

@@ -108,7 +108,7 @@ pub async fn receive(node: &Node, raft: &Raft, link: Link) -> io::Result<()> {
     let given_up = || io::Error::other("the transfer was displaced, or its chunks did not fit");
     let mut install = pin!(async move {
         while let (Sent::Chunk { label }, chunk) =
-            reader.receive_unless_silent(patience(tuning)).await?
+            reader.receive_unless_silent(|| patience(tuning)).await?
         {
             chunks.send(Some((label, chunk))).await.map_err(|_| given_up())?;
         }

@@ -176,6 +176,7 @@ impl Validators {
             .and_then(|from| names.get((from as usize).checked_rem(names.len())?).cloned());
         machine.threads.stall(stalled.into_iter().collect());
         *world.network.lock().paths(node.machine) = Paths {
+            bytes_per_ms: None,
             firewalled: began(Harm::Firewall).is_some(),
             mtu: began(Harm::MtuHole).map(|_| MTU),
             half_flows: began(Harm::HalfFlows),

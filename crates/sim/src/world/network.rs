@@ -5,6 +5,7 @@
 //! - **A cut** works in one direction. Writes wait, and arrive some time after it heals, even if
 //!   their sender has died since. A partition is many cuts.
 //! - **A partial fault** holds up only some of a machine's writes, as a cut does. See [`Paths`].
+//! - **A narrow link** delays a write by the time that it takes to leave, in small pieces.
 //! - **A reset** ends a connection and destroys what was on its way.
 //! - **Duplicates** never get through TLS. They reach a node as they do in life: a reset hides
 //!   whether a message arrived, and its sender repeats it on a new connection.
@@ -22,6 +23,7 @@ use super::{MachineId, Millis};
 use crate::dice::Dice;
 
 const RETRANSMIT_MS: std::ops::RangeInclusive<Millis> = 200..=600;
+const PIECE_BYTES: usize = 4096;
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Weather {
@@ -43,6 +45,8 @@ pub struct Paths {
     pub hung_calls: bool,
     /// Added to each write to or from a machine that also has a distance.
     pub distance: Millis,
+    /// All its connections together send no faster than this. Those that are busy share it equally.
+    pub bytes_per_ms: Option<usize>,
 }
 
 impl Paths {
@@ -91,6 +95,8 @@ pub(super) struct End {
     /// Nothing that is sent from it will ever arrive.
     lost: bool,
     outgoing: VecDeque<(Millis, Segment)>,
+    /// When its last write will have left a narrow link.
+    sent_by: Millis,
     pub inbox: VecDeque<u8>,
     pub heard: Heard,
     /// Bytes written here that the other end has not read.
@@ -107,6 +113,7 @@ impl End {
             held,
             lost: false,
             outgoing,
+            sent_by: 0,
             inbox,
             heard,
             unread: 0,
@@ -239,7 +246,19 @@ impl Network {
         if self.dice.chance(self.weather.loss) {
             due += self.dice.roll(RETRANSMIT_MS);
         }
-        self.end(from).outgoing.push_back((due, segment));
+        let (Segment::Data(bytes), Some(rate)) = (&segment, self.paths[machine.0].bytes_per_ms)
+        else {
+            return self.end(from).outgoing.push_back((due, segment));
+        };
+        let now = self.now;
+        self.end(from).sent_by = self.end(from).sent_by.max(now);
+        let ends = self.connections.values().flatten();
+        let busy = ends.filter(|end| end.machine == machine && end.sent_by >= now).count();
+        let end = self.end(from);
+        for piece in bytes.chunks(PIECE_BYTES) {
+            end.sent_by += (piece.len() * busy / rate) as Millis;
+            end.outgoing.push_back((due + end.sent_by - now, Segment::Data(piece.to_vec())));
+        }
     }
 
     /// The program has let go of its end.

@@ -39,7 +39,7 @@ use self::{
 };
 use crate::raft;
 
-const SEGMENT_BYTES: usize = 32 << 10;
+pub const SEGMENT_BYTES: usize = 32 << 10;
 /// The sender takes no new frame while it is this far ahead of its oldest unacknowledged byte. That
 /// bounds the memory at both ends, and allows 160 MB a second over a round trip of 200 ms.
 const WINDOW_BYTES: u64 = 32 << 20;

@@ -15,7 +15,9 @@ use super::{SEGMENT_BYTES, Segment, WINDOW_BYTES};
 use crate::error::invalid;
 
 /// A stream has stalled once its silence is over this many times the usual one.
-const USUAL_SILENCES: u32 = 3;
+const USUAL_SILENCES: f32 = 3.0;
+/// The usual silence is the longest of late. Each acknowledgement leaves this much of an older one.
+const FADING: f32 = 0.95;
 
 pub struct Sender {
     streams: Vec<StreamState>,
@@ -27,7 +29,7 @@ pub struct Sender {
     current: usize,
     bytes_in_turn: usize,
     /// For how many looks live streams have lately been silent before their bytes arrived.
-    usual_silence: u32,
+    usual_silence: f32,
 }
 
 #[derive(Default)]
@@ -42,14 +44,14 @@ struct StreamState {
     /// Whether it has had an acknowledgement since that look.
     has_answered: bool,
     /// How many looks in a row have found it waiting, with no acknowledgement since the one before.
-    silence: u32,
+    silence: u16,
     /// A dead stream is given nothing until it has acknowledged all that it was given before.
     is_dead: bool,
 }
 
 impl StreamState {
-    fn is_stalled(&self, usual_silence: u32) -> bool {
-        !self.is_dead && self.silence > usual_silence.saturating_mul(USUAL_SILENCES)
+    fn is_stalled(&self, usual_silence: f32) -> bool {
+        !self.is_dead && f32::from(self.silence) > usual_silence * USUAL_SILENCES
     }
 
     fn is_working(&self) -> bool {
@@ -66,7 +68,7 @@ impl Sender {
             window_start: 0,
             current: 0,
             bytes_in_turn: 0,
-            usual_silence: 0,
+            usual_silence: 0.0,
         }
     }
 
@@ -123,7 +125,7 @@ impl Sender {
         let silence = std::mem::take(&mut stream.silence);
         // An empty segment passes a narrow path at once, and a dead stream has only such.
         if stream.unacked.front().is_some_and(|segment| !segment.bytes.is_empty()) {
-            self.usual_silence = silence.max(self.usual_silence.saturating_sub(1));
+            self.usual_silence = f32::from(silence).max(self.usual_silence * FADING);
         }
         stream.unacked.drain(..newly as usize);
         stream.written -= newly as usize;

@@ -1,0 +1,75 @@
+//! Tests whether a follower's link is wider than that of a leader which is failing at `send`.
+//!
+//! A handover throws away the entries that are on their way. If all links are narrow, it only
+//! lengthens the backlog. So a follower first sends a **burst** to another follower: as many bytes as
+//! the leader has sent to all of them in the last second. It must take less than half of that time.
+
+use std::{
+    collections::VecDeque,
+    io,
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
+
+use bytes::Bytes;
+use meterline_host::note_rare;
+use tokio::time::{Instant, sleep};
+
+use super::{Link, Purpose, multipath::SEGMENT_BYTES, within};
+use crate::{Duty, ReplicaId, node::Node, timeouts::RoundTrip};
+
+const WINDOW: Duration = Duration::from_secs(1);
+const LIMIT: Duration = Duration::from_millis(400);
+/// A new connection takes a few round trips to reach its speed.
+const ROUND_TRIPS: u32 = 4;
+/// A result stands for this long, so that tests take little of a narrow link.
+const INTERVAL: Duration = Duration::from_secs(5);
+static PADDING: [u8; 64 << 10] = [0; _];
+
+pub async fn run(node: Arc<Node>) {
+    let mut counts = VecDeque::new();
+    loop {
+        sleep(node.config.tuning.heartbeats(1)).await;
+        let (now, count) = (Instant::now(), node.entry_bytes.load(Relaxed));
+        counts.push_back((now, count));
+        while counts.pop_front_if(|(at, _)| now - *at > WINDOW).is_some() {}
+
+        let (leader, followers): (Vec<_>, Vec<_>) =
+            node.reports().into_iter().partition(|(id, _)| Some(*id) == node.log.leader());
+        let is_failing =
+            leader.iter().any(|(_, it)| it.is_electable() && !it.able.contains(Duty::SEND));
+        if !is_failing || followers.is_empty() || now - counts[0].0 < WINDOW / 2 {
+            continue;
+        }
+        let (since, before) = counts[0];
+        let bytes_per_s = (count - before) as f64 / (now - since).as_secs_f64();
+        // Each stream may have delivered a segment that is not counted, since it is not yet in order.
+        let uncounted = SEGMENT_BYTES * usize::from(node.config.tuning.streams);
+        let bytes = (bytes_per_s * WINDOW.as_secs_f64()) as usize + uncounted;
+        let bytes = bytes * node.config.others().count();
+        let (peer, _) = followers[node.host.system.random() as usize % followers.len()];
+        let is_wider = send(&node, peer, bytes).await.is_ok();
+        tracing::info!(bytes, is_wider, "tested whether this replica sends faster than its leader");
+        note_rare(if is_wider { "wider-link" } else { "no-wider-link" });
+        node.has_wider_link.store(is_wider, Relaxed);
+        sleep(INTERVAL).await;
+        node.has_wider_link.store(false, Relaxed);
+    }
+}
+
+async fn send(node: &Node, peer: ReplicaId, bytes: usize) -> io::Result<()> {
+    let Link { mut reader, mut writer } = node.peers.dial(peer, Purpose::Burst).await?;
+    let round_trip = node.peers.round_trips.lock().get(&peer).and_then(RoundTrip::estimate);
+    within(LIMIT + round_trip.unwrap_or_default() * ROUND_TRIPS, async {
+        for frames_left in (0..=bytes / PADDING.len()).rev() {
+            writer.send(&(frames_left == 0), &[Bytes::from_static(&PADDING)]).await?;
+        }
+        reader.receive::<()>().await.map(drop)
+    })
+    .await
+}
+
+pub async fn receive(mut link: Link) -> io::Result<()> {
+    while let (false, _) = link.reader.receive().await? {}
+    link.writer.send(&(), &[]).await
+}
