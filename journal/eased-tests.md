@@ -7,7 +7,7 @@ These tests had their limits, loads or seeds changed after they failed. Each row
 | Test | How it was eased | Now |
 |---|---|---|
 | `outage` | Every voucher had 20 s if its seed had a short lease | **Restored.** A voucher has 20 s only if its own hub's lease was seen to have run out within the voucher's first 10 s. Two of the 200 `faults` seeds needed that, with 10.1 and 10.2 s |
-| `gray`, distant replicas | Tiny thresholds only with 8 entries in flight | **Restored** for the default of 3. Eighteen such seeds passed, within 6.4 s. With 1 the old test was wrong: one command for each round trip is 5 a second, which is less than the load even with no fault |
+| `gray`, distant replicas | Tiny thresholds only with 8 entries in flight | **Restored** for the default of 3. Eighteen such seeds passed, within 6.4 s. With 1 the old test was wrong, since one command for each round trip is only 5 a second. A run has shown that: with the old settings, seed 71 of 80 failed, and with every fault left out it still failed, with a wait of 12.4 s |
 | `gray`, the admission in the documents; slow catching up | Not eased | There is nothing to restore |
 | Planted `lent-batch-overtaken` | Caught only by a unit test | **Restored.** The `busy` story catches it as `overtaken` |
 | Planted `cut-off-relay-keeps-its-providers` | Moved from the relay's answer to a ping into the link | The old place is no longer enough to cause an outage, since a relay also says `CutOff` unasked. `a_relay_that_has_lost_its_hub_says_so_to_every_ping` now guards that answer. The planted bug must still be caught as `outage`, now by `split`, in which 7 of 9 seeds show it. `relays` had not shown it when we stopped the search after some minutes |
@@ -89,3 +89,9 @@ A second reviewer, who made none of them either, checked the last changes in the
 | The benchmark's tests | [Five run at a time](check-time.md#a-host-that-takes-time-away), with the machine to themselves | No workload, limit or assertion changed |
 | `waiting_for_a_dead_hub_ends_with_advice` | `withdraw` must exit with 3, where it had to exit with 1 | **Replaced by one as strict.** The old test demanded that no request be sent to a hub that does not answer, which [let a hub keep a deposit](bug-new-hub-holds-a-withdrawal.md). It now demands the request on the ledger, the words that the hub is down, and the advice to collect |
 | Interop: the list of payments to lose, and the site that asks for money without end | An inquiry is not counted as one of those payments, and that site answers it as an inquiry | As strict. A wallet [now inquires in more cases](bug-new-ceiling-after-the-first-payment.md), and the harness took that for the first payment. The same payments are lost as before, and no limit or assertion changed |
+
+## Replication
+
+| Test | How it was eased | Now |
+|---|---|---|
+| `a_failover_does_not_wait_for_a_follower_to_apply_its_backlog` | It passed, and is now marked as expected to fail. Its text is unchanged | It could pass only while answers left unchecked, which was [a bug that gave wrong answers](bug-new-unchecked-beside-a-backlog.md). That bug's test has the same faults and one wrong result, and demands that no answer leaves. This one now shows [the delay that the fix costs](bug-x2-leader-dies-while-a-follower-is-behind.md) |

@@ -6,6 +6,7 @@
 //! (see `multipath`). If the way to a peer is cut, its streams go through a third replica (see `detour`).
 
 mod append;
+pub mod burst;
 mod client;
 pub mod detour;
 mod dial;
