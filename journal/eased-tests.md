@@ -71,8 +71,6 @@ A second reviewer, who made none of them either, checked the last changes in the
 | The check of the promises: lines `B9`, `G7` and `G9` at a new store | It is excused while it has no ledger, until its first payment at a hub | [The old check was wrong](bug-new-first-payment-without-the-ledger-counted.md): the frozen promise's source makes that exception. A gateway that alone loses the ledger is judged more strictly than before |
 | The check of the promises: its files and its harness | The checks are split by subject, and a cut's links are switched at once | As strict. A comparison of the syntax trees showed that the split changed only the order of the lines |
 | The reports of overlapping withdrawals, in three scenarios | A report may say that its payout is shared, where it had to give its own part | **Restored,** since the hub now [records each request's part](bug-new-payment-between-withdrawals.md). Each report must give its exact part, and what the commands collected must still add up. The check of the promises reads `paid` again. The unit test of the deleted replay has a successor for the hub's record |
-| A gateway's count of connections | A new connection is allowed for each old one that closed | A relay may reconnect, but nobody traced the one failure to that. **Still eased:** a gateway's connection would pass if a relay had closed one and not yet replaced it |
-| The reports of overlapping withdrawals, in three scenarios | A report may say that its payout is shared, where it had to give its own part | **Still eased,** as [the cost of a fix](bug-new-payment-between-withdrawals.md). Two of the three passed in the old form. A figure that is given must still be exact, and what the commands collected must add up. The check of the promises uses that sum for a shared payout, and the unit test of the deleted replay went with it |
 | A gateway's count of connections | A new connection is allowed for each old one that closed | **Replaced.** The old test was wrong, since it counted the relay's connections too, and a relay may reconnect. The proxy now looks up which process holds each new connection, and the test allows none that is not seen to be the relay's. In a trial it counted none of a relay's 7 new connections, and did count that of a gateway whose relay was paused |
 | The broken-answer test | The API breaks off once the payer has the first part, and counts a stall only after 32 MiB | The old test was wrong, since it raced the gateway. The expectations are the same |
 | Three attacks on the gateway: a restart during a stream, a payer that hangs up, and a pause | They wait for the text, the gateway's close and its stop, where they used a timer or did not wait | As strict. The races were the tests' own, and no assertion was dropped |
