@@ -267,3 +267,33 @@ def test_a_sound_members_steps_are_not_forgotten_with_the_count(fleet, trigger):
         time.sleep(3)
         has_credit[name] = fleet.buy(holder, fleet.payment(holder, step=1, payer=name))[0] == 200
     assert has_credit == {"payer": False, "other": True}, f"`payer` replayed, and `other` was charged: {has_credit}"
+
+
+def test_a_members_short_root_is_proved_after_forget_store(fleet, trigger):
+    """Trigger: `forget-store` is run while the gateways are stopped and a restored hub leaves a receipt out."""
+    fleet.launch(SHORT_WINDOW)
+    start_holder, start_member = instances(fleet)
+    start_holder()
+    gate = start_member()
+    fleet.sell(gate)
+    fleet.claim()
+    fleet.kill(*VALIDATORS)
+    time.sleep(3)
+    data, copy = fleet.folder / "out/hub0-0/data", fleet.folder / "hub-copy"
+    fleet.kill("hub0-0", **TERM)
+    shutil.copytree(data, copy)
+    fleet.start("hub0-0")
+    until("the hub", lambda: fleet.is_ready("hub0-0"))
+    fleet.sell(gate)
+    fleet.kill("hub0-0", "member", "holder")
+    shutil.rmtree(data)
+    shutil.copytree(copy, data)
+    fleet.start(*VALIDATORS)
+    fleet.spawn("hub0-0", "hub run out/hub0-0/node.toml --unsafe-skip-restart-barrier")
+    fleet.claim()
+    if trigger:
+        fleet.do("forget-store --key shop.key")
+    start_holder()
+    time.sleep(6)
+    start_member()
+    assert within(90, lambda: fleet.balance("payee") == 2 * PRICE), fleet.status()["hubs"][0]

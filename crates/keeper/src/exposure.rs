@@ -203,9 +203,8 @@ pub struct Count {
     explained_by_epoch: BTreeMap<Epoch, Amount>,
     /// The prices of the attempts that each instance had open when it began to count here.
     undecided: Amount,
-    /// The root that set the base, if the base had to assume that it held our receipts. That
-    /// happens only to a former member that starts a count of its own.
-    assumed: Option<Epoch>,
+    /// The part of our own total that the base assumes its root to hold.
+    assumed: Amount,
     /// The takings of all instances over time, by our own clock, oldest first.
     samples: VecDeque<Sample>,
     members: BTreeMap<u64, Member>,
@@ -287,7 +286,7 @@ impl Count {
                 std::mem::take(&mut self.explained_by_epoch).split_off(&root.epoch.next());
             self.explained =
                 self.explained.map(|it| it.saturating_sub(sum(unrooted.into_values())));
-            self.assumed = (due > Amount::ZERO).then_some(root.epoch);
+            self.assumed = own.due(root.epoch);
         }
     }
 
@@ -356,7 +355,7 @@ impl Count {
             spare: Amount::ZERO,
             cap,
             exposure: self.taken(own).saturating_sub(self.earned()),
-            root: self.check(own),
+            root: self.check(own, own.checked < self.assumed),
         }
     }
 
@@ -430,9 +429,11 @@ impl Count {
         let Takings { total, set_aside, .. } = member.takings;
         let attempt_fence = member.attempt_fence;
         let limit = if is_in_use { member.limit - member.forfeited } else { Amount::ZERO };
+        let is_assumed = report.takings.checked < member.before;
         self.members.insert(report.instance, member);
+        let root = self.check(own, is_assumed);
         Grant {
-            allowance: Allowance { limit, spare, ..self.allowance(own, cap) },
+            allowance: Allowance { limit, spare, root, ..self.allowance(own, cap) },
             total,
             set_aside,
             fence: own.fence,
@@ -540,12 +541,14 @@ impl Count {
         }
     }
 
-    fn check(&self, own: &Takings) -> RootCheck {
+    /// The sums say nothing of the receipts that an instance had before it began to count here. If
+    /// one of those `is_assumed` to be in a root, that instance must compare it itself.
+    fn check(&self, own: &Takings, is_assumed: bool) -> RootCheck {
         // Members report a moment late. With the root before the newest, all reports are in.
         let root = if self.members.is_empty() { self.newest } else { self.previous };
         let (Some(root), Some(base)) = (root, self.base) else { return RootCheck::Unknown };
         let is_short = root.earned.saturating_sub(base) < self.due(root.epoch, own);
-        if is_short || self.assumed == Some(root.epoch) {
+        if is_short || is_assumed {
             RootCheck::Suspect(root.epoch)
         } else {
             RootCheck::Covers(root.epoch)
