@@ -8,6 +8,6 @@ Cost: A link's queue at a relay can exceed its limit by one frame of 512 voucher
 
 **The cause.** A relay took as much of a frame as had room, and answered "again" to the rest. That came again after a round trip, and was cut again, although the link's window had room for all of it.
 
-**The fix.** A queue that has any room takes the whole frame. It is still often full: 1,274 times in 60 seeds.
+**The fix.** A queue that has any room takes the whole frame. It is still often full, which the story requires.
 
 **The test** is the `relays` story.

@@ -93,3 +93,4 @@ A second reviewer, who made none of them either, checked the last changes in the
 | Test | How it was eased | Now |
 |---|---|---|
 | `a_failover_does_not_wait_for_a_follower_to_apply_its_backlog` | It passed, and is now marked as expected to fail. Its text is unchanged | It could pass only while answers left unchecked, which was [a bug that gave wrong answers](bug-new-unchecked-beside-a-backlog.md). That bug's test has the same faults and one wrong result, and demands that no answer leaves. This one now shows [the delay that the fix costs](bug-x2-leader-dies-while-a-follower-is-behind.md) |
+| `relays`: the probe that overfills a relay | Its 12 vouchers go in 12 frames, where they went in one | The old form no longer fills a queue, which now [takes a whole frame](bug-new-frame-cut-to-fit.md). The check is the same, and must still catch the planted `no-go-back-n` |

@@ -34,8 +34,7 @@ use crate::rates::Allowances;
 
 /// How many vouchers the reserved line gets for each one of the spare line, while both are in use.
 const RESERVED_RATIO: isize = 4;
-/// One turn for everyone in the spare line makes about this many vouchers, or one window if that is
-/// less. A sender that waited a second for its turn would take that for an outage, and shed nothing.
+/// One turn for everyone in the spare line makes about this many vouchers.
 const SPARE_ROUND: usize = 1024;
 /// But no such turn is smaller than this, since each needs a proof of its own.
 const MIN_TURN: usize = 8;
@@ -68,6 +67,7 @@ pub struct FairQueue<T> {
     covered_at: Option<Instant>,
     len: usize,
     congested_at: usize,
+    has_short_rounds: bool,
 }
 
 struct Sender<T> {
@@ -110,7 +110,15 @@ impl<T> FairQueue<T> {
             covered_at: None,
             len: 0,
             congested_at,
+            has_short_rounds: false,
         }
+    }
+
+    /// Makes a round of the spare line no longer than its window. That is for a queue that gets only a
+    /// small part of a hub, such as one link of a relay. Its senders would otherwise wait seconds for
+    /// each turn, take that for an outage, and shed nothing.
+    pub fn with_short_rounds(self) -> Self {
+        Self { has_short_rounds: true, ..self }
     }
 
     pub fn len(&self) -> usize {
@@ -188,7 +196,8 @@ impl<T> FairQueue<T> {
         let is_congested = self.is_congested();
         let is_contested = !self.reserved.is_empty() && self.spare_may_go();
         let is_spare = if is_contested { self.owed_to_spare > 0 } else { self.spare_may_go() };
-        let round_part = SPARE_ROUND.min(self.spare_window.size()) / self.spare.len().max(1);
+        let longest = if self.has_short_rounds { self.spare_window.size() } else { SPARE_ROUND };
+        let round_part = SPARE_ROUND.min(longest) / self.spare.len().max(1);
         let line = if is_spare { &mut self.spare } else { &mut self.reserved };
         let id = line.pop()?;
         let sender = self.senders.get_mut(&id).expect("a sender leaves the lines when it goes");

@@ -104,7 +104,10 @@ async fn overfill(market: &Market, relay: &RelayInfo) -> Result<Vec<Answer>> {
     let mut answers = BTreeMap::new();
     for count in [12, 1] {
         let expected = answers.len() + count;
-        channel.send(&Request::submit(vec![forgery(market, ProviderId(0)); count])).await?;
+        // Each has its own frame, since a queue that has any room takes a whole one.
+        for _ in 0..count {
+            channel.send(&Request::submit(vec![forgery(market, ProviderId(0))])).await?;
+        }
         while answers.len() < expected {
             if let Reply::Answers(frame) = channel.next().await? {
                 answers.extend((frame.first..).zip(frame.answers));
