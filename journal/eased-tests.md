@@ -2,31 +2,34 @@
 
 These tests had their limits, loads or seeds changed after they failed. Each row says what became of one.
 
+"The last review" was made by a reviewer who made none of the changes. It read every change to an existing test from `e8eac92` to `ee86e21`, and the older rows that name it.
+That reviewer built nothing and ran nothing, so every figure from a run is its developer's.
+
 ## The simulation
 
 | Test | How it was eased | Now |
 |---|---|---|
 | `outage` | Every voucher had 20 s if its seed had a short lease | **Restored.** A voucher has 20 s only if its own hub's lease was seen to have run out within the voucher's first 10 s. Two of the 200 `faults` seeds needed that, with 10.1 and 10.2 s |
-| `gray`, distant replicas | Tiny thresholds only with 8 entries in flight | **Restored** for the default of 3. Eighteen such seeds passed, within 6.4 s. With 1 the old test was wrong, since one command for each round trip is only 5 a second. A run has shown that: with the old settings, seed 71 of 80 failed, and with every fault left out it still failed, with a wait of 12.4 s |
+| `gray`, distant replicas | Tiny thresholds only with 8 entries in flight | **Restored** for the default of 3. Eighteen such seeds passed, within 6.4 s. With 1 the old test was wrong, since one command for each round trip is only 5 a second. A run has shown that: with the old settings, seed 71 of 80 failed, and with every fault left out it still failed, with a wait of 12.4 s. The last review accepts that the old test was wrong. **Still eased,** since the case was dropped and not replaced: nothing is checked with one entry in flight, tiny thresholds and distant replicas. Those seeds should run with a load that fits, or with every check but that of the 10 s |
 | `gray`, the admission in the documents; slow catching up | Not eased | There is nothing to restore |
 | Planted `lent-batch-overtaken` | Caught only by a unit test | **Restored.** The `busy` story catches it as `overtaken` |
 | Planted `cut-off-relay-keeps-its-providers` | Moved from the relay's answer to a ping into the link | The old place is no longer enough to cause an outage, since a relay also says `CutOff` unasked. `a_relay_that_has_lost_its_hub_says_so_to_every_ping` now guards that answer. The planted bug must still be caught as `outage`, now by `split`, in which 7 of 9 seeds show it. `relays` had not shown it when we stopped the search after some minutes |
-| `overload`: an established provider's wait | From 1 s to 2 s | **Restored** to 1 s without a failover. With one the old test was wrong: with no flood at all, 2 of 24 such seeds had a wait of 1.09 and 1.11 s, of which the hub was silent for 0.95 and 0.88. The limit is now 1 s, not counting the one span in which the hub answered nobody, and never over 2 s |
+| `overload`: an established provider's wait | From 1 s to 2 s | **Restored** to 1 s without a failover. With one the old test was wrong: with no flood at all, 2 of 24 such seeds had a wait of 1.09 and 1.11 s, of which the hub was silent for 0.95 and 0.88. The limit is now 1 s, not counting the one span in which the hub answered nobody, and never over 2 s. The last review agrees that the old test was wrong, since no promise holds an election to 1 s. It found the new one as strict about the queue: only a span with no answer to anyone is left out, and at most 1 s of it |
 | `overload`: the time to reach the limit | From 1 s to 2 s | **Restored.** It had hidden most of [a bug](bug-k28-relay-links-at-one-replica.md) |
-| `overload`: a flooder's share | From a quarter of the mean to a tenth | **Restored,** by [these fixes](bug-new-few-links-share-a-thread.md) |
-| `overload`: intake threads | Always one | **Restored,** by the same fixes. The threads are as drawn, and share one CPU budget as they did |
-| `overload`: the backlog after a failover | Not checked | **Restored,** by the same fixes. A link still sheds nothing for 10 s after an outage |
+| `overload`: a flooder's share | From a quarter of the mean to a tenth | **Restored,** by [these fixes](bug-new-few-links-share-a-thread.md). The last review found the quarter in the check |
+| `overload`: intake threads | Always one | **Restored,** by the same fixes. The threads are as drawn, and share one CPU budget as they did. The last review found the override gone |
+| `overload`: the backlog after a failover | Not checked | **Restored,** by the same fixes. A link still sheds nothing for 10 s after an outage. The last review found the check made in every seed, with the same limit |
 | `overload`: seeds | Only seeds that passed were run | The causes are fixed: [one](bug-k7-innocent-payer-shed.md), and [the other](bug-k28-relay-links-at-one-replica.md). None of 96 seeds then failed, of which 82 had relays. In one, the flooded provider's other payer waited 5.7 s of its 6 |
-| `relays`: the shortest queue | From 1 voucher to 8 | **Restored,** by [a fix](bug-new-frame-cut-to-fit.md) |
+| `relays`: the shortest queue | From 1 voucher to 8 | **Restored,** by [a fix](bug-new-frame-cut-to-fit.md). The last review found that a queue of 1 is drawn again. Such a queue now takes one whole frame, and the story must still see it full |
 | `validators`: a voucher's wait | From 2.5 s to 1 s, or 5 s if it can have been early | The old test was wrong, since the library holds an early voucher for 3 s on purpose. Every other voucher has a stricter limit than before |
 | `validators`: the time to settle | A run that replaces a validator had one more silence, after its notice was doubled | **Restored.** Everyone must be paid by the old deadline. Only the replacement has longer, and a second settlement after it must pay nothing |
-| Failed transfers of the lead | 20 in 200 `faults` seeds and 80 `gray` seeds together, and not in the former alone | **Still eased.** It counts how often a branch runs, and judges no promise. The 200 seeds alone last had exactly 20, so chance would decide the old test |
+| Failed transfers of the lead | 20 in 200 `faults` seeds and 80 `gray` seeds together, and not in the former alone | **Restored.** The 200 `faults` seeds alone must again have 20. To get them, each seed that is not gentle has three more episodes that aim at a failed transfer. The last review found it as strict: that adds faults, excuses no wait, and leaves every other count's floor at 20 |
 | The stories of a hub's end | A payer's `Frozen` is excused after the end | The old test was wrong: a frozen hub must refuse |
 | The simulated till and intruder | A backoff of 50 ms, and notices are skipped | The old forms were wrong: one retried with no pause, and the other took a notice for a reply |
 | `overtaken` | It excused any voucher that was sent twice | It has been narrower since. The reordering that it does not see is now the planted `put-off-vouchers-go-last`, which a unit test catches |
 | `refused and charged` | It excused any voucher that was sent twice | **Restored.** The planted `voids-are-ignored` undoes [the fix](bug-x1-refused-then-charged.md), and the `relays` story catches it |
 
-A tester reviewed this table. It agreed with the rows on `validators`, a hub's end, and the till and intruder. It found the reason for dropping one entry in flight plausible, but not shown, so that counts as still eased.
+A tester reviewed this table. It agreed with the rows on `validators`, a hub's end, and the till and intruder. It found the reason for dropping one entry in flight plausible, but not shown. The run in that row came later.
 The change of the planted `cut-off-relay-keeps-its-providers` was checked by a developer who did not make it: the bug, the violation and the limit are the same.
 
 ## The other suites
@@ -35,15 +38,15 @@ The change of the planted `cut-off-relay-keeps-its-providers` was checked by a d
 |---|---|---|
 | `provider_load` | A warm start | **Restored.** It had hidden [a bug](bug-k6-first-payments-out-of-order.md) |
 | The broken-answer test | Its honest answers had at most 4 bytes | **Restored** by a scenario with a large answer. It had hidden [a bug](bug-k4-large-broken-answer.md) |
-| The unit test of the default cap | A second's takings came as 100 payments, and not as one. The check of the ceiling was dropped | **Restored.** Every limit of the first form holds with one payment a second, and with 100. That form already allowed refusals for 150 s at a new hub, and [they say to try again](bug-k9-cap-says-stop.md). Its last line was wrong: it required a ceiling of 100,000.00, under which a provider that takes 1,000.00 a second rides out 100 s with no root, and not the promised nine minutes. It now requires exactly ten minutes' takings for the same load |
+| The unit test of the default cap | A second's takings came as 100 payments, and not as one. The check of the ceiling was dropped | **Restored.** Every limit of the first form holds with one payment a second, and with 100. That form already allowed refusals for 150 s at a new hub, and [they say to try again](bug-k9-cap-says-stop.md). Its last line was wrong: it required a ceiling of 100,000.00, under which a provider that takes 1,000.00 a second rides out 100 s with no root, and not the promised nine minutes. It now requires exactly ten minutes' takings for the same load. The last review compared it with the first form, agrees about that line, and found the rest the same |
 | Interop: a model server's failure on a whole call | Only some clients | **Restored** for every client. LangChain's TypeScript package makes two retries, as the official clients do, and not its default of six |
 | Interop: streams that end early | One at a time, and a higher ceiling | **Restored.** They run in turn and at once, at both ceilings |
 | `faults/sick.toml`, the ledger's rows | They lasted 8 s | **Restored.** They last 12 s |
-| The independent check: order | It trusts a relay's `resent` flag | The old form knew no relays, and a direct connection is judged as it was. It excused a client's own second copies too, and the flag extends that to a relay's. None of 1,770 such answers in nine records needed it |
-| The independent check: `CannotPayFee` | It judged by the connection's block | **Restored.** It judges by the newest block that any connection had shown. It had hidden [a bug](bug-new-stale-rejection-by-a-follower.md) |
-| The independent check: a damaged checkpoint | It waits for the file | The old test was wrong. It opened a file that a young group does not have yet, and so broke off before it had judged anything |
-| The independent check and the attacks on the listener | They got cores of their own | **Still eased.** On three cores the independent check still missed the 10 s, while its own recorder was kept waiting for 82 s. Its stories passed there one at a time, with the same seed |
-| The watcher's test of retirement, a gateway's count of connections, the validator's harness | They wait where they looked at once | The old tests were wrong, as the search of the project's records found: each race was the test's own |
+| The independent check: order | It trusts a relay's `resent` flag | The old form knew no relays, and a direct connection is judged as it was. It excused a client's own second copies too, and the flag extends that to a relay's. None of 1,770 such answers in nine records needed it. The last review agrees: the flag excuses one of the two rules, and fails the check if a hub sets it |
+| The independent check: `CannotPayFee` | It judged by the connection's block | **Restored.** It judges by the newest block that any connection had shown. It had hidden [a bug](bug-new-stale-rejection-by-a-follower.md). The last review found it stricter than at `73de72d` |
+| The independent check: a damaged checkpoint | It waits for the file | The old test was wrong. It opened a file that a young group does not have yet, and so broke off before it had judged anything. The last review agrees: the wait is bounded, and comes before the fault |
+| The independent check and the attacks on the listener | They got cores of their own. The independent check and the attacks outside `callers::` have since got the whole machine, where at `73de72d` they had six sixteenths of it, beside the simulations | **Still eased,** and the last review agrees. On three cores the independent check still missed the 10 s, while its own recorder was kept waiting for 82 s. Its stories passed there one at a time, with the same seed. That points to the host, but does not clear the nodes. To be as strict, they must pass beside the other suites again, or a control must show that the recorder alone misses the limit there |
+| The watcher's test of retirement, a gateway's count of connections, the validator's harness | They wait where they looked at once | The old tests were wrong, as the search of the project's records found: each race was the test's own. The last review read only the wait for a killed validator's ports, and agrees with that one |
 | The check of the promises: line `G2` | It excused the price of any call that a gateway's end broke off | **Restored** for a gateway that is stopped, and for a stream that the API had not finished. [The open bug](bug-new-last-bytes-in-doubt.md) needs the rest |
 | The check of the promises: a validator's 90 s to be ready | While a hub is dead, they begin with its freeze, if that is all that the validator waits for | The old check was wrong, since the freeze can take longer. A tester made the change, and a developer checked it |
 | The benchmark's count of unserved vouchers | A voucher whose refusal as over the limit was lost is unfunded | [The old test was wrong](bug-new-lost-refusal-counted-as-unserved.md), and a tester agreed |
@@ -54,24 +57,25 @@ The change of the planted `cut-off-relay-keeps-its-providers` was checked by a d
 
 A reviewer who made none of these changes checked each row, by reading the change. The reviewer built nothing, and ran only what a row says.
 A second reviewer, who made none of them either, checked the last changes in the same way, and is named in those rows.
+Rows that were added or rewritten after those two reviews give the verdict of the last review.
 
 | Test | What changed | The reviewer's verdict |
 |---|---|---|
 | The simulation's guard against endless loops | It counts 300 s of CPU time, and ends a seed that has not computed for 30 s | [The old guard was wrong](bug-new-simulation-timed-in-real-time.md). As strict: no simulated limit changed, and both a loop and a block are caught |
 | The search for planted bugs | One seed at a time, from one queue | As strict. The 600 seeds, the violations and the control without the bug are the same |
-| `check` | The simulations and the tightest tests have a stage each | It runs the same suites. With stand-ins for its 26 steps, each one's failure made it fail, both with lanes and without |
+| `check` | The simulations and the tightest tests have a stage each | It runs the same suites. With stand-ins for its 26 steps, each one's failure made it fail, both with lanes and without. The last review found that every suite still runs, that no skipped name hides a test of another program, and that a failed step still fails the whole. The quieter machine is **still eased,** as the rows on cores of their own and on the benchmark's tests say |
 | The test of a transfer that resumes | Both possible senders have the same layers | The old test was wrong, since a transfer is documented to start again when the lead moves. The limits and the assertions are the same |
-| `every_receipt_survives_killing_all_nodes_after_the_log_was_purged` | It looked once at the size of each folder, after 40,000 vouchers. For a while it could send as many again | The 40,000 are **restored.** The old measure of the precondition was wrong: it counted up to 24 spare files, which have been purged, and whatever arrived during the last checkpoint, which nothing bounds. With one replica and no fault it failed in 8 of 8 runs side by side, in each of which at least 28 of under 40 log files had been purged. Now every log file that is full at 20,000 vouchers must be gone at 40,000, at one look, and each folder must then come under the old size, spares aside, with no more load |
+| `every_receipt_survives_killing_all_nodes_after_the_log_was_purged` | It looked once at the size of each folder, after 40,000 vouchers. For a while it could send as many again | The 40,000 are **restored.** The old measure of the precondition was wrong: it counted up to 24 spare files, which have been purged, and whatever arrived during the last checkpoint, which nothing bounds. With one replica and no fault it failed in 8 of 8 runs side by side, in each of which at least 28 of under 40 log files had been purged. Now every log file that is full at 20,000 vouchers must be gone at 40,000, at one look, and each folder must then come under the old size, spares aside, with no more load. The last review agrees that spares must not count. **Still eased:** the size had to hold at one look as the load ended, and now has 120 s with no load. The eight runs do not show that this wait is needed once spares are left out. The new look does not make up for it, since it allows the log of the last 20,000 vouchers, and passes if its list is empty. One look at the size without spares would be as strict |
 | The independent check: the 10 s | Up to 20 s of [the recorder's stalls](independent-check-on-a-slow-host.md) were left out of a wait | **Restored,** since the review found that a real outage of up to 30 s could pass. The second reviewer compared it with the old form: no stall is left out of a wait or of a proof's 10 s, and a check of the blocks' own dates is new. A client's own timeout of 2 s still leaves stalls out |
 | The independent check: a lost lease | The time without a lease is excused if the ledger's lack of a majority used the lease up | The old check was wrong, since the promise needs a lease. After the review, the excuse ends at most 10 s after the outage |
-| The independent check: a change of leader | It was excused within 10 s of a stall | **Restored,** since the review found that on a slow host the excuse covered the whole span. Any change of leader fails again |
-| The independent check: its load | Links took turns at a replica that was not serving, and another process made the handshakes that they skipped. With under 12 cores the first story played alone | **Restored.** Every link makes its own handshakes again, and the three stories always play at once. The arithmetic of a handshake now runs on another thread, so that it does not keep the recorder waiting |
+| The independent check: a change of leader | It was excused within 10 s of a stall | **Restored,** since the review found that on a slow host the excuse covered the whole span. Any change of leader fails again. The last review found the check the same as at `73de72d` |
+| The independent check: its load | Links took turns at a replica that was not serving, and another process made the handshakes that they skipped. With under 12 cores the first story played alone | **Restored.** Every link makes its own handshakes again, and the three stories always play at once. The arithmetic of a handshake now runs on another thread, so that it does not keep the recorder waiting. The last review found the same dials, at the same pace, as at `73de72d` |
 | The independent check: its harness | A frozen hub has 60 s more to say so, a pause waits for every thread, each node has its own proxies, and two doctored records are chosen otherwise | The old forms were wrong. No promise is judged less strictly: the frozen hub must still return no receipt, for longer |
 | The check of the promises: line `H2` | A deposit that its hub has not confirmed, and could not read, counts up to 10 s after that fault | [The old check was wrong](bug-new-unconfirmed-deposit-counted-by-the-check.md). After the review, a follower's loss of the ledger excuses nothing |
 | The check of the promises: lines `B9`, `G7` and `G9` at a new store | It is excused while it has no ledger, until its first payment at a hub | [The old check was wrong](bug-new-first-payment-without-the-ledger-counted.md): the frozen promise's source makes that exception. A gateway that alone loses the ledger is judged more strictly than before |
 | The check of the promises: its files and its harness | The checks are split by subject, and a cut's links are switched at once | As strict. A comparison of the syntax trees showed that the split changed only the order of the lines |
-| The reports of overlapping withdrawals, in three scenarios | A report may say that its payout is shared, where it had to give its own part | **Restored,** since the hub now [records each request's part](bug-new-payment-between-withdrawals.md). Each report must give its exact part, and what the commands collected must still add up. The check of the promises reads `paid` again. The unit test of the deleted replay has a successor for the hub's record |
-| A gateway's count of connections | A new connection is allowed for each old one that closed | **Replaced.** The old test was wrong, since it counted the relay's connections too, and a relay may reconnect. The proxy now looks up which process holds each new connection, and the test allows none that is not seen to be the relay's. In a trial it counted none of a relay's 7 new connections, and did count that of a gateway whose relay was paused |
+| The reports of overlapping withdrawals, in three scenarios | A report may say that its payout is shared, where it had to give its own part | **Restored,** since the hub now [records each request's part](bug-new-payment-between-withdrawals.md). Each report must give its exact part, and what the commands collected must still add up. The check of the promises reads `paid` again. The unit test of the deleted replay has a successor for the hub's record. The last review found no excuse left in the scenarios or in the check |
+| A gateway's count of connections | A new connection is allowed for each old one that closed | The old test was wrong, since it counted the relay's connections too, and a relay may reconnect. The proxy now looks up which process holds each new connection, and the test allows none that is not seen to be the relay's. In a trial it counted none of a relay's 7 new connections, and did count that of a gateway whose relay was paused. The last review agrees, and found it exact about the gateway. **Still eased** about the relay: both earlier forms failed if the relay opened more connections for a second gateway, and this one allows it any number. It should also keep the earlier bound of one new connection for each that closed |
 | The broken-answer test | The API breaks off once the payer has the first part, and counts a stall only after 32 MiB | The old test was wrong, since it raced the gateway. The expectations are the same |
 | Three attacks on the gateway: a restart during a stream, a payer that hangs up, and a pause | They wait for the text, the gateway's close and its stop, where they used a timer or did not wait | As strict. The races were the tests' own, and no assertion was dropped |
 | Interop: what an account has spent | It asks again if `status` leaves the figure out | As strict. The first figure that the hub gives is judged |
@@ -83,14 +87,30 @@ A second reviewer, who made none of them either, checked the last changes in the
 | The check of the promises: its proxies | Each node has its own process of them | [The old harness was wrong](bug-new-proxies-of-the-check-split-every-group.md). The second reviewer found it as strict: the faults, limits and excuses are the same, except that a cut now holds back a reset too |
 | An upload that goes on until the API answers 408 | The test that demanded a charge is replaced by one that demands credit | The second reviewer found that the old test contradicted the promise that a status of 400 or more is credit. It came with [a change that was undone](bug-new-stalled-upload-is-free.md), so such a payer again has the API's work for nothing |
 | `a_file_outlasts_a_slow_restore_of_its_folder`, `settling_leaves_fees_on_the_hot_key_and_takes_the_largest_dues_first` and the rig of a link's streams | The first fills the directory, and the others share their setup with a new test | The second reviewer found the first stricter, and the others the same in their figures and assertions |
-| Interop: a pause of a replica | It returns once every thread has stopped | No limit or assertion changed. On a busy machine, the test of a leader's death amid payments once never saw all three payments open. We infer that a follower ran on after the signal, but the logs were lost |
-| The benchmark's tests | [Five run at a time](check-time.md#a-host-that-takes-time-away), with the machine to themselves | No workload, limit or assertion changed |
-| `waiting_for_a_dead_hub_ends_with_advice` | `withdraw` must exit with 3, where it had to exit with 1 | **Replaced by one as strict.** The old test demanded that no request be sent to a hub that does not answer, which [let a hub keep a deposit](bug-new-hub-holds-a-withdrawal.md). It now demands the request on the ledger, the words that the hub is down, and the advice to collect |
-| Interop: the list of payments to lose, and the site that asks for money without end | An inquiry is not counted as one of those payments, and that site answers it as an inquiry | As strict. A wallet [now inquires in more cases](bug-new-ceiling-after-the-first-payment.md), and the harness took that for the first payment. The same payments are lost as before, and no limit or assertion changed |
+| Interop: a pause of a replica | It returns once every thread has stopped | No limit or assertion changed. On a busy machine, the test of a leader's death amid payments once never saw all three payments open. We infer that a follower ran on after the signal, but the logs were lost. The last review found the old harness wrong, whatever caused that failure, since the test needs both followers stopped and a signal only asks for that. It is as strict |
+| The benchmark's tests | [Five run at a time](check-time.md#a-host-that-takes-time-away) on 32 cores, and two on 8 or fewer, with the machine to themselves | No workload, limit or assertion changed. The last review found it **still eased.** Three of them failed with 15 at once beside other lanes, with waits of up to 15 s, and the answer was to take that load away. The host did take 19 cores, but no control shows that the tests were wrong. To be as strict, they must run with the other Rust tests again, or such a control must be recorded |
+| `waiting_for_a_dead_hub_ends_with_advice` | `withdraw` must exit with 3, where it had to exit with 1 | **Replaced by one as strict.** The old test demanded that no request be sent to a hub that does not answer, which [let a hub keep a deposit](bug-new-hub-holds-a-withdrawal.md). It now demands the request on the ledger, the words that the hub is down, and the advice to collect. The last review agrees on both counts |
+| Interop: the list of payments to lose, and the site that asks for money without end | An inquiry is not counted as one of those payments, and that site answers it as an inquiry | A wallet [now inquires in more cases](bug-new-ceiling-after-the-first-payment.md), and the harness took that for the first payment. The same payments are lost as before, and no limit or assertion changed. The last review found the list as strict. The site is **still eased:** it answers an inquiry before it notes the voucher's total, so a wallet that signed money away in an inquiry would pass. It should note the total first |
 
-## Replication
+## Replication and relays
 
 | Test | How it was eased | Now |
 |---|---|---|
-| `a_failover_does_not_wait_for_a_follower_to_apply_its_backlog` | It passed, and is now marked as expected to fail. Its text is unchanged | It could pass only while answers left unchecked, which was [a bug that gave wrong answers](bug-new-unchecked-beside-a-backlog.md). That bug's test has the same faults and one wrong result, and demands that no answer leaves. This one now shows [the delay that the fix costs](bug-x2-leader-dies-while-a-follower-is-behind.md) |
-| `relays`: the probe that overfills a relay | Its 12 vouchers go in 12 frames, where they went in one | The old form no longer fills a queue, which now [takes a whole frame](bug-new-frame-cut-to-fit.md). The check is the same, and must still catch the planted `no-go-back-n` |
+| `a_failover_does_not_wait_for_a_follower_to_apply_its_backlog` | It passed, and is now marked as expected to fail. Its text is unchanged | It could pass only while answers left unchecked, which was [a bug that gave wrong answers](bug-new-unchecked-beside-a-backlog.md). That bug's test has the same faults and one wrong result, and demands that no answer leaves. This one now shows [the delay that the fix costs](bug-x2-leader-dies-while-a-follower-is-behind.md). The last review found it **still eased.** The old test was not wrong, since it demands the promised 10 s, and it no longer stops a change. The trade is right and is recorded, and both tests cannot pass. But no passing test now demands that this group answers at all. One should, with the same faults, within 10 s of the end of the backlog, and with the same final state |
+| `relays`: the probe that overfills a relay | Its 12 vouchers go in 12 frames, where they went in one | The old form no longer fills a queue, which now [takes a whole frame](bug-new-frame-cut-to-fit.md). The check is the same, and must still catch the planted `no-go-back-n`. The last review agrees that the old probe had stopped testing anything, and found the new one as strict |
+
+## Changes that had no row
+
+The last review found these. No planted bug's definition changed.
+
+| Test | What changed | The verdict |
+|---|---|---|
+| `a_total_that_moves_lengthens_the_hold_only_by_the_wait_for_its_next_step` | Its helper passes a deadline of 7 s, where it passed 20 s | **Still eased.** It held the library to its own limit of 7 s, and now gets that figure back from its own input. [The fix](bug-new-held-behind-a-gap.md) made the limit 8 s from the start of the call, and its new test demands only 10 s, with no time for a commit. The old test was incomplete, but not wrong. Either the 7 s should stay beside the new limit, with the old helper, or the new test should demand the 8 s |
+| The `faults` story | It also draws narrow links, syncs of up to 2 s, and a group whose disks or links are all slow | Stricter. Every seed now plays differently, but no limit or excuse changed, and every old harm must still occur 20 times |
+| `only_a_peer_that_is_needed_and_is_catching_up_is_not_waited_for` | It was deleted | The old test was wrong. It demanded the exception that [gave wrong answers](bug-new-unchecked-beside-a-backlog.md), and no answer now leaves unchecked in any of its cases |
+| `a_move_leaves_a_withdrawals_money_and_takes_an_earlier_moves` | Its cases have the hub's record, and a move's request has an amount of its own | The old test was wrong, since it took every request for everything to be a move's. Its four cases expect the same figures, and four are new. A new test covers a missing record |
+| `test_a_crash_is_credit_at_a_server_that_drops_chunking_when_told_to_close` | Its mark as expected to fail moved to a new case | Stricter. Both old cases must now pass |
+| `two_instances_that_settle_together_leave_fees_on_the_hot_key`, the test of five replicas with several cut links, and the other tests that lost their marks | They must now pass | Stricter. The first demands 50 fees where 49 would do, and the second also checks every replica at the end |
+| The wallets' test of a full list of unanswered calls | It has a new name, and a new test has its old one | As strict. Its text is the same, and the new test fills the longer list |
+| The attacks on the gateway | The spare key gets more money | As strict. It only pays for the tests' accounts |
+| The pinned versions, digests and sizes, and the checkers' models of the ledger | They follow the new formats | As strict. A checked claim is pinned at 8 bytes more, and the simulation and the independent check now also check each request's number |
