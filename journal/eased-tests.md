@@ -65,7 +65,7 @@ Rows that were added or rewritten after those two reviews give the verdict of th
 | The search for planted bugs | One seed at a time, from one queue | As strict. The 600 seeds, the violations and the control without the bug are the same |
 | `check` | The simulations and the tightest tests have a stage each | It runs the same suites. With stand-ins for its 26 steps, each one's failure made it fail, both with lanes and without. The last review found that every suite still runs, that no skipped name hides a test of another program, and that a failed step still fails the whole. The quieter machine is **still eased,** as the rows on cores of their own and on the benchmark's tests say |
 | The test of a transfer that resumes | Both possible senders have the same layers | The old test was wrong, since a transfer is documented to start again when the lead moves. The limits and the assertions are the same |
-| `every_receipt_survives_killing_all_nodes_after_the_log_was_purged` | It looked once at the size of each folder, after 40,000 vouchers. For a while it could send as many again | The 40,000 are **restored.** The old measure of the precondition was wrong: it counted up to 24 spare files, which have been purged, and whatever arrived during the last checkpoint, which nothing bounds. With one replica and no fault it failed in 8 of 8 runs side by side, in each of which at least 28 of under 40 log files had been purged. Now every log file that is full at 20,000 vouchers must be gone at 40,000, at one look, and each folder must then come under the old size, spares aside, with no more load. The last review agrees that spares must not count. **Still eased:** the size had to hold at one look as the load ended, and now has 120 s with no load. The eight runs do not show that this wait is needed once spares are left out. The new look does not make up for it, since it allows the log of the last 20,000 vouchers, and passes if its list is empty. One look at the size without spares would be as strict |
+| `every_receipt_survives_killing_all_nodes_after_the_log_was_purged` | It looked once at the size of each folder, after 40,000 vouchers. For a while it could send as many again | The 40,000 are **restored.** The old measure of the precondition was wrong: it counted up to 24 spare files, which have been purged, and whatever arrived during the last checkpoint, which nothing bounds. With one replica and no fault it failed in 8 of 8 runs side by side, in each of which at least 28 of under 40 log files had been purged. Now every log file that is full at 20,000 vouchers must be gone at 40,000, at one look, and each folder must then come under the old size, spares aside, with no more load. The last review agrees that spares must not count. **Still eased:** the size had to hold at one look as the load ended, and now has 120 s with no load. The eight runs do not show that this wait is needed once spares are left out. The new look does not make up for it, since it allows the log of the last 20,000 vouchers, and passes if its list is empty. One look at the size without spares would be as strict. The author's answer, which nobody has reviewed: in the first of those eight runs the six log files alone, numbers 30 to 35, came to 1,413,120 bytes against the 1,280,000, so one look fails a sound replica without spares too |
 | The independent check: the 10 s | Up to 20 s of [the recorder's stalls](independent-check-on-a-slow-host.md) were left out of a wait | **Restored,** since the review found that a real outage of up to 30 s could pass. The second reviewer compared it with the old form: no stall is left out of a wait or of a proof's 10 s, and a check of the blocks' own dates is new. A client's own timeout of 2 s still leaves stalls out |
 | The independent check: a lost lease | The time without a lease is excused if the ledger's lack of a majority used the lease up | The old check was wrong, since the promise needs a lease. After the review, the excuse ends at most 10 s after the outage |
 | The independent check: a change of leader | It was excused within 10 s of a stall | **Restored,** since the review found that on a slow host the excuse covered the whole span. Any change of leader fails again. The last review found the check the same as at `73de72d` |
@@ -75,7 +75,7 @@ Rows that were added or rewritten after those two reviews give the verdict of th
 | The check of the promises: lines `B9`, `G7` and `G9` at a new store | It is excused while it has no ledger, until its first payment at a hub | [The old check was wrong](bug-new-first-payment-without-the-ledger-counted.md): the frozen promise's source makes that exception. A gateway that alone loses the ledger is judged more strictly than before |
 | The check of the promises: its files and its harness | The checks are split by subject, and a cut's links are switched at once | As strict. A comparison of the syntax trees showed that the split changed only the order of the lines |
 | The reports of overlapping withdrawals, in three scenarios | A report may say that its payout is shared, where it had to give its own part | **Restored,** since the hub now [records each request's part](bug-new-payment-between-withdrawals.md). Each report must give its exact part, and what the commands collected must still add up. The check of the promises reads `paid` again. The unit test of the deleted replay has a successor for the hub's record. The last review found no excuse left in the scenarios or in the check |
-| A gateway's count of connections | A new connection is allowed for each old one that closed | The old test was wrong, since it counted the relay's connections too, and a relay may reconnect. The proxy now looks up which process holds each new connection, and the test allows none that is not seen to be the relay's. In a trial it counted none of a relay's 7 new connections, and did count that of a gateway whose relay was paused. The last review agrees, and found it exact about the gateway. **Still eased** about the relay: both earlier forms failed if the relay opened more connections for a second gateway, and this one allows it any number. It should also keep the earlier bound of one new connection for each that closed |
+| A gateway's count of connections | A new connection is allowed for each old one that closed | The old test was wrong, since it counted the relay's connections too, and a relay may reconnect. The proxy now looks up which process holds each new connection, and the test allows none that is not seen to be the relay's. In a trial it counted none of a relay's 7 new connections, and did count that of a gateway whose relay was paused. The last review agrees, and found it exact about the gateway. It asked that the bound on the relay be kept too, at one new connection for each that closed, and that is **restored** |
 | The broken-answer test | The API breaks off once the payer has the first part, and counts a stall only after 32 MiB | The old test was wrong, since it raced the gateway. The expectations are the same |
 | Three attacks on the gateway: a restart during a stream, a payer that hangs up, and a pause | They wait for the text, the gateway's close and its stop, where they used a timer or did not wait | As strict. The races were the tests' own, and no assertion was dropped |
 | Interop: what an account has spent | It asks again if `status` leaves the figure out | As strict. The first figure that the hub gives is judged |
@@ -90,7 +90,7 @@ Rows that were added or rewritten after those two reviews give the verdict of th
 | Interop: a pause of a replica | It returns once every thread has stopped | No limit or assertion changed. On a busy machine, the test of a leader's death amid payments once never saw all three payments open. We infer that a follower ran on after the signal, but the logs were lost. The last review found the old harness wrong, whatever caused that failure, since the test needs both followers stopped and a signal only asks for that. It is as strict |
 | The benchmark's tests | [Five run at a time](check-time.md#a-host-that-takes-time-away) on 32 cores, and two on 8 or fewer, with the machine to themselves | No workload, limit or assertion changed. The last review found it **still eased.** Three of them failed with 15 at once beside other lanes, with waits of up to 15 s, and the answer was to take that load away. The host did take 19 cores, but no control shows that the tests were wrong. To be as strict, they must run with the other Rust tests again, or such a control must be recorded |
 | `waiting_for_a_dead_hub_ends_with_advice` | `withdraw` must exit with 3, where it had to exit with 1 | **Replaced by one as strict.** The old test demanded that no request be sent to a hub that does not answer, which [let a hub keep a deposit](bug-new-hub-holds-a-withdrawal.md). It now demands the request on the ledger, the words that the hub is down, and the advice to collect. The last review agrees on both counts |
-| Interop: the list of payments to lose, and the site that asks for money without end | An inquiry is not counted as one of those payments, and that site answers it as an inquiry | A wallet [now inquires in more cases](bug-new-ceiling-after-the-first-payment.md), and the harness took that for the first payment. The same payments are lost as before, and no limit or assertion changed. The last review found the list as strict. The site is **still eased:** it answers an inquiry before it notes the voucher's total, so a wallet that signed money away in an inquiry would pass. It should note the total first |
+| Interop: the list of payments to lose, and the site that asks for money without end | An inquiry is not counted as one of those payments, and that site answers it as an inquiry | A wallet [now inquires in more cases](bug-new-ceiling-after-the-first-payment.md), and the harness took that for the first payment. The same payments are lost as before, and no limit or assertion changed. The last review found the list as strict. The site answered an inquiry before it noted the voucher's total. As the review asked, it now notes the total first, so that is **restored** |
 
 ## Replication and relays
 
@@ -105,7 +105,7 @@ The last review found these. No planted bug's definition changed.
 
 | Test | What changed | The verdict |
 |---|---|---|
-| `a_total_that_moves_lengthens_the_hold_only_by_the_wait_for_its_next_step` | Its helper passes a deadline of 7 s, where it passed 20 s | **Still eased.** It held the library to its own limit of 7 s, and now gets that figure back from its own input. [The fix](bug-new-held-behind-a-gap.md) made the limit 8 s from the start of the call, and its new test demands only 10 s, with no time for a commit. The old test was incomplete, but not wrong. Either the 7 s should stay beside the new limit, with the old helper, or the new test should demand the 8 s |
+| `a_total_that_moves_lengthens_the_hold_only_by_the_wait_for_its_next_step` | Its helper passes a deadline of 7 s, where it passed 20 s | It held the library to its own limit of 7 s, and now gets that figure back from its own input. [The fix](bug-new-held-behind-a-gap.md) made the limit 8 s from the start of the call, and its new test demanded only 10 s. **Replaced** as the last review asked: that test now demands 8.3 s, which includes a reconnection |
 | The `faults` story | It also draws narrow links, syncs of up to 2 s, and a group whose disks or links are all slow | Stricter. Every seed now plays differently, but no limit or excuse changed, and every old harm must still occur 20 times |
 | `only_a_peer_that_is_needed_and_is_catching_up_is_not_waited_for` | It was deleted | The old test was wrong. It demanded the exception that [gave wrong answers](bug-new-unchecked-beside-a-backlog.md), and no answer now leaves unchecked in any of its cases |
 | `a_move_leaves_a_withdrawals_money_and_takes_an_earlier_moves` | Its cases have the hub's record, and a move's request has an amount of its own | The old test was wrong, since it took every request for everything to be a move's. Its four cases expect the same figures, and four are new. A new test covers a missing record |

@@ -127,9 +127,9 @@ const server = createServer(async (request, response) => {
   if (trick === "redirect") return header ? relay(call) : redirect(call);
   if (!header) return askForPayment(call, url.href);
   const { voucher, call: id, unanswered, challenge } = decode(header).payload;
-  if (trick === "endless" && challenge === "") return refuse(response, "meterline_inquiry");
   named.push([id, unanswered]);
   seen.push(Number(voucher.total));
+  if (trick === "endless" && challenge === "") return refuse(response, "meterline_inquiry");
   tricks[trick]({ ...call, voucher });
 });
 server.keepAliveTimeout = 0;

@@ -37,11 +37,14 @@ async fn a_gate_needs_no_connection_to_a_hub_for_payments_or_queries() {
         connections = proxy.connections();
         sleep(Duration::from_secs(3)).await;
     }
-    // On a slow machine the relay may give up on one of its connections, and make another.
+    let closed = proxy.closed(connections);
     proxy.count_all_but(shop.fleet.members(Group::Relays).next().unwrap().pid().unwrap());
     let _second = trade(shop.member("b"), 1).await;
     shop.assert_earned(6 * PRICE).await;
     assert_eq!(proxy.counted(), 0);
+    // On a slow machine the relay may give up on one of its connections, and make another.
+    let replaced = proxy.closed(connections) - closed;
+    assert!(proxy.connections() <= connections + replaced, "{replaced} were replaced");
 }
 
 #[tokio::test]

@@ -2,7 +2,7 @@
 
 use std::{
     fs,
-    net::TcpListener,
+    net::{Ipv4Addr, TcpListener},
     ops::Range,
     path::{Path, PathBuf},
     sync::{
@@ -50,10 +50,12 @@ pub async fn until<T>(what: &str, mut look: impl AsyncFnMut() -> Option<T>) -> T
 }
 
 /// Below the range from which outgoing connections get ports, so that none takes it meanwhile.
+/// Each process has its own loopback address, since several run at once in the search for planted bugs.
 fn free_address() -> String {
     static TRIED: AtomicU32 = AtomicU32::new(0);
-    let port = || 10_000 + (std::process::id() % 97 * 200 + TRIED.fetch_add(1, Relaxed)) % 20_000;
-    let mut addresses = std::iter::repeat_with(|| format!("127.0.0.1:{}", port()));
+    let host = Ipv4Addr::from(u32::from(Ipv4Addr::new(127, 128, 0, 0)) + std::process::id());
+    let port = || 10_000 + TRIED.fetch_add(1, Relaxed) % 20_000;
+    let mut addresses = std::iter::repeat_with(|| format!("{host}:{}", port()));
     addresses.find(|address| TcpListener::bind(address).is_ok()).unwrap()
 }
 

@@ -69,6 +69,11 @@ impl Proxy {
         self.valves.lock().len()
     }
 
+    /// How many of the `first` connections their clients have closed.
+    pub fn closed(&self, first: usize) -> usize {
+        self.valves.lock()[..first].iter().filter(|valve| valve.is_closed()).count()
+    }
+
     /// From now on, counts each new connection that is not seen to belong to the process `pid`.
     pub fn count_all_but(&self, pid: u32) {
         *self.others.lock() = Some((pid, 0));
@@ -122,5 +127,6 @@ async fn pass(
         let _ = open.wait_for(|open| *open).await;
         replica.write_all(&bytes[..count]).await?;
     }
+    drop(open);
     pending().await
 }
