@@ -266,7 +266,7 @@ def test_a_crash_is_credit_at_a_server_that_drops_chunking_when_told_to_close(st
         assert charged(gateway) == 0
 
 
-def test_json_with_no_framing_is_charged_only_if_it_is_whole(start_gateway, account):
+def test_a_payer_cannot_make_a_sound_answer_with_no_framing_look_broken(start_gateway, account):
     """The API sends back the request's body, and closes."""
     document = b'{"rows": ["GET /work", "]}"]}'
 
@@ -282,9 +282,7 @@ def test_json_with_no_framing_is_charged_only_if_it_is_whole(start_gateway, acco
             return payer.http.post(f"{gateway.url}/work", content=body, headers=payer.pay(gateway.terms, PRICE)).content
 
         assert (echo(document), charged(gateway)) == (document, PRICE)
-        with pytest.raises(httpx.TransportError):
-            echo(document[:-3])
-        assert charged(gateway) == PRICE
+        assert (echo(document[:-3]), charged(gateway)) == (document[:-3], 2 * PRICE)
 
 
 FETCH = """

@@ -11,17 +11,12 @@ use std::{sync::Arc, time::Duration};
 use bytes::Bytes;
 use futures_util::FutureExt;
 use http_body_util::BodyExt;
-use hyper::{
-    StatusCode,
-    body::{Body as _, Frame},
-    http::response::Parts,
-};
+use hyper::body::{Body as _, Frame};
 use tokio::time::{Instant, timeout};
 
 use super::{
     charge::Charge,
     fairness::Place,
-    framing::Brackets,
     lines::{Answer, is_orderly_close},
     pieces::{self, Piece},
     spool::Spool,
@@ -41,8 +36,6 @@ pub struct Download {
     upload: Arc<Progress>,
     /// How the API's answer has ended.
     end: Option<End>,
-    /// For JSON that has no framing, whose server closes alike at its end and in a crash.
-    brackets: Option<Brackets>,
     has_begun: bool,
     /// Whether no break makes the price credit, once the answer's body has begun.
     is_firm: bool,
@@ -51,26 +44,9 @@ pub struct Download {
 }
 
 impl Download {
-    pub fn new(
-        head: &Parts,
-        answer: Answer,
-        spool: Spool,
-        upload: Arc<Progress>,
-        is_firm: bool,
-    ) -> Self {
+    pub fn new(answer: Answer, spool: Spool, upload: Arc<Progress>, is_firm: bool) -> Self {
         let end = answer.is_end_stream().then_some(End::Whole);
-        let brackets = Brackets::for_answer(&head.headers)
-            .filter(|_| answer.is_close_delimited && head.status != StatusCode::PARTIAL_CONTENT);
-        Self {
-            answer,
-            spool,
-            upload,
-            end,
-            brackets,
-            has_begun: false,
-            is_firm,
-            stall: Duration::ZERO,
-        }
+        Self { answer, spool, upload, end, has_begun: false, is_firm, stall: Duration::ZERO }
     }
 
     /// Gives the payer's body. `patience` is how long the API is waited for after a hang-up.
@@ -176,9 +152,6 @@ impl Download {
 
     fn receive(&mut self, frame: Option<hyper::Result<Frame<Bytes>>>) {
         match frame {
-            None if self.brackets.as_ref().is_some_and(Brackets::is_cut_short) => {
-                self.end = Some(End::Broken);
-            }
             None => self.end = Some(End::Whole),
             Some(Err(error)) => {
                 // A sound API that closes with a body unread resets the connection, which drops the end
@@ -187,11 +160,7 @@ impl Download {
                 self.end = Some(End::Broken);
             }
             Some(Ok(frame)) => {
-                let bytes = frame.into_data().unwrap_or_default();
-                self.spool.push(&bytes);
-                if let Some(brackets) = &mut self.brackets {
-                    brackets.read(&bytes);
-                }
+                self.spool.push(&frame.into_data().unwrap_or_default());
                 self.has_begun = true;
                 // What is still to come of its request, the payer can choose with the work in hand.
                 self.is_firm |= self.upload.end.get() != Some(&End::Whole);

@@ -62,7 +62,7 @@ pub struct Answer {
     body: Incoming,
     loan: Loan,
     /// Whether only the close of the connection marks its end.
-    pub is_close_delimited: bool,
+    is_close_delimited: bool,
 }
 
 /// Gives a line back, if it may and can take another request.

@@ -112,8 +112,7 @@ impl Gate {
             Ok(answer) if !is_withheld => {
                 let (head, body) = answer.into_parts();
                 let spool = self.download_spools.spool();
-                let download =
-                    Download::new(&head, body, spool, upload, price.earned_at_first_byte);
+                let download = Download::new(body, spool, upload, price.earned_at_first_byte);
                 Response::from_parts(
                     head,
                     download.start(charge, place, self.upstream.patience).await,
