@@ -8,6 +8,6 @@ With 16 calls hanging at one gateway, a wallet gave up only on the lowest of the
 
 An early refusal now gives up on all older steps above the settled total, and counts the lost step's origin as failing until it answers. No step for another origin is signed behind those to a failing one.
 
-A wallet cannot tell instances apart behind one origin. There each new call that hangs can still cost the calls behind it one wait, until the load balancer stops using that instance.
+A wallet cannot tell instances apart behind one origin. That case is [still open](bug-new-hung-instance-behind-one-origin.md).
 
 The test is the case "All the steps that hang at one server" in `sdk/wallet-cases.txt`.

@@ -9,7 +9,7 @@ import pytest
 
 from meterline import PaymentError, Signer, Wallet
 from meterline.call import Call, Reply
-from meterline.messages import Settlement, Terms, encode_header
+from meterline.messages import Need, Settlement, Terms, decode_header, encode_header
 from meterline.offers import OfferCache
 
 SDK = Path(__file__).parents[2]
@@ -135,6 +135,30 @@ def test_a_refusal_says_nothing_of_a_copy_that_was_pending(refusal):
     assert told_after("meterline_inconclusive") == (["unknown"], "settlement_pending")
     assert told_after("settlement_pending", *["meterline_busy"] * 4) == (["unknown"], "settlement_pending")
     assert told_after(*["meterline_busy"] * 5)[1] == "meterline_busy"
+
+
+@pytest.mark.parametrize(
+    "refusal, vouchers, is_paid", [("meterline_early", 8, True), ("meterline_superseded", 5, False)]
+)
+def test_a_kept_answer_is_signed_for_again_until_five_vouchers_could_be_kept(refusal, vouchers, is_paid):
+    """Seven vouchers are refused. Only the second site shows each one back, so that the next is for new totals."""
+    terms = Terms(f"meterline:{LEDGER.hex()}", 7, 250, {})
+    call = Call(Wallet(SIGNER, budget=10_000), OfferCache(), ("GET", "http://api.example", "/"), "", b"", terms)
+    first = call.start()
+    next(first)
+    with pytest.raises(PaymentError):
+        first.send(
+            Reply(402, {"payment-response": encode_header({"success": False, "errorReason": "insufficient_funds"})})
+        )
+    flow, sent = call.top_up(Need("/due", 100), is_for_answer=True), 0
+    send = next(flow)
+    with suppress(StopIteration):
+        while send.payment:
+            sent += 1
+            extra = {} if is_paid else {"voucher": decode_header(send.payment)["payload"]["voucher"]}
+            answer = {"success": sent == 8, "errorReason": refusal, "extra": extra}
+            send = flow.send(Reply(402, {"payment-response": encode_header(answer)}))
+    assert (sent, send.method) == (vouchers, "POST" if is_paid else "DELETE")
 
 
 def test_unanswered_calls_that_no_server_has_been_told_of_are_named_first():

@@ -34,7 +34,7 @@ const MAX_TRIES = 5;
 const MAX_MISROUTES = 32;
 /** The backoff before a voucher is sent again grows by this much with each try. */
 const BACKOFF_MS = 250;
-/** How long a gateway keeps an answer by default. Until then, a payment for it that gets no reply uses up no try. */
+/** How long a gateway keeps an answer by default. Until then, a lost reply or a wrong total uses up no try. */
 const ANSWER_KEPT_MS = 60_000;
 
 /** A request to make. By default it is the caller's own. */
@@ -286,10 +286,16 @@ export class Call {
     let backoffMs = 0;
     let hasLostAReply = false;
     const deadline = performance.now() + ANSWER_KEPT_MS;
+    const first = this.#signed.length;
     try {
       for (let tries = 0; ;) {
         step ??= await this.#sign(amount, challenge, { needsApproval: !(isForAnswer && challenge) });
-        const { reply, settlement } = await this.#sendStep(exchange, { ...send, backoffMs }, step);
+        const pauseMs = this.#signed.length - first > MAX_TRIES ? BACKOFF_MS : 0;
+        const { reply, settlement } = await this.#sendStep(
+          exchange,
+          { ...send, backoffMs: backoffMs || pauseMs },
+          step,
+        );
         // The caller decides whether its own request is safe to repeat.
         if (reply.error && !send.method) throw reply.error;
         const code = codeOf(settlement) ?? "";
@@ -298,7 +304,7 @@ export class Call {
         const mayHavePaid = hasLostAReply || code === "meterline_replay";
         challenge = isForAnswer && mayHavePaid ? settlement?.challenge : undefined;
         hasLostAReply ||= isLost;
-        if (!(isLost && isForAnswer && performance.now() < deadline)) tries++;
+        if (!((isLost || SIGN_AGAIN.includes(code)) && isForAnswer && performance.now() < deadline)) tries++;
         const isUndecided = (isLost || SEND_AGAIN.includes(code)) && !challenge;
         if (isUndecided) {
           this.#isInDoubt ||= code !== "meterline_busy";
@@ -307,6 +313,8 @@ export class Call {
           this.#close(step, settlement, status);
           this.#isInDoubt = status === "unknown";
           step = undefined;
+          if (amount && this.#wallet.atStake(this.#signed.slice(first)) >= BigInt(MAX_TRIES) * amount)
+            tries = MAX_TRIES;
         }
         const isCurable = isUndecided || SIGN_AGAIN.includes(code) || challenge;
         if (!isCurable || tries === MAX_TRIES) return { reply, settlement };

@@ -60,6 +60,8 @@ export interface Step {
   readonly believed: bigint;
   /** Only a step of 0 has one. It is empty in an inquiry. */
   readonly challenge?: string;
+  /** Its call's early steps, which were left out when it was checked against the ceiling. */
+  readonly replaced?: Step[];
 }
 
 export function payloadOf({ voucher, amount, binding, challenge }: Step): Json {
@@ -102,8 +104,12 @@ class Pair {
   readonly failing = new Set<string>();
   /** What is left of the steps that another call's steps overlap. */
   readonly remainders = new WeakMap<Step, Range[]>();
-  /** The steps that were refused for a gap below them. */
+  /** The steps that were refused for a gap below them, or that have taken on such a step's totals. */
   readonly early = new WeakSet<Step>();
+  /** What a step has given in an exchange. It counts for both calls until those totals are signed again. */
+  readonly given = new WeakMap<Step, Range[]>();
+  /** The steps that are neither open nor paid, while they count for totals that may be signed again. */
+  unpaid: Step[] = [];
 
   constructor(isExclusive: boolean) {
     this.fresh = isExclusive;
@@ -118,19 +124,59 @@ class Pair {
     return start;
   }
 
-  /** The totals of a step that count towards its own call's ceiling. */
+  /** The totals for which a step's call is the one to answer. */
   counted(step: Step): Range[] {
     return this.remainders.get(step) ?? [[step.start, step.voucher.total]];
   }
 
+  towardsCeiling(step: Step): Range[] {
+    return [...this.counted(step), ...(this.given.get(step) ?? [])];
+  }
+
   /** A total can be charged only once. It counts for the step that is paid, or else for the last to end. */
   noteOverlaps(step: Step, isPaid: boolean): void {
-    if (isPaid) this.remainders.delete(step);
-    for (const other of this.open) {
-      if (other === step || other.start >= step.voucher.total || step.start >= other.voucher.total) continue;
-      const [keeper, loser] = isPaid ? [step, other] : [other, step];
-      this.remainders.set(loser, difference(this.counted(loser), this.counted(keeper)));
+    const others = this.open.filter(
+      (it) => it !== step && it.start < step.voucher.total && step.start < it.voucher.total,
+    );
+    if (isPaid) {
+      this.unpaid = this.unpaid.filter((it) => it !== step);
+      this.takeOver(step, [...others, ...this.unpaid], [step, ...(step.replaced ?? [])]);
+      this.remainders.delete(step);
+      this.given.delete(step);
+      this.early.delete(step);
+    } else {
+      for (const other of others) this.takeOver(other, [step], other.replaced ?? []);
     }
+  }
+
+  /** The totals of `step` stop counting for `others`, which take on as many from `inExchange` as it has. */
+  takeOver(step: Step, others: Step[], inExchange: Step[]): void {
+    const own: Range = [step.start, step.voucher.total];
+    for (const other of others) {
+      this.given.set(other, difference(this.given.get(other) ?? [], [own]));
+      const kept = difference(this.counted(other), [own]);
+      let owed = lengthOfUnion(this.counted(other)) - lengthOfUnion(kept);
+      if (owed === 0n) continue;
+      for (const giver of inExchange.includes(other) ? [] : inExchange) {
+        for (const [start, end] of difference(this.counted(giver), [own, ...kept])) {
+          const size = min(owed, end - start);
+          if (size === 0n) continue;
+          kept.push([start, start + size]);
+          this.remainders.set(giver, difference(this.counted(giver), kept.slice(-1)));
+          this.given.set(giver, [...(this.given.get(giver) ?? []), [start, start + size]]);
+          this.early.add(other);
+          owed -= size;
+        }
+      }
+      this.remainders.set(other, kept);
+    }
+  }
+
+  /** The steps are no longer open. */
+  shut(steps: Step[], isPaid = false): void {
+    const unpaid = [...this.unpaid, ...steps.filter((step) => this.open.includes(step) && !isPaid)];
+    this.unpaid = unpaid.filter((step) => this.towardsCeiling(step).some(([, end]) => end > this.settled));
+    this.open = this.open.filter((step) => !steps.includes(step));
   }
 
   spareCredit(origin: string): bigint {
@@ -169,9 +215,9 @@ class Pair {
     // A newer step may have taken the lost one's place, on its way to the same dead server.
     const isLost = ({ start, origin }: Step, index: number) =>
       index < place ? start >= this.settled : start === this.settled && this.failing.has(origin);
-    const lost = new Set(this.open.filter(isLost));
+    const lost = this.open.filter(isLost);
     for (const step of lost) if (step.start === this.settled) this.failing.add(step.origin);
-    this.open = this.open.filter((step) => !lost.has(step));
+    this.shut(lost);
   }
 }
 
@@ -253,12 +299,16 @@ export class Wallet {
     const rise = max(0n, total - pair.highest);
     this.#checkBudgets(terms, pair, rise);
     // A total that is not new gives nothing more away, so it may take the place of an early step.
-    const counted = earlier.filter((step) => rise > 0n || !pair.early.has(step));
+    const replaced = earlier.filter((step) => rise === 0n && pair.early.has(step));
+    const counted = earlier.filter((step) => !replaced.includes(step));
     this.#checkCeiling(terms, [start, total], counted);
     const voucher = this.#signer.sign(terms.ledger, terms.provider, total);
     const binding = this.#signer.bind(terms.ledger, terms.provider, total, origin);
-    const step = { terms, origin, voucher, binding, start, amount: total - start, credit, believed: pair.settled };
+    const believed = pair.settled;
+    const step = { terms, origin, voucher, binding, start, amount: total - start, credit, believed, replaced };
     pair.open.push(step);
+    // Without the exchange, this call would count for more than its ceiling, and others could sign that anew.
+    pair.takeOver(step, pair.unpaid, replaced);
     if (pair.fresh) pair.guesses.add(total);
     pair.highest += rise;
     pair.spent += rise;
@@ -297,7 +347,12 @@ export class Wallet {
     } else {
       pair.failing.add(step.origin);
     }
-    pair.open = pair.open.filter((other) => other !== step);
+    pair.shut([step], Boolean(settlement && !settlement.error));
+  }
+
+  /** What a provider could keep of one payment's steps, less the totals that count for other calls. */
+  atStake(steps: readonly Step[]): bigint {
+    return lengthOfUnion(steps.flatMap((step) => this.#pairs.get(pairKey(step.terms))!.towardsCeiling(step)));
   }
 
   /** Takes in a bill: how far the call's funds were above its charge, and the instance's credit afterwards. */
@@ -349,7 +404,7 @@ export class Wallet {
       const key = pairKey(step.terms);
       const pair = this.#pairs.get(key)!;
       if (!ranges.has(key)) ranges.set(key, []);
-      ranges.get(key)!.push(...difference(pair.counted(step), [[0n, pair.voidUpTo]]));
+      ranges.get(key)!.push(...difference(pair.towardsCeiling(step), [[0n, pair.voidUpTo]]));
     }
     const signed = [...ranges.values()].reduce((sum, ofPair) => sum + lengthOfUnion(ofPair), 0n);
     if (signed > this.perCall) {

@@ -5,9 +5,9 @@ import { chmodSync, mkdtempSync, readFileSync, rmSync, writeFileSync } from "nod
 import { tmpdir } from "node:os";
 import { test } from "node:test";
 
-import { Call } from "../src/call.js";
+import { Call, type Exchange } from "../src/call.js";
 import { PaymentError, Signer, Wallet } from "../src/index.js";
-import { encodeHeader, type Json, parseSettlement, type Terms } from "../src/messages.js";
+import { decodeHeader, encodeHeader, fields, type Json, parseSettlement, type Terms } from "../src/messages.js";
 import { OfferCache } from "../src/offers.js";
 import type { Step } from "../src/wallet.js";
 
@@ -143,6 +143,31 @@ test("a refusal says nothing of a copy that was pending", async () => {
   const busy = Array<string>(4).fill("meterline_busy");
   assert.deepEqual(await toldAfter("settlement_pending", ...busy), [["unknown"], "settlement_pending"]);
   assert.equal((await toldAfter("meterline_busy", ...busy))[1], "meterline_busy");
+});
+
+// Seven vouchers are refused. Only the second site shows each one back, so that the next is for new totals.
+test("a kept answer is signed for again until five vouchers could be kept", async () => {
+  const reply = (answer: Json) => ({ status: 402, headers: new Headers({ "payment-response": encodeHeader(answer) }) });
+  for (const [errorReason, vouchers, isPaid] of [
+    ["meterline_early", 8, true],
+    ["meterline_superseded", 5, false],
+  ] as const) {
+    const payer = {
+      wallet: new Wallet(signer, { budget: 10_000 }),
+      offers: new OfferCache(),
+      approved: terms(7, 250n),
+    };
+    const call = new Call(payer, "GET", new URL("http://api.example"), new Uint8Array());
+    await assert.rejects(call.start(async () => reply({ success: false, errorReason: "insufficient_funds" })));
+    let sent = 0;
+    const site: Exchange = async ({ payment }) => {
+      if (!payment) return reply({});
+      const extra = isPaid ? {} : { voucher: fields(decodeHeader(payment).payload).voucher };
+      return reply({ success: ++sent === 8, errorReason, extra });
+    };
+    const outcome = await call.topUp(site, { path: "/due", amount: 100n }, true).catch(() => undefined);
+    assert.deepEqual([sent, Boolean(outcome)], [vouchers, isPaid]);
+  }
 });
 
 test("unanswered calls that no server has been told of are named first", () => {

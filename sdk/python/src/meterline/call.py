@@ -36,7 +36,7 @@ MAX_TRIES = 5
 MAX_MISROUTES = 32
 #: The backoff before a voucher is sent again grows by this much with each try.
 BACKOFF_S = 0.25
-#: How long a gateway keeps an answer by default. Until then, a payment for it that gets no reply uses up no try.
+#: How long a gateway keeps an answer by default. Until then, a lost reply or a wrong total uses up no try.
 ANSWER_KEPT_S = 60
 
 
@@ -278,11 +278,12 @@ class Call:
         step: Step | None = None
         backoff_s = 0.0
         has_lost_a_reply = False
-        tries, deadline = 0, time.monotonic() + ANSWER_KEPT_S
+        tries, deadline, first = 0, time.monotonic() + ANSWER_KEPT_S, len(self.signed)
         try:
             while tries < MAX_TRIES:
                 step = step or self._sign(amount, challenge, needs_approval=not (is_for_answer and challenge))
-                reply, settlement = yield from self._send_step(replace(send, backoff_s=backoff_s), step)
+                pause_s = BACKOFF_S if len(self.signed) - first > MAX_TRIES else 0
+                reply, settlement = yield from self._send_step(replace(send, backoff_s=backoff_s or pause_s), step)
                 # The caller decides whether its own request is safe to repeat.
                 if reply.error and not send.method:
                     raise reply.error
@@ -292,7 +293,7 @@ class Call:
                 may_have_paid = has_lost_a_reply or code == "meterline_replay"
                 challenge = settlement.challenge if settlement and is_for_answer and may_have_paid else None
                 has_lost_a_reply |= is_lost
-                if not (is_lost and is_for_answer and time.monotonic() < deadline):
+                if not ((is_lost or code in SIGN_AGAIN) and is_for_answer and time.monotonic() < deadline):
                     tries += 1
                 if (is_lost or code in SEND_AGAIN) and not challenge:
                     self._is_in_doubt |= code != "meterline_busy"
@@ -304,6 +305,8 @@ class Call:
                 self._is_in_doubt = status == "unknown"
                 backoff_s = 0
                 if code not in SIGN_AGAIN and not challenge:
+                    break
+                if amount and self._wallet.at_stake(self.signed[first:]) >= MAX_TRIES * amount:
                     break
             return reply, settlement
         finally:

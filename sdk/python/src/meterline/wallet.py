@@ -5,7 +5,7 @@ This is "Choosing the next total" in docs/x402.md. It does no I/O, and keeps not
 
 import os
 import threading
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass, field
 from typing import NotRequired, Self, TypedDict, Unpack
 from urllib.parse import urlsplit
@@ -74,6 +74,8 @@ class Step:
     believed: int
     #: Only a step of 0 has one. It is empty in an inquiry.
     challenge: str | None = None
+    #: Its call's early steps, which were left out when it was checked against the ceiling.
+    replaced: Sequence["Step"] = field(default=(), repr=False)
 
     @property
     def amount(self) -> int:
@@ -113,8 +115,12 @@ class _Pair:
     failing: set[str] = field(default_factory=set)
     #: What is left of the steps that another call's steps overlap.
     remainders: WeakKeyDictionary[Step, list[_Range]] = field(default_factory=WeakKeyDictionary)
-    #: The steps that were refused for a gap below them.
+    #: The steps that were refused for a gap below them, or that have taken on such a step's totals.
     early: WeakSet[Step] = field(default_factory=WeakSet)
+    #: What a step has given in an exchange. It counts for both calls until those totals are signed again.
+    given: WeakKeyDictionary[Step, list[_Range]] = field(default_factory=WeakKeyDictionary)
+    #: The steps that are neither open nor paid, while they count for totals that may be signed again.
+    unpaid: list[Step] = field(default_factory=list)
 
     def next_start(self, origin: str) -> int:
         if self.is_unfunded:
@@ -127,17 +133,51 @@ class _Pair:
         return start
 
     def counted(self, step: Step) -> list[_Range]:
-        """The totals of a step that count towards its own call's ceiling."""
+        """The totals for which a step's call is the one to answer."""
         return self.remainders.get(step, [(step.start, step.voucher.total)])
+
+    def towards_ceiling(self, step: Step) -> list[_Range]:
+        return self.counted(step) + self.given.get(step, [])
 
     def note_overlaps(self, step: Step, is_paid: bool) -> None:
         """A total can be charged only once. It counts for the step that is paid, or else for the last to end."""
+        start, total = step.start, step.voucher.total
+        others = [it for it in self.open if it is not step and it.start < total and start < it.voucher.total]
         if is_paid:
+            self.unpaid = [it for it in self.unpaid if it is not step]
+            self.take_over(step, others + self.unpaid, in_exchange=[step, *step.replaced])
             self.remainders.pop(step, None)
-        for other in self.open:
-            if other is not step and other.start < step.voucher.total and step.start < other.voucher.total:
-                keeper, loser = (step, other) if is_paid else (other, step)
-                self.remainders[loser] = _difference(self.counted(loser), self.counted(keeper))
+            self.given.pop(step, None)
+            self.early.discard(step)
+        else:
+            for other in others:
+                self.take_over(other, [step], in_exchange=other.replaced)
+
+    def take_over(self, step: Step, others: list[Step], in_exchange: Sequence[Step]) -> None:
+        """The totals of `step` stop counting for `others`, which take on as many from `in_exchange` as it has."""
+        own = [(step.start, step.voucher.total)]
+        for other in others:
+            if other in self.given:
+                self.given[other] = _difference(self.given[other], own)
+            kept = _difference(self.counted(other), own)
+            owed = _length_of_union(self.counted(other)) - _length_of_union(kept)
+            if not owed:
+                continue
+            for giver in [] if other in in_exchange else in_exchange:
+                for start, end in _difference(self.counted(giver), own + kept):
+                    if size := min(owed, end - start):
+                        kept.append((start, start + size))
+                        self.remainders[giver] = _difference(self.counted(giver), kept[-1:])
+                        self.given.setdefault(giver, []).append(kept[-1])
+                        self.early.add(other)
+                        owed -= size
+            self.remainders[other] = kept
+
+    def shut(self, steps: list[Step], is_paid: bool = False) -> None:
+        """The steps are no longer open."""
+        unpaid = self.unpaid + [step for step in steps if step in self.open and not is_paid]
+        self.unpaid = [step for step in unpaid if any(end > self.settled for _, end in self.towards_ceiling(step))]
+        self.open = [step for step in self.open if step not in steps]
 
     def spare_credit(self, origin: str) -> int:
         counted_on = sum(step.credit for step in self.open if step.origin == origin)
@@ -174,7 +214,7 @@ class _Pair:
         # A newer step may have taken the lost one's place, on its way to the same dead server.
         lost |= {step for step in self.open if step.start == self.settled and step.origin in self.failing}
         self.failing |= {step.origin for step in lost if step.start == self.settled}
-        self.open = [step for step in self.open if step not in lost]
+        self.shut([step for step in self.open if step in lost])
 
 
 class Wallet:
@@ -223,7 +263,7 @@ class Wallet:
         """Stops paying an origin that sent a false bill, for as long as this wallet lasts."""
         self._blocked.setdefault(origin, fault)
 
-    def sign(self, terms: Terms, origin: str, amount: int | None = None, earlier: Iterable[Step] = ()) -> Step:
+    def sign(self, terms: Terms, origin: str, amount: int | None = None, earlier: Sequence[Step] = ()) -> Step:
         """Signs for the price less our credit at `origin`, or for exactly `amount`. Call `close` afterwards.
 
         `earlier` is all that was signed for the same call, which counts towards the ceiling.
@@ -239,11 +279,13 @@ class Wallet:
             rise = max(0, total - pair.highest)
             self._check_budgets(terms, pair, rise)
             # A total that is not new gives nothing more away, so it may take the place of an early step.
-            counted = [step for step in earlier if rise or step not in pair.early]
-            self._check_ceiling(terms, start, total, counted)
+            replaced = [step for step in earlier if not rise and step in pair.early]
+            self._check_ceiling(terms, start, total, [step for step in earlier if step not in replaced])
             voucher = self._signer.sign(terms.ledger, terms.provider, total)
             binding = self._signer.bind(terms.ledger, terms.provider, total, origin)
-            pair.open.append(Step(terms, origin, voucher, binding, start, credit, pair.settled))
+            pair.open.append(Step(terms, origin, voucher, binding, start, credit, pair.settled, replaced=replaced))
+            # Without the exchange, this call would count for more than its ceiling, and others could sign that anew.
+            pair.take_over(pair.open[-1], pair.unpaid, in_exchange=replaced)
             if pair.fresh:
                 pair.guesses.add(total)
             pair.highest += rise
@@ -279,8 +321,13 @@ class Wallet:
                 pair.failing.discard(step.origin)
             else:
                 pair.failing.add(step.origin)
-            if step in pair.open:
-                pair.open.remove(step)
+            pair.shut([step], is_paid=bool(settlement and not settlement.error))
+
+    def at_stake(self, steps: Iterable[Step]) -> int:
+        """What a provider could keep of one payment's steps, less the totals that count for other calls."""
+        with self._lock:
+            ranges = [self._pairs[it.terms.network, it.terms.provider].towards_ceiling(it) for it in steps]
+            return _length_of_union([part for of_step in ranges for part in of_step])
 
     def note_bill(self, terms: Terms, origin: str, unused: int, credit: int) -> None:
         """Takes in a bill: how far the call's funds were above its charge, and the instance's credit afterwards."""
@@ -327,7 +374,7 @@ class Wallet:
         for step in earlier:
             key = (step.terms.network, step.terms.provider)
             void_up_to = self._pairs[key].void_up_to
-            ranges.setdefault(key, []).extend(_difference(self._pairs[key].counted(step), [(0, void_up_to)]))
+            ranges.setdefault(key, []).extend(_difference(self._pairs[key].towards_ceiling(step), [(0, void_up_to)]))
         signed = sum(map(_length_of_union, ranges.values()))
         if signed > self.per_call:
             message = f"this call would take {signed} in all, and the wallet's ceiling on one call is {self.per_call}"
