@@ -11,6 +11,7 @@ That reviewer built nothing and ran nothing, so every figure from a run is its d
 |---|---|---|
 | `outage` | Every voucher had 20 s if its seed had a short lease | **Restored.** A voucher has 20 s only if its own hub's lease was seen to have run out within the voucher's first 10 s. Two of the 200 `faults` seeds needed that, with 10.1 and 10.2 s |
 | `gray`, distant replicas | Tiny thresholds only with 8 entries in flight | **Restored** for the default of 3. Eighteen such seeds passed, within 6.4 s. With 1 the old test was wrong, since one command for each round trip is only 5 a second. A run has shown that: with the old settings, seed 71 of 80 failed, and with every fault left out it still failed, with a wait of 12.4 s. The last review accepts that the old test was wrong. **Still eased,** since the case was dropped and not replaced: nothing is checked with one entry in flight, tiny thresholds and distant replicas. Those seeds should run with a load that fits, or with every check but that of the 10 s |
+| `gray`, distant replicas | Tiny thresholds only with 8 entries in flight | **Restored** for the default of 3. Eighteen such seeds passed, within 6.4 s. With 1 the old test was wrong, since one command for each round trip is only 5 a second. A run has shown that: with the old settings, seed 71 of 80 failed, and with every fault left out it still failed, with a wait of 12.4 s. The story `one-in-flight` runs those settings with every check but the 10 s |
 | `gray`, the admission in the documents; slow catching up | Not eased | There is nothing to restore |
 | Planted `lent-batch-overtaken` | Caught only by a unit test | **Restored.** The `busy` story catches it as `overtaken` |
 | Planted `cut-off-relay-keeps-its-providers` | Moved from the relay's answer to a ping into the link | The old place is no longer enough to cause an outage, since a relay also says `CutOff` unasked. `a_relay_that_has_lost_its_hub_says_so_to_every_ping` now guards that answer. The planted bug must still be caught as `outage`, now by `split`, in which 7 of 9 seeds show it. `relays` had not shown it when we stopped the search after some minutes |
@@ -24,6 +25,7 @@ That reviewer built nothing and ran nothing, so every figure from a run is its d
 | `validators`: a voucher's wait | From 2.5 s to 1 s, or 5 s if it can have been early | The old test was wrong, since the library holds an early voucher for 3 s on purpose. Every other voucher has a stricter limit than before |
 | `validators`: the time to settle | A run that replaces a validator had one more silence, after its notice was doubled | **Restored.** Everyone must be paid by the old deadline. Only the replacement has longer, and a second settlement after it must pay nothing |
 | Failed transfers of the lead | 20 in 200 `faults` seeds and 80 `gray` seeds together, and not in the former alone | **Restored.** The 200 `faults` seeds alone must again have 20. To get them, each seed that is not gentle has three more episodes that aim at a failed transfer. The last review found it as strict: that adds faults, excuses no wait, and leaves every other count's floor at 20 |
+| Failed transfers of the lead | 20 in 200 `faults` seeds and 80 `gray` seeds together, and not in the former alone | **Restored.** The usual faults now have episodes in which a leader hands over during a storm. The 200 seeds alone then had 48 |
 | The stories of a hub's end | A payer's `Frozen` is excused after the end | The old test was wrong: a frozen hub must refuse |
 | The simulated till and intruder | A backoff of 50 ms, and notices are skipped | The old forms were wrong: one retried with no pause, and the other took a notice for a reply |
 | `overtaken` | It excused any voucher that was sent twice | It has been narrower since. The reordering that it does not see is now the planted `put-off-vouchers-go-last`, which a unit test catches |
@@ -114,3 +116,5 @@ The last review found these. No planted bug's definition changed.
 | The wallets' test of a full list of unanswered calls | It has a new name, and a new test has its old one | As strict. Its text is the same, and the new test fills the longer list |
 | The attacks on the gateway | The spare key gets more money | As strict. It only pays for the tests' accounts |
 | The pinned versions, digests and sizes, and the checkers' models of the ledger | They follow the new formats | As strict. A checked claim is pinned at 8 bytes more, and the simulation and the independent check now also check each request's number |
+| `a_failover_does_not_wait_for_a_follower_to_apply_its_backlog` | It passed, and is now marked as expected to fail. Its text is unchanged | It could pass only while answers left unchecked, which was [a bug that gave wrong answers](bug-new-unchecked-beside-a-backlog.md). That bug's test has the same faults and one wrong result, and demands that no answer leaves. This one now shows [the delay that the fix costs](bug-x2-leader-dies-while-a-follower-is-behind.md). `a_failover_ends_once_the_follower_has_applied_its_backlog` has the same faults and assertions, and counts the 10 s from when the follower applies at full speed |
+| `relays`: the probe that overfills a relay | Its 12 vouchers go in 12 frames, where they went in one | The old form no longer fills a queue, which now [takes a whole frame](bug-new-frame-cut-to-fit.md). The check is the same, and must still catch the planted `no-go-back-n` |
