@@ -2,7 +2,7 @@
 
 State: fixed
 Found by: a tester of replication
-Cost: The messages between replicas change; a leader with a narrow link hands over about half a second later, and only to a follower whose link is over twice as wide; while it is failing, each follower spends up to 0.4 s of its link in every 5 s on a test.
+Cost: The messages between replicas change; a leader with a narrow link hands over only to a follower whose link is about twice as wide; while its entries are slow, each follower spends up to a quarter of its link on tests.
 
 **How it showed.** Each replica's link was limited to 10 Mbit/s, of which the load used a third, and all three were killed for 18 s. Service was back over 47 s after their start, against 3.7 s on wide links.
 
@@ -15,7 +15,9 @@ Cost: The messages between replicas change; a leader with a narrow link hands ov
 **The fix.** Nothing is given up while it makes progress. The link for the log times out only when it is silent. The leader tells each follower that its commands are arriving, and never sends its own again.
 And the lead moves for `send` only to a follower that has shown, by a short test, that it can send much faster (`net::burst`). That replaces the wait before such a handover.
 
-On real processes, in one run of the case above, service was back 12.6 s after the start. That is about what these links need for 18 s of backlog beside the load and the probes.
-With only the fix for slow streams it took 19.1 s. Links that cannot carry a backlog within 10 s still cannot answer it within 10 s.
+On real processes and a very busy host, service was back 12.6, 14.2, 16.9, 17.0 and 30.8 s after the start, in five runs of the case above. In the last four, some vouchers missed the 10 s, and in the slowest the lead moved twice, because a follower that had just received nothing in order passed a test that was too small.
+By estimate these links need 13 s for 18 s of backlog beside the load and the probes. Links that cannot carry a backlog within 10 s still cannot answer it within 10 s.
+
+The first form of the test for a wider link [delayed handovers that were needed](bug-new-narrow-leader-hands-over-late.md).
 
 **The test.** `a_backlog_that_narrow_links_can_carry_in_five_seconds_is_answered_within_ten`.

@@ -13,11 +13,14 @@ use crate::{policy::Lag, timeouts::Timeouts};
 
 /// A replica that failed as the leader does not offer itself for this long.
 const RETRY: Duration = Duration::from_secs(60);
+/// A full link also delays probes and reports, so the signs of it come and go. A gap this short is none.
+const GAP: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub struct Uplink {
     commit_lag: Lag,
     failed_at: Option<Instant>,
+    sending_at: Option<Instant>,
 }
 
 /// What a leader that reaches a quorum knows of its log.
@@ -35,18 +38,26 @@ impl Uplink {
         timeouts: Timeouts,
         sending: Option<Sending>,
     ) -> Condition {
+        let is_within = |at: Option<Instant>, limit| at.is_some_and(|at| now - at < limit);
         if let Some(Sending { last, committed, disks_are_prompt }) = sending {
+            self.sending_at = Some(now);
             let limit = timeouts.with_store_time(Duration::ZERO).commit_stall();
             let is_late = self.commit_lag.look(now, last, committed) >= limit;
             if is_late && disks_are_prompt && timeouts.storing() >= SYNC_SLOW * 2 {
                 self.failed_at = Some(now);
-                return Condition::Failing;
             }
-            return Condition::Able;
         }
-        self.commit_lag = Lag::default();
-        let has_failed = self.failed_at.is_some_and(|at| now - at < RETRY);
-        if has_failed { Condition::Marginal } else { Condition::Able }
+        let is_sending = is_within(self.sending_at, GAP);
+        if !is_sending {
+            self.commit_lag = Lag::default();
+        }
+        if is_within(self.failed_at, GAP) {
+            Condition::Failing
+        } else if !is_sending && is_within(self.failed_at, RETRY) {
+            Condition::Marginal
+        } else {
+            Condition::Able
+        }
     }
 }
 
@@ -77,6 +88,19 @@ mod tests {
                 condition = uplink.look(start + Duration::from_millis(ms), timeouts, sending);
             }
             assert_eq!(condition, expected, "{case}");
+        }
+    }
+
+    #[test]
+    fn a_leader_goes_on_failing_although_its_quorum_is_lost_for_moments() {
+        let timeouts = Timeouts::new(&Tuning::default(), Duration::ZERO)
+            .with_store_time(Duration::from_millis(500));
+        let (start, mut uplink) = (Instant::now(), Uplink::default());
+        for ms in (0..5000).step_by(50) {
+            let sending = Sending { last: ms + 1, committed: 0, disks_are_prompt: true };
+            let sending = (ms % 1000 < 700).then_some(sending);
+            let condition = uplink.look(start + Duration::from_millis(ms), timeouts, sending);
+            assert_eq!(condition, if ms < 1500 { Able } else { Failing }, "at {ms}");
         }
     }
 }

@@ -1,8 +1,8 @@
-//! Tests whether a follower's link is wider than that of a leader which is failing at `send`.
+//! Tests whether a follower's link is wider than that of a leader whose entries are slow to arrive.
 //!
 //! A handover throws away the entries that are on their way. If all links are narrow, it only
 //! lengthens the backlog. So a follower first sends a **burst** to another follower: as many bytes as
-//! the leader has sent to all of them in the last second. It must take less than half of that time.
+//! the leader has sent to all of them in the last second. It must take much less than that time.
 
 use std::{
     collections::VecDeque,
@@ -16,14 +16,15 @@ use meterline_host::note_rare;
 use tokio::time::{Instant, sleep};
 
 use super::{Link, Purpose, multipath::SEGMENT_BYTES, within};
-use crate::{Duty, ReplicaId, node::Node, timeouts::RoundTrip};
+use crate::{Duty, ReplicaId, leadership::health::SYNC_SLOW, node::Node, timeouts::RoundTrip};
 
 const WINDOW: Duration = Duration::from_secs(1);
-const LIMIT: Duration = Duration::from_millis(400);
+const LIMIT: Duration = Duration::from_millis(700);
 /// A new connection takes a few round trips to reach its speed.
 const ROUND_TRIPS: u32 = 4;
-/// A result stands for this long, so that tests take little of a narrow link.
-const INTERVAL: Duration = Duration::from_secs(5);
+/// A pass stands for this long, and a failure for that, so that tests leave most of a narrow link free.
+const AFTER_A_PASS: Duration = Duration::from_secs(5);
+const AFTER_A_FAILURE: Duration = Duration::from_secs(2);
 static PADDING: [u8; 64 << 10] = [0; _];
 
 pub async fn run(node: Arc<Node>) {
@@ -36,8 +37,11 @@ pub async fn run(node: Arc<Node>) {
 
         let (leader, followers): (Vec<_>, Vec<_>) =
             node.reports().into_iter().partition(|(id, _)| Some(*id) == node.log.leader());
-        let is_failing =
-            leader.iter().any(|(_, it)| it.is_electable() && !it.able.contains(Duty::SEND));
+        // The test begins before the leader fails at `send`, so that it does not delay the handover.
+        let is_slow = node.peers.receive_time() >= SYNC_SLOW;
+        let is_failing = leader.iter().any(|(_, it)| {
+            (is_slow && !it.is_prompt) || (it.is_electable() && !it.able.contains(Duty::SEND))
+        });
         if !is_failing || followers.is_empty() || now - counts[0].0 < WINDOW / 2 {
             continue;
         }
@@ -52,7 +56,7 @@ pub async fn run(node: Arc<Node>) {
         tracing::info!(bytes, is_wider, "tested whether this replica sends faster than its leader");
         note_rare(if is_wider { "wider-link" } else { "no-wider-link" });
         node.has_wider_link.store(is_wider, Relaxed);
-        sleep(INTERVAL).await;
+        sleep(if is_wider { AFTER_A_PASS } else { AFTER_A_FAILURE }).await;
         node.has_wider_link.store(false, Relaxed);
     }
 }
