@@ -8,7 +8,7 @@ from pathlib import Path
 import pytest
 
 from meterline import PaymentError, Signer, Wallet
-from meterline.call import Call, Reply
+from meterline.call import Call, Reply, Send, _deliver
 from meterline.messages import Need, Settlement, Terms, decode_header, encode_header
 from meterline.offers import OfferCache
 
@@ -159,6 +159,20 @@ def test_a_kept_answer_is_signed_for_again_until_five_vouchers_could_be_kept(ref
             answer = {"success": sent == 8, "errorReason": refusal, "extra": extra}
             send = flow.send(Reply(402, {"payment-response": encode_header(answer)}))
     assert (sent, send.method) == (vouchers, "POST" if is_paid else "DELETE")
+
+
+def test_two_payments_do_not_keep_each_other_at_the_wrong_instance():
+    """A load balancer takes turns between two instances. Each payment starts at the other's, and a reply takes 5 ms."""
+    flows = [_deliver(Send("/need", "POST")) for _ in range(2)]
+    arrivals, turn = {1: next(flows[1]).backoff_s, 0: next(flows[0]).backoff_s + 0.0025}, 0
+    while arrivals:
+        instance = min(arrivals, key=arrivals.get)
+        try:
+            arrivals[instance] += 0.005 + flows[instance].send(Reply(200 if turn % 2 == instance else 409)).backoff_s
+        except StopIteration as end:
+            assert end.value.status == 200
+            del arrivals[instance]
+        turn += 1
 
 
 def test_unanswered_calls_that_no_server_has_been_told_of_are_named_first():

@@ -32,6 +32,8 @@ import { payloadOf, type Payment, type Step, type Wallet } from "./wallet.js";
 const MAX_TRIES = 5;
 /** How often a request is sent again because a load balancer gave it to the wrong instance. That costs nothing. */
 const MAX_MISROUTES = 32;
+/** The longest pause before that grows by this much each time. It is random, or two requests could stay in step. */
+const MISROUTE_PAUSE_MS = 10;
 /** The backoff before a voucher is sent again grows by this much with each try. */
 const BACKOFF_MS = 250;
 /** How long a gateway keeps an answer by default. Until then, a lost reply or a wrong total uses up no try. */
@@ -392,7 +394,7 @@ export class Call {
 async function deliver(exchange: Exchange, send: Send): Promise<Reply> {
   let reply = await exchange(send);
   for (let misroutes = 0; send.path && isWrongInstance(reply) && misroutes < MAX_MISROUTES; misroutes++) {
-    reply = await exchange({ ...send, backoffMs: 0 });
+    reply = await exchange({ ...send, backoffMs: Math.random() * misroutes * MISROUTE_PAUSE_MS });
   }
   return reply;
 }

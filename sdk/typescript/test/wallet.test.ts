@@ -170,6 +170,19 @@ test("a kept answer is signed for again until five vouchers could be kept", asyn
   }
 });
 
+test("a payment that keeps reaching the wrong instance is repeated at uneven intervals", async () => {
+  const payer = { wallet: new Wallet(signer, { budget: 1000 }), offers: new OfferCache(), approved: terms(7, 250n) };
+  const call = new Call(payer, "GET", new URL("http://api.example"), new Uint8Array());
+  await call.start(async () => ({ status: 200, headers: new Headers() }));
+  const pauses = new Set<number | undefined>();
+  const balancer: Exchange = async ({ backoffMs, payment }) => {
+    if (payment) pauses.add(backoffMs);
+    return { status: 409, headers: new Headers() };
+  };
+  await assert.rejects(call.topUp(balancer, { path: "/need", amount: 100n }));
+  assert.ok(pauses.size > 16);
+});
+
 test("unanswered calls that no server has been told of are named first", () => {
   const { unanswered } = new Wallet(signer, { budget: 1 });
   const calls = Array.from({ length: 66 }, (_, number) => `${number}`);

@@ -34,6 +34,8 @@ from .wallet import Payment, Step, Wallet
 MAX_TRIES = 5
 #: How often a request is sent again because a load balancer gave it to the wrong instance. That costs nothing.
 MAX_MISROUTES = 32
+#: The longest pause before that grows by this much each time. It is random, or two requests could stay in step.
+MISROUTE_PAUSE_S = 0.01
 #: The backoff before a voucher is sent again grows by this much with each try.
 BACKOFF_S = 0.25
 #: How long a gateway keeps an answer by default. Until then, a lost reply or a wrong total uses up no try.
@@ -374,10 +376,10 @@ class Call:
 def _deliver(send: Send) -> Flow[Reply]:
     """Repeats a request for one instance until it gets there, in case the load balancer only takes turns."""
     reply = yield send
-    for _ in range(MAX_MISROUTES):
+    for misroutes in range(MAX_MISROUTES):
         if not (send.path and reply.is_wrong_instance):
             break
-        reply = yield replace(send, backoff_s=0)
+        reply = yield replace(send, backoff_s=secrets.SystemRandom().uniform(0, misroutes * MISROUTE_PAUSE_S))
     return reply
 
 
