@@ -78,6 +78,11 @@ impl Takings {
         self.total.saturating_sub(sum(later))
     }
 
+    /// The part of the total that is newer than the root of `epoch`.
+    fn beyond(&self, epoch: Epoch) -> Amount {
+        self.total - self.due(epoch)
+    }
+
     /// What was taken in the last epoch or two. A member keeps about this much allowance in hand.
     fn recent(&self) -> Amount {
         sum(self.by_epoch.values().copied())
@@ -208,6 +213,8 @@ pub struct Count {
     /// The takings of all instances over time, by our own clock, oldest first.
     samples: VecDeque<Sample>,
     members: BTreeMap<u64, Member>,
+    /// The last reports of the members of earlier counts, until a root is as new as their receipts.
+    former: BTreeMap<u64, Takings>,
     /// Whether the hub is known to be frozen.
     is_frozen: bool,
 }
@@ -275,6 +282,7 @@ impl Count {
     pub fn note_root(&mut self, root: Earnings, own: &Takings) {
         if self.newest.is_none_or(|newest| newest.epoch < root.epoch) {
             self.previous = self.newest.replace(root);
+            self.former.retain(|_, takings| takings.beyond(root.epoch) > Amount::ZERO);
         }
         if let (None, Some(root)) = (self.base, self.newest)
             && root.epoch >= self.not_before
@@ -310,7 +318,21 @@ impl Count {
                 *explained_by_epoch.entry(epoch).or_default() += amount;
             }
         }
-        Self { not_before: rooted, explained, explained_by_epoch, undecided, ..Self::default() }
+        let mut former = self.former.clone();
+        for (&instance, member) in &self.members {
+            let known = former.entry(instance).or_default();
+            if member.takings.total >= known.total {
+                *known = member.takings.clone();
+            }
+        }
+        Self {
+            not_before: rooted,
+            explained,
+            explained_by_epoch,
+            undecided,
+            former,
+            ..Self::default()
+        }
     }
 
     /// Whether an instance must say what its open attempts come to, before it joins.
@@ -474,8 +496,18 @@ impl Count {
 
     /// Whether a member may have receipts that the root of `epoch` does not hold.
     pub fn has_members_beyond(&self, epoch: Epoch) -> bool {
-        let is_beyond = |member: &Member| member.takings.total > member.takings.due(epoch);
-        self.unreported() > Amount::ZERO || self.members.values().any(is_beyond)
+        let is_beyond = |member: &Member| member.takings.beyond(epoch) > Amount::ZERO;
+        self.unreported() > Amount::ZERO
+            || self.members.values().any(is_beyond)
+            || self.left_behind(epoch) > Amount::ZERO
+    }
+
+    /// What members took beyond the root of `epoch` in earlier counts, and have not reported here.
+    fn left_behind(&self, epoch: Epoch) -> Amount {
+        sum(self.former.iter().map(|(instance, takings)| {
+            let reported = self.members.get(instance).map(|member| member.takings.beyond(epoch));
+            takings.beyond(epoch).saturating_sub(reported.unwrap_or_default())
+        }))
     }
 
     /// Notes that the steps up to `epoch` may be given as credit without the members that have
@@ -518,9 +550,10 @@ impl Count {
     }
 
     /// What all instances have taken beyond a frozen root's earnings and the presented receipts.
-    pub fn unpaid(&self, earned: Amount, presented: Amount, own: &Takings) -> Amount {
-        let earned = self.earned_for(earned, own).unwrap_or(earned);
-        self.taken(own).saturating_sub(earned).saturating_sub(presented)
+    pub fn unpaid(&self, root: Earnings, presented: Amount, own: &Takings) -> Amount {
+        let earned = self.earned_for(root.earned, own).unwrap_or(root.earned);
+        let owed = self.taken(own).saturating_sub(earned) + self.left_behind(root.epoch);
+        owed.saturating_sub(presented)
     }
 
     fn taken(&self, own: &Takings) -> Amount {

@@ -156,7 +156,8 @@ impl Hubs {
         let (receipts, proofs) =
             (store.receipts(info.id).await?, store.exit_proofs(info.id).await?);
         let by_pair = provider.unpaid(info, &receipts, &proofs).await?;
-        Ok(by_pair.max(record.lost).max(record.count.unpaid(earned, presented, &takings)))
+        let root = Earnings { epoch: info.newest_epoch(), earned };
+        Ok(by_pair.max(record.lost).max(record.count.unpaid(root, presented, &takings)))
     }
 }
 

@@ -125,6 +125,55 @@ async fn a_holder_does_not_vouch_for_a_member_that_can_still_take_a_receipt() {
 }
 
 #[tokio::test]
+async fn a_new_count_reports_the_open_receipts_of_a_member_that_has_not_joined_it() {
+    let (shop, mut thief) = Shop::with_a_thief(Terms::default()).await;
+    let (hold, join) = roles();
+    let (holder, member) = (open(&shop, "a", &hold).await, open(&shop, "b", &join).await);
+    let voucher = shop.sign(1, 20);
+    let receipt = thief.receipt(voucher);
+    until("a sale", async || member.keep(voucher, &receipt, Purpose::Work).await.is_ok()).await;
+    member.leave().await.unwrap();
+    drop((holder, member));
+    shop.freeze().await;
+
+    for _ in 0..2 {
+        shop.run("forget-store --lost").await;
+        let holder = open(&shop, "a", &Sharing::Alone).await;
+        assert_eq!(shop.provider().info().await.unwrap().store, Some(holder.store().instance()));
+        drop(holder);
+        let (code, said) = shop.try_run("exit --hub 0 --receipts a").await;
+        assert!(code == 1 && said.contains("20 is unpaid"), "{code}: {said}");
+    }
+    shop.run("exit --hub 0 --receipts b").await;
+    assert_eq!(shop.earnings().await, Amount(20));
+    shop.run("exit --hub 0 --receipts a").await;
+}
+
+#[tokio::test]
+#[ignore = "known bug: journal/bug-new-sales-that-a-new-count-never-hears-of.md"]
+async fn a_new_count_does_not_vouch_for_a_member_that_was_killed_before_it_reported() {
+    let shop = Shop::start(Terms::default()).await;
+    let (hold, join) = roles();
+    let (holder, member) = (open(&shop, "a", &hold).await, open(&shop, "b", &join).await);
+    // With no root, the member keeps an allowance in hand.
+    shop.kill(Group::Validators);
+    shop.pay(&member, 0, 10).await;
+    shop.pay(&member, 0, 30).await;
+    drop(holder);
+    until("the holder to be gone", async || member.sharing_trouble().is_some()).await;
+    shop.pay(&member, 1, 1).await;
+    drop(member);
+    shop.kill(Group::Hub(HUB));
+    shop.restart(Group::Validators);
+    shop.freeze().await;
+    shop.run("forget-store --lost").await;
+    drop(open(&shop, "a", &Sharing::Alone).await);
+
+    let (_, said) = shop.try_run("exit --hub 0 --receipts a").await;
+    assert!(said.contains("members have not reported"), "{said}");
+}
+
+#[tokio::test]
 async fn a_holder_that_stops_with_open_receipts_does_not_stay_forgotten() {
     let shop = Shop::start(Terms::default()).await;
     let holder = open(&shop, "a", &Sharing::Alone).await;
