@@ -95,6 +95,19 @@ async fn an_adopted_member_sells_and_the_one_left_behind_does_not() {
     assert!(matches!(outcome, meterline_client::Outcome::Refused(_)), "{outcome:?}");
 }
 
+#[tokio::test]
+async fn a_store_that_is_in_use_is_not_adopted() {
+    let shop = Shop::start(Terms::default()).await;
+    let keeper = shop.keeper(Policy::default());
+    shop.pay(&keeper, 0, 1).await;
+    // Like one in another container, the command has the files and not their records.
+    change_machines(&shop);
+    let (code, said) = shop.try_run("adopt-store").await;
+    assert!(code == 1 && said.contains("another process has it open"), "{code}: {said}");
+    keeper.check_store().await.unwrap();
+    shop.pay(&keeper, 0, 2).await;
+}
+
 /// Restores a whole machine to a moment before a sale of 500.
 async fn restore_a_machine(records_the_sale: bool) {
     let shop = Shop::start(Terms::default()).await;

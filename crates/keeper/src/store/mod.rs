@@ -79,6 +79,8 @@ struct Shared {
     owner: Owner,
     is_trial: AtomicBool,
     witness: Witness,
+    /// Each process that has the store open holds a shared lock on the write-ahead log.
+    presence: File,
     /// It is dropped before the writer, because only the last connection to close tidies the log.
     reader: Mutex<Reader>,
     writer: Mutex<Connection>,
@@ -152,6 +154,8 @@ impl Store {
         let (db, owner, witness) = open_checked(file, owner, old_copy)?;
         // SQLite takes no locks on this file, so our own handle on it cannot release any.
         let wal = File::options().read(true).write(true).open(mark::companion(file, "-wal"))?;
+        let presence = File::open(mark::companion(file, "-wal"))?;
+        presence.lock_shared()?;
         let mark = Mark::open(file)?;
         File::open(std::path::absolute(file)?.with_file_name(""))?.sync_all()?;
         let shared = Arc::new(Shared {
@@ -159,6 +163,7 @@ impl Store {
             owner,
             is_trial: owner.is_trial.into(),
             witness,
+            presence,
             reader: Reader::open(file)?.into(),
             writer: db.into(),
             queue: Mutex::default(),

@@ -1,14 +1,19 @@
 //! A store's position, which the ledger records so that every machine can tell an old copy.
 
+use std::fs::TryLockError;
+
 use meterline_protocol::ledger::StorePosition;
 
 use super::{
     Store,
-    db::{self, Head, Singleton},
+    db::{self, Fault, Head, Singleton},
     explain,
     witness::{Witness, old_copy},
 };
 use crate::Error;
+
+const IN_USE: &str = "another process has it open, so it was not adopted. Run commands as its \
+                      gateway's user, and in that gateway's container";
 
 impl Store {
     /// How far the log has come. It may not be synced yet.
@@ -36,6 +41,12 @@ impl Store {
             return Ok(());
         }
         self.blocking(|shared| {
+            // The new generation would make an old copy of the store for whoever is using it.
+            shared.presence.try_lock().map_err(|error| match error {
+                TryLockError::WouldBlock => Fault::Other(IN_USE.into()),
+                TryLockError::Error(error) => error.into(),
+            })?;
+            shared.presence.lock_shared()?;
             let owner = shared.owner.next_generation();
             Witness::create(&shared.file, owner);
             db::commit(&mut shared.writer.lock(), |db, _| owner.save(db))

@@ -97,8 +97,9 @@ impl Witness {
             None => return Ok(()),
             Some(Doubt::Unknown) => Fault::Other(
                 "it may be an old copy, since this user has no record of it in this machine's \
-                 /dev/shm or /var/tmp. If it has moved here, and these are its newest files, run \
-                 `meterline adopt-store` here (docs/store.md)"
+                 /dev/shm or /var/tmp. Run this as its gateway's user, and in that gateway's \
+                 container. Only if the gateway has moved here, and these are its newest files, \
+                 run `meterline adopt-store` here (docs/store.md)"
                     .into(),
             ),
             Some(Doubt::Replaced) => {
