@@ -4,14 +4,14 @@ These tests had their limits, loads or seeds changed after they failed. Each row
 
 "The last review" was made by a reviewer who made none of the changes. It read every change to an existing test from `e8eac92` to `ee86e21`, and the older rows that name it.
 That reviewer built nothing and ran nothing, so every figure from a run is its developer's.
+"A later review" was made in the same way, by another who made none of the changes. It read those from `a0d5393` to `da7e3f5`.
 
 ## The simulation
 
 | Test | How it was eased | Now |
 |---|---|---|
 | `outage` | Every voucher had 20 s if its seed had a short lease | **Restored.** A voucher has 20 s only if its own hub's lease was seen to have run out within the voucher's first 10 s. Two of the 200 `faults` seeds needed that, with 10.1 and 10.2 s |
-| `gray`, distant replicas | Tiny thresholds only with 8 entries in flight | **Restored** for the default of 3. Eighteen such seeds passed, within 6.4 s. With 1 the old test was wrong, since one command for each round trip is only 5 a second. A run has shown that: with the old settings, seed 71 of 80 failed, and with every fault left out it still failed, with a wait of 12.4 s. The last review accepts that the old test was wrong. **Still eased,** since the case was dropped and not replaced: nothing is checked with one entry in flight, tiny thresholds and distant replicas. Those seeds should run with a load that fits, or with every check but that of the 10 s |
-| `gray`, distant replicas | Tiny thresholds only with 8 entries in flight | **Restored** for the default of 3. Eighteen such seeds passed, within 6.4 s. With 1 the old test was wrong, since one command for each round trip is only 5 a second. A run has shown that: with the old settings, seed 71 of 80 failed, and with every fault left out it still failed, with a wait of 12.4 s. The story `one-in-flight` runs those settings with every check but the 10 s |
+| `gray`, distant replicas | Tiny thresholds only with 8 entries in flight | **Restored** for the default of 3. Eighteen such seeds passed, within 6.4 s. With 1 the old test was wrong, since one command for each round trip is only 5 a second. A run has shown that: with the old settings, seed 71 of 80 failed, and with every fault left out it still failed, with a wait of 12.4 s. The last review accepts that the old test was wrong. The last review asked that the dropped case run with every check but the 10 s. It is now **replaced** by the story `one-in-flight`, which a later review found as strict. Its 10 seeds have the same faults and load, and the 80 old ones drew that case about 9 times. Every voucher must still be answered before the run ends, and no other story gets that excuse |
 | `gray`, the admission in the documents; slow catching up | Not eased | There is nothing to restore |
 | Planted `lent-batch-overtaken` | Caught only by a unit test | **Restored.** The `busy` story catches it as `overtaken` |
 | Planted `cut-off-relay-keeps-its-providers` | Moved from the relay's answer to a ping into the link | The old place is no longer enough to cause an outage, since a relay also says `CutOff` unasked. `a_relay_that_has_lost_its_hub_says_so_to_every_ping` now guards that answer. The planted bug must still be caught as `outage`, now by `split`, in which 7 of 9 seeds show it. `relays` had not shown it when we stopped the search after some minutes |
@@ -24,8 +24,7 @@ That reviewer built nothing and ran nothing, so every figure from a run is its d
 | `relays`: the shortest queue | From 1 voucher to 8 | **Restored,** by [a fix](bug-new-frame-cut-to-fit.md). The last review found that a queue of 1 is drawn again. Such a queue now takes one whole frame, and the story must still see it full |
 | `validators`: a voucher's wait | From 2.5 s to 1 s, or 5 s if it can have been early | The old test was wrong, since the library holds an early voucher for 3 s on purpose. Every other voucher has a stricter limit than before |
 | `validators`: the time to settle | A run that replaces a validator had one more silence, after its notice was doubled | **Restored.** Everyone must be paid by the old deadline. Only the replacement has longer, and a second settlement after it must pay nothing |
-| Failed transfers of the lead | 20 in 200 `faults` seeds and 80 `gray` seeds together, and not in the former alone | **Restored.** The 200 `faults` seeds alone must again have 20. To get them, each seed that is not gentle has three more episodes that aim at a failed transfer. The last review found it as strict: that adds faults, excuses no wait, and leaves every other count's floor at 20 |
-| Failed transfers of the lead | 20 in 200 `faults` seeds and 80 `gray` seeds together, and not in the former alone | **Restored.** The usual faults now have episodes in which a leader hands over during a storm. The 200 seeds alone then had 48 |
+| Failed transfers of the lead | 20 in 200 `faults` seeds and 80 `gray` seeds together, and not in the former alone | **Restored.** The 200 `faults` seeds alone must again have 20. To get them, each seed that is not gentle has three more episodes that aim at a failed transfer. The last review found it as strict: that adds faults, excuses no wait, and leaves every other count's floor at 20. The 200 seeds alone then had 48 |
 | The stories of a hub's end | A payer's `Frozen` is excused after the end | The old test was wrong: a frozen hub must refuse |
 | The simulated till and intruder | A backoff of 50 ms, and notices are skipped | The old forms were wrong: one retried with no pause, and the other took a notice for a reply |
 | `overtaken` | It excused any voucher that was sent twice | It has been narrower since. The reordering that it does not see is now the planted `put-off-vouchers-go-last`, which a unit test catches |
@@ -47,7 +46,7 @@ The change of the planted `cut-off-relay-keeps-its-providers` was checked by a d
 | The independent check: order | It trusts a relay's `resent` flag | The old form knew no relays, and a direct connection is judged as it was. It excused a client's own second copies too, and the flag extends that to a relay's. None of 1,770 such answers in nine records needed it. The last review agrees: the flag excuses one of the two rules, and fails the check if a hub sets it |
 | The independent check: `CannotPayFee` | It judged by the connection's block | **Restored.** It judges by the newest block that any connection had shown. It had hidden [a bug](bug-new-stale-rejection-by-a-follower.md). The last review found it stricter than at `73de72d` |
 | The independent check: a damaged checkpoint | It waits for the file | The old test was wrong. It opened a file that a young group does not have yet, and so broke off before it had judged anything. The last review agrees: the wait is bounded, and comes before the fault |
-| The independent check and the attacks on the listener | They got cores of their own. The independent check and the attacks outside `callers::` have since got the whole machine, where at `73de72d` they had six sixteenths of it, beside the simulations | **Still eased,** and the last review agrees. On three cores the independent check still missed the 10 s, while its own recorder was kept waiting for 82 s. Its stories passed there one at a time, with the same seed. That points to the host, but does not clear the nodes. To be as strict, they must pass beside the other suites again, or a control must show that the recorder alone misses the limit there |
+| The independent check and the attacks on the listener | They got cores of their own. The independent check and the attacks outside `callers::` have since got the whole machine, where at `73de72d` they had six sixteenths of it, beside the simulations | **Still eased,** and the last review agrees. On three cores the independent check still missed the 10 s, while its own recorder was kept waiting for 82 s. Its stories passed there one at a time, with the same seed. That points to the host, but does not clear the nodes. To be as strict, they must pass beside the other suites again, or a control must show that the recorder alone misses the limit there. A later review found no change and no control |
 | The watcher's test of retirement, a gateway's count of connections, the validator's harness | They wait where they looked at once | The old tests were wrong, as the search of the project's records found: each race was the test's own. The last review read only the wait for a killed validator's ports, and agrees with that one |
 | The check of the promises: line `G2` | It excused the price of any call that a gateway's end broke off | **Restored** for a gateway that is stopped, and for a stream that the API had not finished. [The open bug](bug-new-last-bytes-in-doubt.md) needs the rest |
 | The check of the promises: a validator's 90 s to be ready | While a hub is dead, they begin with its freeze, if that is all that the validator waits for | The old check was wrong, since the freeze can take longer. A tester made the change, and a developer checked it |
@@ -67,7 +66,7 @@ Rows that were added or rewritten after those two reviews give the verdict of th
 | The search for planted bugs | One seed at a time, from one queue | As strict. The 600 seeds, the violations and the control without the bug are the same |
 | `check` | The simulations and the tightest tests have a stage each | It runs the same suites. With stand-ins for its 26 steps, each one's failure made it fail, both with lanes and without. The last review found that every suite still runs, that no skipped name hides a test of another program, and that a failed step still fails the whole. The quieter machine is **still eased,** as the rows on cores of their own and on the benchmark's tests say |
 | The test of a transfer that resumes | Both possible senders have the same layers | The old test was wrong, since a transfer is documented to start again when the lead moves. The limits and the assertions are the same |
-| `every_receipt_survives_killing_all_nodes_after_the_log_was_purged` | It looked once at the size of each folder, after 40,000 vouchers. For a while it could send as many again | The 40,000 are **restored.** The old measure of the precondition was wrong: it counted up to 24 spare files, which have been purged, and whatever arrived during the last checkpoint, which nothing bounds. With one replica and no fault it failed in 8 of 8 runs side by side, in each of which at least 28 of under 40 log files had been purged. Now every log file that is full at 20,000 vouchers must be gone at 40,000, at one look, and each folder must then come under the old size, spares aside, with no more load. The last review agrees that spares must not count. **Still eased:** the size had to hold at one look as the load ended, and now has 120 s with no load. The eight runs do not show that this wait is needed once spares are left out. The new look does not make up for it, since it allows the log of the last 20,000 vouchers, and passes if its list is empty. One look at the size without spares would be as strict. The author's answer, which nobody has reviewed: in the first of those eight runs the six log files alone, numbers 30 to 35, came to 1,413,120 bytes against the 1,280,000, so one look fails a sound replica without spares too |
+| `every_receipt_survives_killing_all_nodes_after_the_log_was_purged` | It looked once at the size of each folder, after 40,000 vouchers. For a while it could send as many again | The 40,000 are **restored.** The old measure of the precondition was wrong: it counted up to 24 spare files, which have been purged, and whatever arrived during the last checkpoint, which nothing bounds. With one replica and no fault it failed in 8 of 8 runs side by side, in each of which at least 28 of under 40 log files had been purged. Now every log file that is full at 20,000 vouchers must be gone at 40,000, at one look, and each folder must then come under the old size, spares aside, with no more load. The last review agrees that spares must not count. The author answered that in the first of those runs the six log files alone came to 1,413,120 bytes, against the 1,280,000. A later review could not check that figure. If it is right, one look at the size fails a sound replica, so the old test was wrong. But the new one is **still eased.** The size has 120 s with no load, so only the list of files tests a purge under load. That list leaves out the two newest files, and passes if it is empty. It also allows the log of 20,000 vouchers, where the failed runs kept less than a third of the 40,000. The list should never be empty, and should be taken as late as a sound replica allows |
 | The independent check: the 10 s | Up to 20 s of [the recorder's stalls](independent-check-on-a-slow-host.md) were left out of a wait | **Restored,** since the review found that a real outage of up to 30 s could pass. The second reviewer compared it with the old form: no stall is left out of a wait or of a proof's 10 s, and a check of the blocks' own dates is new. A client's own timeout of 2 s still leaves stalls out |
 | The independent check: a lost lease | The time without a lease is excused if the ledger's lack of a majority used the lease up | The old check was wrong, since the promise needs a lease. After the review, the excuse ends at most 10 s after the outage |
 | The independent check: a change of leader | It was excused within 10 s of a stall | **Restored,** since the review found that on a slow host the excuse covered the whole span. Any change of leader fails again. The last review found the check the same as at `73de72d` |
@@ -77,7 +76,7 @@ Rows that were added or rewritten after those two reviews give the verdict of th
 | The check of the promises: lines `B9`, `G7` and `G9` at a new store | It is excused while it has no ledger, until its first payment at a hub | [The old check was wrong](bug-new-first-payment-without-the-ledger-counted.md): the frozen promise's source makes that exception. A gateway that alone loses the ledger is judged more strictly than before |
 | The check of the promises: its files and its harness | The checks are split by subject, and a cut's links are switched at once | As strict. A comparison of the syntax trees showed that the split changed only the order of the lines |
 | The reports of overlapping withdrawals, in three scenarios | A report may say that its payout is shared, where it had to give its own part | **Restored,** since the hub now [records each request's part](bug-new-payment-between-withdrawals.md). Each report must give its exact part, and what the commands collected must still add up. The check of the promises reads `paid` again. The unit test of the deleted replay has a successor for the hub's record. The last review found no excuse left in the scenarios or in the check |
-| A gateway's count of connections | A new connection is allowed for each old one that closed | The old test was wrong, since it counted the relay's connections too, and a relay may reconnect. The proxy now looks up which process holds each new connection, and the test allows none that is not seen to be the relay's. In a trial it counted none of a relay's 7 new connections, and did count that of a gateway whose relay was paused. The last review agrees, and found it exact about the gateway. It asked that the bound on the relay be kept too, at one new connection for each that closed, and that is **restored** |
+| A gateway's count of connections | A new connection is allowed for each old one that closed | The old test was wrong, since it counted the relay's connections too, and a relay may reconnect. The proxy now looks up which process holds each new connection, and the test allows none that is not seen to be the relay's. In a trial it counted none of a relay's 7 new connections, and did count that of a gateway whose relay was paused. The last review agrees, and found it exact about the gateway. It asked that the bound on the relay be kept too, at one new connection for each that closed, and that is **restored**. A later review found the bound the same as before, beside the exact count for the gateway |
 | The broken-answer test | The API breaks off once the payer has the first part, and counts a stall only after 32 MiB | The old test was wrong, since it raced the gateway. The expectations are the same |
 | Three attacks on the gateway: a restart during a stream, a payer that hangs up, and a pause | They wait for the text, the gateway's close and its stop, where they used a timer or did not wait | As strict. The races were the tests' own, and no assertion was dropped |
 | Interop: what an account has spent | It asks again if `status` leaves the figure out | As strict. The first figure that the hub gives is judged |
@@ -90,15 +89,15 @@ Rows that were added or rewritten after those two reviews give the verdict of th
 | An upload that goes on until the API answers 408 | The test that demanded a charge is replaced by one that demands credit | The second reviewer found that the old test contradicted the promise that a status of 400 or more is credit. It came with [a change that was undone](bug-new-stalled-upload-is-free.md), so such a payer again has the API's work for nothing |
 | `a_file_outlasts_a_slow_restore_of_its_folder`, `settling_leaves_fees_on_the_hot_key_and_takes_the_largest_dues_first` and the rig of a link's streams | The first fills the directory, and the others share their setup with a new test | The second reviewer found the first stricter, and the others the same in their figures and assertions |
 | Interop: a pause of a replica | It returns once every thread has stopped | No limit or assertion changed. On a busy machine, the test of a leader's death amid payments once never saw all three payments open. We infer that a follower ran on after the signal, but the logs were lost. The last review found the old harness wrong, whatever caused that failure, since the test needs both followers stopped and a signal only asks for that. It is as strict |
-| The benchmark's tests | [Five run at a time](check-time.md#a-host-that-takes-time-away) on 32 cores, and two on 8 or fewer, with the machine to themselves | No workload, limit or assertion changed. The last review found it **still eased.** Three of them failed with 15 at once beside other lanes, with waits of up to 15 s, and the answer was to take that load away. The host did take 19 cores, but no control shows that the tests were wrong. To be as strict, they must run with the other Rust tests again, or such a control must be recorded |
+| The benchmark's tests | [Five run at a time](check-time.md#a-host-that-takes-time-away) on 32 cores, and two on 8 or fewer, with the machine to themselves | No workload, limit or assertion changed. The last review found it **still eased.** Three of them failed with 15 at once beside other lanes, with waits of up to 15 s, and the answer was to take that load away. The host did take 19 cores, but no control shows that the tests were wrong. To be as strict, they must run with the other Rust tests again, or such a control must be recorded. A later review found no change and no control |
 | `waiting_for_a_dead_hub_ends_with_advice` | `withdraw` must exit with 3, where it had to exit with 1 | **Replaced by one as strict.** The old test demanded that no request be sent to a hub that does not answer, which [let a hub keep a deposit](bug-new-hub-holds-a-withdrawal.md). It now demands the request on the ledger, the words that the hub is down, and the advice to collect. The last review agrees on both counts |
-| Interop: the list of payments to lose, and the site that asks for money without end | An inquiry is not counted as one of those payments, and that site answers it as an inquiry | A wallet [now inquires in more cases](bug-new-ceiling-after-the-first-payment.md), and the harness took that for the first payment. The same payments are lost as before, and no limit or assertion changed. The last review found the list as strict. The site answered an inquiry before it noted the voucher's total. As the review asked, it now notes the total first, so that is **restored** |
+| Interop: the list of payments to lose, and the site that asks for money without end | An inquiry is not counted as one of those payments, and that site answers it as an inquiry | A wallet [now inquires in more cases](bug-new-ceiling-after-the-first-payment.md), and the harness took that for the first payment. The same payments are lost as before, and no limit or assertion changed. The last review found the list as strict. The site answered an inquiry before it noted the voucher's total. As the review asked, it now notes the total first, so that is **restored**. A later review agrees: an inquiry's total now counts towards the most that the site may see |
 
 ## Replication and relays
 
 | Test | How it was eased | Now |
 |---|---|---|
-| `a_failover_does_not_wait_for_a_follower_to_apply_its_backlog` | It passed, and is now marked as expected to fail. Its text is unchanged | It could pass only while answers left unchecked, which was [a bug that gave wrong answers](bug-new-unchecked-beside-a-backlog.md). That bug's test has the same faults and one wrong result, and demands that no answer leaves. This one now shows [the delay that the fix costs](bug-x2-leader-dies-while-a-follower-is-behind.md). The last review found it **still eased.** The old test was not wrong, since it demands the promised 10 s, and it no longer stops a change. The trade is right and is recorded, and both tests cannot pass. But no passing test now demands that this group answers at all. One should, with the same faults, within 10 s of the end of the backlog, and with the same final state |
+| `a_failover_does_not_wait_for_a_follower_to_apply_its_backlog` | It passed, and is now marked as expected to fail. Its text is unchanged | It could pass only while answers left unchecked, which was [a bug that gave wrong answers](bug-new-unchecked-beside-a-backlog.md). That bug's test has the same faults and one wrong result, and demands that no answer leaves. This one now shows [the delay that the fix costs](bug-x2-leader-dies-while-a-follower-is-behind.md). The last review asked for a passing test with the same faults and final state, and answers within 10 s of the backlog's end. `a_failover_ends_once_the_follower_has_applied_its_backlog` has those faults and assertions. A later review found it **still eased** in one respect. Its 10 s begin only when the level replica says that it is not serving, for which it waits 60 s. If the replica never says so, the backlog ends by itself after about 30 s, and answers up to 30 s later pass. The test should end the backlog after a fixed time at the latest. The 10 s from the leader's death are still an expected failure |
 | `relays`: the probe that overfills a relay | Its 12 vouchers go in 12 frames, where they went in one | The old form no longer fills a queue, which now [takes a whole frame](bug-new-frame-cut-to-fit.md). The check is the same, and must still catch the planted `no-go-back-n`. The last review agrees that the old probe had stopped testing anything, and found the new one as strict |
 
 ## Changes that had no row
@@ -107,7 +106,7 @@ The last review found these. No planted bug's definition changed.
 
 | Test | What changed | The verdict |
 |---|---|---|
-| `a_total_that_moves_lengthens_the_hold_only_by_the_wait_for_its_next_step` | Its helper passes a deadline of 7 s, where it passed 20 s | It held the library to its own limit of 7 s, and now gets that figure back from its own input. [The fix](bug-new-held-behind-a-gap.md) made the limit 8 s from the start of the call, and its new test demanded only 10 s. **Replaced** as the last review asked: that test now demands 8.3 s, which includes a reconnection |
+| `a_total_that_moves_lengthens_the_hold_only_by_the_wait_for_its_next_step` | Its helper passes a deadline of 7 s, where it passed 20 s | It held the library to its own limit of 7 s, and now gets that figure back from its own input. [The fix](bug-new-held-behind-a-gap.md) made the limit 8 s from the start of the call, and its new test demanded only 10 s. **Replaced** as the last review asked: that test now demands 8.3 s, which includes a reconnection. A later review found it as strict as was asked. The clock is simulated, and the 0.3 s of slack is less than the old test's 0.75 s |
 | The `faults` story | It also draws narrow links, syncs of up to 2 s, and a group whose disks or links are all slow | Stricter. Every seed now plays differently, but no limit or excuse changed, and every old harm must still occur 20 times |
 | `only_a_peer_that_is_needed_and_is_catching_up_is_not_waited_for` | It was deleted | The old test was wrong. It demanded the exception that [gave wrong answers](bug-new-unchecked-beside-a-backlog.md), and no answer now leaves unchecked in any of its cases |
 | `a_move_leaves_a_withdrawals_money_and_takes_an_earlier_moves` | Its cases have the hub's record, and a move's request has an amount of its own | The old test was wrong, since it took every request for everything to be a move's. Its four cases expect the same figures, and four are new. A new test covers a missing record |
@@ -116,5 +115,13 @@ The last review found these. No planted bug's definition changed.
 | The wallets' test of a full list of unanswered calls | It has a new name, and a new test has its old one | As strict. Its text is the same, and the new test fills the longer list |
 | The attacks on the gateway | The spare key gets more money | As strict. It only pays for the tests' accounts |
 | The pinned versions, digests and sizes, and the checkers' models of the ledger | They follow the new formats | As strict. A checked claim is pinned at 8 bytes more, and the simulation and the independent check now also check each request's number |
-| `a_failover_does_not_wait_for_a_follower_to_apply_its_backlog` | It passed, and is now marked as expected to fail. Its text is unchanged | It could pass only while answers left unchecked, which was [a bug that gave wrong answers](bug-new-unchecked-beside-a-backlog.md). That bug's test has the same faults and one wrong result, and demands that no answer leaves. This one now shows [the delay that the fix costs](bug-x2-leader-dies-while-a-follower-is-behind.md). `a_failover_ends_once_the_follower_has_applied_its_backlog` has the same faults and assertions, and counts the 10 s from when the follower applies at full speed |
-| `relays`: the probe that overfills a relay | Its 12 vouchers go in 12 frames, where they went in one | The old form no longer fills a queue, which now [takes a whole frame](bug-new-frame-cut-to-fit.md). The check is the same, and must still catch the planted `no-go-back-n` |
+
+A later review found these. Again no planted bug's definition changed, and the other changes only add tests.
+
+| Test | What changed | The verdict |
+|---|---|---|
+| The `faults` story: rot | Half of the seeds that are not gentle have one more episode of rot. The scrub had found damage in the log 18 times, and the test needs 20 | As strict, although the load changed after a failure. That count measures the faults drawn, and judges no promise. By the developer's account all 200 seeds had kept every promise, so the new draws hide no failed seed. No other episode is drawn less often. Rot can turn a wipe beside it into a loss of power, but every harm must still occur 20 times. Nobody traced why the count fell, but a test of replication demands that the scrub repairs rot in the log |
+| `test_json_with_no_framing_is_charged_only_if_it_is_whole` | It is replaced by `test_a_payer_cannot_make_a_sound_answer_with_no_framing_look_broken`, which expects the opposite of the same request. The unit test of the brackets went with their code | The old test was wrong. Its API did not crash, so it demanded [a sound answer for nothing](bug-new-unbalanced-json-is-free.md). The new one is as strict, with the exact bytes and the exact charge. A real crash amid such JSON is charged again, as part of [an open bug](bug-new-crash-without-framing.md). That bug's expected failure has no case with JSON, or with a server that never sends chunks |
+| `the_log_is_kept_for_a_follower_that_nobody_has_missed_yet` | It writes 30 large commands, where it wrote 200 small ones | Stricter. The old test was wrong, since it passed without its fix. The new load fills about 11 log files, and the old one about one. The waits and the assertion are the same, and its developer saw it fail without the fix |
+| The harness of the tests of replication | Each process has its own loopback address | As strict. [The old harness was wrong](bug-new-tests-of-groups-share-ports.md), and no fault, limit or assertion changed |
+| The search for planted bugs: a failed control | It prints the test's output | As strict. The same failure still stops it |
