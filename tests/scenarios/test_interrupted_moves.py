@@ -1,0 +1,97 @@
+"""`move` and `withdraw` say truly where the money is after a pause, a freeze, or the loss of the hub's port."""
+
+import json
+import signal
+import time
+
+import pytest
+
+from fleet import SHORT_WINDOW, VALIDATORS, require, until
+
+ACCOUNT = "--account 0/0 --key payer.key"
+MOVE = f"move --to 1 {ACCOUNT} --json"
+
+
+def request(fleet, name, line):
+    """Starts a command, and waits until its request is in a block."""
+    before = fleet.balance("payer")
+    process = fleet.spawn(name, line)
+    until("the request's fee", lambda: fleet.balance("payer") != before)
+    return process
+
+
+def close_the_port(fleet):
+    fleet.do(f"hub set-addresses {fleet.address()} {fleet.as_owner()}")
+
+
+def claimable(fleet):
+    return json.loads(fleet.run("statement --key payer.key --json").out)["lines"][0]["claimable"]
+
+
+@pytest.mark.xfail(reason="known bug: journal/bug-new-repeated-move-without-the-hub.md")
+@pytest.mark.parametrize("case", ["frozen", "unreachable"])
+def test_a_move_without_the_hubs_record_says_that_money_is_on_the_key(fleet, trigger, case):
+    """Trigger: the old hub is frozen, or out of the payer's reach, when a move that was killed is run again."""
+    fleet.launch(SHORT_WINDOW, hubs=2)
+    fleet.kill(*VALIDATORS)
+    request(fleet, "move", MOVE)
+    fleet.kill("move")
+    fleet.start(*VALIDATORS)
+    fleet.do("deposit 5000 --hub 0 --key payer.key")
+    fleet.do(f"withdraw --collect {ACCOUNT}")
+    if trigger:
+        fleet.freeze() if case == "frozen" else close_the_port(fleet)
+    said = fleet.run(MOVE)
+    require(json.loads(said.out)["left"] == 10**6, said)
+    assert said.code == 3, said
+
+
+@pytest.mark.xfail(reason="known bug: journal/bug-new-withdrawal-reports-a-refund.md")
+def test_a_withdrawal_that_outlasts_a_freeze_is_not_reported_twice(fleet, trigger):
+    """Trigger: `withdraw` is paused from before its root until after the refund."""
+    fleet.launch(SHORT_WINDOW, hubs=2)
+    fleet.kill(*VALIDATORS)
+    withdrawing = request(fleet, "withdraw", f"withdraw 300000 {ACCOUNT} --json")
+    time.sleep(3)
+    if trigger:
+        withdrawing.send_signal(signal.SIGSTOP)
+    fleet.start(*VALIDATORS)
+    until("the release", lambda: claimable(fleet) == 300_000) if trigger else withdrawing.wait()
+    fleet.freeze()
+    moved = json.loads(fleet.do(MOVE))
+    withdrawing.send_signal(signal.SIGCONT)
+    if withdrawing.wait() == 0:
+        withdrew = json.loads(fleet.log("withdraw").splitlines()[-1])
+        assert withdrew["paid"] + moved["deposited"] <= 10**6, (withdrew, moved)
+
+
+@pytest.mark.xfail(reason="known bug: journal/bug-new-move-told-it-was-deposited.md")
+def test_a_move_is_not_told_that_its_money_was_moved_when_it_was_not(fleet, trigger):
+    """Trigger: while the first move is paused and its payout is on the key, a second moves a top-up."""
+    fleet.launch(hubs=2)
+    fleet.kill(*VALIDATORS)
+    moving = request(fleet, "move", MOVE)
+    time.sleep(3)
+    moving.send_signal(signal.SIGSTOP)
+    fleet.start(*VALIDATORS)
+    fleet.do(f"withdraw --collect {ACCOUNT}")
+    if trigger:
+        fleet.do("deposit 5000 --hub 0 --key payer.key")
+        fleet.run(MOVE)
+    moving.send_signal(signal.SIGCONT)
+    moving.wait()
+    pool = fleet.status()["hubs"][1]["pool"]
+    assert pool >= 10**6 or "another move has deposited" not in fleet.log("move"), (pool, fleet.log("move"))
+
+
+@pytest.mark.xfail(reason="known bug: journal/bug-new-move-with-a-closed-port.md")
+def test_a_move_finishes_with_a_closed_port_and_long_epochs(fleet, trigger):
+    """Trigger: the hub cannot be reached at its listed address. A root has released an earlier move's request."""
+    fleet.launch(hubs=2, epoch_ms=35000)
+    request(fleet, "move", MOVE)
+    fleet.kill("move")
+    if trigger:
+        close_the_port(fleet)
+    until("a root that releases it", lambda: claimable(fleet) == 10**6 or fleet.status()["hubs"][0]["pool"] == 0)
+    said = fleet.run(MOVE)
+    assert fleet.status()["hubs"][1]["pool"] == 10**6, said
