@@ -124,8 +124,9 @@ fn make_room(directory: &Path) -> io::Result<()> {
 
 /// A container that shares `/dev/shm` cannot see another's folder, so a file that is in use stays.
 fn abandoned_since(link: &Path) -> Option<SystemTime> {
-    let written_at = fs::metadata(link.with_extension("")).and_then(|metadata| metadata.modified());
-    let written_at = written_at.unwrap_or(SystemTime::UNIX_EPOCH);
+    // A file that is about to be made, or cannot be reached just now, is as old as its link.
+    let metadata = fs::metadata(link.with_extension("")).or_else(|_| fs::symlink_metadata(link));
+    let written_at = metadata.ok()?.modified().ok()?;
     let is_unused = written_at.elapsed().unwrap_or_default() >= UNUSED_AFTER;
     (is_unused && matches!(link.try_exists(), Ok(false))).then_some(written_at)
 }
@@ -180,6 +181,18 @@ mod tests {
         drop(old);
         open_in(directory.path(), new.path(), "moved").unwrap();
         assert_eq!(file.metadata().unwrap().nlink(), 1);
+    }
+
+    #[test]
+    fn a_file_that_cannot_be_reached_is_not_taken_for_the_oldest() {
+        let [directory, ours, theirs] = temporary();
+        let path = directory.path().join("theirs");
+        symlink(theirs.path().join("elsewhere"), &path).unwrap();
+        open_in(directory.path(), theirs.path(), "theirs").unwrap();
+        plant(directory.path(), theirs.path());
+        drop(theirs);
+        open_in(directory.path(), ours.path(), "ours").unwrap();
+        assert!(path.is_symlink());
     }
 
     #[test]

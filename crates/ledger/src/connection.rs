@@ -19,7 +19,7 @@ use meterline_replica::{Replica, ReplicaId};
 use meterline_settlement::Chain;
 use tokio::{
     io::{AsyncRead, AsyncWrite, AsyncWriteExt},
-    sync::{mpsc, oneshot},
+    sync::mpsc,
     time::{MissedTickBehavior, interval, timeout},
 };
 
@@ -262,8 +262,8 @@ impl Node {
 }
 
 /// Intake may have taken a verdict from a block that no majority has confirmed yet (R8).
-async fn confirmed(view: View, decided: oneshot::Receiver<Verdict>) -> Option<Verdict> {
-    let verdict = decided.await.ok()?;
+async fn confirmed(view: View, decided: BoxFuture<'static, Option<Verdict>>) -> Option<Verdict> {
+    let verdict = decided.await?;
     let height = view.latest().height();
     reach(view, height).await.then_some(verdict)
 }

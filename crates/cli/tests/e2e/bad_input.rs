@@ -1,9 +1,11 @@
 //! Bad input gets a specific error. It changes nothing and stops nothing.
 
+use futures_util::future::try_join_all;
 use meterline_client::{Outcome, Reason, ledger::Error};
 use meterline_cluster::Group;
+use meterline_host::keyfile;
 use meterline_protocol::{
-    AccountId, Amount, Delegation, Epoch, HubId, LedgerId, Proof, ProviderId, ProviderLeaf,
+    AccountId, Amount, Delegation, Epoch, Height, HubId, LedgerId, Proof, ProviderId, ProviderLeaf,
     Refusal, SecretKey, Submission, VERSION, Voucher, encode,
     hub::{self, Answer, Answers, Goodbye, Hello, MAX_SUBMISSIONS, Party, Reply, Request},
     ledger::{Action, BadRow, ClaimRow, Effect, Failure, Rejection, Transaction, wire},
@@ -106,22 +108,40 @@ async fn ledger_reply(raw: &mut Raw, bytes: &[u8]) -> wire::Reply {
 #[tokio::test]
 async fn a_ledger_replica_that_is_behind_does_not_reject_a_sender_that_has_been_funded() {
     let rig = Rig::start(3).await;
-    let (ledger, sender) = (rig.fleet.ledger(), &rig.payees[0]);
-    // `dial` reaches the first replica.
-    let behind = rig.fleet.members(Group::Ledger).next().unwrap();
-    let mut raw = rig.dial(Group::Ledger, None).await;
-    let hello = wire::Request::Hello { version: VERSION, ledger: rig.ledger_id() };
-    ledger_reply(&mut raw, &framed(&hello)).await;
-
-    behind.pause().unwrap();
+    let (ledger, funder) = (rig.fleet.ledger(), &rig.payers[0]);
     let transfer = |to: &SecretKey, amount| Action::Transfer { to: to.public(), amount };
-    ledger.execute(&rig.payers[0], transfer(sender, DEPOSIT)).await.unwrap();
-    let signed = ledger.sign(sender, transfer(&rig.payers[0], PRICE)).await.unwrap();
-    let request = wire::Request::Submit { id: 1, transaction: encode(&signed) };
-    raw.write(&framed(&request)).await;
-    behind.resume().unwrap();
-    let reply = ledger_reply(&mut raw, &[]).await;
-    assert!(!matches!(reply, wire::Reply::Submitted { result: Err(_), .. }), "{reply:?}");
+    let senders = [(); 8].map(|()| keyfile::generate());
+    // Half of them have one fee, so that only their later transactions lack one.
+    let prefund = senders.iter().step_by(2).map(|it| ledger.execute(funder, transfer(it, FEE)));
+    try_join_all(prefund).await.unwrap();
+    // `dial` reaches the first replica. It may catch up before it reads, so there are several turns.
+    let behind = rig.fleet.members(Group::Ledger).next().unwrap();
+    for sender in &senders {
+        let hello = framed(&wire::Request::Hello { version: VERSION, ledger: rig.ledger_id() });
+        let (mut raw, height) = loop {
+            rig.fleet.ready().await.unwrap();
+            let mut raw = rig.dial(Group::Ledger, None).await;
+            if let wire::Reply::Welcome { height } = ledger_reply(&mut raw, &hello).await {
+                break (raw, height);
+            }
+        };
+        behind.pause().unwrap();
+        ledger.execute(funder, transfer(sender, Amount(10 * FEE.0))).await.unwrap();
+        let submit = |id: u32| {
+            let (expires, action) = (Height(height.0 + 100), transfer(funder, PRICE));
+            let signed = Transaction::sign(sender, rig.ledger_id(), expires, id.into(), action);
+            framed(&wire::Request::Submit { id, transaction: encode(&signed) })
+        };
+        raw.write(&[0, 1, 2].map(submit).concat()).await;
+        behind.resume().unwrap();
+        for _ in 0..3 {
+            match ledger_reply(&mut raw, &[]).await {
+                wire::Reply::Submitted { result: Err(rejection), .. } => panic!("{rejection:?}"),
+                wire::Reply::Goodbye(_) => break,
+                _ => {}
+            }
+        }
+    }
 }
 
 #[tokio::test]

@@ -7,11 +7,12 @@
 mod in_flight;
 mod queue;
 
-use std::{collections::VecDeque, sync::Arc, time::Duration};
+use std::{collections::VecDeque, future::ready, sync::Arc, time::Duration};
 
+use futures_util::{FutureExt, future::BoxFuture};
 use meterline_host::{Host, Priority};
 use meterline_protocol::{
-    encode,
+    Height, encode,
     ledger::{Rejection, TransactionId},
 };
 use meterline_replica::{Lane, Replica};
@@ -91,25 +92,24 @@ impl Intake {
         &self,
         transaction: Vec<u8>,
         still_waiting: impl Fn(),
-    ) -> oneshot::Receiver<Verdict> {
+    ) -> BoxFuture<'static, Option<Verdict>> {
         let shared = &*self.shared;
-        let (verdict, decided) = oneshot::channel();
+        let mut height = shared.view.latest().height();
         let mut screened = shared.screen(&transaction);
         if let Err(Err(Rejection::CannotPayFee { .. } | Rejection::TooEarly { .. })) = screened {
             // The sender may have seen a block that this replica lacks. The read is a barrier.
             if self.replica.read(|_| ()).await.is_err() {
-                return decided;
+                return ready(None).boxed();
             }
+            height = shared.view.latest().height();
             screened = shared.screen(&transaction);
         }
         drop(transaction);
         let envelope = match screened {
             Ok(envelope) => envelope,
-            Err(answer) => {
-                let _ = verdict.send(answer);
-                return decided;
-            }
+            Err(verdict) => return ready(Some(verdict)).boxed(),
         };
+        let (verdict, decided) = oneshot::channel();
         let (is_waiting, mut accepted) = oneshot::channel();
         let cost = envelope.cost();
         let offer = Offer { envelope, verdict, is_waiting: Some(is_waiting) };
@@ -118,11 +118,29 @@ impl Intake {
         loop {
             let before = shared.queue.lock().progress();
             if timeout(WAITING_INTERVAL, &mut accepted).await.is_ok() {
-                return decided;
+                return self.unless_stale(decided, height).boxed();
             }
             if shared.queue.lock().progress() > before {
                 still_waiting();
             }
+        }
+    }
+
+    /// A transaction that was screened at `height` may yet lack its fee behind its sender's others.
+    /// That verdict is dropped if there has been a later block, which may have funded the sender.
+    fn unless_stale(
+        &self,
+        decided: oneshot::Receiver<Verdict>,
+        height: Height,
+    ) -> impl Future<Output = Option<Verdict>> + use<> {
+        let (replica, shared) = (self.replica.clone(), self.shared.clone());
+        async move {
+            let verdict = decided.await.ok()?;
+            if matches!(verdict, Err(Rejection::CannotPayFee { .. })) {
+                Box::pin(replica.read(|_| ())).await.ok()?;
+                return (shared.view.latest().height() == height).then_some(verdict);
+            }
+            Some(verdict)
         }
     }
 }
