@@ -28,7 +28,6 @@ def claimable(fleet):
     return json.loads(fleet.run("statement --key payer.key --json").out)["lines"][0]["claimable"]
 
 
-@pytest.mark.xfail(reason="known bug: journal/bug-new-repeated-move-without-the-hub.md")
 @pytest.mark.parametrize("case", ["frozen", "unreachable"])
 def test_a_move_without_the_hubs_record_says_that_money_is_on_the_key(fleet, trigger, case):
     """Trigger: the old hub is frozen, or out of the payer's reach, when a move that was killed is run again."""
@@ -46,7 +45,6 @@ def test_a_move_without_the_hubs_record_says_that_money_is_on_the_key(fleet, tri
     assert said.code == 3, said
 
 
-@pytest.mark.xfail(reason="known bug: journal/bug-new-withdrawal-reports-a-refund.md")
 def test_a_withdrawal_that_outlasts_a_freeze_is_not_reported_twice(fleet, trigger):
     """Trigger: `withdraw` is paused from before its root until after the refund."""
     fleet.launch(SHORT_WINDOW, hubs=2)

@@ -165,7 +165,17 @@ impl Client {
         amount: Amount,
         give_up: impl Future<Output = Error>,
     ) -> Result<Withdrawal, Error> {
-        Ok(self.observe_withdrawal(owner, account, not_a_moves(amount), give_up).await?.conclude())
+        let observed =
+            self.observe_withdrawal(owner, account, not_a_moves(amount), give_up).await?;
+        let withdrawal = observed.conclude();
+        // Another transaction has paid it. After the window that may have been the refund.
+        if withdrawal.collected == Amount::ZERO
+            && withdrawal.account_paid > Amount::ZERO
+            && self.hub(account.hub).await.map_err(after_request)?.window_closed
+        {
+            return Err(Error::Uncollected { why: Box::new(Error::Frozen(account.hub)) });
+        }
+        Ok(withdrawal)
     }
 
     pub(crate) async fn observe_withdrawal(

@@ -51,7 +51,8 @@ impl Observed {
     /// Whether the hub has yet to say something that the roots do not.
     pub fn needs_the_hub(&self) -> bool {
         let is_proven = match self.asked {
-            ALL_FOR_A_MOVE => self.is_all_for_moves(),
+            // Only the hub can say whether earlier payouts were for moves.
+            ALL_FOR_A_MOVE => self.is_all_for_moves() && self.withdrawn == Amount::ZERO,
             _ => self.proven_part().is_some(),
         };
         self.releases.is_none() && !is_proven
@@ -104,14 +105,14 @@ impl Observed {
         let record = self.record();
         let of_moves = record.into_iter().flatten().filter(|it| it.asked == ALL_FOR_A_MOVE);
         let mut parts = Vec::from_iter(of_moves.map(|it| it.from..it.to));
-        let mut is_complete =
-            record.is_some_and(|it| it.first().is_none_or(|oldest| oldest.from <= self.withdrawn));
+        let mut known_from =
+            record.map_or(Amount::MAX, |it| it.first().map_or(Amount::ZERO, |oldest| oldest.from));
         if self.is_all_for_moves() {
             parts.retain(|part| part.end <= self.withdrawn);
             parts.push(self.withdrawn..self.after.released);
-            is_complete = true;
+            known_from = known_from.min(self.withdrawn);
         }
-        ForMoves { since: self.withdrawn, parts, is_complete }
+        ForMoves { since: self.withdrawn, parts, known_from }
     }
 }
 
@@ -120,8 +121,8 @@ pub struct ForMoves {
     /// Where this move began. What was paid before is the owner's, who may have deposited it.
     since: Amount,
     parts: Vec<Range<Amount>>,
-    /// Whether `parts` has all of them from `since` on.
-    is_complete: bool,
+    /// From here on, `parts` has all of them.
+    known_from: Amount,
 }
 
 /// How a move divides what its account has paid out since the last one.
@@ -136,7 +137,7 @@ pub struct Division {
 
 impl ForMoves {
     pub fn all_from(since: Amount) -> Self {
-        Self { since, parts: vec![since..Amount::MAX], is_complete: true }
+        Self { since, parts: vec![since..Amount::MAX], known_from: since }
     }
 
     /// Takes the ledger's record of the account. `None` if another move has deposited our part.
@@ -154,7 +155,8 @@ impl ForMoves {
         let until = self.parts.last().map_or(moved, |last| last.end.min(withdrawn));
         let left = withdrawn.saturating_sub(moved) - recovered;
         let was_cut_short = above(moved) > recovered;
-        let may_be_a_moves = was_cut_short || !self.is_complete || recovered == Amount::ZERO;
+        let has_a_gap = self.known_from > self.since.min(moved);
+        let may_be_a_moves = was_cut_short || has_a_gap || recovered == Amount::ZERO;
         Some(Division {
             recovered,
             until,
