@@ -107,12 +107,10 @@ fn size_without_spares(folder: &Path) -> u64 {
     files.filter_map(|file| file.metadata().ok()).map(|file| file.len()).sum()
 }
 
-/// All but the one that is being written, and the one that is ready to follow it.
-fn full_log_files(node: &Node) -> Vec<PathBuf> {
+fn log_files(node: &Node) -> Vec<PathBuf> {
     let files = fs::read_dir(&node.data).unwrap().flatten().filter(|file| is_named(file, "log-"));
-    let mut paths = Vec::from_iter(files.map(|file| file.path()));
-    paths.sort();
-    paths.truncate(paths.len().saturating_sub(2));
+    let paths = Vec::from_iter(files.map(|file| file.path()));
+    assert!(!paths.is_empty(), "a replica has a log");
     paths
 }
 
@@ -131,14 +129,13 @@ async fn every_receipt_survives_killing_all_nodes_after_the_log_was_purged() {
         };
         let rig = Rig::start_with(plan, Launch::new(PROGRAM)).await;
         let (payer, provider) = (rig.payer(0).await, rig.provider(0));
-        let buy_half = async || {
-            for _ in 0..VOUCHERS / 2 / 200 {
-                join_all((0..200).map(|_| buy(&payer, &provider))).await;
+        let mut early = Vec::new();
+        for batch in 0..VOUCHERS / 200 {
+            if batch == VOUCHERS / 200 * 2 / 3 {
+                early.extend(rig.fleet.members(HUB).flat_map(log_files));
             }
-        };
-        buy_half().await;
-        let early = Vec::from_iter(rig.fleet.members(HUB).flat_map(full_log_files));
-        buy_half().await;
+            join_all((0..200).map(|_| buy(&payer, &provider))).await;
+        }
         let kept = Vec::from_iter(early.iter().filter(|file| file.exists()));
         assert!(kept.is_empty(), "the log was not purged under load: {kept:?}");
         // Each voucher put at least its signature in the log, and the state is small.
