@@ -5,6 +5,7 @@ These tests had their limits, loads or seeds changed after they failed. Each row
 "The last review" was made by a reviewer who made none of the changes. It read every change to an existing test from `e8eac92` to `ee86e21`, and the older rows that name it.
 That reviewer built nothing and ran nothing, so every figure from a run is its developer's.
 "A later review" was made in the same way, by another who made none of the changes. It read those from `a0d5393` to `da7e3f5`.
+"The final review", by a third, read those from `da7e3f5` to `5e5aa5c`, and ran what its rows say.
 
 ## The simulation
 
@@ -66,7 +67,7 @@ Rows that were added or rewritten after those two reviews give the verdict of th
 | The search for planted bugs | One seed at a time, from one queue | As strict. The 600 seeds, the violations and the control without the bug are the same |
 | `check` | The simulations and the tightest tests have a stage each | It runs the same suites. With stand-ins for its 26 steps, each one's failure made it fail, both with lanes and without. The last review found that every suite still runs, that no skipped name hides a test of another program, and that a failed step still fails the whole. The quieter machine is **still eased,** as the rows on cores of their own and on the benchmark's tests say |
 | The test of a transfer that resumes | Both possible senders have the same layers | The old test was wrong, since a transfer is documented to start again when the lead moves. The limits and the assertions are the same |
-| `every_receipt_survives_killing_all_nodes_after_the_log_was_purged` | It looked once at the size of each folder, after 40,000 vouchers. For a while it could send as many again | The 40,000 are **restored.** The old measure of the precondition was wrong: it counted up to 24 spare files, which have been purged, and whatever arrived during the last checkpoint, which nothing bounds. With one replica and no fault it failed in 8 of 8 runs side by side, in each of which at least 28 of under 40 log files had been purged. Now every log file that is full at 20,000 vouchers must be gone at 40,000, at one look, and each folder must then come under the old size, spares aside, with no more load. The last review agrees that spares must not count. The author answered that in the first of those runs the six log files alone came to 1,413,120 bytes, against the 1,280,000. A later review could not check that figure. If it is right, one look at the size fails a sound replica, so the old test was wrong. But the new one is **still eased.** The size has 120 s with no load, so only the list of files tests a purge under load. That list leaves out the two newest files, and passes if it is empty. It also allows the log of 20,000 vouchers, where the failed runs kept less than a third of the 40,000. The list should never be empty, and should be taken as late as a sound replica allows. The list now holds every log file, is never empty, and is taken after two thirds of the vouchers. Nobody has reviewed that |
+| `every_receipt_survives_killing_all_nodes_after_the_log_was_purged` | It looked once at the size of each folder, after 40,000 vouchers. For a while it could send as many again | The 40,000 are **restored.** The old measure of the precondition was wrong: it counted up to 24 spare files, which have been purged, and whatever arrived during the last checkpoint, which nothing bounds. With one replica and no fault it failed in 8 of 8 runs side by side, in each of which at least 28 of under 40 log files had been purged. Now every log file on a list that is taken under load must be gone at 40,000, at one look, and each folder must then come under the old size, spares aside, with no more load. The last review agrees that spares must not count. As a later review asked, that list is never empty, and holds every log file, after two thirds of the vouchers. The final review found the load and the checks after the restart the same as at `73de72d`, and the purge **still eased** a little. Under load it allows the log of 13,400 vouchers, and one run passed with a folder of 1,532,912 bytes, against the old 1,280,000. The size itself has 120 s with no load. That review ran it 8 times alone on two cores, and at most 5,800 vouchers were left in the log. With six runs at once on those cores, **1 of 24 failed,** with 15,600 left. The cause was not traced, but checkpoints are written by a thread of low priority |
 | The independent check: the 10 s | Up to 20 s of [the recorder's stalls](independent-check-on-a-slow-host.md) were left out of a wait | **Restored,** since the review found that a real outage of up to 30 s could pass. The second reviewer compared it with the old form: no stall is left out of a wait or of a proof's 10 s, and a check of the blocks' own dates is new. A client's own timeout of 2 s still leaves stalls out |
 | The independent check: a lost lease | The time without a lease is excused if the ledger's lack of a majority used the lease up | The old check was wrong, since the promise needs a lease. After the review, the excuse ends at most 10 s after the outage |
 | The independent check: a change of leader | It was excused within 10 s of a stall | **Restored,** since the review found that on a slow host the excuse covered the whole span. Any change of leader fails again. The last review found the check the same as at `73de72d` |
@@ -97,7 +98,7 @@ Rows that were added or rewritten after those two reviews give the verdict of th
 
 | Test | How it was eased | Now |
 |---|---|---|
-| `a_failover_does_not_wait_for_a_follower_to_apply_its_backlog` | It passed, and is now marked as expected to fail. Its text is unchanged | It could pass only while answers left unchecked, which was [a bug that gave wrong answers](bug-new-unchecked-beside-a-backlog.md). That bug's test has the same faults and one wrong result, and demands that no answer leaves. This one now shows [the delay that the fix costs](bug-x2-leader-dies-while-a-follower-is-behind.md). The last review asked for a passing test with the same faults and final state, and answers within 10 s of the backlog's end. `a_failover_ends_once_the_follower_has_applied_its_backlog` has those faults and assertions. A later review found it **still eased** in one respect. Its 10 s begin only when the level replica says that it is not serving, for which it waits 60 s. If the replica never says so, the backlog ends by itself after about 30 s, and answers up to 30 s later pass. The test should end the backlog after a fixed time at the latest, and now does so after 10 s. Nobody has reviewed that. The 10 s from the leader's death are still an expected failure |
+| `a_failover_does_not_wait_for_a_follower_to_apply_its_backlog` | It passed, and is now marked as expected to fail. Its text is unchanged | It could pass only while answers left unchecked, which was [a bug that gave wrong answers](bug-new-unchecked-beside-a-backlog.md). That bug's test has the same faults and one wrong result, and demands that no answer leaves. This one now shows [the delay that the fix costs](bug-x2-leader-dies-while-a-follower-is-behind.md). The last review asked for a passing test with the same faults and final state, and answers within 10 s of the backlog's end. `a_failover_ends_once_the_follower_has_applied_its_backlog` has those faults and assertions. A later review found that its 10 s began only when the level replica said that it was not serving, for which it waited 60 s. It now ends the backlog after 10 s at the latest. The final review found that **as strict as was asked:** answers are due within 10 s of the backlog's end, and so within 20 s of the leader's death. The 10 s from the leader's death are still an expected failure |
 | `relays`: the probe that overfills a relay | Its 12 vouchers go in 12 frames, where they went in one | The old form no longer fills a queue, which now [takes a whole frame](bug-new-frame-cut-to-fit.md). The check is the same, and must still catch the planted `no-go-back-n`. The last review agrees that the old probe had stopped testing anything, and found the new one as strict |
 
 ## Changes that had no row
@@ -125,3 +126,9 @@ A later review found these. Again no planted bug's definition changed, and the o
 | `the_log_is_kept_for_a_follower_that_nobody_has_missed_yet` | It writes 30 large commands, where it wrote 200 small ones | Stricter. The old test was wrong, since it passed without its fix. The new load fills about 11 log files, and the old one about one. The waits and the assertion are the same, and its developer saw it fail without the fix |
 | The harness of the tests of replication | Each process has its own loopback address | As strict. [The old harness was wrong](bug-new-tests-of-groups-share-ports.md), and no fault, limit or assertion changed |
 | The search for planted bugs: a failed control | It prints the test's output | As strict. The same failure still stops it |
+
+The final review found one more. The other changes that it read only add tests.
+
+| Test | What changed | The verdict |
+|---|---|---|
+| `a_ledger_replica_that_is_behind_does_not_reject_a_sender_that_has_been_funded` | It has eight turns of three transactions, where it had one of one. They expire 100 blocks ahead, where they had the latest expiry | Stricter about `CannotPayFee`, but **eased** about `TooEarly`, which it no longer reaches. With the barrier before that rejection removed, it passed 3 of 3 runs. With four more turns at the latest expiry, it failed all 3, and passed 3 with the barrier |
