@@ -1,12 +1,16 @@
-# `move` does not finish if the hub's public port is out of reach and its epochs are long
+# `move` did not finish if the hub's public port was out of reach and its epochs were long
 
-State: open
+State: fixed
 Found by: a tester of the fixes
+Cost: A repeated move that gets no answer from the hub fetches one more proof, and may read the hub's feed since the account opened, for up to 15 s.
 
-With epochs of 35 s, four runs in a row each paid a fee, called the hub down, and exited with 3, while the hub posted roots. The money stays in the old account. By reading, `withdraw --collect` and `deposit` get it out, but the advice does not say so.
+With epochs of 35 s, four runs in a row each paid a fee, called the hub down, and exited with 3, while the hub posted roots. The money stayed in the old account.
 
-Each run sends a new request, and gives up 12 blocks after the newest root without collecting what was released for earlier requests.
+Each run sent a new request, and gave up 12 blocks after the newest root without collecting what was released for earlier requests.
 
-No fix has been tried. The one left to try is for a move to wait until the hub may be frozen before it calls the hub down, or to collect and deposit what earlier moves have had released before it gives up.
+A move that would give up now looks at the newest root. If that has emptied the account, its own request can release nothing, so it goes on. Without the hub's record, the feed proves that the money is a move's, if the account has never requested a plain withdrawal.
+Otherwise the move collects the money to the key, advises `deposit` and exits with 3. The first run may still give up, and now advises running it again after the next root.
 
-Test: the scenario `test_a_move_finishes_with_a_closed_port_and_long_epochs`.
+Waiting until the hub may be frozen was considered, but a move at a dead hub would then say nothing for a day.
+
+Tests: `without_the_hub_a_move_takes_an_earlier_release_only_if_no_withdrawal_was_requested`, and the scenario `test_a_move_finishes_with_a_closed_port_and_long_epochs`.

@@ -63,7 +63,6 @@ def test_a_withdrawal_that_outlasts_a_freeze_is_not_reported_twice(fleet, trigge
         assert withdrew["paid"] + moved["deposited"] <= 10**6, (withdrew, moved)
 
 
-@pytest.mark.xfail(reason="known bug: journal/bug-new-move-told-it-was-deposited.md")
 def test_a_move_is_not_told_that_its_money_was_moved_when_it_was_not(fleet, trigger):
     """Trigger: while the first move is paused and its payout is on the key, a second moves a top-up."""
     fleet.launch(hubs=2)
@@ -77,12 +76,12 @@ def test_a_move_is_not_told_that_its_money_was_moved_when_it_was_not(fleet, trig
         fleet.do("deposit 5000 --hub 0 --key payer.key")
         fleet.run(MOVE)
     moving.send_signal(signal.SIGCONT)
-    moving.wait()
+    code = moving.wait()
     pool = fleet.status()["hubs"][1]["pool"]
     assert pool >= 10**6 or "another move has deposited" not in fleet.log("move"), (pool, fleet.log("move"))
+    assert code == (0 if pool >= 10**6 else 3), (pool, fleet.log("move"))
 
 
-@pytest.mark.xfail(reason="known bug: journal/bug-new-move-with-a-closed-port.md")
 def test_a_move_finishes_with_a_closed_port_and_long_epochs(fleet, trigger):
     """Trigger: the hub cannot be reached at its listed address. A root has released an earlier move's request."""
     fleet.launch(hubs=2, epoch_ms=35000)
@@ -93,3 +92,23 @@ def test_a_move_finishes_with_a_closed_port_and_long_epochs(fleet, trigger):
     until("a root that releases it", lambda: claimable(fleet) == 10**6 or fleet.status()["hubs"][0]["pool"] == 0)
     said = fleet.run(MOVE)
     assert fleet.status()["hubs"][1]["pool"] == 10**6, said
+    assert said.code == 0, said
+
+
+def test_overlapping_withdrawals_at_a_silent_hub_do_not_guess_their_parts(fleet, trigger):
+    """Trigger: the hub cannot be reached. Both requests wait for one root, and empty the account."""
+    fleet.launch()
+    if trigger:
+        close_the_port(fleet)
+    fleet.kill(*VALIDATORS)
+    fleet.reach(fleet.height() + 2)
+    running = {name: request(fleet, name, f"withdraw 800000 {ACCOUNT} --json") for name in ("first", "second")}
+    fleet.start(*VALIDATORS)
+    for name, part in ("first", 800_000), ("second", 200_000):
+        code, report = running[name].wait(), json.loads(fleet.log(name).splitlines()[-1])
+        print(code, report)
+        if trigger and code == 3:  # On a slow host, the root is so late that the command gives up.
+            assert "is down" in report["error"] and "--collect" in report["error"], report
+        else:
+            assert code == 0 and report["paid"] in ([part, None] if trigger else [part]), report
+            assert report["paid"] is not None or report["account_paid"] == 10**6, report

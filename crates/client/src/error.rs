@@ -50,7 +50,10 @@ pub enum Error {
     OverBudget { left: Amount },
     #[error("hub {0} is posting roots, so it cannot be frozen: claim or withdraw as usual")]
     Alive(HubId),
-    #[error("hub {hub} is down: wait for it, or exit once it can be frozen, from block {from}")]
+    #[error(
+        "hub {hub} is down or out of reach: wait for it, or exit once it can be frozen, from block \
+         {from}"
+    )]
     Down { hub: HubId, from: Height },
     #[error("hub {0} has its fill of receipts that are not final: try again after its next root")]
     AtCap(HubId),
@@ -65,6 +68,13 @@ pub enum Error {
     Uncollected { why: Box<Error> },
     #[error("the old account has paid its owner, who has yet to deposit that money ({why})")]
     NotRedeposited { why: Box<Error> },
+    /// The ledger shows how far moves have come, and not what they left on the key on the way.
+    #[error(
+        "another move from account {0} came first, and may have deposited this one's money or left \
+         it on the owner's key: once it has ended, compare the accounts in `statement`, and \
+         `deposit` only what is missing"
+    )]
+    Overtaken(AccountId),
 }
 
 impl Error {
@@ -75,6 +85,7 @@ impl Error {
             Self::Ledger(ledger::Error::Undecided(_))
                 | Self::Uncollected { .. }
                 | Self::NotRedeposited { .. }
+                | Self::Overtaken(_)
         )
     }
 

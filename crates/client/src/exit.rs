@@ -206,11 +206,19 @@ impl Client {
             };
             let root = tokio::select! {
                 biased;
-                root = self.await_root(account.hub, |root| root.seen >= asked) => root,
+                root = self.await_root(account.hub, |root| root.seen >= asked) => root.map(drop),
                 why = give_up => Err(why),
                 never = ask_hub => match never {},
             };
-            root.map(|_| (asked, request)).map_err(after_request)
+            // Every run of a move sends a request, so none would finish if it needed a further root.
+            let is_repeated_move = amount == ALL_FOR_A_MOVE && request > 1;
+            let is_done = is_repeated_move
+                && matches!(root, Err(Error::Down { .. }))
+                && self.is_emptied(account).await.unwrap_or(false);
+            if !is_done {
+                root.map_err(after_request)?;
+            }
+            Ok::<_, Error>((asked, request))
         };
         let (asked, request) = tokio::select! {
             biased;
@@ -239,12 +247,40 @@ impl Client {
                 collected: self.send_payout(owner, account, proven.root.epoch, found).await?,
             })
         };
-        let mut observed = finish.await.map_err(after_request)?;
+        let observed = finish.await.map_err(after_request)?;
+        Ok(self.explain_payout(owner, &info, first, observed).await)
+    }
+
+    /// Adds what the roots have left open: from the hub, or else from the feed before block `first`.
+    async fn explain_payout(
+        &self,
+        owner: &SecretKey,
+        account: &AccountInfo,
+        first: Height,
+        mut observed: Observed,
+    ) -> Observed {
         if observed.needs_the_hub() {
-            let asked = timeout(PATIENCE, self.releases(owner, account, request)).await;
+            let asked = timeout(PATIENCE, self.releases(owner, account.id, observed.request)).await;
             observed.releases = asked.ok().flatten();
         }
-        Ok(observed)
+        let is_move = observed.asked == ALL_FOR_A_MOVE;
+        if is_move && observed.releases.is_none() && !observed.is_all_for_moves() {
+            // This comes last, because an old account's part of the feed is long.
+            let last = Height(first.0.saturating_sub(1));
+            if let Ok(Ok(earlier)) =
+                timeout(PATIENCE, self.requests(account.id, account.opened, last)).await
+            {
+                observed.add_earlier_requests(earlier.into_iter().map(|(_, it)| it).collect());
+            }
+        }
+        observed
+    }
+
+    /// Whether the newest root leaves nothing to release for the account's requests so far.
+    async fn is_emptied(&self, account: AccountId) -> Result<bool, Error> {
+        let (hub, info) = (self.hub(account.hub).await?, self.account(account).await?);
+        let leaf = self.account_leaves(&hub, &[account.index]).await?.items[0].leaf;
+        Ok(leaf.is_some_and(|leaf| leaf.spent.saturating_add(leaf.released) >= info.deposited))
     }
 
     /// Waits until the hub is silent, and freezes it unless someone else has. It fails if the hub

@@ -30,6 +30,8 @@ pub struct Moved {
     pub left: Amount,
     /// Whether `left` may hold money that a move should have deposited.
     pub is_in_doubt: bool,
+    /// Whether [`Error::Overtaken`] holds for a part of this move's money. That is not in `recovered`.
+    pub is_overtaken: bool,
 }
 
 impl Client {
@@ -38,7 +40,7 @@ impl Client {
     ///
     /// At a live hub that takes one root. At a frozen hub it waits for the refund. If it is
     /// interrupted, the money is either still in the old account or on the owner's key. Of two
-    /// moves that wait for the same payout, one fails with [`Failure::AlreadyMoved`].
+    /// moves that wait for the same payout, one ends with [`Error::Overtaken`].
     pub async fn move_account(
         &self,
         owner: &SecretKey,
@@ -65,7 +67,6 @@ impl Client {
         }
         let for_moves = self.take_out(owner, account, give_up).await?;
         self.redeposit(owner, account, &for_moves, to).await.map_err(|why| match why {
-            Error::Ledger(ALREADY_MOVED) => why,
             _ if why.is_unknown() => why,
             _ => Error::NotRedeposited { why: Box::new(why) },
         })
@@ -100,7 +101,8 @@ impl Client {
         // A further turn follows only another move's deposit, which may have covered only a part.
         loop {
             let old = self.account(account).await?;
-            let division = for_moves.divide(old.moved, old.withdrawn).ok_or(ALREADY_MOVED)?;
+            let division =
+                for_moves.divide(old.moved, old.withdrawn).ok_or(Error::Overtaken(account))?;
             match self.deposit_part(owner, &old, division, to).await {
                 Err(Error::Ledger(ALREADY_MOVED)) => {}
                 moved => return moved,
@@ -113,7 +115,7 @@ impl Client {
         &self,
         owner: &SecretKey,
         old: &AccountInfo,
-        Division { recovered, until, left, is_in_doubt }: Division,
+        Division { recovered, until, left, is_in_doubt, is_overtaken }: Division,
         to: HubId,
     ) -> Result<Moved, Error> {
         let terms = self.terms().await?;
@@ -121,7 +123,8 @@ impl Client {
         let existing = owned.iter().find(|it| it.id.hub == to && it.signer == old.signer);
         let cost = if existing.is_some() { terms.fee } else { terms.opening_cost() };
         let deposited = recovered.min(self.depositable(old.owner, cost).await?);
-        let moved = |account| Moved { recovered, account, deposited, left, is_in_doubt };
+        let moved =
+            |account| Moved { recovered, account, deposited, left, is_in_doubt, is_overtaken };
         if let Some(existing) = existing.filter(|_| deposited == Amount::ZERO) {
             return Ok(moved(existing.id));
         }

@@ -33,9 +33,9 @@ pub struct Observed {
     pub withdrawn: Amount,
     /// The account's leaf in a root before the request, if a validator gave it in time.
     pub before: Option<AccountLeaf>,
-    /// Its leaf in a root that has seen the request.
+    /// Its leaf in a root that has seen the request, or, for a move, that leaves nothing to release.
     pub after: AccountLeaf,
-    /// What each request between those two roots asked for, in order, and with this one among them.
+    /// What each request between those two roots asked for, in order.
     pub requests: Vec<Amount>,
     /// The hub's record, from after the request, if it has given that.
     pub releases: Option<Releases>,
@@ -93,8 +93,16 @@ impl Observed {
         (is_sound && (!record.is_empty() || all.len() < MAX_RELEASES)).then_some(record)
     }
 
+    /// Goes back to the account's opening, if all its `earlier` requests were for moves.
+    pub fn add_earlier_requests(&mut self, earlier: Vec<Amount>) {
+        if earlier.iter().all(|&asked| asked == ALL_FOR_A_MOVE) {
+            self.before = Some(AccountLeaf::default());
+            self.requests.splice(..0, earlier);
+        }
+    }
+
     /// Whether the roots prove that no withdrawal has a part in the payout.
-    fn is_all_for_moves(&self) -> bool {
+    pub fn is_all_for_moves(&self) -> bool {
         let was_collected = self.before.is_some_and(|before| before.released <= self.withdrawn);
         let only_moves = self.requests.iter().all(|&asked| asked == ALL_FOR_A_MOVE);
         (was_collected && only_moves) || self.account_paid() == Amount::ZERO
@@ -133,6 +141,7 @@ pub struct Division {
     pub until: Amount,
     pub left: Amount,
     pub is_in_doubt: bool,
+    pub is_overtaken: bool,
 }
 
 impl ForMoves {
@@ -140,7 +149,8 @@ impl ForMoves {
         Self { since, parts: vec![since..Amount::MAX], known_from: since }
     }
 
-    /// Takes the ledger's record of the account. `None` if another move has deposited our part.
+    /// Takes the ledger's record of the account. `None` if another move has passed all our parts.
+    /// That move may have left them on the key, since it deposits only what was paid while it ran.
     pub fn divide(&self, moved: Amount, withdrawn: Amount) -> Option<Division> {
         let above = |start: Amount| -> Amount {
             let overlap = |part: &Range<Amount>| {
@@ -162,6 +172,9 @@ impl ForMoves {
             until,
             left,
             is_in_doubt: left > Amount::ZERO && may_be_a_moves,
+            // The last part holds this move's own release, and perhaps those of later moves.
+            is_overtaken: recovered > Amount::ZERO
+                && self.parts.last().is_some_and(|last| moved > last.start),
         })
     }
 }
@@ -275,5 +288,25 @@ mod tests {
         let alone = observed(&[MOVE], 0, (Some(0), 1000));
         assert!(!alone.needs_the_hub());
         assert_eq!(divide(&alone, 0), Some((1000, 0, false)));
+    }
+
+    #[test]
+    fn a_move_says_when_another_has_passed_a_part_of_its_money() {
+        let first = observed(&[MOVE, MOVE, MOVE], 0, (Some(0), 1010)).for_moves();
+        for (moved, expected) in [(0, Some((1010, false))), (1005, Some((5, true))), (1010, None)] {
+            let division = first.divide(Amount(moved), Amount(1010));
+            assert_eq!(division.map(|it| (it.recovered.0, it.is_overtaken)), expected);
+        }
+    }
+
+    #[test]
+    fn without_the_hub_a_move_takes_an_earlier_release_only_if_no_withdrawal_was_requested() {
+        for (earlier, expected) in
+            [(&[MOVE][..], (1000, 0, false)), (&[300, MOVE], (0, 1000, true))]
+        {
+            let mut repeated = observed(&[MOVE], 0, (Some(1000), 1000));
+            repeated.add_earlier_requests(earlier.iter().copied().map(Amount).collect());
+            assert_eq!(divide(&repeated, 0), Some(expected));
+        }
     }
 }

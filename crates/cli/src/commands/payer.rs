@@ -351,11 +351,12 @@ impl Move {
         };
         let moved = match client.move_account_until(&owner, old, to, outage).await {
             Err(error @ Error::Uncollected { .. }) => {
-                return Err(error).context("run `move` again once the hub is back, or is frozen");
+                return Err(error)
+                    .context("run `move` again after the hub's next root, or its freeze");
             }
             moved => moved?,
         };
-        let Moved { recovered, account, deposited, left, is_in_doubt } = moved;
+        let Moved { recovered, account, deposited, left, is_in_doubt, is_overtaken } = moved;
         let json = json!({
             "from": old, "recovered": recovered, "account": account, "deposited": deposited,
             "left": left,
@@ -372,11 +373,15 @@ impl Move {
         if left > Amount::ZERO {
             text += &format!(" Account {old} has also paid {} to the owner's key.", units(left));
         }
-        if !is_in_doubt {
-            return Ok(Report::new(text, json));
+        if is_in_doubt {
+            text += " If that money was to be moved, as after a refund or a move that was cut \
+                     short, use `deposit`, unless you have already.";
         }
-        let advice = "If that money was to be moved, as after a refund or a move that was cut \
-                      short, use `deposit`, unless you have already.";
-        Ok(Report::new(format!("{text} {advice}"), json).unknown())
+        let report = Report::new(text, json);
+        Ok(match (is_overtaken, is_in_doubt) {
+            (true, _) => report.stopped_by(&Error::Overtaken(old).into()),
+            (false, true) => report.unknown(),
+            (false, false) => report,
+        })
     }
 }

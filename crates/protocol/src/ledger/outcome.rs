@@ -216,7 +216,9 @@ pub enum Failure {
     BadRelays,
     #[error("another store counts this provider's payments: share its count, or remove its name")]
     OtherStore,
-    #[error("another move has deposited what this account paid out: this one deposits nothing")]
+    #[error(
+        "another move from this account came first, so this one deposits nothing: see `statement`"
+    )]
     AlreadyMoved,
     #[error("provider {provider} has reserved a receipt of this account: settle that first")]
     Reserved { provider: ProviderId },
