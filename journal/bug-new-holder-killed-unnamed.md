@@ -8,6 +8,6 @@ A holder sold 90 after `forget-store`, and was killed before it [noticed](bug-ne
 
 The ledger could not tell a provider that had never had a store from one that had forgotten it. It now keeps the last name. Until another store is named, the commands claim what they can, and then fail and say which store may have receipts.
 
-Starting a new holder says that the old one sells no more. If it does still run, it stops within a minute, and `exit --receipts` presents what it took.
+A new holder [remembers the old name](bug-new-sales-that-a-new-count-never-hears-of.md) too. If the old one does still run, it stops within a minute, and `exit --receipts` presents what it took.
 
 Test: `no_other_store_vouches_for_a_holder_that_was_killed_just_after_forget_store`.

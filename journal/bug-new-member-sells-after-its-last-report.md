@@ -2,7 +2,7 @@
 
 State: fixed
 Found by: a tester of the operator's procedures
-Cost: At a frozen hub, a member needs its holder to take a receipt that was under way. The allowance that a restored member forfeited counts as not reported until `forget-store`. The store's format is 5, and the version between instances is 3.
+Cost: At a frozen hub, a member needs its holder to take a receipt that was under way. The allowance that a restored member forfeited counts as not reported until three hours after `forget-store`. The store's format is 5, and the version between instances is 3.
 
 A member had taken 11, and the holder's store said that 10 was unpaid and that nothing was unreported.
 

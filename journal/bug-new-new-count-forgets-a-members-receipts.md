@@ -9,4 +9,4 @@ A running holder that names itself again starts its new count in the same way.
 
 A new count began with no members. It now keeps the last report of each former member, until a root is as new as those receipts. What such a member has not reported again counts as unpaid at a frozen hub, and `forget-store` refuses for it. It does not bear on the cap or on credit.
 
-Test: `a_new_count_reports_the_open_receipts_of_a_member_that_has_not_joined_it`. [Sales that were never reported](bug-new-sales-that-a-new-count-never-hears-of.md) are still missed.
+Test: `a_new_count_reports_the_open_receipts_of_a_member_that_has_not_joined_it`. [Sales that were never reported](bug-new-sales-that-a-new-count-never-hears-of.md) had their own fix.

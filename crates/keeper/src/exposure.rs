@@ -12,7 +12,9 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use meterline_protocol::{Amount, Epoch};
+use meterline_protocol::{Amount, Epoch, Height};
+
+use crate::doubt::Released;
 
 /// The default cap is never below 1,000.00.
 pub const MIN_DEFAULT_CAP: Amount = Amount(1_000_000_000);
@@ -215,6 +217,8 @@ pub struct Count {
     members: BTreeMap<u64, Member>,
     /// The last reports of the members of earlier counts, until a root is as new as their receipts.
     former: BTreeMap<u64, Takings>,
+    /// What those members could take without reporting.
+    released: Released,
     /// Whether the hub is known to be frozen.
     is_frozen: bool,
 }
@@ -304,8 +308,14 @@ impl Count {
     }
 
     /// The count that follows this one when its store is named anew. `undecided` is what the store's
-    /// open attempts come to.
-    pub fn successor(&self, rooted: Epoch, undecided: Amount, own: &Takings) -> Self {
+    /// open attempts come to. The hub's newest root has `seen` that block, and the ledger is at `now`.
+    pub fn successor(
+        &self,
+        rooted: Epoch,
+        (seen, now): (Height, Height),
+        undecided: Amount,
+        own: &Takings,
+    ) -> Self {
         let by_members = self.taken(&Takings::default());
         // What this count could not account for may still be owed, and late steps are in the takings.
         let explain = |base: Amount| {
@@ -319,7 +329,9 @@ impl Count {
             }
         }
         let mut former = self.former.clone();
+        let mut released = self.released.carried_over(seen, now);
         for (&instance, member) in &self.members {
+            released.add(instance, member.restored, member.unused(), member.forfeited);
             let known = former.entry(instance).or_default();
             if member.takings.total >= known.total {
                 *known = member.takings.clone();
@@ -331,6 +343,7 @@ impl Count {
             explained_by_epoch,
             undecided,
             former,
+            released,
             ..Self::default()
         }
     }
@@ -414,6 +427,7 @@ impl Count {
             forfeited: Amount::ZERO,
             attempt_fence: None,
         });
+        self.released.note_report(report.instance, report.restored);
         member.has_left &= report.need.is_none();
         member.hear(&report.takings);
         if report.restored > member.restored && report.replaces_earlier_copies() {
@@ -431,7 +445,7 @@ impl Count {
         if self.is_frozen && !report.knows_of_freeze {
             spare = Amount::ZERO;
         }
-        let unused = member.limit.saturating_sub(member.takings.used() + member.forfeited);
+        let unused = member.unused();
         // Allowances that are merely in hand never come to more than half of the cap.
         let fair_share = Amount(whole_cap.0 / 2 / (self.members.len() as u64 + 1));
         let in_hand = match report.knows_of_freeze {
@@ -492,6 +506,11 @@ impl Count {
     /// The most that members can have taken beyond what they have reported, or can yet take.
     pub fn unreported(&self) -> Amount {
         sum(self.members.values().map(|member| member.limit.saturating_sub(member.takings.used())))
+    }
+
+    /// The same for the members of earlier counts, beyond a root that has `seen` that block.
+    pub fn released(&self, seen: Height) -> Amount {
+        self.released.beyond(seen)
     }
 
     /// Whether a member may have receipts that the root of `epoch` does not hold.
@@ -614,6 +633,11 @@ impl Member {
         }
         self.takings.set_aside = set_aside;
         self.limit = self.limit.max(self.takings.used());
+    }
+
+    /// The allowance that the copy in use has in hand.
+    fn unused(&self) -> Amount {
+        self.limit.saturating_sub(self.takings.used() + self.forfeited)
     }
 
     /// The most that it can have taken since it joined.

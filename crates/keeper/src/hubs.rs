@@ -19,10 +19,7 @@ use meterline_protocol::{
     ledger::{BLOCK_INTERVAL, HubInfo},
 };
 use parking_lot::{Mutex, RwLock};
-use tokio::{
-    sync::OnceCell,
-    time::{sleep, timeout},
-};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::{
     Error,
@@ -71,8 +68,10 @@ pub struct Hubs {
     pub cap: Option<Amount>,
     pub recovery: Recovery,
     pub lines: Lines,
-    /// It is set once the ledger is known to name this store.
-    pub named: OnceCell<()>,
+    /// When the ledger was last known to name this store.
+    pub named: Mutex<Option<Instant>>,
+    /// Payments that need the name take turns, so that one transaction serves many.
+    pub naming: tokio::sync::Mutex<()>,
     /// A member that has left reports nothing, until it is offered another payment.
     pub has_left: AtomicBool,
     known: RwLock<BTreeMap<HubId, Arc<Hub>>>,
@@ -87,7 +86,8 @@ impl Hubs {
             cap,
             recovery: Recovery::default(),
             lines: Lines::default(),
-            named: OnceCell::new(),
+            named: Mutex::default(),
+            naming: tokio::sync::Mutex::default(),
             has_left: AtomicBool::new(false),
             known: RwLock::default(),
         }
@@ -189,7 +189,7 @@ impl Hubs {
         loop {
             {
                 let mut standing = hub.standing.lock();
-                let limit = Some(standing.allowance.limit);
+                let limit = Some(standing.limit());
                 // Other payments may use what is granted, so it asks until the limit stops rising.
                 if step <= standing.unused() || step > standing.room() || limit == asked_at {
                     standing.want_news();
@@ -209,6 +209,7 @@ impl Hubs {
         report: Report,
         undecided: Option<Amount>,
     ) -> Result<Option<Grant>, Error> {
+        self.become_named().await?;
         let hub = self.get(id).await?;
         let (rooted, is_frozen) = {
             let mut standing = hub.standing.lock();
@@ -345,6 +346,7 @@ impl Hubs {
         if self.has_left.load(SeqCst) {
             return Ok(());
         }
+        let asked = Instant::now();
         let (view, allowance) = match &self.role {
             Role::Member(holder) => self.ask_holder(hub, holder, need).await?,
             Role::AsBefore | Role::Holder => self.count_here(hub).await?,
@@ -365,6 +367,7 @@ impl Hubs {
 
         let mut standing = hub.standing.lock();
         standing.allowance = allowance;
+        standing.granted = matches!(self.role, Role::Member(_)).then_some(asked);
         standing.note_count(&view);
         // A member that has fallen idle needs one more recount, to give its allowance back.
         if view.record.is_member && !standing.takings.is_open() {

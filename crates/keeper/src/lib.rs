@@ -21,6 +21,7 @@
 //! ```
 
 mod copies;
+mod doubt;
 mod exposure;
 mod guard;
 mod hubs;
@@ -137,8 +138,8 @@ pub enum Error {
     )]
     OtherStore { file: PathBuf, named: u64, found: Option<u64> },
     #[error(
-        "store {0:016x} may have receipts that need presenting. It was forgotten, and no other has \
-         been named since. Give it as `--receipts`, unless it is lost"
+        "it is not known whether all is paid: store {0:016x} was forgotten, and it or its members may \
+         have receipts that need presenting. Run `exit` with each as `--receipts`, unless it is lost"
     )]
     Forgotten(u64),
     #[error("this member's store is an old copy: a later copy of it is selling")]

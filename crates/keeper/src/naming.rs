@@ -11,13 +11,14 @@ use std::path::Path;
 
 use meterline_client::{Provider, ledger};
 use meterline_protocol::{
-    Amount,
-    ledger::{BLOCK_INTERVAL, Failure, ProviderInfo},
+    Amount, Height,
+    ledger::{BLOCK_INTERVAL, Failure, HubInfo, ProviderInfo},
 };
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use crate::{
     Error, Keeper, Policy,
+    doubt::{Predecessor, TERM, seen},
     exposure::Takings,
     hubs::{Hubs, Role},
     open_store,
@@ -105,12 +106,34 @@ impl Keeper {
     pub async fn check_store(&self) -> Result<(), Error> {
         self.hubs.check_store(&self.provider().info().await?).await
     }
+
+    /// Fails if the store that was named before this one may have receipts beyond a hub's newest root.
+    pub async fn check_predecessor(&self, hub: &HubInfo) -> Result<(), Error> {
+        match self.store().predecessor().await? {
+            Some(it) if it.may_be_beyond(seen(hub)) && !self.store().is_member().await? => {
+                Err(Error::Forgotten(it.store))
+            }
+            _ => Ok(()),
+        }
+    }
 }
 
 impl Hubs {
-    /// Whether the ledger is known to name this store, or need not because it is a member.
+    /// Whether the ledger has named this store within the [`TERM`], or need not because it is a member.
     pub fn is_named(&self) -> bool {
-        self.named.initialized() || matches!(self.role, Role::Member(_))
+        matches!(self.role, Role::Member(_))
+            || self.named.lock().is_some_and(|named| named.elapsed() < TERM)
+    }
+
+    /// Whether this process has ever found its store named.
+    pub fn was_named(&self) -> bool {
+        self.named.lock().is_some()
+    }
+
+    /// Notes that the ledger named this store at some time since `asked`.
+    pub fn note_named(&self, asked: Instant) {
+        let mut named = self.named.lock();
+        *named = named.max(Some(asked));
     }
 
     /// Has the ledger name this store, unless it does already or this store is a member.
@@ -120,7 +143,11 @@ impl Hubs {
             return Ok(());
         }
         // It is boxed, or the state of this rare step would be part of every payment.
-        Box::pin(self.named.get_or_try_init(|| self.ask_to_be_named())).await.map(drop)
+        Box::pin(async {
+            let _turn = self.naming.lock().await;
+            if self.is_named() { Ok(()) } else { self.ask_to_be_named().await }
+        })
+        .await
     }
 
     /// As [`Keeper::check_store`], with the ledger's record of the provider.
@@ -149,8 +176,7 @@ impl Hubs {
     /// Names this store again if it was forgotten while it ran, and has receipts in no root. Only
     /// the name leads a command to those. It does not hold up a stop for a ledger that is away.
     pub async fn leave_named(&self) -> Result<(), Error> {
-        if !self.named.initialized() || !self.store.takings().await?.values().any(Takings::is_open)
-        {
+        if !self.was_named() || !self.store.takings().await?.values().any(Takings::is_open) {
             return Ok(());
         }
         match timeout(BLOCK_INTERVAL, self.provider.info()).await {
@@ -160,31 +186,38 @@ impl Hubs {
     }
 
     pub async fn ask_to_be_named(&self) -> Result<(), Error> {
+        let asked = Instant::now();
         let mut us = self.provider.info().await?;
         self.store.check_position(us.last_store).await?;
         while us.store.is_none() {
-            self.start_new_count().await?;
+            self.start_new_count(&us).await?;
             match self.provider.name_store(Some(self.store.instance())).await {
                 Err(ledger::Error::Failed(Failure::OtherStore)) => {
                     us = self.provider.info().await?
                 }
-                named => return Ok(named?),
+                named => return Ok(named.map(|()| self.note_named(asked))?),
             }
         }
-        check_name(&self.store, &us)
+        check_name(&self.store, &us).map(|()| self.note_named(asked))
     }
 
     /// Another store may have taken payments since this one last counted.
-    async fn start_new_count(&self) -> Result<(), Error> {
+    async fn start_new_count(&self, us: &ProviderInfo) -> Result<(), Error> {
+        let now = self.provider.client().ledger().reach(Height(0)).await?;
+        if let Some(last) = us.last_store.filter(|last| last.store != self.store.instance()) {
+            self.store.note_predecessor(Predecessor { store: last.store, ended: now }).await?;
+        }
         let accounts = self.store.accounts().await?;
         for id in self.store.takings().await?.into_keys() {
             let undecided = accounts.undecided(id);
             let hub = self.look_up(id).await?;
             let _turn = hub.counting.lock().await;
-            let rooted = hub.standing.lock().rooted();
+            let info = hub.standing.lock().info.clone();
+            let (rooted, blocks) = (info.newest_epoch(), (seen(&info), now));
             let restart = move |view: &mut HubView| {
                 view.record.is_member = false;
-                view.record.count = view.record.count.successor(rooted, undecided, &view.takings);
+                view.record.count =
+                    view.record.count.successor(rooted, blocks, undecided, &view.takings);
                 view.takings.note_beginning(None);
                 view.takings.set_aside = Amount::ZERO;
             };

@@ -11,6 +11,7 @@ use meterline_protocol::{
 use tokio::time::Instant;
 
 use crate::{
+    doubt::TERM,
     exposure::{Allowance, Earnings, Takings},
     store::HubView,
 };
@@ -38,6 +39,8 @@ pub struct Standing {
     /// The allowance as of the last recount, and the store's takings at that time.
     pub allowance: Allowance,
     pub takings: Takings,
+    /// When a member asked for that allowance.
+    pub granted: Option<Instant>,
     /// [`Takings::used`] as of the last payment.
     pub used: Amount,
     /// Whether there has been a recount since this process started.
@@ -59,6 +62,7 @@ impl Standing {
             earnings: None,
             allowance: Allowance::default(),
             takings: Takings::default(),
+            granted: None,
             used: Amount::ZERO,
             is_counted: false,
             is_retired: false,
@@ -124,9 +128,17 @@ impl Standing {
         epoch.0 <= self.rooted().0.saturating_add(MAX_EPOCHS_AHEAD).saturating_add(unseen)
     }
 
+    /// The allowance's limit, unless it is a member's and was granted too long ago.
+    pub fn limit(&self) -> Amount {
+        match self.granted {
+            Some(granted) if granted.elapsed() >= TERM => Amount::ZERO,
+            _ => self.allowance.limit,
+        }
+    }
+
     /// The part of the allowance that is not used yet.
     pub fn unused(&self) -> Amount {
-        self.allowance.limit.saturating_sub(self.used)
+        self.limit().saturating_sub(self.used)
     }
 
     /// The largest step that fits under the cap just now.

@@ -12,7 +12,7 @@ use meterline_protocol::{
     ledger::{AccountInfo, HubInfo},
 };
 
-use crate::{Error, Keeper, exposure::Earnings, hubs::Hubs, store::HubView};
+use crate::{Error, Keeper, doubt::seen, exposure::Earnings, hubs::Hubs, store::HubView};
 
 /// A provider's standing at one hub.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -91,18 +91,26 @@ impl Keeper {
     }
 
     /// What a frozen hub has yet to pay for the receipts of this store, and of its members.
+    /// While receipts can be presented, it fails as [`Self::check_predecessor`] does.
     pub async fn unpaid(&self, info: &HubInfo) -> Result<Option<Unpaid>, Error> {
         let hub = info.id;
         if info.frozen.is_none() {
             return Ok(None);
         }
         self.hubs.check_none_forgotten().await?;
+        match self.check_predecessor(info).await {
+            // Nothing can be done about it any more, and a store that is lost can never end the doubt.
+            Err(doubt @ Error::Forgotten(_)) if info.window_closed => {
+                tracing::warn!(%hub, "{doubt}");
+            }
+            checked => checked?,
+        }
         let Some(view) = self.store().view(hub).await? else { return Ok(None) };
         let earned = self.hubs.earnings(info).await?.earned;
         let amount = self.hubs.unpaid(info, earned).await?;
         let closes = self.provider().freeze(hub).await?.closes;
         let deadline = (self.client().ledger().reach(Height(0)).await? < closes).then_some(closes);
-        let unreported = view.record.count.unreported();
+        let unreported = view.record.count.unreported() + view.record.count.released(seen(info));
         let reserved = self.client().ledger().reserved(hub, self.provider().id()).await?;
         let has_reserved = !reserved.is_empty();
         let unpaid = Unpaid { hub, amount, unreported, deadline, has_reserved };

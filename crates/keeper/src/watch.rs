@@ -15,7 +15,7 @@ use meterline_host::{Os, System};
 use meterline_protocol::{Amount, HubId, ledger::BLOCK_INTERVAL};
 use tokio::{
     sync::Mutex,
-    time::{sleep, timeout},
+    time::{Instant, sleep, timeout},
 };
 
 use crate::{Error, Keeper, exposure::sum, guard::Guard, tasks::HubTasks};
@@ -67,13 +67,16 @@ impl Keeper {
 
     async fn keep_reading_our_record(&self) -> Result<Infallible, Error> {
         loop {
-            let was_named = self.hubs.named.initialized();
+            let (was_named, asked) = (self.hubs.was_named(), Instant::now());
             if let Ok(us) = self.provider().info().await {
                 // We still take payments, and only the name leads a command to their receipts.
                 if was_named && us.store.is_none() {
                     outlast("name the store again", self.hubs.ask_to_be_named().await).await?;
                 }
                 self.hubs.check_store(&us).await?;
+                if was_named && us.store == Some(self.store().instance()) {
+                    self.hubs.note_named(asked);
+                }
                 if let Ok(balance) = self.client().ledger().balance(us.key).await {
                     *self.fee_balance.lock() = Some(balance);
                 }

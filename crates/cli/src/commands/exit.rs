@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use meterline_client::{Client, Error, Exit, ledger};
-use meterline_keeper::Policy;
-use meterline_protocol::{AccountId, Amount, HubId, PublicKey};
+use meterline_keeper::{Keeper, Policy};
+use meterline_protocol::{AccountId, Amount, HubId, PublicKey, ledger::HubInfo};
 use serde_json::json;
 
 use super::{ProviderFiles, payer::owned_accounts};
@@ -82,12 +82,9 @@ impl Args {
                 "It has paid {claimed} for claims, and {presented} for newer receipts. Of the kept \
                  receipts, {unpaid} is unpaid.\n"
             );
-            let left = keeper.unpaid(&client.hub(hub).await?).await?;
-            if let Some(left) =
-                left.filter(|it| it.deadline.is_some() || it.unreported > Amount::ZERO)
-            {
+            if let Some(left) = what_may_be_left(keeper, &client.hub(hub).await?).await? {
                 text += &format!("Not all may be paid. {left}.\n");
-                json["error"] = json!(left.to_string());
+                json["error"] = json!(left);
                 whole = false;
             }
             if keeper.store().is_member().await? {
@@ -116,6 +113,17 @@ impl Args {
         let report = Report::new(text, json);
         Ok(if whole { report } else { report.failed() })
     }
+}
+
+/// Why other stores may have receipts that a frozen hub has not paid, if they may.
+async fn what_may_be_left(keeper: &Keeper, hub: &HubInfo) -> Result<Option<String>> {
+    match keeper.check_predecessor(hub).await {
+        Err(doubt @ meterline_keeper::Error::Forgotten(_)) => return Ok(Some(doubt.to_string())),
+        checked => checked?,
+    }
+    let left = keeper.unpaid(hub).await?;
+    let left = left.filter(|it| it.deadline.is_some() || it.unreported > Amount::ZERO);
+    Ok(left.map(|it| it.to_string()))
 }
 
 /// Without the ledger, an exit cannot tell how far it has come.

@@ -85,10 +85,10 @@ async fn no_other_store_vouches_for_a_holder_that_was_killed_just_after_forget_s
 }
 
 #[tokio::test]
-#[ignore = "known bug: journal/bug-new-sales-that-a-new-count-never-hears-of.md"]
 async fn a_new_store_does_not_vouch_for_a_forgotten_one_that_sold_on() {
     let shop = Shop::start(Terms::default()).await;
     let old = shop.instance("old", Policy::default(), Sharing::Alone, &shop.key).await;
+    let name = format!("{:016x}", old.store().instance());
     shop.run("forget-store").await;
     drop(shop.instance("new", Policy::default(), Sharing::Alone, &shop.key).await);
     lose_the_hub_with_a_receipt_open(&shop, old).await;
@@ -96,6 +96,12 @@ async fn a_new_store_does_not_vouch_for_a_forgotten_one_that_sold_on() {
 
     let (code, said) = shop.try_run("exit --hub 0 --receipts new").await;
     assert!(code == 1 || shop.earnings().await == Amount(90), "{code}: {said}");
+    for command in ["exit --hub 0", "claim", "statement"] {
+        let (code, said) = shop.try_run(&format!("{command} --receipts new")).await;
+        assert!(code == 1 && said.contains(&name), "{command}: {code}: {said}");
+    }
+    shop.try_run("exit --hub 0 --receipts old").await;
+    assert_eq!(shop.earnings().await, Amount(90));
 }
 
 #[tokio::test]

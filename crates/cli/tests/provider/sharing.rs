@@ -1,5 +1,7 @@
 //! A shared count stays true through freezes, backups and an operator's mistakes.
 
+use std::time::Duration;
+
 use meterline_cluster::Group;
 use meterline_keeper::{
     Keeper, Policy, Sharing,
@@ -150,7 +152,6 @@ async fn a_new_count_reports_the_open_receipts_of_a_member_that_has_not_joined_i
 }
 
 #[tokio::test]
-#[ignore = "known bug: journal/bug-new-sales-that-a-new-count-never-hears-of.md"]
 async fn a_new_count_does_not_vouch_for_a_member_that_was_killed_before_it_reported() {
     let shop = Shop::start(Terms::default()).await;
     let (hold, join) = roles();
@@ -171,6 +172,35 @@ async fn a_new_count_does_not_vouch_for_a_member_that_was_killed_before_it_repor
 
     let (_, said) = shop.try_run("exit --hub 0 --receipts a").await;
     assert!(said.contains("members have not reported"), "{said}");
+}
+
+/// An hour passes for this process, and none for the fleet.
+async fn skip_an_hour() {
+    tokio::time::pause();
+    tokio::time::advance(Duration::from_secs(3600)).await;
+    tokio::time::resume();
+}
+
+#[tokio::test]
+async fn a_forgotten_holder_and_its_member_stop_selling_within_an_hour() {
+    let (shop, thief) = Shop::with_a_thief(Terms::default()).await;
+    let (hold, join) = roles();
+    let (holder, member) = (open(&shop, "a", &hold).await, open(&shop, "b", &join).await);
+    let sell = async |keeper| serve(&shop, &thief, keeper).await == 1;
+    for keeper in [&holder, &member, &member, &member] {
+        until("a sale", async || sell(keeper).await).await;
+    }
+    // While the name stands, both go on.
+    skip_an_hour().await;
+    for keeper in [&holder, &member] {
+        until("a sale", async || sell(keeper).await).await;
+    }
+
+    shop.provider().name_store(None).await.unwrap();
+    shop.provider().name_store(Some(7)).await.unwrap();
+    assert!(sell(&holder).await, "it has no watcher, and so has not noticed");
+    skip_an_hour().await;
+    assert_eq!((sell(&holder).await, sell(&member).await), (false, false));
 }
 
 #[tokio::test]

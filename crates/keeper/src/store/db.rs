@@ -16,7 +16,7 @@ use meterline_protocol::{HubId, LedgerId, ProviderId};
 use rusqlite::{Connection, ErrorCode, Transaction, TransactionBehavior, config::DbConfig};
 
 use super::mark::companion;
-use crate::{exposure::Takings, sales::Day};
+use crate::{doubt::Predecessor, exposure::Takings, sales::Day};
 
 /// Another process may be paused while it holds SQLite's write lock. That is no failure of the
 /// store, so we wait for as long as SQLite can, which is 24 days.
@@ -27,7 +27,7 @@ const PAGE_BYTES: u32 = 2048;
 const WAL_BYTES: u32 = 16 << 20;
 
 /// It rises whenever any record changes. The first format had no number.
-pub const FORMAT: u32 = 6;
+pub const FORMAT: u32 = 7;
 
 const SCHEMA: &str = "
     CREATE TABLE meta (id INTEGER PRIMARY KEY, body BLOB);
@@ -184,6 +184,10 @@ impl Singleton for CompactFrom {
     const ID: u64 = 4;
 }
 
+impl Singleton for Option<Predecessor> {
+    const ID: u64 = 5;
+}
+
 /// Fails if there is a write-ahead log but no database, since SQLite would then delete that log.
 pub fn check_main_file(file: &Path) -> Result<()> {
     let is_blank = |file: &Path| file.metadata().map_or(true, |found| found.len() == 0);
@@ -233,6 +237,7 @@ pub fn create(db: &mut Connection, owner: Owner) -> Result<()> {
     Manifest::default().save(&transaction)?;
     DueSince::default().save(&transaction)?;
     CompactFrom::default().save(&transaction)?;
+    None::<Predecessor>.save(&transaction)?;
     Ok(transaction.commit()?)
 }
 
@@ -270,6 +275,7 @@ pub fn verify(db: &Connection) -> Result<Head> {
     let manifest = Manifest::load(db)?;
     DueSince::load(db)?;
     CompactFrom::load(db)?;
+    Option::<Predecessor>::load(db)?;
     for hub in head.takings.keys() {
         get_bytes(db, Table::Hubs, hub.0.into())?;
         get_bytes(db, Table::Recoveries, hub.0.into())?;

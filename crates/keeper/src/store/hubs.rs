@@ -15,6 +15,7 @@ use super::{
 };
 use crate::{
     Error,
+    doubt::Predecessor,
     exposure::{HubRecord, Takings},
     recovery::Recoveries,
 };
@@ -45,6 +46,15 @@ impl Store {
     /// Whether this store has joined a count that another one holds.
     pub async fn is_member(&self) -> Result<bool, Error> {
         self.blocking(|shared| is_member(&shared.writer.lock())).await
+    }
+
+    pub(crate) async fn predecessor(&self) -> Result<Option<Predecessor>, Error> {
+        self.blocking(|shared| Singleton::load(&shared.writer.lock())).await
+    }
+
+    pub(crate) async fn note_predecessor(&self, predecessor: Predecessor) -> Result<(), Error> {
+        let save = move |db: &Connection, _: &mut Head| Some(predecessor).save(db);
+        self.blocking(move |shared| db::commit(&mut shared.writer.lock(), save).map(drop)).await
     }
 
     pub(crate) async fn takings(&self) -> Result<BTreeMap<HubId, Takings>, Error> {
