@@ -46,12 +46,14 @@ impl Args {
             let submission = Submission { voucher, attempt, price };
             let retry = async {
                 let keeper = keeper?;
+                keeper.note_attempt(&submission).await?;
                 conclude(&keeper, voucher, keeper.submit(submission).await?, options).await
             };
             return Ok(retry.await.unwrap_or_else(|why| report_unknown(submission, why, options)));
         }
         let keeper = keeper?;
         let submission = keeper.provider().attempt(voucher, price);
+        keeper.note_attempt(&submission).await?;
         let concluded = match keeper.submit_new(submission).await {
             Err(why @ Error::Unsaved { .. }) => Err(why.into()),
             outcome => conclude(&keeper, voucher, outcome?, options).await,
@@ -82,8 +84,12 @@ async fn conclude(
         }
         Some(_) => {
             eprintln!("The hub can no longer tell. Finding out from its root...");
+            let recover = async {
+                let owed = keeper.recover_work(&submission).await?;
+                Ok(report_recovery(submission, owed, &keeper.rivals(&submission).await?))
+            };
             return tokio::select! {
-                owed = keeper.recover_work(&submission) => Ok(report_recovery(submission, owed?)),
+                report = recover => report,
                 () = keeper.provider().overdue(voucher.account.hub, RECOVERY_TIMEOUT) => bail!(
                     "it waits for the hub's next root, a validator, another instance, or `exit`"
                 ),
@@ -93,20 +99,30 @@ async fn conclude(
     Ok(report_outcome(voucher, Outcome::Refused(Reason::Hub(refusal)), options))
 }
 
-fn report_recovery(Submission { voucher, price, .. }: Submission, owed: Amount) -> Report {
+/// With `rivals`, what is `owed` to the payer is certain, but not that it was this attempt's step.
+fn report_recovery(submission: Submission, owed: Amount, rivals: &[AttemptId]) -> Report {
+    let Submission { voucher, price, .. } = submission;
     let (account, amount) = (voucher.account, units(owed));
-    let json = |outcome| json!({ "outcome": outcome, "voucher": voucher, "owed": owed });
+    let json = |outcome| json!({ "outcome": outcome, "voucher": voucher, "owed": owed, "shared_with": rivals });
+    let doubt = match Vec::from_iter(rivals.iter().map(AttemptId::to_string)).join(", ") {
+        none if none.is_empty() => none,
+        rivals => format!(
+            " It is not known which attempts the hub accepted: this one overlaps {rivals}, whose \
+             answers were lost too. Only their sum is exact, so ask about each."
+        ),
+    };
     if owed == Amount::ZERO {
-        let text = "Refused: this step was never paid, or it has bought work already.";
+        let text =
+            format!("Refused: this step was never paid, or it has bought work already.{doubt}");
         let mut json = json("refused");
         (json["reason"], json["error"]) = (json!("nothing_owed"), json!(text));
         Report::new(text, json).failed()
     } else if price.is_some_and(|price| owed < price) {
         let text = format!("Account {account} paid only {amount} of the price, and is owed that.");
-        Report::new(text, json("short")).failed()
+        Report::new(text + &doubt, json("short")).failed()
     } else {
         let text =
             format!("Account {account} paid {amount}. There is no receipt, but a root shows it.");
-        Report::new(text, json("recovered"))
+        Report::new(text + &doubt, json("recovered"))
     }
 }

@@ -1,5 +1,6 @@
 //! A provider's commands never say that all is well when it is not.
 
+use futures_util::future::join_all;
 use meterline_client::Outcome;
 use meterline_cluster::Group;
 use meterline_keeper::{Error, Keeper, MIN_DEFAULT_CAP, Policy, Sharing};
@@ -285,6 +286,38 @@ async fn a_replay_is_not_paid_out_of_another_step_whose_answer_was_lost() {
     ] {
         let (code, said) = retry(&shop, submission, "").await;
         assert_eq!(code, expected, "{what}: {said}");
+    }
+}
+
+#[tokio::test]
+async fn accept_pays_the_one_overlapping_step_that_fits_and_says_when_several_do() {
+    let shop = Shop::start(Terms::default()).await;
+    shop.pay(&shop.keeper(Policy::default()), 2, 1).await;
+    let provider = shop.provider();
+    let step = |payer, total, price| provider.attempt(shop.sign(payer, total), Some(Amount(price)));
+    let [first, whole] = [step(0, 10, 10), step(0, 30, 30)];
+    let alike = [step(1, 10, 10), step(1, 30, 20), step(1, 30, 30)];
+    for accepted in [whole, alike[2]] {
+        assert!(matches!(provider.submit(accepted).await, Outcome::Paid(_)));
+    }
+    shop.fleet.client().settled(HUB).await.unwrap();
+    // `accept` sends each of them, and gets no answer.
+    shop.kill(Group::Hub(HUB));
+    let sent = [first, whole].into_iter().chain(alike).map(|it| retry(&shop, it, ""));
+    for (code, said) in join_all(sent).await {
+        assert_eq!(code, 3, "{said}");
+    }
+    shop.freeze().await;
+
+    for (submission, expected, words, is_certain) in [
+        (first, 1, "never paid", true),
+        (whole, 0, "paid 30", true),
+        (alike[2], 0, "paid 30", false),
+        (alike[0], 1, "never paid", false),
+    ] {
+        let (code, said) = retry(&shop, submission, "").await;
+        assert!(code == expected && said.contains(words), "{code}: {said}");
+        assert_eq!(said.contains("not known which"), !is_certain, "{said}");
     }
 }
 

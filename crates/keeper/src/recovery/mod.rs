@@ -17,9 +17,11 @@
 //! [fence](crate::exposure::Takings::fence), after which such a late receipt must be recovered too.
 //! The open attempts of a member that has left are fenced likewise, so nothing waits for them.
 
+mod overlap;
 mod rounds;
 mod rules;
 mod saved;
+mod work;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -115,38 +117,6 @@ impl Keeper {
             Ok(owed) = decision.wait_for(Option::is_some) => Ok(owed.unwrap_or_default()),
             error = self.store().failed() => Err(error),
         }
-    }
-
-    /// As [`Self::recover`], for a caller that gives no credit, and takes its payments by
-    /// [`Self::submit`]. It matters to such a caller which of a pair's steps is owed, so a step that
-    /// the store remembers is owed only to the attempt that took it.
-    pub async fn recover_work(&self, submission: &Submission) -> Result<Amount, Error> {
-        let Submission { voucher, attempt, price } = *submission;
-        let steps = self.store().steps_of(voucher.account).await?;
-        let start = voucher.total.saturating_sub(price.unwrap_or(Amount(1)));
-        let mut most = price;
-        if let Some(((.., previous, _), _)) = steps
-            .iter()
-            .find(|((taker, .., total), _)| (*taker, *total) == (attempt, voucher.total))
-        {
-            return Ok(voucher.total.saturating_sub(*previous));
-        }
-        for ((_, _, previous, total), is_recovered) in steps {
-            // A pair's receipts do not overlap, so the hub cannot have accepted this voucher too.
-            let overlaps = previous < voucher.total && start < total;
-            if total == voucher.total || (overlaps && !is_recovered) {
-                return Ok(Amount::ZERO);
-            }
-            // A step begins no lower than where an earlier one ended.
-            if price.is_none() && total < voucher.total {
-                most = Some(most.unwrap_or(Amount::MAX).min(voucher.total - total));
-            }
-        }
-        let owed = self.recover(&Submission { price: most, ..*submission }).await?;
-        if owed >= price.unwrap_or(Amount(1)) {
-            self.store().remember_step(attempt, voucher, owed).await?;
-        }
-        Ok(owed)
     }
 }
 

@@ -36,7 +36,8 @@ const SCHEMA: &str = "
     CREATE TABLE segments (id INTEGER PRIMARY KEY, body BLOB);
     CREATE TABLE proofs (id INTEGER PRIMARY KEY, body BLOB);
     CREATE TABLE recoveries (id INTEGER PRIMARY KEY, body BLOB);
-    CREATE TABLE retries (payment BLOB PRIMARY KEY, day INTEGER, is_recovered INTEGER) WITHOUT ROWID;";
+    CREATE TABLE retries (payment BLOB PRIMARY KEY, day INTEGER, is_recovered INTEGER) WITHOUT ROWID;
+    CREATE TABLE attempts (submission BLOB PRIMARY KEY, day INTEGER) WITHOUT ROWID;";
 
 #[derive(Clone, Copy, Debug)]
 pub enum Table {

@@ -1,7 +1,7 @@
-//! The steps that were taken for [`super::Purpose::RetriedWork`], each with its attempt. They are
-//! remembered for at least a day.
+//! The steps that were taken for [`super::Purpose::RetriedWork`], each with its attempt, and the
+//! attempts that were sent and not refused. Both are remembered for at least a day.
 
-use meterline_protocol::{AccountId, Amount, AttemptId, Voucher};
+use meterline_protocol::{AccountId, Amount, AttemptId, Submission, Voucher};
 use rusqlite::Connection;
 
 use super::{Store, db};
@@ -34,6 +34,38 @@ impl Store {
                 steps.extend((account == pair).then_some((step, is_recovered)));
             }
             Ok(steps)
+        })
+        .await
+    }
+
+    /// The attempts of one pair that were sent, and not refused. It reads the whole table too.
+    pub(crate) async fn attempts_of(&self, pair: AccountId) -> Result<Vec<Submission>, Error> {
+        self.read(move |db| {
+            let mut select = db.prepare("SELECT submission FROM attempts")?;
+            let mut attempts = Vec::new();
+            for row in select.query_map([], |row| row.get::<_, Vec<u8>>(0))? {
+                let submission: Submission = db::decode(&row?)?;
+                attempts.extend((submission.voucher.account == pair).then_some(submission));
+            }
+            Ok(attempts)
+        })
+        .await
+    }
+
+    pub(crate) async fn remember_attempt(&self, submission: Submission) -> Result<(), Error> {
+        let insert = move |db: &Connection, _: &mut _| {
+            let row = (borsh::to_vec(&submission)?, Day::today().0);
+            Ok(db.execute("INSERT OR REPLACE INTO attempts VALUES (?, ?)", row)?)
+        };
+        self.blocking(move |shared| db::commit(&mut shared.writer.lock(), insert)).await?;
+        self.synced().await
+    }
+
+    pub(crate) async fn forget_attempt(&self, submission: Submission) -> Result<(), Error> {
+        self.blocking(move |shared| {
+            let row = [borsh::to_vec(&submission)?];
+            shared.writer.lock().execute("DELETE FROM attempts WHERE submission = ?", row)?;
+            Ok(())
         })
         .await
     }

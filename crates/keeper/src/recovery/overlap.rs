@@ -1,0 +1,106 @@
+//! Which of a pair's overlapping attempts the hub can have accepted. This module does no I/O.
+//!
+//! A pair's accepted steps form one chain, each beginning at the total of the last. So an attempt was
+//! accepted only if a chain of attempts leads from it to the next total that the pair is known to have had.
+
+use meterline_protocol::{Amount, AttemptId, Submission};
+
+/// The totals between which an attempt's step may lie.
+#[derive(Clone, Copy, Debug)]
+pub struct Span {
+    attempt: AttemptId,
+    /// With no price, the step begins at whatever total the pair had.
+    from: Option<Amount>,
+    to: Amount,
+}
+
+impl From<&Submission> for Span {
+    fn from(&Submission { voucher, attempt, price }: &Submission) -> Self {
+        let from = price.map(|price| voucher.total.saturating_sub(price));
+        Self { attempt, from, to: voucher.total }
+    }
+}
+
+impl Span {
+    pub fn can_be_above(&self, total: Amount) -> bool {
+        self.to > total && self.from.is_none_or(|from| from >= total)
+    }
+
+    fn can_begin_below(&self, total: Amount) -> bool {
+        self.from.is_none_or(|from| from < total)
+    }
+
+    /// Whether both may claim the same money. Two attempts at the very same step do not compete.
+    pub fn competes_with(&self, other: &Self) -> bool {
+        let is_same = self.to == other.to && self.from == other.from;
+        !is_same && self.can_begin_below(other.to) && other.can_begin_below(self.to)
+    }
+
+    fn can_follow(&self, other: &Self) -> bool {
+        self.to > other.to && self.from.is_none_or(|from| from == other.to)
+    }
+}
+
+#[derive(Debug, PartialEq, Eq)]
+pub enum Verdict {
+    /// The hub accepted another attempt in its place.
+    Displaced,
+    /// The hub may have accepted these, in its place or for a part of its sum. Nothing can tell.
+    Rivals(Vec<AttemptId>),
+}
+
+/// `others` are the unanswered attempts above the pair's last receipt below `asked`. The pair's total
+/// has been `reached`, and no receipt lies between `asked` and that.
+pub fn judge(asked: Span, others: &[Span], reached: Amount) -> Verdict {
+    let mut all = Vec::from_iter(others.iter().chain([&asked]).filter(|it| it.to <= reached));
+    all.sort_by_key(|it| std::cmp::Reverse(it.to));
+    let mut possible: Vec<&Span> = Vec::new();
+    for &span in &all {
+        if span.to == reached || possible.iter().any(|next| next.can_follow(span)) {
+            possible.push(span);
+        }
+    }
+    let rivals = |spans: &[&Span]| {
+        Vec::from_iter(spans.iter().filter(|it| it.competes_with(&asked)).map(|it| it.attempt))
+    };
+    if possible.iter().any(|it| it.attempt == asked.attempt) {
+        Verdict::Rivals(rivals(&possible))
+    } else if possible.iter().any(|it| it.to > asked.to && it.competes_with(&asked)) {
+        Verdict::Displaced
+    } else {
+        // Steps that the store does not remember lie between, so nothing is ruled out.
+        Verdict::Rivals(rivals(&all))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_attempt_is_displaced_only_if_nothing_can_follow_it_and_another_explains_the_total() {
+        let span = |id, from: Option<u64>, to| Span {
+            attempt: AttemptId([id; 8]),
+            from: from.map(Amount),
+            to: Amount(to),
+        };
+        let (first, second, whole) =
+            (span(1, Some(0), 10), span(2, Some(10), 30), span(3, Some(0), 30));
+        let (lower, upper) = (span(4, None, 10), span(5, None, 30));
+        let rivals = |spans: &[Span]| Verdict::Rivals(spans.iter().map(|it| it.attempt).collect());
+        for (asked, others, reached, verdict) in [
+            (first, vec![whole], 30, Verdict::Displaced),
+            (whole, vec![first], 30, rivals(&[])),
+            (first, vec![whole], 10, rivals(&[])),
+            (first, vec![whole], 40, rivals(&[whole])),
+            (first, vec![second], 30, rivals(&[])),
+            (first, vec![second, whole], 30, rivals(&[whole])),
+            (whole, vec![first, second], 30, rivals(&[second, first])),
+            (whole, vec![span(6, Some(0), 30)], 30, rivals(&[])),
+            (upper, vec![lower], 30, rivals(&[lower])),
+            (lower, vec![upper], 30, rivals(&[upper])),
+        ] {
+            assert_eq!(judge(asked, &others, Amount(reached)), verdict, "{asked:?} {others:?}");
+        }
+    }
+}
