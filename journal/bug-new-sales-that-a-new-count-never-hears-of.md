@@ -2,7 +2,7 @@
 
 State: fixed
 Found by: the repair of `forget-store`
-Cost: A holder stops selling after an hour without the ledger, and a member after an hour without its holder. If a hub's frozen root is older than three hours after a change of store, `exit` exits with 1 there, and so do `claim` and `statement` during its window. The store's format changed.
+Cost: A holder stops selling after an hour without the ledger, and a member after an hour without its holder. If a hub's frozen root is older than three hours after a change of store, `exit` exits with 1 there, and so do `claim` and `statement` during its window. A lost member's allowance counts as not reported at such a hub for good. The store's format changed.
 
 In both cases a hub was frozen, and `exit` with the named store took no account of a receipt that was in no root. So nobody presented it.
 

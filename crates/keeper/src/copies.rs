@@ -29,6 +29,7 @@ impl Keeper {
         let store = naming::open_known_store(provider, file, open).await?;
         let us = provider.info().await?;
         store.check_position(us.last_store).await?;
+        naming::check_part_of_count(&store, &us).await?;
         store.adopt().await?;
         record_position(provider, &open_store(provider, file, Policy::default())?, &us).await
     }
@@ -50,7 +51,7 @@ impl Keeper {
 }
 
 /// Tells the ledger how far the named store has come, if that is news.
-async fn record_position(
+pub async fn record_position(
     provider: &Provider,
     store: &Store,
     us: &ProviderInfo,
@@ -59,7 +60,7 @@ async fn record_position(
     let position = store.position().await?;
     // No crash may leave the store behind what the ledger says of it.
     store.synced().await?;
-    if us.store == Some(position.store) && us.last_store < Some(position) {
+    if us.store == Some(position.store) && !store.is_trial() && us.last_store < Some(position) {
         provider.advance_store(position).await?;
     }
     Ok(())

@@ -81,7 +81,7 @@ impl Takings {
     }
 
     /// The part of the total that is newer than the root of `epoch`.
-    fn beyond(&self, epoch: Epoch) -> Amount {
+    pub fn beyond(&self, epoch: Epoch) -> Amount {
         self.total - self.due(epoch)
     }
 
@@ -519,6 +519,15 @@ impl Count {
         self.unreported() > Amount::ZERO
             || self.members.values().any(is_beyond)
             || self.left_behind(epoch) > Amount::ZERO
+    }
+
+    /// The last reports of the present and former members whose receipts the root of `epoch` may lack.
+    pub fn open_reports(&self, epoch: Epoch) -> BTreeMap<u64, &Takings> {
+        let present = self.members.iter().map(|(instance, member)| (instance, &member.takings));
+        let mut all = Vec::from_iter(self.former.iter().chain(present));
+        all.retain(|(_, it)| it.is_open() || it.beyond(epoch) > Amount::ZERO);
+        all.sort_by_key(|(_, it)| it.total);
+        all.into_iter().map(|(&instance, takings)| (instance, takings)).collect()
     }
 
     /// What members took beyond the root of `epoch` in earlier counts, and have not reported here.

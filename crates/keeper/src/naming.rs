@@ -18,6 +18,7 @@ use tokio::time::{Instant, timeout};
 
 use crate::{
     Error, Keeper, Policy,
+    copies::record_position,
     doubt::{Predecessor, TERM, seen},
     exposure::Takings,
     hubs::{Hubs, Role},
@@ -80,21 +81,26 @@ fn open_unless_missing(
     }
 }
 
-/// Fails if the ledger names another store.
+/// Fails if the ledger names another store, or the one of which this is a backup.
 fn check_name(store: &Store, us: &ProviderInfo) -> Result<(), Error> {
     match us.store {
         Some(named) if named != store.instance() => {
             let (file, found) = (store.file().into(), Some(store.instance()));
             Err(Error::OtherStore { file, named, found })
         }
+        Some(_) if store.is_trial() => {
+            let why = "it is a backup from before its store held the count. Use that store. If it \
+                       is lost, run `meterline forget-store`";
+            Err(Error::Store { file: store.file().into(), why: why.into() })
+        }
         _ => Ok(()),
     }
 }
 
 /// Fails if the ledger names another store, unless this one has joined a shared count.
-async fn check_part_of_count(store: &Store, us: &ProviderInfo) -> Result<(), Error> {
+pub async fn check_part_of_count(store: &Store, us: &ProviderInfo) -> Result<(), Error> {
     match check_name(store, us) {
-        Err(_) if store.is_member().await? => Ok(()),
+        Err(Error::OtherStore { .. }) if store.is_member().await? => Ok(()),
         checked => checked,
     }
 }
@@ -195,16 +201,26 @@ impl Hubs {
                 Err(ledger::Error::Failed(Failure::OtherStore)) => {
                     us = self.provider.info().await?
                 }
-                named => return Ok(named.map(|()| self.note_named(asked))?),
+                named => us.store = named.map(|()| Some(self.store.instance()))?,
             }
         }
-        check_name(&self.store, &us).map(|()| self.note_named(asked))
+        check_name(&self.store, &us)?;
+        // A store that was adopted or restored while it had no name must still stop its old copies.
+        let recorded = us.last_store.filter(|last| last.store == self.store.instance());
+        if recorded.map_or(0, |last| last.generation) < self.store.restored() {
+            let us = ProviderInfo { last_store: recorded, ..us };
+            record_position(&self.provider, &self.store, &us).await?;
+        }
+        self.note_named(asked);
+        Ok(())
     }
 
     /// Another store may have taken payments since this one last counted.
     async fn start_new_count(&self, us: &ProviderInfo) -> Result<(), Error> {
         let now = self.provider.client().ledger().reach(Height(0)).await?;
-        if let Some(last) = us.last_store.filter(|last| last.store != self.store.instance()) {
+        let is_trial = self.store.is_trial();
+        if let Some(last) = us.last_store.filter(|it| is_trial || it.store != self.store.instance())
+        {
             self.store.note_predecessor(Predecessor { store: last.store, ended: now }).await?;
         }
         let accounts = self.store.accounts().await?;
@@ -223,6 +239,9 @@ impl Hubs {
             };
             self.store.update_hub(id, restart).await?;
             hub.standing.lock().is_counted = false;
+        }
+        if is_trial {
+            self.store.end_trial().await?;
         }
         self.store.witnessed().await
     }

@@ -3,16 +3,22 @@
 //! Sealed and claimable amounts are proven under the ledger's newest root. One that cannot be had
 //! just now is `None`, and the line says why.
 
-use std::fmt;
+use std::{collections::BTreeMap, fmt};
 
 use futures_util::future::try_join_all;
 use meterline_client::{Client, Payer};
 use meterline_protocol::{
-    AccountLeaf, Amount, Height, HubId, SecretKey,
+    AccountId, AccountIndex, AccountLeaf, Amount, Height, HubId, Receipt, SecretKey, Voucher,
     ledger::{AccountInfo, HubInfo},
 };
 
-use crate::{Error, Keeper, doubt::seen, exposure::Earnings, hubs::Hubs, store::HubView};
+use crate::{
+    Error, Keeper,
+    doubt::seen,
+    exposure::{Count, Earnings, sum},
+    hubs::Hubs,
+    store::HubView,
+};
 
 /// A provider's standing at one hub.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -110,7 +116,9 @@ impl Keeper {
         let amount = self.hubs.unpaid(info, earned).await?;
         let closes = self.provider().freeze(hub).await?.closes;
         let deadline = (self.client().ledger().reach(Height(0)).await? < closes).then_some(closes);
-        let unreported = view.record.count.unreported() + view.record.count.released(seen(info));
+        let count = &view.record.count;
+        let untallied = self.hubs.members_pairs(info, count).await?.untallied;
+        let unreported = count.unreported() + count.released(seen(info)) + untallied;
         let reserved = self.client().ledger().reserved(hub, self.provider().id()).await?;
         let has_reserved = !reserved.is_empty();
         let unpaid = Unpaid { hub, amount, unreported, deadline, has_reserved };
@@ -152,20 +160,76 @@ impl Keeper {
     }
 }
 
+/// What the holder knows of the pairs of those members whose receipts a root may lack.
+#[derive(Default)]
+struct MembersPairs {
+    /// The highest total that any of them has a receipt for.
+    highest: BTreeMap<AccountIndex, Amount>,
+    /// What they have reported beyond that root, and have not said from which pairs.
+    untallied: Amount,
+}
+
 impl Hubs {
     /// What a frozen hub owes beyond `earned` and the receipts that were presented.
     ///
     /// The count also covers the members, and the receipts that the store has dropped, but other
-    /// earnings can hide a loss in it. So the open receipts are compared pair by pair as well.
+    /// earnings can hide a loss in it. So the open receipts and the members' tallies are compared
+    /// pair by pair as well.
     pub async fn unpaid(&self, info: &HubInfo, earned: Amount) -> Result<Amount, Error> {
         let Self { provider, store, .. } = self;
         let HubView { takings, record, .. } = store.view(info.id).await?.unwrap_or_default();
         let presented = provider.client().ledger().recovered(info.id, provider.id()).await?;
         let (receipts, proofs) =
             (store.receipts(info.id).await?, store.exit_proofs(info.id).await?);
-        let by_pair = provider.unpaid(info, &receipts, &proofs).await?;
+        let mut by_pair = provider.unpaid(info, &receipts, &proofs).await?;
+        if !record.is_retired {
+            let highest = self.members_pairs(info, &record.count).await?.highest;
+            by_pair = by_pair.saturating_add(self.unpaid_above(info, highest, &receipts).await?);
+        }
         let root = Earnings { epoch: info.newest_epoch(), earned };
         Ok(by_pair.max(record.lost).max(record.count.unpaid(root, presented, &takings)))
+    }
+
+    async fn members_pairs(&self, info: &HubInfo, count: &Count) -> Result<MembersPairs, Error> {
+        let (mut pairs, epoch) = (MembersPairs::default(), info.newest_epoch());
+        let reports = count.open_reports(epoch);
+        if reports.is_empty() {
+            return Ok(pairs);
+        }
+        let mut tallies = self.store.saved_tallies(info.id).await?;
+        for (instance, report) in reports {
+            let tally = tallies.remove(&instance).unwrap_or_default();
+            let untallied = report.total.saturating_sub(tally.takings.total);
+            pairs.untallied += untallied.min(report.beyond(epoch));
+            for (account, pair) in tally.pairs {
+                let highest = pairs.highest.entry(account).or_default();
+                *highest = pair.takings.highest.max(*highest);
+            }
+        }
+        Ok(pairs)
+    }
+
+    /// By how much some pairs' `totals` exceed what a frozen hub has paid them, and our own `receipts`.
+    async fn unpaid_above(
+        &self,
+        info: &HubInfo,
+        mut totals: BTreeMap<AccountIndex, Amount>,
+        receipts: &[(Voucher, Receipt)],
+    ) -> Result<Amount, Error> {
+        let accounts = Vec::from_iter(totals.keys().copied());
+        let (_, mut covered) = self.read_leaves(info, &accounts).await?;
+        for (voucher, _) in receipts {
+            covered.entry(voucher.account.index).and_modify(|it| *it = voucher.total.max(*it));
+        }
+        let covered = |index: &AccountIndex| covered.get(index).copied().unwrap_or_default();
+        totals.retain(|index, total| *total > covered(index));
+        let unpaid = totals.into_iter().map(async |(index, total)| {
+            let (account, ledger) =
+                (AccountId { hub: info.id, index }, self.provider.client().ledger());
+            let presented = ledger.presented(account, self.provider.id()).await?;
+            Ok::<_, Error>(total.saturating_sub(presented.unwrap_or_default().max(covered(&index))))
+        });
+        Ok(sum(try_join_all(unpaid).await?))
     }
 }
 

@@ -90,8 +90,11 @@ async fn a_restarted_member_guards_its_receipts_while_the_holder_is_away() {
     let (policy, address) = (Policy::default(), unused_address());
     let holder = shop.instance("a", policy, Sharing::Hold(address.clone()), &shop.key).await;
     let join = async || shop.instance("b", policy, Sharing::Join(address.clone()), &shop.key).await;
+    // Without validators the hub's lease runs out, so the store is created first.
+    let member = join().await;
     shop.kill(Group::Validators);
-    shop.pay(&join().await, 0, 90).await;
+    shop.pay(&member, 0, 90).await;
+    drop(member);
     shop.kill(Group::Hub(HUB));
     shop.restart(Group::Validators);
     drop(holder);

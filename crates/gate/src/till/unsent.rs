@@ -44,7 +44,8 @@ pub struct Entry {
 impl Unsent {
     /// Cancels the sales that the last process in `folder` left unsent. The caller has its lock.
     pub async fn open(folder: &Path, book: Book) -> Result<Arc<Self>> {
-        let file_name = format!("unsent-{:016x}", book.store.instance());
+        // A member's backup has that member's name, and must not touch its list.
+        let file_name = format!("unsent-{:016x}-{}", book.store.instance(), book.store.restored());
         let file = memory::open(folder, &file_name).inspect_err(|error| {
             tracing::warn!(%error, "without /dev/shm, a kill can leave unanswered calls charged");
         });

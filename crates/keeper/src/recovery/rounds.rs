@@ -183,7 +183,7 @@ impl Hubs {
 
     /// Reads our earnings and the pairs' totals, under one root. If the hub posts another root
     /// meanwhile, the remaining accounts are left for the next round.
-    pub(super) async fn read_leaves(
+    pub async fn read_leaves(
         &self,
         info: &HubInfo,
         accounts: &[AccountIndex],

@@ -35,7 +35,7 @@ impl Store {
     }
 
     /// When this store was adopted or restored from a member's backup, or zero if it never was.
-    pub(crate) fn restored(&self) -> u64 {
+    pub fn restored(&self) -> u64 {
         self.shared.owner.restored
     }
 

@@ -1,9 +1,9 @@
 //! Reads what a store has taken from each pair, for [`crate::recovery`].
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use foldhash::HashMap;
-use meterline_protocol::{AccountId, Amount};
+use meterline_protocol::{AccountId, Amount, HubId};
 
 use super::{
     Store, compact,
@@ -76,6 +76,12 @@ impl Store {
             Ok(manifest.snapshot_bytes + Head::load(db)?.log_bytes - manifest.log_bytes)
         })
         .await
+    }
+
+    /// The tallies that this store has saved at one hub, by member.
+    pub(crate) async fn saved_tallies(&self, hub: HubId) -> Result<BTreeMap<u64, HubTally>, Error> {
+        self.read(move |db| Ok(db::get::<Recoveries>(db, Table::Recoveries, hub.0.into())?.saved))
+            .await
     }
 
     /// The tally that this store has saved for one of its members.
