@@ -123,6 +123,30 @@ def drill(fleet):
     return fleet.gate("drill", 8405, f'count_address = "{fleet.host}:8404"')
 
 
+def lose_answers_and_freeze(fleet, proxy, holder, step, replay, earned):
+    """Neither a new step nor a replay is answered. The hub is frozen, and its window closes."""
+    proxy.mutes_after = 3
+    for payment in step, replay:
+        with suppress(TimeoutError):
+            fleet.get(f"{holder}/work", payment, timeout=1)
+    fleet.claim()
+    require(fleet.balance("payee") == earned, "the lost step is in no root")
+    closes = fleet.freeze()
+    time.sleep(1)
+    proxy.mutes_after = None
+    fleet.reach(closes + 1)
+
+
+def assert_only_the_lost_step_is_credit(fleet, holder):
+    """Credit follows the payer's key to the next hub."""
+    has_credit = {}
+    for name in "payer", "other":
+        fleet.do(f"deposit 1000 --hub 1 --key {name}.key")
+        time.sleep(3)
+        has_credit[name] = fleet.buy(holder, fleet.payment(holder, step=1, payer=name))[0] == 200
+    assert has_credit == {"payer": False, "other": True}, f"`payer` replayed, and `other` was charged: {has_credit}"
+
+
 @pytest.mark.parametrize("how", [signal.SIGTERM, signal.SIGKILL])
 def test_a_trial_of_a_members_backup_does_no_harm(fleet, trigger, how):
     """Trigger: a stopped member's backup is started for five seconds, takes no payment, and is stopped."""
@@ -146,26 +170,11 @@ def test_a_trial_of_a_members_backup_does_no_harm(fleet, trigger, how):
         drill(fleet)
         time.sleep(5)
         fleet.kill("drill", how=how)
-    proxy.mutes_after = 3
-    for payment in other.header(4 * PRICE), payer(holder).header(2 * PRICE):  # The second is a replay.
-        with suppress(TimeoutError):
-            fleet.get(f"{holder}/work", payment, timeout=1)
-    fleet.claim()
-    require(fleet.balance("payee") == 6 * PRICE, "the lost step is in no root")
-    closes = fleet.freeze()
-    time.sleep(1)
-    proxy.mutes_after = None
-    fleet.reach(closes + 1)
+    lose_answers_and_freeze(fleet, proxy, holder, other.header(4 * PRICE), payer(holder).header(2 * PRICE), 6 * PRICE)
     assert within(70, lambda: fleet.metrics("holder")["till_undecided"] == 0), (
         "the lost answers wait for a stopped member"
     )
-    # Credit follows the payer's key to the next hub.
-    has_credit = {}
-    for name in "payer", "other":
-        fleet.do(f"deposit 1000 --hub 1 --key {name}.key")
-        time.sleep(3)
-        has_credit[name] = fleet.buy(holder, fleet.payment(holder, step=1, payer=name))[0] == 200
-    assert has_credit == {"payer": False, "other": True}, f"`payer` replayed, and `other` was charged: {has_credit}"
+    assert_only_the_lost_step_is_credit(fleet, holder)
 
 
 def test_a_backup_that_sells_replaces_its_member_at_every_hub(fleet, trigger):
@@ -250,23 +259,10 @@ def test_a_sound_members_steps_are_not_forgotten_with_the_count(fleet, trigger):
         fleet.do("forget-store --key shop.key")
     start_holder()
     time.sleep(10)
-    proxy.mutes_after = 3
-    for payment in other.header(4 * PRICE), Signer(fleet, terms, holder).header(PRICE):  # The second is a replay.
-        with suppress(TimeoutError):
-            fleet.get(f"{holder}/work", payment, timeout=1)
-    fleet.claim()
-    require(fleet.balance("payee") == 5 * PRICE, "the lost step is in no root")
-    closes = fleet.freeze()
-    time.sleep(1)
-    proxy.mutes_after = None
-    fleet.reach(closes + 1)
+    replay = Signer(fleet, terms, holder).header(PRICE)
+    lose_answers_and_freeze(fleet, proxy, holder, other.header(4 * PRICE), replay, 5 * PRICE)
     until("the decisions", lambda: fleet.metrics("holder")["till_undecided"] == 0)
-    has_credit = {}
-    for name in "payer", "other":
-        fleet.do(f"deposit 1000 --hub 1 --key {name}.key")
-        time.sleep(3)
-        has_credit[name] = fleet.buy(holder, fleet.payment(holder, step=1, payer=name))[0] == 200
-    assert has_credit == {"payer": False, "other": True}, f"`payer` replayed, and `other` was charged: {has_credit}"
+    assert_only_the_lost_step_is_credit(fleet, holder)
 
 
 def test_a_members_short_root_is_proved_after_forget_store(fleet, trigger):

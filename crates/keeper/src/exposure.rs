@@ -9,11 +9,18 @@
 //! allowances without asking. What is granted and what is given back are running totals too, so a
 //! lost, repeated or late message does no harm.
 
+mod record;
+mod takings;
+
 use std::collections::{BTreeMap, VecDeque};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use meterline_protocol::{Amount, Epoch, Height};
 
+pub use self::{
+    record::{Checked, HubRecord},
+    takings::Takings,
+};
 use crate::doubt::Released;
 
 /// The default cap is never below 1,000.00.
@@ -24,145 +31,12 @@ const SAMPLE_INTERVAL_MS: u64 = 10 * 1000;
 /// No store takes more than this at one hub, whatever its cap. It keeps all sums far from overflow.
 const MAX_LIMIT: Amount = Amount(1 << 55);
 
-/// What one store has taken at one hub.
-#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Takings {
-    /// All that it has ever taken.
-    pub total: Amount,
-    /// The part of the total whose receipts have been checked against a root.
-    pub checked: Amount,
-    /// The part of the total that was taken in each epoch after that root.
-    pub by_epoch: BTreeMap<Epoch, Amount>,
-    /// The root at which the count began, and the part of the total that was taken afterwards on
-    /// repeated receipts of that epoch or earlier. The count's base holds those steps as well.
-    pub began: Option<Epoch>,
-    pub late: Amount,
-    /// Room that it may not use. For the holder of a count, that is the members' allowances. For a
-    /// member, it is what it has given back.
-    pub set_aside: Amount,
-    /// The steps up to this epoch may have been [recovered](crate::recovery) as credit. So no work is
-    /// served on a new receipt for one of them.
-    pub fence: Option<Epoch>,
-    /// The same holds for its open attempts up to this epoch. Recovery waits for those, unless their
-    /// store is a member that has left.
-    pub attempt_fence: Option<Epoch>,
-}
-
-impl Takings {
-    /// The amount that an [`Allowance::limit`] bounds.
-    pub fn used(&self) -> Amount {
-        self.total + self.set_aside
-    }
-
-    /// Whether some receipt has not been checked against a root yet.
-    pub fn is_open(&self) -> bool {
-        self.total > self.checked
-    }
-
-    pub fn try_add(&mut self, epoch: Epoch, step: Amount, limit: Amount) -> bool {
-        let fits = step <= limit.saturating_sub(self.used());
-        if fits {
-            self.total += step;
-            *self.by_epoch.entry(epoch).or_default() += step;
-        }
-        fits
-    }
-
-    pub fn note_beginning(&mut self, began: Option<Epoch>) {
-        if self.began != began {
-            (self.began, self.late) = (began, Amount::ZERO);
-        }
-    }
-
-    /// The part of the total that the root of `epoch` must hold.
-    pub fn due(&self, epoch: Epoch) -> Amount {
-        let later = self.by_epoch.range(epoch.next()..).map(|(_, &amount)| amount);
-        self.total.saturating_sub(sum(later))
-    }
-
-    /// The part of the total that is newer than the root of `epoch`.
-    pub fn beyond(&self, epoch: Epoch) -> Amount {
-        self.total - self.due(epoch)
-    }
-
-    /// What was taken in the last epoch or two. A member keeps about this much allowance in hand.
-    fn recent(&self) -> Amount {
-        sum(self.by_epoch.values().copied())
-    }
-
-    /// Gives back all of a member's allowance that it has not used.
-    pub fn give_back_all(&mut self, limit: Amount) {
-        self.set_aside += limit.saturating_sub(self.used());
-    }
-
-    /// Gives back the part of a member's allowance that its traffic does not call for.
-    pub fn give_back_surplus(&mut self, limit: Amount) {
-        let unused = limit.saturating_sub(self.used());
-        if unused > self.recent() + self.recent() {
-            self.set_aside += unused - self.recent();
-        }
-    }
-}
-
 /// The provider's leaf in one root.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 #[derive(BorshSerialize, BorshDeserialize)]
 pub struct Earnings {
     pub epoch: Epoch,
     pub earned: Amount,
-}
-
-/// What a store knows about one hub, besides its [`Takings`].
-#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct HubRecord {
-    pub count: Count,
-    /// Whether another instance holds the count. If so, `count` only remembers the earnings.
-    pub is_member: bool,
-    /// The root of this epoch holds the receipts of its epoch or earlier that the log had before
-    /// the record `checked_log_end`.
-    pub checked_epoch: Epoch,
-    checked_log_end: u64,
-    /// The hub is frozen and has paid all that it ever will, so it needs no more attention.
-    pub is_retired: bool,
-    /// What it had left unpaid then. The receipts that showed it are dropped.
-    pub lost: Amount,
-}
-
-impl HubRecord {
-    /// Whether a receipt must still be kept as evidence.
-    pub fn needs_receipt(&self, epoch: Epoch, log_id: u64) -> bool {
-        let is_checked = epoch <= self.checked_epoch && log_id < self.checked_log_end;
-        !is_checked && !self.is_retired
-    }
-
-    /// Notes that the hub has paid all that it ever will. The count stays, because an instance that
-    /// was away may yet have to recover a payment.
-    pub fn retire(&mut self, takings: &mut Takings, lost: Amount) {
-        self.is_retired = true;
-        self.lost = self.lost.max(lost);
-        self.count.samples.clear();
-        takings.checked = takings.total;
-    }
-
-    /// Notes that a root was found to hold the receipts that it should.
-    pub fn note_checked(&mut self, takings: &mut Takings, check: Checked) {
-        let is_news = check.epoch > self.checked_epoch || check.due > takings.checked;
-        if is_news && check.epoch >= self.checked_epoch && check.log_end >= self.checked_log_end {
-            self.checked_epoch = check.epoch;
-            self.checked_log_end = check.log_end;
-            takings.checked = takings.checked.max(check.due);
-            takings.by_epoch.retain(|&epoch, _| epoch > check.epoch);
-        }
-    }
-}
-
-/// The extent of one check of a store's receipts against a root.
-#[derive(Clone, Copy, Debug)]
-pub struct Checked {
-    pub epoch: Epoch,
-    /// The end of the log, and [`Takings::due`], when the check began.
-    pub log_end: u64,
-    pub due: Amount,
 }
 
 /// What the count allows one store, and what it says about the hub.

@@ -42,6 +42,20 @@ async fn serve(shop: &Shop, thief: &Thief, keeper: &Keeper) -> u64 {
     keeper.keep(voucher, &receipt, Purpose::Work).await.is_ok().into()
 }
 
+/// Kills the validators and sells. With no root, the member keeps an allowance in hand.
+async fn gain_an_allowance(shop: &Shop, member: &Keeper) {
+    shop.kill(Group::Validators);
+    shop.pay(member, 0, 10).await;
+    shop.pay(member, 0, 30).await;
+}
+
+/// The holder ends, and the member ends too after one more sale.
+async fn sell_unreported(shop: &Shop, holder: Keeper, member: Keeper) {
+    drop(holder);
+    until("the holder to be gone", async || member.sharing_trouble().is_some()).await;
+    shop.pay(&member, 1, 1).await;
+}
+
 #[tokio::test]
 async fn the_named_store_does_not_join_another_count() {
     let shop = Shop::start(Terms::default()).await;
@@ -156,14 +170,8 @@ async fn a_new_count_does_not_vouch_for_a_member_that_was_killed_before_it_repor
     let shop = Shop::start(Terms::default()).await;
     let (hold, join) = roles();
     let (holder, member) = (open(&shop, "a", &hold).await, open(&shop, "b", &join).await);
-    // With no root, the member keeps an allowance in hand.
-    shop.kill(Group::Validators);
-    shop.pay(&member, 0, 10).await;
-    shop.pay(&member, 0, 30).await;
-    drop(holder);
-    until("the holder to be gone", async || member.sharing_trouble().is_some()).await;
-    shop.pay(&member, 1, 1).await;
-    drop(member);
+    gain_an_allowance(&shop, &member).await;
+    sell_unreported(&shop, holder, member).await;
     shop.kill(Group::Hub(HUB));
     shop.restart(Group::Validators);
     shop.freeze().await;
@@ -254,15 +262,9 @@ async fn a_replay_of_a_step_that_only_a_lost_store_knew_of_gets_no_credit() {
     let shop = Shop::start(Terms::default()).await;
     let (hold, join) = roles();
     let (holder, member) = (open(&shop, "a", &hold).await, open(&shop, "b", &join).await);
-    // With no root, the member keeps an allowance in hand.
-    shop.kill(Group::Validators);
-    shop.pay(&member, 0, 10).await;
-    shop.pay(&member, 0, 30).await;
+    gain_an_allowance(&shop, &member).await;
     back_up(&shop, "b", "copy");
-    drop(holder);
-    until("the holder to be gone", async || member.sharing_trouble().is_some()).await;
-    shop.pay(&member, 1, 1).await;
-    drop(member);
+    sell_unreported(&shop, holder, member).await;
     shop.restart(Group::Validators);
 
     let (holder, restored) = (open(&shop, "a", &hold).await, open(&shop, "copy", &join).await);
