@@ -1,11 +1,12 @@
 """Copies of a store, and members that are away, neither hide a receipt nor spend anything twice."""
 
+import os
 import shutil
 import signal
-import subprocess
 import threading
 import time
 from contextlib import contextmanager, suppress
+from pathlib import Path
 
 import pytest
 
@@ -19,20 +20,26 @@ from test_stores import back_up, instances, restore
 TERM = {"how": signal.SIGTERM}
 
 
+def rename_witnesses(fleet, old, new):
+    for place in "/dev/shm", "/var/tmp":
+        for link in list(Path(place).glob(f"meterline-{os.geteuid()}*/{old}*store-*.folder")):
+            with suppress(FileNotFoundError):
+                name = link.name.removeprefix(old)
+                if "@" not in name and link.readlink().is_relative_to(fleet.folder.resolve()):
+                    renamed = link.rename(link.with_name(new + name))
+                    link.with_suffix("").rename(renamed.with_suffix(""))
+
+
 @contextmanager
-def machine(fleet, name):
-    """What is started meanwhile has a /dev/shm and a /var/tmp of its own."""
-    if subprocess.run(["unshare", "--mount", "true"], capture_output=True).returncode != 0:
-        pytest.skip("this process may not mount a file system")
-    shm, tmp = fleet.folder / f"{name}-shm", fleet.folder / f"{name}-tmp"
-    shm.mkdir(exist_ok=True), tmp.mkdir(exist_ok=True)
-    script = f'mount --bind {shm} /dev/shm && mount --bind {tmp} /var/tmp && exec "$@"'
-    plain = fleet.command
-    fleet.command = lambda line: ["unshare", "--mount", "sh", "-c", script, "sh", *plain(line)]
-    try:
-        yield
-    finally:
-        fleet.command = plain
+def other_machine(fleet):
+    """What is started meanwhile has witnesses of its own.
+
+    A mount namespace would do that too, but would keep the disks of other scenarios mounted."""
+    rename_witnesses(fleet, "", "first@")
+    rename_witnesses(fleet, "other@", "")
+    yield
+    rename_witnesses(fleet, "", "other@")
+    rename_witnesses(fleet, "first@", "")
 
 
 def test_a_lost_answer_does_not_hide_a_stopped_members_receipt(fleet, trigger):
@@ -158,7 +165,7 @@ def test_files_left_behind_are_old_after_forget_store_and_adopt_store(fleet, tri
     if trigger:
         fleet.do("forget-store --key shop.key")
     shutil.copytree(fleet.folder / "gate-data", fleet.folder / "moved-data")
-    with machine(fleet, "b"):
+    with other_machine(fleet):
         fleet.do(f"adopt-store --key shop.key --receipts {fleet.store('moved')}")
         moved = fleet.gate("moved", 8403)
     fleet.sell(moved, fleet.payment(moved, step=1))  # This spends it.
@@ -176,6 +183,6 @@ def test_adopt_store_does_not_vouch_for_a_backup(fleet, trigger):
     if trigger:
         back_up(fleet, "gate")
         restore(fleet, "gate")
-    with machine(fleet, "b"):
+    with other_machine(fleet):
         said = fleet.run(f"adopt-store --key shop.key --receipts {fleet.store()}")
         assert said.code != 0 or starts(fleet, "gate"), f"{said}; {fleet.log('gate')}"
