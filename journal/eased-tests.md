@@ -134,3 +134,9 @@ The final review found one more. The other changes that it read only add tests.
 | `a_ledger_replica_that_is_behind_does_not_reject_a_sender_that_has_been_funded` | It has eight turns of three transactions, where it had one of one. They expire 100 blocks ahead, where they had the latest expiry | Stricter about `CannotPayFee`, but **eased** about `TooEarly`, which it no longer reaches. With the barrier before that rejection removed, it passed 3 of 3 runs. With four more turns at the latest expiry, it failed all 3, and passed 3 with the barrier |
 | The check of the promises: the last `claim` of the provider that loses its folder | It first waits until the frozen hub's window has closed. It must still exit with 0 | Not reviewed yet. The old check was wrong: during the window it demanded that [a new store vouch for a lost one](bug-new-sales-that-a-new-count-never-hears-of.md). What was paid without asking is read before that wait, and no other provider waits |
 | `a_restarted_member_guards_its_receipts_while_the_holder_is_away` | It creates the member's store before it kills the validators, and not after | Not reviewed yet. It failed once on a starved machine, where the hub turned its first payment away. The setup was wrong, since the store's creation and first sync had to fit in the hub's lease of 20 s. A pause of 21 s there gives the same failure, though the failed run left no log to prove that cause. The receipt is still in no root, and no limit or assertion changed |
+
+## Changed because it required a bug
+
+| Test | What changed | Why it is as strict |
+|---|---|---|
+| `a_frozen_hub_is_kept_even_after_it_has_paid_out` | It required a validator that starts unlisted to delete a hub that has paid out, which is [the bug](bug-new-kept-store-erased.md). It now requires every byte to be kept | That validator must still not serve the hub, and one that sees itself replaced must still delete it. The new form fails without the fix |

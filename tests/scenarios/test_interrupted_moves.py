@@ -112,3 +112,12 @@ def test_overlapping_withdrawals_at_a_silent_hub_do_not_guess_their_parts(fleet,
         else:
             assert code == 0 and report["paid"] in ([part, None] if trigger else [part]), report
             assert report["paid"] is not None or report["account_paid"] == 10**6, report
+
+
+def test_moves_that_find_nothing_and_open_one_account_both_succeed(fleet, trigger):
+    """Trigger: two moves of an account that has been moved already wait for one root."""
+    fleet.launch(hubs=3)
+    fleet.do(MOVE)
+    moves = {f"move-{it}": fleet.spawn(f"move-{it}", f"move --to 2 {ACCOUNT}") for it in range(1 + trigger)}
+    for name, process in moves.items():
+        assert process.wait() == 0, fleet.log(name)

@@ -14,8 +14,6 @@ use crate::{
     withdrawal::{Division, ForMoves},
 };
 
-const ALREADY_MOVED: ledger::Error = ledger::Error::Failed(Failure::AlreadyMoved);
-
 /// The result of moving a deposit to another hub.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Moved {
@@ -98,13 +96,16 @@ impl Client {
         for_moves: &ForMoves,
         to: HubId,
     ) -> Result<Moved, Error> {
-        // A further turn follows only another move's deposit, which may have covered only a part.
+        // A further turn follows only another move's deposit, which may have covered only a part,
+        // or the opening of the new account while this move has nothing to put in it.
         loop {
             let old = self.account(account).await?;
             let division =
                 for_moves.divide(old.moved, old.withdrawn).ok_or(Error::Overtaken(account))?;
             match self.deposit_part(owner, &old, division, to).await {
-                Err(Error::Ledger(ALREADY_MOVED)) => {}
+                Err(Error::Ledger(ledger::Error::Failed(
+                    Failure::AlreadyMoved | Failure::ZeroAmount,
+                ))) => {}
                 moved => return moved,
             }
         }

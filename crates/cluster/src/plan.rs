@@ -275,7 +275,8 @@ fn default_max_pairs() -> u32 {
     100_000_000
 }
 
-pub(crate) fn port(address: &str) -> Result<u16> {
+/// The port of an address of the form `host:port`.
+pub fn port(address: &str) -> Result<u16> {
     let port = address.rsplit_once(':').and_then(|(_, port)| port.parse().ok());
     port.with_context(|| format!("`{address}` is not of the form host:port"))
 }

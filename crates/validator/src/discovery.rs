@@ -1,10 +1,11 @@
 //! Finds on the ledger the hubs that this validator serves, and keeps what it knows of them fresh.
+//! It leaves the objects of any other hub alone, because they may be the last copy.
 
-use std::{collections::BTreeSet, convert::Infallible, sync::Arc};
+use std::{convert::Infallible, sync::Arc};
 
 use meterline_host::Priority;
 use meterline_protocol::{Height, ledger::HubInfo};
-use tokio::{task::JoinSet, time::Instant};
+use tokio::time::Instant;
 
 use crate::{
     Node,
@@ -14,10 +15,6 @@ use crate::{
 };
 
 pub(crate) async fn run(node: &Arc<Node>) -> Infallible {
-    // This validator may have been replaced while it was down, so it clears each hub that has paid
-    // out under other validators, once.
-    let mut cleared = BTreeSet::new();
-    let mut clearing = JoinSet::new();
     let mut next_block = Height(0);
     loop {
         let height = retry("reach the ledger", || node.ledger.reach(next_block)).await;
@@ -27,9 +24,6 @@ pub(crate) async fn run(node: &Arc<Node>) -> Infallible {
                 served.info.send_replace(info);
             } else if should_serve(node, &info, is_first_listing).await {
                 start(node, info, is_first_listing);
-            } else if info.has_paid_out() && !node.config.read_only && cleared.insert(info.id) {
-                let storage = Storage::new(node, info.id);
-                clearing.spawn(async move { storage.clear().await });
             }
         }
         *node.vitals.ledger_read_at.lock() = Some(Instant::now());

@@ -117,7 +117,7 @@ impl Target {
 #[derive(clap::Args)]
 pub struct SetAddresses {
     /// Each replica's address for clients, as host:port
-    #[arg(required = true, value_name = "ADDRESS")]
+    #[arg(required = true, value_name = "ADDRESS", value_parser = address)]
     addresses: Vec<String>,
     #[command(flatten)]
     target: Target,
@@ -243,10 +243,10 @@ impl Replace {
 #[derive(clap::Args)]
 pub struct RegisterValidator {
     /// Where it accepts hubs and other validators, as host:port
-    #[arg(long, value_name = "ADDRESS")]
+    #[arg(long, value_name = "ADDRESS", value_parser = address)]
     hubs: String,
     /// Where it serves proofs to the public, as host:port
-    #[arg(long, value_name = "ADDRESS")]
+    #[arg(long, value_name = "ADDRESS", value_parser = address)]
     proofs: String,
     #[command(flatten)]
     key: KeyFile,
@@ -264,6 +264,10 @@ impl RegisterValidator {
         client.ledger().execute(&key, action).await?;
         Ok(Report::new(format!("Validator {} is registered.", key.public()), json!(info)))
     }
+}
+
+fn address(text: &str) -> Result<String> {
+    meterline_cluster::port(text).map(|_| text.into())
 }
 
 fn from_json<T: DeserializeOwned>(text: &str) -> Result<T, String> {

@@ -108,6 +108,12 @@ async fn running_clients_follow_a_hub_to_new_addresses() {
     let old = rig.door(HUB).0;
     let new = Plan::local(1, 1).unwrap().hubs[0].addresses().remove(0);
     let node = rig.fleet.members(HUB).next().unwrap();
+    for line in [
+        format!("hub set-addresses {new} nonsense {}", as_owner(&rig)),
+        format!("validator register --hubs x --proofs {new} --key agent"),
+    ] {
+        assert!(Terminal::at(&rig).run(&line, 2).await.contains("host:port"), "{line}");
+    }
     Terminal::at(&rig).run(&format!("hub set-addresses {new} {}", as_owner(&rig)), 0).await;
     node.stop().await.unwrap();
     fs::write(&node.config, fs::read_to_string(&node.config).unwrap().replace(old, &new)).unwrap();

@@ -68,17 +68,19 @@ async fn a_frozen_hub_is_kept_even_after_it_has_paid_out() {
         assert_proves(validator, &root).await;
     }
 
-    // One that is no longer listed lets go, whether it was running or not.
+    // One that sees itself replaced lets go. One that starts unlisted may have the last copy.
     fleet.validators[1].kill().await;
+    let before = back_up(&fleet.validators[1]);
     fleet.ledger.block(HUB, |info, _| {
         info.validators.clear();
         Vec::new()
     });
     // The first hub that it now reports is the other one.
     fleet.start(1).await;
-    for validator in &fleet.validators {
-        until_it_has_let_go(validator).await;
-    }
+    until_it_has_let_go(&fleet.validators[0]).await;
+    assert_eq!(ask(&fleet.validators[1], Epoch(0), Query::Status).await, Err(Denied::UnknownHub));
+    fleet.validators[1].kill().await;
+    assert!(!before.is_empty() && back_up(&fleet.validators[1]) == before);
 }
 
 #[tokio::test]
