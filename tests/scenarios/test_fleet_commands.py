@@ -4,6 +4,7 @@ import signal
 import time
 import tomllib
 
+import pytest
 from borsh import a
 
 from callers import Ledger
@@ -142,3 +143,28 @@ def test_a_rule_that_took_effect_is_not_reported_as_failed(fleet, trigger):
     until("the rule", lambda: fleet.json(rules)["providers"])
     proxy.mutes_after = 0 if trigger else None
     assert refusing.wait() != 1, fleet.log("refuse")
+
+
+@pytest.mark.xfail(reason="known bug: journal/bug-new-added-hub-behind-running-relays.md")
+def test_a_running_relay_reaches_an_added_hub_whose_public_port_is_closed(fleet, trigger):
+    """Trigger: the relay is left running. Else it is given the hub's private address, and restarted."""
+    fleet.launch(relays=1)
+    require((said := add_hub(fleet)).code == 0, said)
+    site = fleet.hubs[1][0][0]
+    until("the hub", lambda: fleet.is_ready("hub1-0"))
+    fleet.do("deposit 5000 --hub 1 --key other.key")
+    voucher = fleet.voucher(10, "other")
+
+    def restart(node, old, new):
+        fleet.kill(node, how=signal.SIGTERM)
+        config = fleet.folder / fleet.folders[node] / "node.toml"
+        config.write_text(config.read_text().replace(old, new))
+        fleet.start(node)
+        until(node, lambda: fleet.is_ready(node))
+
+    restart("hub1-0", site["clients"], fleet.address())
+    if not trigger:
+        table = "[private_addresses]\n"
+        restart("relay-0", table, f'{table}"{site["clients"]}" = "{site["private"]}"\n')
+    said = fleet.run(f"accept {voucher} --key shop.key")
+    assert said.code == 0, said
