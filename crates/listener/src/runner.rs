@@ -112,6 +112,10 @@ impl Meter {
             return Poll::Ready(());
         }
         signals.is_silent.store(false, Relaxed);
+        if self.class == Class::Established {
+            // Or names could earn a rate one after another, fall silent, and all return with it.
+            self.usage.set_weight(self.place.time_share().2);
+        }
         let waker = || context.waker().clone();
         if !self.shared.schedule.lock().request_turn(&mut self.usage, waker) {
             self.waiting_since.get_or_insert_with(Instant::now);

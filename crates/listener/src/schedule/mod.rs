@@ -47,6 +47,13 @@ pub struct Usage {
     position: Position,
 }
 
+impl Usage {
+    /// `weight` is as in [`Schedule::charge`].
+    pub fn set_weight(&mut self, weight: f64) {
+        self.position.set_weight(weight);
+    }
+}
+
 impl<T> Default for Schedule<T> {
     fn default() -> Self {
         let queue = |_| Queue {
@@ -122,6 +129,7 @@ impl<T> Schedule<T> {
                 queue.quantum_ns *= TRUSTED_FACTOR;
             }
             queue.credit_ns = queue.credit_ns.min(0) + queue.quantum_ns;
+            queue.order.begin_round();
             let mut unpromised_ns = queue.credit_ns;
             while unpromised_ns > 0
                 && let Some((waker, expected_ns)) = queue.order.pop()

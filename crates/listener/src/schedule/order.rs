@@ -3,9 +3,14 @@
 //! The caller that has used the least time lately goes first, and of its connections the one that
 //! has used the least. With one level, each idle connection would get one turn ahead of other
 //! callers, however small its weight, and thousands of them would keep those waiting for seconds.
+//!
+//! Each idle *caller* still gets one turn ahead of others, and thousands of callers can do the same.
+//! So while a queue lasts, every second round begins with the heaviest callers that are at most one
+//! long turn ahead of their shares. The other rounds keep the light ones from starving.
 
-use std::collections::BTreeMap;
+use std::{cmp::Reverse, collections::BTreeMap};
 
+use super::MAX_TURN_NS;
 use crate::Caller;
 
 /// Weights are kept in fixed point, and this stands for 1.
@@ -13,14 +18,26 @@ const WEIGHT_UNIT: u64 = 1 << 16;
 
 /// A virtual time, and a number that keeps equal times in the order of their arrival.
 type Ticket = (u128, u64);
+/// How often a weight of 1 can be doubled without passing a caller's. The heaviest sort first.
+type Rank = Reverse<u32>;
 
 /// `T` is whatever wakes a waiting connection.
 pub struct Order<T> {
     clock: Clock,
     /// Every caller that has a connection in this class on this thread.
     flows: BTreeMap<Caller, Flow<T>>,
-    /// The callers that have a connection waiting.
-    waiting: BTreeMap<Ticket, Caller>,
+    waiting: Waiting,
+    /// The number of the last arrival before this round.
+    arrived_before_round: u64,
+    favours_heavy: bool,
+}
+
+/// The callers that have a connection waiting.
+#[derive(Default)]
+struct Waiting {
+    all: BTreeMap<Ticket, Caller>,
+    /// Those of them that have a rank.
+    heavy: BTreeMap<(Rank, Ticket), Caller>,
 }
 
 /// One caller's connections.
@@ -29,8 +46,8 @@ struct Flow<T> {
     /// It is active on the class's clock while any of its connections is active on its own.
     tag: Tag,
     last_cost_ns: u64,
-    /// Its key among the waiting callers.
-    ticket: Option<Ticket>,
+    /// Its keys among the waiting callers.
+    keys: Option<(Option<Rank>, Ticket)>,
     clock: Clock,
     waiting: BTreeMap<Ticket, T>,
 }
@@ -68,6 +85,11 @@ struct Tag {
 impl Tag {
     fn ticket(&self) -> Ticket {
         (self.start_ns, self.arrival)
+    }
+
+    /// It is `None` for a weight below 2.
+    fn rank(&self) -> Option<Rank> {
+        (self.weight / WEIGHT_UNIT).checked_ilog2().filter(|log| *log > 0).map(Reverse)
     }
 
     fn span(&self, cost_ns: u64) -> u128 {
@@ -112,19 +134,57 @@ impl<T> Flow<T> {
     }
 
     /// Lists the caller under `start_ns` if it has a connection waiting, and otherwise not at all.
-    fn list(&mut self, caller: Caller, start_ns: u128, callers: &mut BTreeMap<Ticket, Caller>) {
-        let ticket = (!self.waiting.is_empty()).then_some((start_ns, self.tag.arrival));
-        if ticket != self.ticket {
-            self.ticket.and_then(|old| callers.remove(&old));
-            callers.extend(ticket.map(|new| (new, caller)));
-            self.ticket = ticket;
+    fn list(&mut self, caller: Caller, start_ns: u128, callers: &mut Waiting) {
+        let keys =
+            (!self.waiting.is_empty()).then(|| (self.tag.rank(), (start_ns, self.tag.arrival)));
+        if keys == self.keys {
+            return;
         }
+        if let Some((rank, ticket)) = std::mem::replace(&mut self.keys, keys) {
+            callers.all.remove(&ticket);
+            rank.and_then(|rank| callers.heavy.remove(&(rank, ticket)));
+        }
+        if let Some((rank, ticket)) = keys {
+            callers.all.insert(ticket, caller);
+            callers.heavy.extend(rank.map(|rank| ((rank, ticket), caller)));
+        }
+    }
+}
+
+impl Waiting {
+    fn earliest(&self) -> Option<(Ticket, Caller)> {
+        self.all.first_key_value().map(|(ticket, caller)| (*ticket, *caller))
+    }
+
+    /// The earliest caller of the highest rank in which one is at most the longest turn ahead of `virtual_ns`.
+    fn heaviest_due(&self, virtual_ns: u128) -> Option<(Ticket, Caller)> {
+        let mut from = Reverse(u32::MAX);
+        loop {
+            let (&(rank, ticket), &caller) = self.heavy.range((from, (0, 0))..).next()?;
+            if ticket.0 <= virtual_ns + u128::from(MAX_TURN_NS >> rank.0) {
+                return Some((ticket, caller));
+            }
+            from = Reverse(rank.0 - 1);
+        }
+    }
+}
+
+impl Position {
+    /// It takes effect at its next wait.
+    pub fn set_weight(&mut self, weight: f64) {
+        self.weight = weight;
     }
 }
 
 impl<T> Default for Order<T> {
     fn default() -> Self {
-        Self { clock: Clock::default(), flows: BTreeMap::new(), waiting: BTreeMap::new() }
+        Self {
+            clock: Clock::default(),
+            flows: BTreeMap::new(),
+            waiting: Waiting::default(),
+            arrived_before_round: 0,
+            favours_heavy: false,
+        }
     }
 }
 
@@ -135,7 +195,7 @@ impl<T> Order<T> {
             connections: 0,
             tag: Tag::default(),
             last_cost_ns: expected_ns,
-            ticket: None,
+            keys: None,
             clock: Clock::default(),
             waiting: BTreeMap::new(),
         });
@@ -159,7 +219,7 @@ impl<T> Order<T> {
     }
 
     pub fn is_empty(&self) -> bool {
-        self.waiting.is_empty()
+        self.waiting.all.is_empty()
     }
 
     /// Whether [`Self::pop`] has returned this connection, or nobody waits.
@@ -183,10 +243,19 @@ impl<T> Order<T> {
         flow.list(position.caller, flow.tag.start_ns, &mut self.waiting);
     }
 
+    /// Call it before a round's first [`Self::pop`].
+    pub fn begin_round(&mut self) {
+        let earlier = std::mem::replace(&mut self.arrived_before_round, self.clock.arrivals);
+        let queue_lasts =
+            self.waiting.earliest().is_some_and(|((_, arrival), _)| arrival <= earlier);
+        self.favours_heavy = queue_lasts && !self.favours_heavy;
+    }
+
     /// Takes out the next connection, and returns it with what its turn is likely to cost. Its caller
     /// moves back by that much until the true cost is known.
     pub fn pop(&mut self) -> Option<(T, u64)> {
-        let (&(start_ns, _), &caller) = self.waiting.first_key_value()?;
+        let heavy = self.favours_heavy.then(|| self.waiting.heaviest_due(self.clock.virtual_ns));
+        let ((start_ns, _), caller) = heavy.flatten().or_else(|| self.waiting.earliest())?;
         let flow = self.flows.get_mut(&caller).expect("a listed caller has joined");
         let (_, waker) =
             flow.waiting.pop_first().expect("a listed caller has a connection waiting");

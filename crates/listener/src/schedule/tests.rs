@@ -136,9 +136,7 @@ fn a_caller_with_many_connections_gets_one_turn_ahead_of_another_and_not_one_for
     assert!(turns[..2].contains(&CONNECTIONS), "{:?}", &turns[..2]);
 }
 
-#[test]
-#[ignore = "known bug: journal/bug-new-many-names-with-a-rate-of-one.md"]
-fn many_callers_of_a_small_weight_do_not_each_get_a_turn_ahead_of_a_large_one() {
+fn one_caller_keeps_its_turns_beside_many(its_weight: f64, their_weight: f64) {
     const SMALL: usize = 15_000;
     let mut schedule = Schedule::default();
     let mut usages = Vec::from_iter((0..=SMALL).map(|it| join(&mut schedule, Established, it)));
@@ -149,17 +147,51 @@ fn many_callers_of_a_small_weight_do_not_each_get_a_turn_ahead_of_a_large_one() 
         for index in runnable {
             while schedule.request_turn(&mut usages[index], || index) {
                 if index > 0 {
-                    schedule.charge(&mut usages[index], 1_000_000, 1.0);
+                    schedule.charge(&mut usages[index], 1_000_000, their_weight);
                     (waited_ms, ended) = (waited_ms + 1, ended + 1);
                     break;
                 }
-                schedule.charge(&mut usages[0], 50_000, 200.0);
+                schedule.charge(&mut usages[0], 50_000, its_weight);
                 waited_ms = 0;
             }
         }
-        assert!(waited_ms < 1000, "the large caller has waited for {waited_ms} ms");
+        assert!(waited_ms < 1000, "it has waited for {waited_ms} ms");
         runnable = schedule.next_round(0);
     }
+}
+
+#[test]
+fn many_callers_of_a_small_weight_do_not_each_get_a_turn_ahead_of_a_large_one() {
+    one_caller_keeps_its_turns_beside_many(200.0, 1.0);
+}
+
+#[test]
+#[ignore = "known bug: journal/bug-new-many-names-against-a-small-rate.md"]
+fn many_callers_do_not_each_get_a_long_turn_ahead_of_one_of_the_same_weight() {
+    one_caller_keeps_its_turns_beside_many(1.0, 1.0);
+}
+
+/// Each round is full of heavy callers that are within their shares.
+#[test]
+fn heavy_callers_do_not_keep_a_light_one_from_its_turn() {
+    const HEAVY: usize = 100;
+    let mut schedule = Schedule::default();
+    let weight = |index| if index == HEAVY { 1.0 } else { 1000.0 };
+    let mut usages = Vec::from_iter((0..=HEAVY).map(|it| join(&mut schedule, Established, it)));
+    let mut runnable = Vec::from_iter(0..HEAVY);
+    for round in 0..120 {
+        runnable.extend((round == 100).then_some(HEAVY));
+        for index in runnable {
+            while schedule.request_turn(&mut usages[index], || index) {
+                schedule.charge(&mut usages[index], 1_000_000, weight(index));
+                if index == HEAVY {
+                    return;
+                }
+            }
+        }
+        runnable = schedule.next_round(0);
+    }
+    panic!("it had no turn in 20 rounds");
 }
 
 #[test]
