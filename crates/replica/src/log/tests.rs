@@ -153,7 +153,12 @@ async fn no_flipped_byte_shortens_the_log_in_silence() {
 #[tokio::test]
 async fn a_full_segment_is_the_tail_until_the_next_is_begun() {
     let rig = Rig::new(200).await;
-    rig.append(1, 0..20).await;
+    // A full segment grows on until the next is ready, and some are made ahead of their use.
+    let mut next = 0;
+    while next < 20 || segments(&rig.folder, &rig.host).len() < 5 {
+        rig.append(1, next..next + 1).await;
+        next += 1;
+    }
     let (folder, host) = rig.stop().await;
     let (first, later) =
         (segments(&folder, &host).remove(0), segments(&folder, &host).split_off(1));

@@ -15,6 +15,8 @@ use rustls::{ClientConfig, pki_types::PrivatePkcs8KeyDer};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::TcpStream,
+    runtime::Builder,
+    sync::oneshot,
     task::JoinSet,
     time::{Instant, interval, sleep, timeout},
 };
@@ -75,6 +77,19 @@ impl Liar {
         Self { key, tls: tls.into(), victim: validators[0].clone(), opening }
     }
 
+    /// Attacks until the result is dropped. It has threads of its own, since it can use up two, and
+    /// the test's honest clients would then wait behind it without reading their answers.
+    fn start(self, attack: Attack) -> oneshot::Sender<()> {
+        let (stop, stopped) = oneshot::channel();
+        std::thread::spawn(move || {
+            let runtime = Builder::new_multi_thread().worker_threads(2).enable_all().build();
+            let runtime = runtime.unwrap();
+            runtime.spawn(self.keep_connecting(attack));
+            let _ = stopped.blocking_recv();
+        });
+        stop
+    }
+
     async fn keep_connecting(self, attack: Attack) {
         let a_second = if matches!(attack, Attack::Rekey) { 200 } else { 400 };
         let mut ticks = interval(Duration::from_secs(1) / a_second);
@@ -128,7 +143,7 @@ async fn a_root_lands_in_spite_of(attack: Attack) {
     let (client, ledger) = (world.fleet.client(), world.fleet.network().ledger);
     let liar = Liar::new(&world).await;
     client.settled(HUB).await.unwrap();
-    let attacking = tokio::spawn(liar.keep_connecting(attack));
+    let attack = liar.start(attack);
     sleep(Duration::from_secs(10)).await;
 
     let mut payments = Vec::new();
@@ -148,7 +163,7 @@ async fn a_root_lands_in_spite_of(attack: Attack) {
 
     let paid = Instant::now();
     let landed = timeout(PATIENCE, client.root_holding(HUB, epoch)).await;
-    attacking.abort();
+    drop(attack);
     println!("the attack ended {:.1?} after the payments", paid.elapsed());
     client.root_holding(HUB, epoch).await.unwrap();
     println!("the root landed {:.1?} after them", paid.elapsed());
