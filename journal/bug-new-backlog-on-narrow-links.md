@@ -16,7 +16,8 @@ Cost: The messages between replicas change; a leader with a narrow link hands ov
 And the lead moves for `send` only to a follower that has shown, by a short test, that it can send much faster (`net::burst`). That replaces the wait before such a handover.
 
 On real processes and a very busy host, service was back 12.6, 14.2, 16.9, 17.0 and 30.8 s after the start, in five runs of the case above. In the last four, some vouchers missed the 10 s, and in the slowest the lead moved twice, because a follower that had just received nothing in order passed a test that was too small.
-By estimate these links need 13 s for 18 s of backlog beside the load and the probes. Links that cannot carry a backlog within 10 s still cannot answer it within 10 s.
+Three more runs were made on a quieter host. In the one in which the lead stayed, service was back after 9.9 s, and no voucher missed the 10 s. In the other two it moved, and service was back after 11.8 and 16.5 s.
+So what is left is [a needless handover](bug-new-handover-between-equal-links.md), and not a lack of bandwidth or [a full queue](bug-k16-outage-longer-than-the-queue.md): no voucher was turned away.
 
 The first form of the test for a wider link [delayed handovers that were needed](bug-new-narrow-leader-hands-over-late.md).
 

@@ -140,3 +140,6 @@ The final review found one more. The other changes that it read only add tests.
 | Test | What changed | Why it is as strict |
 |---|---|---|
 | `a_frozen_hub_is_kept_even_after_it_has_paid_out` | It required a validator that starts unlisted to delete a hub that has paid out, which is [the bug](bug-new-kept-store-erased.md). It now requires every byte to be kept | That validator must still not serve the hub, and one that sees itself replaced must still delete it. The new form fails without the fix |
+| `damaged_files_are_kept_if_the_peers_disks_may_be_old`, `a_hub_restored_from_a_backup_stops_and_locks_nothing`, `a_transfer_that_breaks_in_the_middle_of_a_layer_resumes_there` | The folders that they put back or replace are started on other machines | As strict. Each needs a replica that cannot tell that its disk is old, and [its own machine now can](bug-new-old-disks-on-their-own-machines.md). No limit, load or assertion changed |
+| The three attacks by one validator on another | The attacker has two threads of its own | As strict. [It had starved the test's own clients](bug-new-attacker-starves-the-tests-client.md). Its rate, the payments and the limits are the same |
+| `a_full_segment_is_the_tail_until_the_next_is_begun` | It appends at least its 20 entries, and goes on until five log files exist | As strict. The old test was wrong: on a busy machine all 20 could be written before the second file was ready, so that none had been begun. It failed in 3 of 9 such runs. The assertions are the same |

@@ -36,6 +36,8 @@ pub trait Disk: Send + Sync {
     /// Opens or creates a small file in the machine's memory. It outlives the process and whatever
     /// happens to the folder, but not a loss of power. All folders of a machine share the names.
     fn memory_file(&self, name: &str) -> io::Result<Arc<dyn File>>;
+    /// The same, but on the machine's own disk, where it outlasts a reboot.
+    fn lasting_file(&self, name: &str) -> io::Result<Arc<dyn File>>;
 }
 
 /// Writes and changes of size survive a loss of power only after [`File::sync`].
@@ -130,6 +132,10 @@ impl Disk for Folder {
 
     fn memory_file(&self, name: &str) -> io::Result<Arc<dyn File>> {
         Ok(Arc::new(crate::memory::open(&self.path, name)?))
+    }
+
+    fn lasting_file(&self, name: &str) -> io::Result<Arc<dyn File>> {
+        Ok(Arc::new(crate::memory::open_lasting(&self.path, name)?))
     }
 }
 

@@ -20,7 +20,7 @@ pub enum DiskState {
     Current,
     /// The disk looks sound, but it may be an old copy.
     Unproven,
-    /// The disk was empty or damaged, at this start or at one that did not pass the barrier.
+    /// The disk was empty, damaged or known to be old, at this start or one that did not pass the barrier.
     Lost,
 }
 

@@ -16,8 +16,8 @@
 //! - `scrub`: finds damage while the replica runs.
 //! - `apply`: the machine's thread.
 //! - `net`: authenticated links between replicas.
-//! - `barrier`, `rejoin`, `log::witness`, `incarnation`: the restart barrier (R7), which keeps a
-//!   replica with an old disk from voting.
+//! - `barrier`, `rejoin`, `log::witness`, `incarnation`, `watermark`: the restart barrier (R7), which
+//!   keeps a replica with an old disk from voting.
 //! - `confirm`, `audit`: an answer waits until a majority has the same results, and a replica whose
 //!   results differ stops (R8).
 //! - `leadership`, `timeouts`: a leader that makes no progress is replaced.
@@ -57,6 +57,7 @@ mod scrub;
 mod testing;
 mod threads;
 mod timeouts;
+mod watermark;
 
 use std::{collections::BTreeSet, io};
 

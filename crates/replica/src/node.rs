@@ -31,7 +31,7 @@ use crate::{
         merge::{self, Inlet},
     },
     leadership::{duty::OwnerReports, election, health::Health},
-    log::{DiskThreads, Log},
+    log::{DiskThreads, Log, witness::LogEnd},
     monitor,
     net::{Peers, Report, burst, server},
     quarantine,
@@ -40,6 +40,7 @@ use crate::{
     recover::{Recovered, recover},
     rejoin, scrub,
     threads::Threads,
+    watermark::Watermark,
 };
 
 /// What the tasks of the raft thread share.
@@ -49,6 +50,7 @@ pub struct Node {
     pub boot: u64,
     pub disk: DiskThreads,
     pub log: Log,
+    pub watermark: Watermark,
     pub checkpoints: Arc<Checkpoints>,
     pub progress: Arc<Progress>,
     pub peers: Arc<Peers>,
@@ -251,13 +253,20 @@ async fn assemble<M: Machine>(
         host, config, key, machine, lanes, progress, peeks, barriers, status, alarm, ..
     } = parts;
     let disk = DiskThreads::start(threads, alarm.clone());
-    let (recovered, machine) = recover_into(machine, &host, &config, &disk).await?;
+    let watermark = Watermark::open(&host, &config);
+    let (recovered, machine) =
+        recover_into(machine, &host, &config, &disk, watermark.read()).await?;
     // Opening the log adds a file, and a start that fails here may be repeated for days.
     let listener = host.net.listen(&config.listen, &key).await;
     let listener = listener.map_err(|error| Error::Listen(error.to_string()))?;
     let agreed = watch::Sender::new(if config.majority() == 1 { u64::MAX } else { 0 });
+    let memory = watermark.memory.clone();
     let (log, checkpoints, disk_state) =
-        open_disk(&host, &config, threads, &disk, agreed.subscribe(), recovered).await?;
+        open_disk(&host, &config, threads, &disk, memory, agreed.subscribe(), recovered).await?;
+    if let Some(copying) = watermark.copying(log.clone()) {
+        // It has its own thread, so that trouble with the machine's own disk holds nothing else up.
+        threads.spawn("watermark", Priority::Background, copying);
+    }
 
     let (applier, mut jobs) = Applier::new(checkpoints.clone());
     let mut worker = Worker::new(machine, log.clone(), lanes.clone(), progress.clone(), peeks);
@@ -297,6 +306,7 @@ async fn assemble<M: Machine>(
         reports: Mutex::default(),
         last_reports: Mutex::default(),
         agreed,
+        watermark,
         host,
         config,
         disk,
@@ -314,10 +324,12 @@ async fn recover_into<M: Machine>(
     host: &Host,
     config: &Arc<Config>,
     disk: &DiskThreads,
+    watermark: Option<LogEnd>,
 ) -> Result<(Recovered, M), Error> {
     let folder = Folder { disk: host.disk.clone(), chores: disk.chores.clone() };
     let config = config.clone();
-    let job = async move { Ok((recover(&folder, &config, &mut machine).await, machine)) };
+    let job =
+        async move { Ok((recover(&folder, &config, watermark, &mut machine).await, machine)) };
     let (recovered, machine) = disk.reader.run(job).await?;
     Ok((recovered?, machine))
 }
@@ -327,10 +339,10 @@ async fn open_disk(
     config: &Arc<Config>,
     threads: &Threads,
     disk: &DiskThreads,
+    memory: Option<Arc<dyn File>>,
     agreed: watch::Receiver<u64>,
     Recovered { log, checkpoint, lost_data }: Recovered,
 ) -> Result<(Log, Arc<Checkpoints>, DiskState), Error> {
-    let memory = witness_memory(host, config);
     let log =
         Log::open(host, &config.tuning, threads, disk.clone(), log, memory, lost_data).await?;
     if config.majority() == 1 {
@@ -345,20 +357,6 @@ async fn open_disk(
     let pace = config.tuning.checkpoint_bytes_per_s;
     let checkpoints = Checkpoints::new(host.clone(), disk.clone(), pace, agreed, checkpoint);
     Ok((log, Arc::new(checkpoints), disk_state))
-}
-
-/// The memory file is named after the replica's key and not its folder. If an operator moves the
-/// replica to a new folder and later back, the old folder must not find a record that matches it.
-///
-/// The name also depends on the address, since two clusters on one machine can have the same keys.
-fn witness_memory(host: &Host, config: &Config) -> Option<Arc<dyn File>> {
-    let key = config.member(config.id)?.key;
-    let address = crc32fast::hash(config.listen.as_bytes());
-    let memory = host.disk.memory_file(&format!("{key}-{address:08x}"));
-    if let Err(error) = &memory {
-        tracing::warn!(%error, "cannot keep a record in memory: every start will wait for peers");
-    }
-    memory.ok()
 }
 
 fn start_tasks<O: Send + 'static>(

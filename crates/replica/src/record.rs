@@ -5,7 +5,7 @@
 
 use std::io;
 
-use borsh::BorshSerialize;
+use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use meterline_host::File;
 
@@ -37,6 +37,13 @@ pub fn length(bytes: &[u8]) -> Option<usize> {
 pub fn body(bytes: &[u8], salt: u64) -> Option<&[u8]> {
     let body = bytes.get(PREFIX_BYTES..length(bytes)?)?;
     (bytes[4..PREFIX_BYTES] == checksum(salt, body)).then_some(body)
+}
+
+/// The record at the start of a small file, whose salt is 0.
+pub fn read_file<T: BorshDeserialize>(file: &dyn File) -> Option<T> {
+    let mut bytes = vec![0; file.size().ok()? as usize];
+    file.read_at(&mut bytes, 0).ok()?;
+    borsh::from_slice(body(&bytes, 0)?).ok()
 }
 
 /// The length of the record at `offset`, which must end by `end`.

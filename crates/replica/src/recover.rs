@@ -14,9 +14,10 @@ use crate::{
     checkpoint::{self, Checkpoint, Folder},
     error::invalid,
     format, identity,
-    log::{self, Found},
+    log::{self, Found, witness::LogEnd},
     quarantine::Quarantine,
     raft::Kind,
+    watermark::Watermark,
 };
 
 /// An empty file: something synced was lost, and the barrier has not been passed since.
@@ -34,6 +35,7 @@ pub async fn create(host: &Host, config: &Config) -> Result<(), Error> {
         return Err(Error::AlreadyCreated);
     }
     identity::check(config, &names, false)?;
+    Watermark::open(host, config).erase().await?;
     format::mark(&*host.disk, &names)?;
     identity::mark(&*host.disk, config, &names)?;
     host.disk.sync().await?;
@@ -51,6 +53,7 @@ pub struct Recovered {
 pub async fn recover(
     folder: &Folder,
     config: &Config,
+    watermark: Option<LogEnd>,
     machine: &mut impl Machine,
 ) -> Result<Recovered, Error> {
     let disk = &*folder.disk;
@@ -74,7 +77,12 @@ pub async fn recover(
     check_members(config, &log, checkpoint.as_deref())?;
 
     let no_log = log.is_empty().then(|| "there is no log".into());
-    let loss = unusable.clone().or(log.damage.clone()).or(no_log);
+    let is_old = log.end().zip(watermark).is_some_and(|(end, mark)| end.is_before(mark));
+    // A larger group applies the override at the barrier.
+    let is_overridden = config.unsafe_skip_restart_barrier && config.members.len() == 1;
+    let old_copy = (is_old && !is_overridden)
+        .then(|| "this disk is older than the one that this machine last wrote".into());
+    let loss = unusable.clone().or(log.damage.clone()).or(no_log).or(old_copy);
     if let Some(why) = &loss {
         if config.members.len() == 1 {
             return Err(Error::BeyondRepair(why.clone()));

@@ -67,8 +67,12 @@ pub async fn catch_up(node: &Node, raft: &Raft) -> Result<(), Error> {
     };
     // The note goes first, so that a replica which has served is never again counted as damaged.
     if lost_data {
-        let disk = node.host.disk.clone();
-        let remove_note = async move { recover::remove_note(&*disk, recover::LOST).await };
+        let (disk, watermark) = (node.host.disk.clone(), node.watermark.clone());
+        let remove_note = async move {
+            // If this fails, the worst outcome is one more repair.
+            let _ = watermark.erase_copy().await;
+            recover::remove_note(&*disk, recover::LOST).await
+        };
         node.disk.chores.run(remove_note).await?;
         tracing::info!("this replica has been repaired");
     }
@@ -199,9 +203,9 @@ fn complain(node: &Node, step: Step) {
     let missing: Vec<_> = barrier.waiting_for().iter().map(|id| id.0).collect();
     if step == Step::MajorityLost {
         tracing::error!(
-            "most replicas have an empty or damaged disk, so confirmed data may be gone. Files \
-             that could not be used are kept as damaged-*. Bring back a disk, or restart with \
-             --unsafe-skip-restart-barrier to carry on with what is left"
+            "most replicas have an empty, old or damaged disk, so confirmed data may be gone. \
+             Files that could not be used are kept as damaged-*. Bring back a disk, or restart \
+             with --unsafe-skip-restart-barrier to carry on with what is left"
         );
     } else if !missing.is_empty() {
         tracing::warn!(

@@ -4,6 +4,7 @@ use std::{fs, process::Command, time::Duration};
 
 use meterline_client::{Outcome, Reason};
 use meterline_cluster::Group;
+use meterline_host::memory;
 use meterline_keeper::Policy;
 use meterline_protocol::{Amount, Height, ledger::Terms};
 
@@ -78,6 +79,9 @@ async fn a_hub_restored_from_a_backup_stops_and_locks_nothing() {
     hub.kill();
     fs::remove_dir_all(&hub.data).unwrap();
     fs::rename(&backup, &hub.data).unwrap();
+    // It is restored onto another machine, since its own would refuse the folder.
+    memory::forget(&hub.data).unwrap();
+    memory::forget_lasting(&hub.data).unwrap();
     shop.fleet.members(Group::Ledger).for_each(|node| node.pause().unwrap());
     hub.start().unwrap();
     let route = shop.fleet.route(HUB);

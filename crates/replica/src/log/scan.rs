@@ -147,9 +147,9 @@ impl Found {
     }
 
     /// Where the sound part ends.
-    pub(super) fn end(&self) -> Option<LogEnd> {
-        let segment = self.segments.last()?.segment.salt;
-        Some(LogEnd { segment, bytes: self.bytes_before_end })
+    pub fn end(&self) -> Option<LogEnd> {
+        let Segment { salt, number, .. } = *self.segments.last()?.segment;
+        Some(LogEnd { segment: salt, number, bytes: self.bytes_before_end })
     }
 
     /// Puts in quarantine all that [`Found::close`] would otherwise cut off.

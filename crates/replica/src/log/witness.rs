@@ -26,9 +26,22 @@ pub struct LogEnd {
     /// The segment's random salt. Every start opens a new segment, so two logs that share a salt
     /// were written by the same process, and one is a prefix of the other.
     pub segment: u64,
+    /// The segment's number. A log that goes on from this one has higher ones.
+    pub number: u64,
     /// The length of its records. The closing `End` record does not count, because recovery adds
     /// one to whatever log it finds, and that must not make an old log look longer.
     pub bytes: u64,
+}
+
+impl LogEnd {
+    fn reaches(self, end: Self) -> bool {
+        self.segment == end.segment && self.bytes >= end.bytes
+    }
+
+    /// Whether a log that ends here cannot hold all of one that reached `end`.
+    pub fn is_before(self, end: Self) -> bool {
+        self.number <= end.number && !self.reaches(end)
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
@@ -45,8 +58,8 @@ impl WitnessRecord {
     /// A log that goes on in an unknown segment does not match. Some other process has written to
     /// it, perhaps on another machine, and we cannot know how much that process acknowledged.
     fn matches(&self, found: LogEnd) -> bool {
-        let reaches = |end: LogEnd| found.segment == end.segment && found.bytes >= end.bytes;
-        self.synced.is_some_and(reaches) || self.next_segment == Some(found.segment)
+        self.synced.is_some_and(|end| found.reaches(end))
+            || self.next_segment == Some(found.segment)
     }
 }
 
@@ -135,6 +148,11 @@ impl WitnessFile {
         self.witness.disk_is_current()
     }
 
+    /// It is `None` until the replica is past the barrier.
+    pub fn synced_end(&self) -> Option<LogEnd> {
+        self.witness.record()?.synced
+    }
+
     pub fn incarnations(&self) -> Incarnations {
         self.incarnations
     }
@@ -173,9 +191,12 @@ impl WitnessFile {
 }
 
 fn read(file: &dyn File) -> Option<(WitnessRecord, Incarnations)> {
-    let mut bytes = vec![0; file.size().ok()? as usize];
-    file.read_at(&mut bytes, 0).ok()?;
-    borsh::from_slice(record::body(&bytes, 0)?).ok()
+    record::read_file(file)
+}
+
+/// Where the synced log ends, by the record in this memory file.
+pub fn synced_end(file: &dyn File) -> Option<LogEnd> {
+    read(file)?.0.synced
 }
 
 #[cfg(test)]
@@ -183,7 +204,7 @@ mod tests {
     use super::*;
 
     fn end(segment: u64, bytes: u64) -> Option<LogEnd> {
-        Some(LogEnd { segment, bytes })
+        Some(LogEnd { segment, number: segment, bytes })
     }
 
     #[test]

@@ -104,7 +104,8 @@ impl Writer {
             next = if self.buffer.len() < self.group_bytes { queue.try_recv().ok() } else { None };
         }
         let bytes = self.offset + self.buffer.len() as u64;
-        let end = LogEnd { segment: self.current.segment.salt, bytes };
+        let Segment { salt, number, .. } = *self.current.segment;
+        let end = LogEnd { segment: salt, number, bytes };
         // If the next segment is not ready, this one grows on: commits never wait for it.
         let damaged_segment = self.shared.state.lock().damaged_segment;
         let is_done =

@@ -183,7 +183,7 @@ impl Group {
     }
 }
 
-const FIRST_END: LogEnd = LogEnd { segment: 0, bytes: 0 };
+const FIRST_END: LogEnd = LogEnd { segment: 0, number: 0, bytes: 0 };
 
 fn first_witness() -> Witness {
     let mut witness = Witness::at_start(None, None, false, FIRST_END.segment);

@@ -43,7 +43,7 @@ impl Group {
 
         replica.boot += 1;
         // A real salt is unique. Here it need only differ from the one in the backup.
-        let end = LogEnd { segment: replica.backup.end?.segment + 1, bytes: 0 };
+        let end = LogEnd { segment: replica.backup.end?.segment + 1, number: 0, bytes: 0 };
         let lost_data = replica.disk.lost_data;
         replica.witness = Witness::at_start(record, replica.disk.end, lost_data, end.segment);
         let is_current =

@@ -236,8 +236,10 @@ impl Group {
         copy(&self.nodes[id].folder, &self.root.path().join(format!("{id}-old")));
     }
 
-    /// Replaces the log and the checkpoint of one stopped replica with those of another.
+    /// Replaces the log and the checkpoint of one stopped replica with those of another. It moves to
+    /// another machine, since its own could take them for an old copy.
     pub fn copy_state(&self, from: usize, to: usize) {
+        self.nodes[to].faults.machine.fetch_add(1, Relaxed);
         for prefix in ["log-", "checkpoint"] {
             self.files(to, prefix).iter().for_each(|file| fs::remove_file(file).unwrap());
             for file in self.files(from, prefix) {

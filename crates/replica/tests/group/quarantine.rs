@@ -1,5 +1,7 @@
 //! When the files that recovery has set aside are removed, and when they are kept.
 
+use std::sync::atomic::Ordering::Relaxed;
+
 use tokio::time::sleep;
 
 use crate::{
@@ -58,7 +60,7 @@ async fn an_override_keeps_the_files_of_its_own_time_and_no_later_ones() {
     }
 }
 
-/// No replica can see that an old disk has lost anything, so the group goes on without an operator.
+/// Other machines cannot see that an old disk has lost anything, so the group goes on without an operator.
 #[tokio::test]
 async fn damaged_files_are_kept_if_the_peers_disks_may_be_old() {
     let group = Group::created(3).await;
@@ -67,8 +69,10 @@ async fn damaged_files_are_kept_if_the_peers_disks_may_be_old() {
     let mut group = group.started().await;
     group.write(2, 1, 0..5).await;
     group.kill(group.all()).await;
-    group.rewind(0);
-    group.rewind(1);
+    for id in [0, 1] {
+        group.rewind(id);
+        group.nodes[id].faults.machine.store(1, Relaxed);
+    }
     flip(&group.files(2, "log-")[0], 20);
     let last_copy = std::fs::read(&group.files(2, "log-")[0]).unwrap();
 

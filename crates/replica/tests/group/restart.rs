@@ -2,10 +2,10 @@
 
 use std::sync::atomic::Ordering::Relaxed;
 
-use meterline_replica::ReplicaId;
+use meterline_replica::{Error, ReplicaId};
 use tokio::time::{sleep, timeout};
 
-use crate::harness::{A_WHILE, Group, PROMISED};
+use crate::harness::{A_WHILE, Group, PROMISED, until};
 
 #[tokio::test]
 async fn with_one_of_three_down_a_second_restarts_without_waiting_for_it() {
@@ -43,6 +43,70 @@ async fn a_replica_that_cannot_prove_its_disk_current_waits_however_often_it_res
         group.start([2]).await;
         group.expect(&[(1, 5)]).await;
     }
+}
+
+/// Stops a group that has confirmed five commands since each replica's backup. If `is_rebooted`,
+/// the machines then lose their memory.
+async fn stopped_with_backups(size: u8, is_rebooted: bool) -> Group {
+    let group = Group::created(size).await;
+    group.all().for_each(|id| group.back_up(id));
+    let mut group = group.started().await;
+    group.write(0, 1, 0..5).await;
+    group.expect(&[(1, 5)]).await;
+    for node in group.nodes.iter().filter(|_| is_rebooted) {
+        let file = node.faults.lasting_file.lock().clone().unwrap();
+        until("a watermark", async || (file.size().unwrap() > 0).then_some(())).await;
+    }
+    group.kill(group.all()).await;
+    group.all().filter(|_| is_rebooted).for_each(|id| group.lose_memory(id));
+    group
+}
+
+#[tokio::test]
+async fn a_group_of_one_refuses_a_disk_that_its_machine_knows_to_be_old() {
+    for is_rebooted in [false, true] {
+        let mut group = stopped_with_backups(1, is_rebooted).await;
+        group.rewind(0);
+        let files = group.files(0, "");
+        for _ in 0..2 {
+            assert!(matches!(group.try_start(0).await, Err(Error::BeyondRepair(_))));
+            assert_eq!(group.files(0, ""), files);
+        }
+        group.nodes[0].config.unsafe_skip_restart_barrier = true;
+        group.start([0]).await;
+        group.write(0, 2, 0..1).await;
+        group.kill([0]).await;
+        group.nodes[0].config.unsafe_skip_restart_barrier = false;
+        group.started().await.expect(&[(1, 0), (2, 1)]).await;
+    }
+}
+
+#[tokio::test]
+async fn a_group_whose_machines_know_that_its_disks_are_old_waits_for_an_operator() {
+    for is_rebooted in [false, true] {
+        let mut group = stopped_with_backups(3, is_rebooted).await;
+        group.all().for_each(|id| group.rewind(id));
+        for _ in 0..2 {
+            group.start(group.all()).await;
+            let read = timeout(A_WHILE, group.replica(0).read(|tape| tape.of(1).len())).await;
+            assert!(read.is_err(), "the group resumed without confirmed commands: {read:?}");
+            assert!(group.all().all(|id| group.files(id, "lost-data").len() == 1));
+            group.kill(group.all()).await;
+        }
+    }
+}
+
+#[tokio::test]
+#[ignore = "known bug: journal/bug-new-old-disks-on-other-machines.md"]
+async fn a_group_that_is_restored_onto_other_machines_does_not_serve() {
+    let mut group = stopped_with_backups(3, false).await;
+    for id in group.all() {
+        group.rewind(id);
+        group.nodes[id].faults.machine.store(1, Relaxed);
+    }
+    group.start(group.all()).await;
+    let read = timeout(PROMISED, group.replica(0).read(|tape| tape.of(1).len())).await;
+    assert!(read.is_err(), "the group resumed without confirmed commands: {read:?}");
 }
 
 /// The old machine's disk matches the record in its memory, but its replacement has confirmed more.

@@ -314,6 +314,10 @@ impl Disk for Drive {
     fn memory_file(&self, name: &str) -> io::Result<Arc<dyn File>> {
         Ok(self.0.lock().memory.entry(name.into()).or_default().clone())
     }
+
+    fn lasting_file(&self, _: &str) -> io::Result<Arc<dyn File>> {
+        Err(io::Error::new(io::ErrorKind::Unsupported, "a simulated machine has only one disk"))
+    }
 }
 
 struct Handle {

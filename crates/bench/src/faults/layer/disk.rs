@@ -109,6 +109,10 @@ impl host::Disk for Disk {
     fn memory_file(&self, name: &str) -> io::Result<Arc<dyn host::File>> {
         self.inner.memory_file(name)
     }
+
+    fn lasting_file(&self, name: &str) -> io::Result<Arc<dyn host::File>> {
+        self.inner.lasting_file(name)
+    }
 }
 
 struct File {

@@ -1,0 +1,84 @@
+//! The watermark: how far this machine has seen the replica's log reach.
+//!
+//! The witness can prove that a disk is current. The watermark can prove that it is old, and such a
+//! disk counts as one that has lost data. It is the witness's record while the machine has one.
+//! A copy on the machine's own disk outlasts a reboot. That copy may lag, so it vouches for nothing.
+
+use std::{io, sync::Arc, time::Duration};
+
+use meterline_host::{File, Host};
+use tokio::time::sleep;
+
+use crate::{
+    Config,
+    log::{
+        Log,
+        witness::{self, LogEnd},
+    },
+    record,
+};
+
+const COPY_EVERY: Duration = Duration::from_secs(1);
+
+/// A replica's two files outside its folder. A machine may offer neither.
+#[derive(Clone)]
+pub struct Watermark {
+    pub memory: Option<Arc<dyn File>>,
+    lasting: Option<Arc<dyn File>>,
+}
+
+impl Watermark {
+    /// The files are named after the replica's key and not its folder. If an operator moves the
+    /// replica to a new folder and later back, the old folder must not find a record that matches it.
+    ///
+    /// The name also depends on the address, since two clusters on one machine can have the same keys.
+    pub fn open(host: &Host, config: &Config) -> Self {
+        let key = config.members[usize::from(config.id.0)].key;
+        let name = format!("{key}-{:08x}", crc32fast::hash(config.listen.as_bytes()));
+        let memory = host.disk.memory_file(&name).inspect_err(|error| {
+            tracing::warn!(%error, "cannot keep a record in memory: every start will wait for peers");
+        });
+        let lasting = host.disk.lasting_file(&name).inspect_err(|error| {
+            tracing::info!(%error, "after a reboot, this machine will not notice an old disk");
+        });
+        Self { memory: memory.ok(), lasting: lasting.ok() }
+    }
+
+    pub fn read(&self) -> Option<LogEnd> {
+        let recorded = self.memory.as_deref().and_then(witness::synced_end);
+        recorded.or_else(|| record::read_file(self.lasting.as_deref()?))
+    }
+
+    /// For a group that is founded again with the same keys.
+    pub async fn erase(&self) -> io::Result<()> {
+        self.memory.iter().try_for_each(|file| file.resize(0))?;
+        self.erase_copy().await
+    }
+
+    /// For a replica that has been repaired, whose segments may now have lower numbers.
+    pub async fn erase_copy(&self) -> io::Result<()> {
+        match &self.lasting {
+            Some(file) if file.size()? > 0 => {
+                file.resize(0)?;
+                file.sync().await
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// The job that keeps the copy up to date. It syncs nothing, since any earlier value is true too.
+    pub fn copying(&self, log: Log) -> Option<impl Future<Output = ()> + use<>> {
+        let file = self.lasting.clone()?;
+        Some(async move {
+            let mut copied = None;
+            loop {
+                sleep(COPY_EVERY).await;
+                let end = log.witness().synced_end();
+                let Some(end) = end.filter(|end| Some(*end) != copied) else { continue };
+                let mut bytes = Vec::new();
+                record::put(&mut bytes, 0, &end, &[]);
+                copied = file.write_at(&bytes, 0).is_ok().then_some(end);
+            }
+        })
+    }
+}
