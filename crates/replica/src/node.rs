@@ -255,7 +255,7 @@ async fn assemble<M: Machine>(
     let disk = DiskThreads::start(threads, alarm.clone());
     let watermark = Watermark::open(&host, &config);
     let (recovered, machine) =
-        recover_into(machine, &host, &config, &disk, watermark.read()).await?;
+        recover_into(machine, &host, &config, &disk, watermark.recall()).await?;
     // Opening the log adds a file, and a start that fails here may be repeated for days.
     let listener = host.net.listen(&config.listen, &key).await;
     let listener = listener.map_err(|error| Error::Listen(error.to_string()))?;

@@ -44,8 +44,12 @@ impl Watermark {
         Self { memory: memory.ok(), lasting: lasting.ok() }
     }
 
-    pub fn read(&self) -> Option<LogEnd> {
+    /// Call it at a start. That may erase the witness's record, so the copy is brought up to date.
+    pub fn recall(&self) -> Option<LogEnd> {
         let recorded = self.memory.as_deref().and_then(witness::synced_end);
+        if let Some((file, end)) = self.lasting.as_deref().zip(recorded) {
+            let _ = write(file, end);
+        }
         recorded.or_else(|| record::read_file(self.lasting.as_deref()?))
     }
 
@@ -75,10 +79,14 @@ impl Watermark {
                 sleep(COPY_EVERY).await;
                 let end = log.witness().synced_end();
                 let Some(end) = end.filter(|end| Some(*end) != copied) else { continue };
-                let mut bytes = Vec::new();
-                record::put(&mut bytes, 0, &end, &[]);
-                copied = file.write_at(&bytes, 0).is_ok().then_some(end);
+                copied = write(&*file, end).is_ok().then_some(end);
             }
         })
     }
+}
+
+fn write(file: &dyn File, end: LogEnd) -> io::Result<()> {
+    let mut bytes = Vec::new();
+    record::put(&mut bytes, 0, &end, &[]);
+    file.write_at(&bytes, 0)
 }

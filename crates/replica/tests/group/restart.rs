@@ -97,6 +97,22 @@ async fn a_group_whose_machines_know_that_its_disks_are_old_waits_for_an_operato
 }
 
 #[tokio::test]
+async fn a_start_on_an_empty_folder_does_not_make_a_machine_forget_its_watermark() {
+    let mut group = stopped_with_backups(3, false).await;
+    for id in group.all() {
+        // As if the copy had not caught up yet.
+        group.nodes[id].faults.lasting_file.lock().as_ref().unwrap().resize(0).unwrap();
+        group.wipe(id);
+        group.start([id]).await;
+        group.kill([id]).await;
+        group.rewind(id);
+        group.start([id]).await;
+        assert_eq!(group.files(id, "lost-data").len(), 1);
+        group.kill([id]).await;
+    }
+}
+
+#[tokio::test]
 #[ignore = "known bug: journal/bug-new-old-disks-on-other-machines.md"]
 async fn a_group_that_is_restored_onto_other_machines_does_not_serve() {
     let mut group = stopped_with_backups(3, false).await;
