@@ -9,6 +9,8 @@ No answer is wrong, but vouchers go unserved for as long as the fault lasts. Sto
 
 **The cause.** [The duty `send`](bug-new-leader-behind-a-narrow-link.md) fails only if the oldest uncommitted entry has waited for 1.5 s. But at most three entries of about 2 MiB are uncommitted, and such a link carries them in less. The backlog waits before the log, where that duty does not look.
 
+It also happens if only the way into the leader is narrow: 12 Mbit/s at 40,000 a second left 163,000 and 416,000 unserved. By the code, the followers' forwarded commands then wait, and no duty measures that. The test does not cover this form.
+
 **What is left to try.** The duty could also count the time for which every place for an entry has been taken by a full one.
 
 **The test.** `a_leader_whose_entries_are_prompt_but_too_few_for_the_load_hands_over`.
