@@ -132,14 +132,14 @@ The final review found one more. The other changes that it read only add tests.
 | Test | What changed | The verdict |
 |---|---|---|
 | `a_ledger_replica_that_is_behind_does_not_reject_a_sender_that_has_been_funded` | It has eight turns of three transactions, where it had one of one. They expire 100 blocks ahead, where they had the latest expiry | Stricter about `CannotPayFee`, but **eased** about `TooEarly`, which it no longer reaches. With the barrier before that rejection removed, it passed 3 of 3 runs. With four more turns at the latest expiry, it failed all 3, and passed 3 with the barrier |
-| The check of the promises: the last `claim` of the provider that loses its folder | It first waits until the frozen hub's window has closed. It must still exit with 0 | Not reviewed yet. The old check was wrong: during the window it demanded that [a new store vouch for a lost one](bug-new-sales-that-a-new-count-never-hears-of.md). What was paid without asking is read before that wait, and no other provider waits |
-| `a_restarted_member_guards_its_receipts_while_the_holder_is_away` | It creates the member's store before it kills the validators, and not after | Not reviewed yet. It failed once on a starved machine, where the hub turned its first payment away. The setup was wrong, since the store's creation and first sync had to fit in the hub's lease of 20 s. A pause of 21 s there gives the same failure, though the failed run left no log to prove that cause. The receipt is still in no root, and no limit or assertion changed |
+| The check of the promises: the last `claim` of the provider that loses its folder | It first waits until the frozen hub's window has closed. It must still exit with 0 | The final review read it, agrees, and found it as strict. The old check was wrong: during the window it demanded that [a new store vouch for a lost one](bug-new-sales-that-a-new-count-never-hears-of.md). What was paid without asking is read before that wait, and no other provider waits |
+| `a_restarted_member_guards_its_receipts_while_the_holder_is_away` | It creates the member's store before it kills the validators, and not after | The final review read it, and found it as strict. It failed once on a starved machine, where the hub turned its first payment away. The setup was wrong, since the store's creation and first sync had to fit in the hub's lease of 20 s. A pause of 21 s there gives the same failure, though the failed run left no log to prove that cause. The receipt is still in no root, and no limit or assertion changed |
 
 ## Changed because it required a bug
 
 | Test | What changed | Why it is as strict |
 |---|---|---|
-| `a_frozen_hub_is_kept_even_after_it_has_paid_out` | It required a validator that starts unlisted to delete a hub that has paid out, which is [the bug](bug-new-kept-store-erased.md). It now requires every byte to be kept | That validator must still not serve the hub, and one that sees itself replaced must still delete it. The new form fails without the fix |
+| `a_frozen_hub_is_kept_even_after_it_has_paid_out` | It required a validator that starts unlisted to delete a hub that has paid out, which is [the bug](bug-new-kept-store-erased.md). It now requires every byte to be kept | That validator must still not serve the hub, and one that sees itself replaced must still delete it. The new form fails without the fix. The final review read it, and agrees |
 | `damaged_files_are_kept_if_the_peers_disks_may_be_old`, `a_hub_restored_from_a_backup_stops_and_locks_nothing`, `a_transfer_that_breaks_in_the_middle_of_a_layer_resumes_there` | The folders that they put back or replace are started on other machines | As strict. Each needs a replica that cannot tell that its disk is old, and [its own machine now can](bug-new-old-disks-on-their-own-machines.md). No limit, load or assertion changed |
 | The three attacks by one validator on another | The attacker has two threads of its own | As strict. [It had starved the test's own clients](bug-new-attacker-starves-the-tests-client.md). Its rate, the payments and the limits are the same |
 | `a_full_segment_is_the_tail_until_the_next_is_begun` | It appends at least its 20 entries, and goes on until five log files exist | As strict. The old test was wrong: on a busy machine all 20 could be written before the second file was ready, so that none had been begun. It failed in 3 of 9 such runs. The assertions are the same |
