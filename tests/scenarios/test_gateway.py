@@ -377,3 +377,29 @@ def test_a_wallet_does_not_call_a_forgotten_attempt_refused(fleet, trigger):
     may_be_charged = sum(it.amount for it in told if it.status != "refused")
     words = [(it.status, it.amount, it.reason) for it in told]
     assert fleet.spent() <= may_be_charged, f"charged {fleet.spent()} for work of {8 * PRICE}, and told {words}"
+
+
+@pytest.mark.xfail(reason="known bug: journal/bug-new-slow-syncs-at-a-gateway.md")
+def test_a_gateway_whose_syncs_are_slow_answers_within_10_s(fleet, trigger):
+    """Trigger: each sync at the gateway takes 1.1 s, while a wallet makes two calls a second, of 0.2 s each."""
+    fleet.launch()
+    environment, delay_ms = slow_syncs(fleet)
+    gate = fleet.gate(env=environment)
+    fleet.api.on_work = lambda: time.sleep(0.2)
+    wallet = Wallet.from_key_file(fleet.folder / "payer.key", account="0/0", budget=10**5)
+    with httpx2.Client(transport=PayingTransport(wallet), timeout=60) as client, ThreadPoolExecutor(20) as pool:
+
+        def buy():
+            began = time.monotonic()
+            require(client.get(f"{gate}/work").text == "work")
+            return round(time.monotonic() - began, 1)
+
+        buy()
+        if trigger:
+            delay_ms.write_text("1100")
+        calls = []
+        for _ in range(20):
+            calls.append(pool.submit(buy))
+            time.sleep(0.5)
+        waits = [call.result() for call in calls]
+    assert max(waits) <= 10, f"the calls took {waits} s"

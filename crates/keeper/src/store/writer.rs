@@ -32,6 +32,9 @@ use crate::sales::Day;
 const COMMIT_INTERVAL: Duration = Duration::from_millis(1);
 /// A commit that nobody waits for is synced within about this long.
 const SYNC_INTERVAL: Duration = Duration::from_millis(50);
+/// After a sync that took this long, the next one waits for [`SYNC_INTERVAL`] in any case. The callers
+/// that were just answered can then join it with their next change, and need not wait for two.
+const SLOW_SYNC: Duration = Duration::from_millis(250);
 
 /// What a provider does with a receipt, besides keeping it as evidence.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -234,17 +237,19 @@ pub fn sync(
         Ok(())
     })?;
     let mut is_first = true;
+    let mut was_slow = false;
     while let Ok(mut unsynced) = commits.recv() {
         let deadline = Instant::now() + SYNC_INTERVAL;
         loop {
-            let can_wait = unsynced.replies.is_empty();
+            let can_wait = was_slow || unsynced.replies.is_empty();
             let left = deadline.saturating_duration_since(Instant::now());
             let later = commits.recv_timeout(if can_wait { left } else { Duration::ZERO });
             let Ok(later) = later else { break };
             (unsynced.commits, unsynced.log_end) = (later.commits, later.log_end);
             unsynced.replies.extend(later.replies);
         }
-        *shared.syncing_since.lock() = Some(Instant::now());
+        let began = Instant::now();
+        *shared.syncing_since.lock() = Some(began);
         if std::mem::take(&mut is_first) {
             db::rewrite_wal(&mut shared.writer.lock(), wal)?;
         }
@@ -260,6 +265,7 @@ pub fn sync(
             witnessed.recv().map_err(io::Error::other)??;
         }
         *shared.syncing_since.lock() = None;
+        was_slow = began.elapsed() >= SLOW_SYNC;
         for (reply, verdict) in unsynced.replies {
             let _ = reply.send(verdict);
         }

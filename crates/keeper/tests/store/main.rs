@@ -2,6 +2,7 @@
 
 mod failed_sync;
 mod power;
+mod slow_syncs;
 mod traffic;
 
 use std::{collections::BTreeMap, fs, path::Path, time::Duration};

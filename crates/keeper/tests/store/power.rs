@@ -12,7 +12,7 @@ use std::{
 use parking_lot::Mutex;
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 
-use crate::{FILES, contents, failed_sync, lay_out, open, payers, play, read_files};
+use crate::{FILES, contents, failed_sync, lay_out, open, payers, play, read_files, slow_syncs};
 
 const SECTOR: usize = 512;
 
@@ -63,6 +63,7 @@ extern "C" fn fsync(descriptor: c_int) -> c_int {
     {
         disk.sync(file);
     }
+    slow_syncs::sync(&path);
     failed_sync::sync(&path)
 }
 
