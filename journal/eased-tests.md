@@ -143,3 +143,10 @@ The final review found one more. The other changes that it read only add tests.
 | `damaged_files_are_kept_if_the_peers_disks_may_be_old`, `a_hub_restored_from_a_backup_stops_and_locks_nothing`, `a_transfer_that_breaks_in_the_middle_of_a_layer_resumes_there` | The folders that they put back or replace are started on other machines | As strict. Each needs a replica that cannot tell that its disk is old, and [its own machine now can](bug-new-old-disks-on-their-own-machines.md). No limit, load or assertion changed |
 | The three attacks by one validator on another | The attacker has two threads of its own | As strict. [It had starved the test's own clients](bug-new-attacker-starves-the-tests-client.md). Its rate, the payments and the limits are the same |
 | `a_full_segment_is_the_tail_until_the_next_is_begun` | It appends at least its 20 entries, and goes on until five log files exist | As strict. The old test was wrong: on a busy machine all 20 could be written before the second file was ready, so that none had been begun. It failed in 3 of 9 such runs. The assertions are the same |
+| `a_frozen_hub_is_kept_even_after_it_has_paid_out` | It required a validator that starts unlisted to delete a hub that has paid out, which is [the bug](bug-new-kept-store-erased.md). It now requires every byte to be kept | That validator must still not serve the hub, and one that sees itself replaced must still delete it. The new form fails without the fix |
+
+## Changed in the last pass over the gateway
+
+| Test | What changed | Why |
+|---|---|---|
+| Interop: `test_a_leader_killed_mid_stream_loses_no_token_and_charges_none_twice[amid-payments]` | The streams' payments now reach the gateway before the followers are stopped. The store's lock keeps them from being sent until then. The leader is killed after the gateway's next sync, with all of them still undecided | The old test was wrong, and failed twice on a starved machine. It waited for payments to be undecided after it had stopped two replicas. A gateway whose connection was to one of those drops it, and rightly [writes down no payment](../docs/store.md#bounds-on-undecided-payments) until it has another. With the payments made 2 or 8 s late, none became undecided in two runs of six. The logs of the first failures are lost, so that is the likely cause and not a proven one. No limit, load or assertion changed |

@@ -113,6 +113,13 @@ def test_an_answer_that_took_the_last_unit_is_fetched_after_a_lost_reply(world, 
     assert (world.charged(account), streamer.spent, world.work(tag)["calls"]) == (1000, 1000, 1)
 
 
+@pytest.mark.parametrize("style, lose", [("whole", [429, *[409] * 33]), ("stream", [503] * 5)], ids=["due", "need"])
+def test_a_call_outlasts_a_proxy_that_turns_its_payment_away(world, streamer, account, tag, style, lose):
+    call = dict(way=f"openai chat {style}", url=world.gate, model="counter", max_tokens=150, prompt=f"tag={tag}")
+    assert streamer.call(call, lose=[None, *lose]) == [Result(numbered(150))]
+    assert (world.charged(account), streamer.spent) == (150, 150)
+
+
 def test_a_restarted_agents_guess_leaves_room_for_all_of_its_call(world, streamer, account, tag):
     call = dict(way="openai chat whole", url=world.gate, model="counter", max_tokens=1000, prompt=f"tag={tag}")
     for _ in range(2):

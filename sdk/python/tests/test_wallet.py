@@ -11,6 +11,7 @@ from meterline import PaymentError, Signer, Wallet
 from meterline.call import Call, Reply, Send, _deliver
 from meterline.messages import Need, Settlement, Terms, decode_header, encode_header
 from meterline.offers import OfferCache
+from meterline.wallet import _Pair
 
 SDK = Path(__file__).parents[2]
 VECTORS = json.loads((SDK.parent / "docs/vectors.json").read_text())
@@ -45,7 +46,8 @@ def test_rules(case):
             case ["sign", name, price, *_, expected]:
                 terms = Terms(f"meterline:{LEDGER.hex()}", int(options.get("provider", 7)), int(price), {})
                 try:
-                    step = wallet.sign(terms, options.get("origin", ""), int(options.get("amount", 0)), steps[name])
+                    amount, most = int(options.get("amount", 0)), int(options.get("most", 0))
+                    step = wallet.sign(terms, options.get("origin", ""), amount, steps[name], most)
                     steps[name].append(step)
                     assert f"{step.start}..{step.voucher.total}" == expected
                 except PaymentError as error:
@@ -73,6 +75,18 @@ def test_a_site_with_many_providers_cannot_renew_two_wallets_budgets():
                 refusal = settlement("meterline_superseded", {"voucher": best.to_json()})
                 wallet.close(step, None if best is step.voucher else refusal)
     assert sum(voucher.total for voucher in kept.values()) <= first.spent + second.spent <= 2000
+
+
+def test_to_sign_many_early_steps_again_does_not_recount_each_for_every_other(monkeypatch):
+    wallet, terms = Wallet(SIGNER, budget=10**6), Terms(f"meterline:{LEDGER.hex()}", 7, 10, {})
+    _lost, *early = (wallet.sign(terms, "") for _ in range(201))
+    for step in reversed(early):
+        wallet.close(step, settlement("meterline_early", {"total": "0"}))
+    recounts, counted = [], _Pair.counted
+    monkeypatch.setattr(_Pair, "counted", lambda pair, step: recounts.append(step) or counted(pair, step))
+    for step in early:
+        wallet.close(wallet.sign(terms, "", earlier=[step]), settlement("paid", {}))
+    assert len(recounts) < 50 * len(early)
 
 
 def test_a_wallet_for_one_ledger_signs_for_no_other():

@@ -36,8 +36,8 @@ const MAX_MISROUTES = 32;
 const MISROUTE_PAUSE_MS = 10;
 /** The backoff before a voucher is sent again grows by this much with each try. */
 const BACKOFF_MS = 250;
-/** How long a gateway keeps an answer by default. Until then, a lost reply or a wrong total uses up no try. */
-const ANSWER_KEPT_MS = 60_000;
+/** How long a gateway waits for a call's money by default. Until then, a lost reply or a wrong total uses up no try. */
+const TIME_TO_PAY_MS = 60_000;
 
 /** A request to make. By default it is the caller's own. */
 export interface Send {
@@ -91,6 +91,8 @@ export class Call {
   declined?: PaymentError;
   /** Whether the response is an answer that was paid for, and that is not a metered stream. */
   isPaidAnswer = false;
+  /** Whether its stream has been closed, so that a payment is worth only the usual tries. */
+  isClosed = false;
   readonly #id = randomBytes(8).toString("hex");
   readonly #wallet: Wallet;
   readonly #offers: OfferCache;
@@ -227,6 +229,11 @@ export class Call {
       ({ reply, settlement } = await this.#pay(exchange, {}));
     }
 
+    // The deposit may cover the price less our credit, on which the wallet now counts.
+    if (codeOf(settlement) === "insufficient_funds" && this.#signed.at(-1)!.hasSparedCredit && !this.#isInDoubt) {
+      ({ reply, settlement } = await this.#pay(exchange, {}));
+    }
+
     // The instance had less credit than we counted on. The step is now credit there, so we go back to that one.
     const last = this.#signed.at(-1)!;
     if (codeOf(settlement) === "meterline_short" && last.credit > 0n) {
@@ -279,7 +286,7 @@ export class Call {
    * Makes one payment: of `amount`, or from credit alone with a `challenge`, or else of the price less our credit.
    *
    * A voucher whose outcome is unknown is sent again. One whose total was wrong is replaced. If an earlier copy may
-   * have paid for a kept answer, that is fetched with a challenge.
+   * have paid for a kept answer, or credit can, that is fetched with a challenge.
    */
   async #pay(exchange: Exchange, send: Send, { amount, challenge, isForAnswer }: PayOptions = {}): Promise<Outcome> {
     const most = this.#quote?.most ?? this.#terms!.price;
@@ -287,7 +294,7 @@ export class Call {
     let step: Step | undefined;
     let backoffMs = 0;
     let hasLostAReply = false;
-    const deadline = performance.now() + ANSWER_KEPT_MS;
+    const deadline = performance.now() + TIME_TO_PAY_MS;
     const first = this.#signed.length;
     try {
       for (let tries = 0; ;) {
@@ -301,12 +308,14 @@ export class Call {
         // The caller decides whether its own request is safe to repeat.
         if (reply.error && !send.method) throw reply.error;
         const code = codeOf(settlement) ?? "";
-        // A proxy in front of the gateway gives an error of its own for a reply that it has lost.
-        const isLost = Boolean(reply.error || (send.method && !settlement && reply.status >= 500));
-        const mayHavePaid = hasLostAReply || code === "meterline_replay";
+        const isAwaited = Boolean(send.method) && !this.isClosed && performance.now() < deadline;
+        // A proxy in front of the gateway gives an error of its own for what it has lost or turned away.
+        const isProxyError = !settlement && reply.status >= (isAwaited ? 400 : 500);
+        const isLost = Boolean(reply.error || (send.method && isProxyError));
+        const mayHavePaid = hasLostAReply || code === "meterline_replay" || creditHelps(settlement, step);
         challenge = isForAnswer && mayHavePaid ? settlement?.challenge : undefined;
         hasLostAReply ||= isLost;
-        if (!((isLost || SIGN_AGAIN.includes(code)) && isForAnswer && performance.now() < deadline)) tries++;
+        if (!((isLost || SIGN_AGAIN.includes(code)) && isAwaited)) tries++;
         const isUndecided = (isLost || SEND_AGAIN.includes(code)) && !challenge;
         if (isUndecided) {
           this.#isInDoubt ||= code !== "meterline_busy";
@@ -352,7 +361,7 @@ export class Call {
     if (needsApproval) await this.#askApproval(amount);
     const step =
       challenge === undefined
-        ? this.#wallet.sign(this.#terms!, origin, amount, this.#signed)
+        ? this.#wallet.sign(this.#terms!, origin, amount, this.#signed, this.#quote?.most)
         : this.#wallet.signNoStep(this.#terms!, origin, challenge);
     this.#signed.push(step);
     return step;
@@ -411,6 +420,12 @@ function settlementOf({ error, headers }: Reply): Settlement | undefined {
 
 function codeOf(settlement?: Settlement): string | undefined {
   return settlement?.error?.code;
+}
+
+/** Whether the deposit alone falls short of a step, and does not together with our credit. */
+function creditHelps(settlement: Settlement | undefined, step: Step): boolean {
+  if (codeOf(settlement) !== "insufficient_funds" || !settlement?.credit) return false;
+  return settlement.credit + (settlement.available ?? 0n) >= step.amount;
 }
 
 function statusOf(settlement: Settlement | undefined, wasResent: boolean): Payment["status"] {

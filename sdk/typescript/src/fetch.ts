@@ -200,6 +200,7 @@ function meteredResponse(
   }
 
   async function close(): Promise<void> {
+    call.isClosed = true;
     await source.cancel().catch(() => {});
     await payment;
   }

@@ -77,6 +77,8 @@ export interface Settlement {
   /** Undefined if it was taken. */
   readonly error?: PaymentError;
   readonly credit?: bigint;
+  /** What is said to be left of the deposit. */
+  readonly available?: bigint;
   /** What the pair's total is said to be. */
   readonly total?: bigint;
   /** What is said to be the pair's newest voucher. */
@@ -107,6 +109,7 @@ export function parseSettlement(body: Json): Settlement | undefined {
   return {
     error: body.success ? undefined : error,
     credit: whole(extra.credit),
+    available: whole(extra.available),
     total: whole(extra.total),
     newest: total ? { total, signature: text(voucher.signature) } : undefined,
     receipt: text(extra.receipt) || undefined,

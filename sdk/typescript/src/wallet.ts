@@ -62,6 +62,10 @@ export interface Step {
   readonly challenge?: string;
   /** Its call's early steps, which were left out when it was checked against the ceiling. */
   readonly replaced?: Step[];
+  /** Whether it could have counted on credit, and pays the whole price to keep room under the ceiling. */
+  readonly hasSparedCredit?: boolean;
+  /** The totals that had been signed for calls which were given up. */
+  readonly inherited?: Range[];
 }
 
 export function payloadOf({ voucher, amount, binding, challenge }: Step): Json {
@@ -74,6 +78,9 @@ export function payloadOf({ voucher, amount, binding, challenge }: Step): Json {
   return challenge === undefined ? payload : { ...payload, challenge };
 }
 
+/** How many of a pair's unanswered steps are remembered. */
+const MAX_ABANDONED = 256;
+
 type Range = readonly [start: bigint, end: bigint];
 
 const pairKey = (terms: Terms) => `${terms.network}:${terms.provider}`;
@@ -85,6 +92,8 @@ class Pair {
   highest = 0n;
   /** How much of `highest` is this wallet's doing. */
   spent = 0n;
+  /** The ceilings of the calls that began at this pair, less all the new totals that they have signed. */
+  room = 0n;
   /**
    * Whether a voucher that is shown to us next must be an earlier run's or our own. Another live wallet's would look
    * the same, so this holds only in an exclusive wallet, until the first word of where the pair stands.
@@ -108,8 +117,13 @@ class Pair {
   readonly early = new WeakSet<Step>();
   /** What a step has given in an exchange. It counts for both calls until those totals are signed again. */
   readonly given = new WeakMap<Step, Range[]>();
-  /** The steps that are neither open nor paid, while they count for totals that may be signed again. */
-  unpaid: Step[] = [];
+  /**
+   * The steps that are neither open nor paid, while they count for totals that may be signed again.
+   * Each has the lowest and the highest of those, so that thousands can be passed over quickly.
+   */
+  readonly unpaid = new Map<Step, Range>();
+  /** The newest steps that ended with no answer, unless their calls have gone on. They may have landed. */
+  abandoned: Step[] = [];
 
   constructor(isExclusive: boolean) {
     this.fresh = isExclusive;
@@ -133,19 +147,37 @@ class Pair {
     return [...this.counted(step), ...(this.given.get(step) ?? [])];
   }
 
+  unpaidNear({ start, voucher: { total } }: Step): Step[] {
+    const near: Step[] = [];
+    this.unpaid.forEach((span, it) => span[0] < total && start < span[1] && near.push(it));
+    return near;
+  }
+
+  span(step: Step): Range {
+    const ends = this.towardsCeiling(step).flat();
+    return ends.length > 0 ? [ends.reduce(min), ends.reduce(max)] : [0n, 0n];
+  }
+
+  recount(step: Step, ranges: Range[]): void {
+    this.remainders.set(step, ranges);
+    if (this.unpaid.has(step)) this.unpaid.set(step, this.span(step));
+  }
+
   /** A total can be charged only once. It counts for the step that is paid, or else for the last to end. */
   noteOverlaps(step: Step, isPaid: boolean): void {
     const others = this.open.filter(
       (it) => it !== step && it.start < step.voucher.total && step.start < it.voucher.total,
     );
     if (isPaid) {
-      this.unpaid = this.unpaid.filter((it) => it !== step);
-      this.takeOver(step, [...others, ...this.unpaid], [step, ...(step.replaced ?? [])]);
+      this.unpaid.delete(step);
+      this.takeOver(step, [...others, ...this.unpaidNear(step)], [step, ...(step.replaced ?? [])]);
       this.remainders.delete(step);
       this.given.delete(step);
       this.early.delete(step);
     } else {
       for (const other of others) this.takeOver(other, [step], other.replaced ?? []);
+      // To sign a finished call's totals again gave nothing away.
+      if (step.inherited?.length) this.recount(step, difference(this.counted(step), step.inherited));
     }
   }
 
@@ -156,8 +188,7 @@ class Pair {
       this.given.set(other, difference(this.given.get(other) ?? [], [own]));
       const kept = difference(this.counted(other), [own]);
       let owed = lengthOfUnion(this.counted(other)) - lengthOfUnion(kept);
-      if (owed === 0n) continue;
-      for (const giver of inExchange.includes(other) ? [] : inExchange) {
+      for (const giver of owed > 0n && !inExchange.includes(other) ? inExchange : []) {
         for (const [start, end] of difference(this.counted(giver), [own, ...kept])) {
           const size = min(owed, end - start);
           if (size === 0n) continue;
@@ -168,15 +199,16 @@ class Pair {
           owed -= size;
         }
       }
-      this.remainders.set(other, kept);
+      this.recount(other, kept);
     }
   }
 
   /** The steps are no longer open. */
   shut(steps: Step[], isPaid = false): void {
-    const unpaid = [...this.unpaid, ...steps.filter((step) => this.open.includes(step) && !isPaid)];
-    this.unpaid = unpaid.filter((step) => this.towardsCeiling(step).some(([, end]) => end > this.settled));
-    this.open = this.open.filter((step) => !steps.includes(step));
+    const ended = new Set(steps);
+    for (const step of isPaid ? [] : this.open) if (ended.has(step)) this.unpaid.set(step, this.span(step));
+    this.unpaid.forEach((span, step) => span[1] <= this.settled && this.unpaid.delete(step));
+    this.open = this.open.filter((step) => !ended.has(step));
   }
 
   spareCredit(origin: string): bigint {
@@ -199,7 +231,10 @@ class Pair {
     // An earlier run had signed past all that this one has, so ours cost nothing.
     if (this.fresh && total > this.highest) this.spent = 0n;
     // A total that we did not guess is an earlier run's. One that we did may be our own voucher, sent back.
-    if (this.fresh && !this.guesses.has(total)) this.voidUpTo = min(total, this.highest);
+    if (this.fresh && !this.guesses.has(total)) {
+      this.voidUpTo = min(total, this.highest);
+      this.room += this.voidUpTo;
+    }
     this.fresh = false;
     this.guesses.clear();
     this.isUnfunded &&= total <= this.settled;
@@ -285,16 +320,19 @@ export class Wallet {
   /**
    * Signs for the price less our credit at `origin`, or for exactly `amount`. Call `close` afterwards.
    *
-   * `earlier` is all that was signed for the same call, which counts towards the ceiling.
+   * `earlier` is all that was signed for the same call, which counts towards the ceiling. `most` is its highest
+   * possible cost.
    */
-  sign(terms: Terms, origin: string, amount?: bigint, earlier: readonly Step[] = []): Step {
+  sign(terms: Terms, origin: string, amount?: bigint, earlier: readonly Step[] = [], most = 0n): Step {
     if (!this.canPay(terms)) {
       throw new PaymentError("unsupported_terms", `the provider is on ${terms.network}, not ${this.network}`);
     }
     this.checkOrigin(origin);
     const pair = this.#pairs.get(pairKey(terms)) ?? new Pair(this.exclusive);
-    const credit = amount ? 0n : min(pair.spareCredit(origin), terms.price - 1n);
+    const usable = amount ? 0n : min(pair.spareCredit(origin), terms.price - 1n);
     const start = pair.nextStart(origin);
+    const hasSparedCredit = this.#shouldSpareCredit(terms, pair, start, usable, most);
+    const credit = hasSparedCredit ? 0n : usable;
     const total = start + (amount ?? terms.price - credit);
     const rise = max(0n, total - pair.highest);
     this.#checkBudgets(terms, pair, rise);
@@ -302,13 +340,28 @@ export class Wallet {
     const replaced = earlier.filter((step) => rise === 0n && pair.early.has(step));
     const counted = earlier.filter((step) => !replaced.includes(step));
     this.#checkCeiling(terms, [start, total], counted);
+    this.#takeRoom(pair, rise, earlier);
     const voucher = this.#signer.sign(terms.ledger, terms.provider, total);
     const binding = this.#signer.bind(terms.ledger, terms.provider, total, origin);
     const believed = pair.settled;
-    const step = { terms, origin, voucher, binding, start, amount: total - start, credit, believed, replaced };
+    pair.abandoned = pair.abandoned.filter((it) => !earlier.includes(it) && it.voucher.total > pair.settled);
+    const inherited = pair.abandoned.map((it): Range => [it.start, it.voucher.total]);
+    const step = {
+      terms,
+      origin,
+      voucher,
+      binding,
+      start,
+      amount: total - start,
+      credit,
+      believed,
+      replaced,
+      hasSparedCredit,
+      inherited,
+    };
     pair.open.push(step);
     // Without the exchange, this call would count for more than its ceiling, and others could sign that anew.
-    pair.takeOver(step, pair.unpaid, replaced);
+    pair.takeOver(step, pair.unpaidNear(step), replaced);
     if (pair.fresh) pair.guesses.add(total);
     pair.highest += rise;
     pair.spent += rise;
@@ -346,6 +399,8 @@ export class Wallet {
       pair.failing.delete(step.origin);
     } else {
       pair.failing.add(step.origin);
+      // Guesses have rules of their own.
+      if (!pair.fresh) pair.abandoned = [...pair.abandoned, step].slice(-MAX_ABANDONED);
     }
     pair.shut([step], Boolean(settlement && !settlement.error));
   }
@@ -378,6 +433,19 @@ export class Wallet {
     if (!bill) pair.updateCredit(step.origin, { reported: credit });
   }
 
+  /**
+   * A step that comes up short counts towards its call's ceiling, although other calls may spend it.
+   *
+   * The call could then start and be unable to finish. So unless there is room for that, credit is left until it
+   * covers the price, or until the deposit or a budget does not.
+   */
+  #shouldSpareCredit({ price }: Terms, pair: Pair, start: bigint, credit: bigint, most: bigint): boolean {
+    const step = price - credit;
+    const isRisky = credit > 0n && step > 1n && price < most && price <= this.perCall && this.perCall < step + most;
+    const room = min(this.budget - this.#spent, this.perProvider - pair.spent);
+    return isRisky && !pair.isUnfunded && start + price - pair.highest <= room;
+  }
+
   #checkBudgets(terms: Terms, pair: Pair, rise: bigint): void {
     for (const [name, limit, spent] of [
       ["total budget", this.budget, this.#spent],
@@ -391,6 +459,18 @@ export class Wallet {
     if (pair.highest + rise >= 2n ** 64n) {
       throw new PaymentError("unsupported_terms", "the price would take the pair's total past 64 bits");
     }
+  }
+
+  /** However totals move between calls, together they sign no more than the sum of their ceilings. */
+  #takeRoom(pair: Pair, rise: bigint, earlier: readonly Step[]): void {
+    const first = earlier.find((step) => step.amount > 0n);
+    const home = first ? this.#pairs.get(pairKey(first.terms))! : pair;
+    const room = home.room + (first ? 0n : this.perCall);
+    if (rise > room) {
+      const message = `this call and the wallet's others would take over ${this.perCall} each, which is its ceiling`;
+      throw new PaymentError("over_ceiling", message);
+    }
+    home.room = room - rise;
   }
 
   /**

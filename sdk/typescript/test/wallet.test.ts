@@ -58,6 +58,7 @@ for (const rules of read("sdk/wallet-cases.txt").trim().split("\n\n").slice(1)) 
             options.origin ?? "",
             amount,
             earlier,
+            BigInt(options.most ?? 0),
           );
           steps.set(second, [...earlier, step]);
           assert.equal(`${step.start}..${step.voucher.total}`, words.at(-1));
@@ -167,6 +168,22 @@ test("a kept answer is signed for again until five vouchers could be kept", asyn
     };
     const outcome = await call.topUp(site, { path: "/due", amount: 100n }, true).catch(() => undefined);
     assert.deepEqual([sent, Boolean(outcome)], [vouchers, isPaid]);
+  }
+});
+
+test("an answer is paid for with credit only if the deposit makes up the rest", async () => {
+  const reply = (answer: Json) => ({ status: 402, headers: new Headers({ "payment-response": encodeHeader(answer) }) });
+  for (const available of ["39", "40"]) {
+    const payer = { wallet: new Wallet(signer, { budget: 1000 }), offers: new OfferCache(), approved: terms(7, 250n) };
+    const call = new Call(payer, "GET", new URL("http://api.example"), new Uint8Array());
+    await call.start(async () => ({ status: 200, headers: new Headers() }));
+    const extra = { credit: "60", available, challenge: "c".repeat(32) };
+    const site: Exchange = async ({ payment }) => {
+      const success = fields(decodeHeader(payment ?? "").payload).challenge === extra.challenge;
+      return reply({ success, errorReason: "insufficient_funds", extra });
+    };
+    const outcome = await call.topUp(site, { path: "/due", amount: 100n }, true).catch(() => undefined);
+    assert.equal(Boolean(outcome), available === "40");
   }
 });
 

@@ -19,6 +19,7 @@ async function tap(input, init) {
   const exchange = { paid, lost: isDue ? losses.shift() : null };
   exchanges.push(exchange);
   if (exchange.lost === "request") throw new TypeError("the request was lost");
+  if (typeof exchange.lost === "number") return new Response(null, { status: exchange.lost });
   const response = await fetch(input, init);
   exchange.settlement = response.headers.get("payment-response");
   if (exchange.lost === "answer") throw new TypeError("the answer was lost");

@@ -2,6 +2,7 @@
 
 Each line of input is a job: a new `wallet`, or plain `requests` and model `calls` to make all at once. Its list
 `lose` says what to lose of each payment in turn: the "request", the "answer", the answer behind a "proxy", or nothing.
+A number there is the status with which a proxy turns that payment away.
 Each line of output has the `results`, the wallet's `spent`, the `payments` that its callback saw, and every HTTP
 exchange beneath the SDK.
 """
@@ -35,11 +36,11 @@ class Tap:
 
     def handle_request(self, request):
         exchange = self.begin(request)
-        return self.end(exchange, self.inner.handle_request(request))
+        return turn_away(exchange) or self.end(exchange, self.inner.handle_request(request))
 
     async def handle_async_request(self, request):
         exchange = self.begin(request)
-        return self.end(exchange, await self.inner.handle_async_request(request))
+        return turn_away(exchange) or self.end(exchange, await self.inner.handle_async_request(request))
 
     def begin(self, request):
         paid = "payment-signature" in request.headers
@@ -56,6 +57,10 @@ class Tap:
         if exchange["lost"] == "answer":
             raise httpx2.ReadError("the answer was lost")
         return httpx2.Response(502) if exchange["lost"] == "proxy" else response
+
+
+def turn_away(exchange):
+    return isinstance(exchange["lost"], int) and httpx2.Response(exchange["lost"])
 
 
 def connect(wallet):

@@ -38,8 +38,8 @@ MAX_MISROUTES = 32
 MISROUTE_PAUSE_S = 0.01
 #: The backoff before a voucher is sent again grows by this much with each try.
 BACKOFF_S = 0.25
-#: How long a gateway keeps an answer by default. Until then, a lost reply or a wrong total uses up no try.
-ANSWER_KEPT_S = 60
+#: How long a gateway waits for a call's money by default. Until then, a lost reply or a wrong total uses up no try.
+TIME_TO_PAY_S = 60
 
 
 @dataclass(frozen=True)
@@ -105,6 +105,8 @@ class Call:
         self.signed = list(earlier)
         #: Whether the response is an answer that was paid for, and that is not a metered stream.
         self.is_paid_answer = False
+        #: Whether its stream has been closed, so that a payment is worth only the usual tries.
+        self.is_closed = False
         self._id = secrets.token_hex(8)
         self._wallet = wallet
         self._offers = offers
@@ -224,6 +226,10 @@ class Call:
             self._read_offer(reply)
             reply, settlement = yield from self._pay(Send())
 
+        # The deposit may cover the price less our credit, on which the wallet now counts.
+        if _code(settlement) == "insufficient_funds" and self.signed[-1].has_spared_credit and not self._is_in_doubt:
+            reply, settlement = yield from self._pay(Send())
+
         # The instance had less credit than we counted on. The step is now credit there, so we go back to that one.
         if settlement and _code(settlement) == "meterline_short" and self.signed[-1].credit > 0:
             whole_price = self.signed[-1].terms.price
@@ -272,7 +278,7 @@ class Call:
         """Makes one payment: of `amount`, of credit alone with a `challenge`, or else of the price less our credit.
 
         A voucher whose outcome is unknown is sent again. One whose total was wrong is replaced. If an earlier copy may
-        have paid for a kept answer, that is fetched with a challenge.
+        have paid for a kept answer, or credit can, that is fetched with a challenge.
         """
         assert self._terms
         if not self.signed and self._wallet.should_inquire(self._terms, self._most()):
@@ -280,7 +286,7 @@ class Call:
         step: Step | None = None
         backoff_s = 0.0
         has_lost_a_reply = False
-        tries, deadline, first = 0, time.monotonic() + ANSWER_KEPT_S, len(self.signed)
+        tries, deadline, first = 0, time.monotonic() + TIME_TO_PAY_S, len(self.signed)
         try:
             while tries < MAX_TRIES:
                 step = step or self._sign(amount, challenge, needs_approval=not (is_for_answer and challenge))
@@ -290,12 +296,14 @@ class Call:
                 if reply.error and not send.method:
                     raise reply.error
                 code = _code(settlement)
-                # A proxy in front of the gateway gives an error of its own for a reply that it has lost.
-                is_lost = bool(reply.error or (send.method and not settlement and reply.status >= 500))
-                may_have_paid = has_lost_a_reply or code == "meterline_replay"
+                is_awaited = bool(send.method) and not self.is_closed and time.monotonic() < deadline
+                # A proxy in front of the gateway gives an error of its own for what it has lost or turned away.
+                is_proxy_error = not settlement and reply.status >= (400 if is_awaited else 500)
+                is_lost = bool(reply.error or (send.method and is_proxy_error))
+                may_have_paid = has_lost_a_reply or code == "meterline_replay" or _credit_helps(settlement, step)
                 challenge = settlement.challenge if settlement and is_for_answer and may_have_paid else None
                 has_lost_a_reply |= is_lost
-                if not ((is_lost or code in SIGN_AGAIN) and is_for_answer and time.monotonic() < deadline):
+                if not ((is_lost or code in SIGN_AGAIN) and is_awaited):
                     tries += 1
                 if (is_lost or code in SEND_AGAIN) and not challenge:
                     self._is_in_doubt |= code != "meterline_busy"
@@ -341,7 +349,7 @@ class Call:
         if needs_approval:
             self._ask_approval(amount)
         if challenge is None:
-            step = self._wallet.sign(self._terms, self.origin, amount, self.signed)
+            step = self._wallet.sign(self._terms, self.origin, amount, self.signed, self._most())
         else:
             step = self._wallet.sign_no_step(self._terms, self.origin, challenge)
         self.signed.append(step)
@@ -391,6 +399,13 @@ def _settlement_of(reply: Reply) -> Settlement | None:
 
 def _code(settlement: Settlement | None) -> str | None:
     return settlement.error.code if settlement and settlement.error else None
+
+
+def _credit_helps(settlement: Settlement | None, step: Step) -> bool:
+    """Whether the deposit alone falls short of a step, and does not together with our credit."""
+    if not settlement or _code(settlement) != "insufficient_funds" or not settlement.credit:
+        return False
+    return settlement.credit + (settlement.available or 0) >= step.amount
 
 
 def _status(settlement: Settlement | None, was_resent: bool) -> str:

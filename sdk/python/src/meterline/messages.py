@@ -95,6 +95,8 @@ class Settlement:
     #: None if it was taken.
     error: PaymentError | None = None
     credit: int | None = None
+    #: What is said to be left of the deposit.
+    available: int | None = None
     #: What the pair's total is said to be.
     total: int | None = None
     #: The total and signature of what is said to be the pair's newest voucher.
@@ -127,6 +129,7 @@ class Settlement:
         return cls(
             error=None if body["success"] else PaymentError(code, message),
             credit=whole(extra.get("credit")),
+            available=whole(extra.get("available")),
             total=whole(extra.get("total")),
             newest=(total, text(voucher.get("signature"))) if total else None,
             receipt=text(extra.get("receipt")) or None,

@@ -26,7 +26,8 @@ TIMEOUT = httpx2.Timeout(600, connect=5)
 LIMITS = httpx2.Limits(max_connections=None, max_keepalive_connections=100)
 #: The most that is read of a 402's body, which holds the price table.
 MAX_OFFER_BYTES = 4 << 20
-#: The longest that a stream waits for a payment of its own, however slowly a site answers it.
+#: The longest that a stream waits for a payment of its own, however slowly a site answers it. One that goes on
+#: waits twice as long, so that a payment whose reply has timed out can be sent again.
 PAYMENT_WAIT_S = 30
 _PAYMENT_TIMEOUT = httpx2.Timeout(30, connect=5)
 _SLOW_PAYMENT = "the provider asks for more before it has answered the last payment"
@@ -224,10 +225,11 @@ class _Stream(httpx2.SyncByteStream):
         """Returns whether the payment under way, if any, has ended in time. It is waited for only once."""
         payment, self._payment = self._payment, None
         if payment:
-            payment.join(PAYMENT_WAIT_S)
+            payment.join(_payment_wait_s(self._call))
         return not (payment and payment.is_alive())
 
     def close(self) -> None:
+        self._call.is_closed = True
         self._response.close()
         # This waits for a payment under way. Cut off, it would leave a gap for the pair's other calls to wait at.
         self._finish_payment()
@@ -368,7 +370,7 @@ class AsyncStream(httpx2.AsyncByteStream):
         """Returns whether the payment under way, if any, has ended in time. If not, it is cancelled."""
         if not (payment := self._payment):
             return True
-        _, late = await asyncio.wait([payment], timeout=PAYMENT_WAIT_S)
+        _, late = await asyncio.wait([payment], timeout=_payment_wait_s(self._call))
         self._payment = None
         if late:
             payment.cancel()
@@ -377,8 +379,13 @@ class AsyncStream(httpx2.AsyncByteStream):
         return not late
 
     async def aclose(self) -> None:
+        self._call.is_closed = True
         await self._response.aclose()
         await self._finish_payment()
+
+
+def _payment_wait_s(call: Call) -> float:
+    return PAYMENT_WAIT_S if call.is_closed else 2 * PAYMENT_WAIT_S
 
 
 def _is_short(response: httpx2.Response) -> bool:

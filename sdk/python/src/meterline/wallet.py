@@ -17,6 +17,8 @@ from .voucher import Signer, Voucher
 
 #: 1.00 of the currency.
 DEFAULT_CEILING = 1_000_000
+#: How many of a pair's unanswered steps are remembered.
+MAX_ABANDONED = 256
 _DEFAULT_PORTS = {"http": 80, "https": 443}
 
 
@@ -76,6 +78,10 @@ class Step:
     challenge: str | None = None
     #: Its call's early steps, which were left out when it was checked against the ceiling.
     replaced: Sequence["Step"] = field(default=(), repr=False)
+    #: Whether it could have counted on credit, and pays the whole price to keep room under the ceiling.
+    has_spared_credit: bool = False
+    #: The totals that had been signed for calls which were given up.
+    inherited: Sequence[tuple[int, int]] = field(default=(), repr=False)
 
     @property
     def amount(self) -> int:
@@ -98,6 +104,8 @@ class _Pair:
     highest: int = 0
     #: How much of `highest` is this wallet's doing.
     spent: int = 0
+    #: The ceilings of the calls that began at this pair, less all the new totals that they have signed.
+    room: int = 0
     #: Whether a voucher that is shown to us next must be an earlier run's or our own. Another live wallet's would
     #: look the same, so this holds only in an exclusive wallet, until the first word of where the pair stands.
     fresh: bool = False
@@ -120,7 +128,10 @@ class _Pair:
     #: What a step has given in an exchange. It counts for both calls until those totals are signed again.
     given: WeakKeyDictionary[Step, list[_Range]] = field(default_factory=WeakKeyDictionary)
     #: The steps that are neither open nor paid, while they count for totals that may be signed again.
-    unpaid: list[Step] = field(default_factory=list)
+    #: Each has the lowest and the highest of those, so that thousands can be passed over quickly.
+    unpaid: dict[Step, _Range] = field(default_factory=dict)
+    #: The newest steps that ended with no answer, unless their calls have gone on. They may have landed.
+    abandoned: list[Step] = field(default_factory=list)
 
     def next_start(self, origin: str) -> int:
         if self.is_unfunded:
@@ -139,19 +150,35 @@ class _Pair:
     def towards_ceiling(self, step: Step) -> list[_Range]:
         return self.counted(step) + self.given.get(step, [])
 
+    def unpaid_near(self, step: Step) -> list[Step]:
+        start, total = step.start, step.voucher.total
+        return [it for it, (low, high) in self.unpaid.items() if low < total and start < high]
+
+    def span(self, step: Step) -> _Range:
+        ends = [end for part in self.towards_ceiling(step) for end in part]
+        return min(ends, default=0), max(ends, default=0)
+
+    def recount(self, step: Step, ranges: list[_Range]) -> None:
+        self.remainders[step] = ranges
+        if step in self.unpaid:
+            self.unpaid[step] = self.span(step)
+
     def note_overlaps(self, step: Step, is_paid: bool) -> None:
         """A total can be charged only once. It counts for the step that is paid, or else for the last to end."""
         start, total = step.start, step.voucher.total
         others = [it for it in self.open if it is not step and it.start < total and start < it.voucher.total]
         if is_paid:
-            self.unpaid = [it for it in self.unpaid if it is not step]
-            self.take_over(step, others + self.unpaid, in_exchange=[step, *step.replaced])
+            self.unpaid.pop(step, None)
+            self.take_over(step, others + self.unpaid_near(step), in_exchange=[step, *step.replaced])
             self.remainders.pop(step, None)
             self.given.pop(step, None)
             self.early.discard(step)
         else:
             for other in others:
                 self.take_over(other, [step], in_exchange=other.replaced)
+            # To sign a finished call's totals again gave nothing away.
+            if step.inherited:
+                self.recount(step, _difference(self.counted(step), list(step.inherited)))
 
     def take_over(self, step: Step, others: list[Step], in_exchange: Sequence[Step]) -> None:
         """The totals of `step` stop counting for `others`, which take on as many from `in_exchange` as it has."""
@@ -161,9 +188,7 @@ class _Pair:
                 self.given[other] = _difference(self.given[other], own)
             kept = _difference(self.counted(other), own)
             owed = _length_of_union(self.counted(other)) - _length_of_union(kept)
-            if not owed:
-                continue
-            for giver in [] if other in in_exchange else in_exchange:
+            for giver in in_exchange if owed and other not in in_exchange else []:
                 for start, end in _difference(self.counted(giver), own + kept):
                     if size := min(owed, end - start):
                         kept.append((start, start + size))
@@ -171,13 +196,16 @@ class _Pair:
                         self.given.setdefault(giver, []).append(kept[-1])
                         self.early.add(other)
                         owed -= size
-            self.remainders[other] = kept
+            self.recount(other, kept)
 
     def shut(self, steps: list[Step], is_paid: bool = False) -> None:
         """The steps are no longer open."""
-        unpaid = self.unpaid + [step for step in steps if step in self.open and not is_paid]
-        self.unpaid = [step for step in unpaid if any(end > self.settled for _, end in self.towards_ceiling(step))]
-        self.open = [step for step in self.open if step not in steps]
+        ended = set(steps)
+        if not is_paid:
+            self.unpaid |= {step: self.span(step) for step in self.open if step in ended}
+        for step in [step for step, (_, high) in self.unpaid.items() if high <= self.settled]:
+            del self.unpaid[step]
+        self.open = [step for step in self.open if step not in ended]
 
     def spare_credit(self, origin: str) -> int:
         counted_on = sum(step.credit for step in self.open if step.origin == origin)
@@ -199,6 +227,7 @@ class _Pair:
         # A total that we did not guess is an earlier run's. One that we did may be our own voucher, sent back.
         if self.fresh and total not in self.guesses:
             self.void_up_to = min(total, self.highest)
+            self.room += self.void_up_to
         self.fresh = False
         self.guesses.clear()
         self.is_unfunded &= total <= self.settled
@@ -263,10 +292,13 @@ class Wallet:
         """Stops paying an origin that sent a false bill, for as long as this wallet lasts."""
         self._blocked.setdefault(origin, fault)
 
-    def sign(self, terms: Terms, origin: str, amount: int | None = None, earlier: Sequence[Step] = ()) -> Step:
+    def sign(
+        self, terms: Terms, origin: str, amount: int | None = None, earlier: Sequence[Step] = (), most: int = 0
+    ) -> Step:
         """Signs for the price less our credit at `origin`, or for exactly `amount`. Call `close` afterwards.
 
-        `earlier` is all that was signed for the same call, which counts towards the ceiling.
+        `earlier` is all that was signed for the same call, which counts towards the ceiling. `most` is its highest
+        possible cost.
         """
         if not self.can_pay(terms):
             raise PaymentError("unsupported_terms", f"the provider is on {terms.network}, not {self.network}")
@@ -275,24 +307,30 @@ class Wallet:
             pair = self._pairs.get((terms.network, terms.provider), _Pair(fresh=self.exclusive))
             credit = 0 if amount else min(pair.spare_credit(origin), terms.price - 1)
             start = pair.next_start(origin)
+            spared = self._should_spare_credit(terms, pair, start, credit, most)
+            credit = 0 if spared else credit
             total = start + (amount or terms.price - credit)
             rise = max(0, total - pair.highest)
             self._check_budgets(terms, pair, rise)
             # A total that is not new gives nothing more away, so it may take the place of an early step.
             replaced = [step for step in earlier if not rise and step in pair.early]
             self._check_ceiling(terms, start, total, [step for step in earlier if step not in replaced])
+            self._take_room(pair, rise, earlier)
             voucher = self._signer.sign(terms.ledger, terms.provider, total)
             binding = self._signer.bind(terms.ledger, terms.provider, total, origin)
-            pair.open.append(Step(terms, origin, voucher, binding, start, credit, pair.settled, replaced=replaced))
+            pair.abandoned = [it for it in pair.abandoned if it not in earlier and it.voucher.total > pair.settled]
+            inherited = [(it.start, it.voucher.total) for it in pair.abandoned]
+            step = Step(terms, origin, voucher, binding, start, credit, pair.settled, None, replaced, spared, inherited)
+            pair.open.append(step)
             # Without the exchange, this call would count for more than its ceiling, and others could sign that anew.
-            pair.take_over(pair.open[-1], pair.unpaid, in_exchange=replaced)
+            pair.take_over(step, pair.unpaid_near(step), in_exchange=replaced)
             if pair.fresh:
                 pair.guesses.add(total)
             pair.highest += rise
             pair.spent += rise
             self._spent += rise
             self._pairs[terms.network, terms.provider] = pair
-            return pair.open[-1]
+            return step
 
     def should_inquire(self, terms: Terms, most: int) -> bool:
         """Whether a first step would be a guess that, if wrong, left no room in our limits for a call worth `most`."""
@@ -321,6 +359,9 @@ class Wallet:
                 pair.failing.discard(step.origin)
             else:
                 pair.failing.add(step.origin)
+                # Guesses have rules of their own.
+                if not pair.fresh:
+                    pair.abandoned = [*pair.abandoned, step][-MAX_ABANDONED:]
             pair.shut([step], is_paid=bool(settlement and not settlement.error))
 
     def at_stake(self, steps: Iterable[Step]) -> int:
@@ -354,6 +395,17 @@ class Wallet:
         if not settlement.bill:
             pair.update_credit(step.origin, reported=settlement.credit or 0)
 
+    def _should_spare_credit(self, terms: Terms, pair: _Pair, start: int, credit: int, most: int) -> bool:
+        """A step that comes up short counts towards its call's ceiling, although other calls may spend it.
+
+        The call could then start and be unable to finish. So unless there is room for that, credit is left until it
+        covers the price, or until the deposit or a budget does not.
+        """
+        step = terms.price - credit
+        is_risky = credit > 0 and step > 1 and terms.price < most and terms.price <= self.per_call < step + most
+        room = min(self.budget - self._spent, self.per_provider - pair.spent)
+        return is_risky and not pair.is_unfunded and start + terms.price - pair.highest <= room
+
     def _check_budgets(self, terms: Terms, pair: _Pair, rise: int) -> None:
         for name, limit, spent in (
             ("total budget", self.budget, self._spent),
@@ -364,6 +416,16 @@ class Wallet:
                 raise PaymentError("budget_spent", message)
         if pair.highest + rise >= 2**64:
             raise PaymentError("unsupported_terms", "the price would take the pair's total past 64 bits")
+
+    def _take_room(self, pair: _Pair, rise: int, earlier: Iterable[Step]) -> None:
+        """However totals move between calls, together they sign no more than the sum of their ceilings."""
+        first = next((step.terms for step in earlier if step.amount), None)
+        home = self._pairs[first.network, first.provider] if first else pair
+        room = home.room + (0 if first else self.per_call)
+        if rise > room:
+            message = f"this call and the wallet's others would take over {self.per_call} each, which is its ceiling"
+            raise PaymentError("over_ceiling", message)
+        home.room = room - rise
 
     def _check_ceiling(self, terms: Terms, start: int, total: int, earlier: Iterable[Step]) -> None:
         """Adds up the ranges of totals that the call has signed for, counting an overlap once.
