@@ -106,3 +106,20 @@ class Delay(Listener):
             while data := sent.get():
                 gate.wait()
                 server.sendall(data)
+
+
+class Narrow(Listener):
+    """While `pause_s` is set, it waits that long after each 100 bytes of the answers."""
+
+    pause_s = 0
+
+    def join(self, client, server):
+        in_background(self.pump, client, server, True)
+        in_background(self.pump, server, client, False)
+
+    def pump(self, source, sink, is_up):
+        with suppress(OSError):
+            while data := source.recv(65536 if is_up else 100):
+                sink.sendall(data)
+                time.sleep(0 if is_up else self.pause_s)
+        sink.close()

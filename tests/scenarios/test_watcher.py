@@ -1,6 +1,7 @@
 """A provider's watcher gets every receipt paid when a hub ends."""
 
 import signal
+import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -123,3 +124,24 @@ def test_a_gateway_whose_key_was_replaced_stops_and_presents_with_the_new_one(fl
     before = fleet.balance("payee")
     fleet.freeze()
     until("the receipt's payment", lambda: fleet.balance("payee") == before + PRICE)
+
+
+def test_a_gateway_whose_key_was_replaced_finishes_the_calls_that_are_paid_for(fleet, trigger):
+    """Trigger: the hot key is replaced while the API is at work. Else the gateway is told to stop."""
+    fleet.launch()
+    gate, has_begun, may_answer = fleet.gate(), threading.Event(), threading.Event()
+    fleet.api.on_work = lambda: (has_begun.set(), may_answer.wait(120))
+    for key in fleet.new_key("new"), fleet.keys["payee"]:
+        fleet.do(f"transfer 100000000 --to {key} --key other.key")
+    with ThreadPoolExecutor() as threads:
+        call = threads.submit(fleet.get, f"{gate}/work", fleet.payment(gate), timeout=120)
+        until("the API", has_begun.is_set)
+        if trigger:
+            replacing = threads.submit(fleet.do, "replace-key --provider 0 --new-key new.key --key payee.key")
+            until("the gateway to notice", lambda: "has been replaced" in fleet.log("gate"))
+        else:
+            fleet.processes["gate"].terminate()
+        may_answer.set()
+        assert call.exception() is None and call.result() == (200, "work")
+        require(not trigger or replacing.result())
+    assert fleet.processes["gate"].wait(60) == int(trigger)

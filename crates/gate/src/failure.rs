@@ -28,6 +28,8 @@ pub enum Failure {
     Pending(Box<meterline_client::Error>),
     #[error("no payment can be taken just now, and this one was not: send it again later")]
     Busy,
+    #[error("too many payments are undecided, and this one was not taken: send it again later")]
+    TooMany,
     #[error(
         "the provider can take no more through this hub before its next root: send it again later"
     )]
@@ -66,7 +68,7 @@ impl Failure {
             Self::BadChallenge => "meterline_bad_challenge",
             Self::UsedKey => "meterline_replay",
             Self::Cancelled => "meterline_cancelled",
-            Self::Busy | Self::AtCap => "meterline_busy",
+            Self::Busy | Self::TooMany | Self::AtCap => "meterline_busy",
             Self::Refused(reason, _) => match **reason {
                 Reason::Replay(_) => "meterline_replay",
                 Reason::Hub(Refusal::Superseded { .. }) => "meterline_superseded",
@@ -86,7 +88,7 @@ impl Failure {
     /// Whether a sound payment was turned away for a reason of the provider's or the hub's own.
     pub fn is_beyond_the_payer(&self) -> bool {
         match self {
-            Self::AtCap | Self::Pending(_) | Self::Inconclusive(_) => true,
+            Self::Busy | Self::AtCap | Self::Pending(_) | Self::Inconclusive(_) => true,
             Self::Refused(reason, _) => matches!(
                 **reason,
                 Reason::OverCap { .. } | Reason::Hub(Refusal::Frozen | Refusal::Retired { .. })
@@ -105,7 +107,9 @@ impl Failure {
                 StatusCode::PAYMENT_REQUIRED
             }
             Self::Inquiry(_) | Self::BadChallenge | Self::UsedKey => StatusCode::PAYMENT_REQUIRED,
-            Self::Pending(_) | Self::Busy | Self::AtCap => StatusCode::SERVICE_UNAVAILABLE,
+            Self::Pending(_) | Self::Busy | Self::TooMany | Self::AtCap => {
+                StatusCode::SERVICE_UNAVAILABLE
+            }
         }
     }
 

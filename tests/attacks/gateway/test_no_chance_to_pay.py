@@ -1,6 +1,7 @@
 """Honest payers at a gateway that is full, at its cap, paused or stopping, or whose hub is away."""
 
 import json
+import resource
 import signal
 import socket
 import sqlite3
@@ -302,3 +303,37 @@ def test_an_answer_that_is_dropped_before_its_payer_pays_in_time_is_free(start_g
     assert sorted(statuses) == [200] * 4 + [410]
     until(lambda: sum(gateway.metric("gate_calls_total", it) for it in ["reported", "none"]) == 5, "the bills")
     assert charged(gateway) == 4 * 10_059
+
+
+@pytest.mark.parametrize("stream", [False, True])
+def test_a_call_can_be_paid_at_the_bound_on_undecided_payments(start_gateway, stand_in, account, stream):
+    """Another process holds up the store's writer, so the account's 2,048 earlier payments stay undecided."""
+    resource.setrlimit(resource.RLIMIT_NOFILE, [resource.getrlimit(resource.RLIMIT_NOFILE)[1]] * 2)
+    gateway = start_gateway(stand_in)
+    payer = Payer(gateway, account)
+    [file] = gateway.folder.glob("*/provider.receipts")
+
+    def pay_behind_the_others(need):
+        if gateway.metric("till_payments_total", "paid") > 1:
+            return payer.top_up(need)
+        # They are all replays, so their order does not matter.
+        replay = {"payment-signature": payer.header(gateway.terms, payer.total, payer.total)}
+        with ExitStack() as calls, ThreadPoolExecutor(1) as threads:
+            with closing(sqlite3.connect(file, timeout=PATIENCE_S)) as store:
+                store.execute("BEGIN IMMEDIATE")
+                for _ in range(2048):
+                    calls.enter_context(send(gateway, "GET /work", replay))
+                until(lambda: gateway.metric("till_undecided") == 2048, "the bound")
+                assert payer.http.get(f"{gateway.url}/work", headers=replay).status_code == 503
+                payment = threads.submit(payer.top_up, need)
+                until(lambda: payment.done() or gateway.metric("till_undecided") > 2048, "the payment")
+            assert payment.result().status_code == 200
+            return payment.result()
+
+    haul = payer.call(ask("reasoning=1900 batch=100 tokens=10", stream=stream), on_need=pay_behind_the_others)
+    assert haul.text == numbered(10)
+
+
+def test_the_wrong_instance_closes_its_connection_so_that_a_balancer_chooses_again(world, start_gateway, stand_in):
+    refusal = world.http.post(f"{start_gateway(stand_in).url}/.meterline/another/.answers/0")
+    assert (refusal.status_code, refusal.headers.get("connection")) == (409, "close")

@@ -227,6 +227,18 @@ impl Meter {
         self.outcome().cost(&self.call.model).min(self.released.cover)
     }
 
+    /// As [`Self::released_cost`], for a stream whose other events were dropped. Without running
+    /// counts a cover can be far too high, so the reported output is divided by the bytes of text.
+    pub fn released_share(&self) -> Amount {
+        let Some(Report { usage, text, .. }) =
+            self.report.filter(|report| !self.is_counted && report.text > self.released.text)
+        else {
+            return self.released_cost();
+        };
+        let output = u128::from(usage.output) * u128::from(self.released.text) / u128::from(text);
+        self.call.price(Usage { output: output as u64, ..usage }).min(self.released_cost())
+    }
+
     fn estimate(&self, unreported_text: u64) -> Usage {
         if self.call.model.earned_at_first_byte && unreported_text > 0 {
             return self.worst_usage(self.released.arrived);

@@ -33,6 +33,8 @@ pub struct CallFunds {
     has_met_outage: bool,
     /// Whether we have turned away a payment that the call needed.
     has_turned_away: bool,
+    /// The most that its bill may charge.
+    limit: Amount,
     last_tick: Option<Instant>,
     lost_time: Duration,
     /// When the last of that ended.
@@ -55,6 +57,7 @@ impl CallFunds {
             place,
             has_met_outage: false,
             has_turned_away: false,
+            limit: Amount::MAX,
             last_tick: None,
             lost_time: Duration::ZERO,
             lost_until: Instant::now(),
@@ -136,6 +139,11 @@ impl CallFunds {
         self.close(Outcome::default())
     }
 
+    /// Has the bill write off all beyond `limit`, for work of which some was never released.
+    pub fn charge_at_most(&mut self, limit: Amount) {
+        self.limit = limit;
+    }
+
     pub fn signer(&self) -> PublicKey {
         self.funds.signer()
     }
@@ -184,8 +192,9 @@ impl CallFunds {
     pub fn bill(mut self, work: Outcome) -> (Bill, Charge) {
         let outcome = Outcome { usage: self.call.bounded(work.usage), ..work };
         let cost = outcome.cost(&self.call.model);
-        let unpaid = self.draw(cost);
-        let charged = cost - unpaid;
+        let payable = cost.min(self.limit);
+        let charged = payable - self.draw(payable);
+        let unpaid = cost - charged;
         let rest = charged.saturating_sub(self.charged);
         self.funds.refund(self.charged.saturating_sub(charged), &self.item);
         // The provider's books also show the work that was beyond the bounds.

@@ -7,10 +7,13 @@ use std::{
 
 use meterline_host::{Os, System};
 use parking_lot::Mutex;
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::{Semaphore, mpsc, oneshot};
 
 use super::Served;
-use crate::{till::Funds, x402::Payload};
+use crate::{
+    till::{Funds, SparePlace},
+    x402::Payload,
+};
 
 /// Paths below this are the gateway's own. The next segment names an instance.
 pub const PREFIX: &str = "/.meterline/";
@@ -32,7 +35,12 @@ pub enum Message {
     TurnedAway(Payload),
 }
 
-type OpenCalls = Arc<Mutex<BTreeMap<String, mpsc::Sender<Message>>>>;
+struct OpenCall {
+    messages: mpsc::Sender<Message>,
+    spare_place: Arc<Semaphore>,
+}
+
+type OpenCalls = Arc<Mutex<BTreeMap<String, OpenCall>>>;
 
 pub struct Calls {
     /// `/.meterline/<instance>`.
@@ -57,7 +65,8 @@ impl Calls {
     pub fn open(&self, kind: &str) -> Inbox {
         let url = format!("{}{kind}{:016x}{:016x}", self.home, Os.random(), Os.random());
         let (sender, messages) = mpsc::channel(QUEUE);
-        self.open.lock().insert(url.clone(), sender);
+        let call = OpenCall { messages: sender, spare_place: Semaphore::new(1).into() };
+        self.open.lock().insert(url.clone(), call);
         Inbox { url, messages, open: self.open.clone() }
     }
 
@@ -66,9 +75,14 @@ impl Calls {
         path.strip_prefix(&self.home).filter(|rest| rest.starts_with('/'))
     }
 
+    /// Returns `None` if the call has ended, or another of its payments has the place.
+    pub fn spare_place(&self, url: &str) -> Option<SparePlace> {
+        self.open.lock().get(url)?.spare_place.clone().try_acquire_owned().ok()
+    }
+
     /// Funds that reach no call are dropped, and so become credit.
     pub fn send(&self, url: &str, message: Message) {
-        let Some(call) = self.open.lock().get(url).cloned() else { return };
+        let Some(call) = self.open.lock().get(url).map(|it| it.messages.clone()) else { return };
         let _ = call.try_send(message);
     }
 }

@@ -56,7 +56,7 @@ use crate::{
     http::{self, Connection, Protection, Request, Response},
     till::{Funds, Sale},
     vitals::GateFigures,
-    x402::{self, Bill, Need, Payment, Settlement},
+    x402::{self, Bill, Intent, Need, Payment, Settlement, Text},
 };
 
 /// How many large answers are read at once. Each may take 64 MiB.
@@ -214,7 +214,12 @@ impl Gate {
                 let message = "this is another instance: route by the path's second part";
                 // Status 421 would fit, but after it `fetch` repeats the request by itself, and
                 // Node's then fails if this response's body had not arrived yet.
-                return http::error(StatusCode::CONFLICT, "wrong_instance", message);
+                let mut response = http::error(StatusCode::CONFLICT, "wrong_instance", message);
+                // A load balancer may choose an instance only once for each connection.
+                response
+                    .headers_mut()
+                    .insert(header::CONNECTION, HeaderValue::from_static("close"));
+                return response;
             };
             if target.starts_with(calls::STREAMS) || target.starts_with(calls::ANSWERS) {
                 let wants_answer = target.starts_with(calls::ANSWERS);
@@ -306,18 +311,23 @@ impl Gate {
         };
         let undecided = Arc::new(());
         self.calls.send(url, Message::Paying(payload, Arc::downgrade(&undecided)));
-        let taken = self.till.take(payload).await;
+        let taken = self.till.take(payload, self.calls.spare_place(url)).await;
         drop(undecided);
         let (funds, sale) = match taken {
             Ok(taken) => taken,
             Err(failure) => {
-                if failure.is_beyond_the_payer() {
+                // A payer can make its own inquiries fail, by sending too many.
+                if failure.is_beyond_the_payer() && matches!(payload.intent, Intent::Pay) {
                     self.calls.send(url, Message::TurnedAway(payload));
                 }
                 let mut settlement = self.till.refusal(&failure, Some(payload));
                 // An earlier copy may have paid for the answer. To fetch that needs no money and no hub.
                 if wants_answer {
                     settlement.extra.challenge = self.till.challenge(&payload);
+                    // Credit that has come since the answer was due may make up for the deposit.
+                    if settlement.extra.available.is_some() {
+                        settlement.extra.credit = Some(Text(self.till.credit(payload.signer)));
+                    }
                 }
                 return refusal(&failure, &settlement);
             }

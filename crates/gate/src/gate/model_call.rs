@@ -149,7 +149,7 @@ impl Gate {
         let payment = Payment::from_header(head.headers.get(x402::SIGNATURE)?).ok()?;
         let payload = self.bindings.verify(&payment.payload).ok()?;
         check_prices(&self.till, endpoint, &payment.accepted).ok()?;
-        Some(self.till.take(payload).await)
+        Some(self.till.take(payload, None).await)
     }
 
     async fn read_prompt(
@@ -379,6 +379,8 @@ impl HeldAnswer {
         if had_no_chance || self.funds.was_unable_to_pay() {
             self.funds.close_free(self.outcome).await;
         } else {
+            // Credit that has come meanwhile would buy its payer nothing.
+            self.funds.charge_at_most(self.funds.total());
             self.funds.close(self.outcome).await;
         }
     }

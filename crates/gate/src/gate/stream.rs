@@ -44,6 +44,7 @@ use crate::{
 pub const TICK: Duration = Duration::from_millis(250);
 /// The most that is kept of a declined stream until its report. It is some 100,000 events.
 const MAX_AWAITING_REPORT: usize = 32 << 20;
+const HUNG_UP: &str = "hung_up";
 
 /// Starts a stream whose request went to the server at `began`, and returns the payer's body.
 pub fn start(mut funds: CallFunds, upstream: Answer, began: Instant) -> Body {
@@ -300,10 +301,13 @@ impl Stream {
 
     /// Bills the call. Gives the stream's last bytes, and whether the answer is whole.
     fn close(self) -> impl Future<Output = (Vec<u8>, bool)> + Send {
-        let Self { meter, funds, inbox, upstream, stopped, mut out, .. } = self;
+        let Self { meter, mut funds, inbox, upstream, stopped, mut out, .. } = self;
         // Payments that are still in the inbox become credit, on which the bill can draw.
         drop(inbox);
         let is_free = stopped.is_some() && funds.was_unable_to_pay() && !meter.has_released_text();
+        if funds.was_unable_to_pay() && stopped.as_ref().is_some_and(|it| it.code != HUNG_UP) {
+            funds.charge_at_most(meter.released_share());
+        }
         let ending = match (stopped, meter.end()) {
             (Some(error), _) => Err(error),
             (None, Some(End::Done(last))) => Ok(last.clone()),
@@ -344,7 +348,7 @@ impl Stream {
     }
 
     fn hang_up(mut self) {
-        self.stop("hung_up", "the payer hung up");
+        self.stop(HUNG_UP, "the payer hung up");
         self.waker = Waker::noop().clone();
         self.funds.checkpoint(self.meter.released_cost(), Amount::ZERO);
         // A gateway that is stopping cuts its streams off, and cannot wait for their reports.

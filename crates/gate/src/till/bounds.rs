@@ -3,6 +3,7 @@
 
 use foldhash::HashMap;
 use meterline_protocol::AccountIndex;
+use tokio::sync::OwnedSemaphorePermit;
 
 /// The most undecided payments at one hub.
 pub const MAX_PER_HUB: usize = 32_768;
@@ -11,6 +12,10 @@ pub const MAX_PER_ACCOUNT: usize = 2048;
 /// The other half is kept for each account's first few. So it takes over 2,000 accounts to fill a
 /// hub, and each of them costs a fee on the ledger.
 pub const RESERVED_PER_ACCOUNT: usize = 8;
+
+/// A call's own place for one undecided payment, beyond these bounds. Payers can fill the bounds at
+/// will, so a call that they kept from paying could fairly be neither charged nor free.
+pub type SparePlace = OwnedSemaphorePermit;
 
 #[derive(Default)]
 pub struct HubBounds {

@@ -23,9 +23,9 @@ use std::{
 
 use anyhow::{Context, Result};
 use futures_util::{StreamExt, stream::FuturesUnordered};
-use meterline_client::{Client, Identity, Provider, Reason};
+use meterline_client::{Client, Error as ClientError, Identity, Provider, Reason};
 use meterline_host::{Os, System};
-use meterline_keeper::{Keeper, Policy, Sharing, despite_outages};
+use meterline_keeper::{Error, Keeper, Policy, Sharing, despite_outages};
 pub(crate) use meterline_keeper::{sales::Item, store::SaleKey};
 use meterline_protocol::{
     Amount, HubId, LedgerId, ProviderId, PublicKey, Receipt, Refusal, SecretKey, Submission,
@@ -33,10 +33,11 @@ use meterline_protocol::{
 };
 use tokio::{
     net::TcpListener,
+    sync::SetOnce,
     time::{Instant, timeout_at},
 };
 
-pub(crate) use self::{book::Book, decider::Decider, funds::Funds};
+pub(crate) use self::{book::Book, bounds::SparePlace, decider::Decider, funds::Funds};
 use self::{challenges::Challenges, lookup::Lookup, unsent::Unsent};
 use crate::{
     Vitals,
@@ -124,6 +125,7 @@ impl Till {
     /// As [`http::serve`], with the till's chores beside it. Fails if the disk does.
     ///
     /// After `shutdown` it still takes connections until `no_payments_expected`, within the same 10 s.
+    /// It stops in that way too if the hot key is replaced, and then fails.
     pub(crate) async fn serve<F: Future<Output = Response> + Send + 'static>(
         &self,
         on: TcpListener,
@@ -132,20 +134,34 @@ impl Till {
         shutdown: impl Future<Output = ()>,
         no_payments_expected: impl Future<Output = ()>,
     ) -> Result<()> {
+        let key_replaced = SetOnce::new();
         let mut serving = pin!(http::serve_until(on, most, answer, async {
-            shutdown.await;
+            tokio::select! {
+                () = shutdown => {}
+                error = key_replaced.wait() => tracing::warn!(%error, "stopping"),
+            }
             self.decider.figures.stopping.store(true, Relaxed);
             let deadline = Instant::now() + http::DRAIN;
             let _ = timeout_at(deadline, no_payments_expected).await;
             deadline
         }));
         let keeper = &self.decider.keeper;
+        let watching = async {
+            match keeper.watch().await {
+                // The store is sound, so the calls that are paid for can still be charged.
+                error @ Error::Client(ClientError::KeyReplaced(_)) => {
+                    let _ = key_replaced.set(error);
+                    keeper.store().failed().await
+                }
+                error => error,
+            }
+        };
         let ended = tokio::select! {
             unfinished = &mut serving => Ok(unfinished),
             () = self.keep_adopting() => unreachable!("it never ends"),
             () = self.decider.keep_connecting() => unreachable!("it never ends"),
             () = self.decider.closed_hubs.keep_looking(keeper) => unreachable!("it never ends"),
-            error = keeper.watch() => Err(error),
+            error = watching => Err(error),
         };
         self.closed.store(true, Relaxed);
         self.unsent.close();
@@ -155,6 +171,9 @@ impl Till {
         };
         stopped.await.context("no payment is safe any more")?;
         self.unsent.remove_file();
+        if let Some(error) = key_replaced.get() {
+            return Err(error.clone().into());
+        }
         if let Err(error) = keeper.leave().await {
             tracing::warn!(%error, "the count keeps our allowances, and awaits our tally, until we are back");
         }
@@ -182,7 +201,11 @@ impl Till {
     }
 
     /// Takes a payment. The funds are its step.
-    pub(crate) async fn take(&self, payload: Payload) -> Result<(Funds, Sale), Failure> {
+    pub(crate) async fn take(
+        &self,
+        payload: Payload,
+        spare: Option<SparePlace>,
+    ) -> Result<(Funds, Sale), Failure> {
         let began = Instant::now();
         let voucher = Voucher::from(payload.voucher);
         let is_genuine = self.screen(&payload).await?;
@@ -209,7 +232,7 @@ impl Till {
         }
         let fresh =
             Submission { voucher, attempt: Os.random().into(), price: Some(payload.step.0) };
-        let decided = self.decider.pay(fresh, payload.signer).await;
+        let decided = self.decider.pay(fresh, payload.signer, spare).await;
         self.decider.figures.waits.observe(began.elapsed().as_secs_f64());
         match decided {
             Ok(Ok((funds, receipt))) => Ok((funds, Sale { payload, receipt: Some(receipt) })),
@@ -237,7 +260,7 @@ impl Till {
         payload: Payload,
         price: Amount,
     ) -> Result<(Funds, Sale), Failure> {
-        self.make_up(&payload, self.take(payload).await, price)
+        self.make_up(&payload, self.take(payload, None).await, price)
     }
 
     /// Makes a payment up to `price` from credit. Credit is touched only after a receipt or a challenge,

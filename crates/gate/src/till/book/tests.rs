@@ -40,7 +40,7 @@ async fn after_a_crash(book: &Book, folder: &Path) -> Book {
 }
 
 async fn send(book: &Book, submission: Submission) -> Attempt {
-    let mut attempt = book.begin(submission, SIGNER).unwrap();
+    let mut attempt = book.begin(submission, SIGNER, None).unwrap();
     attempt.prepare_to_send().await.unwrap();
     attempt
 }
@@ -136,7 +136,7 @@ async fn an_undecided_attempt_has_one_heir_and_an_unsent_one_has_none() {
     let first = send(&book, submission(account(0, 1), 10, 1)).await;
     assert!(book.resume(&retry).is_none(), "an attempt that is waited for is not shared");
     drop(first);
-    drop(book.begin(submission(account(0, 1), 20, 2), SIGNER));
+    drop(book.begin(submission(account(0, 1), 20, 2), SIGNER, None));
     assert_eq!(book.totals().undecided, 1);
     assert!(book.adopt(Duration::from_secs(3600)).is_empty());
     assert!(book.resume(&Submission { price: Some(Amount(1)), ..retry }).is_none());
@@ -152,13 +152,32 @@ async fn an_undecided_attempt_has_one_heir_and_an_unsent_one_has_none() {
 }
 
 #[tokio::test]
+async fn a_spare_place_is_in_use_until_its_attempt_is_decided() {
+    let folder = tempfile::tempdir().unwrap();
+    let book = open(folder.path()).await;
+    let place = Arc::new(tokio::sync::Semaphore::new(1));
+    let begin = |id| {
+        let spare = place.clone().try_acquire_owned().ok();
+        book.begin(submission(account(0, 0), 10, id as u64), SIGNER, spare)
+    };
+    let mut held = Vec::from_iter((0..).map_while(begin));
+    assert_eq!(held.len(), MAX_PER_ACCOUNT + 1);
+    held.pop().unwrap().prepare_to_send().await.unwrap();
+    assert!(begin(MAX_PER_HUB).is_none(), "an orphan keeps the place");
+    book.adopt(Duration::ZERO).pop().unwrap().refused();
+    assert!(begin(MAX_PER_HUB).is_some());
+}
+
+#[tokio::test]
 async fn no_payer_fills_its_hub_and_no_hub_fills_another() {
     let folder = tempfile::tempdir().unwrap();
     let book = open(folder.path()).await;
     let mut held = Vec::new();
     let mut flood = |account| {
         let before = held.len();
-        while let Some(attempt) = book.begin(submission(account, 10, held.len() as u64), SIGNER) {
+        while let Some(attempt) =
+            book.begin(submission(account, 10, held.len() as u64), SIGNER, None)
+        {
             held.push(attempt);
         }
         held.len() - before
