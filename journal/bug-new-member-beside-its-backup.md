@@ -2,7 +2,7 @@
 
 State: fixed
 Found by: a tester of the fixes
-Cost: A member whose backup has made a sale gets no more allowance, even while it runs. If the backup's clock is behind that of an earlier restore, it is refused until `forget-store`.
+Cost: A member whose backup has made a sale gets no more allowance, even while it runs. If the backup's clock is behind that of an earlier restore, it is refused, and must be restored again once the clock is right.
 
 With a cap of 100 and no root, the two served 197. They reported under one name, so the holder gave both the same limit and counted only the higher takings.
 

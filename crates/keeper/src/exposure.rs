@@ -91,6 +91,8 @@ pub struct Count {
     members: BTreeMap<u64, Member>,
     /// The last reports of the members of earlier counts, until a root is as new as their receipts.
     former: BTreeMap<u64, Takings>,
+    /// The [`Report::restored`] of the copy that was last in use, for each of those that was restored.
+    copies: BTreeMap<u64, u64>,
     /// What those members could take without reporting.
     released: Released,
     /// Whether the hub is known to be frozen.
@@ -203,6 +205,9 @@ impl Count {
             }
         }
         let mut former = self.former.clone();
+        let mut copies = self.copies.clone();
+        copies.extend(self.members.iter().map(|(&instance, member)| (instance, member.restored)));
+        copies.retain(|_, restored| *restored > 0);
         let mut released = self.released.carried_over(seen, now);
         for (&instance, member) in &self.members {
             released.add(instance, member.restored, member.unused(), member.forfeited);
@@ -217,6 +222,7 @@ impl Count {
             explained_by_epoch,
             undecided,
             former,
+            copies,
             released,
             ..Self::default()
         }
@@ -277,9 +283,9 @@ impl Count {
         cap: Option<Amount>,
         rooted: Epoch,
     ) -> Grant {
-        let known = self.members.get(&report.instance).map_or(0, |member| member.restored);
         // A backup on trial is told how things stand, and changes nothing.
-        if report.restored > known && !report.replaces_earlier_copies() {
+        if report.restored > self.copy_in_use(report.instance) && !report.replaces_earlier_copies()
+        {
             return self.clone().take_report(report, &mut own.clone(), cap, rooted);
         }
         self.take_report(report, own, cap, rooted)
@@ -292,12 +298,13 @@ impl Count {
         cap: Option<Amount>,
         rooted: Epoch,
     ) -> Grant {
+        let restored = self.copy_in_use(report.instance);
         let mut member = self.members.remove(&report.instance).unwrap_or_else(|| Member {
             takings: Takings::default(),
             before: report.takings.due(rooted),
             limit: Amount::ZERO,
             has_left: false,
-            restored: 0,
+            restored,
             forfeited: Amount::ZERO,
             attempt_fence: None,
         });
@@ -370,7 +377,17 @@ impl Count {
 
     /// Whether a later backup of the reporting store has taken its place.
     pub fn has_replaced(&self, report: &Report) -> bool {
-        self.members.get(&report.instance).is_some_and(|member| member.restored > report.restored)
+        self.copy_in_use(report.instance) > report.restored
+    }
+
+    fn copy_in_use(&self, instance: u64) -> u64 {
+        let present = self.members.get(&instance).map(|member| &member.restored);
+        present.or(self.copies.get(&instance)).copied().unwrap_or(0)
+    }
+
+    /// A member's newest report to this count.
+    pub fn report_of(&self, instance: u64) -> Option<&Takings> {
+        self.members.get(&instance).map(|member| &member.takings)
     }
 
     pub fn note_freeze(&mut self) {

@@ -252,7 +252,12 @@ impl Hubs {
                 // A dead hub cannot say that it is frozen.
                 let is_silent = standing.expects_an_answer() && !self.provider.is_answering(hub.id);
                 let is_waiting = standing.takings.is_open() || standing.is_behind() || is_silent;
-                if !standing.is_retired && (has_changed || is_waiting || standing.is_wanted) {
+                let is_due = match standing.is_retired {
+                    // A member may still have to join a new count there, to recover a payment.
+                    true => standing.is_wanted && matches!(self.role, Role::Member(_)),
+                    false => has_changed || is_waiting || standing.is_wanted,
+                };
+                if is_due {
                     due.push(hub.id);
                 }
             }
@@ -270,7 +275,11 @@ impl Hubs {
     async fn refresh(&self, id: HubId) -> Result<(), Error> {
         let hub = self.get(id).await?;
         if hub.standing.lock().is_retired {
-            return Ok(());
+            if !std::mem::take(&mut hub.standing.lock().is_wanted) {
+                return Ok(());
+            }
+            let _turn = hub.counting.lock().await;
+            return outlast_holder(self.recount(&hub, Amount::ZERO).await);
         }
         let news = timeout(LOOKUP_TIMEOUT, self.look_up_if_due(&hub)).await;
         let leaf = match news {

@@ -225,7 +225,8 @@ impl Hubs {
         }
         let accounts = self.store.accounts().await?;
         for id in self.store.takings().await?.into_keys() {
-            let undecided = accounts.undecided(id);
+            let undecided =
+                accounts.undecided(id).saturating_add(self.store.unanswered_at(id).await?);
             let hub = self.look_up(id).await?;
             let _turn = hub.counting.lock().await;
             let info = hub.standing.lock().info.clone();

@@ -245,7 +245,13 @@ impl Round<'_> {
         let earned = self.count.earned_for(self.facts.root.earned, own)?;
         let taken = |part: &dyn Fn(&Takings) -> Amount| {
             let since_joining = |&(instance, tally): &(u64, &HubTally)| {
-                part(&tally.takings).saturating_sub(self.count.taken_before_joining(instance))
+                // A saved tally may have the total of a lost copy, which this count never heard from.
+                let report = self
+                    .count
+                    .report_of(instance)
+                    .filter(|_| !self.tallies.contains_key(&instance));
+                part(report.unwrap_or(&tally.takings))
+                    .saturating_sub(self.count.taken_before_joining(instance))
             };
             sum(tallies.iter().map(since_joining))
         };

@@ -1,11 +1,13 @@
 //! The steps that were taken for [`super::Purpose::RetriedWork`], each with its attempt, and the
 //! attempts that were sent and not refused. Both are remembered for at least a day.
 
-use meterline_protocol::{AccountId, Amount, AttemptId, Submission, Voucher};
+use std::collections::BTreeSet;
+
+use meterline_protocol::{AccountId, Amount, AttemptId, HubId, Submission, Voucher};
 use rusqlite::Connection;
 
 use super::{Store, db};
-use crate::{Error, sales::Day};
+use crate::{Error, exposure::sum, sales::Day};
 
 /// An attempt, its account, and the pair's totals before and after it.
 pub type Step = (AttemptId, AccountId, Amount, Amount);
@@ -21,33 +23,47 @@ pub fn insert(db: &Connection, step: Step, today: Day, is_recovered: bool) -> db
     Ok(())
 }
 
+fn steps(db: &Connection, wanted: impl Fn(AccountId) -> bool) -> db::Result<Vec<(Step, bool)>> {
+    let mut select = db.prepare("SELECT payment, is_recovered FROM retries")?;
+    let mut steps = Vec::new();
+    for row in select.query_map([], |row| Ok((row.get::<_, Vec<u8>>(0)?, row.get(1)?)))? {
+        let (bytes, is_recovered) = row?;
+        let step @ (_, account, ..): Step = db::decode(&bytes)?;
+        steps.extend(wanted(account).then_some((step, is_recovered)));
+    }
+    Ok(steps)
+}
+
+fn attempts(db: &Connection, wanted: impl Fn(AccountId) -> bool) -> db::Result<Vec<Submission>> {
+    let mut select = db.prepare("SELECT submission FROM attempts")?;
+    let mut attempts = Vec::new();
+    for row in select.query_map([], |row| row.get::<_, Vec<u8>>(0))? {
+        let submission: Submission = db::decode(&row?)?;
+        attempts.extend(wanted(submission.voucher.account).then_some(submission));
+    }
+    Ok(attempts)
+}
+
 impl Store {
     /// The steps of one pair, each with whether it was recovered, and so has no receipt.
     /// It reads the whole table, and so is only for rare occasions.
     pub(crate) async fn steps_of(&self, pair: AccountId) -> Result<Vec<(Step, bool)>, Error> {
-        self.read(move |db| {
-            let mut select = db.prepare("SELECT payment, is_recovered FROM retries")?;
-            let mut steps = Vec::new();
-            for row in select.query_map([], |row| Ok((row.get::<_, Vec<u8>>(0)?, row.get(1)?)))? {
-                let (bytes, is_recovered) = row?;
-                let step @ (_, account, ..): Step = db::decode(&bytes)?;
-                steps.extend((account == pair).then_some((step, is_recovered)));
-            }
-            Ok(steps)
-        })
-        .await
+        self.read(move |db| steps(db, |account| account == pair)).await
     }
 
     /// The attempts of one pair that were sent, and not refused. It reads the whole table too.
     pub(crate) async fn attempts_of(&self, pair: AccountId) -> Result<Vec<Submission>, Error> {
+        self.read(move |db| attempts(db, |account| account == pair)).await
+    }
+
+    /// The most that the attempts at `hub` which took no step can have been charged.
+    pub(crate) async fn unanswered_at(&self, hub: HubId) -> Result<Amount, Error> {
         self.read(move |db| {
-            let mut select = db.prepare("SELECT submission FROM attempts")?;
-            let mut attempts = Vec::new();
-            for row in select.query_map([], |row| row.get::<_, Vec<u8>>(0))? {
-                let submission: Submission = db::decode(&row?)?;
-                attempts.extend((submission.voucher.account == pair).then_some(submission));
-            }
-            Ok(attempts)
+            let is_there = |account: AccountId| account.hub == hub;
+            let taken = BTreeSet::from_iter(steps(db, is_there)?.iter().map(|(step, _)| step.0.0));
+            let open =
+                attempts(db, is_there)?.into_iter().filter(|it| !taken.contains(&it.attempt.0));
+            Ok(sum(open.map(|it| it.price.unwrap_or(it.voucher.total))))
         })
         .await
     }
