@@ -89,7 +89,7 @@ pub struct Count {
     /// The takings of all instances over time, by our own clock, oldest first.
     samples: VecDeque<Sample>,
     members: BTreeMap<u64, Member>,
-    /// The last reports of the members of earlier counts, until a root is as new as their receipts.
+    /// The last reports of the members of earlier counts, until a root is known to hold their receipts.
     former: BTreeMap<u64, Takings>,
     /// The [`Report::restored`] of the copy that was last in use, for each of those that was restored.
     copies: BTreeMap<u64, u64>,
@@ -115,6 +115,8 @@ struct Member {
     limit: Amount,
     /// It has stopped, and has left its tally with the holder.
     has_left: bool,
+    /// Whether it had open attempts when it last left. A root may pay for those.
+    left_attempts: bool,
     /// The [`Report::restored`] of the copy of its store that has the allowance.
     restored: u64,
     /// The part of the limit that earlier copies had in hand. They may have spent it without
@@ -162,7 +164,7 @@ impl Count {
     pub fn note_root(&mut self, root: Earnings, own: &Takings) {
         if self.newest.is_none_or(|newest| newest.epoch < root.epoch) {
             self.previous = self.newest.replace(root);
-            self.former.retain(|_, takings| takings.beyond(root.epoch) > Amount::ZERO);
+            self.former.retain(|_, takings| takings.may_be_beyond(root.epoch));
         }
         if let (None, Some(root)) = (self.base, self.newest)
             && root.epoch >= self.not_before
@@ -304,6 +306,7 @@ impl Count {
             before: report.takings.due(rooted),
             limit: Amount::ZERO,
             has_left: false,
+            left_attempts: false,
             restored,
             forfeited: Amount::ZERO,
             attempt_fence: None,
@@ -375,6 +378,13 @@ impl Count {
         }
     }
 
+    /// Notes whether a member that is leaving has open attempts.
+    pub fn note_left_attempts(&mut self, instance: u64, has_any: bool) {
+        if let Some(member) = self.members.get_mut(&instance) {
+            member.left_attempts = has_any;
+        }
+    }
+
     /// Whether a later backup of the reporting store has taken its place.
     pub fn has_replaced(&self, report: &Report) -> bool {
         self.copy_in_use(report.instance) > report.restored
@@ -416,7 +426,7 @@ impl Count {
     pub fn open_reports(&self, epoch: Epoch) -> BTreeMap<u64, &Takings> {
         let present = self.members.iter().map(|(instance, member)| (instance, &member.takings));
         let mut all = Vec::from_iter(self.former.iter().chain(present));
-        all.retain(|(_, it)| it.is_open() || it.beyond(epoch) > Amount::ZERO);
+        all.retain(|(_, it)| it.may_be_beyond(epoch));
         all.sort_by_key(|(_, it)| it.total);
         all.into_iter().map(|(&instance, takings)| (instance, takings)).collect()
     }
@@ -500,7 +510,9 @@ impl Count {
         let root = if self.members.is_empty() { self.newest } else { self.previous };
         let (Some(root), Some(base)) = (root, self.base) else { return RootCheck::Unknown };
         let is_short = root.earned.saturating_sub(base) < self.due(root.epoch, own);
-        if is_short || is_assumed {
+        // What a root pays for a step that nobody has taken can hide a receipt that it leaves out.
+        let may_hide_one = self.members.values().any(|it| it.has_left && it.left_attempts);
+        if is_short || is_assumed || may_hide_one {
             RootCheck::Suspect(root.epoch)
         } else {
             RootCheck::Covers(root.epoch)

@@ -68,6 +68,11 @@ impl Takings {
         self.total - self.due(epoch)
     }
 
+    /// Whether the root of `epoch` may lack some receipt, because it is too old or is short.
+    pub fn may_be_beyond(&self, epoch: Epoch) -> bool {
+        self.is_open() || self.beyond(epoch) > Amount::ZERO
+    }
+
     /// What was taken in the last epoch or two. A member keeps about this much allowance in hand.
     pub(super) fn recent(&self) -> Amount {
         sum(self.by_epoch.values().copied())

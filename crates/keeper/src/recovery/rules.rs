@@ -73,6 +73,10 @@ impl HubTally {
         self.pairs.entry(account).or_default()
     }
 
+    pub fn has_open_attempts(&self) -> bool {
+        self.pairs.values().any(|pair| pair.lowest_open.is_some())
+    }
+
     /// Takes in another tally of the same store, which may be late, or an old backup's.
     /// It leaves out the open attempts. Nothing need wait for them, because the holder fences them.
     pub fn merge(&mut self, other: Self) {

@@ -52,6 +52,7 @@ impl Hubs {
                 .update_recoveries(hub, move |view, recoveries| {
                     if is_leaving {
                         view.record.count.note_leaving(instance);
+                        view.record.count.note_left_attempts(instance, tally.has_open_attempts());
                     }
                     recoveries.saved.entry(instance).or_default().merge(tally);
                 })

@@ -1,0 +1,80 @@
+"""A restored hub's root leaves a receipt out, and the sums of a shared count do not show it."""
+
+import shutil
+import signal
+import time
+from contextlib import suppress
+
+import pytest
+
+from fleet import PRICE, SHORT_WINDOW, VALIDATORS, require, until, within
+from test_copies import TERM
+from test_stores import instances
+
+
+def short_root(fleet, sell, *stopped):
+    fleet.kill(*VALIDATORS)
+    time.sleep(3)
+    data, copy = fleet.folder / "out/hub0-0/data", fleet.folder / "hub-copy"
+    fleet.kill("hub0-0", **TERM)
+    shutil.copytree(data, copy)
+    fleet.start("hub0-0")
+    until("the hub", lambda: fleet.is_ready("hub0-0"))
+    sell()
+    fleet.kill(*stopped, **TERM)
+    fleet.kill("hub0-0")
+    shutil.rmtree(data)
+    shutil.copytree(copy, data)
+    fleet.start(*VALIDATORS)
+    fleet.spawn("hub0-0", "hub run out/hub0-0/node.toml --unsafe-skip-restart-barrier")
+
+
+KNOWN = pytest.mark.xfail(reason="known bug: journal/bug-new-lost-answer-hides-a-short-root.md")
+
+
+@pytest.mark.parametrize("how", [signal.SIGTERM, pytest.param(signal.SIGKILL, marks=KNOWN)])
+def test_a_lost_answer_does_not_hide_a_short_root(fleet, trigger, how):
+    """Trigger: a stopped or killed member has a lost answer. Else that payment was served."""
+    fleet.launch(SHORT_WINDOW)
+    fleet.do("deposit 100000 --hub 0 --key other.key")
+    proxy = fleet.proxy_hub()
+    start_holder, start_member = instances(fleet)
+    holder, member = start_holder(), start_member()
+    fleet.sell(holder), fleet.sell(member)
+    payment = fleet.payment(member, payer="other")
+    if trigger:
+        proxy.mutes_after = 3
+        with suppress(TimeoutError):
+            fleet.get(f"{member}/work", payment, timeout=1)
+    else:
+        fleet.sell(member, payment)
+    fleet.kill("member", how=how)
+    proxy.mutes_after = None
+    fleet.claim()
+    require(fleet.balance("payee") == 3 * PRICE)
+    short_root(fleet, lambda: fleet.sell(holder))
+    if not within(40, lambda: fleet.balance("payee") == 4 * PRICE):
+        start_member()
+        within(40, lambda: fleet.balance("payee") == 4 * PRICE)
+    said = fleet.run(f"statement --key shop.key --receipts {fleet.store('holder')}")
+    assert fleet.balance("payee") == 4 * PRICE, f"paid {fleet.balance('payee')} of {4 * PRICE}; {said}"
+
+
+def test_a_short_root_does_not_end_the_memory_of_a_former_member(fleet, trigger):
+    """Trigger: `forget-store` is run, and the member stays stopped."""
+    fleet.launch(SHORT_WINDOW)
+    start_holder, start_member = instances(fleet)
+    start_holder()
+    member = start_member()
+    fleet.sell(member)
+    fleet.claim()
+    short_root(fleet, lambda: fleet.sell(member), "member", "holder")
+    fleet.claim()
+    files = f"--key shop.key --receipts {fleet.store('holder')}"
+    if trigger:
+        fleet.do(f"forget-store {files}")
+    start_holder()
+    time.sleep(6)
+    fleet.freeze()
+    said = fleet.run(f"exit --hub 0 {files}")
+    assert said.code != 0 or fleet.balance("payee") == 2 * PRICE, f"paid {fleet.balance('payee')}; {said}"
