@@ -15,7 +15,7 @@ from disks import slow_syncs
 from fleet import PRICE, SHORT_WINDOW, VALIDATORS, require, until
 from test_backups import starts
 from test_shared_count import drill
-from test_stores import back_up, instances, restore
+from test_stores import back_up, instances, lose_an_answer_and_freeze, restore
 
 TERM = {"how": signal.SIGTERM}
 
@@ -186,3 +186,52 @@ def test_adopt_store_does_not_vouch_for_a_backup(fleet, trigger):
     with other_machine(fleet):
         said = fleet.run(f"adopt-store --key shop.key --receipts {fleet.store()}")
         assert said.code != 0 or starts(fleet, "gate"), f"{said}; {fleet.log('gate')}"
+
+
+def test_a_former_holder_can_move_and_join(fleet, trigger):
+    """Trigger: the former holder is adopted after its member has taken over. Else before."""
+    fleet.launch()
+    start_holder, start_member = instances(fleet)
+    holder, member = start_holder(), start_member()
+    fleet.sell(member)
+    fleet.sell(holder, fleet.payment(holder, step=2 * PRICE))  # This leaves 250 of credit.
+    fleet.kill("member", "holder", **TERM)
+    fleet.do("forget-store --key shop.key")
+    take_over = lambda: fleet.gate("member", 8403, f'count_listen = "{fleet.host}:8404"')  # noqa: E731
+    if trigger:
+        take_over()
+    with other_machine(fleet):
+        said = fleet.run(f"adopt-store --key shop.key --receipts {fleet.store('holder')}")
+    if not trigger:
+        take_over()
+    fleet.write_gate_config("holder", 8402, f'count_address = "{fleet.host}:8404"')
+    with other_machine(fleet):
+        assert starts(fleet, "holder"), f"adopt-store: {said}; the gateway: {fleet.log('holder')}"
+    time.sleep(3)
+    fleet.sell(holder, fleet.payment(holder, step=1))
+
+
+def test_a_former_holders_backup_as_a_member_is_not_counted_twice(fleet, trigger):
+    """Trigger: the member is restored from a backup that was made while it sold alone. Else from a later one."""
+    fleet.launch(SHORT_WINDOW)
+    proxy = fleet.proxy_hub()
+    start_holder, start_member = instances(fleet)
+    fleet.sell(fleet.gate("member", 8403))
+    if trigger:
+        back_up(fleet, "member")
+    fleet.kill("member", **TERM)
+    fleet.do("forget-store --key shop.key")
+    holder, member = start_holder(), start_member()
+    time.sleep(5)
+    fleet.kill("member", **TERM)
+    if not trigger:
+        back_up(fleet, "member")
+    restore(fleet, "member")
+    start_member()
+    fleet.sell(member), fleet.sell(holder)
+    fleet.claim()
+    lose_an_answer_and_freeze(fleet, proxy, holder)
+    require(fleet.balance("payee") == 4 * PRICE, "the lost step is in no root")
+    until("the decision", lambda: fleet.metrics("holder")["till_undecided"] == 0, 120)
+    got = fleet.received("holder")
+    assert got == 2 * PRICE, f"the payer paid {2 * PRICE} at the holder, and has work or credit for {got}"

@@ -291,3 +291,20 @@ def test_a_service_whose_ledger_goes_away_in_the_middle_of_its_start_waits_for_i
     until("the service", lambda: has_said("waiting for the ledger", "listening on", "Watching"))
     fleet.start(*["ledger-0"] * trigger)
     until("its start", lambda: has_said("listening on", "Watching"))
+
+
+def test_a_member_that_restarts_before_its_holder_needs_no_validator(fleet, trigger):
+    """Trigger: all validators are paused."""
+    fleet.launch()
+    start_holder, start_member = instances(fleet)
+    holder, member = start_holder(), start_member()
+    for gate in [holder, member] * 3:
+        fleet.sell(gate)
+    time.sleep(6)
+    fleet.kill(*VALIDATORS * trigger, how=signal.SIGSTOP)
+    fleet.kill("holder", "member")
+    start_member()
+    time.sleep(1)
+    start_holder()
+    fleet.sell(holder)
+    assert within(10, lambda: fleet.buy(member)[0] == 200), fleet.buy(member)

@@ -19,6 +19,7 @@ impl Keeper {
     /// Lets a store that has come from another machine take payments on this one. The caller
     /// vouches that these are its newest files. It still refuses a copy that is known to be old.
     ///
+    /// A store that is no part of the count is adopted too, and that ends in [`Error::Adopted`].
     /// It can be repeated, and must be if it fails for want of the ledger.
     pub async fn adopt(provider: &Provider, file: &Path) -> Result<(), Error> {
         if matches!(file.try_exists(), Ok(false)) {
@@ -29,9 +30,11 @@ impl Keeper {
         let store = naming::open_known_store(provider, file, open).await?;
         let us = provider.info().await?;
         store.check_position(us.last_store).await?;
-        naming::check_part_of_count(&store, &us).await?;
         store.adopt().await?;
-        record_position(provider, &open_store(provider, file, Policy::default())?, &us).await
+        let store = open_store(provider, file, Policy::default())?;
+        record_position(provider, &store, &us).await?;
+        // A former holder must be adopted before it can join, so this comes last.
+        naming::check_part_of_count(&store, &us).await.map_err(|why| Error::Adopted(why.into()))
     }
 
     pub(crate) async fn keep_recording_position(&self) -> Result<Infallible, Error> {

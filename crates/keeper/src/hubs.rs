@@ -243,12 +243,18 @@ impl Hubs {
     /// without a watcher, which may be in another process, because the cap depends on it.
     pub async fn follow(self: Arc<Self>) -> Result<(), Error> {
         let mut tasks = HubTasks::new("follow a hub");
+        let mut reports = HubTasks::new("report to the holder");
         loop {
             let stored = self.store.takings().await?;
             let mut due = Vec::new();
             for hub in self.all() {
                 let standing = hub.standing.lock();
                 let has_changed = stored.get(&hub.id).is_some_and(|it| *it != standing.takings);
+                // A refresh may be waiting for a validator, and an allowance needs none.
+                if standing.has_missed_holder && self.is_holder_answering() {
+                    let (hubs, hub) = (self.clone(), hub.clone());
+                    reports.start(hub.id, async move { hubs.recount_in_turn(&hub).await });
+                }
                 // A dead hub cannot say that it is frozen.
                 let is_silent = standing.expects_an_answer() && !self.provider.is_answering(hub.id);
                 let is_waiting = standing.takings.is_open() || standing.is_behind() || is_silent;
@@ -269,6 +275,7 @@ impl Hubs {
             }
             sleep(BLOCK_INTERVAL / 2).await;
             tasks.collect()?;
+            reports.collect()?;
         }
     }
 
@@ -278,8 +285,7 @@ impl Hubs {
             if !std::mem::take(&mut hub.standing.lock().is_wanted) {
                 return Ok(());
             }
-            let _turn = hub.counting.lock().await;
-            return outlast_holder(self.recount(&hub, Amount::ZERO).await);
+            return self.recount_in_turn(&hub).await;
         }
         let news = timeout(LOOKUP_TIMEOUT, self.look_up_if_due(&hub)).await;
         let leaf = match news {
@@ -295,6 +301,15 @@ impl Hubs {
             self.recount(&hub, Amount::ZERO).await?;
         }
         leaf.unwrap_or(Ok(()))
+    }
+
+    fn is_holder_answering(&self) -> bool {
+        matches!(&self.role, Role::Member(holder) if holder.trouble().is_none())
+    }
+
+    async fn recount_in_turn(&self, hub: &Hub) -> Result<(), Error> {
+        let _turn = hub.counting.lock().await;
+        outlast_holder(self.recount(hub, Amount::ZERO).await)
     }
 
     async fn look_up_if_due(&self, hub: &Hub) -> Result<(), Error> {
@@ -376,6 +391,7 @@ impl Hubs {
 
         let mut standing = hub.standing.lock();
         standing.allowance = allowance;
+        standing.has_missed_holder = false;
         standing.granted = matches!(self.role, Role::Member(_)).then_some(asked);
         standing.note_count(&view);
         // A member that has fallen idle needs one more recount, to give its allowance back.

@@ -142,6 +142,8 @@ pub enum Error {
          have receipts that need presenting. Run `exit` with each as `--receipts`, unless it is lost"
     )]
     Forgotten(u64),
+    #[error("the store was adopted, but takes no payments as it is, because {0}")]
+    Adopted(Box<Error>),
     #[error("this member's store is an old copy: a later copy of it is selling")]
     Replaced,
     #[error("that is not a hub's receipt for a payer's voucher to this provider: do not serve")]

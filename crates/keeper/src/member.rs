@@ -48,7 +48,9 @@ impl Hubs {
     pub fn note_holder_away(&self) {
         for hub in self.all() {
             let mut standing = hub.standing.lock();
-            standing.is_wanted |= std::mem::take(&mut standing.allowance.spare) > Amount::ZERO;
+            if std::mem::take(&mut standing.allowance.spare) > Amount::ZERO {
+                (standing.is_wanted, standing.has_missed_holder) = (true, true);
+            }
         }
     }
 
@@ -105,7 +107,7 @@ impl Hubs {
             // Nobody tells us whether a root pays for them, so it must compare them itself.
             standing.allowance.root = RootCheck::Suspect(standing.rooted());
             standing.note_count(&view);
-            standing.is_wanted = true;
+            (standing.is_wanted, standing.has_missed_holder) = (true, true);
         })?;
         let catch_up = move |view: &mut HubView| {
             view.takings.total = view.takings.total.max(grant.total);

@@ -45,7 +45,8 @@ pub async fn open_member(
     policy: Policy,
     address: &str,
 ) -> Result<Store, Error> {
-    let store = open_store(provider, file, policy)?;
+    let ledger = provider.client().ledger().id();
+    let store = Store::open_to_join(file, ledger, provider.id(), policy.sync)?;
     if provider.info().await?.store == Some(store.instance()) {
         let why = "the ledger names this store as the one that holds the count. Give it \
                    `count_listen`, or first run `meterline forget-store`";

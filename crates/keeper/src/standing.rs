@@ -50,6 +50,8 @@ pub struct Standing {
     pub quiet_until: Height,
     /// Somebody is waiting for room, so the hub should be looked up even with no open receipts.
     pub is_wanted: bool,
+    /// Whether a member has found its holder away since it was last granted an allowance.
+    pub has_missed_holder: bool,
 }
 
 impl Standing {
@@ -68,6 +70,7 @@ impl Standing {
             is_retired: false,
             quiet_until: Height(0),
             is_wanted: false,
+            has_missed_holder: false,
         }
     }
 

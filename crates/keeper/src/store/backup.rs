@@ -4,7 +4,8 @@
 //! a new name, which the ledger refuses until the provider has given up the old one. It also drops
 //! its open attempts: the hub would repeat their receipts, although they have bought work since.
 //!
-//! A member's backup keeps its name. The holder knows what was taken under that name, and would
+//! A member's backup keeps its name, and so does one that is started as a member.
+//! The holder knows what was taken under that name, and would
 //! count it all again under another. The holder tells the copies apart by the time of the restore.
 //! Until it has a payment to take, such a backup is on trial, and changes nothing at the holder.
 
@@ -28,7 +29,12 @@ pub fn is_backup(db: &Connection) -> Result<bool> {
 }
 
 /// The caller holds the mark's lock exclusively. `prepare` is told who the store will be.
-pub fn restore(db: &mut Connection, owner: Owner, prepare: impl FnOnce(Owner)) -> Result<()> {
+pub fn restore(
+    db: &mut Connection,
+    owner: Owner,
+    joins: bool,
+    prepare: impl FnOnce(Owner),
+) -> Result<()> {
     let open = state::load(db, |_| false)?.state.accounts.attempts;
     let refusals = Vec::from_iter(open.values().map(|attempt| attempt.submission.attempt));
     tracing::warn!(
@@ -36,7 +42,7 @@ pub fn restore(db: &mut Connection, owner: Owner, prepare: impl FnOnce(Owner)) -
         "restoring a backup, without its undecided payments"
     );
     let old = Owner::load(db)?;
-    let owner = if hubs::is_member(db)? {
+    let owner = if joins || hubs::is_member(db)? {
         Owner { is_trial: true, ..old.next_generation() }
     } else {
         owner

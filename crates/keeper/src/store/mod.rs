@@ -98,6 +98,8 @@ enum OldCopy {
     Ignore,
     Note,
     Refuse,
+    /// It refuses too, and restores any backup as a member's.
+    RefuseAndJoin,
 }
 
 /// Ends the threads when the last handle is dropped. They first finish what is queued.
@@ -123,6 +125,17 @@ impl Store {
         syncs_receipts: bool,
     ) -> Result<Self, Error> {
         Self::start(file, (ledger, provider), syncs_receipts, OldCopy::Refuse)
+            .map_err(|fault| explain(file, fault))
+    }
+
+    /// As [`Self::open_newest`], for a member. A backup keeps its name, even one from before it joined.
+    pub(crate) fn open_to_join(
+        file: &Path,
+        ledger: LedgerId,
+        provider: ProviderId,
+        syncs_receipts: bool,
+    ) -> Result<Self, Error> {
+        Self::start(file, (ledger, provider), syncs_receipts, OldCopy::RefuseAndJoin)
             .map_err(|fault| explain(file, fault))
     }
 
@@ -395,7 +408,7 @@ fn open_checked(
         return Err(Fault::Other(why));
     }
     if backup::is_backup(&db)? {
-        backup::restore(&mut db, new_owner, witness_for)?;
+        backup::restore(&mut db, new_owner, old_copy == OldCopy::RefuseAndJoin, witness_for)?;
     }
     // This read also creates a backup's write-ahead log.
     let owner = Owner::load(&db)?;
@@ -403,7 +416,7 @@ fn open_checked(
     if old_copy != OldCopy::Ignore {
         witness = Witness::open(file, owner, || Ok(Head::load(&db)?.log_end))?;
     }
-    if old_copy == OldCopy::Refuse {
+    if matches!(old_copy, OldCopy::Refuse | OldCopy::RefuseAndJoin) {
         witness.check()?;
     }
     db.set_db_config(DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, false)?;
