@@ -6,6 +6,7 @@ These tests had their limits, loads or seeds changed after they failed. Each row
 That reviewer built nothing and ran nothing, so every figure from a run is its developer's.
 "A later review" was made in the same way, by another who made none of the changes. It read those from `a0d5393` to `da7e3f5`.
 "The final review", by a third, read those from `da7e3f5` to `5e5aa5c`, and ran what its rows say.
+"The closing review", by a fourth, read those from `5e5aa5c` to `ec21a96`, and ran only what its rows say.
 
 ## The simulation
 
@@ -132,21 +133,30 @@ The final review found one more. The other changes that it read only add tests.
 | Test | What changed | The verdict |
 |---|---|---|
 | `a_ledger_replica_that_is_behind_does_not_reject_a_sender_that_has_been_funded` | It has eight turns of three transactions, where it had one of one. They expire 100 blocks ahead, where they had the latest expiry | Stricter about `CannotPayFee`, but **eased** about `TooEarly`, which it no longer reaches. With the barrier before that rejection removed, it passed 3 of 3 runs. With four more turns at the latest expiry, it failed all 3, and passed 3 with the barrier |
-| The check of the promises: the last `claim` of the provider that loses its folder | During the frozen hub's window it may exit with 1, but only to name the forgotten store at that hub | The old check was wrong: during the window it demanded that [a new store vouch for a lost one](bug-new-sales-that-a-new-count-never-hears-of.md). A first replacement waited for the window to close. A reviewer found that this eased the check, since no payer's `exit` ran within the window any more, and wrote the present one. It passed once, with a lost folder and a watcher's freeze as the only faults |
-| `a_restarted_member_guards_its_receipts_while_the_holder_is_away` | It creates the member's store before it kills the validators, and not after | The final review read it, and found it as strict. It failed once on a starved machine, where the hub turned its first payment away. The setup was wrong, since the store's creation and first sync had to fit in the hub's lease of 20 s. A pause of 21 s there gives the same failure, though the failed run left no log to prove that cause. The receipt is still in no root, and no limit or assertion changed |
+| The check of the promises: the last `claim` of the provider that loses its folder | During the frozen hub's window it may exit with 1, but only to name the forgotten store at that hub | The old check was wrong: during the window it demanded that [a new store vouch for a lost one](bug-new-sales-that-a-new-count-never-hears-of.md). A first replacement waited for the window to close. A reviewer found that this eased the check, since no payer's `exit` ran within the window any more, and wrote the present one. It passed once, with a lost folder and a watcher's freeze as the only faults. That was the closing review, so the present form has had no review but its author's and that of whoever applied it |
+| `a_restarted_member_guards_its_receipts_while_the_holder_is_away` | It creates the member's store before it kills the validators, and not after | The final review read it, and found it as strict. It failed once on a starved machine, where the hub turned its first payment away. The setup was wrong, since the store's creation and first sync had to fit in the hub's lease of 20 s. A pause of 21 s there gives the same failure, though the failed run left no log to prove that cause. The receipt is still in no root, and no limit or assertion changed. The closing review agrees: the member is still dropped before the hub is killed |
 
 ## Changed because it required a bug
 
 | Test | What changed | Why it is as strict |
 |---|---|---|
-| `a_frozen_hub_is_kept_even_after_it_has_paid_out` | It required a validator that starts unlisted to delete a hub that has paid out, which is [the bug](bug-new-kept-store-erased.md). It now requires every byte to be kept | That validator must still not serve the hub, and one that sees itself replaced must still delete it. The new form fails without the fix. The final review read it, and agrees |
-| `damaged_files_are_kept_if_the_peers_disks_may_be_old`, `a_hub_restored_from_a_backup_stops_and_locks_nothing`, `a_transfer_that_breaks_in_the_middle_of_a_layer_resumes_there` | The folders that they put back or replace are started on other machines | As strict. Each needs a replica that cannot tell that its disk is old, and [its own machine now can](bug-new-old-disks-on-their-own-machines.md). No limit, load or assertion changed |
-| The three attacks by one validator on another | The attacker has two threads of its own | As strict. [It had starved the test's own clients](bug-new-attacker-starves-the-tests-client.md). Its rate, the payments and the limits are the same |
-| `a_full_segment_is_the_tail_until_the_next_is_begun` | It appends at least its 20 entries, and goes on until five log files exist | As strict. The old test was wrong: on a busy machine all 20 could be written before the second file was ready, so that none had been begun. It failed in 3 of 9 such runs. The assertions are the same |
-| `a_frozen_hub_is_kept_even_after_it_has_paid_out` | It required a validator that starts unlisted to delete a hub that has paid out, which is [the bug](bug-new-kept-store-erased.md). It now requires every byte to be kept | That validator must still not serve the hub, and one that sees itself replaced must still delete it. The new form fails without the fix |
+| `a_frozen_hub_is_kept_even_after_it_has_paid_out` | It required a validator that starts unlisted to delete a hub that has paid out, which is [the bug](bug-new-kept-store-erased.md). It now requires every byte to be kept | That validator must still not serve the hub, and one that sees itself replaced must still delete it. The new form fails without the fix. The final review read it, and agrees. So does the closing review |
+| `damaged_files_are_kept_if_the_peers_disks_may_be_old`, `a_hub_restored_from_a_backup_stops_and_locks_nothing`, `a_transfer_that_breaks_in_the_middle_of_a_layer_resumes_there` | The folders that they put back or replace are started on other machines | As strict. Each needs a replica that cannot tell that its disk is old, and [its own machine now can](bug-new-old-disks-on-their-own-machines.md). No limit, load or assertion changed. The closing review agrees. The first two relied on that bug, and new tests demand a refusal on the same machine. In the third, the copied log never matched its witness |
+| The three attacks by one validator on another | The attacker has two threads of its own | As strict. [It had starved the test's own clients](bug-new-attacker-starves-the-tests-client.md). Its rate, the payments and the limits are the same. The closing review agrees that the old test was wrong, since it timed its own clients' threads, and that the attacker is no weaker. The evidence is one run of each form |
+| `a_full_segment_is_the_tail_until_the_next_is_begun` | It appends at least its 20 entries, and goes on until five log files exist | As strict. The old test was wrong: on a busy machine all 20 could be written before the second file was ready, so that none had been begun. It failed in 3 of 9 such runs. The assertions are the same. The closing review agrees, since the old setup did not ensure what its first assertion assumes |
 
 ## Changed in the last pass over the gateway
 
 | Test | What changed | Why |
 |---|---|---|
-| Interop: `test_a_leader_killed_mid_stream_loses_no_token_and_charges_none_twice[amid-payments]` | The streams' payments now reach the gateway before the followers are stopped. The store's lock keeps them from being sent until then. The leader is killed after the gateway's next sync, with all of them still undecided | The old test was wrong, and failed twice on a starved machine. It waited for payments to be undecided after it had stopped two replicas. A gateway whose connection was to one of those drops it, and rightly [writes down no payment](../docs/store.md#bounds-on-undecided-payments) until it has another. With the payments made 2 or 8 s late, none became undecided in two runs of six. The logs of the first failures are lost, so that is the likely cause and not a proven one. No limit, load or assertion changed |
+| Interop: `test_a_leader_killed_mid_stream_loses_no_token_and_charges_none_twice[amid-payments]` | The streams' payments now reach the gateway before the followers are stopped. The store's lock keeps them from being sent until then. The leader is killed after the gateway's next sync, with all of them still undecided | The old test was wrong, and failed twice on a starved machine. It waited for payments to be undecided after it had stopped two replicas. A gateway whose connection was to one of those drops it, and rightly [writes down no payment](../docs/store.md#bounds-on-undecided-payments) until it has another. With the payments made 2 or 8 s late, none became undecided in two runs of six. The logs of the first failures are lost, so that is the likely cause and not a proven one. No limit, load or assertion changed. The closing review agrees that the old setup waited for something that no promise gives. It found the new one as strict: the same payments are open at the kill, and are now also known to have been written down |
+
+## Changes that the closing review found with no row
+
+The other changes that it read only add tests or assertions, or follow a version or a signature.
+
+| Test | What changed | The verdict |
+|---|---|---|
+| Planted `witness-ignores-the-length` | It follows its comparison into a function that the watermark uses too | As strict. It is the same fault, and the same story must catch it as a lost receipt |
+| `many_callers_of_a_small_weight_do_not_each_get_a_turn_ahead_of_a_large_one`, two tests of a shared count and two scenarios of one | They share their setup | As strict. The steps, figures and assertions are the same |
+| The tests that lost their marks as expected to fail | They must now pass | Stricter. Two scenarios of `move` also check its exit code |
