@@ -8,7 +8,9 @@ use meterline_protocol::{
     AccountId, Amount, Delegation, Epoch, Height, HubId, LedgerId, Proof, ProviderId, ProviderLeaf,
     Refusal, SecretKey, Submission, VERSION, Voucher, encode,
     hub::{self, Answer, Answers, Goodbye, Hello, MAX_SUBMISSIONS, Party, Reply, Request},
-    ledger::{Action, BadRow, ClaimRow, Effect, Failure, Rejection, Transaction, wire},
+    ledger::{
+        Action, BadRow, ClaimRow, Effect, Failure, MAX_LIFETIME, Rejection, Transaction, wire,
+    },
 };
 
 use crate::rig::{BALANCE, DEPOSIT, FEE, HUB, PRICE, Raw, Rig, account, buy, framed};
@@ -110,13 +112,13 @@ async fn a_ledger_replica_that_is_behind_does_not_reject_a_sender_that_has_been_
     let rig = Rig::start(3).await;
     let (ledger, funder) = (rig.fleet.ledger(), &rig.payers[0]);
     let transfer = |to: &SecretKey, amount| Action::Transfer { to: to.public(), amount };
-    let senders = [(); 8].map(|()| keyfile::generate());
-    // Half of them have one fee, so that only their later transactions lack one.
-    let prefund = senders.iter().step_by(2).map(|it| ledger.execute(funder, transfer(it, FEE)));
+    let senders = [(); 12].map(|()| keyfile::generate());
+    // A third of them have one fee, so that only their later transactions lack one.
+    let prefund = senders.iter().step_by(3).map(|it| ledger.execute(funder, transfer(it, FEE)));
     try_join_all(prefund).await.unwrap();
     // `dial` reaches the first replica. It may catch up before it reads, so there are several turns.
     let behind = rig.fleet.members(Group::Ledger).next().unwrap();
-    for sender in &senders {
+    for (turn, sender) in senders.iter().enumerate() {
         let hello = framed(&wire::Request::Hello { version: VERSION, ledger: rig.ledger_id() });
         let (mut raw, height) = loop {
             rig.fleet.ready().await.unwrap();
@@ -126,9 +128,11 @@ async fn a_ledger_replica_that_is_behind_does_not_reject_a_sender_that_has_been_
             }
         };
         behind.pause().unwrap();
-        ledger.execute(funder, transfer(sender, Amount(10 * FEE.0))).await.unwrap();
+        let funded = ledger.submit(funder, transfer(sender, Amount(10 * FEE.0))).await.unwrap();
+        // Another third use the latest expiry, which is too far ahead for a replica that is behind.
+        let expires = if turn % 3 == 1 { funded.height.0 + MAX_LIFETIME } else { height.0 + 100 };
         let submit = |id: u32| {
-            let (expires, action) = (Height(height.0 + 100), transfer(funder, PRICE));
+            let (expires, action) = (Height(expires), transfer(funder, PRICE));
             let signed = Transaction::sign(sender, rig.ledger_id(), expires, id.into(), action);
             framed(&wire::Request::Submit { id, transaction: encode(&signed) })
         };

@@ -68,7 +68,7 @@ pub struct DiskThreads {
 impl DiskThreads {
     pub fn start(threads: &Threads, alarm: Alarm) -> Self {
         let reader = threads.helper("log-reader", Priority::Foreground);
-        Self { reader, chores: threads.helper("chores", Priority::Background), alarm }
+        Self { reader, chores: threads.helper("chores", Priority::Normal), alarm }
     }
 }
 
