@@ -13,7 +13,16 @@ The follower stores and applies it at the same time. So the outage follows the b
 A checkpoint is still needed if the follower has lost its disk, has missed more than that, or fell silent before the new leader last started.
 
 Answers used not to wait for the follower to apply its backlog. [That allowed wrong answers](bug-new-unchecked-beside-a-backlog.md), so they now do, which lengthens this outage.
-The run at full size needs a whole machine and was not repeated, so the effect of all this on the 22 s is not known.
+
+**At full size the outage is now longer than it was.** `lagging-follower.toml` ran with seed 1 on `73de72d` and on `5e5aa5c` in turn, three times each, on 32 cores without AVX-512. All six runs missed the 10 s, and in each the providers were paid exactly what had been receipted.
+
+| | Before the fixes | After |
+|---|---|---|
+| The outage | 28.1, 30.2 and 30.5 s | 46.1 s, 37.5 s, and one that had not ended with the run |
+| Vouchers that missed the 10 s | 4.8, 5.2 and 5.4 million | 11.1, 9.9 and 15.1 million |
+| Vouchers unserved | 0.17, 0.25 and 0.28 million | 1.40, 0.98 and 1.88 million |
+
+The wait for the follower's results is the likely reason, but no run has isolated it. That fix stays, since it prevents wrong answers.
 
 **Why it stays.** Until the follower has caught up, only one running replica of three has the state. No second one can say whether its results are right, and what the follower lacks can take any time to send.
 Letting the follower acknowledge new entries ahead of the older ones would make them durable sooner, but their answers would wait just as long. So that was not built. A group of five rides out both faults.

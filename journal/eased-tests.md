@@ -132,7 +132,7 @@ The final review found one more. The other changes that it read only add tests.
 
 | Test | What changed | The verdict |
 |---|---|---|
-| `a_ledger_replica_that_is_behind_does_not_reject_a_sender_that_has_been_funded` | It has eight turns of three transactions, where it had one of one. They expire 100 blocks ahead, where they had the latest expiry | Stricter about `CannotPayFee`, but **eased** about `TooEarly`, which it no longer reaches. With the barrier before that rejection removed, it passed 3 of 3 runs. With four more turns at the latest expiry, it failed all 3, and passed 3 with the barrier |
+| `a_ledger_replica_that_is_behind_does_not_reject_a_sender_that_has_been_funded` | It has eight turns of three transactions, where it had one of one. They expire 100 blocks ahead, where they had the latest expiry | Stricter about `CannotPayFee`, but it was eased about `TooEarly`, which it no longer reached. With the barrier before that rejection removed, it passed 3 of 3 runs. With four more turns at the latest expiry, it failed all 3, and passed 3 with the barrier. It is now **restored** with those four turns, as that reviewer wrote them |
 | The check of the promises: the last `claim` of the provider that loses its folder | During the frozen hub's window it may exit with 1, but only to name the forgotten store at that hub | The old check was wrong: during the window it demanded that [a new store vouch for a lost one](bug-new-sales-that-a-new-count-never-hears-of.md). A first replacement waited for the window to close. A reviewer found that this eased the check, since no payer's `exit` ran within the window any more, and wrote the present one. It passed once, with a lost folder and a watcher's freeze as the only faults. That was the closing review, so the present form has had no review but its author's and that of whoever applied it |
 | `a_restarted_member_guards_its_receipts_while_the_holder_is_away` | It creates the member's store before it kills the validators, and not after | The final review read it, and found it as strict. It failed once on a starved machine, where the hub turned its first payment away. The setup was wrong, since the store's creation and first sync had to fit in the hub's lease of 20 s. A pause of 21 s there gives the same failure, though the failed run left no log to prove that cause. The receipt is still in no root, and no limit or assertion changed. The closing review agrees: the member is still dropped before the hub is killed |
 
