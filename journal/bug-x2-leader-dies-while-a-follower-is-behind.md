@@ -14,7 +14,7 @@ A checkpoint is still needed if the follower has lost its disk, has missed more 
 
 Answers used not to wait for the follower to apply its backlog. [That allowed wrong answers](bug-new-unchecked-beside-a-backlog.md), so they now do, which lengthens this outage.
 
-**At full size the outage is now longer than it was.** `lagging-follower.toml` ran with seed 1 on `73de72d` and on `5e5aa5c` in turn, three times each, on 32 cores without AVX-512. All six runs missed the 10 s, and in each the providers were paid exactly what had been receipted.
+**At full size the outage is now longer than it was.** The workload above ran with one seed on `73de72d` and on `5e5aa5c` in turn, three times each, on 32 cores without AVX-512. All six runs missed the 10 s, and in each the providers were paid exactly what had been receipted.
 
 | | Before the fixes | After |
 |---|---|---|
