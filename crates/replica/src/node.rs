@@ -31,7 +31,7 @@ use crate::{
         merge::{self, Inlet},
     },
     leadership::{duty::OwnerReports, election, health::Health},
-    log::{DiskThreads, Log, witness::LogEnd},
+    log::{DiskThreads, Log, generation::Extent},
     monitor,
     net::{Peers, Report, burst, server},
     quarantine,
@@ -50,7 +50,8 @@ pub struct Node {
     pub boot: u64,
     pub disk: DiskThreads,
     pub log: Log,
-    pub watermark: Watermark,
+    /// The watermark as it was at this start.
+    pub watermark: Option<Extent>,
     pub checkpoints: Arc<Checkpoints>,
     pub progress: Arc<Progress>,
     pub peers: Arc<Peers>,
@@ -254,8 +255,8 @@ async fn assemble<M: Machine>(
     } = parts;
     let disk = DiskThreads::start(threads, alarm.clone());
     let watermark = Watermark::open(&host, &config);
-    let (recovered, machine) =
-        recover_into(machine, &host, &config, &disk, watermark.recall()).await?;
+    let recalled = watermark.recall();
+    let (recovered, machine) = recover_into(machine, &host, &config, &disk, recalled).await?;
     // Opening the log adds a file, and a start that fails here may be repeated for days.
     let listener = host.net.listen(&config.listen, &key).await;
     let listener = listener.map_err(|error| Error::Listen(error.to_string()))?;
@@ -306,7 +307,7 @@ async fn assemble<M: Machine>(
         reports: Mutex::default(),
         last_reports: Mutex::default(),
         agreed,
-        watermark,
+        watermark: recalled,
         host,
         config,
         disk,
@@ -324,7 +325,7 @@ async fn recover_into<M: Machine>(
     host: &Host,
     config: &Arc<Config>,
     disk: &DiskThreads,
-    watermark: Option<LogEnd>,
+    watermark: Option<Extent>,
 ) -> Result<(Recovered, M), Error> {
     let folder = Folder { disk: host.disk.clone(), chores: disk.chores.clone() };
     let config = config.clone();

@@ -40,10 +40,12 @@ pub fn body(bytes: &[u8], salt: u64) -> Option<&[u8]> {
 }
 
 /// The record at the start of a small file, whose salt is 0.
+///
+/// Each such record ends with a generation. Earlier programs wrote none, and that reads as 0.
 pub fn read_file<T: BorshDeserialize>(file: &dyn File) -> Option<T> {
     let mut bytes = vec![0; file.size().ok()? as usize];
     file.read_at(&mut bytes, 0).ok()?;
-    borsh::from_slice(body(&bytes, 0)?).ok()
+    T::deserialize_reader(&mut io::Read::chain(body(&bytes, 0)?, &[0; 8][..])).ok()
 }
 
 /// The length of the record at `offset`, which must end by `end`.

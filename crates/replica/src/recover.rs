@@ -14,7 +14,7 @@ use crate::{
     checkpoint::{self, Checkpoint, Folder},
     error::invalid,
     format, identity,
-    log::{self, Found, witness::LogEnd},
+    log::{self, Found, generation::Extent},
     quarantine::Quarantine,
     raft::Kind,
     watermark::Watermark,
@@ -53,7 +53,7 @@ pub struct Recovered {
 pub async fn recover(
     folder: &Folder,
     config: &Config,
-    watermark: Option<LogEnd>,
+    watermark: Option<Extent>,
     machine: &mut impl Machine,
 ) -> Result<Recovered, Error> {
     let disk = &*folder.disk;
@@ -77,7 +77,7 @@ pub async fn recover(
     check_members(config, &log, checkpoint.as_deref())?;
 
     let no_log = log.is_empty().then(|| "there is no log".into());
-    let is_old = log.end().zip(watermark).is_some_and(|(end, mark)| end.is_before(mark));
+    let is_old = log.extent().zip(watermark).is_some_and(|(found, mark)| found.is_before(mark));
     // A larger group applies the override at the barrier.
     let is_overridden = config.unsafe_skip_restart_barrier && config.members.len() == 1;
     let old_copy = (is_old && !is_overridden)

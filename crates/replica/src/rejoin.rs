@@ -12,6 +12,7 @@ use crate::{
     apply::Applier,
     barrier::{DiskState, Floor, RestartBarrier, Step},
     incarnation::{Answers, is_fencing_quorum},
+    log::generation,
     net::{Call, Network, Reply, Report},
     node::Node,
     quarantine,
@@ -65,14 +66,17 @@ pub async fn catch_up(node: &Node, raft: &Raft) -> Result<(), Error> {
         last = reached => last,
         Err(error) = renew_floor(node, raft) => return Err(error.into()),
     };
+    // In either case the log may have gone on from an earlier place than the watermark.
+    if lost_data || node.config.unsafe_skip_restart_barrier {
+        let (host, watermark) = (node.host.clone(), node.watermark);
+        let raise = async move { generation::raise(&host, watermark).await };
+        let generation = node.disk.chores.run(raise).await?;
+        node.log.witness().set_generation(generation)?;
+    }
     // The note goes first, so that a replica which has served is never again counted as damaged.
     if lost_data {
-        let (disk, watermark) = (node.host.disk.clone(), node.watermark.clone());
-        let remove_note = async move {
-            // If this fails, the worst outcome is one more repair.
-            let _ = watermark.erase_copy().await;
-            recover::remove_note(&*disk, recover::LOST).await
-        };
+        let disk = node.host.disk.clone();
+        let remove_note = async move { recover::remove_note(&*disk, recover::LOST).await };
         node.disk.chores.run(remove_note).await?;
         tracing::info!("this replica has been repaired");
     }

@@ -3,6 +3,8 @@
 //! The witness can prove that a disk is current. The watermark can prove that it is old, and such a
 //! disk counts as one that has lost data. It is the witness's record while the machine has one.
 //! A copy on the machine's own disk outlasts a reboot. That copy may lag, so it vouches for nothing.
+//!
+//! The watermark never falls, since a log that is repaired begins a new `log::generation`.
 
 use std::{io, sync::Arc, time::Duration};
 
@@ -11,10 +13,7 @@ use tokio::time::sleep;
 
 use crate::{
     Config,
-    log::{
-        Log,
-        witness::{self, LogEnd},
-    },
+    log::{Log, generation::Extent, witness},
     record,
 };
 
@@ -45,8 +44,8 @@ impl Watermark {
     }
 
     /// Call it at a start. That may erase the witness's record, so the copy is brought up to date.
-    pub fn recall(&self) -> Option<LogEnd> {
-        let recorded = self.memory.as_deref().and_then(witness::synced_end);
+    pub fn recall(&self) -> Option<Extent> {
+        let recorded = self.memory.as_deref().and_then(witness::extent);
         if let Some((file, end)) = self.lasting.as_deref().zip(recorded) {
             let _ = write(file, end);
         }
@@ -56,11 +55,6 @@ impl Watermark {
     /// For a group that is founded again with the same keys.
     pub async fn erase(&self) -> io::Result<()> {
         self.memory.iter().try_for_each(|file| file.resize(0))?;
-        self.erase_copy().await
-    }
-
-    /// For a replica that has been repaired, whose segments may now have lower numbers.
-    pub async fn erase_copy(&self) -> io::Result<()> {
         match &self.lasting {
             Some(file) if file.size()? > 0 => {
                 file.resize(0)?;
@@ -77,7 +71,7 @@ impl Watermark {
             let mut copied = None;
             loop {
                 sleep(COPY_EVERY).await;
-                let end = log.witness().synced_end();
+                let end = log.witness().extent();
                 let Some(end) = end.filter(|end| Some(*end) != copied) else { continue };
                 copied = write(&*file, end).is_ok().then_some(end);
             }
@@ -85,7 +79,7 @@ impl Watermark {
     }
 }
 
-fn write(file: &dyn File, end: LogEnd) -> io::Result<()> {
+fn write(file: &dyn File, end: Extent) -> io::Result<()> {
     let mut bytes = Vec::new();
     record::put(&mut bytes, 0, &end, &[]);
     file.write_at(&bytes, 0)

@@ -3,6 +3,7 @@
 //! A change shows in memory at once, so that a leader sends an entry while it syncs it. The
 //! `writer` makes changes durable in the order they were made.
 
+pub mod generation;
 mod index;
 mod meter;
 mod scan;
@@ -60,7 +61,8 @@ pub struct Log {
 pub struct DiskThreads {
     /// Reads that somebody is waiting for.
     pub reader: Helper,
-    /// Long writes and removals.
+    /// Long writes and removals, the supply of segments, and the scrub. It has the normal priority,
+    /// since the log is not purged while a checkpoint waits for a core.
     pub chores: Helper,
     pub alarm: Alarm,
 }
@@ -120,7 +122,7 @@ impl Log {
     ) -> io::Result<Self> {
         let after_last = found.segments.last().map(|last| last.segment.number + 1);
         let number = after_last.or(found.first_number).unwrap_or(0);
-        let end = found.end();
+        let (end, generation) = (found.end(), found.generation);
         let on_disk = host.clone();
         let resume = async move {
             // A segment is ended only once the next one exists, so that its absence shows damage.
@@ -132,6 +134,7 @@ impl Log {
             disk.reader.run(resume).await?;
 
         let (purged, last) = (index.purged(), index.last());
+        let witness = WitnessFile::open(memory, end, generation, lost_data, segment.salt)?;
         let shared = Arc::new(Shared {
             state: Mutex::new(State {
                 index,
@@ -147,7 +150,7 @@ impl Log {
             // Whoever led before the restart must prove that it still does.
             vote: watch::Sender::new(vote.map(|ballot| ballot.vote(false))),
             synced: watch::Sender::new(last),
-            witness: Mutex::new(WitnessFile::open(memory, end, lost_data, segment.salt)?),
+            witness: Mutex::new(witness),
         });
         let (prepared, ready) = mpsc::channel(1);
         let (retire, retired) = mpsc::unbounded_channel();

@@ -9,6 +9,7 @@ use std::{io, sync::Arc};
 use meterline_host::Disk;
 
 use super::{
+    generation::{self, Extent},
     index::{Index, Place},
     segment::{self, Record, Segment},
     witness::LogEnd,
@@ -30,6 +31,7 @@ pub struct Found {
     /// The number of the first segment on disk, sound or not. If none is sound, the log starts
     /// again from this number, so an operator can tell new segments from those that were kept.
     pub(super) first_number: Option<u64>,
+    pub(super) generation: u64,
     /// The last segment's offset and bytes, from its last mark to the end of its sound records.
     tail: (u64, Vec<u8>),
     /// The length of the last segment's sound records, without its [`Record::End`].
@@ -48,8 +50,8 @@ pub struct Found {
 
 /// Changes nothing on disk.
 pub fn scan(disk: &dyn Disk) -> io::Result<Found> {
-    let mut found = Found::default();
     let names = disk.list()?;
+    let mut found = Found { generation: generation::stored(&names), ..Found::default() };
     for name in names.iter().cloned() {
         let Some((number, salt)) = segment::parse(&name) else { continue };
         found.first_number.get_or_insert(number);
@@ -129,7 +131,7 @@ impl Found {
 
     /// What is left if no part of this log can be used.
     pub fn emptied(self) -> Self {
-        Self { first_number: self.first_number, ..Self::default() }
+        Self { first_number: self.first_number, generation: self.generation, ..Self::default() }
     }
 
     pub fn first(&self) -> Option<&Head> {
@@ -150,6 +152,10 @@ impl Found {
     pub fn end(&self) -> Option<LogEnd> {
         let Segment { salt, number, .. } = *self.segments.last()?.segment;
         Some(LogEnd { segment: salt, number, bytes: self.bytes_before_end })
+    }
+
+    pub fn extent(&self) -> Option<Extent> {
+        Some(Extent { end: self.end()?, generation: self.generation })
     }
 
     /// Puts in quarantine all that [`Found::close`] would otherwise cut off.

@@ -14,6 +14,7 @@ use std::{io, sync::Arc};
 use borsh::{BorshDeserialize, BorshSerialize};
 use meterline_host::File;
 
+use super::generation::Extent;
 use crate::{
     ReplicaId,
     incarnation::{Incarnation, Incarnations, Introduction},
@@ -34,13 +35,8 @@ pub struct LogEnd {
 }
 
 impl LogEnd {
-    fn reaches(self, end: Self) -> bool {
+    pub fn reaches(self, end: Self) -> bool {
         self.segment == end.segment && self.bytes >= end.bytes
-    }
-
-    /// Whether a log that ends here cannot hold all of one that reached `end`.
-    pub fn is_before(self, end: Self) -> bool {
-        self.number <= end.number && !self.reaches(end)
     }
 }
 
@@ -107,6 +103,8 @@ impl Witness {
 pub struct WitnessFile {
     witness: Witness,
     incarnations: Incarnations,
+    /// The folder's generation, which is saved with them for the watermark.
+    generation: u64,
     /// `None` if this machine offers no such memory. Every start then waits at the barrier.
     file: Option<Arc<dyn File>>,
 }
@@ -116,11 +114,12 @@ impl WitnessFile {
     pub fn open(
         file: Option<Arc<dyn File>>,
         found: Option<LogEnd>,
+        generation: u64,
         lost_data: bool,
         next_segment: u64,
     ) -> io::Result<Self> {
         let previous = file.as_deref().and_then(read);
-        let record = previous.map(|(record, _)| record);
+        let record = previous.map(|(record, ..)| record);
         let witness = Witness::at_start(record, found, lost_data, next_segment);
         match (witness.disk_is_current(), record) {
             (true, _) => {}
@@ -135,11 +134,11 @@ impl WitnessFile {
             ),
         }
         let incarnations = match previous {
-            Some((_, incarnations)) if witness.disk_is_current() => incarnations,
+            Some((_, incarnations, _)) if witness.disk_is_current() => incarnations,
             // A segment's salt is random, so it can also name a new incarnation.
             _ => Incarnations::new(next_segment),
         };
-        let mut this = Self { witness, incarnations, file };
+        let mut this = Self { witness, incarnations, generation, file };
         this.save()?;
         Ok(this)
     }
@@ -149,8 +148,14 @@ impl WitnessFile {
     }
 
     /// It is `None` until the replica is past the barrier.
-    pub fn synced_end(&self) -> Option<LogEnd> {
-        self.witness.record()?.synced
+    pub fn extent(&self) -> Option<Extent> {
+        Some(Extent { end: self.witness.record()?.synced?, generation: self.generation })
+    }
+
+    /// The folder must have it durably, or a sound disk could be taken for an old one.
+    pub fn set_generation(&mut self, generation: u64) -> io::Result<()> {
+        self.generation = generation;
+        self.save()
     }
 
     pub fn incarnations(&self) -> Incarnations {
@@ -180,7 +185,7 @@ impl WitnessFile {
         let Some(file) = &self.file else { return Ok(()) };
         let Some(latest) = self.witness.record() else { return file.resize(0) };
         let mut bytes = Vec::new();
-        record::put(&mut bytes, 0, &(latest, self.incarnations), &[]);
+        record::put(&mut bytes, 0, &(latest, self.incarnations, self.generation), &[]);
         if let Err(error) = file.write_at(&bytes, 0) {
             tracing::warn!(%error, "cannot write to memory: the next start will wait for peers");
             file.resize(0)?;
@@ -190,13 +195,14 @@ impl WitnessFile {
     }
 }
 
-fn read(file: &dyn File) -> Option<(WitnessRecord, Incarnations)> {
+fn read(file: &dyn File) -> Option<(WitnessRecord, Incarnations, u64)> {
     record::read_file(file)
 }
 
 /// Where the synced log ends, by the record in this memory file.
-pub fn synced_end(file: &dyn File) -> Option<LogEnd> {
-    read(file)?.0.synced
+pub fn extent(file: &dyn File) -> Option<Extent> {
+    let (record, _, generation) = read(file)?;
+    Some(Extent { end: record.synced?, generation })
 }
 
 #[cfg(test)]

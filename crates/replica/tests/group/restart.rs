@@ -1,6 +1,6 @@
 //! Which restarts wait at the restart barrier (R7), and which do not.
 
-use std::sync::atomic::Ordering::Relaxed;
+use std::{fs, sync::atomic::Ordering::Relaxed};
 
 use meterline_replica::{Error, ReplicaId};
 use tokio::time::{sleep, timeout};
@@ -110,6 +110,94 @@ async fn a_start_on_an_empty_folder_does_not_make_a_machine_forget_its_watermark
         assert_eq!(group.files(id, "lost-data").len(), 1);
         group.kill([id]).await;
     }
+}
+
+/// Stops a replica, harms its disk, and waits until its peers have repaired it.
+async fn repair(group: &mut Group, id: usize, harm: fn(&Group, usize)) {
+    group.kill([id]).await;
+    harm(group, id);
+    group.start([id]).await;
+    group.until_status(id, "serving", |status| status.serving).await;
+}
+
+fn lose_newer_log_files(group: &Group, id: usize) {
+    group.files(id, "log-").iter().skip(1).for_each(|file| fs::remove_file(file).unwrap());
+}
+
+#[tokio::test]
+async fn a_copy_from_before_a_repair_is_known_to_be_old() {
+    let harms: [fn(&Group, usize); 2] = [Group::wipe, lose_newer_log_files];
+    for (harm, is_rebooted) in harms.into_iter().flat_map(|harm| [(harm, false), (harm, true)]) {
+        let mut group = Group::keeping_its_log(3).await;
+        // Each start adds a log file, so the copy will have higher numbers than the repaired log.
+        for _ in 0..8 {
+            group.kill([0]).await;
+            group.start([0]).await;
+        }
+        group.kill([0]).await;
+        group.back_up(0);
+        repair(&mut group, 0, harm).await;
+        group.write(0, 1, 0..5).await;
+        group.expect(&[(1, 5)]).await;
+        group.kill(group.all()).await;
+        if is_rebooted {
+            // A start brings the watermark's copy up to date.
+            group.start([0]).await;
+            group.kill([0]).await;
+            group.lose_memory(0);
+        }
+        group.rewind(0);
+        group.start([0]).await;
+        assert_eq!(group.files(0, "lost-data").len(), 1, "rebooted: {is_rebooted}");
+    }
+}
+
+/// Returns a way to undo later writes to the watermark's copy, as a loss of power may.
+fn save_watermark(group: &Group, id: usize) -> impl FnOnce() + use<> {
+    let file = group.nodes[id].faults.lasting_file.lock().clone().unwrap();
+    let mut bytes = vec![0; file.size().unwrap() as usize];
+    file.read_at(&mut bytes, 0).unwrap();
+    move || file.write_at(&bytes, 0).unwrap()
+}
+
+#[tokio::test]
+async fn a_repaired_disk_is_not_taken_for_old_after_a_loss_of_power() {
+    let mut group = stopped_with_backups(3, true).await.started().await;
+    let harms: [fn(&Group, usize); 3] = [Group::wipe, Group::rewind, lose_newer_log_files];
+    for harm in harms {
+        group.kill(group.all()).await;
+        let put_back = save_watermark(&group, 0);
+        group.start([1, 2]).await;
+        repair(&mut group, 0, harm).await;
+        group.kill(group.all()).await;
+        put_back();
+        group.lose_memory(0);
+        group.start([0]).await;
+        assert!(group.files(0, "lost-data").is_empty());
+        assert_eq!(group.files(0, "generation-").len(), 1);
+        group.start([1, 2]).await;
+        group.expect(&[(1, 5)]).await;
+    }
+}
+
+#[tokio::test]
+async fn a_group_of_one_needs_the_flag_only_once_although_its_machine_loses_power() {
+    let mut group = stopped_with_backups(1, false).await;
+    // Each start adds a log file, so the watermark gets well ahead of the old disk.
+    for _ in 0..4 {
+        group = group.started().await;
+        group.kill([0]).await;
+    }
+    let put_back = save_watermark(&group, 0);
+    group.rewind(0);
+    group.nodes[0].config.unsafe_skip_restart_barrier = true;
+    group = group.started().await;
+    group.write(0, 2, 0..1).await;
+    group.kill([0]).await;
+    put_back();
+    group.lose_memory(0);
+    group.nodes[0].config.unsafe_skip_restart_barrier = false;
+    group.started().await.expect(&[(1, 0), (2, 1)]).await;
 }
 
 #[tokio::test]

@@ -1,0 +1,89 @@
+"""A machine tells an old disk from a sound one, also after its replica has been rebuilt from an empty folder."""
+
+import os
+import shutil
+import signal
+from pathlib import Path
+
+from fleet import VALIDATORS, until, within
+
+HUB = [f"hub0-{index}" for index in range(3)]
+
+
+def data(fleet, node):
+    return fleet.folder / "out" / node / "data"
+
+
+def restart(fleet, node, meanwhile=lambda: None):
+    fleet.kill(node, how=signal.SIGTERM)
+    meanwhile()
+    fleet.start(node)
+    until(node, lambda: all(map(fleet.is_ready, HUB)))
+
+
+def replace_disk(fleet, node):
+    shutil.move(data(fleet, node), fleet.folder / f"{node}-old")
+    data(fleet, node).mkdir()
+
+
+def launch(fleet):
+    """A hub that has been running for a while has several log files. Here each restart adds one."""
+    fleet.launch(replicas=3)
+    for node in HUB * 3:
+        restart(fleet, node)
+    fleet.accept(10)
+    fleet.claim()
+
+
+def test_disks_that_were_replaced_are_known_to_be_old(fleet, trigger):
+    """Trigger: each replica in turn gets a new, empty disk. Else the new disk is a copy. Then the old ones return."""
+    launch(fleet)
+    fleet.kill(*VALIDATORS)  # So that all of the rest falls within one epoch.
+
+    def swap(node):
+        replace_disk(fleet, node)
+        if not trigger:
+            shutil.copytree(fleet.folder / f"{node}-old", data(fleet, node), dirs_exist_ok=True)
+
+    for node in HUB:
+        restart(fleet, node, lambda node=node: swap(node))
+    voucher = fleet.voucher(90)
+    fleet.do(f"accept {voucher} --key shop.key")
+    fleet.kill(*HUB)
+    for node in HUB:
+        shutil.rmtree(data(fleet, node))
+        shutil.move(fleet.folder / f"{node}-old", data(fleet, node))
+    fleet.start(*HUB)
+    serves = within(20, lambda: any(map(fleet.is_ready, HUB)))
+    assert not serves, f"the hub serves, and says that {fleet.spent()} of the receipted 100 are spent"
+
+
+def records(fleet, node):
+    """What the machine keeps about a replica outside its folder."""
+    links = (
+        it for place in ("/dev/shm", "/var/tmp") for it in Path(f"{place}/meterline-{os.getuid()}").glob("*.folder")
+    )
+    return [link.with_suffix("") for link in links if link.resolve() == data(fleet, node).resolve()]
+
+
+def test_sound_disks_are_not_taken_for_old_on_machines_that_ran_their_replicas_before(fleet, trigger):
+    """Trigger: each replica in turn is rebuilt on a second machine. Else its disk goes along. Then all move back."""
+    launch(fleet)
+    first_machines = {}
+
+    def move(node):
+        for file in records(fleet, node):
+            first_machines[file] = file.read_bytes()
+            file.unlink()
+        if trigger:
+            replace_disk(fleet, node)
+
+    for node in HUB:
+        restart(fleet, node, lambda node=node: move(node))
+    fleet.accept(90)
+    fleet.kill(*HUB, how=signal.SIGTERM)
+    for file, content in first_machines.items():
+        file.write_bytes(content)
+    fleet.start(*HUB)
+    assert within(30, lambda: all(map(fleet.is_ready, HUB))), fleet.log(HUB[0]).splitlines()[-1]
+    assert int(fleet.spent()) == 100
