@@ -24,5 +24,6 @@ pub use founding::{Founding, found};
 pub use layout::{Group, Layout, NodeId};
 pub use node::{Launch, Node};
 pub use plan::{
-    HubPlan, LEDGER_REPLICAS, LedgerSite, Plan, RelaySite, Site, VALIDATORS, ValidatorSite, port,
+    HubPlan, LEDGER_REPLICAS, LedgerSite, Plan, RelaySite, Site, VALIDATORS, ValidatorSite,
+    check_dialable,
 };

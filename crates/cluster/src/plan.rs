@@ -2,7 +2,7 @@
 
 use std::{
     collections::BTreeSet,
-    net::{IpAddr, Ipv4Addr},
+    net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr},
     path::Path,
 };
 
@@ -170,10 +170,30 @@ impl Plan {
             port(address)?;
             ensure!(taken.insert(address), "{address} is given twice");
         }
+        self.dialled_addresses().into_iter().try_for_each(|it| check_dialable(it))?;
         for store in self.validators.iter().filter_map(|site| site.store.as_ref()) {
             ensure!(taken.insert(store), "two validators share the store {store}");
         }
         Ok(())
+    }
+
+    /// All but those that are only listened at: a lone replica's port for peers, and private ports
+    /// in a fleet without relays.
+    fn dialled_addresses(&self) -> Vec<&String> {
+        let mut dialled = Vec::from_iter(self.relays.iter().map(|site| &site.address));
+        dialled.extend(self.validators.iter().flat_map(|site| [&site.hubs, &site.proofs]));
+        for site in &self.ledger {
+            dialled.extend([&site.clients, &site.admitted]);
+            dialled.extend((self.ledger.len() > 1).then_some(&site.peers));
+        }
+        for HubPlan { replicas, .. } in &self.hubs {
+            for site in replicas {
+                dialled.push(&site.clients);
+                dialled.extend((replicas.len() > 1).then_some(&site.peers));
+                dialled.extend(site.private.as_ref().filter(|_| !self.relays.is_empty()));
+            }
+        }
+        dialled
     }
 
     pub fn quorum(&self) -> u8 {
@@ -276,9 +296,25 @@ fn default_max_pairs() -> u32 {
 }
 
 /// The port of an address of the form `host:port`.
-pub fn port(address: &str) -> Result<u16> {
+pub(crate) fn port(address: &str) -> Result<u16> {
     let port = address.rsplit_once(':').and_then(|(_, port)| port.parse().ok());
     port.with_context(|| format!("`{address}` is not of the form host:port"))
+}
+
+/// Refuses an address whose form shows that nobody can connect to it. It looks no name up.
+pub fn check_dialable(address: &str) -> Result<()> {
+    ensure!(
+        port(address)? != 0,
+        "`{address}` cannot be dialled: give a host:port with a port above 0"
+    );
+    let host = address.rsplit_once(':').map_or("", |(host, _)| host);
+    let without_zone = host.split_once('%').map_or(host, |(host, _)| host);
+    let is_numeric =
+        address.parse::<SocketAddr>().is_ok() || without_zone.parse::<Ipv6Addr>().is_ok();
+    let is_a_name =
+        !host.is_empty() && !host.contains(|it: char| it.is_whitespace() || ":/[]@,".contains(it));
+    ensure!(is_numeric || is_a_name, "`{address}` is not of the form host:port");
+    Ok(())
 }
 
 /// On Linux all of 127/8 is loopback, so each fleet has an address to itself. Elsewhere, a random
@@ -291,4 +327,46 @@ pub(crate) fn free_addresses() -> impl Iterator<Item = String> {
     let ports = PORTS.cycle().skip(skip).take(PORTS.len());
     let free = ports.filter(move |&port| reserve((host, port).into()).is_ok());
     free.map(move |port| format!("{host}:{port}"))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_an_address_that_can_be_dialled_is_accepted() {
+        for address in
+            "a:80 a_b.example.:80 10.0.0.1:80 [::1]:80 [fe80::1%2]:80 ::1:80 fe80::1%eth0:80"
+                .split(' ')
+        {
+            assert!(check_dialable(address).is_ok(), "{address}");
+        }
+        for address in [
+            ":80",
+            "a",
+            "a:0",
+            "a:65536",
+            "::1",
+            "2001:db8::1",
+            "[::1]",
+            "[a]:80",
+            "http://a:80",
+            "a:80,b:80",
+            " a:80",
+        ] {
+            assert!(check_dialable(address).is_err(), "{address}");
+        }
+    }
+
+    #[test]
+    fn a_fleet_may_have_port_0_only_where_nobody_dials() {
+        let check = |replicas, change: fn(&mut Site) -> &mut String| {
+            let mut plan = Plan::local(1, replicas).unwrap();
+            *change(&mut plan.hubs[0].replicas[0]) = "127.0.0.1:0".into();
+            plan.check()
+        };
+        assert!(check(1, |site| &mut site.peers).is_ok());
+        assert!(check(3, |site| &mut site.peers).is_err());
+        assert!(check(1, |site| &mut site.clients).is_err());
+    }
 }

@@ -267,7 +267,7 @@ impl RegisterValidator {
 }
 
 fn address(text: &str) -> Result<String> {
-    meterline_cluster::port(text).map(|_| text.into())
+    meterline_cluster::check_dialable(text).map(|()| text.into())
 }
 
 fn from_json<T: DeserializeOwned>(text: &str) -> Result<T, String> {
