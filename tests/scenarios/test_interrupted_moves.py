@@ -121,3 +121,24 @@ def test_moves_that_find_nothing_and_open_one_account_both_succeed(fleet, trigge
     moves = {f"move-{it}": fleet.spawn(f"move-{it}", f"move --to 2 {ACCOUNT}") for it in range(1 + trigger)}
     for name, process in moves.items():
         assert process.wait() == 0, fleet.log(name)
+
+
+@pytest.mark.parametrize("case", ["reachable", "frozen", "unreachable"])
+def test_a_move_does_not_forget_the_money_that_an_earlier_one_left_on_the_key(fleet, trigger, case):
+    """Trigger: a move is killed, and its money is collected. A second deposits only a top-up, and a third follows."""
+    fleet.launch(SHORT_WINDOW, hubs=2)
+    if trigger:
+        fleet.kill(*VALIDATORS)
+        request(fleet, "move", MOVE)
+        fleet.kill("move")
+        fleet.start(*VALIDATORS)
+        until("the release", lambda: claimable(fleet) == 10**6)
+        fleet.do(f"withdraw --collect {ACCOUNT}")
+    fleet.do("deposit 5000 --hub 0 --key payer.key")
+    second = fleet.run(MOVE)  # If it is killed after its deposit, nobody sees what it says.
+    require(fleet.status()["hubs"][1]["pool"] == 5000 + 10**6 * (not trigger), second)
+    if case != "reachable":
+        fleet.freeze() if case == "frozen" else close_the_port(fleet)
+    said = fleet.run(MOVE)
+    assert said.code == 3 * trigger, said
+    assert ("only what is missing" in said.out) == trigger, said

@@ -30,6 +30,8 @@ pub struct Moved {
     pub is_in_doubt: bool,
     /// Whether [`Error::Overtaken`] holds for a part of this move's money. That is not in `recovered`.
     pub is_overtaken: bool,
+    /// Whether an earlier move may have left another's money on the key. That is not in `left`.
+    pub may_have_skipped: bool,
 }
 
 impl Client {
@@ -84,9 +86,10 @@ impl Client {
             }
         }
         // A frozen hub pays no withdrawal, so all that it pays from now on is the refund.
-        let since = self.account(account).await?.withdrawn;
+        let before = self.account(account).await?;
+        let may_be_refunded = self.hub(account.hub).await?.window_closed;
         self.refund(owner, account).await?;
-        Ok(ForMoves::all_from(since))
+        Ok(ForMoves::all_from(before.withdrawn, before.requests + u64::from(may_be_refunded)))
     }
 
     async fn redeposit(
@@ -116,7 +119,7 @@ impl Client {
         &self,
         owner: &SecretKey,
         old: &AccountInfo,
-        Division { recovered, until, left, is_in_doubt, is_overtaken }: Division,
+        Division { recovered, until, left, is_in_doubt, is_overtaken, may_have_skipped }: Division,
         to: HubId,
     ) -> Result<Moved, Error> {
         let terms = self.terms().await?;
@@ -124,8 +127,15 @@ impl Client {
         let existing = owned.iter().find(|it| it.id.hub == to && it.signer == old.signer);
         let cost = if existing.is_some() { terms.fee } else { terms.opening_cost() };
         let deposited = recovered.min(self.depositable(old.owner, cost).await?);
-        let moved =
-            |account| Moved { recovered, account, deposited, left, is_in_doubt, is_overtaken };
+        let moved = |account| Moved {
+            recovered,
+            account,
+            deposited,
+            left,
+            is_in_doubt,
+            is_overtaken,
+            may_have_skipped,
+        };
         if let Some(existing) = existing.filter(|_| deposited == Amount::ZERO) {
             return Ok(moved(existing.id));
         }

@@ -115,13 +115,23 @@ impl Observed {
         let mut parts = Vec::from_iter(of_moves.map(|it| it.from..it.to));
         let mut known_from =
             record.map_or(Amount::MAX, |it| it.first().map_or(Amount::ZERO, |oldest| oldest.from));
+        let first = parts.first().filter(|_| known_from == Amount::ZERO);
+        let single_until = match first {
+            Some(first) => first.end,
+            None => single_until(self.request.saturating_sub(1), self.withdrawn),
+        };
         if self.is_all_for_moves() {
             parts.retain(|part| part.end <= self.withdrawn);
             parts.push(self.withdrawn..self.after.released);
             known_from = known_from.min(self.withdrawn);
         }
-        ForMoves { since: self.withdrawn, parts, known_from }
+        ForMoves { since: self.withdrawn, parts, known_from, single_until }
     }
+}
+
+/// For an account that has paid `withdrawn` in at most this many `parts`.
+fn single_until(parts: u64, withdrawn: Amount) -> Amount {
+    if parts <= 1 { withdrawn } else { Amount::ZERO }
 }
 
 /// Which of an account's payouts were for moves. Its amounts are places in the account's `withdrawn`.
@@ -131,6 +141,9 @@ pub struct ForMoves {
     parts: Vec<Range<Amount>>,
     /// From here on, `parts` has all of them.
     known_from: Amount,
+    /// Up to here there is at most one. A move raises the account's `moved` only if it deposits a
+    /// part, but it raises it past any earlier part that it leaves on the key.
+    single_until: Amount,
 }
 
 /// How a move divides what its account has paid out since the last one.
@@ -142,11 +155,14 @@ pub struct Division {
     pub left: Amount,
     pub is_in_doubt: bool,
     pub is_overtaken: bool,
+    pub may_have_skipped: bool,
 }
 
 impl ForMoves {
-    pub fn all_from(since: Amount) -> Self {
-        Self { since, parts: vec![since..Amount::MAX], known_from: since }
+    /// For a refund. Before it, the account has paid `since` in at most `earlier_parts`.
+    pub fn all_from(since: Amount, earlier_parts: u64) -> Self {
+        let single_until = single_until(earlier_parts, since);
+        Self { since, parts: vec![since..Amount::MAX], known_from: since, single_until }
     }
 
     /// Takes the ledger's record of the account. `None` if another move has passed all our parts.
@@ -175,6 +191,7 @@ impl ForMoves {
             // The last part holds this move's own release, and perhaps those of later moves.
             is_overtaken: recovered > Amount::ZERO
                 && self.parts.last().is_some_and(|last| moved > last.start),
+            may_have_skipped: moved > self.single_until,
         })
     }
 }
@@ -296,6 +313,35 @@ mod tests {
         for (moved, expected) in [(0, Some((1010, false))), (1005, Some((5, true))), (1010, None)] {
             let division = first.divide(Amount(moved), Amount(1010));
             assert_eq!(division.map(|it| (it.recovered.0, it.is_overtaken)), expected);
+        }
+    }
+
+    #[test]
+    fn a_move_says_when_an_earlier_one_may_have_skipped_a_part() {
+        let repeated = |earlier: &[(u64, u64)]| Observed {
+            withdrawn: Amount(1000),
+            ..recorded(&[earlier, &[(MOVE, 0)]].concat(), 1000)
+        };
+        let with_the_hub = |earlier| repeated(earlier).for_moves();
+        let without_it = |earlier| Observed { releases: None, ..repeated(earlier) }.for_moves();
+        for (name, for_moves, expected) in [
+            ("one move", with_the_hub(&[(MOVE, 1000)]), false),
+            ("two with a top-up", with_the_hub(&[(MOVE, 995), (MOVE, 5)]), true),
+            ("two without one", with_the_hub(&[(MOVE, 1000), (MOVE, 0)]), false),
+            ("a withdrawal and a move", with_the_hub(&[(995, 995), (MOVE, 5)]), false),
+            (
+                "a move that the hub has forgotten",
+                with_the_hub(&[&[(MOVE, 295)][..], &[(10, 10); 70], &[(MOVE, 5)]].concat()),
+                true,
+            ),
+            ("one request and no record", without_it(&[(MOVE, 1000)]), false),
+            ("two requests and no record", without_it(&[(MOVE, 995), (MOVE, 5)]), true),
+            ("one part at a frozen hub", ForMoves::all_from(Amount(1000), 1), false),
+            ("two parts at a frozen hub", ForMoves::all_from(Amount(1000), 2), true),
+        ] {
+            let skipped = |moved| for_moves.divide(Amount(moved), Amount(1000)).unwrap();
+            assert_eq!(skipped(1000).may_have_skipped, expected, "{name}");
+            assert!(!skipped(0).may_have_skipped, "{name}");
         }
     }
 

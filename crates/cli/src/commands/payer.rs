@@ -356,32 +356,46 @@ impl Move {
             }
             moved => moved?,
         };
-        let Moved { recovered, account, deposited, left, is_in_doubt, is_overtaken } = moved;
-        let json = json!({
-            "from": old, "recovered": recovered, "account": account, "deposited": deposited,
-            "left": left,
-        });
-        let mut text = match recovered {
-            Amount::ZERO => format!("Nothing went from account {old} into account {account}."),
-            _ => format!(
-                "Took {} out of account {old}, and deposited {} in account {account}. It has the \
-                 same signer, so give your agents the new account's id.",
-                units(recovered),
-                units(deposited)
-            ),
-        };
-        if left > Amount::ZERO {
-            text += &format!(" Account {old} has also paid {} to the owner's key.", units(left));
-        }
-        if is_in_doubt {
-            text += " If that money was to be moved, as after a refund or a move that was cut \
-                     short, use `deposit`, unless you have already.";
-        }
-        let report = Report::new(text, json);
-        Ok(match (is_overtaken, is_in_doubt) {
-            (true, _) => report.stopped_by(&Error::Overtaken(old).into()),
-            (false, true) => report.unknown(),
-            (false, false) => report,
-        })
+        Ok(report_move(old, moved))
+    }
+}
+
+fn report_move(old: AccountId, moved: Moved) -> Report {
+    let Moved { recovered, account, deposited, left, is_in_doubt, is_overtaken, may_have_skipped } =
+        moved;
+    let json = json!({
+        "from": old, "recovered": recovered, "account": account, "deposited": deposited,
+        "left": left,
+    });
+    let mut text = match recovered {
+        Amount::ZERO => format!("Nothing went from account {old} into account {account}."),
+        _ => format!(
+            "Took {} out of account {old}, and deposited {} in account {account}. It has the \
+             same signer, so give your agents the new account's id.",
+            units(recovered),
+            units(deposited)
+        ),
+    };
+    if left > Amount::ZERO {
+        text += &format!(" Account {old} has also paid {} to the owner's key.", units(left));
+    }
+    if is_in_doubt {
+        text += " If that money was to be moved, as after a refund or a move that was cut \
+                 short, use `deposit`, unless you have already.";
+    }
+    let report = Report::new(text, json);
+    let skipped = Unfinished(
+        "the account was moved before, and the ledger does not show whether that left the \
+         money of an interrupted move on the owner's key: compare the accounts in \
+         `statement`, and `deposit` only what is missing",
+    );
+    if is_overtaken {
+        report.stopped_by(&Error::Overtaken(old).into())
+    } else if may_have_skipped {
+        report.stopped_by(&anyhow!(skipped))
+    } else if is_in_doubt {
+        report.unknown()
+    } else {
+        report
     }
 }
