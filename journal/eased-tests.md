@@ -151,6 +151,12 @@ The final review found one more. The other changes that it read only add tests.
 |---|---|---|
 | Interop: `test_a_leader_killed_mid_stream_loses_no_token_and_charges_none_twice[amid-payments]` | The streams' payments now reach the gateway before the followers are stopped. The store's lock keeps them from being sent until then. The leader is killed after the gateway's next sync, with all of them still undecided | The old test was wrong, and failed twice on a starved machine. It waited for payments to be undecided after it had stopped two replicas. A gateway whose connection was to one of those drops it, and rightly [writes down no payment](../docs/store.md#bounds-on-undecided-payments) until it has another. With the payments made 2 or 8 s late, none became undecided in two runs of six. The logs of the first failures are lost, so that is the likely cause and not a proven one. No limit, load or assertion changed. The closing review agrees that the old setup waited for something that no promise gives. It found the new one as strict: the same payments are open at the kill, and are now also known to have been written down |
 
+## Changed with a fix of the relay
+
+| Test | What changed | Why |
+|---|---|---|
+| Scenario `test_a_running_relay_reaches_an_added_hub_whose_public_port_is_closed` | It was expected to fail, and must now pass. The running relay's file is now given the hub's private address, as only the control's was, after a mistake that the relay must survive | The promise is that nothing is restarted. The old test also required the relay to find an address that nobody had told it, and that is on no ledger. The relay is still not restarted, and the assertion is the same |
+
 ## Changes that the closing review found with no row
 
 The other changes that it read only add tests or assertions, or follow a version or a signature.

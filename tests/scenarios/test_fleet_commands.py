@@ -4,7 +4,6 @@ import signal
 import time
 import tomllib
 
-import pytest
 from borsh import a
 
 from callers import Ledger
@@ -145,9 +144,8 @@ def test_a_rule_that_took_effect_is_not_reported_as_failed(fleet, trigger):
     assert refusing.wait() != 1, fleet.log("refuse")
 
 
-@pytest.mark.xfail(reason="known bug: journal/bug-new-added-hub-behind-running-relays.md")
 def test_a_running_relay_reaches_an_added_hub_whose_public_port_is_closed(fleet, trigger):
-    """Trigger: the relay is left running. Else it is given the hub's private address, and restarted."""
+    """Trigger: the relay is left running when it is given the hub's private address. Else it is restarted."""
     fleet.launch(relays=1)
     require((said := add_hub(fleet)).code == 0, said)
     site = fleet.hubs[1][0][0]
@@ -155,16 +153,24 @@ def test_a_running_relay_reaches_an_added_hub_whose_public_port_is_closed(fleet,
     fleet.do("deposit 5000 --hub 1 --key other.key")
     voucher = fleet.voucher(10, "other")
 
-    def restart(node, old, new):
-        fleet.kill(node, how=signal.SIGTERM)
+    def edit(node, old, new):
         config = fleet.folder / fleet.folders[node] / "node.toml"
         config.write_text(config.read_text().replace(old, new))
+
+    def restart(node):
+        fleet.kill(node, how=signal.SIGTERM)
         fleet.start(node)
         until(node, lambda: fleet.is_ready(node))
 
-    restart("hub1-0", site["clients"], fleet.address())
-    if not trigger:
-        table = "[private_addresses]\n"
-        restart("relay-0", table, f'{table}"{site["clients"]}" = "{site["private"]}"\n')
+    edit("hub1-0", site["clients"], fleet.address())
+    restart("hub1-0")
+    table = "[private_addresses]\n"
+    edit("relay-0", table, f"{table}A MISTAKE\n")
+    within(30, lambda: "keeping the private addresses" in fleet.log("relay-0"))
+    edit("relay-0", "A MISTAKE", f'"{site["clients"]}" = "{site["private"]}"')
+    if trigger:
+        within(30, lambda: "the private addresses have changed" in fleet.log("relay-0"))
+    else:
+        restart("relay-0")
     said = fleet.run(f"accept {voucher} --key shop.key")
     assert said.code == 0, said

@@ -3,14 +3,19 @@
 use std::{
     env, fs, io,
     path::{Path, PathBuf},
+    thread,
+    time::Duration,
 };
 
 use anyhow::{Context, Result};
 use clap::Subcommand;
 use meterline_host::Host;
+use meterline_relay::PrivateAddresses;
 use serde::de::DeserializeOwned;
 
 use crate::{process, serve};
+
+const REREAD_EVERY: Duration = Duration::from_secs(1);
 
 #[derive(Subcommand)]
 pub enum Command {
@@ -148,11 +153,38 @@ impl Validator {
 impl Relay {
     pub async fn run(self, open: Open) -> Result<()> {
         let Self::Run(RunArgs { file, tethered, http }) = self;
+        let file = std::path::absolute(file)?;
         let config: meterline_relay::Config = enter(&file, tethered)?;
+        let addresses = config.private_addresses.clone();
+        thread::Builder::new()
+            .name("config".into())
+            .spawn(move || follow_private_addresses(&file, &addresses))?;
         let probe = http.open().await?;
         let host = open(&config.folder)?;
         Ok(meterline_relay::run(host, config, probe, process::interrupted()?).await?)
     }
+}
+
+/// Keeps a relay's table as its file has it, so that adding a hub needs no restart.
+fn follow_private_addresses(file: &Path, addresses: &PrivateAddresses) {
+    let mut has_warned = false;
+    loop {
+        thread::sleep(REREAD_EVERY);
+        let config = read::<meterline_relay::Config>(file);
+        if let (Err(error), false) = (&config, has_warned) {
+            tracing::warn!("keeping the private addresses as they were: {error:#}");
+        }
+        has_warned = config.is_err();
+        if config.is_ok_and(|config| addresses.replace(config.private_addresses)) {
+            tracing::info!("the private addresses have changed");
+        }
+    }
+}
+
+fn read<C: DeserializeOwned>(file: &Path) -> Result<C> {
+    let shown = file.display();
+    let text = fs::read_to_string(file).with_context(|| format!("cannot read {shown}"))?;
+    toml::from_str(&text).with_context(|| format!("correct {shown}"))
 }
 
 /// Reads a node's configuration, and moves to the folder that holds it.
@@ -160,9 +192,7 @@ fn enter<C: DeserializeOwned>(file: &Path, tethered: bool) -> Result<C> {
     if tethered {
         process::tether();
     }
-    let shown = file.display();
-    let text = fs::read_to_string(file).with_context(|| format!("cannot read {shown}"))?;
-    let config = toml::from_str(&text).with_context(|| format!("correct {shown}"))?;
+    let config = read(file)?;
     if let Some(folder) = std::path::absolute(file)?.parent() {
         env::set_current_dir(folder)?;
     }

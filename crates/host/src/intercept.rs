@@ -1,6 +1,6 @@
 //! Changes what a network does with outgoing connections, and leaves listening as it is.
 
-use std::{io, sync::Arc};
+use std::{borrow::Cow, io, sync::Arc};
 
 use async_trait::async_trait;
 use meterline_protocol::{PublicKey, SecretKey};
@@ -10,8 +10,8 @@ use crate::{Listener, Net, Stream};
 /// Hooks before and after each dial. By default they change nothing.
 pub trait Interceptor: Send + Sync + 'static {
     /// The address to dial in place of the one that the caller gave.
-    fn redirect<'a>(&'a self, address: &'a str) -> &'a str {
-        address
+    fn redirect<'a>(&'a self, address: &'a str) -> Cow<'a, str> {
+        address.into()
     }
 
     /// The stream to give the caller, in place of its connection to `address`.
@@ -42,11 +42,11 @@ impl<I: Interceptor> Net for Intercepted<I> {
         theirs: PublicKey,
         ours: Option<&SecretKey>,
     ) -> io::Result<Stream> {
-        let stream = self.net.dial(self.interceptor.redirect(address), theirs, ours).await?;
+        let stream = self.net.dial(&self.interceptor.redirect(address), theirs, ours).await?;
         Ok(self.interceptor.wrap(address, stream))
     }
 
     fn prepare(&self, address: &str) {
-        self.net.prepare(self.interceptor.redirect(address));
+        self.net.prepare(&self.interceptor.redirect(address));
     }
 }

@@ -1,10 +1,12 @@
 //! A relay's settings. `docs/configuration.md` describes them.
 
-use std::{collections::BTreeMap, path::PathBuf};
+use std::path::PathBuf;
 
 use meterline_client::Network;
 use meterline_host::Host;
 use serde::{Deserialize, Serialize};
+
+use crate::PrivateAddresses;
 
 /// A machine runs out of packets before more threads than this run out of time.
 const MOST_DEFAULT_THREADS: usize = 4;
@@ -24,7 +26,7 @@ pub struct Config {
     /// For a hub replica's address on the ledger, the address of its private port. A replica that
     /// is not listed here is reached at its public port.
     #[serde(default)]
-    pub private_addresses: BTreeMap<String, String>,
+    pub private_addresses: PrivateAddresses,
     #[serde(default)]
     pub listener: meterline_listener::Settings,
     /// The ledger, from which it learns its hubs and the providers' keys.

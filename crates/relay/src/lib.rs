@@ -42,9 +42,10 @@ use tokio::{
 
 pub use self::{
     config::Config,
+    private_net::PrivateAddresses,
     vitals::{HubVitals, Vitals},
 };
-use self::{directory::Directory, private_net::PrivateNet, upstream::Upstream};
+use self::{directory::Directory, upstream::Upstream};
 
 /// A busy thread polls its sockets once in this long, so that one wake-up serves many of them.
 const POLL_INTERVAL: Duration = Duration::from_millis(1);
@@ -107,8 +108,7 @@ pub async fn run_with(
     let socket = host.net.listen(&config.listen, &key).await?;
     let ledger = Remote::connect(host.net.clone(), host.system.clone(), &config.network);
     let listener = Listener::public(config.listener, host.system.descriptors());
-    let net =
-        meterline_host::intercept(host.net.clone(), PrivateNet(config.private_addresses.clone()));
+    let net = meterline_host::intercept(host.net.clone(), config.private_addresses.clone());
     let relay = Arc::new(Relay {
         client: Client::new(net, host.system.clone(), Arc::new(ledger)),
         system: host.system.clone(),
