@@ -56,6 +56,13 @@ pub(crate) fn validators(info: &HubInfo) -> impl Iterator<Item = &ValidatorInfo>
     info.validators.iter().chain(info.pending_replacement.as_ref().map(|pending| &pending.new))
 }
 
+/// Whether the hub was frozen without this validator. No peer will ever give it a refill, and no
+/// quorum counts on it. It keeps what it has, which may be the only honest copy.
+pub(crate) fn is_left_out(node: &Node, info: &HubInfo) -> bool {
+    let is_listed = validators(info).any(|validator| validator.key == node.key.public());
+    info.frozen.is_some() && !is_listed && !node.config.read_only
+}
+
 impl ServedHub {
     pub fn new(node: &Node, info: HubInfo) -> (Arc<Self>, mpsc::Receiver<Caller>) {
         let (callers, connections) = mpsc::channel(MAX_WAITING);
@@ -130,7 +137,16 @@ pub(crate) async fn run(
         if node.config.read_only {
             return follow.await;
         }
-        tokio::join!(follow, refill::from_peers(&node, &hub), hub.storage.maintain(&hub));
+        let refill = async {
+            let mut info = hub.info.subscribe();
+            tokio::select! {
+                biased;
+                _ = info.wait_for(|info| is_left_out(&node, info)) => {}
+                () = refill::from_peers(&node, &hub) => {}
+            }
+            *hub.hedge.lock() = None;
+        };
+        tokio::join!(follow, refill, hub.storage.maintain(&hub));
     };
     tokio::select! {
         biased;

@@ -6,7 +6,10 @@ use meterline_protocol::validator::{Status, proofs::Reply};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-use crate::{Node, hub::ServedHub};
+use crate::{
+    Node,
+    hub::{ServedHub, is_left_out},
+};
 
 /// A validator that has seen no block for this long is unhealthy. A failover takes far less.
 const LEDGER_TIMEOUT: Duration = Duration::from_secs(30);
@@ -36,6 +39,8 @@ pub struct HubVitals {
     pub has_unread: bool,
     /// Whether the hub posts roots and does not call, so that this validator signs none of them.
     pub is_passed_over: bool,
+    /// Whether the hub was frozen without this validator, so that it need not hold the last root.
+    pub is_left_out: bool,
     pub counters: HubCounters,
 }
 
@@ -101,6 +106,7 @@ impl HubVitals {
     fn of(node: &Node, hub: &ServedHub) -> Self {
         let call_due_by = *hub.call_due_by.lock();
         let is_signer = !node.config.read_only && hub.is_validator(node.key.public());
+        let is_left_out = is_left_out(node, &hub.info.borrow());
         let state = hub.state.borrow();
         let Status { newest, frozen, .. } = state.status();
         Self {
@@ -111,6 +117,7 @@ impl HubVitals {
             store_error: hub.storage.last_error(),
             has_unread: hub.storage.has_unread(),
             is_passed_over: is_signer && !frozen && newest > call_due_by,
+            is_left_out,
             counters: *hub.counters.lock(),
         }
     }
@@ -128,6 +135,8 @@ impl HubVitals {
             )
         } else if let Some(error) = &self.store_error {
             Some(format!("it cannot write to its store: {error}"))
+        } else if self.is_left_out {
+            None
         } else if newest.0.saturating_sub(held.0) > allowed_lag {
             Some(format!("it holds the root of epoch {held}, and is refilling to epoch {newest}"))
         } else if faulty {

@@ -5,8 +5,12 @@ use std::fs;
 use meterline_protocol::{
     Amount, Epoch, Height,
     ledger::PendingReplacement,
-    validator::proofs::{Denied, Query},
+    validator::{
+        Status,
+        proofs::{Denied, Query},
+    },
 };
+use meterline_validator::HubVitals;
 
 use crate::{
     Fleet, HUB, ask, assert_proves,
@@ -114,6 +118,34 @@ async fn a_replacement_refills_during_its_notice_and_the_old_validator_stays_for
     })
     .await;
     until_it_has_let_go(&fleet.validators[0]).await;
+}
+
+#[tokio::test]
+async fn an_incoming_validator_that_is_behind_is_ready_once_a_freeze_has_left_it_out() {
+    let mut fleet = Fleet::started(1).await;
+    fleet.land(&[0]).await;
+    fleet.land(&[0]).await;
+    fleet.validators[0].kill().await;
+    let new = Validator::new(1);
+    let old = fleet.validators[0].info.key;
+    let pending = PendingReplacement { old, new: new.info.clone(), due: Height(0) };
+    fleet.validators.push(new);
+    fleet.ledger.block(HUB, |info, _| {
+        info.pending_replacement = Some(pending);
+        Vec::new()
+    });
+    fleet.start(1).await;
+    fleet.validators[1].until("it is behind", |hub| hub.problem().is_some()).await;
+
+    fleet.freeze();
+    fleet.ledger.block(HUB, |info, _| {
+        info.pending_replacement = None;
+        Vec::new()
+    });
+    let is_ready = |hub: &HubVitals| hub.status.hub == HUB && hub.problem().is_none();
+    let Status { held, newest, .. } =
+        fleet.validators[1].until("it is ready", is_ready).await.status;
+    assert!(held < newest);
 }
 
 #[tokio::test]
