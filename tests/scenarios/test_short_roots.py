@@ -29,10 +29,7 @@ def short_root(fleet, sell, *stopped):
     fleet.spawn("hub0-0", "hub run out/hub0-0/node.toml --unsafe-skip-restart-barrier")
 
 
-KNOWN = pytest.mark.xfail(reason="known bug: journal/bug-new-lost-answer-hides-a-short-root.md")
-
-
-@pytest.mark.parametrize("how", [signal.SIGTERM, pytest.param(signal.SIGKILL, marks=KNOWN)])
+@pytest.mark.parametrize("how", [signal.SIGTERM, signal.SIGKILL])
 def test_a_lost_answer_does_not_hide_a_short_root(fleet, trigger, how):
     """Trigger: a stopped or killed member has a lost answer. Else that payment was served."""
     fleet.launch(SHORT_WINDOW)

@@ -12,7 +12,7 @@
 mod record;
 mod takings;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use meterline_protocol::{Amount, Epoch, Height};
@@ -58,7 +58,7 @@ pub enum RootCheck {
     /// No root has been read yet.
     #[default]
     Unknown,
-    /// The root pays for all of it, so those receipts are no longer needed.
+    /// The root's sum pays for all of it, so those receipts are no longer open.
     Covers(Epoch),
     /// It may not. The receipts must be compared with their pairs' leaves, one by one.
     Suspect(Epoch),
@@ -516,6 +516,16 @@ impl Count {
             RootCheck::Suspect(root.epoch)
         } else {
             RootCheck::Covers(root.epoch)
+        }
+    }
+
+    /// No sum is trusted while a member is neither `present` nor has left. The root may pay for
+    /// steps that it has not reported, and it may stay away until the payers have withdrawn.
+    pub fn allow_for_absence(&self, check: RootCheck, present: &BTreeSet<u64>) -> RootCheck {
+        let is_absent = |instance| !present.contains(&instance) && !self.has_left(instance);
+        match check {
+            RootCheck::Covers(epoch) if self.members().any(is_absent) => RootCheck::Suspect(epoch),
+            check => check,
         }
     }
 

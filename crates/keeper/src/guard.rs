@@ -11,7 +11,6 @@ use meterline_protocol::{
 
 use crate::{
     Error, Keeper,
-    exposure::{Checked, RootCheck},
     hubs::{Hub, Hubs},
     standing::Standing,
     store::HubView,
@@ -33,9 +32,15 @@ impl Keeper {
             self.check_store().await?;
         }
         self.await_freeze(hub).await?;
-        let receipts = self.store().receipts(hub).await?;
+        let mut receipts = self.store().receipts(hub).await?;
         let proofs = self.store().exit_proofs(hub).await?;
-        let exit = self.provider().exit(hub, &receipts, &proofs).await?;
+        let mut exit = self.provider().exit(hub, &receipts, &proofs).await?;
+        // These need a validator, so the open receipts do not wait for them.
+        let left_out = self.hubs.left_out(&self.client().hub(hub).await?).await?;
+        if !left_out.is_empty() {
+            receipts.extend(left_out);
+            exit = self.provider().exit(hub, &receipts, &proofs).await?;
+        }
         self.check_store().await?;
         self.hubs.check_none_forgotten().await?;
         let unpaid = self.hubs.unpaid(&self.client().hub(hub).await?, exit.claimed).await?;
@@ -133,7 +138,8 @@ impl Guard {
 
     pub fn has_work(standing: &Standing) -> bool {
         let is_frozen = standing.info.frozen.is_some();
-        standing.is_counted && !standing.is_retired && (is_frozen || standing.takings.is_open())
+        let is_open = standing.takings.is_open() || (standing.is_suspect() && standing.has_covered);
+        standing.is_counted && !standing.is_retired && (is_frozen || is_open)
     }
 
     pub async fn look_after(&mut self) -> Result<(), Error> {
@@ -147,37 +153,13 @@ impl Guard {
         if is_owed && now >= standing.info.silent_from(&self.terms) {
             return self.freeze_if_silent(now).await;
         }
-        if matches!(standing.allowance.root, RootCheck::Suspect(_)) {
-            self.compare(&standing.info).await?;
+        if standing.is_suspect() {
+            self.hubs.compare(&standing.info).await?;
         }
         if has_later_receipts {
             self.prefetch_if_late(&standing.info, now).await?;
         }
         Ok(())
-    }
-
-    /// Compares each open receipt with its pair's leaf. One that is short freezes the hub.
-    async fn compare(&self, info: &HubInfo) -> Result<(), Error> {
-        let Hubs { provider, store, .. } = &*self.hubs;
-        let epoch = info.newest_epoch();
-        let view = store.update_hub(info.id, |view| view.clone()).await?;
-        let check = Checked { epoch, log_end: view.log_end, due: view.takings.due(epoch) };
-        if check.due <= view.takings.checked {
-            return Ok(());
-        }
-        let receipts = Vec::from_iter(store.receipts(info.id).await?.into_iter().map(|it| it.1));
-        match provider.check(info, &receipts).await {
-            Err(ClientError::Frozen(hub)) => {
-                tracing::warn!(%hub, %epoch, "a root left a receipt out, and that froze the hub");
-                self.hubs.look_up(hub).await.map(drop)
-            }
-            Err(error) => Err(error.into()),
-            Ok(()) => {
-                let note =
-                    move |view: &mut HubView| view.record.note_checked(&mut view.takings, check);
-                store.update_hub(info.id, note).await
-            }
-        }
     }
 
     async fn prefetch_if_late(&mut self, info: &HubInfo, now: Height) -> Result<(), Error> {
@@ -220,8 +202,10 @@ impl Guard {
         let hub = self.hub.id;
         let receipts = store.receipts(hub).await?;
         let proofs = store.exit_proofs(hub).await?;
-        let paid = provider.present(hub, &freeze, &receipts, &proofs).await?;
-        if !receipts.is_empty() {
+        let paid = provider.present(hub, &freeze, &receipts, &proofs).await;
+        let left_out = self.hubs.left_out(&standing.info).await?;
+        let paid = provider.present(hub, &freeze, &left_out, &proofs).await? + paid?;
+        if !receipts.is_empty() || !left_out.is_empty() {
             tracing::warn!(%hub, %paid, "the hub is frozen, as {}: presented", freeze.cause);
         }
         self.presented = Some(standing.takings.total);

@@ -219,7 +219,8 @@ impl Hubs {
             }
             (standing.rooted(), standing.info.frozen.is_some())
         };
-        let cap = self.cap;
+        let (cap, mut present) = (self.cap, self.recovery.present());
+        present.insert(report.instance);
         let grant = move |view: &mut HubView| {
             let count = &mut view.record.count;
             if count.has_replaced(&report) {
@@ -232,7 +233,9 @@ impl Hubs {
             if is_frozen {
                 count.note_freeze();
             }
-            Ok(Some(count.grant(&report, &mut view.takings, cap, rooted)))
+            let mut grant = count.grant(&report, &mut view.takings, cap, rooted);
+            grant.allowance.root = count.allow_for_absence(grant.allowance.root, &present);
+            Ok(Some(grant))
         };
         let grant = self.store.update_hub(id, grant).await??;
         self.store.witnessed().await?;
@@ -409,6 +412,8 @@ impl Hubs {
         let takes_over = matches!(self.role, Role::Holder);
         let cap = self.cap;
         let now_ms = Os.unix_ms();
+        // Members poll only the process that holds the count, and not a command beside it.
+        let present = takes_over.then(|| self.recovery.present());
         let count = move |view: &mut HubView| {
             let HubView { takings, record, .. } = &mut *view;
             if record.is_member && takes_over {
@@ -426,6 +431,9 @@ impl Hubs {
                 takings.note_beginning(record.count.began());
                 record.count.note_time(now_ms, takings);
                 allowance = record.count.allowance(takings, cap);
+                if let Some(present) = &present {
+                    allowance.root = record.count.allow_for_absence(allowance.root, present);
+                }
             }
             (view.clone(), allowance)
         };

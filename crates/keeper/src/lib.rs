@@ -20,6 +20,7 @@
 //! # }
 //! ```
 
+mod compare;
 mod copies;
 mod doubt;
 mod exposure;

@@ -12,7 +12,7 @@ use tokio::time::Instant;
 
 use crate::{
     doubt::TERM,
-    exposure::{Allowance, Earnings, Takings},
+    exposure::{Allowance, Earnings, RootCheck, Takings},
     store::HubView,
 };
 
@@ -46,6 +46,8 @@ pub struct Standing {
     /// Whether there has been a recount since this process started.
     pub is_counted: bool,
     pub is_retired: bool,
+    /// Whether the store may have receipts that only a root's sum has covered.
+    pub has_covered: bool,
     /// The block before which no new root is expected, so a lookup would be wasted.
     pub quiet_until: Height,
     /// Somebody is waiting for room, so the hub should be looked up even with no open receipts.
@@ -68,6 +70,7 @@ impl Standing {
             used: Amount::ZERO,
             is_counted: false,
             is_retired: false,
+            has_covered: false,
             quiet_until: Height(0),
             is_wanted: false,
             has_missed_holder: false,
@@ -121,6 +124,11 @@ impl Standing {
         self.earnings.is_none_or(|earnings| earnings.epoch < self.rooted())
     }
 
+    /// Whether the store's receipts must be compared with their pairs' leaves.
+    pub fn is_suspect(&self) -> bool {
+        matches!(self.allowance.root, RootCheck::Suspect(_))
+    }
+
     /// A receipt dated far ahead could not be held against any root until then. While we cannot see
     /// the ledger, the hub may have posted a root in every block, and the cap alone protects us.
     pub fn is_plausible(&self, epoch: Epoch) -> bool {
@@ -159,6 +167,7 @@ impl Standing {
         self.used = view.takings.used();
         self.takings = view.takings.clone();
         self.is_retired = view.record.is_retired;
+        self.has_covered = view.record.has_covered();
         self.is_counted = true;
     }
 

@@ -179,8 +179,9 @@ impl Hubs {
         let Self { provider, store, .. } = self;
         let HubView { takings, record, .. } = store.view(info.id).await?.unwrap_or_default();
         let presented = provider.client().ledger().recovered(info.id, provider.id()).await?;
-        let (receipts, proofs) =
+        let (mut receipts, proofs) =
             (store.receipts(info.id).await?, store.exit_proofs(info.id).await?);
+        receipts.extend(self.left_out(info).await?);
         let mut by_pair = provider.unpaid(info, &receipts, &proofs).await?;
         if !record.is_retired {
             let highest = self.members_pairs(info, &record.count).await?.highest;
@@ -193,14 +194,14 @@ impl Hubs {
     async fn members_pairs(&self, info: &HubInfo, count: &Count) -> Result<MembersPairs, Error> {
         let (mut pairs, epoch) = (MembersPairs::default(), info.newest_epoch());
         let reports = count.open_reports(epoch);
-        if reports.is_empty() {
-            return Ok(pairs);
-        }
         let mut tallies = self.store.saved_tallies(info.id).await?;
-        for (instance, report) in reports {
-            let tally = tallies.remove(&instance).unwrap_or_default();
-            let untallied = report.total.saturating_sub(tally.takings.total);
-            pairs.untallied += untallied.min(report.beyond(epoch));
+        for (instance, report) in &reports {
+            let tallied = tallies.get(instance).map_or(Amount::ZERO, |tally| tally.takings.total);
+            pairs.untallied += report.total.saturating_sub(tallied).min(report.beyond(epoch));
+        }
+        // The other members have no open receipts, but the root may leave out a covered one.
+        tallies.retain(|instance, _| reports.contains_key(instance) || !info.window_closed);
+        for tally in tallies.into_values() {
             for (account, pair) in tally.pairs {
                 let highest = pairs.highest.entry(account).or_default();
                 *highest = pair.takings.highest.max(*highest);

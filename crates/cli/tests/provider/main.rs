@@ -8,4 +8,5 @@ mod order;
 mod outages;
 mod sharing;
 mod shop;
+mod short_roots;
 mod watcher;

@@ -15,6 +15,10 @@ pub struct HubRecord {
     /// the record `checked_log_end`.
     pub checked_epoch: Epoch,
     checked_log_end: u64,
+    /// The same for the receipts that were compared with their pairs' leaves. The other checked ones
+    /// are only *covered*: a root's sum pays for them, or else for as many steps that nobody took.
+    compared_epoch: Epoch,
+    compared_log_end: u64,
     /// The hub is frozen and has paid all that it ever will, so it needs no more attention.
     pub is_retired: bool,
     /// What it had left unpaid then. The receipts that showed it are dropped.
@@ -22,10 +26,21 @@ pub struct HubRecord {
 }
 
 impl HubRecord {
-    /// Whether a receipt must still be kept as evidence.
+    /// Whether a receipt is open: no root is known to hold it.
     pub fn needs_receipt(&self, epoch: Epoch, log_id: u64) -> bool {
         let is_checked = epoch <= self.checked_epoch && log_id < self.checked_log_end;
         !is_checked && !self.is_retired
+    }
+
+    /// Whether a receipt is covered. Each pair's highest such receipt is kept as evidence.
+    pub fn is_covered(&self, epoch: Epoch, log_id: u64) -> bool {
+        let is_compared = epoch <= self.compared_epoch && log_id < self.compared_log_end;
+        !self.needs_receipt(epoch, log_id) && !is_compared && !self.is_retired
+    }
+
+    /// Whether any receipt may be covered.
+    pub fn has_covered(&self) -> bool {
+        self.compared_epoch < self.checked_epoch || self.compared_log_end < self.checked_log_end
     }
 
     /// Notes that the hub has paid all that it ever will. The count stays, because an instance that
@@ -45,6 +60,14 @@ impl HubRecord {
             self.checked_log_end = check.log_end;
             takings.checked = takings.checked.max(check.due);
             takings.by_epoch.retain(|&epoch, _| epoch > check.epoch);
+        }
+    }
+
+    /// As [`Self::note_checked`], for a check that compared each receipt with its pair's leaf.
+    pub fn note_compared(&mut self, takings: &mut Takings, check: Checked) {
+        self.note_checked(takings, check);
+        if check.epoch >= self.compared_epoch && check.log_end >= self.compared_log_end {
+            (self.compared_epoch, self.compared_log_end) = (check.epoch, check.log_end);
         }
     }
 }

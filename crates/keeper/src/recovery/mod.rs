@@ -125,6 +125,11 @@ impl Recovery {
         self.waiting.lock().keys().copied().collect()
     }
 
+    /// The instances that the holder has heard from lately.
+    pub fn present(&self) -> BTreeSet<u64> {
+        self.desk.lock().present()
+    }
+
     /// Answers a poll, as the holder.
     pub fn answer(&self, poll: Poll) -> News {
         self.desk.lock().answer(poll)
@@ -170,13 +175,21 @@ impl Hubs {
                 return Ok(());
             }
         }
-        for (hub, epoch) in question.fences {
+        for &(hub, epoch) in &question.fences {
             let raise =
                 move |view: &mut HubView| view.takings.fence = view.takings.fence.max(Some(epoch));
             self.store.update_hub(hub, raise).await?;
         }
         let ceilings = question.ceilings.into_iter().collect();
         let tally = self.store.tally(Some(ceilings), self.recovery.unanswered_ids()).await?;
+        // A root that leaves out one of our receipts would take that much from what is owed. This
+        // comes after the tally, which is of no use once a later root has been checked.
+        for (hub, _) in question.fences {
+            let info = self.look_up(hub).await?.standing.lock().info.clone();
+            if info.frozen.is_none() {
+                self.compare(&info).await?;
+            }
+        }
         self.send_poll(Some((question.round, tally))).await.map(drop)
     }
 

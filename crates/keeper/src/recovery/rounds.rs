@@ -65,6 +65,18 @@ impl Desk {
         News { decided, question }
     }
 
+    /// The instances that are not away.
+    pub(super) fn present(&self) -> BTreeSet<u64> {
+        self.polls.keys().copied().collect()
+    }
+
+    /// Forgets the instances that have gone away. Returns whether there were any.
+    fn forget_absent(&mut self) -> bool {
+        let before = self.polls.len();
+        self.polls.retain(|_, (_, polled)| polled.elapsed() < AWAY_AFTER);
+        self.polls.len() < before
+    }
+
     /// The instances that have unanswered payments at a hub.
     fn askers(&self, hub: HubId) -> Vec<u64> {
         let asks = |payments: &[Unanswered]| payments.iter().any(|it| it.account.hub == hub);
@@ -73,7 +85,6 @@ impl Desk {
 
     /// The payments that still need a decision, by hub. It forgets what nobody asks about.
     fn undecided(&mut self) -> BTreeMap<HubId, Vec<Unanswered>> {
-        self.polls.retain(|_, (_, polled)| polled.elapsed() < AWAY_AFTER);
         let mut decided = BTreeMap::new();
         let mut undecided = BTreeMap::<_, Vec<_>>::new();
         for payment in self.polls.values().flat_map(|(payments, _)| payments) {
@@ -102,6 +113,10 @@ impl Hubs {
         let mut pause = BLOCK_INTERVAL / 2;
         loop {
             sleep(pause).await;
+            if self.recovery.desk.lock().forget_absent() {
+                // The sums that were trusted since its last poll are now in doubt.
+                self.all().iter().for_each(|hub| hub.standing.lock().is_wanted = true);
+            }
             let undecided = self.recovery.desk.lock().undecided();
             let mut has_progressed = undecided.is_empty();
             if !has_progressed {
@@ -133,7 +148,10 @@ impl Hubs {
         let mut tallies = self.gather_tallies(&cases).await;
         let mut decided = Vec::new();
         for case in cases {
-            decided.extend(self.decide(case, &mut tallies).await?);
+            // An instance may have frozen the hub, and the receipts that it presents will count.
+            if case.facts.freeze.is_some() || !self.look_up(case.hub).await?.is_frozen() {
+                decided.extend(self.decide(case, &mut tallies).await?);
+            }
         }
         self.store.witnessed().await?;
         let count = decided.len();

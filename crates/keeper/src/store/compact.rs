@@ -43,7 +43,8 @@ pub fn postpone(db: &Connection) -> Result<()> {
 
 /// Compacts the log. The caller holds the mark's lock exclusively.
 pub fn run(reader: &Connection, writer: &Mutex<Connection>, today: Day) -> Result<()> {
-    let Loaded { mut state, head, mut manifest } = state::load(reader, |_| true)?;
+    let Loaded { mut state, covered, head, mut manifest } =
+        state::load_with_covered(reader, |_| true)?;
     let mut next_segment = manifest.snapshot.end;
 
     // Past days are written once, so the cost of a compaction does not grow with history.
@@ -52,7 +53,10 @@ pub fn run(reader: &Connection, writer: &Mutex<Connection>, today: Day) -> Resul
         next_segment = segments.end;
         manifest.days.push((day, segments));
     }
-    (manifest.snapshot, manifest.snapshot_bytes) = write_segments(writer, next_segment, &state)?;
+    let covered = Vec::from_iter(covered.into_values());
+    (manifest.covered, _) = write_segments(writer, next_segment, &covered)?;
+    (manifest.snapshot, manifest.snapshot_bytes) =
+        write_segments(writer, manifest.covered.end, &state)?;
     manifest.log_start = head.log_end;
     manifest.log_bytes = head.log_bytes;
     db::commit(&mut writer.lock(), |db, _| {
@@ -62,7 +66,11 @@ pub fn run(reader: &Connection, writer: &Mutex<Connection>, today: Day) -> Resul
     })?;
 
     delete(writer, Table::Log, 0..manifest.log_start)?;
-    let in_use = manifest.days.iter().map(|(_, segments)| segments).chain([&manifest.snapshot]);
+    let in_use = manifest
+        .days
+        .iter()
+        .map(|(_, segments)| segments)
+        .chain([&manifest.covered, &manifest.snapshot]);
     let mut free_from = 0;
     for segments in in_use {
         delete(writer, Table::Segments, free_from..segments.start)?;

@@ -27,7 +27,7 @@ const PAGE_BYTES: u32 = 2048;
 const WAL_BYTES: u32 = 16 << 20;
 
 /// It rises whenever any record changes. The first format had no number.
-pub const FORMAT: u32 = 8;
+pub const FORMAT: u32 = 9;
 
 const SCHEMA: &str = "
     CREATE TABLE meta (id INTEGER PRIMARY KEY, body BLOB);
@@ -161,6 +161,8 @@ pub struct Manifest {
     /// The segments that hold the snapshot. All later ids are free.
     pub snapshot: Range<u64>,
     pub snapshot_bytes: u64,
+    /// The segments just before those, which hold the covered receipts. Most reads need none of them.
+    pub covered: Range<u64>,
     /// The segments that hold each past day. A day that had late sales is listed more than once.
     pub days: Vec<(Day, Range<u64>)>,
 }
@@ -285,7 +287,7 @@ pub fn verify(db: &Connection) -> Result<Head> {
         get_bytes(db, Table::Log, id)?;
     }
     let days = manifest.days.into_iter().flat_map(|(_, segments)| segments);
-    for id in manifest.snapshot.chain(days) {
+    for id in manifest.snapshot.chain(manifest.covered).chain(days) {
         get_bytes(db, Table::Segments, id)?;
     }
     Ok(head)

@@ -10,7 +10,8 @@
 //!
 //! A payment updates no index, because a row for each payer would cost a page for each payment.
 //! Nothing is read on a payment's path either: the gateway holds credit in memory, and receipts
-//! are needed only if a hub dies or cheats. A receipt is dropped once a root is known to hold it.
+//! are needed only if a hub dies or cheats. Once a root's sum pays for a pair's receipts, only the
+//! highest is kept. That is dropped if it is ever found in the pair's leaf.
 
 mod backup;
 mod batch;
@@ -285,6 +286,31 @@ impl Store {
         self.read(move |db| {
             let receipts = state::load(db, |other| other == hub)?.state.receipts;
             Ok(receipts.into_values().map(|kept| (kept.voucher, kept.receipt)).collect())
+        })
+        .await
+    }
+
+    /// As [`Self::receipts`], with each pair's highest of those that only a root's sum has covered.
+    pub(crate) async fn uncompared_receipts(
+        &self,
+        hub: HubId,
+    ) -> Result<Vec<(Voucher, Receipt)>, Error> {
+        self.read(move |db| {
+            let loaded = state::load_with_covered(db, |other| other == hub)?;
+            let all = loaded.state.receipts.into_values().chain(loaded.covered.into_values());
+            Ok(all.map(|kept| (kept.voucher, kept.receipt)).collect())
+        })
+        .await
+    }
+
+    /// Reads each pair's highest receipt of those that only a root's sum has covered.
+    pub(crate) async fn covered_receipts(
+        &self,
+        hub: HubId,
+    ) -> Result<Vec<(Voucher, Receipt)>, Error> {
+        self.read(move |db| {
+            let covered = state::load_with_covered(db, |other| other == hub)?.covered;
+            Ok(covered.into_values().map(|kept| (kept.voucher, kept.receipt)).collect())
         })
         .await
     }

@@ -37,7 +37,7 @@ pub struct Accounts {
     pub keyed_sales: KeyedSales,
 }
 
-/// A receipt that no root is known to hold yet.
+/// A receipt that may be needed as evidence.
 #[derive(Debug, BorshSerialize, BorshDeserialize)]
 pub struct Kept {
     pub voucher: Voucher,
@@ -60,6 +60,8 @@ pub struct State {
 /// The state as of one commit, with the records that it was read from.
 pub struct Loaded {
     pub state: State,
+    /// Each pair's highest [covered](HubRecord::is_covered) receipt, if they were asked for.
+    pub covered: HashMap<AccountId, Kept>,
     pub head: Head,
     pub manifest: Manifest,
 }
@@ -68,11 +70,16 @@ pub struct Loaded {
 struct Wanted {
     ledger: LedgerId,
     hubs: BTreeMap<HubId, HubRecord>,
+    with_covered: bool,
 }
 
 impl Wanted {
-    fn wants(&self, hub: HubId, epoch: Epoch, log_id: u64) -> bool {
+    fn as_open(&self, hub: HubId, epoch: Epoch, log_id: u64) -> bool {
         self.hubs.get(&hub).is_some_and(|record| record.needs_receipt(epoch, log_id))
+    }
+
+    fn as_covered(&self, hub: HubId, epoch: Epoch, log_id: u64) -> bool {
+        self.with_covered && self.hubs.get(&hub).is_some_and(|it| it.is_covered(epoch, log_id))
     }
 }
 
@@ -81,18 +88,29 @@ impl Wanted {
 ///
 /// The caller holds the mark's lock, so that no compaction deletes records meanwhile.
 pub fn load(db: &Connection, with_receipts: impl Fn(HubId) -> bool) -> Result<Loaded> {
-    load_up_to(db, with_receipts, HashMap::default())
+    read(db, with_receipts, false, HashMap::default())
 }
 
-/// As [`load`], but [`State::pairs`] leaves out the log's receipts above their account's ceiling.
-pub fn load_up_to(
+/// As [`load`], with [`Loaded::covered`] too.
+pub fn load_with_covered(db: &Connection, with_receipts: impl Fn(HubId) -> bool) -> Result<Loaded> {
+    read(db, with_receipts, true, HashMap::default())
+}
+
+/// Loads no receipts, and [`State::pairs`] leaves out the log's above their account's ceiling.
+pub fn load_up_to(db: &Connection, ceilings: HashMap<AccountId, Amount>) -> Result<Loaded> {
+    read(db, |_| false, false, ceilings)
+}
+
+fn read(
     db: &Connection,
     with_receipts: impl Fn(HubId) -> bool,
+    with_covered: bool,
     ceilings: HashMap<AccountId, Amount>,
 ) -> Result<Loaded> {
     let head = Head::load(db)?;
     let manifest = Manifest::load(db)?;
-    let mut wanted = Wanted { ledger: Owner::load(db)?.ledger, hubs: BTreeMap::new() };
+    let mut wanted =
+        Wanted { ledger: Owner::load(db)?.ledger, hubs: BTreeMap::new(), with_covered };
     for &hub in head.takings.keys().filter(|&&hub| with_receipts(hub)) {
         wanted.hubs.insert(hub, db::get(db, Table::Hubs, hub.0.into())?);
     }
@@ -101,16 +119,23 @@ pub fn load_up_to(
     } else {
         read_segments(db, manifest.snapshot.clone())?
     };
-    state.receipts.retain(|(account, epoch), kept| wanted.wants(account.hub, *epoch, kept.log_id));
-    let mut replay = Replay { state, wanted, ceilings, changes: HashMap::default() };
+    let mut saved = Vec::<Kept>::new();
+    if with_covered && !manifest.covered.is_empty() {
+        saved = read_segments(db, manifest.covered.clone())?;
+    }
+    let open = std::mem::take(&mut state.receipts).into_values();
+    let (covered, changes) = Default::default();
+    let mut replay = Replay { state, covered, wanted, ceilings, changes };
+    saved.into_iter().chain(open).for_each(|kept| replay.keep(kept));
     for id in manifest.log_start..head.log_end {
         let contradiction =
             || Fault::Damaged(format!("record {id} of the log fits no earlier one"));
         replay.apply(db::get(db, Table::Log, id)?, id).ok_or_else(contradiction)?;
     }
     let overspent = || Fault::Damaged("the log spends credit that it never gave".into());
+    let covered = std::mem::take(&mut replay.covered);
     let state = replay.finish().ok_or_else(overspent)?;
-    Ok(Loaded { state, head, manifest })
+    Ok(Loaded { state, covered, head, manifest })
 }
 
 /// Reads a value that was cut into consecutive segments.
@@ -125,6 +150,7 @@ pub fn read_segments<T: BorshDeserialize>(db: &Connection, ids: Range<u64>) -> R
 /// A state to which the log is being applied.
 struct Replay {
     state: State,
+    covered: HashMap<AccountId, Kept>,
     wanted: Wanted,
     ceilings: HashMap<AccountId, Amount>,
     /// Changes are added up by account, and applied to the state at the end. That saves several
@@ -198,7 +224,8 @@ impl Replay {
                 attempt,
             });
         }
-        if self.wanted.wants(vouchers.first()?.account.hub, run.epoch, log_id) {
+        let (hub, wanted) = (vouchers.first()?.account.hub, &self.wanted);
+        if wanted.as_open(hub, run.epoch, log_id) || wanted.as_covered(hub, run.epoch, log_id) {
             for (voucher, receipt) in vouchers.into_iter().zip(run.receipts(&statements)?) {
                 self.keep(Kept { voucher, receipt, log_id });
             }
@@ -219,9 +246,11 @@ impl Replay {
     }
 
     fn keep(&mut self, kept: Kept) {
-        match self.state.receipts.entry((kept.voucher.account, kept.receipt.statement.epoch)) {
-            Entry::Occupied(older) if older.get().voucher.total > kept.voucher.total => {}
-            entry => drop(entry.insert_entry(kept)),
+        let (account, epoch) = (kept.voucher.account, kept.receipt.statement.epoch);
+        if self.wanted.as_open(account.hub, epoch, kept.log_id) {
+            keep_higher(self.state.receipts.entry((account, epoch)), kept);
+        } else if self.wanted.as_covered(account.hub, epoch, kept.log_id) {
+            keep_higher(self.covered.entry(account), kept);
         }
     }
 
@@ -243,6 +272,13 @@ impl Replay {
             }
         }
         Some(self.state)
+    }
+}
+
+fn keep_higher<K>(entry: Entry<K, Kept>, kept: Kept) {
+    match entry {
+        Entry::Occupied(older) if older.get().voucher.total > kept.voucher.total => {}
+        entry => drop(entry.insert_entry(kept)),
     }
 }
 

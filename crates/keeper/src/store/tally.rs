@@ -28,7 +28,7 @@ impl Store {
     ) -> Result<Tally, Error> {
         self.synced().await?;
         let read = self.read(move |db| {
-            let loaded = state::load_up_to(db, |_| false, ceilings.clone().unwrap_or_default())?;
+            let loaded = state::load_up_to(db, ceilings.clone().unwrap_or_default())?;
             let is_wanted = |account| ceilings.as_ref().is_none_or(|it| it.contains_key(&account));
             let mut tally = Tally::new();
             for (hub, takings) in loaded.head.takings {
@@ -80,8 +80,11 @@ impl Store {
 
     /// The tallies that this store has saved at one hub, by member.
     pub(crate) async fn saved_tallies(&self, hub: HubId) -> Result<BTreeMap<u64, HubTally>, Error> {
-        self.read(move |db| Ok(db::get::<Recoveries>(db, Table::Recoveries, hub.0.into())?.saved))
-            .await
+        self.read(move |db| match Head::load(db)?.takings.contains_key(&hub) {
+            true => Ok(db::get::<Recoveries>(db, Table::Recoveries, hub.0.into())?.saved),
+            false => Ok(BTreeMap::new()),
+        })
+        .await
     }
 
     /// The tally that this store has saved for one of its members.
