@@ -5,7 +5,7 @@ import shutil
 import signal
 import threading
 import time
-from contextlib import contextmanager, suppress
+from contextlib import contextmanager, nullcontext, suppress
 from pathlib import Path
 
 import pytest
@@ -235,3 +235,32 @@ def test_a_former_holders_backup_as_a_member_is_not_counted_twice(fleet, trigger
     until("the decision", lambda: fleet.metrics("holder")["till_undecided"] == 0, 120)
     got = fleet.received("holder")
     assert got == 2 * PRICE, f"the payer paid {2 * PRICE} at the holder, and has work or credit for {got}"
+
+
+def test_the_holder_vouches_for_a_killed_member_whose_store_was_adopted(fleet, trigger):
+    """Trigger: the killed member, which has an allowance and a lost answer, moves. Else it is restarted."""
+    fleet.launch()
+    proxy = fleet.proxy_hub()
+    start_holder, start_member = instances(fleet)
+    start_holder()
+    member = start_member()
+    fleet.sell(member)
+    fleet.kill(*VALIDATORS)  # With no root, the member keeps an allowance.
+    fleet.sell(member), fleet.sell(member)
+    payment = fleet.payment(member)
+    proxy.mutes_after = 3
+    with suppress(TimeoutError):
+        fleet.get(f"{member}/work", payment, timeout=1)
+    fleet.kill("member")
+    proxy.mutes_after = None
+    fleet.start(*VALIDATORS)
+    with other_machine(fleet) if trigger else nullcontext():
+        fleet.do(f"adopt-store --key shop.key --receipts {fleet.store('member')}")
+        start_member()
+    until("the credit", lambda: fleet.is_ready("member") and fleet.metrics("member")["till_undecided"] == 0)
+    fleet.claim()
+    fleet.freeze()
+    fleet.kill("member", **TERM)
+    said = fleet.run(f"exit --hub 0 --key shop.key --receipts {fleet.store('holder')}")
+    require(fleet.balance("payee") >= 3 * PRICE)
+    assert said.code == 0, said

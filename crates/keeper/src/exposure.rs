@@ -122,6 +122,8 @@ struct Member {
     /// The part of the limit that earlier copies had in hand. They may have spent it without
     /// reporting that, or may yet do so, and so it stays reserved.
     forfeited: Amount,
+    /// The part of that which is unspent on the provider's word, since it adopted those copies' files.
+    vouched: Amount,
     /// Its [`Takings::attempt_fence`].
     attempt_fence: Option<Epoch>,
 }
@@ -132,6 +134,8 @@ pub struct Report {
     pub instance: u64,
     /// When its store was restored from a backup, or zero. This tells copies of one store apart.
     pub restored: u64,
+    /// If it was adopted, the copy whose newest files its provider says that it has.
+    pub adopted_from: Option<u64>,
     /// Whether that copy has taken the place of all earlier ones. If not, it does so for a `need`.
     pub is_in_use: bool,
     pub knows_of_freeze: bool,
@@ -212,7 +216,12 @@ impl Count {
         copies.retain(|_, restored| *restored > 0);
         let mut released = self.released.carried_over(seen, now);
         for (&instance, member) in &self.members {
-            released.add(instance, member.restored, member.unused(), member.forfeited);
+            released.add(
+                instance,
+                member.restored,
+                member.unused(),
+                member.forfeited - member.vouched,
+            );
             let known = former.entry(instance).or_default();
             if member.takings.total >= known.total {
                 *known = member.takings.clone();
@@ -309,16 +318,30 @@ impl Count {
             left_attempts: false,
             restored,
             forfeited: Amount::ZERO,
+            vouched: Amount::ZERO,
             attempt_fence: None,
         });
         self.released.note_report(report.instance, report.restored);
+        // Files that are behind a report are not the newest, whatever their provider says.
+        let former = self.former.get(&report.instance);
+        let is_newest = [&member.takings].into_iter().chain(former).all(|known| {
+            report.takings.total >= known.total && report.takings.set_aside >= known.set_aside
+        });
+        let adopted_from = report.adopted_from.filter(|_| is_newest);
+        if let Some(copy) = adopted_from {
+            self.released.note_report(report.instance, copy);
+        }
         member.has_left &= report.need.is_none();
         member.hear(&report.takings);
         if report.restored > member.restored && report.replaces_earlier_copies() {
+            if adopted_from == Some(member.restored) {
+                member.vouched += member.unused();
+            }
             member.restored = report.restored;
             // No round of recovery so far has waited for this copy's attempts.
             member.attempt_fence = member.attempt_fence.max(own.fence);
             member.forfeited = member.limit - member.takings.used();
+            member.vouched = member.vouched.min(member.forfeited);
         }
         let is_in_use = report.restored == member.restored;
         let others = sum(self.members.values().map(Member::held));
@@ -390,6 +413,13 @@ impl Count {
         self.copy_in_use(report.instance) > report.restored
     }
 
+    /// Notes that a copy which was replaced is running. It may be spending what it had in hand.
+    pub fn note_old_copy(&mut self, instance: u64) {
+        if let Some(member) = self.members.get_mut(&instance) {
+            member.vouched = Amount::ZERO;
+        }
+    }
+
     fn copy_in_use(&self, instance: u64) -> u64 {
         let present = self.members.get(&instance).map(|member| &member.restored);
         present.or(self.copies.get(&instance)).copied().unwrap_or(0)
@@ -406,7 +436,10 @@ impl Count {
 
     /// The most that members can have taken beyond what they have reported, or can yet take.
     pub fn unreported(&self) -> Amount {
-        sum(self.members.values().map(|member| member.limit.saturating_sub(member.takings.used())))
+        sum(self
+            .members
+            .values()
+            .map(|member| member.limit.saturating_sub(member.takings.used() + member.vouched)))
     }
 
     /// The same for the members of earlier counts, beyond a root that has `seen` that block.

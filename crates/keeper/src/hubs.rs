@@ -224,6 +224,7 @@ impl Hubs {
         let grant = move |view: &mut HubView| {
             let count = &mut view.record.count;
             if count.has_replaced(&report) {
+                count.note_old_copy(report.instance);
                 return Err(Error::Replaced);
             }
             if count.asks_for_undecided(report.instance) {

@@ -135,6 +135,7 @@ impl Hubs {
         let report = Report {
             instance,
             restored,
+            adopted_from: self.store.adopted_from(),
             is_in_use: !self.store.is_trial(),
             knows_of_freeze: hub.is_frozen(),
             takings,

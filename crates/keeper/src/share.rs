@@ -29,7 +29,7 @@ const MAX_FRAME: usize = 256 << 20;
 const MAX_CONNECTIONS: usize = 4096;
 
 /// It precedes each request, and rises whenever a message changes. The first had no number.
-const VERSION: u16 = 4;
+const VERSION: u16 = 5;
 
 type Failure = Box<dyn std::error::Error + Send + Sync>;
 

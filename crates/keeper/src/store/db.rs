@@ -123,11 +123,13 @@ pub struct Owner {
     pub restored: u64,
     /// Whether it is a member's backup that has not taken that member's place yet.
     pub is_trial: bool,
+    /// If it was adopted, the generation whose newest files its provider says that it has.
+    pub adopted_from: Option<u64>,
 }
 
 impl Owner {
     pub fn next_generation(self) -> Self {
-        Self { restored: Os.unix_ms().max(self.restored + 1), ..self }
+        Self { restored: Os.unix_ms().max(self.restored + 1), adopted_from: None, ..self }
     }
 }
 

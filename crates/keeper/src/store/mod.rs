@@ -164,6 +164,7 @@ impl Store {
             format: db::FORMAT,
             restored: 0,
             is_trial: false,
+            adopted_from: None,
         };
         let (db, owner, witness) = open_checked(file, owner, old_copy)?;
         // SQLite takes no locks on this file, so our own handle on it cannot release any.

@@ -6,7 +6,7 @@ use meterline_protocol::ledger::StorePosition;
 
 use super::{
     Store,
-    db::{self, Fault, Head, Singleton},
+    db::{self, Fault, Head, Owner, Singleton},
     explain,
     witness::{Witness, old_copy},
 };
@@ -21,6 +21,10 @@ impl Store {
         let head = self.blocking(|shared| Head::load(&shared.writer.lock())).await?;
         let (store, generation) = (self.instance(), self.restored());
         Ok(StorePosition { store, generation, records: head.log_end })
+    }
+
+    pub(crate) fn adopted_from(&self) -> Option<u64> {
+        self.shared.owner.adopted_from
     }
 
     /// Fails if some copy of this store has come further than this one.
@@ -47,7 +51,8 @@ impl Store {
                 TryLockError::Error(error) => error.into(),
             })?;
             shared.presence.lock_shared()?;
-            let owner = shared.owner.next_generation();
+            let adopted_from = Some(shared.owner.restored);
+            let owner = Owner { adopted_from, ..shared.owner.next_generation() };
             Witness::create(&shared.file, owner);
             db::commit(&mut shared.writer.lock(), |db, _| owner.save(db))
         })
