@@ -119,6 +119,8 @@ struct Member {
     left_attempts: bool,
     /// The [`Report::restored`] of the copy of its store that has the allowance.
     restored: u64,
+    /// The highest total that this copy has reported, or the files from which it was adopted.
+    reported: Amount,
     /// The part of the limit that earlier copies had in hand. They may have spent it without
     /// reporting that, or may yet do so, and so it stays reserved.
     forfeited: Amount,
@@ -155,7 +157,9 @@ impl Report {
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
 pub struct Grant {
     pub allowance: Allowance,
-    /// The most that the member has ever reported. They matter if it has lost its newest writes.
+    /// The highest total that this copy has reported. Each was synced first, so only an old copy has less.
+    pub reported: Amount,
+    /// The most that any copy has ever reported. They matter to a backup.
     pub total: Amount,
     pub set_aside: Amount,
     /// The holder's [`Takings::fence`], which matters to a member that was away when it was raised.
@@ -317,6 +321,7 @@ impl Count {
             has_left: false,
             left_attempts: false,
             restored,
+            reported: Amount::ZERO,
             forfeited: Amount::ZERO,
             vouched: Amount::ZERO,
             attempt_fence: None,
@@ -337,6 +342,9 @@ impl Count {
             if adopted_from == Some(member.restored) {
                 member.vouched += member.unused();
             }
+            if report.adopted_from != Some(member.restored) {
+                member.reported = Amount::ZERO;
+            }
             member.restored = report.restored;
             // No round of recovery so far has waited for this copy's attempts.
             member.attempt_fence = member.attempt_fence.max(own.fence);
@@ -344,6 +352,11 @@ impl Count {
             member.vouched = member.vouched.min(member.forfeited);
         }
         let is_in_use = report.restored == member.restored;
+        let mut reported = Amount::ZERO;
+        if is_in_use {
+            member.reported = member.reported.max(report.takings.total);
+            reported = member.reported;
+        }
         let others = sum(self.members.values().map(Member::held));
 
         let Allowance { limit, cap: whole_cap, .. } = self.allowance(own, cap);
@@ -377,6 +390,7 @@ impl Count {
         let root = self.check(own, is_assumed);
         Grant {
             allowance: Allowance { limit, spare, root, ..self.allowance(own, cap) },
+            reported,
             total,
             set_aside,
             fence: own.fence,

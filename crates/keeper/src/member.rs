@@ -109,6 +109,10 @@ impl Hubs {
             standing.note_count(&view);
             (standing.is_wanted, standing.has_missed_holder) = (true, true);
         })?;
+        let total = self.store.update_hub(hub.id, |view| view.takings.total).await?;
+        if total < grant.reported {
+            return Err(self.store.end_as_old("its holder has heard of later sales"));
+        }
         let catch_up = move |view: &mut HubView| {
             view.takings.total = view.takings.total.max(grant.total);
             view.takings.set_aside = view.takings.set_aside.max(grant.set_aside);

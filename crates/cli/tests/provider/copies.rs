@@ -141,6 +141,39 @@ async fn a_machine_that_is_restored_to_before_the_ledgers_position_refuses_its_s
 }
 
 #[tokio::test]
+async fn a_members_machine_that_is_restored_to_before_its_last_report_refuses_its_store() {
+    let shop = Shop::start(Terms::default()).await;
+    let (policy, address) = (Policy::default(), unused_address());
+    let _holder = shop.instance("a", policy, Sharing::Hold(address.clone()), &shop.key).await;
+    let join =
+        async |name| shop.instance(name, policy, Sharing::Join(address.clone()), &shop.key).await;
+    let member = join("shop.receipts").await;
+    shop.pay(&member, 0, 1).await;
+    member.leave().await.unwrap();
+    let machine = Machine::snapshot(&shop, &member);
+    for name in ["restored", "adopted"] {
+        copy_store(&shop, name);
+    }
+    shop.pay(&member, 1, 500).await;
+    member.leave().await.unwrap();
+    drop(member);
+
+    let assert_refused = async |name| {
+        let outcome = join(name).await.accept(shop.sign(2, 1), None).await;
+        assert!(
+            outcome.as_ref().is_err_and(|it| it.to_string().contains("old copy")),
+            "{outcome:?}"
+        );
+    };
+    machine.restore(&shop);
+    assert_refused("restored").await;
+    assert_refused("restored").await;
+    change_machines(&shop);
+    shop.run("adopt-store --receipts adopted").await;
+    assert_refused("adopted").await;
+}
+
+#[tokio::test]
 #[ignore = "known bug: journal/bug-new-machine-restored-with-its-store.md"]
 async fn a_machine_that_is_restored_to_after_the_ledgers_position_refuses_its_store() {
     restore_a_machine(false).await;

@@ -38,6 +38,11 @@ impl Store {
         }
     }
 
+    /// Ends a store that has turned out to be an old copy.
+    pub(crate) fn end_as_old(&self, why: &str) -> Error {
+        self.shared.fail(old_copy(why))
+    }
+
     /// Gives a store from another machine a new generation, and a witness here. It must then be
     /// opened again. Any other store is left as it is.
     pub(crate) async fn adopt(self) -> Result<(), Error> {
