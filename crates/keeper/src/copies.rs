@@ -25,10 +25,12 @@ impl Keeper {
         if matches!(file.try_exists(), Ok(false)) {
             return Err(Error::Store { file: file.into(), why: "it does not exist".into() });
         }
-        let ledger = provider.client().ledger().id();
-        let open = || Store::open_any_copy(file, ledger, provider.id(), true);
-        let store = naming::open_known_store(provider, file, open).await?;
+        if Store::is_holders_backup(file) {
+            return Err(naming::refuse_backup(file));
+        }
         let us = provider.info().await?;
+        let store =
+            Store::open_any_copy(file, provider.client().ledger().id(), provider.id(), true)?;
         store.check_position(us.last_store).await?;
         store.adopt().await?;
         let store = open_store(provider, file, Policy::default())?;

@@ -314,6 +314,7 @@ impl Count {
         rooted: Epoch,
     ) -> Grant {
         let restored = self.copy_in_use(report.instance);
+        let has_joined = self.members.contains_key(&report.instance);
         let mut member = self.members.remove(&report.instance).unwrap_or_else(|| Member {
             takings: Takings::default(),
             before: report.takings.due(rooted),
@@ -337,6 +338,12 @@ impl Count {
             self.released.note_report(report.instance, copy);
         }
         member.has_left &= report.need.is_none();
+        // A backup from before this count may have taken more by then than the copy that joined.
+        if has_joined && report.restored > member.restored && report.takings.began != self.began {
+            let earlier = report.takings.due(rooted).saturating_sub(member.takings.total);
+            member.before += earlier;
+            member.limit += earlier;
+        }
         member.hear(&report.takings);
         if report.restored > member.restored && report.replaces_earlier_copies() {
             if adopted_from == Some(member.restored) {

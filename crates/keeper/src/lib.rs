@@ -209,7 +209,12 @@ impl Keeper {
     /// It opens an old copy too, which takes no payment, so that [`Self::exit`] can present from it.
     pub async fn resume(provider: Provider, file: &Path, policy: Policy) -> Result<Self, Error> {
         let ledger = provider.client().ledger().id();
-        let open = || Store::open_any_copy(file, ledger, provider.id(), policy.sync);
+        // Such a backup can only present. It must keep its name, in case it joins the count later.
+        let is_spare = Store::is_holders_backup(file) && provider.info().await?.store.is_some();
+        let open = || match is_spare {
+            true => Store::open_to_read(file, ledger, provider.id()),
+            false => Store::open_any_copy(file, ledger, provider.id(), policy.sync),
+        };
         let store = naming::open_known_store(&provider, file, open).await?;
         let (hubs, tasks) = start(provider, store, policy, Role::AsBefore);
         Ok(Self { hubs, policy, fee_balance: Arc::default(), _tasks: tasks.into() })

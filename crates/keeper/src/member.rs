@@ -82,6 +82,7 @@ impl Hubs {
     ) -> Result<(HubView, Allowance), Error> {
         let earnings = hub.standing.lock().earnings;
         let is_frozen = hub.is_frozen();
+        let is_on_trial = self.store.is_trial() && need == Amount::ZERO;
         let prepare = move |view: &mut HubView| {
             if let Some(earnings) = earnings {
                 view.record.count.note_root(earnings, &view.takings);
@@ -118,7 +119,10 @@ impl Hubs {
             view.takings.set_aside = view.takings.set_aside.max(grant.set_aside);
             view.takings.fence = view.takings.fence.max(grant.fence);
             view.takings.attempt_fence = view.takings.attempt_fence.max(grant.attempt_fence);
-            view.takings.note_beginning(grant.began);
+            // The report that ends a trial must show which count the backup is from.
+            if !is_on_trial {
+                view.takings.note_beginning(grant.began);
+            }
         };
         self.store.update_hub(hub.id, catch_up).await?;
         Ok((view, grant.allowance))

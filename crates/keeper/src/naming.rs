@@ -33,9 +33,19 @@ pub async fn open_named_store(
     policy: Policy,
 ) -> Result<Store, Error> {
     let us = provider.info().await?;
+    if us.store.is_some() && Store::is_holders_backup(file) {
+        return Err(refuse_backup(file));
+    }
     let store = open_unless_missing(&us, file, || open_store(provider, file, policy))?;
     check_name(&store, &us)?;
     Ok(store)
+}
+
+/// A holder's backup is refused unopened. It may yet join a count, and must then have its old name.
+pub fn refuse_backup(file: &Path) -> Error {
+    let why = "it is a backup, which needs no adoption, and was left as it is. Start it with \
+               `count_address` to join another store's count, or first run `meterline forget-store`";
+    Error::Store { file: file.into(), why: why.into() }
 }
 
 /// Opens any store but the one that the ledger names, which would drop its count by joining.

@@ -3,7 +3,14 @@
 //! It is TLS in which both sides prove that they hold the provider's key. A member sends a
 //! [`Request`], and the holder answers once all that it has decided is on its disk.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeMap,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::SeqCst},
+    },
+    time::Duration,
+};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use meterline_host::{Incoming, Listener, Net, Stream, Tls, frame};
@@ -49,6 +56,16 @@ enum Request {
     ReadTally(u64),
 }
 
+impl Request {
+    fn instance(&self) -> u64 {
+        match self {
+            Self::Report(_, report, _) => report.instance,
+            Self::Poll(poll) => poll.instance,
+            Self::SaveTally { instance, .. } | Self::ReadTally(instance) => *instance,
+        }
+    }
+}
+
 /// A member's way to the holder of the count.
 pub struct Holder {
     address: String,
@@ -59,6 +76,8 @@ pub struct Holder {
     idle: Mutex<BTreeMap<Option<HubId>, Stream>>,
     /// Why the last request got no answer, unless it did get one.
     trouble: Mutex<Option<String>>,
+    /// Whether a connection has failed, so that another store may have become the holder.
+    may_be_new: AtomicBool,
 }
 
 impl Holder {
@@ -69,11 +88,17 @@ impl Holder {
             net: Tls::default(),
             idle: Mutex::default(),
             trouble: Mutex::default(),
+            may_be_new: AtomicBool::new(false),
         }
     }
 
     pub fn trouble(&self) -> Option<String> {
         self.trouble.lock().clone()
+    }
+
+    /// Whether another store may have become the holder since this was last called.
+    pub fn may_have_changed(&self) -> bool {
+        self.may_be_new.swap(false, SeqCst)
     }
 
     pub async fn report(
@@ -113,6 +138,7 @@ impl Holder {
         };
         let answer = answer.map_err(|why| Error::Count { address: self.address.clone(), why });
         *self.trouble.lock() = answer.as_ref().err().map(ToString::to_string);
+        self.may_be_new.fetch_or(answer.is_err(), SeqCst);
         answer
     }
 
@@ -123,10 +149,12 @@ impl Holder {
     ) -> Result<T, Failure> {
         let idle = self.idle.lock().remove(&hub);
         // The holder may have closed an idle connection.
-        if let Some(stream) = idle
-            && let Ok(answer) = self.ask(stream, hub, request).await
-        {
-            return Ok(answer);
+        if let Some(stream) = idle {
+            if let Ok(answer) = self.ask(stream, hub, request).await {
+                return Ok(answer);
+            }
+            // Polls keep this one in use.
+            self.may_be_new.fetch_or(hub.is_none(), SeqCst);
         }
         let dial = self.net.dial(&self.address, self.key.public(), Some(&self.key));
         let stream = timeout(TIMEOUT, dial).await.map_err(|_| "it did not connect in time")??;
@@ -178,7 +206,13 @@ async fn answer(
             let why = format!("the holder speaks version {VERSION}, and this instance {version}");
             return Ok(timeout(TIMEOUT, frame::send(&mut stream, &Err::<(), _>(why))).await??);
         }
-        match borsh::from_slice(&request)? {
+        let request: Request = borsh::from_slice(&request)?;
+        // A backup that joined while its store was away has that store's name.
+        if request.instance() == hubs.store.instance() {
+            let why = "this member's store is a backup of the holder's: start it with a new one";
+            return Ok(timeout(TIMEOUT, frame::send(&mut stream, &Err::<(), _>(why))).await??);
+        }
+        match request {
             Request::Report(hub, report, undecided) => {
                 reply(&mut stream, hubs.grant(hub, report, undecided).await).await?
             }

@@ -61,7 +61,7 @@ pub struct Recovery {
 /// What an instance tells the holder, once a second.
 #[derive(BorshSerialize, BorshDeserialize)]
 pub struct Poll {
-    instance: u64,
+    pub instance: u64,
     /// Which copy of its store this is. A backup on trial has none, and polls only to see the holder.
     generation: Option<u64>,
     unanswered: Vec<Unanswered>,

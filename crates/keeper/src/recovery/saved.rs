@@ -25,6 +25,9 @@ impl Hubs {
         let mut saved = BTreeMap::<HubId, Amount>::new();
         loop {
             sleep(BLOCK_INTERVAL / 2).await;
+            if holder.may_have_changed() {
+                saved.clear();
+            }
             let mut totals = BTreeMap::from_iter(
                 self.store.takings().await?.into_iter().map(|(hub, it)| (hub, it.total)),
             );

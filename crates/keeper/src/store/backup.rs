@@ -58,6 +58,12 @@ pub fn restore(
 }
 
 impl Store {
+    /// Whether the file is a holder's backup. Opening it would give it a new name, unless it joins.
+    pub(crate) fn is_holders_backup(file: &Path) -> bool {
+        let is_one = |db| Ok(is_backup(&db)? && !db::is_empty(&db)? && !hubs::is_member(&db)?);
+        file.exists() && db::connect(file).and_then(is_one).unwrap_or(false)
+    }
+
     pub(crate) fn is_trial(&self) -> bool {
         self.shared.is_trial.load(SeqCst)
     }
