@@ -4,7 +4,10 @@ State: open
 Found by: the repair of the old copy on another machine
 
 A snapshot of a machine holds the store and its witness, and the two agree. [The ledger's counter](bug-new-old-copy-on-another-machine.md) was built for this case. It refuses every snapshot from before the watcher last raised it, which it does after each ten minutes of running, if the hot key has 100 fees.
-A later snapshot passes. So does one of a member's machine, since the ledger counts only for the named store. An old copy that its provider wrongly adopts passes in the same cases.
+A later snapshot passes, and so does an old copy of that age that its provider wrongly adopts.
+
+The ledger counts only for the named store, so every snapshot of a member's machine used to pass. A member syncs before each report. So it now stops when its holder has heard of a higher total from it than its store has, which it learns with its first report on that hub.
+A snapshot still passes if no later sale was reported to the present count. That raised the version between instances to 5. Its test is `a_members_machine_that_is_restored_to_before_its_last_report_refuses_its_store`.
 
 No shorter interval closes the window. Take two histories. In both, a payer has credit, the snapshot is made, and the machine starts again from it. In the first, that is a loss of power just after the snapshot.
 In the second, the payer first spends its credit on one call, within the same block, and that payer's hub dies in both. Only the payer knows of the call.

@@ -166,3 +166,9 @@ The other changes that it read only add tests or assertions, or follow a version
 | Planted `witness-ignores-the-length` | It follows its comparison into a function that the watermark uses too | As strict. It is the same fault, and the same story must catch it as a lost receipt |
 | `many_callers_of_a_small_weight_do_not_each_get_a_turn_ahead_of_a_large_one`, two tests of a shared count and two scenarios of one | They share their setup | As strict. The steps, figures and assertions are the same |
 | The tests that lost their marks as expected to fail | They must now pass | Stricter. Two scenarios of `move` also check its exit code |
+
+## Changes that came with the keeper's covered receipts
+
+| Test | What changed | The verdict |
+|---|---|---|
+| The scenario `test_a_lost_answer_does_not_hide_a_short_root` | Its case with a killed member lost its mark as expected to fail | Not reviewed yet. It must now pass, and nothing else changed |

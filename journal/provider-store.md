@@ -25,7 +25,7 @@ A B-tree writes a page for each random key. An LSM tree avoids that, but a recei
 
 ## What we chose
 
-**Nothing on a payment's path needs an index.** The gateway has credit in memory. Receipts are read only when a hub dies or cheats, and can be dropped once a root pays for them. So each commit appends one record to a log, and compaction folds the log into a snapshot.
+**Nothing on a payment's path needs an index.** The gateway has credit in memory. Receipts are read only when a hub dies or cheats, and all but [each pair's highest](bug-new-lost-answer-hides-a-short-root.md) can be dropped once a root pays for them. So each commit appends one record to a log, and compaction folds the log into a snapshot.
 Two things make that record small. Neighbouring receipts share one Merkle proof, and a receipt names its attempt instead of repeating the voucher.
 
 The log lives in SQLite, which was here already. It gives atomic commits, recovery, and locking between processes, which `statement` and `exit` need beside a running gateway. The price is that the records are opaque to SQL, and that compaction is our code.

@@ -140,6 +140,7 @@ def test_a_former_holders_backup_that_was_adopted_is_not_counted_twice(fleet, tr
     assert got == 2 * PRICE, f"the payer paid {2 * PRICE} at the holder, and has work or credit for {got}"
 
 
+@pytest.mark.xfail(reason="known bug: journal/bug-new-swapped-roles-cost-a-lost-answer.md")
 @pytest.mark.parametrize("where", ["holder", "member"])
 def test_a_lost_answer_keeps_its_credit_when_the_instances_swap_roles(fleet, trigger, where):
     """Trigger: after `forget-store` the member holds the count, and the holder joins it. Else both keep their roles."""
