@@ -9,6 +9,7 @@
 //! allowances without asking. What is granted and what is given back are running totals too, so a
 //! lost, repeated or late message does no harm.
 
+mod member;
 mod record;
 mod takings;
 
@@ -17,6 +18,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use borsh::{BorshDeserialize, BorshSerialize};
 use meterline_protocol::{Amount, Epoch, Height};
 
+use self::member::Member;
 pub use self::{
     record::{Checked, HubRecord},
     takings::Takings,
@@ -103,31 +105,6 @@ pub struct Count {
 struct Sample {
     unix_ms: u64,
     taken: Amount,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-struct Member {
-    /// Its newest report.
-    takings: Takings,
-    /// The part of its total that was in a root before it joined.
-    before: Amount,
-    /// Its [`Allowance::limit`], which never falls.
-    limit: Amount,
-    /// It has stopped, and has left its tally with the holder.
-    has_left: bool,
-    /// Whether it had open attempts when it last left. A root may pay for those.
-    left_attempts: bool,
-    /// The [`Report::restored`] of the copy of its store that has the allowance.
-    restored: u64,
-    /// The highest total that this copy has reported, or the files from which it was adopted.
-    reported: Amount,
-    /// The part of the limit that earlier copies had in hand. They may have spent it without
-    /// reporting that, or may yet do so, and so it stays reserved.
-    forfeited: Amount,
-    /// The part of that which is unspent on the provider's word, since it adopted those copies' files.
-    vouched: Amount,
-    /// Its [`Takings::attempt_fence`].
-    attempt_fence: Option<Epoch>,
 }
 
 /// A member's report to the holder of the count.
@@ -314,49 +291,30 @@ impl Count {
         rooted: Epoch,
     ) -> Grant {
         let restored = self.copy_in_use(report.instance);
-        let has_joined = self.members.contains_key(&report.instance);
-        let mut member = self.members.remove(&report.instance).unwrap_or_else(|| Member {
-            takings: Takings::default(),
-            before: report.takings.due(rooted),
-            limit: Amount::ZERO,
-            has_left: false,
-            left_attempts: false,
-            restored,
-            reported: Amount::ZERO,
-            forfeited: Amount::ZERO,
-            vouched: Amount::ZERO,
-            attempt_fence: None,
-        });
+        let mut member = match self.members.remove(&report.instance) {
+            Some(mut member) => {
+                if report.restored > member.restored && report.takings.began != self.began {
+                    member.note_earlier_takings(report.takings.due(rooted));
+                }
+                member
+            }
+            None => Member { before: report.takings.due(rooted), restored, ..Member::default() },
+        };
         self.released.note_report(report.instance, report.restored);
         // Files that are behind a report are not the newest, whatever their provider says.
         let former = self.former.get(&report.instance);
         let is_newest = [&member.takings].into_iter().chain(former).all(|known| {
             report.takings.total >= known.total && report.takings.set_aside >= known.set_aside
         });
-        let adopted_from = report.adopted_from.filter(|_| is_newest);
-        if let Some(copy) = adopted_from {
+        if let Some(copy) = report.adopted_from.filter(|_| is_newest) {
             self.released.note_report(report.instance, copy);
         }
         member.has_left &= report.need.is_none();
-        // A backup from before this count may have taken more by then than the copy that joined.
-        if has_joined && report.restored > member.restored && report.takings.began != self.began {
-            let earlier = report.takings.due(rooted).saturating_sub(member.takings.total);
-            member.before += earlier;
-            member.limit += earlier;
-        }
         member.hear(&report.takings);
         if report.restored > member.restored && report.replaces_earlier_copies() {
-            if adopted_from == Some(member.restored) {
-                member.vouched += member.unused();
-            }
-            if report.adopted_from != Some(member.restored) {
-                member.reported = Amount::ZERO;
-            }
-            member.restored = report.restored;
+            member.replace_copy(report, is_newest);
             // No round of recovery so far has waited for this copy's attempts.
             member.attempt_fence = member.attempt_fence.max(own.fence);
-            member.forfeited = member.limit - member.takings.used();
-            member.vouched = member.vouched.min(member.forfeited);
         }
         let is_in_use = report.restored == member.restored;
         let mut reported = Amount::ZERO;
@@ -598,27 +556,6 @@ impl Count {
         let end = self.samples.iter().rfind(|sample| sample.taken <= earned)?;
         let start = self.samples.iter().find(|it| it.unix_ms + CAP_WINDOW_MS >= end.unix_ms)?;
         Some((*start, *end))
-    }
-}
-
-impl Member {
-    fn hear(&mut self, report: &Takings) {
-        let set_aside = self.takings.set_aside.max(report.set_aside);
-        if report.total >= self.takings.total {
-            self.takings = report.clone();
-        }
-        self.takings.set_aside = set_aside;
-        self.limit = self.limit.max(self.takings.used());
-    }
-
-    /// The allowance that the copy in use has in hand.
-    fn unused(&self) -> Amount {
-        self.limit.saturating_sub(self.takings.used() + self.forfeited)
-    }
-
-    /// The most that it can have taken since it joined.
-    fn held(&self) -> Amount {
-        self.limit.saturating_sub(self.takings.set_aside + self.before)
     }
 }
 
