@@ -144,6 +144,7 @@ The final review found one more. The other changes that it read only add tests.
 | `damaged_files_are_kept_if_the_peers_disks_may_be_old`, `a_hub_restored_from_a_backup_stops_and_locks_nothing`, `a_transfer_that_breaks_in_the_middle_of_a_layer_resumes_there` | The folders that they put back or replace are started on other machines | As strict. Each needs a replica that cannot tell that its disk is old, and [its own machine now can](bug-new-old-disks-on-their-own-machines.md). No limit, load or assertion changed. The closing review agrees. The first two relied on that bug, and new tests demand a refusal on the same machine. In the third, the copied log never matched its witness |
 | The three attacks by one validator on another | The attacker has two threads of its own | As strict. [It had starved the test's own clients](bug-new-attacker-starves-the-tests-client.md). Its rate, the payments and the limits are the same. The closing review agrees that the old test was wrong, since it timed its own clients' threads, and that the attacker is no weaker. The evidence is one run of each form |
 | `a_full_segment_is_the_tail_until_the_next_is_begun` | It appends at least its 20 entries, and goes on until five log files exist | As strict. The old test was wrong: on a busy machine all 20 could be written before the second file was ready, so that none had been begun. It failed in 3 of 9 such runs. The assertions are the same. The closing review agrees, since the old setup did not ensure what its first assertion assumes |
+| The benchmark's `faults/three.toml`, `five.toml` and `ledger.toml` | A fault that destroys a disk is put off while that would leave the group with no intact majority | The old test was wrong once [an old disk counted as lost](bug-new-old-disks-on-their-own-machines.md). It dealt `wipe`, `rewind` and `corrupt` to different replicas, and assumed that each was repaired within 3 s, which nothing promises. Two of these tests failed on a saturated machine, with no leader after `corrupt`. With eight runs at once on three cores, seven failed, and in the two whose logs were read two replicas of three had lost their disks and waited for an operator. The workloads, limits and assertions are the same, and so is the timing whenever a repair takes under 3 s |
 
 ## Changed in the last pass over the gateway
 

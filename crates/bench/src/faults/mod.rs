@@ -2,6 +2,9 @@
 //!
 //! Faults may overlap, even on one node. So each only takes and lets go of a hold on its nodes,
 //! and a node is always in the state that all its holds add up to.
+//!
+//! There is one exception. A group that has lost most of its disks rightly waits for an operator,
+//! so a fault that would leave it so is put off until the earlier victims serve again.
 
 mod layer;
 mod spec;
@@ -15,7 +18,10 @@ use meterline_cluster::{Fleet, Group};
 use meterline_protocol::HubId;
 use parking_lot::Mutex;
 use rand::{SeedableRng, rngs::StdRng, seq::SliceRandom};
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::{
+    sync::{Semaphore, SemaphorePermit},
+    time::{Instant, sleep, sleep_until},
+};
 
 use self::victim::Victim;
 pub use self::{
@@ -51,6 +57,8 @@ pub struct Injector<'a> {
     /// Each with its place in the workload, once for each group that it strikes.
     faults: Vec<(usize, Fault, Group)>,
     victims: Vec<Victim<'a>>,
+    /// For each replicated group, how many more disks it can lose while a majority is intact.
+    spare_disks: Vec<(Group, Semaphore)>,
     /// How many relays it takes to hold all the senders.
     relays_needed: usize,
     random: Mutex<StdRng>,
@@ -79,9 +87,11 @@ impl<'a> Injector<'a> {
                 fleet.ready().await?;
             }
         }
+        let spare = |group| (group, Semaphore::new(fleet.members(group).count() / 2));
+        let spare_disks = hubs(fleet).map(Group::Hub).chain([Group::Ledger]).map(spare).collect();
         let relays_needed = sizing::relays_needed(workload.connections);
         let random = Mutex::new(StdRng::seed_from_u64(seed));
-        Ok(Self { fleet, faults, victims, relays_needed, random })
+        Ok(Self { fleet, faults, victims, spare_disks, relays_needed, random })
     }
 
     /// Deals out every fault at its time after `start`, and returns once all are undone and
@@ -101,6 +111,7 @@ impl<'a> Injector<'a> {
         Fault { action, target, for_s, .. }: Fault,
         group: Group,
     ) -> Result<Span> {
+        let _disks = self.take_spare_disks(group, target, action).await;
         let victims = self.choose(group, target).await?;
         let began = Instant::now();
         // All are down before any disk is touched, so that none outlives the others by much.
@@ -130,6 +141,24 @@ impl<'a> Injector<'a> {
         let hubs = hubs(self.fleet).filter(is_disturbed).collect();
         let nodes = victims.iter().map(|victim| victim.node.id.to_string()).collect();
         Ok(Span { number, action, hubs, nodes, began, ended, impaired, rejoin })
+    }
+
+    /// Waits until the group can spare the disks that this fault destroys. One on `all` does not.
+    async fn take_spare_disks(
+        &self,
+        group: Group,
+        target: Target,
+        action: Action,
+    ) -> Option<SemaphorePermit<'_>> {
+        let (_, spare) = self.spare_disks.iter().find(|(it, _)| *it == group)?;
+        let minority = self.fleet.members(group).count() as u32 / 2;
+        let disks = match target {
+            _ if !action.loses_disk() => return None,
+            Target::Leader | Target::Follower => minority.min(1),
+            Target::Minority => minority,
+            Target::All => return None,
+        };
+        spare.acquire_many(disks).await.ok()
     }
 
     async fn choose(&self, group: Group, target: Target) -> Result<Vec<&Victim<'a>>> {

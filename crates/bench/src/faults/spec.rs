@@ -96,6 +96,10 @@ impl Action {
         matches!(self, Self::Kill | Self::PowerLoss | Self::Wipe | Self::Rewind | Self::Corrupt)
     }
 
+    pub(super) fn loses_disk(self) -> bool {
+        matches!(self, Self::Wipe | Self::Rewind | Self::Corrupt)
+    }
+
     /// Whether a replica under this fault still counts towards the majority that must keep serving.
     pub(super) fn leaves_replica_sound(self) -> bool {
         matches!(self, Self::CutClients | Self::CutLedger)
