@@ -11,6 +11,7 @@ import shutil
 from exits import PATIENCE_S, acting, streamers
 from faults import HEALING_S, Nemesis, empty_disk, impose, layers_of, unsynced_writes_lost
 from load import PROVIDERS, RICH
+from proxy import CHOKE_AFTER_BYTES
 
 HUBS = [dict(replicas=3)]
 VALIDATORS, RELAYS = 4, 1
@@ -19,6 +20,7 @@ TUNING = {"scrub_interval_ms": 1000, "checkpoint_floor_bytes": 1 << 15}
 HUB_TUNING = {"intake_threads": 1, "window": 512}  # so that a flood has to wait in the fair queue
 LIGHT_PAYERS, FLOOD = 6, 1000
 RESUME_S = 15  # time for a leader to give up a transfer that is stuck, and to begin the next
+CHOKED_LINK_BYTES = 6 * (CHOKE_AFTER_BYTES + 65_536)  # a link has six streams, and each may pass one more read
 SET_ASIDE = re.compile(r"damaged-\d+-(.*)")
 
 
@@ -38,6 +40,13 @@ def are_all_kept(node, contents):
 
 def resumed_transfers(node):
     return len(re.findall("resumed_bytes=[1-9]", (node.folder / "log").read_text()))
+
+
+def is_too_large_for_a_choked_link(node):
+    """Whether a transfer of this running replica's checkpoint would stick partway."""
+    with contextlib.suppress(FileNotFoundError):
+        return sum(path.stat().st_size for path in layers_of(node)) > CHOKED_LINK_BYTES
+    return False
 
 
 async def until(condition, seconds=HEALING_S):
@@ -214,8 +223,13 @@ class StorageNemesis(Nemesis):
             of_one.append(self.break_transfer)
         of_all = [*map(self.on_all, self.rng.sample(everywhere, 2)), self.rot, self.lose_power_while_saving]
         of_all.append(self.keep_last_copy)
-        for fault in self.rng.sample(of_one + of_all, len(of_one + of_all)):
+        faults = self.rng.sample(of_one + of_all, len(of_one + of_all))
+        while faults:
+            fault = faults.pop(0)
             await until(lambda: all((node.data / "checkpoint").exists() for node in self.nodes))
+            if fault == self.break_transfer and faults and not all(map(is_too_large_for_a_choked_link, self.nodes)):
+                faults.append(fault)  # the state grows meanwhile
+                continue
             if fault in of_one:
                 await self.inflict(fault)
             else:
