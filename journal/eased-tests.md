@@ -68,7 +68,7 @@ Rows that were added or rewritten after those two reviews give the verdict of th
 | The search for planted bugs | One seed at a time, from one queue | As strict. The 600 seeds, the violations and the control without the bug are the same |
 | `check` | The simulations and the tightest tests have a stage each | It runs the same suites. With stand-ins for its 26 steps, each one's failure made it fail, both with lanes and without. The last review found that every suite still runs, that no skipped name hides a test of another program, and that a failed step still fails the whole. The quieter machine is **still eased,** as the rows on cores of their own and on the benchmark's tests say |
 | The test of a transfer that resumes | Both possible senders have the same layers | The old test was wrong, since a transfer is documented to start again when the lead moves. The limits and the assertions are the same |
-| `every_receipt_survives_killing_all_nodes_after_the_log_was_purged` | It looked once at the size of each folder, after 40,000 vouchers. For a while it could send as many again | The 40,000 are **restored.** The old measure of the precondition was wrong: it counted up to 24 spare files, which have been purged, and whatever arrived during the last checkpoint, which nothing bounds. With one replica and no fault it failed in 8 of 8 runs side by side, in each of which at least 28 of under 40 log files had been purged. Now every log file on a list that is taken under load must be gone at 40,000, at one look, and each folder must then come under the old size, spares aside, with no more load. The last review agrees that spares must not count. As a later review asked, that list is never empty, and holds every log file, after two thirds of the vouchers. The final review found the load and the checks after the restart the same as at `73de72d`, and the purge **still eased** a little. Under load it allows the log of 13,400 vouchers, and one run passed with a folder of 1,532,912 bytes, against the old 1,280,000. The size itself has 120 s with no load. That review ran it 8 times alone on two cores, and at most 5,800 vouchers were left in the log. With six runs at once on those cores, **1 of 24 failed,** with 15,600 left. The cause was not traced, but checkpoints are written by a thread of low priority |
+| `every_receipt_survives_killing_all_nodes_after_the_log_was_purged` | It looked once at the size of each folder, after 40,000 vouchers. For a while it could send as many again | **Restored,** with spare files left out of the size. It sends 40,000 vouchers, and looks once, against the old 1,280,000 bytes. The old measure counted up to 24 spare files, which have been purged, and the last review agrees that those must not count. Every log file that exists after two thirds of the vouchers must also be gone at that look. The final review had found the test still eased, since the size then had 120 s with no load, and one run passed with 1,532,912 bytes. It also saw 1 of 24 runs fail, with six at once on two cores. That was [a bug](bug-new-checkpoints-starved-on-a-busy-machine.md). Since its fix, the largest folder in 8 runs, six of them at once on two cores, had 482,805 bytes, or 836,899 with its spares. The restoring has not been reviewed |
 | The independent check: the 10 s | Up to 20 s of [the recorder's stalls](independent-check-on-a-slow-host.md) were left out of a wait | **Restored,** since the review found that a real outage of up to 30 s could pass. The second reviewer compared it with the old form: no stall is left out of a wait or of a proof's 10 s, and a check of the blocks' own dates is new. A client's own timeout of 2 s still leaves stalls out |
 | The independent check: a lost lease | The time without a lease is excused if the ledger's lack of a majority used the lease up | The old check was wrong, since the promise needs a lease. After the review, the excuse ends at most 10 s after the outage |
 | The independent check: a change of leader | It was excused within 10 s of a stall | **Restored,** since the review found that on a slow host the excuse covered the whole span. Any change of leader fails again. The last review found the check the same as at `73de72d` |
@@ -173,3 +173,9 @@ The other changes that it read only add tests or assertions, or follow a version
 | Test | What changed | The verdict |
 |---|---|---|
 | The scenario `test_a_lost_answer_does_not_hide_a_short_root` | Its case with a killed member lost its mark as expected to fail | Not reviewed yet. It must now pass, and nothing else changed |
+
+## A fault that came too early
+
+| Test | What changed | Why |
+|---|---|---|
+| The independent check's storage story | If the hub's checkpoint is still small enough to pass a choked link, `break_transfer` moves to the end of the list of faults | The old test was wrong. In one of two runs with seed 90417 the fault came when the checkpoint had 160 KB, which arrived whole, so no transfer could resume and the story failed for want of one. The faults, the load, the limits and the checks are the same. That seed and one other then passed. The change has not been reviewed |

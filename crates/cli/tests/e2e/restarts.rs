@@ -97,6 +97,36 @@ async fn five_replicas_outlive_a_killed_leader_and_a_frozen_one() {
     rig.assert_paid(while_paying(&rig, faults).await).await;
 }
 
+/// The name and the niceness of each of a process's threads.
+fn threads(node: &Node) -> Vec<(String, i32)> {
+    let tasks = fs::read_dir(format!("/proc/{}/task", node.pid().unwrap())).unwrap().flatten();
+    let stats = tasks.filter_map(|task| fs::read_to_string(task.path().join("stat")).ok());
+    let parse = |stat: String| {
+        let (name, fields) = stat.split_once('(')?.1.rsplit_once(") ")?;
+        Some((name.to_owned(), fields.split(' ').nth(16)?.parse().ok()?))
+    };
+    stats.filter_map(parse).collect()
+}
+
+/// At a lower priority checkpoints starve on a busy machine, and the log is not purged.
+#[tokio::test]
+async fn checkpoints_are_written_at_the_normal_priority_and_roots_are_made_below_it() {
+    let rig = Rig::start(1).await;
+    let hub = rig.fleet.members(HUB).next().unwrap();
+    let niceness = |node, wanted| {
+        threads(node).into_iter().find_map(|(name, niceness)| (name == wanted).then_some(niceness))
+    };
+    let normal = niceness(hub, "raft").unwrap();
+    // Each thread lowers its own priority, once it runs.
+    let is_lowered = |name| niceness(hub, name) >= Some((normal + 10).min(19));
+    eventually("gave way", async || is_lowered("sealer") && is_lowered("certifier")).await;
+    for node in rig.fleet.members(Group::Ledger).chain([hub]) {
+        let has_run = async || niceness(node, "chores").is_some();
+        eventually("had a thread for checkpoints", has_run).await;
+        assert_eq!(niceness(node, "chores"), Some(normal), "{}", node.id);
+    }
+}
+
 fn is_named(file: &DirEntry, prefix: &str) -> bool {
     file.file_name().to_string_lossy().starts_with(prefix)
 }
@@ -139,8 +169,10 @@ async fn every_receipt_survives_killing_all_nodes_after_the_log_was_purged() {
         let kept = Vec::from_iter(early.iter().filter(|file| file.exists()));
         assert!(kept.is_empty(), "the log was not purged under load: {kept:?}");
         // Each voucher put at least its signature in the log, and the state is small.
-        let purged = |node: &Node| size_without_spares(&node.data) < VOUCHERS * 64 / 2;
-        eventually("purged the log", async || rig.fleet.members(HUB).all(purged)).await;
+        for node in rig.fleet.members(HUB) {
+            let size = size_without_spares(&node.data);
+            assert!(size < VOUCHERS * 64 / 2, "{} did not purge its log: {size} bytes", node.id);
+        }
 
         rig.fleet.nodes().iter().for_each(Node::kill);
         rig.fleet.nodes().iter().try_for_each(Node::start).unwrap();
