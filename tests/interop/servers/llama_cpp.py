@@ -116,5 +116,6 @@ write_model(sys.argv[1])
 server = start_server(sys.argv[1])
 # The server installs a handler that would leave this thread waiting.
 signal.signal(signal.SIGTERM, signal.SIG_DFL)
-print(f"the model is ready at {server.listening_address}", flush=True)
+# The line is one write, so that the server's log cannot come between the address and the line's end.
+print(f"the model is ready at {server.listening_address}\n", end="", flush=True)
 signal.pause()
