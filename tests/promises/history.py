@@ -100,6 +100,8 @@ class History:
             it.outcome = "unknown" if not it.answer else "paid" if it.answer["success"] else it.answer["errorReason"]
             if it.gateway == "facilitator" and not it.outcome.startswith(OUR_ANSWERS):
                 it.outcome = "unknown"  # the middleware has had no answer, and reports its own error
+            if it.extra.get("inconclusive"):  # a `meterline_superseded` of a hub that may have forgotten the attempt
+                it.outcome = "meterline_inconclusive"
             it.statement, *it.signed = read_receipt(it.extra["receipt"]) if it.extra.get("receipt") else [None]
         # A step of 0 is an inquiry, or pays from credit alone. It raises no total, and has no receipt.
         self.stepless = by((it for it in self.payments if not it.step), lambda it: it.call)

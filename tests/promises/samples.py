@@ -63,6 +63,23 @@ class RefusalsAreTrue(unittest.TestCase):
         self.counts_from(33, self.unconfirmed, self.away, deposit(27, 33, 1, 1001))
 
 
+class RefusedIsNotCharged(unittest.TestCase):
+    leaf = dict(event="leaf", at=9, account="0/0", provider="single", total=250)
+
+    def superseded(self, **extra):
+        return payment(1, None, answer=dict(success=False, errorReason="meterline_superseded", extra=extra))
+
+    def test_an_inconclusive_answer_is_no_refusal(self):
+        refused = payment(2, "insufficient_funds", call="b", total=500)
+        self.assertFalse(holds("B4", self.superseded(), refused, self.leaf))
+        self.assertTrue(holds("B4", self.superseded(inconclusive=True), refused, self.leaf))
+
+    def test_and_a_wallet_may_not_call_it_one(self):
+        for status in "refused", "unknown":
+            told = dict(event="told", at=2, call="a", status=status, has_receipt=False)
+            self.assertEqual(holds("A3", self.superseded(inconclusive=True), told, self.leaf), status == "unknown")
+
+
 class OutagesAreShort(unittest.TestCase):
     away, wiped = fault("ledger_away", LEDGER, 20, 32), fault("lose_folder", ["single"], 5, 15)
 
