@@ -82,7 +82,11 @@ fn a_wrong_request_fails_and_says_why() {
 mod faults {
     fn survives(name: &str, faults: usize) {
         let report = super::settles_exactly(&format!("faults/{name}.toml"));
-        assert_eq!(report["faults"].as_array().unwrap().len(), faults);
+        let rows = report["faults"].as_array().unwrap();
+        assert_eq!(rows.len(), faults);
+        for row in rows {
+            assert!(row["rejoin_s"].is_number(), "a node never served again: {row}");
+        }
     }
 
     #[test]
