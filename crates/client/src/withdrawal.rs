@@ -115,6 +115,7 @@ impl Observed {
         let mut parts = Vec::from_iter(of_moves.map(|it| it.from..it.to));
         let mut known_from =
             record.map_or(Amount::MAX, |it| it.first().map_or(Amount::ZERO, |oldest| oldest.from));
+        let mut known_until = record.and_then(<[_]>::last).map_or(Amount::ZERO, |last| last.to);
         let first = parts.first().filter(|_| known_from == Amount::ZERO);
         let single_until = match first {
             Some(first) => first.end,
@@ -124,8 +125,9 @@ impl Observed {
             parts.retain(|part| part.end <= self.withdrawn);
             parts.push(self.withdrawn..self.after.released);
             known_from = known_from.min(self.withdrawn);
+            known_until = self.after.released;
         }
-        ForMoves { since: self.withdrawn, parts, known_from, single_until }
+        ForMoves { since: self.withdrawn, parts, known_from, known_until, single_until }
     }
 }
 
@@ -141,6 +143,8 @@ pub struct ForMoves {
     parts: Vec<Range<Amount>>,
     /// From here on, `parts` has all of them.
     known_from: Amount,
+    /// What was paid beyond this was for later requests, which may be moves.
+    known_until: Amount,
     /// Up to here there is at most one. A move raises the account's `moved` only if it deposits a
     /// part, but it raises it past any earlier part that it leaves on the key.
     single_until: Amount,
@@ -162,7 +166,8 @@ impl ForMoves {
     /// For a refund. Before it, the account has paid `since` in at most `earlier_parts`.
     pub fn all_from(since: Amount, earlier_parts: u64) -> Self {
         let single_until = single_until(earlier_parts, since);
-        Self { since, parts: vec![since..Amount::MAX], known_from: since, single_until }
+        let (known_from, known_until) = (since, Amount::MAX);
+        Self { since, parts: vec![since..Amount::MAX], known_from, known_until, single_until }
     }
 
     /// Takes the ledger's record of the account. `None` if another move has passed all our parts.
@@ -181,7 +186,7 @@ impl ForMoves {
         let until = self.parts.last().map_or(moved, |last| last.end.min(withdrawn));
         let left = withdrawn.saturating_sub(moved) - recovered;
         let was_cut_short = above(moved) > recovered;
-        let has_a_gap = self.known_from > self.since.min(moved);
+        let has_a_gap = self.known_from > self.since.min(moved) || self.known_until < withdrawn;
         let may_be_a_moves = was_cut_short || has_a_gap || recovered == Amount::ZERO;
         Some(Division {
             recovered,
@@ -314,6 +319,15 @@ mod tests {
             let division = first.divide(Amount(moved), Amount(1010));
             assert_eq!(division.map(|it| (it.recovered.0, it.is_overtaken)), expected);
         }
+    }
+
+    #[test]
+    fn a_move_says_when_a_later_moves_money_may_be_on_the_key() {
+        let shared = Observed { request: 2, ..recorded(&[(100, 100), (MOVE, 895), (MOVE, 5)], 0) };
+        assert_eq!(divide(&shared, 0), Some((895, 105, true)), "it was released in the same root");
+        let alone = observed(&[MOVE], 0, (Some(0), 1000)).for_moves();
+        let division = alone.divide(Amount::ZERO, Amount(1005)).unwrap();
+        assert!(division.is_in_doubt, "it was collected while this move was paused");
     }
 
     #[test]
