@@ -7,6 +7,7 @@ That reviewer built nothing and ran nothing, so every figure from a run is its d
 "A later review" was made in the same way, by another who made none of the changes. It read those from `a0d5393` to `da7e3f5`.
 "The final review", by a third, read those from `da7e3f5` to `5e5aa5c`, and ran what its rows say.
 "The closing review", by a fourth, read those from `5e5aa5c` to `ec21a96`, and ran only what its rows say.
+"The last reader", a fifth, read those from `c8957db` on, and likewise ran only what its rows say.
 
 ## The simulation
 
@@ -68,7 +69,7 @@ Rows that were added or rewritten after those two reviews give the verdict of th
 | The search for planted bugs | One seed at a time, from one queue | As strict. The 600 seeds, the violations and the control without the bug are the same |
 | `check` | The simulations and the tightest tests have a stage each | It runs the same suites. With stand-ins for its 26 steps, each one's failure made it fail, both with lanes and without. The last review found that every suite still runs, that no skipped name hides a test of another program, and that a failed step still fails the whole. The quieter machine is **still eased,** as the rows on cores of their own and on the benchmark's tests say |
 | The test of a transfer that resumes | Both possible senders have the same layers | The old test was wrong, since a transfer is documented to start again when the lead moves. The limits and the assertions are the same |
-| `every_receipt_survives_killing_all_nodes_after_the_log_was_purged` | It looked once at the size of each folder, after 40,000 vouchers. For a while it could send as many again | **Restored,** with spare files left out of the size. It sends 40,000 vouchers, and looks once, against the old 1,280,000 bytes. The old measure counted up to 24 spare files, which have been purged, and the last review agrees that those must not count. Every log file that exists after two thirds of the vouchers must also be gone at that look. The final review had found the test still eased, since the size then had 120 s with no load, and one run passed with 1,532,912 bytes. It also saw 1 of 24 runs fail, with six at once on two cores. That was [a bug](bug-new-checkpoints-starved-on-a-busy-machine.md). Since its fix, the largest folder in 8 runs, six of them at once on two cores, had 482,805 bytes, or 836,899 with its spares. The restoring has not been reviewed |
+| `every_receipt_survives_killing_all_nodes_after_the_log_was_purged` | It looked once at the size of each folder, after 40,000 vouchers. For a while it could send as many again | **Restored,** with spare files left out of the size. It sends 40,000 vouchers, and looks once, against the old 1,280,000 bytes. The old measure counted up to 24 spare files, which have been purged, and the last review agrees that those must not count. Every log file that exists after two thirds of the vouchers must also be gone at that look. The final review had found the test still eased, since the size then had 120 s with no load, and one run passed with 1,532,912 bytes. It also saw 1 of 24 runs fail, with six at once on two cores. That was [a bug](bug-new-checkpoints-starved-on-a-busy-machine.md). Since its fix, the largest folder in 8 runs, six of them at once on two cores, had 482,805 bytes, or 836,899 with its spares. The last reader finds it stricter than before, with the first limit and one look |
 | The independent check: the 10 s | Up to 20 s of [the recorder's stalls](independent-check-on-a-slow-host.md) were left out of a wait | **Restored,** since the review found that a real outage of up to 30 s could pass. The second reviewer compared it with the old form: no stall is left out of a wait or of a proof's 10 s, and a check of the blocks' own dates is new. A client's own timeout of 2 s still leaves stalls out |
 | The independent check: a lost lease | The time without a lease is excused if the ledger's lack of a majority used the lease up | The old check was wrong, since the promise needs a lease. After the review, the excuse ends at most 10 s after the outage |
 | The independent check: a change of leader | It was excused within 10 s of a stall | **Restored,** since the review found that on a slow host the excuse covered the whole span. Any change of leader fails again. The last review found the check the same as at `73de72d` |
@@ -132,7 +133,7 @@ The final review found one more. The other changes that it read only add tests.
 
 | Test | What changed | The verdict |
 |---|---|---|
-| `a_ledger_replica_that_is_behind_does_not_reject_a_sender_that_has_been_funded` | It has eight turns of three transactions, where it had one of one. They expire 100 blocks ahead, where they had the latest expiry | Stricter about `CannotPayFee`, but it was eased about `TooEarly`, which it no longer reached. With the barrier before that rejection removed, it passed 3 of 3 runs. With four more turns at the latest expiry, it failed all 3, and passed 3 with the barrier. It is now **restored** with those four turns, as that reviewer wrote them |
+| `a_ledger_replica_that_is_behind_does_not_reject_a_sender_that_has_been_funded` | It has eight turns of three transactions, where it had one of one. They expire 100 blocks ahead, where they had the latest expiry | Stricter about `CannotPayFee`, but it was eased about `TooEarly`, which it no longer reached. With the barrier before that rejection removed, it passed 3 of 3 runs. With four more turns at the latest expiry, it failed all 3, and passed 3 with the barrier. It is now **restored** with those four turns, as that reviewer wrote them. The last reader finds it stricter, since the eight other turns are unchanged |
 | The check of the promises: the last `claim` of the provider that loses its folder | During the frozen hub's window it may exit with 1, but only to name the forgotten store at that hub | The old check was wrong: during the window it demanded that [a new store vouch for a lost one](bug-new-sales-that-a-new-count-never-hears-of.md). A first replacement waited for the window to close. A reviewer found that this eased the check, since no payer's `exit` ran within the window any more, and wrote the present one. It passed once, with a lost folder and a watcher's freeze as the only faults. That was the closing review, so the present form has had no review but its author's and that of whoever applied it |
 | `a_restarted_member_guards_its_receipts_while_the_holder_is_away` | It creates the member's store before it kills the validators, and not after | The final review read it, and found it as strict. It failed once on a starved machine, where the hub turned its first payment away. The setup was wrong, since the store's creation and first sync had to fit in the hub's lease of 20 s. A pause of 21 s there gives the same failure, though the failed run left no log to prove that cause. The receipt is still in no root, and no limit or assertion changed. The closing review agrees: the member is still dropped before the hub is killed |
 
@@ -144,7 +145,7 @@ The final review found one more. The other changes that it read only add tests.
 | `damaged_files_are_kept_if_the_peers_disks_may_be_old`, `a_hub_restored_from_a_backup_stops_and_locks_nothing`, `a_transfer_that_breaks_in_the_middle_of_a_layer_resumes_there` | The folders that they put back or replace are started on other machines | As strict. Each needs a replica that cannot tell that its disk is old, and [its own machine now can](bug-new-old-disks-on-their-own-machines.md). No limit, load or assertion changed. The closing review agrees. The first two relied on that bug, and new tests demand a refusal on the same machine. In the third, the copied log never matched its witness |
 | The three attacks by one validator on another | The attacker has two threads of its own | As strict. [It had starved the test's own clients](bug-new-attacker-starves-the-tests-client.md). Its rate, the payments and the limits are the same. The closing review agrees that the old test was wrong, since it timed its own clients' threads, and that the attacker is no weaker. The evidence is one run of each form |
 | `a_full_segment_is_the_tail_until_the_next_is_begun` | It appends at least its 20 entries, and goes on until five log files exist | As strict. The old test was wrong: on a busy machine all 20 could be written before the second file was ready, so that none had been begun. It failed in 3 of 9 such runs. The assertions are the same. The closing review agrees, since the old setup did not ensure what its first assertion assumes |
-| The benchmark's `faults/three.toml`, `five.toml` and `ledger.toml` | A fault that destroys a disk is put off while that would leave the group with no intact majority | The old test was wrong once [an old disk counted as lost](bug-new-old-disks-on-their-own-machines.md). It dealt `wipe`, `rewind` and `corrupt` to different replicas, and assumed that each was repaired within 3 s, which nothing promises. Two of these tests failed on a saturated machine, with no leader after `corrupt`. With eight runs at once on three cores, seven failed, and in the two whose logs were read two replicas of three had lost their disks and waited for an operator. The workloads, limits and assertions are the same, and so is the timing whenever a repair takes under 3 s |
+| The benchmark's `faults/three.toml`, `five.toml` and `ledger.toml` | A fault that destroys a disk is put off while that would leave the group with no intact majority | The old test was wrong once [an old disk counted as lost](bug-new-old-disks-on-their-own-machines.md). It dealt `wipe`, `rewind` and `corrupt` to different replicas, and assumed that each was repaired within 3 s, which nothing promises. Two of these tests failed on a saturated machine, with no leader after `corrupt`. With eight runs at once on three cores, seven failed, and in the two whose logs were read two replicas of three had lost their disks and waited for an operator. The workloads, limits and assertions are the same, and so is the timing whenever a repair takes under 3 s. The last reader agrees that the old test was wrong, since it could leave [assumption A2](../docs/guarantees.md). A wait ends after 120 s, so there is no deadlock. But the first form was **eased:** with the rewound replica stopped for good, the old benchmark failed and the new one passed. The tests now demand that every victim serves again, as that reader proposed, which that run's report does not meet. After a very slow repair, a fault can still come when the load has ended |
 
 ## Changed in the last pass over the gateway
 
@@ -156,7 +157,7 @@ The final review found one more. The other changes that it read only add tests.
 
 | Test | What changed | Why |
 |---|---|---|
-| Scenario `test_a_running_relay_reaches_an_added_hub_whose_public_port_is_closed` | It was expected to fail, and must now pass. The running relay's file is now given the hub's private address, as only the control's was, after a mistake that the relay must survive | The promise is that nothing is restarted. The old test also required the relay to find an address that nobody had told it, and that is on no ledger. The relay is still not restarted, and the assertion is the same |
+| Scenario `test_a_running_relay_reaches_an_added_hub_whose_public_port_is_closed` | It was expected to fail, and must now pass. The running relay's file is now given the hub's private address, as only the control's was, after a mistake that the relay must survive | The promise is that nothing is restarted. The old test also required the relay to find an address that nobody had told it, and that is on no ledger. The relay is still not restarted, and the assertion is the same. The last reader agrees. The test asks for less than the old one, since the operator has one more step, but the manual has that step and the promise is kept |
 
 ## Changes that the closing review found with no row
 
@@ -172,10 +173,21 @@ The other changes that it read only add tests or assertions, or follow a version
 
 | Test | What changed | The verdict |
 |---|---|---|
-| The scenario `test_a_lost_answer_does_not_hide_a_short_root` | Its case with a killed member lost its mark as expected to fail | Not reviewed yet. It must now pass, and nothing else changed |
+| The scenario `test_a_lost_answer_does_not_hide_a_short_root` | Its case with a killed member lost its mark as expected to fail | It must now pass, and nothing else changed. The last reader finds it stricter |
 
 ## A fault that came too early
 
 | Test | What changed | Why |
 |---|---|---|
-| The independent check's storage story | If the hub's checkpoint is still small enough to pass a choked link, `break_transfer` moves to the end of the list of faults | The old test was wrong. In one of two runs with seed 90417 the fault came when the checkpoint had 160 KB, which arrived whole, so no transfer could resume and the story failed for want of one. The faults, the load, the limits and the checks are the same. That seed and one other then passed. The change has not been reviewed |
+| The independent check's storage story | If the hub's checkpoint is still small enough to pass a choked link, `break_transfer` moves to the end of the list of faults | The old test was wrong. In one of two runs with seed 90417 the fault came when the checkpoint had 160 KB, which arrived whole, so no transfer could resume and the story failed for want of one. The faults, the load, the limits and the checks are the same. That seed and one other then passed. The last reader finds it as strict: the fault is never dropped, and the story still fails unless a transfer resumed |
+
+## Changes that the last reader found with no row
+
+The other changes that it read only add tests or assertions, or follow a type.
+
+| Test | What changed | The verdict |
+|---|---|---|
+| The check of the promises: B4 | A `meterline_superseded` that is marked inconclusive counts as unknown | [The old check was wrong,](bug-new-promise-check-misreads-three-cases.md) since the binding says that such a payment may have been charged. An unmarked one is still a refusal, and a wallet may not call a marked one a refusal |
+| The check of the promises: B10 | With `lease_ends`, a node's 90 s begin when the ledger is back | The old check was wrong, since that fault pauses the ledger for 95 s. Runs without that fault are judged as before |
+| The check of the promises: the settlement | It also empties accounts that were opened late, and only a provider that did lose its folder may name a forgotten store | Stricter |
+| Interop: the model server | It prints its address in one write | As strict. No limit or assertion changed |
