@@ -10,4 +10,4 @@ Cost: A member sends its whole tally again after each break in its connection to
 4. A former holder that had sold nothing itself could not be adopted, and so could not move and join. Its name is now checked only after the adoption.
 5. A former holder joined from an old backup, and then from a newer one. The difference counted as taken in the new count, so a sound root was called short. A backup from before the count now adds that difference to what its member had taken before it joined.
 
-Tests: the scenarios in `tests/scenarios/test_handover.py`.
+Tests: the scenarios for these five in `tests/scenarios/test_handover.py`.

@@ -1,5 +1,6 @@
 """The count moves to another store, and the other instances go on."""
 
+import re
 import shutil
 import time
 from contextlib import suppress
@@ -140,7 +141,6 @@ def test_a_former_holders_backup_that_was_adopted_is_not_counted_twice(fleet, tr
     assert got == 2 * PRICE, f"the payer paid {2 * PRICE} at the holder, and has work or credit for {got}"
 
 
-@pytest.mark.xfail(reason="known bug: journal/bug-new-swapped-roles-cost-a-lost-answer.md")
 @pytest.mark.parametrize("where", ["holder", "member"])
 def test_a_lost_answer_keeps_its_credit_when_the_instances_swap_roles(fleet, trigger, where):
     """Trigger: after `forget-store` the member holds the count, and the holder joins it. Else both keep their roles."""
@@ -180,3 +180,25 @@ def test_a_former_holder_that_sold_nothing_itself_can_move_and_join(fleet, trigg
     with other_machine(fleet):
         said = fleet.run(f"adopt-store --key shop.key --receipts {fleet.store('holder')}")
         assert starts(fleet, "holder"), f"adopt-store: {said}; the gateway: {fleet.log('holder')}"
+
+
+def test_accept_does_not_recover_a_step_out_of_another_stores_sale(fleet, trigger):
+    """Trigger: the voucher that the hub never saw is asked about after a gateway has sold. Else none sold."""
+    fleet.launch(SHORT_WINDOW)
+    fleet.accept(100)
+    fleet.claim()
+    voucher = fleet.voucher(30)
+    fleet.kill("hub0-0")
+    said = fleet.run(f"accept {voucher} --price 30 --key shop.key")
+    require(said.code == 3, said)
+    attempt = re.search(r"--attempt (\w+)", said.out + said.err)[1]
+    fleet.start("hub0-0")
+    until("the hub", lambda: fleet.is_ready("hub0-0"))
+    fleet.do("forget-store --key shop.key")
+    if trigger:
+        fleet.sell(fleet.gate())
+        fleet.kill("gate", **TERM)
+        fleet.do("forget-store --key shop.key")
+    fleet.freeze()
+    said = fleet.run(f"accept {voucher} --price 30 --attempt {attempt} --key shop.key")
+    assert said.code != 0, f"all that the payer paid has bought work, but {said}"

@@ -41,6 +41,11 @@ pub struct Predecessor {
 }
 
 impl Predecessor {
+    /// Whether lost answers still wait for it to join the count, at block `now`.
+    pub fn is_awaited(&self, now: Height) -> bool {
+        now.0 <= self.ended.0.saturating_add(TERM.as_secs() / BLOCK_INTERVAL.as_secs())
+    }
+
     /// Whether it may have receipts beyond a root that has `seen` that block.
     pub fn may_be_beyond(&self, seen: Height) -> bool {
         may_lack_sales(seen, self.ended)

@@ -84,6 +84,11 @@ pub struct Count {
     /// The part of that which the old count's members took in each epoch. The base holds only the
     /// epochs up to its own, so the rest is taken off when it is set.
     explained_by_epoch: BTreeMap<Epoch, Amount>,
+    /// Whether another store held the count after the old one. Its sales are not explained either.
+    is_after_another: bool,
+    /// All the earnings that the previous holder's count can account for, once that store has joined.
+    /// Until it is answered, the store that joins keeps them here too.
+    pub handover: Option<Takings>,
     /// The prices of the attempts that each instance had open when it began to count here.
     undecided: Amount,
     /// The part of our own total that the base assumes its root to hold.
@@ -118,6 +123,8 @@ pub struct Report {
     /// Whether that copy has taken the place of all earlier ones. If not, it does so for a `need`.
     pub is_in_use: bool,
     pub knows_of_freeze: bool,
+    /// Its [`Count::handover`], if it has held a count. Only the store that followed it takes that.
+    pub handover: Option<Takings>,
     pub takings: Takings,
     /// The step of a receipt that does not fit in its allowance, or zero. A member that is about
     /// to stop sends `None`, and is granted nothing.
@@ -180,11 +187,7 @@ impl Count {
         own: &Takings,
     ) -> Self {
         let by_members = self.taken(&Takings::default());
-        // What this count could not account for may still be owed, and late steps are in the takings.
-        let explain = |base: Amount| {
-            base.saturating_sub(self.late(own).max(self.unexplained(base))) + by_members
-        };
-        let explained = self.base.map(explain).or(self.explained);
+        let explained = self.explained_base(own).map(|it| it + by_members).or(self.explained);
         let mut explained_by_epoch = self.explained_by_epoch.clone();
         for member in self.members.values().filter(|_| self.base.is_some()) {
             for (&epoch, &amount) in &member.takings.by_epoch {
@@ -212,6 +215,7 @@ impl Count {
             not_before: rooted,
             explained,
             explained_by_epoch,
+            is_after_another: self.is_after_another && self.base.is_none(),
             undecided,
             former,
             copies,
@@ -220,9 +224,36 @@ impl Count {
         }
     }
 
+    pub fn note_other_holder(&mut self) {
+        self.is_after_another = true;
+    }
+
+    /// All the earnings that this count can account for, for the store that holds the next one.
+    pub fn hand_over(&self, own: &Takings) -> Takings {
+        // A count that has read no root has sold nothing, and vouches for no surplus.
+        let base = self.explained_base(own).unwrap_or(Amount::MAX);
+        let mut all = Takings { total: base.saturating_add(self.taken(own)), ..Takings::default() };
+        for takings in self.members.values().map(|member| &member.takings).chain([own]) {
+            for (&epoch, &amount) in &takings.by_epoch {
+                *all.by_epoch.entry(epoch).or_default() += amount;
+            }
+        }
+        all
+    }
+
+    /// Whether a handover could bring more for the attempts that were open when this count began.
+    pub fn needs_handover(&self) -> bool {
+        self.handover.is_none() && self.undecided > Amount::ZERO
+    }
+
+    /// What this count could not account for may still be owed, and late steps are in the takings.
+    fn explained_base(&self, own: &Takings) -> Option<Amount> {
+        self.base.map(|base| base.saturating_sub(self.late(own).max(self.unexplained(base))))
+    }
+
     /// Whether an instance must say what its open attempts come to, before it joins.
-    pub fn asks_for_undecided(&self, instance: u64) -> bool {
-        self.explained.is_some() && !self.members.contains_key(&instance)
+    pub fn asks_for_undecided(&self, instance: u64, has_predecessor: bool) -> bool {
+        (self.explained.is_some() || has_predecessor) && !self.members.contains_key(&instance)
     }
 
     pub fn note_undecided(&mut self, amount: Amount) {
@@ -481,7 +512,12 @@ impl Count {
     }
 
     fn unexplained(&self, base: Amount) -> Amount {
-        self.explained.map_or(Amount::ZERO, |explained| base.saturating_sub(explained))
+        let ours = self.explained.map_or(Amount::ZERO, |explained| base.saturating_sub(explained));
+        match self.handover.as_ref().zip(self.began) {
+            Some((all, began)) => ours.max((base + self.assumed).saturating_sub(all.due(began))),
+            None if self.is_after_another => Amount::ZERO,
+            None => ours,
+        }
     }
 
     /// By how much a root falls short of what all instances took up to its epoch.

@@ -221,15 +221,19 @@ impl Hubs {
         };
         let (cap, mut present) = (self.cap, self.recovery.present());
         present.insert(report.instance);
+        let predecessor = self.store.predecessor().await?.map(|it| it.store);
         let grant = move |view: &mut HubView| {
             let count = &mut view.record.count;
             if count.has_replaced(&report) {
                 count.note_old_copy(report.instance);
                 return Err(Error::Replaced);
             }
-            if count.asks_for_undecided(report.instance) {
+            if count.asks_for_undecided(report.instance, predecessor.is_some()) {
                 let Some(undecided) = undecided else { return Ok(None) };
                 count.note_undecided(undecided);
+            }
+            if predecessor == Some(report.instance) && count.handover.is_none() {
+                count.handover = report.handover.clone();
             }
             if is_frozen {
                 count.note_freeze();

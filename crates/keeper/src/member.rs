@@ -83,11 +83,19 @@ impl Hubs {
         let earnings = hub.standing.lock().earnings;
         let is_frozen = hub.is_frozen();
         let is_on_trial = self.store.is_trial() && need == Amount::ZERO;
+        // A backup's count lacks the later sales.
+        let is_whole = self.store.restored() == 0 || self.store.adopted_from().is_some();
+        let hands_over = is_whole && !self.store.is_trial();
         let prepare = move |view: &mut HubView| {
+            let handover = match view.record.is_member {
+                true => view.record.count.handover.take(),
+                false => hands_over.then(|| view.record.count.hand_over(&view.takings)),
+            };
             if let Some(earnings) = earnings {
                 view.record.count.note_root(earnings, &view.takings);
             }
             view.record.count.restart(Epoch(0));
+            view.record.count.handover = handover;
             view.record.is_member = true;
             match need {
                 Amount::ZERO if is_frozen => view.takings.give_back_all(limit),
@@ -115,6 +123,7 @@ impl Hubs {
             return Err(self.store.end_as_old("its holder has heard of later sales"));
         }
         let catch_up = move |view: &mut HubView| {
+            view.record.count.handover = None;
             view.takings.total = view.takings.total.max(grant.total);
             view.takings.set_aside = view.takings.set_aside.max(grant.set_aside);
             view.takings.fence = view.takings.fence.max(grant.fence);
@@ -146,6 +155,7 @@ impl Hubs {
             adopted_from: self.store.adopted_from(),
             is_in_use: !self.store.is_trial(),
             knows_of_freeze: hub.is_frozen(),
+            handover: self.store.view(hub.id).await?.and_then(|it| it.record.count.handover),
             takings,
             need,
         };

@@ -230,8 +230,8 @@ impl Hubs {
     async fn start_new_count(&self, us: &ProviderInfo) -> Result<(), Error> {
         let now = self.provider.client().ledger().reach(Height(0)).await?;
         let is_trial = self.store.is_trial();
-        if let Some(last) = us.last_store.filter(|it| is_trial || it.store != self.store.instance())
-        {
+        let other = us.last_store.filter(|it| is_trial || it.store != self.store.instance());
+        if let Some(last) = other {
             self.store.note_predecessor(Predecessor { store: last.store, ended: now }).await?;
         }
         let accounts = self.store.accounts().await?;
@@ -246,6 +246,9 @@ impl Hubs {
                 view.record.is_member = false;
                 view.record.count =
                     view.record.count.successor(rooted, blocks, undecided, &view.takings);
+                if other.is_some() {
+                    view.record.count.note_other_holder();
+                }
                 view.takings.note_beginning(None);
                 view.takings.set_aside = Amount::ZERO;
             };

@@ -196,7 +196,10 @@ impl Hubs {
             freeze = Some(Frozen { presented, is_window_open });
         }
         let (root, leaves) = self.read_leaves(&info, accounts).await?;
-        Ok(Facts { root, leaves, freeze })
+        let now = client.ledger().reach(Height(0)).await?;
+        let awaits_predecessor =
+            self.store.predecessor().await?.is_some_and(|it| it.is_awaited(now));
+        Ok(Facts { root, leaves, freeze, awaits_predecessor })
     }
 
     /// Reads our earnings and the pairs' totals, under one root. If the hub posts another root

@@ -124,6 +124,8 @@ pub struct Facts {
     /// The totals of the pairs in question, in that root.
     pub leaves: BTreeMap<AccountIndex, Amount>,
     pub freeze: Option<Frozen>,
+    /// Whether the store that held the count before may yet join this one.
+    pub awaits_predecessor: bool,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -268,7 +270,9 @@ impl Round<'_> {
     /// Whether a later round may find more for a payment than this one has.
     fn may_grow(&self, tallies: &[(u64, &HubTally)], is_at_cap: bool) -> bool {
         let is_root_old = tallies.iter().any(|(_, it)| it.checked_epoch > self.facts.root.epoch);
-        self.facts.freeze.map_or(is_at_cap || is_root_old, |freeze| freeze.is_window_open)
+        let awaits_handover = self.facts.awaits_predecessor && self.count.needs_handover();
+        awaits_handover
+            || self.facts.freeze.map_or(is_at_cap || is_root_old, |freeze| freeze.is_window_open)
     }
 }
 

@@ -27,6 +27,7 @@ impl World {
             root: Earnings { epoch: ROOT, earned: Amount(30) },
             leaves: [(ACCOUNT.index, Amount(30))].into(),
             freeze: None,
+            awaits_predecessor: false,
         };
         let tallies = BTreeMap::new();
         let mut world =
