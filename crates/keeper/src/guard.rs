@@ -6,8 +6,9 @@ use std::{collections::BTreeSet, sync::Arc};
 use meterline_client::{Error as ClientError, Exit};
 use meterline_protocol::{
     Amount, Height, HubId,
-    ledger::{Freeze, HubInfo, Terms},
+    ledger::{BLOCK_INTERVAL, Freeze, HubInfo, Terms},
 };
+use tokio::time::sleep;
 
 use crate::{
     Error, Keeper,
@@ -174,7 +175,18 @@ impl Guard {
                 return Ok(());
             }
         }
-        self.hubs.save_exit_proofs(info).await.map(drop)
+        // A freeze starts a deadline, so it must not go unnoticed while no validator answers.
+        tokio::select! {
+            saved = self.hubs.save_exit_proofs(info) => saved.map(drop),
+            () = self.frozen() => Ok(()),
+        }
+    }
+
+    /// Resolves when the ledger shows the hub frozen.
+    async fn frozen(&self) {
+        while !self.hubs.look_up(self.hub.id).await.is_ok_and(|hub| hub.is_frozen()) {
+            sleep(BLOCK_INTERVAL / 2).await;
+        }
     }
 
     async fn freeze_if_silent(&self, now: Height) -> Result<(), Error> {
