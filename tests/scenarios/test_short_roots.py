@@ -75,3 +75,38 @@ def test_a_short_root_does_not_end_the_memory_of_a_former_member(fleet, trigger)
     fleet.freeze()
     said = fleet.run(f"exit --hub 0 {files}")
     assert said.code != 0 or fleet.balance("payee") == 2 * PRICE, f"paid {fleet.balance('payee')}; {said}"
+
+
+@pytest.mark.xfail(reason="known bug: journal/bug-new-covered-receipt-not-presented.md")
+@pytest.mark.parametrize("what", ["replaced", "validators"])
+def test_a_hidden_receipt_is_presented(fleet, trigger, what):
+    """Trigger: the store is replaced before the freeze, or the validators are away during the window."""
+    fleet.launch(SHORT_WINDOW)
+    fleet.do("deposit 100000 --hub 0 --key other.key")
+    proxy = fleet.proxy_hub()
+    holder = fleet.gate("holder")
+    fleet.sell(holder), fleet.sell(holder)
+    voucher = fleet.voucher(PRICE, "other")
+    proxy.mutes_after = 3
+    fleet.run(f"accept {voucher} --price {PRICE} --key shop.key --receipts {fleet.store('holder')}", seconds=6)
+    proxy.mutes_after = None
+    fleet.claim()
+    require(fleet.balance("payee") == 3 * PRICE, "the lost step is in no root")
+    short_root(fleet, lambda: fleet.sell(holder))
+    time.sleep(12)
+    require(not fleet.status()["hubs"][0].get("frozen") and fleet.balance("payee") == 3 * PRICE, "it was not hidden")
+    fleet.kill("holder", **TERM)
+    if trigger and what == "replaced":
+        fleet.do("forget-store --key shop.key")
+        fleet.sell(fleet.gate("new", 8405), fleet.payment(f"http://{fleet.host}:8405", payer="other"))
+        fleet.claim()
+    before = fleet.balance("payee")
+    if trigger and what == "validators":
+        fleet.kill(*VALIDATORS)
+    closes = fleet.freeze()
+    said = fleet.run(f"exit --hub 0 --key shop.key --receipts {fleet.store('holder')}")
+    if trigger and what == "validators":
+        fleet.reach(closes + 2)
+        fleet.start(*VALIDATORS)
+        said = fleet.run(f"exit --hub 0 --key shop.key --receipts {fleet.store('holder')}")
+    assert fleet.balance("payee") == before + PRICE, said
