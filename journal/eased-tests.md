@@ -174,7 +174,6 @@ The other changes that it read only add tests or assertions, or follow a version
 | Test | What changed | The verdict |
 |---|---|---|
 | The scenario `test_a_lost_answer_does_not_hide_a_short_root` | Its case with a killed member lost its mark as expected to fail | It must now pass, and nothing else changed. The last reader finds it stricter |
-| The scenario `test_a_lost_answer_does_not_hide_a_short_root` | Its case with a killed member lost its mark as expected to fail | Not reviewed yet. It must now pass, and nothing else changed |
 | The tests of `recovery::rules` | Their `Facts` has one more field, which is false | Not reviewed yet. It follows a signature |
 
 ## A fault that came too early
