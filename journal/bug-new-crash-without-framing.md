@@ -9,4 +9,6 @@ This is what [a fix](bug-new-told-to-close-for-every-body.md) has left. A paid r
 
 **The header cannot be left out for these bodies.** We ran `tests/attacks/gateway/test_smuggling.py` with no header. Python's own server then ran the request that was hidden in the body, unpaid, which any stranger could repeat at will. The gateway must choose before it has an answer, and two servers that differ only in this can have answered all earlier requests alike. So only the provider knows, and the setting is how it says so. A larger limit than 64 KiB would only move the boundary.
 
+**Nor can the body be disguised.** Chunks that split each method's name and each `HTTP/` would leave no request line on the wire. But many APIs read only a body that has a length. We sent such chunks to Python's WSGI server, whose application then got an empty body and answered 200. That would be a wrong answer from a sound API.
+
 The last case of `test_a_crash_is_credit_at_a_server_that_drops_chunking_when_told_to_close` in `tests/attacks/gateway` shows it.

@@ -9,6 +9,14 @@ That reviewer built nothing and ran nothing, so every figure from a run is its d
 "The closing review", by a fourth, read those from `5e5aa5c` to `ec21a96`, and ran only what its rows say.
 "The last reader", a fifth, read those from `c8957db` on, and likewise ran only what its rows say.
 
+## Changed with fixes of the wallets and the gateway
+
+| Test | What changed | The verdict |
+|---|---|---|
+| Scenario `test_a_call_is_answered_although_another_wallet_pays_from_its_account` | It was expected to fail, and must now pass. It has six collisions and not five, and a second case with equal steps. Only a request with a real step meets a collision, so that an inquiry uses none up | Not reviewed yet |
+| Scenario `test_a_first_payment_that_counts_on_credit_leaves_room_for_its_call` | It has a second case. The first has the same figures as before | Not reviewed yet |
+| Interop: `test_a_stream_outlives_lost_payments_and_answers` | It failed with [a fix](bug-new-need-paid-twice.md), since it required one payment of unknown outcome, and allowed that to be made twice. Every payment must now be known as paid, and exactly 950 be charged. Its faults are the same | Not reviewed yet |
+
 ## The simulation
 
 | Test | How it was eased | Now |

@@ -36,9 +36,9 @@ def test_a_payment_whose_answer_was_lost_is_not_taken_for_the_next(world, agent,
 def test_a_stream_outlives_lost_payments_and_answers(world, streamer, account, tag, answer):
     lose = [None, "request", None, answer]
     assert streamer.stream(world.gate, tag, 950, lose=lose) == [Result(numbered(950))]
-    # The payment whose answer was lost is made again. Nothing else is paid twice.
-    [in_doubt] = [payment["amount"] for payment in streamer.payments if payment["status"] == "unknown"]
-    assert 950 <= world.charged(account) == streamer.spent <= 950 + in_doubt
+    # The payment whose answer was lost gets that answer again, so nothing is paid twice.
+    assert {payment["status"] for payment in streamer.payments} == {"paid"}
+    assert world.charged(account) == streamer.spent == 950
 
     # Whatever was paid beyond the 950 tokens is credit, to the unit.
     [call] = streamer.get(f"{world.gate}/work?tag={tag}")

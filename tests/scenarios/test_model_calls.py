@@ -16,6 +16,7 @@ import pytest
 from callers import Signer
 from fleet import require, until
 from meterline import PayingTransport, Wallet
+from meterline.messages import decode_header
 from proxies import Narrow, in_background
 
 MODEL = 'name = "tiny", input = 0, output = "$1 / 1M", max_output = 10000'
@@ -107,7 +108,8 @@ def test_a_call_whose_payment_is_shed_in_an_overload_is_free(fleet, trigger):
     assert charged(fleet) == (2 * FIRST if answer.status_code == 200 else 0), answer.text
 
 
-def test_a_first_payment_that_counts_on_credit_leaves_room_for_its_call(fleet, trigger):
+@pytest.mark.parametrize("credit, cost", [(500, 3 * FIRST - 1), (FIRST, 3 * FIRST)])
+def test_a_first_payment_that_counts_on_credit_leaves_room_for_its_call(fleet, trigger, credit, cost):
     """Trigger: the wallet's other calls use up its credit, just before a call's first payment and just after it."""
     fleet.launch()
     gate, held = model_gate(fleet), Queue()
@@ -135,14 +137,14 @@ def test_a_first_payment_that_counts_on_credit_leaves_room_for_its_call(fleet, t
 
     with ThreadPoolExecutor() as threads:
         fleet.api.on_work = hold
-        others = [(threads.submit(ask, gate, wallet, FIRST + 500), held.get(timeout=60)) for _ in range(2)]
+        others = [(threads.submit(ask, gate, wallet, FIRST + credit), held.get(timeout=60)) for _ in range(2)]
         fleet.api.on_work = lambda: None
-        require(ask(gate, wallet, FIRST - 500).status_code == 200)
-        answer = ask(gate, wallet, 3 * FIRST - 1, AmongOthers())
+        require(ask(gate, wallet, FIRST - credit).status_code == 200)
+        answer = ask(gate, wallet, cost, AmongOthers())
         while others:
             finish_another_call()
     until("the bills", lambda: bills(fleet) == 4)
-    assert answer.status_code == 200, f"it was charged {charged(fleet) - 3 * FIRST - 500}, for {answer.text}"
+    assert answer.status_code == 200, f"it was charged {charged(fleet) - 3 * FIRST - credit}, for {answer.text}"
 
 
 def test_an_answer_that_is_dropped_is_not_paid_for_with_credit(fleet, trigger):
@@ -234,18 +236,32 @@ def test_a_stream_that_its_hubs_outage_stops_is_charged_for_what_it_released(fle
     assert words == (1 if trigger else 4) and charged(fleet) <= 100 * words
 
 
-@pytest.mark.xfail(reason="known bug: journal/bug-new-two-wallets-outbid-a-due.md")
-def test_a_call_is_answered_although_another_wallet_pays_from_its_account(fleet, trigger):
-    """Trigger: the other wallet makes a call just before each of the first five tries to pay for an answer."""
+def ask_behind_another_wallet(fleet, collisions, tokens, **limits):
+    """The other wallet makes a call just before each of the first vouchers that would pay for the answer."""
     fleet.launch()
-    gate, collisions = model_gate(fleet), iter(range(5 * trigger))
-    wallet, other = (Wallet.from_key_file(fleet.folder / "payer.key", account="0/0", budget=10**5) for _ in range(2))
+    gate, collisions = model_gate(fleet), iter(range(collisions))
+    wallet = Wallet.from_key_file(fleet.folder / "payer.key", account="0/0", budget=10**5, **limits)
+    other = Wallet.from_key_file(fleet.folder / "payer.key", account="0/0", budget=10**5)
 
     class BehindTheOther(httpx2.HTTPTransport):
         def handle_request(self, request):
-            if ".answers" in request.url.path and next(collisions, None) is not None:
+            step = decode_header(request.headers.get("payment-signature")).get("payload", {}).get("step", "0")
+            if ".answers" in request.url.path and step != "0" and next(collisions, None) is not None:
                 require(ask(gate, other, FIRST).status_code == 200)
             return super().handle_request(request)
 
-    answer = ask(gate, wallet, FIRST + 500, BehindTheOther())
+    return ask(gate, wallet, tokens, BehindTheOther())
+
+
+@pytest.mark.parametrize("due", [500, FIRST])
+def test_a_call_is_answered_although_another_wallet_pays_from_its_account(fleet, trigger, due):
+    """Trigger: six tries are overtaken. If the steps are equal, the two wallets sign the same vouchers."""
+    answer = ask_behind_another_wallet(fleet, 6 * trigger, FIRST + due)
+    assert answer.status_code == 200, answer.text
+
+
+@pytest.mark.xfail(reason="known bug: journal/bug-new-overtaken-vouchers-use-up-a-ceiling.md")
+def test_a_call_within_its_ceiling_is_answered_although_another_wallet_overtakes_it(fleet, trigger):
+    """Trigger: one try is overtaken, and the ceiling has no room for a second."""
+    answer = ask_behind_another_wallet(fleet, int(trigger), 3 * FIRST - 1, per_call=3 * FIRST)
     assert answer.status_code == 200, answer.text

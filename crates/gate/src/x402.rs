@@ -174,6 +174,13 @@ pub struct Payload {
     pub call: Option<CallId>,
 }
 
+impl Payload {
+    pub fn is_same_step(&self, other: &Self) -> bool {
+        let parts = |it: &Self| (Voucher::from(it.voucher), it.step, it.signer);
+        parts(self) == parts(other)
+    }
+}
+
 impl Payment {
     pub(crate) fn from_header(header: &HeaderValue) -> Result<Self, Failure> {
         Self::from_json(from_header(header).map_err(Failure::Malformed)?)

@@ -175,6 +175,65 @@ def test_a_kept_answer_is_signed_for_again_until_five_vouchers_could_be_kept(ref
     assert (sent, send.method) == (vouchers, "POST" if is_paid else "DELETE")
 
 
+@pytest.mark.parametrize(
+    "other_step, per_call, is_paid", [(150, 10_000, True), (100, 10_000, True), (150, 1000, False)]
+)
+def test_a_payment_that_another_wallet_overtakes_is_signed_again_up_to_the_ceiling(other_step, per_call, is_paid):
+    """The other wallet pays just before each of twelve tries. No inquiry is answered."""
+    wallet, terms = Wallet(SIGNER, budget=10_000, per_call=per_call), Terms(f"meterline:{LEDGER.hex()}", 7, 250, {})
+    call = Call(wallet, OfferCache(), ("GET", "http://api.example", "/"), "", b"", terms)
+    first = call.start()
+    next(first)
+    with suppress(StopIteration):
+        first.send(Reply(200))
+    flow, total, collisions = call.top_up(Need("/need", 100)), 0, 0
+    send = next(flow)
+    with suppress(StopIteration):
+        while send.payment:
+            payload = decode_header(send.payment)["payload"]
+            answer = {"success": False, "errorReason": "meterline_busy"}
+            if payload["step"] != "0":
+                total, collisions = total + other_step, collisions + 1
+                reason = "meterline_replay" if total == int(payload["voucher"]["total"]) else "meterline_superseded"
+                extra = {"voucher": SIGNER.sign(LEDGER, 7, total).to_json()}
+                answer = {"success": collisions == 13, "errorReason": reason, "extra": extra}
+            send = flow.send(Reply(402, {"payment-response": encode_header(answer)}))
+    assert (send.method, collisions) == (("POST", 13) if is_paid else ("DELETE", 9))
+    assert wallet.spent <= per_call
+
+
+@pytest.mark.parametrize("refusal, vouchers, is_paid", [("early", 8, True), ("replay", 5, False)])
+def test_an_answer_that_is_due_again_is_paid_for_until_five_vouchers_could_be_kept(refusal, vouchers, is_paid):
+    """Seven vouchers are lost once and then refused, and each challenge finds the answer still due."""
+    wallet, terms = Wallet(SIGNER, budget=10_000), Terms(f"meterline:{LEDGER.hex()}", 7, 250, {})
+    wallet.close(wallet.sign(terms, "http://api.example"), settlement("paid", {"credit": "250"}))
+    call = Call(wallet, OfferCache(), ("GET", "http://api.example", "/"), "", b"", terms)
+    due = {"success": True, "extra": {"due": {"url": "/.meterline/a/due", "amount": "100"}}}
+    flow, sent = call.start(), 0
+    send = next(flow)
+    with suppress(StopIteration):
+        while send.payment:
+            payload, reply = decode_header(send.payment)["payload"], due
+            if send.method and payload["step"] != "0":
+                sent += 1
+                extra = {"challenge": "c" * 32, "voucher": None if is_paid else payload["voucher"]}
+                refused = {"success": False, "errorReason": f"meterline_{refusal}", "extra": extra}
+                reply = {"success": True} if sent == 16 else refused
+            is_lost = reply is not due and sent % 2
+            send = flow.send(Reply(429) if is_lost else Reply(402, {"payment-response": encode_header(reply)}))
+    assert (sent, send.method) == (2 * vouchers, "POST" if is_paid else "DELETE")
+
+
+def test_a_site_cannot_pass_off_a_wallets_own_voucher_as_anothers():
+    """It says that the total has fallen, and then shows the old voucher again."""
+    wallet, terms = Wallet(SIGNER, budget=1000), Terms(f"meterline:{LEDGER.hex()}", 7, 10, {})
+    steps = []
+    for answer, extra in [("superseded", {"newest": 10}), ("early", {"total": 0}), ("superseded", {"newest": 10})]:
+        steps.append(wallet.sign(terms, "", 10 - len(steps), steps))
+        wallet.close(steps[-1], settlement(f"meterline_{answer}", extra))
+    assert not wallet.is_overtaken(steps[0])
+
+
 def test_two_payments_do_not_keep_each_other_at_the_wrong_instance():
     """A load balancer takes turns between two instances. Each payment starts at the other's, and a reply takes 5 ms."""
     flows = [_deliver(Send("/need", "POST")) for _ in range(2)]

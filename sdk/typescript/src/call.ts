@@ -11,6 +11,7 @@ import {
   fields,
   items,
   type Json,
+  max,
   type Need,
   parseJson,
   parseNeed,
@@ -112,6 +113,10 @@ export class Call {
   #isInDoubt = false;
   /** Whether a payment was sent and had no settlement in reply. */
   #hasMissedAReply = false;
+  /** How many vouchers were called replays since the last one that was paid. */
+  #replays = 0n;
+  /** Where in `#signed` the payment for an answer begins. It goes on if the answer is then said to be due again. */
+  #firstTry?: number;
   #declinedAmount = 0n;
   #declines = 0;
 
@@ -153,8 +158,10 @@ export class Call {
     if (!outcome.settlement) return this.#offers.forget(this.#route);
 
     // It is due again if a payment that we took for lost had never been made.
-    for (let dues = 0; dues < MAX_TRIES && outcome.reply.status === 402 && outcome.settlement?.due; dues++) {
+    const deadline = performance.now() + TIME_TO_PAY_MS;
+    for (let dues = 0; dues < MAX_TRIES && outcome.reply.status === 402 && outcome.settlement?.due;) {
       outcome = await this.topUp(exchange, parseNeed(outcome.settlement.due), true);
+      if (this.#signed.at(-1)!.amount > 0n || performance.now() >= deadline) dues++;
     }
     const bill = outcome.settlement?.bill;
     const isEventStream = outcome.reply.headers.get("content-type")?.startsWith("text/event-stream");
@@ -295,11 +302,20 @@ export class Call {
     let backoffMs = 0;
     let hasLostAReply = false;
     const deadline = performance.now() + TIME_TO_PAY_MS;
-    const first = this.#signed.length;
+    const first = isForAnswer ? (this.#firstTry ??= this.#signed.length) : this.#signed.length;
     try {
       for (let tries = 0; ;) {
-        step ??= await this.#sign(amount, challenge, { needsApproval: !(isForAnswer && challenge) });
-        const pauseMs = this.#signed.length - first > MAX_TRIES ? BACKOFF_MS : 0;
+        const refused = this.#signed.length - first;
+        const isOvertaken = Boolean(send.method) && refused > 0 && this.#wallet.isOvertaken(this.#signed[first]!);
+        if (!step) {
+          // Two wallets that sign equal steps make the same voucher, so neither would learn of the other.
+          const padded = amount && send.method ? amount + max(0n, this.#replays - 1n) : amount;
+          this.#wallet.checkOrigin(this.#url.origin);
+          if (!(isForAnswer && challenge)) await this.#askApproval(padded);
+          if (isOvertaken && !challenge) await this.#catchUp(exchange, send, refused);
+          step = this.#sign(padded, challenge);
+        }
+        const pauseMs = this.#signed.length - first > MAX_TRIES && !isOvertaken ? BACKOFF_MS : 0;
         const { reply, settlement } = await this.#sendStep(
           exchange,
           { ...send, backoffMs: backoffMs || pauseMs },
@@ -324,7 +340,7 @@ export class Call {
           this.#close(step, settlement, status);
           this.#isInDoubt = status === "unknown";
           step = undefined;
-          if (amount && this.#wallet.atStake(this.#signed.slice(first)) >= BigInt(MAX_TRIES) * amount)
+          if (amount && this.#wallet.atStake(this.#terms!, this.#signed.slice(first)) >= BigInt(MAX_TRIES) * amount)
             tries = MAX_TRIES;
         }
         const isCurable = isUndecided || SIGN_AGAIN.includes(code) || challenge;
@@ -334,6 +350,14 @@ export class Call {
     } finally {
       if (step) this.#close(step, undefined, "unknown");
     }
+  }
+
+  /** Gets out of step with another wallet, and then asks where it has left the total. That may fail. */
+  async #catchUp(exchange: Exchange, send: Send, refused: number): Promise<void> {
+    const backoffMs = Math.random() * BACKOFF_MS * Math.min(refused, MAX_TRIES);
+    const inquiry = this.#wallet.signNoStep(this.#terms!, this.#url.origin, "");
+    const { settlement } = await this.#sendStep(exchange, { ...send, backoffMs }, inquiry);
+    if (codeOf(settlement) === "meterline_inquiry") this.#wallet.close(inquiry, settlement);
   }
 
   async #sendStep(exchange: Exchange, send: Send, step: Step): Promise<Outcome> {
@@ -355,10 +379,8 @@ export class Call {
     return new PaymentError("settlement_pending", detail);
   }
 
-  async #sign(amount: bigint | undefined, challenge: string | undefined, { needsApproval = true }): Promise<Step> {
+  #sign(amount: bigint | undefined, challenge: string | undefined): Step {
     const { origin } = this.#url;
-    this.#wallet.checkOrigin(origin);
-    if (needsApproval) await this.#askApproval(amount);
     const step =
       challenge === undefined
         ? this.#wallet.sign(this.#terms!, origin, amount, this.#signed, this.#quote?.most)
@@ -387,6 +409,12 @@ export class Call {
     if (settlement && !settlement.error) {
       this.#paid += step.amount;
       this.#creditUsed += step.credit;
+    }
+    if (codeOf(settlement) === "meterline_replay") {
+      this.#replays++;
+    } else if (status === "paid" && step.amount > 0n) {
+      this.#replays = 0n;
+      this.#firstTry = undefined;
     }
     const { onPayment } = this.#wallet;
     if (!onPayment || step.amount === 0n) return;

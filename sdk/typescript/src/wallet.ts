@@ -103,6 +103,12 @@ class Pair {
   readonly guesses = new Set<bigint>();
   /** An earlier run had signed up to this total, so guesses count towards a ceiling only above it. */
   voidUpTo = 0n;
+  /** The highest that `settled` has been. */
+  peak = 0n;
+  /** The totals above `peak` that this wallet has signed. */
+  readonly own = new Set<bigint>();
+  /** The highest total that another wallet, or an earlier run, is known to have signed. */
+  foreign = 0n;
   /** Unanswered, in the order signed. */
   open: Step[] = [];
   /** Our estimate of our credit at each origin, over all of its instances. */
@@ -237,6 +243,11 @@ class Pair {
     }
     this.fresh = false;
     this.guesses.clear();
+    if (total > this.peak) {
+      if (!this.own.has(total)) this.foreign = total;
+      this.peak = total;
+      for (const it of this.own) if (it <= total) this.own.delete(it);
+    }
     this.isUnfunded &&= total <= this.settled;
     this.settled = max(this.settled, total);
     this.highest = max(this.highest, total);
@@ -363,6 +374,7 @@ export class Wallet {
     // Without the exchange, this call would count for more than its ceiling, and others could sign that anew.
     pair.takeOver(step, pair.unpaidNear(step), replaced);
     if (pair.fresh) pair.guesses.add(total);
+    pair.own.add(total);
     pair.highest += rise;
     pair.spent += rise;
     this.#spent += rise;
@@ -392,8 +404,10 @@ export class Wallet {
   /** Takes in the answer to a step, or the lack of one. */
   close(step: Step, settlement?: Settlement): void {
     const pair = this.#pairs.get(pairKey(step.terms))!;
+    // A step that came up short was charged too.
+    const isPaid = Boolean(settlement && (!settlement.error || settlement.error.code === "meterline_short"));
     if (settlement) {
-      pair.noteOverlaps(step, !settlement.error);
+      pair.noteOverlaps(step, isPaid);
       this.#learn(pair, step, settlement);
       // Only now, since this answer may come from a healthy instance behind the origin of a dead one.
       pair.failing.delete(step.origin);
@@ -402,12 +416,23 @@ export class Wallet {
       // Guesses have rules of their own.
       if (!pair.fresh) pair.abandoned = [...pair.abandoned, step].slice(-MAX_ABANDONED);
     }
-    pair.shut([step], Boolean(settlement && !settlement.error));
+    pair.shut([step], isPaid);
   }
 
-  /** What a provider could keep of one payment's steps, less the totals that count for other calls. */
-  atStake(steps: readonly Step[]): bigint {
-    return lengthOfUnion(steps.flatMap((step) => this.#pairs.get(pairKey(step.terms))!.towardsCeiling(step)));
+  /**
+   * What a provider could keep of one payment's steps, less the totals that count for other calls.
+   *
+   * It leaves out the totals that another wallet has signed past. Only the ceiling and the budgets limit those.
+   */
+  atStake(terms: Terms, steps: readonly Step[]): bigint {
+    const pair = this.#pairs.get(pairKey(terms))!;
+    const ranges = steps.flatMap((step) => pair.towardsCeiling(step));
+    return lengthOfUnion(difference(ranges, [[0n, pair.foreign]]));
+  }
+
+  /** Whether another wallet has signed past the start of a step. */
+  isOvertaken(step: Step): boolean {
+    return this.#pairs.get(pairKey(step.terms))!.foreign > step.start;
   }
 
   /** Takes in a bill: how far the call's funds were above its charge, and the instance's credit afterwards. */

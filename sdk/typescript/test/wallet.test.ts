@@ -171,6 +171,74 @@ test("a kept answer is signed for again until five vouchers could be kept", asyn
   }
 });
 
+// The other wallet pays just before each of twelve tries. No inquiry is answered.
+test("a payment that another wallet overtakes is signed again up to the ceiling", async () => {
+  const reply = (answer: Json) => ({ status: 402, headers: new Headers({ "payment-response": encodeHeader(answer) }) });
+  for (const [otherStep, perCall, isPaid] of [
+    [150n, 10_000n, true],
+    [100n, 10_000n, true],
+    [150n, 1000n, false],
+  ] as const) {
+    const wallet = new Wallet(signer, { budget: 10_000, perCall });
+    const payer = { wallet, offers: new OfferCache(), approved: terms(7, 250n) };
+    const call = new Call(payer, "GET", new URL("http://api.example"), new Uint8Array());
+    await call.start(async () => ({ status: 200, headers: new Headers() }));
+    let total = 0n;
+    let collisions = 0;
+    const site: Exchange = async ({ payment }) => {
+      const payload = fields(decodeHeader(payment ?? "").payload);
+      if (!payment || payload.step === "0") return reply({ success: false, errorReason: "meterline_busy" });
+      total += otherStep;
+      const errorReason = fields(payload.voucher).total === `${total}` ? "meterline_replay" : "meterline_superseded";
+      const extra = { voucher: { ...signer.sign(ledger, 7, total), total: `${total}` } };
+      return reply({ success: ++collisions === 13, errorReason, extra });
+    };
+    const outcome = await call.topUp(site, { path: "/need", amount: 100n }).catch(() => undefined);
+    assert.deepEqual([Boolean(outcome), collisions], [isPaid, isPaid ? 13 : 9]);
+    assert(wallet.spent <= perCall);
+  }
+});
+
+// Seven vouchers are lost once and then refused, and each challenge finds the answer still due.
+test("an answer that is due again is paid for until five vouchers could be kept", async () => {
+  const reply = (answer: Json) => ({ status: 402, headers: new Headers({ "payment-response": encodeHeader(answer) }) });
+  for (const [errorReason, vouchers, isPaid] of [
+    ["meterline_early", 8, true],
+    ["meterline_replay", 5, false],
+  ] as const) {
+    const wallet = new Wallet(signer, { budget: 10_000 });
+    wallet.close(wallet.sign(terms(7, 250n), "http://api.example"), settlement("paid", { credit: "250" }));
+    const payer = { wallet, offers: new OfferCache(), approved: terms(7, 250n) };
+    const call = new Call(payer, "GET", new URL("http://api.example"), new Uint8Array());
+    const due = { success: true, extra: { due: { url: "/.meterline/a/due", amount: "100" } } };
+    let sent = 0;
+    const site: Exchange = async ({ payment, method }) => {
+      const payload = fields(decodeHeader(payment ?? "").payload);
+      if (method !== "POST" || payload.step === "0") return reply(due);
+      if (++sent % 2) return { status: 429, headers: new Headers() };
+      const extra = { challenge: "c".repeat(32), voucher: isPaid ? undefined : payload.voucher };
+      return reply(sent === 16 ? { success: true } : { success: false, errorReason, extra });
+    };
+    const error = await call.start(site).catch((error) => error);
+    assert.deepEqual([sent, !error], [2 * vouchers, isPaid]);
+  }
+});
+
+// It says that the total has fallen, and then shows the old voucher again.
+test("a site cannot pass off a wallet's own voucher as another's", () => {
+  const wallet = new Wallet(signer, { budget: 1000 });
+  const steps: Step[] = [];
+  for (const [answer, extra] of [
+    ["superseded", { newest: "10" }],
+    ["early", { total: "0" }],
+    ["superseded", { newest: "10" }],
+  ] as const) {
+    steps.push(wallet.sign(terms(7, 10n), "", BigInt(10 - steps.length), steps));
+    wallet.close(steps.at(-1)!, settlement(`meterline_${answer}`, extra));
+  }
+  assert(!wallet.isOvertaken(steps[0]!));
+});
+
 test("an answer is paid for with credit only if the deposit makes up the rest", async () => {
   const reply = (answer: Json) => ({ status: 402, headers: new Headers({ "payment-response": encodeHeader(answer) }) });
   for (const available of ["39", "40"]) {

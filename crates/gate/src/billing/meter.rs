@@ -222,12 +222,12 @@ impl Meter {
         }
     }
 
-    /// What the released events are worth, which is what a crash of the gateway should charge.
-    pub fn released_cost(&self) -> Amount {
+    /// The most that the released events are worth.
+    fn released_cost(&self) -> Amount {
         self.outcome().cost(&self.call.model).min(self.released.cover)
     }
 
-    /// As [`Self::released_cost`], for a stream whose other events were dropped. Without running
+    /// What a stream should be charged if an outage or the gateway's end stops it here. Without running
     /// counts a cover can be far too high, so the reported output is divided by the bytes of text.
     pub fn released_share(&self) -> Amount {
         let Some(Report { usage, text, .. }) =

@@ -7,11 +7,11 @@ use std::{
 
 use meterline_host::{Os, System};
 use parking_lot::Mutex;
-use tokio::sync::{Semaphore, mpsc, oneshot};
+use tokio::sync::{OwnedMutexGuard, Semaphore, mpsc, oneshot};
 
 use super::Served;
 use crate::{
-    till::{Funds, SparePlace},
+    till::{Funds, Sale, SparePlace},
     x402::Payload,
 };
 
@@ -38,7 +38,11 @@ pub enum Message {
 struct OpenCall {
     messages: mpsc::Sender<Message>,
     spare_place: Arc<Semaphore>,
+    last_paid: Arc<tokio::sync::Mutex<Option<Sale>>>,
 }
+
+/// The right to have a payment for a call decided. It holds the last one that the call was paid.
+pub type PaymentTurn = OwnedMutexGuard<Option<Sale>>;
 
 type OpenCalls = Arc<Mutex<BTreeMap<String, OpenCall>>>;
 
@@ -65,7 +69,8 @@ impl Calls {
     pub fn open(&self, kind: &str) -> Inbox {
         let url = format!("{}{kind}{:016x}{:016x}", self.home, Os.random(), Os.random());
         let (sender, messages) = mpsc::channel(QUEUE);
-        let call = OpenCall { messages: sender, spare_place: Semaphore::new(1).into() };
+        let spare_place = Semaphore::new(1).into();
+        let call = OpenCall { messages: sender, spare_place, last_paid: Arc::default() };
         self.open.lock().insert(url.clone(), call);
         Inbox { url, messages, open: self.open.clone() }
     }
@@ -78,6 +83,12 @@ impl Calls {
     /// Returns `None` if the call has ended, or another of its payments has the place.
     pub fn spare_place(&self, url: &str) -> Option<SparePlace> {
         self.open.lock().get(url)?.spare_place.clone().try_acquire_owned().ok()
+    }
+
+    /// Waits until no other payment for the call is being decided. Returns `None` if it has ended.
+    pub async fn turn_to_pay(&self, url: &str) -> Option<PaymentTurn> {
+        let last_paid = self.open.lock().get(url)?.last_paid.clone();
+        Some(last_paid.lock_owned().await)
     }
 
     /// Funds that reach no call are dropped, and so become credit.

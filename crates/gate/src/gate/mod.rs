@@ -39,7 +39,7 @@ use tokio::{
 
 pub use self::config::Config;
 use self::{
-    calls::{Calls, Message},
+    calls::{Calls, Message, PaymentTurn},
     fairness::{Place, Places},
     memory::MemoryBudget,
     offer::Offer,
@@ -56,7 +56,7 @@ use crate::{
     http::{self, Connection, Protection, Request, Response},
     till::{Funds, Sale},
     vitals::GateFigures,
-    x402::{self, Bill, Intent, Need, Payment, Settlement, Text},
+    x402::{self, Bill, Intent, Need, Payload, Payment, Settlement, Text},
 };
 
 /// How many large answers are read at once. Each may take 64 MiB.
@@ -279,12 +279,12 @@ impl Gate {
         let payload =
             self.bindings.verify(&payment.payload).map_err(|failure| refuse(failure, None))?;
         self.till.reclaim(payload.signer, &payment.payload.calls.unanswered);
+        let make_up =
+            |taken, price| self.till.make_up(&payload, taken, price, price < offer.most());
         let bought = match (early, offer.check(&self.till, &payment.accepted)) {
             // It is too late to refuse an amount that is too low, so the payment may come up short.
-            (Some(taken), price) => {
-                self.till.make_up(&payload, taken, price.unwrap_or(offer.least()))
-            }
-            (None, Ok(price)) => self.till.buy(payload, price).await,
+            (Some(taken), price) => make_up(taken, price.unwrap_or(offer.least())),
+            (None, Ok(price)) => make_up(self.till.take(payload, None).await, price),
             (None, Err(failure)) => Err(failure),
         };
         let (funds, sale) = bought.map_err(|failure| refuse(failure, Some(payload)))?;
@@ -292,7 +292,7 @@ impl Gate {
     }
 
     /// Handles a payer's reply to a call that asked for money.
-    async fn pay_during_call(&self, request: &Request, wants_answer: bool) -> Response {
+    async fn pay_during_call(self: &Arc<Self>, request: &Request, wants_answer: bool) -> Response {
         let url = request.uri().path();
         if request.method() == Method::DELETE {
             self.calls.send(url, Message::Declined);
@@ -309,17 +309,25 @@ impl Gate {
             Ok(payload) => payload,
             Err(failure) => return refusal(&failure, &self.till.refusal(&failure, None)),
         };
-        let undecided = Arc::new(());
-        self.calls.send(url, Message::Paying(payload, Arc::downgrade(&undecided)));
-        let taken = self.till.take(payload, self.calls.spare_place(url)).await;
-        drop(undecided);
-        let (funds, sale) = match taken {
-            Ok(taken) => taken,
+        let turn = match payload.intent {
+            Intent::Pay => self.calls.turn_to_pay(url).await,
+            Intent::UseCredit(_) | Intent::Inquire => None,
+        };
+        let (reply, served) = oneshot::channel();
+        let taken = match turn.as_deref() {
+            // The reply was lost. A stream's settlement gives no work, so a copy may have it too.
+            Some(Some(last)) if !wants_answer && last.payload.is_same_step(&payload) => {
+                let last = last.clone();
+                drop(turn);
+                Ok(last)
+            }
+            // If its request is cut off, the payment is still the call's. As credit, another could spend it.
+            Some(_) => detached(self.clone().take_for_call(url.into(), payload, turn, reply)).await,
+            None => self.clone().take_for_call(url.into(), payload, None, reply).await,
+        };
+        let sale = match taken {
+            Ok(sale) => sale,
             Err(failure) => {
-                // A payer can make its own inquiries fail, by sending too many.
-                if failure.is_beyond_the_payer() && matches!(payload.intent, Intent::Pay) {
-                    self.calls.send(url, Message::TurnedAway(payload));
-                }
                 let mut settlement = self.till.refusal(&failure, Some(payload));
                 // An earlier copy may have paid for the answer. To fetch that needs no money and no hub.
                 if wants_answer {
@@ -333,8 +341,6 @@ impl Gate {
             }
         };
         let paid = self.paid(sale, request.extensions());
-        let (reply, served) = oneshot::channel();
-        self.calls.send(url, Message::Paid(funds, reply));
         let served = if wants_answer {
             let message = "the answer is no longer kept; this payment is now credit";
             served
@@ -344,6 +350,31 @@ impl Gate {
             http::json(StatusCode::OK, &self.till.settlement(&paid.sale)).into()
         };
         self.with_settlement(served, paid)
+    }
+
+    /// Takes a payment, and tells the call at `url` how that goes.
+    async fn take_for_call(
+        self: Arc<Self>,
+        url: String,
+        payload: Payload,
+        mut turn: Option<PaymentTurn>,
+        reply: oneshot::Sender<Served>,
+    ) -> Result<Sale, Failure> {
+        let undecided = Arc::new(());
+        self.calls.send(&url, Message::Paying(payload, Arc::downgrade(&undecided)));
+        let taken = self.till.take(payload, self.calls.spare_place(&url)).await;
+        drop(undecided);
+        let (funds, sale) = taken.inspect_err(|failure| {
+            // A payer can make its own inquiries fail, by sending too many.
+            if failure.is_beyond_the_payer() && matches!(payload.intent, Intent::Pay) {
+                self.calls.send(&url, Message::TurnedAway(payload));
+            }
+        })?;
+        self.calls.send(&url, Message::Paid(funds, reply));
+        if let Some(last_paid) = turn.as_deref_mut() {
+            *last_paid = Some(sale.clone());
+        }
+        Ok(sale)
     }
 
     fn paid(&self, sale: Sale, request: &Extensions) -> Paid {
@@ -381,9 +412,9 @@ fn refusal(failure: &Failure, settlement: &Settlement) -> Response {
 }
 
 /// Runs paid work in a task of its own, so that it reaches its bill even if the payer hangs up.
-async fn detached(work: impl Future<Output = Served> + Send + 'static) -> Served {
+async fn detached<T: Send + 'static>(work: impl Future<Output = T> + Send + 'static) -> T {
     match tokio::spawn(work).await {
-        Ok(served) => served,
+        Ok(result) => result,
         // Only the end of the process cancels a task.
         Err(_) => std::future::pending().await,
     }

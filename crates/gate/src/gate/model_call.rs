@@ -332,6 +332,7 @@ impl HeldAnswer {
         let memory = self.funds.gate.unpaid_answers.reserve(Some(self.funds.signer()));
         memory.resize(self.body.len());
         let began = Instant::now();
+        let mut owed_if_dropped = self.funds.total();
         loop {
             self.funds.tick();
             if self.funds.time_since(began) >= self.funds.payment_timeout() {
@@ -355,7 +356,12 @@ impl HeldAnswer {
                 Some(Message::Declined) | None => break,
             };
             self.funds.add(payment);
+            if reply.is_closed() {
+                // Its request was cut off. The money is kept for the answer, until its payer fetches that.
+                continue;
+            }
             let missing = self.draw();
+            owed_if_dropped = self.funds.total();
             if missing == Amount::ZERO {
                 let gate = self.funds.gate.clone();
                 let room = tokio::select! {
@@ -380,7 +386,7 @@ impl HeldAnswer {
             self.funds.close_free(self.outcome).await;
         } else {
             // Credit that has come meanwhile would buy its payer nothing.
-            self.funds.charge_at_most(self.funds.total());
+            self.funds.charge_at_most(owed_if_dropped);
             self.funds.close(self.outcome).await;
         }
     }

@@ -39,6 +39,14 @@ impl Offer<'_> {
         }
     }
 
+    /// The most that the request can cost.
+    pub fn most(&self) -> Amount {
+        match self {
+            Self::Fixed(price) => *price,
+            Self::Call(_, quote) => quote.most.0,
+        }
+    }
+
     fn requirements(&self, till: &Till) -> Requirements {
         let (amount, prices_id) = match self {
             Self::Fixed(price) => (*price, None),

@@ -273,7 +273,7 @@ impl Stream {
             self.meter.fail("it fell silent");
         }
         let step = self.funds.call.model.price_of_output(STEP_TOKENS);
-        self.funds.checkpoint(self.meter.released_cost(), step);
+        self.funds.checkpoint(self.meter.released_share(), step);
 
         if self.stopped.is_some() || self.has_ended() || !self.out.is_empty() {
             waker.wake();
@@ -350,7 +350,7 @@ impl Stream {
     fn hang_up(mut self) {
         self.stop(HUNG_UP, "the payer hung up");
         self.waker = Waker::noop().clone();
-        self.funds.checkpoint(self.meter.released_cost(), Amount::ZERO);
+        self.funds.checkpoint(self.meter.released_share(), Amount::ZERO);
         // A gateway that is stopping cuts its streams off, and cannot wait for their reports.
         if !self.funds.gate.till.is_closed()
             && let Ok(runtime) = tokio::runtime::Handle::try_current()

@@ -8,6 +8,7 @@ mod decider;
 mod doubts;
 mod funds;
 mod lookup;
+mod short_steps;
 mod unsent;
 
 use std::{
@@ -38,7 +39,7 @@ use tokio::{
 };
 
 pub(crate) use self::{book::Book, bounds::SparePlace, decider::Decider, funds::Funds};
-use self::{challenges::Challenges, lookup::Lookup, unsent::Unsent};
+use self::{challenges::Challenges, lookup::Lookup, short_steps::ShortSteps, unsent::Unsent};
 use crate::{
     Vitals,
     failure::Failure,
@@ -57,12 +58,14 @@ pub struct Till {
     decider: Arc<Decider>,
     lookup: Lookup,
     challenges: Challenges,
+    short_steps: ShortSteps,
     unsent: Arc<Unsent>,
     closed: AtomicBool,
     _lock: File,
 }
 
 /// A payment that was receipted, or that has answered a challenge.
+#[derive(Clone)]
 pub(crate) struct Sale {
     pub payload: Payload,
     receipt: Option<Receipt>,
@@ -102,6 +105,7 @@ impl Till {
         Ok(Self {
             unsent: Unsent::open(&own, book.clone()).await?,
             challenges: Challenges::default(),
+            short_steps: ShortSteps::default(),
             lookup: Lookup::new(client.clone(), identity),
             client,
             decider: Decider::new(keeper, book).into(),
@@ -260,16 +264,19 @@ impl Till {
         payload: Payload,
         price: Amount,
     ) -> Result<(Funds, Sale), Failure> {
-        self.make_up(&payload, self.take(payload, None).await, price)
+        self.make_up(&payload, self.take(payload, None).await, price, false)
     }
 
     /// Makes a payment up to `price` from credit. Credit is touched only after a receipt or a challenge,
     /// which shows that this is the payer and not a copy of its header.
+    ///
+    /// A call that `may_cost_more` than `price` also gets back its own step that came up short.
     pub(crate) fn make_up(
         &self,
         payload: &Payload,
         mut taken: Result<(Funds, Sale), Failure>,
         price: Amount,
+        may_cost_more: bool,
     ) -> Result<(Funds, Sale), Failure> {
         if let Err(Failure::Refused(reason, standing)) = &mut taken
             && matches!(**reason, Reason::Hub(Refusal::OverLimit { .. }))
@@ -279,14 +286,23 @@ impl Till {
         }
         let (mut funds, sale) = taken?;
         funds.call = payload.call;
+        let mut most = price;
+        if may_cost_more && let Some(short) = self.short_steps.take(payload) {
+            most = price.checked_add(short.amount()).unwrap_or(price);
+            funds.absorb(short);
+        }
         funds.fill(price);
         if funds.amount() < price {
-            drop(funds);
+            if may_cost_more {
+                self.short_steps.keep(payload, funds);
+            } else {
+                drop(funds);
+            }
             let standing =
                 Standing { voucher: Some(sale.payload.voucher), ..self.settlement(&sale).extra };
             return Err(Failure::Short(price, standing.into()));
         }
-        funds.trim(price);
+        funds.trim(most);
         Ok((funds, sale))
     }
 
@@ -446,6 +462,7 @@ impl Till {
         loop {
             tokio::select! {
                 _ = ticks.tick() => {
+                    self.short_steps.expire();
                     open.extend(self.decider.book.adopt(GRACE).into_iter().map(|it| self.decider.decide(it)));
                 }
                 Some(_) = open.next() => {}

@@ -125,6 +125,10 @@ class Call:
         self._is_in_doubt = False
         #: Whether a payment was sent and had no settlement in reply.
         self._has_missed_a_reply = False
+        #: How many vouchers were called replays since the last one that was paid.
+        self._replays = 0
+        #: Where in `signed` the payment for an answer begins. It goes on if the answer is then said to be due again.
+        self._first_try: int | None = None
 
     def start(self) -> Flow[None]:
         """Makes the caller's request, and pays for it. The last response is the caller's."""
@@ -154,9 +158,11 @@ class Call:
             return
 
         # It is due again if a payment that we took for lost had never been made.
-        for _ in range(MAX_TRIES):
-            if reply.status == 402 and settlement.due:
-                reply, settlement = yield from self.top_up(Need.parse(settlement.due), is_for_answer=True)
+        dues, deadline = 0, time.monotonic() + TIME_TO_PAY_S
+        while dues < MAX_TRIES and reply.status == 402 and settlement.due:
+            reply, settlement = yield from self.top_up(Need.parse(settlement.due), is_for_answer=True)
+            if self.signed[-1].amount or time.monotonic() >= deadline:
+                dues += 1
         is_event_stream = reply.headers.get("content-type", "").startswith("text/event-stream")
         if self._quote and is_event_stream and not settlement.bill:
             self.is_metered_stream = True
@@ -287,10 +293,22 @@ class Call:
         backoff_s = 0.0
         has_lost_a_reply = False
         tries, deadline, first = 0, time.monotonic() + TIME_TO_PAY_S, len(self.signed)
+        if is_for_answer:
+            first = self._first_try = self._first_try or first
         try:
             while tries < MAX_TRIES:
-                step = step or self._sign(amount, challenge, needs_approval=not (is_for_answer and challenge))
-                pause_s = BACKOFF_S if len(self.signed) - first > MAX_TRIES else 0
+                refused = len(self.signed) - first
+                is_overtaken = bool(send.method and refused and self._wallet.is_overtaken(self.signed[first]))
+                if not step:
+                    # Two wallets that sign equal steps make the same voucher, so neither would learn of the other.
+                    padded = amount + max(0, self._replays - 1) if amount and send.method else amount
+                    self._wallet.check_origin(self.origin)
+                    if not (is_for_answer and challenge):
+                        self._ask_approval(padded)
+                    if is_overtaken and not challenge:
+                        yield from self._catch_up(send, refused)
+                    step = self._sign(padded, challenge)
+                pause_s = BACKOFF_S if len(self.signed) - first > MAX_TRIES and not is_overtaken else 0
                 reply, settlement = yield from self._send_step(replace(send, backoff_s=backoff_s or pause_s), step)
                 # The caller decides whether its own request is safe to repeat.
                 if reply.error and not send.method:
@@ -316,12 +334,21 @@ class Call:
                 backoff_s = 0
                 if code not in SIGN_AGAIN and not challenge:
                     break
-                if amount and self._wallet.at_stake(self.signed[first:]) >= MAX_TRIES * amount:
+                if amount and self._wallet.at_stake(self._terms, self.signed[first:]) >= MAX_TRIES * amount:
                     break
             return reply, settlement
         finally:
             if step:
                 self._close(step, None, "unknown")
+
+    def _catch_up(self, send: Send, refused: int) -> Flow[None]:
+        """Gets out of step with another wallet, and then asks where it has left the total. That may fail."""
+        assert self._terms
+        pause_s = secrets.SystemRandom().uniform(0, BACKOFF_S * min(refused, MAX_TRIES))
+        inquiry = self._wallet.sign_no_step(self._terms, self.origin, "")
+        _, settlement = yield from self._send_step(replace(send, backoff_s=pause_s), inquiry)
+        if _code(settlement) == "meterline_inquiry":
+            self._wallet.close(inquiry, settlement)
 
     def _send_step(self, send: Send, step: Step) -> Flow[tuple[Reply, Settlement | None]]:
         # The gateway reads these only in a call's first payment.
@@ -343,11 +370,8 @@ class Call:
             return error
         return PaymentError("settlement_pending", f"a voucher may have been charged before it was refused ({error})")
 
-    def _sign(self, amount: int | None, challenge: str | None, needs_approval: bool) -> Step:
+    def _sign(self, amount: int | None, challenge: str | None) -> Step:
         assert self._terms
-        self._wallet.check_origin(self.origin)
-        if needs_approval:
-            self._ask_approval(amount)
         if challenge is None:
             step = self._wallet.sign(self._terms, self.origin, amount, self.signed, self._most())
         else:
@@ -370,6 +394,10 @@ class Call:
         if settlement and not settlement.error:
             self._paid += step.amount
             self._credit_used += step.credit
+        if _code(settlement) == "meterline_replay":
+            self._replays += 1
+        elif status == "paid" and step.amount:
+            self._replays, self._first_try = 0, None
         if not self._wallet.on_payment or step.amount == 0:
             return
         receipt = settlement.receipt if settlement and status == "paid" else None

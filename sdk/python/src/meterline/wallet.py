@@ -113,6 +113,12 @@ class _Pair:
     guesses: set[int] = field(default_factory=set)
     #: An earlier run had signed up to this total, so guesses count towards a ceiling only above it.
     void_up_to: int = 0
+    #: The highest that `settled` has been.
+    peak: int = 0
+    #: The totals above `peak` that this wallet has signed.
+    own: set[int] = field(default_factory=set)
+    #: The highest total that another wallet, or an earlier run, is known to have signed.
+    foreign: int = 0
     #: Unanswered, in the order signed.
     open: list[Step] = field(default_factory=list)
     #: Our estimate of our credit at each origin, over all of its instances.
@@ -230,6 +236,10 @@ class _Pair:
             self.room += self.void_up_to
         self.fresh = False
         self.guesses.clear()
+        if total > self.peak:
+            self.foreign = self.foreign if total in self.own else total
+            self.peak = total
+            self.own = {it for it in self.own if it > total}
         self.is_unfunded &= total <= self.settled
         self.settled = max(self.settled, total)
         self.highest = max(self.highest, total)
@@ -326,6 +336,7 @@ class Wallet:
             pair.take_over(step, pair.unpaid_near(step), in_exchange=replaced)
             if pair.fresh:
                 pair.guesses.add(total)
+            pair.own.add(total)
             pair.highest += rise
             pair.spent += rise
             self._spent += rise
@@ -352,8 +363,10 @@ class Wallet:
         """Takes in the answer to a step, or the lack of one."""
         with self._lock:
             pair = self._pairs[step.terms.network, step.terms.provider]
+            # A step that came up short was charged too.
+            is_paid = bool(settlement and (not settlement.error or settlement.error.code == "meterline_short"))
             if settlement:
-                pair.note_overlaps(step, is_paid=not settlement.error)
+                pair.note_overlaps(step, is_paid)
                 self._learn(pair, step, settlement)
                 # Only now, since this answer may come from a healthy instance behind the origin of a dead one.
                 pair.failing.discard(step.origin)
@@ -362,13 +375,22 @@ class Wallet:
                 # Guesses have rules of their own.
                 if not pair.fresh:
                     pair.abandoned = [*pair.abandoned, step][-MAX_ABANDONED:]
-            pair.shut([step], is_paid=bool(settlement and not settlement.error))
+            pair.shut([step], is_paid)
 
-    def at_stake(self, steps: Iterable[Step]) -> int:
-        """What a provider could keep of one payment's steps, less the totals that count for other calls."""
+    def at_stake(self, terms: Terms, steps: Iterable[Step]) -> int:
+        """What a provider could keep of one payment's steps, less the totals that count for other calls.
+
+        It leaves out the totals that another wallet has signed past. Only the ceiling and the budgets limit those.
+        """
         with self._lock:
-            ranges = [self._pairs[it.terms.network, it.terms.provider].towards_ceiling(it) for it in steps]
-            return _length_of_union([part for of_step in ranges for part in of_step])
+            pair = self._pairs[terms.network, terms.provider]
+            ranges = [part for step in steps for part in pair.towards_ceiling(step)]
+            return _length_of_union(_difference(ranges, [(0, pair.foreign)]))
+
+    def is_overtaken(self, step: Step) -> bool:
+        """Whether another wallet has signed past the start of a step."""
+        with self._lock:
+            return self._pairs[step.terms.network, step.terms.provider].foreign > step.start
 
     def note_bill(self, terms: Terms, origin: str, unused: int, credit: int) -> None:
         """Takes in a bill: how far the call's funds were above its charge, and the instance's credit afterwards."""

@@ -1,0 +1,163 @@
+"""A call's later payments meet the ordinary faults of a proxy, a hub or their gateway."""
+
+import json
+import signal
+import socket
+import time
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+from threading import Event
+
+import httpx2
+
+from fleet import require, until
+from meterline import PayingTransport, Wallet
+from test_model_calls import FIRST, Model, ask, bills, charged, model_gate
+
+
+def test_a_stream_within_its_ceiling_outlasts_one_lost_reply(fleet, trigger):
+    """Trigger: a proxy answers 502 in place of the reply to the first `need`. The call is worth 4,000 of 5,000."""
+    has_paid = Event()
+
+    class Bursts(Model):
+        def do_POST(self):
+            self.rfile.read(int(self.headers["content-length"]))
+            self.send_response(200)
+            self.send_header("content-type", "text/event-stream")
+            self.end_headers()
+            for tokens in [3000, 4000]:
+                usage = {"prompt_tokens": 1, "completion_tokens": tokens}
+                event = {"choices": [{"index": 0, "delta": {"content": "word"}}], "usage": usage}
+                self.wfile.write(f"data: {json.dumps(event)}\n\n".encode())
+                time.sleep(3)
+            self.wfile.write(f"data: {json.dumps({'choices': [], 'usage': usage})}\n\ndata: [DONE]\n\n".encode())
+
+    class Lossy(httpx2.HTTPTransport):
+        def handle_request(self, request):
+            response = super().handle_request(request)
+            if ".streams" in request.url.path and trigger and not has_paid.is_set():
+                has_paid.set()
+                return httpx2.Response(502)
+            return response
+
+    fleet.launch()
+    gate, text = model_gate(fleet, Bursts), ""
+    wallet = Wallet.from_key_file(fleet.folder / "payer.key", account="0/0", budget=10**5, per_call=5000)
+    question = {"model": "tiny", "messages": [], "stream": True}
+    with httpx2.Client(transport=PayingTransport(wallet, Lossy()), timeout=90) as client, suppress(httpx2.ReadError):
+        with client.stream("POST", f"{gate}/v1/chat/completions", json=question) as stream:
+            for part in stream.iter_text():
+                text += part
+    until("the bill", lambda: bills(fleet))
+    assert text.endswith("data: [DONE]\n\n"), f"charged {charged(fleet)} for {text[-250:]}"
+
+
+def test_a_due_whose_request_is_cut_does_not_pay_for_other_calls(fleet, trigger):
+    """Trigger: a proxy dies as it has passed the due on, and is back 8 s later. Another call comes first then."""
+    fleet.launch()
+    gate, is_cut = model_gate(fleet), Event()
+    wallet = Wallet.from_key_file(fleet.folder / "payer.key", account="0/0", budget=10**5, per_call=5000)
+
+    class Dying(httpx2.HTTPTransport):
+        def handle_request(self, request):
+            if ".answers" in request.url.path and not is_cut.is_set():
+                is_cut.set()
+                fleet.kill("hub0-0", how=signal.SIGSTOP)
+                with socket.create_connection((fleet.host, 8402)) as connection:
+                    header = request.headers["payment-signature"]
+                    head = f"POST {request.url.path} HTTP/1.1\r\nhost: shop\r\npayment-signature: {header}\r\n\r\n"
+                    connection.sendall(head.encode())
+                    time.sleep(0.5)
+                fleet.kill("hub0-0", how=signal.SIGCONT)
+                time.sleep(8)
+                if trigger:
+                    require(ask(gate, wallet, 4000).status_code == 200)
+                return httpx2.Response(502)
+            return super().handle_request(request)
+
+    answer = ask(gate, wallet, 4000, Dying())
+    until("the bills", lambda: bills(fleet) == 1 + trigger)
+    assert answer.status_code == 200, f"charged {charged(fleet) - 4000 * trigger} for {answer.text}"
+
+
+def test_a_stream_that_its_gateways_stop_cuts_off_is_charged_for_what_it_released(fleet, trigger):
+    """Trigger: the gateway is stopped while a stream waits for its paused hub. Else the stream times out."""
+    may_go_on, has_ended = Event(), Event()
+
+    class UncountedModel(Model):
+        def do_POST(self):
+            self.rfile.read(int(self.headers["content-length"]))
+            self.send_response(200)
+            self.send_header("content-type", "text/event-stream")
+            self.end_headers()
+            event = b'data: {"choices": [{"index": 0, "delta": {"content": "%s"}}]}\n\n'
+            # The first token takes its time.
+            time.sleep(8)
+            self.wfile.write(event % b"word")
+            may_go_on.wait(120)
+            time.sleep(6)
+            self.wfile.write(400 * (event % (b"word" * 10)))
+            usage = b'{"prompt_tokens": 1, "completion_tokens": 4001}'
+            self.wfile.write(b'data: {"choices": [], "usage": %s}\n\ndata: [DONE]\n\n' % usage)
+            has_ended.set()
+
+    def stop():
+        has_ended.wait(120)
+        if trigger:
+            fleet.kill("gate", how=signal.SIGTERM)
+
+    fleet.launch()
+    gate = model_gate(fleet, UncountedModel, 'server = "generic"\npayment_timeout_s = 20', ", tokens_per_s = 300")
+    wallet = Wallet.from_key_file(fleet.folder / "payer.key", account="0/0", budget=10**6)
+    question, words = {"model": "tiny", "messages": [], "stream": True}, 0
+    with ThreadPoolExecutor() as threads, httpx2.Client(transport=PayingTransport(wallet), timeout=90) as client:
+        threads.submit(stop)
+        with suppress(httpx2.ReadError), client.stream("POST", f"{gate}/v1/chat/completions", json=question) as stream:
+            for line in stream.iter_lines():
+                words += line.count("word")
+                if words and not may_go_on.is_set():
+                    fleet.kill("hub0-0", how=signal.SIGSTOP)
+                    may_go_on.set()
+    sales = fleet.json(f"sales --key shop.key --receipts {fleet.store()}")
+    cost = sum(int(it["charged"]) for it in sales["sold"])
+    assert cost <= words + 100, f"charged {cost} for {words} tokens"
+
+
+def test_another_calls_short_step_does_not_use_up_a_ceiling(fleet, trigger):
+    """Trigger: a proxy turns away the payment below a due, and a step that comes up short takes some of its totals."""
+    fleet.launch()
+    gate, is_signed, is_refused, dues = model_gate(fleet), Event(), Event(), []
+
+    def leave_credit():
+        fleet.api.on_work = lambda: None
+        require(ask(gate, wallet, FIRST - 10 * trigger).status_code == 200)
+
+    def approve(payment):
+        if payment.amount > FIRST and not dues:
+            dues.append(threads.submit(ask, gate, wallet, 100, Refusing(), max_tokens=100))
+            require(is_signed.wait(60))
+        return True
+
+    class Refusing(httpx2.HTTPTransport):
+        def handle_request(self, request):
+            if "payment-signature" not in request.headers:
+                return super().handle_request(request)
+            is_signed.set()
+            is_refused.wait(60)
+            return httpx2.Response(429)
+
+    class Overtaken(httpx2.HTTPTransport):
+        def handle_request(self, request):
+            if ".answers" in request.url.path and not is_refused.is_set():
+                is_refused.set()
+                require(dues[0].result().status_code == 429)
+                require(ask(gate, wallet, 590, max_tokens=3000).status_code == 200)
+            return super().handle_request(request)
+
+    fleet.api.on_work = leave_credit
+    key = fleet.folder / "payer.key"
+    wallet = Wallet.from_key_file(key, account="0/0", budget=10**5, per_call=4100, approve=approve)
+    with ThreadPoolExecutor() as threads:
+        answer = ask(gate, wallet, 4000, Overtaken())
+    until("the bills", lambda: bills(fleet) == 3)
+    assert answer.status_code == 200, f"it was charged {charged(fleet) - FIRST + 10 * trigger - 590}: {answer.text}"
