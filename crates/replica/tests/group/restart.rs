@@ -5,7 +5,10 @@ use std::{fs, sync::atomic::Ordering::Relaxed};
 use meterline_replica::{Error, ReplicaId};
 use tokio::time::{sleep, timeout};
 
-use crate::harness::{A_WHILE, Group, PROMISED, until};
+use crate::{
+    harness::{A_WHILE, Group, PROMISED, until},
+    repair::flip,
+};
 
 #[tokio::test]
 async fn with_one_of_three_down_a_second_restarts_without_waiting_for_it() {
@@ -93,6 +96,29 @@ async fn a_group_whose_machines_know_that_its_disks_are_old_waits_for_an_operato
             assert!(group.all().all(|id| group.files(id, "lost-data").len() == 1));
             group.kill(group.all()).await;
         }
+    }
+}
+
+#[tokio::test]
+async fn an_old_disk_and_an_empty_or_damaged_one_wait_for_an_operator() {
+    let harms: [fn(&Group, usize); 2] =
+        [Group::wipe, |group, id| flip(&group.files(id, "log-")[0], 20)];
+    for harm in harms {
+        let mut group = stopped_with_backups(3, false).await;
+        group.rewind(1);
+        harm(&group, 2);
+        group.start(group.all()).await;
+        let read = timeout(2 * A_WHILE, group.replica(0).read(|tape| tape.of(1).len())).await;
+        assert!(read.is_err(), "the group resumed with one sound disk: {read:?}");
+        assert!([1, 2].iter().all(|id| group.files(*id, "lost-data").len() == 1));
+
+        group.kill(group.all()).await;
+        for id in [0, 1] {
+            group.nodes[id].config.unsafe_skip_restart_barrier = true;
+        }
+        group.start([0, 1]).await;
+        group.until_status(1, "serving", |status| status.serving).await;
+        group.expect(&[(1, 5)]).await;
     }
 }
 
