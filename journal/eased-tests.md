@@ -13,9 +13,9 @@ That reviewer built nothing and ran nothing, so every figure from a run is its d
 
 | Test | What changed | The verdict |
 |---|---|---|
-| Scenario `test_a_call_is_answered_although_another_wallet_pays_from_its_account` | It was expected to fail, and must now pass. It has six collisions and not five, and a second case with equal steps. Only a request with a real step meets a collision, so that an inquiry uses none up | Not reviewed yet |
-| Scenario `test_a_first_payment_that_counts_on_credit_leaves_room_for_its_call` | It has a second case. The first has the same figures as before | Not reviewed yet |
-| Interop: `test_a_stream_outlives_lost_payments_and_answers` | It failed with [a fix](bug-new-need-paid-twice.md), since it required one payment of unknown outcome, and allowed that to be made twice. Every payment must now be known as paid, and exactly 950 be charged. Its faults are the same | Not reviewed yet |
+| Scenario `test_a_call_is_answered_although_another_wallet_pays_from_its_account` | It was expected to fail, and must now pass. It has six collisions and not five, and a second case with equal steps. Only a request with a real step meets a collision, so that an inquiry uses none up | The last reader finds it stricter, since more vouchers are overtaken and the assertion is the same |
+| Scenario `test_a_first_payment_that_counts_on_credit_leaves_room_for_its_call` | It has a second case. The first has the same figures as before | The last reader finds it stricter |
+| Interop: `test_a_stream_outlives_lost_payments_and_answers` | It failed with [a fix](bug-new-need-paid-twice.md), since it required one payment of unknown outcome, and allowed that to be made twice. Every payment must now be known as paid, and exactly 950 be charged. Its faults are the same | The last reader finds it stricter. The old test required the bug, and the unit tests of both wallets still cover an unknown outcome |
 
 ## The simulation
 
@@ -182,7 +182,7 @@ The other changes that it read only add tests or assertions, or follow a version
 | Test | What changed | The verdict |
 |---|---|---|
 | The scenario `test_a_lost_answer_does_not_hide_a_short_root` | Its case with a killed member lost its mark as expected to fail | It must now pass, and nothing else changed. The last reader finds it stricter |
-| The tests of `recovery::rules` | Their `Facts` has one more field, which is false | Not reviewed yet. It follows a signature |
+| The tests of `recovery::rules` | Their `Facts` has one more field, which is false | It follows a signature. The last reader finds them as strict |
 
 ## A fault that came too early
 
@@ -199,4 +199,5 @@ The other changes that it read only add tests or assertions, or follow a type.
 | The check of the promises: B4 | A `meterline_superseded` that is marked inconclusive counts as unknown | [The old check was wrong,](bug-new-promise-check-misreads-three-cases.md) since the binding says that such a payment may have been charged. An unmarked one is still a refusal, and a wallet may not call a marked one a refusal |
 | The check of the promises: B10 | With `lease_ends`, a node's 90 s begin when the ledger is back | The old check was wrong, since that fault pauses the ledger for 95 s. Runs without that fault are judged as before |
 | The check of the promises: the settlement | It also empties accounts that were opened late, and only a provider that did lose its folder may name a forgotten store | Stricter |
+| Scenario `test_a_lost_answer_keeps_its_credit_when_the_instances_swap_roles` | It lost its mark as expected to fail | Stricter. Nothing else changed |
 | Interop: the model server | It prints its address in one write | As strict. No limit or assertion changed |
