@@ -12,6 +12,7 @@ import httpx2
 
 from fleet import require, until
 from meterline import PayingTransport, Wallet
+from meterline.messages import decode_header
 from test_model_calls import FIRST, Model, ask, bills, charged, model_gate
 
 
@@ -161,3 +162,32 @@ def test_another_calls_short_step_does_not_use_up_a_ceiling(fleet, trigger):
         answer = ask(gate, wallet, 4000, Overtaken())
     until("the bills", lambda: bills(fleet) == 3)
     assert answer.status_code == 200, f"it was charged {charged(fleet) - FIRST + 10 * trigger - 590}: {answer.text}"
+
+
+def test_an_answer_that_credit_has_made_cheaper_is_still_paid_for(fleet, trigger):
+    """Trigger: a due of 1,000 is lost, and credit then leaves only 10 of it. Another wallet overtakes both vouchers."""
+    fleet.launch()
+    gate, has_begun, may_answer, steps = model_gate(fleet), Event(), Event(), set()
+    wallet, other = (Wallet.from_key_file(fleet.folder / "payer.key", account="0/0", budget=10**5) for _ in range(2))
+
+    class Unlucky(httpx2.HTTPTransport):
+        def handle_request(self, request):
+            step = decode_header(request.headers.get("payment-signature")).get("payload", {}).get("step", "0")
+            if trigger and ".answers" in request.url.path and step != "0" and step not in steps:
+                steps.add(step)
+                require(ask(gate, other, 10, max_tokens=10).status_code == 200)
+                if not may_answer.is_set():
+                    may_answer.set()
+                    require(cheap.result().status_code == 200)
+                    return httpx2.Response(502)
+            return super().handle_request(request)
+
+    with ThreadPoolExecutor() as threads:
+        fleet.api.on_work = lambda: (has_begun.set(), may_answer.wait(120))
+        cheap = threads.submit(ask, gate, wallet, 10)
+        require(has_begun.wait(60))
+        fleet.api.on_work = lambda: None
+        answer = ask(gate, wallet, 2 * FIRST, Unlucky())
+        may_answer.set()
+    require(len(steps) == 2 * trigger, steps)
+    assert answer.status_code == 200, answer.text

@@ -202,7 +202,7 @@ def test_a_payment_that_another_wallet_overtakes_is_signed_again_up_to_the_ceili
     assert wallet.spent <= per_call
 
 
-@pytest.mark.parametrize("refusal, vouchers, is_paid", [("early", 8, True), ("replay", 5, False)])
+@pytest.mark.parametrize("refusal, vouchers, is_paid", [("early", 8, True), ("replay", 5, False), ("short", 5, False)])
 def test_an_answer_that_is_due_again_is_paid_for_until_five_vouchers_could_be_kept(refusal, vouchers, is_paid):
     """Seven vouchers are lost once and then refused, and each challenge finds the answer still due."""
     wallet, terms = Wallet(SIGNER, budget=10_000), Terms(f"meterline:{LEDGER.hex()}", 7, 250, {})
@@ -222,6 +222,35 @@ def test_an_answer_that_is_due_again_is_paid_for_until_five_vouchers_could_be_ke
             is_lost = reply is not due and sent % 2
             send = flow.send(Reply(429) if is_lost else Reply(402, {"payment-response": encode_header(reply)}))
     assert (sent, send.method) == (2 * vouchers, "POST" if is_paid else "DELETE")
+
+
+def pay_for_an_answer(replies):
+    """Its first due is 100. Returns the requests that the replies were given to, and then the next, if any."""
+    wallet, terms = Wallet(SIGNER, budget=10_000), Terms(f"meterline:{LEDGER.hex()}", 7, 250, {})
+    wallet.close(wallet.sign(terms, "http://api.example"), settlement("paid", {"credit": "250"}))
+    flow = Call(wallet, OfferCache(), ("GET", "http://api.example", "/"), "", b"", terms).start()
+    sends = [next(flow)]
+    with suppress(StopIteration):
+        for it in [answer_is_due(100), *replies]:
+            sends.append(flow.send(Reply(402, {"payment-response": encode_header(it)}) if it else Reply(502)))
+    return sends[1:]
+
+
+def answer_is_due(amount):
+    return {"success": True, "extra": {"due": {"url": "/.meterline/a/due", "amount": str(amount)}}}
+
+
+def test_challenges_that_are_refused_again_and_again_are_answered_with_pauses():
+    """The refusals show a voucher that this wallet never signed."""
+    extra = {"challenge": "c" * 32, "voucher": SIGNER.sign(LEDGER, 7, 5000).to_json()}
+    sends = pay_for_an_answer([None, *[{"success": False, "errorReason": "meterline_superseded", "extra": extra}] * 9])
+    assert [send.backoff_s > 0 for send in sends[6:]] == [True] * 5
+
+
+def test_a_due_that_credit_has_lowered_is_signed_for_again():
+    early = {"success": False, "errorReason": "meterline_early"}
+    sends = pay_for_an_answer([None, {**early, "extra": {"challenge": "c" * 32}}, answer_is_due(10), early])
+    assert [send.method for send in sends] == ["POST"] * 5
 
 
 def test_a_site_cannot_pass_off_a_wallets_own_voucher_as_anothers():

@@ -307,15 +307,16 @@ export class Call {
       for (let tries = 0; ;) {
         const refused = this.#signed.length - first;
         const isOvertaken = Boolean(send.method) && refused > 0 && this.#wallet.isOvertaken(this.#signed[first]!);
+        const mustCatchUp = isOvertaken && !challenge;
         if (!step) {
           // Two wallets that sign equal steps make the same voucher, so neither would learn of the other.
           const padded = amount && send.method ? amount + max(0n, this.#replays - 1n) : amount;
           this.#wallet.checkOrigin(this.#url.origin);
           if (!(isForAnswer && challenge)) await this.#askApproval(padded);
-          if (isOvertaken && !challenge) await this.#catchUp(exchange, send, refused);
+          if (mustCatchUp) await this.#catchUp(exchange, send, refused);
           step = this.#sign(padded, challenge);
         }
-        const pauseMs = this.#signed.length - first > MAX_TRIES && !isOvertaken ? BACKOFF_MS : 0;
+        const pauseMs = this.#signed.length - first > MAX_TRIES && !mustCatchUp ? BACKOFF_MS : 0;
         const { reply, settlement } = await this.#sendStep(
           exchange,
           { ...send, backoffMs: backoffMs || pauseMs },
@@ -340,8 +341,9 @@ export class Call {
           this.#close(step, settlement, status);
           this.#isInDoubt = status === "unknown";
           step = undefined;
-          if (amount && this.#wallet.atStake(this.#terms!, this.#signed.slice(first)) >= BigInt(MAX_TRIES) * amount)
-            tries = MAX_TRIES;
+          // Credit may have lowered what is due since the first voucher.
+          const limit = BigInt(MAX_TRIES) * max(amount ?? 0n, this.#signed[first]!.amount);
+          if (amount && this.#wallet.atStake(this.#terms!, this.#signed.slice(first)) >= limit) tries = MAX_TRIES;
         }
         const isCurable = isUndecided || SIGN_AGAIN.includes(code) || challenge;
         if (!isCurable || tries === MAX_TRIES) return { reply, settlement };
@@ -412,7 +414,7 @@ export class Call {
     }
     if (codeOf(settlement) === "meterline_replay") {
       this.#replays++;
-    } else if (status === "paid" && step.amount > 0n) {
+    } else if (settlement && !settlement.error && step.amount > 0n) {
       this.#replays = 0n;
       this.#firstTry = undefined;
     }

@@ -5,7 +5,7 @@ import { chmodSync, mkdtempSync, readFileSync, rmSync, writeFileSync } from "nod
 import { tmpdir } from "node:os";
 import { test } from "node:test";
 
-import { Call, type Exchange } from "../src/call.js";
+import { Call, type Exchange, type Send } from "../src/call.js";
 import { PaymentError, Signer, Wallet } from "../src/index.js";
 import { decodeHeader, encodeHeader, fields, type Json, parseSettlement, type Terms } from "../src/messages.js";
 import { OfferCache } from "../src/offers.js";
@@ -205,6 +205,7 @@ test("an answer that is due again is paid for until five vouchers could be kept"
   for (const [errorReason, vouchers, isPaid] of [
     ["meterline_early", 8, true],
     ["meterline_replay", 5, false],
+    ["meterline_short", 5, false],
   ] as const) {
     const wallet = new Wallet(signer, { budget: 10_000 });
     wallet.close(wallet.sign(terms(7, 250n), "http://api.example"), settlement("paid", { credit: "250" }));
@@ -222,6 +223,47 @@ test("an answer that is due again is paid for until five vouchers could be kept"
     const error = await call.start(site).catch((error) => error);
     assert.deepEqual([sent, !error], [2 * vouchers, isPaid]);
   }
+});
+
+/** Its first due is 100. Returns the requests that the replies were given to, and then the next, if any. */
+async function payForAnAnswer(replies: (Json | undefined)[]): Promise<Send[]> {
+  const wallet = new Wallet(signer, { budget: 10_000 });
+  wallet.close(wallet.sign(terms(7, 250n), "http://api.example"), settlement("paid", { credit: "250" }));
+  const payer = { wallet, offers: new OfferCache(), approved: terms(7, 250n) };
+  const answers = [answerIsDue(100), ...replies, { success: true }];
+  const sends: Send[] = [];
+  const site: Exchange = async (send) => {
+    const answer = answers[sends.push(send) - 1];
+    if (!answer) return { status: 502, headers: new Headers() };
+    return { status: 402, headers: new Headers({ "payment-response": encodeHeader(answer) }) };
+  };
+  await new Call(payer, "GET", new URL("http://api.example"), new Uint8Array()).start(site).catch(() => undefined);
+  return sends.slice(1);
+}
+
+function answerIsDue(amount: number): Json {
+  return { success: true, extra: { due: { url: "/.meterline/a/due", amount: `${amount}` } } };
+}
+
+// The refusals show a voucher that this wallet never signed.
+test("challenges that are refused again and again are answered with pauses", async () => {
+  const extra = { challenge: "c".repeat(32), voucher: { ...signer.sign(ledger, 7, 5000n), total: "5000" } };
+  const refusal = { success: false, errorReason: "meterline_superseded", extra };
+  const sends = await payForAnAnswer([undefined, ...Array(9).fill(refusal)]);
+  assert.deepEqual(
+    sends.slice(6).map((send) => Boolean(send.backoffMs)),
+    Array(5).fill(true),
+  );
+});
+
+test("a due that credit has lowered is signed for again", async () => {
+  const early = { success: false, errorReason: "meterline_early" };
+  const challenge = { ...early, extra: { challenge: "c".repeat(32) } };
+  const sends = await payForAnAnswer([undefined, challenge, answerIsDue(10), early]);
+  assert.deepEqual(
+    sends.map((send) => send.method),
+    Array(5).fill("POST"),
+  );
 });
 
 // It says that the total has fallen, and then shows the old voucher again.

@@ -299,16 +299,17 @@ class Call:
             while tries < MAX_TRIES:
                 refused = len(self.signed) - first
                 is_overtaken = bool(send.method and refused and self._wallet.is_overtaken(self.signed[first]))
+                must_catch_up = is_overtaken and not challenge
                 if not step:
                     # Two wallets that sign equal steps make the same voucher, so neither would learn of the other.
                     padded = amount + max(0, self._replays - 1) if amount and send.method else amount
                     self._wallet.check_origin(self.origin)
                     if not (is_for_answer and challenge):
                         self._ask_approval(padded)
-                    if is_overtaken and not challenge:
+                    if must_catch_up:
                         yield from self._catch_up(send, refused)
                     step = self._sign(padded, challenge)
-                pause_s = BACKOFF_S if len(self.signed) - first > MAX_TRIES and not is_overtaken else 0
+                pause_s = BACKOFF_S if len(self.signed) - first > MAX_TRIES and not must_catch_up else 0
                 reply, settlement = yield from self._send_step(replace(send, backoff_s=backoff_s or pause_s), step)
                 # The caller decides whether its own request is safe to repeat.
                 if reply.error and not send.method:
@@ -334,7 +335,9 @@ class Call:
                 backoff_s = 0
                 if code not in SIGN_AGAIN and not challenge:
                     break
-                if amount and self._wallet.at_stake(self._terms, self.signed[first:]) >= MAX_TRIES * amount:
+                # Credit may have lowered what is due since the first voucher.
+                limit = MAX_TRIES * max(amount or 0, self.signed[first].amount)
+                if amount and self._wallet.at_stake(self._terms, self.signed[first:]) >= limit:
                     break
             return reply, settlement
         finally:
@@ -396,7 +399,7 @@ class Call:
             self._credit_used += step.credit
         if _code(settlement) == "meterline_replay":
             self._replays += 1
-        elif status == "paid" and step.amount:
+        elif settlement and not settlement.error and step.amount:
             self._replays, self._first_try = 0, None
         if not self._wallet.on_payment or step.amount == 0:
             return
