@@ -1,13 +1,12 @@
-# A receipt that a lost answer hid is not presented from a replaced store, or while no validator answers
+# A receipt that a lost answer hid is not paid if no validator answers during the whole window
 
 State: open
 Found by: a tester of the fixes
 
 This is what is left of [the hidden receipt](bug-new-lost-answer-hides-a-short-root.md). It needs a root that leaves a receipt out, and a step as large that the root pays and nobody has taken. The loss is within the cap.
 
-1. The store has been replaced, and has no open receipt. `exit` then refuses it before it looks at the covered ones.
-2. No validator answers during the whole window. Open receipts are then reserved, and covered ones are not. After the window `exit` says that nothing is unpaid.
+While no validator answers, open receipts are reserved, and covered ones are not. After the window `exit` [reports the loss](bug-new-exit-overlooks-a-covered-receipt.md), but only with the store that has the receipt: the holder then no longer compares its members' covered pairs.
 
-Each has a fix that was not tried. At a frozen hub, `exit` could check the store's name only after it has presented. And the watcher could reserve every covered receipt, at one fee for each pair when they are settled.
+Without a validator, nothing tells the hidden receipt from the other covered ones. So a fix must reserve one for every pair that has paid since the last comparison, and each costs a fee to settle and holds up its payer's refund.
 
-Test, expected to fail: the scenario `test_a_hidden_receipt_is_presented`.
+Test, expected to fail: the scenario `test_a_hidden_receipt_is_presented`, with the validators away.

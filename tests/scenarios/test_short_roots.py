@@ -77,10 +77,8 @@ def test_a_short_root_does_not_end_the_memory_of_a_former_member(fleet, trigger)
     assert said.code != 0 or fleet.balance("payee") == 2 * PRICE, f"paid {fleet.balance('payee')}; {said}"
 
 
-@pytest.mark.xfail(reason="known bug: journal/bug-new-covered-receipt-not-presented.md")
-@pytest.mark.parametrize("what", ["replaced", "validators"])
-def test_a_hidden_receipt_is_presented(fleet, trigger, what):
-    """Trigger: the store is replaced before the freeze, or the validators are away during the window."""
+def exit_with_a_hidden_receipt(fleet, trigger, what):
+    """Returns what the last `exit` said, and what the provider was paid since the freeze."""
     fleet.launch(SHORT_WINDOW)
     fleet.do("deposit 100000 --hub 0 --key other.key")
     proxy = fleet.proxy_hub()
@@ -109,4 +107,20 @@ def test_a_hidden_receipt_is_presented(fleet, trigger, what):
         fleet.reach(closes + 2)
         fleet.start(*VALIDATORS)
         said = fleet.run(f"exit --hub 0 --key shop.key --receipts {fleet.store('holder')}")
-    assert fleet.balance("payee") == before + PRICE, said
+    return said, fleet.balance("payee") - before
+
+
+NOT_RESERVED = pytest.mark.xfail(reason="known bug: journal/bug-new-covered-receipt-not-presented.md")
+
+
+@pytest.mark.parametrize("what", ["replaced", pytest.param("validators", marks=NOT_RESERVED)])
+def test_a_hidden_receipt_is_presented(fleet, trigger, what):
+    """Trigger: the store is replaced before the freeze, or the validators are away during the window."""
+    said, paid = exit_with_a_hidden_receipt(fleet, trigger, what)
+    assert paid == PRICE, said
+
+
+def test_a_hidden_receipt_that_missed_the_window_is_reported(fleet, trigger):
+    """Trigger: the validators are away during the window."""
+    said, paid = exit_with_a_hidden_receipt(fleet, trigger, "validators")
+    assert paid == PRICE or (said.code != 0 and f"{PRICE} is unpaid" in said.out), said

@@ -35,12 +35,9 @@ impl Hubs {
         }
     }
 
-    /// The covered receipts that a frozen hub's root leaves out, while they can be presented.
+    /// The covered receipts that a frozen hub's root leaves out. After the window they are a loss.
     /// Read the open receipts first, since one of those can become covered at any time.
     pub async fn left_out(&self, info: &HubInfo) -> Result<Vec<(Voucher, Receipt)>, Error> {
-        if info.window_closed {
-            return Ok(Vec::new());
-        }
         let mut kept = self.store.covered_receipts(info.id).await?;
         let accounts = Vec::from_iter(kept.iter().map(|(voucher, _)| voucher.account.index));
         let (_, leaves) = self.read_leaves(info, &accounts).await?;

@@ -26,11 +26,17 @@ impl Keeper {
     ///
     /// It freezes the hub only once it can present, and so fails while no validator answers.
     ///
-    /// A store that has been replaced still presents the receipts that it has open, since no other
-    /// can. It then fails as [`Self::check_store`] does, because the newer ones are elsewhere.
+    /// A store that has been replaced still presents the receipts that it has open, and those that a
+    /// frozen root leaves out, since no other can. It then fails as [`Self::check_store`] does,
+    /// because the newer ones are elsewhere.
     pub async fn exit(&self, hub: HubId) -> Result<Exit, Error> {
-        if self.store().receipts(hub).await?.is_empty() {
-            self.check_store().await?;
+        if self.store().receipts(hub).await?.is_empty()
+            && let Err(refusal) = self.check_store().await
+        {
+            let info = self.client().hub(hub).await?;
+            if info.frozen.is_none() || self.hubs.left_out(&info).await?.is_empty() {
+                return Err(refusal);
+            }
         }
         self.await_freeze(hub).await?;
         let mut receipts = self.store().receipts(hub).await?;
