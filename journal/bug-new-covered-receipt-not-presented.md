@@ -9,4 +9,8 @@ While no validator answers, open receipts are reserved, and covered ones are not
 
 Without a validator, nothing tells the hidden receipt from the other covered ones. So a fix must reserve one for every pair that has paid since the last comparison, and each costs a fee to settle and holds up its payer's refund.
 
+**What was tried.** With one more line, `exit` presented all covered receipts along with the open ones, and so reserved them. The scenario then passed, in one run.
+That change was not kept. Any short outage of the validators during `exit`, even at an honest hub, would cost a fee for each of those pairs, with no bound from the cap. The watcher would need the same change, and that was not tried.
+A fix that is left to try reserves them only near the end of the window.
+
 Test, expected to fail: the scenario `test_a_hidden_receipt_is_presented`, with the validators away.
