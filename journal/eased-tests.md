@@ -184,7 +184,7 @@ The other changes that it read only add tests or assertions, or follow a version
 |---|---|---|
 | The scenario `test_a_lost_answer_does_not_hide_a_short_root` | Its case with a killed member lost its mark as expected to fail | It must now pass, and nothing else changed. The last reader finds it stricter |
 | The tests of `recovery::rules` | Their `Facts` has one more field, which is false | It follows a signature. The last reader finds them as strict. So does a tester, by reading: with that field false the rule is unchanged |
-| The scenario `test_a_hidden_receipt_is_presented` | Its case with a replaced store lost its mark as expected to fail, and its steps moved into a function that a new scenario shares | Not reviewed yet. The steps and the sum that it demands are the same |
+| The scenario `test_a_hidden_receipt_is_presented` | Its case with a replaced store lost its mark as expected to fail, and its steps moved into a function that a new scenario shares | A developer who did not make the change finds it stricter. The steps and the sum that it demands are the same |
 
 ## A fault that came too early
 
