@@ -79,14 +79,22 @@ def test_one_fee_does_not_buy_many_checks_of_a_transaction(fleet, trigger):
         admission = {"key": keys[0], "owner": keys[1], "addresses": ["a:1"], "validators": keys[2:6], "quorum": 3}
         admission |= {"relays": [{"key": key, "address": "a:1"} for key in keys[6:]], "max_pairs": 1}
         action, links = a("AdmitHub", admission=admission), [Ledger(fleet) for _ in range(64)]
+
+        def cpu_for(frames):
+            before = cpu_seconds(fleet.processes["ledger-0"])
+            list(threads.map(Ledger.submit, links, (frames[it : it + 4] for it in range(0, 256, 4))))
+            return cpu_seconds(fleet.processes["ledger-0"]) - before
+
         balance, cpu = fleet.balance("other"), 0
         for _ in range(3):
             frames = [links[0].signed(action)] * 256 if trigger else [links[0].signed(action) for _ in range(256)]
-            before = cpu_seconds(fleet.processes["ledger-0"])
-            list(threads.map(Ledger.submit, links, (frames[it : it + 4] for it in range(0, 256, 4))))
-            cpu += cpu_seconds(fleet.processes["ledger-0"]) - before
+            # The second time they are known, so that is what it costs this machine only to read and answer them.
+            cpu += cpu_for(frames) - cpu_for(frames)
         time.sleep(4)
         fees = (balance - fleet.balance("other")) // 1000
+        # Each copy that is verified goes into the log.
+        logs = (fleet.folder / "out/ledger-0").rglob("log-*")
+        assert sum(log.read_bytes().count(bytes.fromhex(keys[0])) for log in logs) == fees
         assert cpu / fees < 0.1, f"{cpu:.2f} s of the ledger's CPU for {fees} fees: {1000 * cpu / fees:.0f} ms each"
 
 
