@@ -208,4 +208,4 @@ The other changes that it read only add tests or assertions, or follow a type.
 
 | Test | What changed | Why |
 |---|---|---|
-| Scenario `test_one_fee_does_not_buy_many_checks_of_a_transaction` | It now counts the copies in the ledger's log, and demands exactly one for each fee. Its limit of 100 ms of CPU for a fee stays, but what the same frames cost when they are sent again is subtracted | The old test was wrong. It failed in a whole check with 110 ms, and its figure included reading and answering 256 frames. On a busy machine a round took 50 to 140 ms, and on a calmer one as little as 30, while the log showed exactly one verification in each of 21 rounds. One verification takes about 20 ms, so the old limit let a fast machine verify four copies. The new form passed 24 runs, 12 at once on eight cores, with 10 to 87 ms |
+| Scenario `test_one_fee_does_not_buy_many_checks_of_a_transaction` | It now counts the copies in the ledger's log, and demands exactly one for each fee. Its limit of 100 ms of CPU for a fee stays, but what the same frames cost when they are sent again is subtracted, up to 150 ms | The old test was wrong. It failed in a whole check with 110 ms, and its figure included reading and answering 256 frames. On a busy machine a round took 50 to 140 ms, and on a calmer one as little as 30, while the log showed exactly one verification in each of 21 rounds. One verification takes about 20 ms, so the old limit let a fast machine verify four copies. The new form passed 24 runs, 12 at once on eight cores, with 10 to 87 ms, before it had that cap. A reviewer who did not write it agrees that the old test was wrong, and tried three ways of undoing the fix. One of them, in which known transactions are verified too, passed the first form. The reviewer asked for the cap, saw that one fail with it, and approves |

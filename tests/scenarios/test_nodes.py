@@ -89,7 +89,8 @@ def test_one_fee_does_not_buy_many_checks_of_a_transaction(fleet, trigger):
         for _ in range(3):
             frames = [links[0].signed(action)] * 256 if trigger else [links[0].signed(action) for _ in range(256)]
             # The second time they are known, so that is what it costs this machine only to read and answer them.
-            cpu += cpu_for(frames) - cpu_for(frames)
+            # It is capped, so that waste on known transactions does not cancel out.
+            cpu += cpu_for(frames) - min(cpu_for(frames), 0.15)
         time.sleep(4)
         fees = (balance - fleet.balance("other")) // 1000
         # Each copy that is verified goes into the log.
