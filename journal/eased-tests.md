@@ -209,3 +209,9 @@ The other changes that it read only add tests or assertions, or follow a type.
 | Test | What changed | Why |
 |---|---|---|
 | Scenario `test_one_fee_does_not_buy_many_checks_of_a_transaction` | It now counts the copies in the ledger's log, and demands exactly one for each fee. Its limit of 100 ms of CPU for a fee stays, but what the same frames cost when they are sent again is subtracted, up to 150 ms | The old test was wrong. It failed in a whole check with 110 ms, and its figure included reading and answering 256 frames. On a busy machine a round took 50 to 140 ms, and on a calmer one as little as 30, while the log showed exactly one verification in each of 21 rounds. One verification takes about 20 ms, so the old limit let a fast machine verify four copies. The new form passed 24 runs, 12 at once on eight cores, with 10 to 87 ms, before it had that cap. A reviewer who did not write it agrees that the old test was wrong, and tried three ways of undoing the fix. One of them, in which known transactions are verified too, passed the first form. The reviewer asked for the cap, saw that one fail with it, and approves |
+
+## A step that was in a root before it was taken
+
+| Test | What changed | Why |
+|---|---|---|
+| The check of the promises, line `K1` | It subtracts each step that the newest root pays for, that had been offered, and that was taken only later. The cap, the load, the faults and the allowance for lost answers are unchanged | [The old rule was wrong](bug-new-check-overlooks-a-step-taken-late.md): it reported 21,762 where the exposure was 19,997. Samples hold the new rule to the unit. It has not been reviewed yet |

@@ -105,15 +105,28 @@ def books_balance(h):
 
 @promise("K1", "two gateways together take no more than their cap on receipts that no root pays")
 def cap_holds(h):
-    """A step whose answer was lost may be in a root before it is taken, which makes that much more room."""
+    """By docs/claiming.md, the cap bounds all that was taken, less what the newest root pays.
+
+    So a step that is in a root before it is taken makes that much more room. If it was taken later, its receipt shows
+    whether it is in the root. If its answer was lost, it may be.
+    """
     ours = [it for it in h.payments if it.pair[1] == "capped"]
     for hub, payments in by(ours, lambda it: int(it.account[0])).items():
         taken = [it for it in payments if it.outcome in ("paid", "meterline_short")]
         seen = {(it.pair, it.total) for it in taken}
         lost = [it for it in payments if it.outcome in MAY_BE_CHARGED and (it.pair, it.total) not in seen]
+        waits = [
+            (step, min(it.began for it in h.by_voucher[answers[0].pair, step.total]), min(it.at for it in answers))
+            for step, answers in by(taken, lambda it: it.statement).items()
+        ]
         has_met_cap = any(it.outcome in ("meterline_refused", "meterline_busy") for it in payments)
         for roots in h.of["roots"] if has_met_cap else []:
             exposed = sum(it.step for it in taken if it.at < roots.began and it.statement.epoch > roots.epochs[hub])
+            exposed -= sum(
+                step.total - step.previous
+                for step, offered_at, taken_at in waits
+                if offered_at < roots.began <= taken_at and step.epoch <= roots.epochs[hub]
+            )
             slack = sum(it.step for it in lost if roots.began - 40 < it.began < roots.began)
             yield (
                 exposed <= h.run.cap + slack

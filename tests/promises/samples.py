@@ -1,5 +1,6 @@
 """Tests the checks on small made-up records, on both sides of each limit. Every run begins with this."""
 
+import struct
 import unittest
 
 from verdict import CHECKS, History
@@ -8,7 +9,7 @@ LEDGER, HUB = ([f"{group}-{n}" for n in range(3)] for group in ("ledger", "hub0"
 
 
 def holds(name, *events):
-    began = dict(event="began", at=0, providers={"single": ["single"]}, until=100)
+    began = dict(event="began", at=0, providers={"single": ["single"], "capped": []}, cap=1000, until=100)
     findings = list(CHECKS[name][1](History(sorted([began, *events], key=lambda it: it["at"]))))
     assert findings, "the sample does not exercise the check"
     return all(it is True for it in findings)
@@ -78,6 +79,37 @@ class RefusedIsNotCharged(unittest.TestCase):
         for status in "refused", "unknown":
             told = dict(event="told", at=2, call="a", status=status, has_receipt=False)
             self.assertEqual(holds("A3", self.superseded(inconclusive=True), told, self.leaf), status == "unknown")
+
+
+class CapHolds(unittest.TestCase):
+    """The cap is 1000. At 20 s the newest root is that of epoch 9."""
+
+    root = roots(20, 0, 0) | dict(epochs=[9])
+    pending = payment(5, "settlement_pending", provider=1)
+
+    def paid(self, at, previous, total, epoch):
+        receipt = struct.pack("<8sHIIQQI8sHHI64x", b"", 0, 0, 1, previous, total, epoch, b"", 1, 0, 0)
+        answer = dict(success=True, extra=dict(receipt=receipt.hex()))
+        return payment(at, "paid", provider=1, total=total, step=total - previous, answer=answer)
+
+    def leaves_room_for(self, room, *events):
+        events = self.root, payment(15, "meterline_busy", provider=1, total=9000), *events
+        self.assertTrue(holds("K1", *events, self.paid(10, 250, 250 + room, epoch=10)))
+        self.assertFalse(holds("K1", *events, self.paid(10, 250, 251 + room, epoch=10)))
+
+    def test_a_step_that_was_taken_makes_no_more_room(self):
+        self.leaves_room_for(1000)
+        self.leaves_room_for(1000, self.pending, self.paid(12, 0, 250, epoch=9))
+        self.leaves_room_for(1000, self.pending, self.paid(12, 0, 250, epoch=9), self.paid(25, 0, 250, epoch=9))
+
+    def test_one_that_the_root_pays_before_it_is_taken_makes_room_once(self):
+        self.leaves_room_for(1250, self.pending)
+        self.leaves_room_for(1250, self.pending, self.paid(25, 0, 250, epoch=9))
+        self.leaves_room_for(1250, self.pending, self.pending, *[self.paid(25, 0, 250, epoch=9)] * 2)
+
+    def test_but_not_if_it_is_of_a_later_epoch_or_was_offered_later(self):
+        self.leaves_room_for(1000, self.pending, self.paid(25, 0, 250, epoch=10))
+        self.leaves_room_for(1000, self.paid(25, 0, 250, epoch=9))
 
 
 class OutagesAreShort(unittest.TestCase):
