@@ -215,3 +215,9 @@ The other changes that it read only add tests or assertions, or follow a type.
 | Test | What changed | Why |
 |---|---|---|
 | The check of the promises, line `K1` | It subtracts each step that the newest root pays for, that had been offered, and that was taken only later. The cap, the load, the faults and the allowance for lost answers are unchanged | [The old rule was wrong](bug-new-check-overlooks-a-step-taken-late.md): it reported 21,762 where the exposure was 19,997. Samples hold the new rule to the unit. It has not been reviewed yet |
+
+## Tests that failed now and then
+
+| Test | What changed | Why |
+|---|---|---|
+| The helpers that find a node's witnesses, in the scenarios, the interoperation tests and the check of the promises | They pass over a link that goes away while they read it. The test of monitoring also leaves out links that are older than its cluster | As strict. No limit or assertion changed. [They failed on other tests' links](bug-new-tests-read-other-tests-witnesses.md) |

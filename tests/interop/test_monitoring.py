@@ -6,6 +6,7 @@ import re
 import shutil
 import signal
 import subprocess
+from contextlib import suppress
 from pathlib import Path
 
 import httpx
@@ -19,9 +20,20 @@ ROOT = Path(__file__).parents[2]
 expect.set_options(timeout=PATIENCE_S * 1000)
 
 
+def witness_links():
+    """Each link in the machine's memory, with the folder that its witness describes."""
+    links = {}
+    for link in Path(f"/dev/shm/meterline-{os.getuid()}").glob("*.folder"):
+        with suppress(FileNotFoundError):  # Other tests' nodes replace and remove their links meanwhile.
+            links[link] = link.readlink()
+    return links
+
+
 class Dev:
     def __init__(self, folder):
         self.folder, self.processes = folder, []
+        # An earlier run may have had a folder of the same name, and witnesses outlast their folders.
+        self.older_links = witness_links()
         self.main = self.spawn("dev", "dev", "--relays=1")
         self.page = self.main.prints(r"status page is at (\S+)\s+Ready")[1]
 
@@ -41,8 +53,7 @@ class Dev:
     def lose_memory(self, node):
         """Removes the node's witness, as a loss of power would. Without it a replica waits at the restart barrier."""
         folder = (self.folder / ".meterline" / node).resolve()
-        links = Path(f"/dev/shm/meterline-{os.getuid()}").glob("*.folder")
-        [link] = [link for link in links if link.resolve().is_relative_to(folder)]
+        [link] = {link for link, to in witness_links().items() if to.is_relative_to(folder)} - self.older_links.keys()
         link.with_suffix("").unlink()
 
     def revive(self, node):

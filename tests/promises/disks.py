@@ -6,6 +6,7 @@ import os
 import shutil
 import struct
 import subprocess
+from contextlib import suppress
 from pathlib import Path
 
 CLONE_NEWNS = 0x20000
@@ -45,8 +46,9 @@ class Disk:
     def lose_power(self):
         """All that was not synced is lost, and so is what the node has noted in the machine's memory."""
         for link in Path(f"/dev/shm/meterline-{os.geteuid()}").glob("*.folder"):
-            if link.resolve().is_relative_to(self.folder.resolve()):
-                link.with_suffix("").unlink(missing_ok=True)
+            with suppress(FileNotFoundError):  # Other nodes replace and remove their links meanwhile.
+                if link.readlink().is_relative_to(self.folder.resolve()):
+                    link.with_suffix("").unlink()
         descriptor = os.open(self.folder, os.O_RDONLY)
         fcntl.ioctl(descriptor, SHUTDOWN, NO_FLUSH)
         os.close(descriptor)

@@ -6,6 +6,7 @@ import shutil
 import signal
 import struct
 import subprocess
+from contextlib import suppress
 from pathlib import Path
 
 import pytest
@@ -23,6 +24,16 @@ def slow_syncs(fleet):
     source, library = Path(__file__).parents[1] / "promises/slow_syncs.c", fleet.folder / "slow_syncs.so"
     subprocess.run(["cc", "-shared", "-fPIC", "-o", library, source], check=True)
     return os.environ | {"LD_PRELOAD": str(library)}, fleet.folder / "sync-delay-ms"
+
+
+def records_of(folder, place):
+    """The files in which the machine keeps what it knows of a folder."""
+    found = []
+    for link in Path(f"{place}/meterline-{os.getuid()}").glob("*.folder"):
+        with suppress(FileNotFoundError):  # Other tests' nodes replace and remove their links meanwhile.
+            if link.readlink() == folder.resolve():
+                found.append(link.with_suffix(""))
+    return found
 
 
 class Disk:

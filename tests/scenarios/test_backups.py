@@ -1,15 +1,13 @@
 """An old copy of a store is refused, a sound store is not, and a member's backup keeps the cap."""
 
-import os
 import shutil
 import signal
 import time
-from pathlib import Path
 
 import pytest
 
 from callers import signer_for
-from disks import Disk
+from disks import Disk, records_of
 from fleet import PRICE, VALIDATORS, until
 from test_stores import back_up, instances, restore
 
@@ -43,8 +41,7 @@ def test_an_old_copy_is_refused_after_an_orderly_stop(fleet, trigger):
 
 
 def witnesses(fleet, place):
-    links = Path(f"{place}/meterline-{os.getuid()}").glob("*.folder")
-    return [link.with_suffix("") for link in links if link.resolve() == fleet.store().parent.resolve()]
+    return records_of(fleet.store().parent, place)
 
 
 def test_a_copy_from_just_before_a_power_cut_is_refused(fleet, trigger):

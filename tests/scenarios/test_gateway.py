@@ -2,7 +2,6 @@
 
 import base64
 import json
-import os
 import resource
 import signal
 import socket
@@ -10,13 +9,12 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from http.client import HTTPException
-from pathlib import Path
 
 import httpx2
 import pytest
 
 from callers import ORIGIN, Signer
-from disks import Disk, slow_syncs
+from disks import Disk, records_of, slow_syncs
 from fleet import PRICE, SHORT_WINDOW, VALIDATORS, get, require, until, within
 from meterline import PayingTransport, Wallet
 from proxies import Delay
@@ -242,9 +240,8 @@ def charged(fleet):
 
 def lose_shared_memory(fleet):
     """As the gateway's machine does when it is restarted."""
-    for link in Path(f"/dev/shm/meterline-{os.getuid()}").glob("*.folder"):
-        if link.resolve() == fleet.store().parent.resolve():
-            link.with_suffix("").unlink()
+    for file in records_of(fleet.store().parent, "/dev/shm"):
+        file.unlink()
 
 
 class Tap(httpx2.HTTPTransport):

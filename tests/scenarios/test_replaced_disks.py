@@ -1,10 +1,9 @@
 """A machine tells an old disk from a sound one, also after its replica has been rebuilt from an empty folder."""
 
-import os
 import shutil
 import signal
-from pathlib import Path
 
+from disks import records_of
 from fleet import VALIDATORS, until, within
 
 HUB = [f"hub0-{index}" for index in range(3)]
@@ -60,10 +59,7 @@ def test_disks_that_were_replaced_are_known_to_be_old(fleet, trigger):
 
 def records(fleet, node):
     """What the machine keeps about a replica outside its folder."""
-    links = (
-        it for place in ("/dev/shm", "/var/tmp") for it in Path(f"{place}/meterline-{os.getuid()}").glob("*.folder")
-    )
-    return [link.with_suffix("") for link in links if link.resolve() == data(fleet, node).resolve()]
+    return [file for place in ("/dev/shm", "/var/tmp") for file in records_of(data(fleet, node), place)]
 
 
 def test_sound_disks_are_not_taken_for_old_on_machines_that_ran_their_replicas_before(fleet, trigger):
