@@ -221,3 +221,9 @@ The other changes that it read only add tests or assertions, or follow a type.
 | Test | What changed | Why |
 |---|---|---|
 | The helpers that find a node's witnesses, in the scenarios, the interoperation tests and the check of the promises | They pass over a link that goes away while they read it. The test of monitoring also leaves out links that are older than its cluster | As strict. No limit or assertion changed. [They failed on other tests' links](bug-new-tests-read-other-tests-witnesses.md) |
+
+## The backoff after an outage
+
+| Test | What changed | Why |
+|---|---|---|
+| Link `an_early_voucher_is_answered_within_ten_seconds_of_its_call_whatever_held_it_up` | One limit of 8.3 s became two: 400 ms to reconnect, and no holding after 8 s. That is 8.0 s in the first two cases, and up to 8.4 s in the third. The outages and the hub's answers are unchanged | [The old test was wrong](bug-new-test-ignores-the-links-backoff.md): its limit was below the outage plus the link's random backoff. It has not been reviewed yet |
