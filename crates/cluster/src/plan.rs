@@ -2,7 +2,7 @@
 
 use std::{
     collections::BTreeSet,
-    net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr},
+    net::{IpAddr, Ipv4Addr, SocketAddr},
     path::Path,
 };
 
@@ -309,12 +309,25 @@ pub fn check_dialable(address: &str) -> Result<()> {
     );
     let host = address.rsplit_once(':').map_or("", |(host, _)| host);
     let without_zone = host.split_once('%').map_or(host, |(host, _)| host);
-    let is_numeric =
-        address.parse::<SocketAddr>().is_ok() || without_zone.parse::<Ipv6Addr>().is_ok();
-    let is_a_name =
-        !host.is_empty() && !host.contains(|it: char| it.is_whitespace() || ":/[]@,".contains(it));
-    ensure!(is_numeric || is_a_name, "`{address}` is not of the form host:port");
+    let ip = address.parse().map(|it: SocketAddr| it.ip());
+    match ip.or_else(|_| without_zone.parse().map(IpAddr::V6)) {
+        Ok(ip) => ensure!(
+            !ip.is_unspecified(),
+            "`{address}` can only be listened at: give a host:port that others can dial"
+        ),
+        Err(_) => ensure!(is_host_name(host), "`{address}` is not of the form host:port"),
+    }
     Ok(())
+}
+
+/// A name's last label is never a number, so a mistyped IPv4 address does not pass for a name.
+fn is_host_name(host: &str) -> bool {
+    let mut labels = host.strip_suffix('.').unwrap_or(host).split('.');
+    let is_label = |label: &str| {
+        !label.is_empty() && label.chars().all(|it| it.is_ascii_alphanumeric() || "-_".contains(it))
+    };
+    labels.clone().all(is_label)
+        && labels.next_back().is_some_and(|last| !last.chars().all(|it| it.is_ascii_digit()))
 }
 
 /// On Linux all of 127/8 is loopback, so each fleet has an address to itself. Elsewhere, a random
@@ -336,7 +349,7 @@ mod tests {
     #[test]
     fn only_an_address_that_can_be_dialled_is_accepted() {
         for address in
-            "a:80 a_b.example.:80 10.0.0.1:80 [::1]:80 [fe80::1%2]:80 ::1:80 fe80::1%eth0:80"
+            "a:80 1-a_b.example.:80 10.0.0.1:80 [::1]:80 [fe80::1%2]:80 ::1:80 fe80::1%eth0:80"
                 .split(' ')
         {
             assert!(check_dialable(address).is_ok(), "{address}");
@@ -353,6 +366,11 @@ mod tests {
             "http://a:80",
             "a:80,b:80",
             " a:80",
+            "0.0.0.0:80",
+            "[::]:80",
+            "*:80",
+            "10.0.0.256:80",
+            "a..b:80",
         ] {
             assert!(check_dialable(address).is_err(), "{address}");
         }
