@@ -227,3 +227,9 @@ The other changes that it read only add tests or assertions, or follow a type.
 | Test | What changed | Why |
 |---|---|---|
 | Link `an_early_voucher_is_answered_within_ten_seconds_of_its_call_whatever_held_it_up` | One limit of 8.3 s became two: 400 ms to reconnect, and no holding after 8 s. That is 8.0 s in the first two cases, and up to 8.4 s in the third. The outages and the hub's answers are unchanged | [The old test was wrong](bug-new-test-ignores-the-links-backoff.md): its limit was below the outage plus the link's random backoff. It has not been reviewed yet |
+
+## A proxy that its own test stalled
+
+| Test | What changed | Why |
+|---|---|---|
+| `a_gate_needs_no_connection_to_a_hub_for_payments_or_queries` | Its proxy runs on other threads than the test | [The old test was wrong,](bug-new-test-stalls-its-own-proxy.md) since it cut the relay off from the hub while a gateway started. No assertion, limit or load changed |

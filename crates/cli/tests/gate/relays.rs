@@ -15,7 +15,8 @@ use crate::{
 
 const HUB: Group = Group::Hub(HubId(0));
 
-#[tokio::test]
+/// Starting a gate blocks the test's thread. The proxy must go on meanwhile, or the relay would dial again.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_gate_needs_no_connection_to_a_hub_for_payments_or_queries() {
     let (shop, proxy) = Shop::behind_proxy(PROGRAM.into(), 1).await;
     let terms = shop.terms(PRICE);
