@@ -13,7 +13,7 @@ import httpx2
 from fleet import require, until
 from meterline import PayingTransport, Wallet
 from meterline.messages import decode_header
-from test_model_calls import FIRST, Model, ask, bills, charged, model_gate
+from test_model_calls import FIRST, MODEL, Model, ask, bills, charged, model_gate
 
 
 def test_a_stream_within_its_ceiling_outlasts_one_lost_reply(fleet, trigger):
@@ -191,3 +191,81 @@ def test_an_answer_that_credit_has_made_cheaper_is_still_paid_for(fleet, trigger
         may_answer.set()
     require(len(steps) == 2 * trigger, steps)
     assert answer.status_code == 200, answer.text
+
+
+def test_a_restarted_wallets_dear_call_does_not_guess_behind_a_cheap_one(fleet, trigger):
+    """Trigger: the dear call begins while the cheap one's guess is on its way. Else it begins after the refusal."""
+    fleet.launch()
+    gate, has_guessed, may_go_on = model_gate(fleet), Event(), Event()
+    key = fleet.folder / "payer.key"
+    earlier, wallet = (Wallet.from_key_file(key, account="0/0", budget=10**5, per_call=4500) for _ in range(2))
+    require(ask(gate, earlier, 4000).status_code == 200)
+
+    class Cheap(httpx2.HTTPTransport):
+        def handle_request(self, request):
+            if "payment-signature" in request.headers:
+                has_guessed.set()
+                may_go_on.wait(60 * trigger)
+            return super().handle_request(request)
+
+    class Dear(httpx2.HTTPTransport):
+        def handle_request(self, request):
+            if "payment-signature" in request.headers:
+                may_go_on.set()
+            return super().handle_request(request)
+
+    with ThreadPoolExecutor() as threads:
+        cheap = threads.submit(ask, gate, wallet, 100, Cheap(), max_tokens=100)
+        require(has_guessed.wait(60) if trigger else cheap.result().status_code == 200)
+        answer = ask(gate, wallet, 4000, Dear())
+        require(cheap.result().status_code == 200)
+    until("the bills", lambda: bills(fleet) == 3)
+    assert answer.status_code == 200, f"charged {charged(fleet) - 4100} for {answer.text}"
+
+
+def test_a_due_that_a_proxy_repeats_is_answered(fleet, trigger):
+    """Trigger: a proxy loses the reply to a due and repeats the request. The wallet's next call is paid in between."""
+    fleet.launch()
+    gate, dues = model_gate(fleet), []
+    wallet = Wallet.from_key_file(fleet.folder / "payer.key", account="0/0", budget=10**5, per_call=5000)
+
+    class Repeating(httpx2.HTTPTransport):
+        def handle_request(self, request):
+            if ".answers" in request.url.path and not dues:
+                dues.append(request)
+                super().handle_request(request).close()
+                if trigger:
+                    require(ask(gate, wallet, 10, max_tokens=10).status_code == 200)
+            return super().handle_request(request)
+
+    answer = ask(gate, wallet, 4000, Repeating())
+    assert answer.status_code == 200, f"charged {charged(fleet) - 10 * trigger} for {answer.text}"
+
+
+def test_a_stream_that_has_released_nothing_is_free_if_its_gateway_is_stopped(fleet, trigger, monkeypatch):
+    """Trigger: the call has been in the server's queue for half of the time to pay when it is cut off."""
+    has_ended = Event()
+
+    class Queued(Model):
+        def do_POST(self):
+            self.rfile.read(int(self.headers["content-length"]))
+            self.send_response(200)
+            self.send_header("content-type", "text/event-stream")
+            self.end_headers()
+            has_ended.wait(120)
+
+    fleet.launch()
+    monkeypatch.setattr("test_model_calls.MODEL", MODEL.replace("input = 0", 'input = "$1 / 1M"'))
+    gate, text = model_gate(fleet, Queued), ""
+    wallet = Wallet.from_key_file(fleet.folder / "payer.key", account="0/0", budget=10**6)
+    question = {"model": "tiny", "messages": [{"role": "user", "content": "word " * 4000}], "stream": True}
+    with httpx2.Client(transport=PayingTransport(wallet), timeout=90) as client, suppress(httpx2.ReadError):
+        with client.stream("POST", f"{gate}/v1/chat/completions", json=question) as stream:
+            time.sleep(22 * trigger)
+            fleet.kill("gate", how=signal.SIGTERM)
+            for part in stream.iter_text():
+                text += part
+    has_ended.set()
+    sales = fleet.json(f"sales --key shop.key --receipts {fleet.store()}")
+    cost = sum(int(it["charged"]) for it in sales["sold"])
+    assert cost == 0, f"charged {cost} for {text}"

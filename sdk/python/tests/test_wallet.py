@@ -89,6 +89,14 @@ def test_to_sign_many_early_steps_again_does_not_recount_each_for_every_other(mo
     assert len(recounts) < 50 * len(early)
 
 
+def test_a_dear_call_inquires_until_the_total_is_known_although_another_has_guessed():
+    wallet, terms = Wallet(SIGNER, budget=1000, per_call=45), Terms(f"meterline:{LEDGER.hex()}", 7, 10, {})
+    guess = wallet.sign(terms, "")
+    assert wallet.should_inquire(terms, 40)
+    wallet.close(guess, settlement("meterline_superseded", {"newest": 500}))
+    assert not wallet.should_inquire(terms, 40)
+
+
 def test_a_wallet_for_one_ledger_signs_for_no_other():
     wallet = Wallet(SIGNER, budget=10, network="meterline:0000000000000000")
     with pytest.raises(PaymentError, match="unsupported_terms"):
@@ -245,6 +253,13 @@ def test_challenges_that_are_refused_again_and_again_are_answered_with_pauses():
     extra = {"challenge": "c" * 32, "voucher": SIGNER.sign(LEDGER, 7, 5000).to_json()}
     sends = pay_for_an_answer([None, *[{"success": False, "errorReason": "meterline_superseded", "extra": extra}] * 9])
     assert [send.backoff_s > 0 for send in sends[6:]] == [True] * 5
+
+
+def test_a_challenge_that_comes_at_the_last_try_is_answered():
+    busy = {"success": False, "errorReason": "meterline_busy"}
+    sends = pay_for_an_answer([*[busy] * 4, None, {**busy, "extra": {"challenge": "c" * 32}}])
+    assert [send.method for send in sends] == ["POST"] * 7
+    assert decode_header(sends[-1].payment)["payload"]["challenge"] == "c" * 32
 
 
 def test_a_due_that_credit_has_lowered_is_signed_for_again():

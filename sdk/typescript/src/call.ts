@@ -37,7 +37,10 @@ const MAX_MISROUTES = 32;
 const MISROUTE_PAUSE_MS = 10;
 /** The backoff before a voucher is sent again grows by this much with each try. */
 const BACKOFF_MS = 250;
-/** How long a gateway waits for a call's money by default. Until then, a lost reply or a wrong total uses up no try. */
+/**
+ * How long a gateway waits for a call's money by default. Until then, a lost reply, a wrong total or a challenge uses
+ * up no try.
+ */
 const TIME_TO_PAY_MS = 60_000;
 
 /** A request to make. By default it is the caller's own. */
@@ -332,7 +335,7 @@ export class Call {
         const mayHavePaid = hasLostAReply || code === "meterline_replay" || creditHelps(settlement, step);
         challenge = isForAnswer && mayHavePaid ? settlement?.challenge : undefined;
         hasLostAReply ||= isLost;
-        if (!((isLost || SIGN_AGAIN.includes(code)) && isAwaited)) tries++;
+        if (!((isLost || challenge || SIGN_AGAIN.includes(code)) && isAwaited)) tries++;
         const isUndecided = (isLost || SEND_AGAIN.includes(code)) && !challenge;
         if (isUndecided) {
           this.#isInDoubt ||= code !== "meterline_busy";

@@ -385,7 +385,7 @@ export class Wallet {
   /** Whether a first step would be a guess that, if wrong, left no room in our limits for a call worth `most`. */
   shouldInquire(terms: Terms, most: bigint): boolean {
     const room = min(min(this.perCall, this.perProvider), this.budget - this.#spent);
-    const isGuess = !this.exclusive && !this.#pairs.get(pairKey(terms))?.highest;
+    const isGuess = !this.exclusive && !this.#pairs.get(pairKey(terms))?.peak;
     return isGuess && terms.price <= room && room < terms.price + most;
   }
 

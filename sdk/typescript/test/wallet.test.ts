@@ -84,6 +84,14 @@ function settlement(answer: string, extra: Json) {
   return parseSettlement({ success: answer === "paid", errorReason: answer, extra: { ...extra, voucher } });
 }
 
+test("a dear call inquires until the total is known, although another has guessed", () => {
+  const wallet = new Wallet(signer, { budget: 1000, perCall: 45 });
+  const guess = wallet.sign(terms(7, 10n), "");
+  assert(wallet.shouldInquire(terms(7, 10n), 40n));
+  wallet.close(guess, settlement("meterline_superseded", { newest: "500" }));
+  assert(!wallet.shouldInquire(terms(7, 10n), 40n));
+});
+
 test("a wallet for one ledger signs for no other", () => {
   const wallet = new Wallet(signer, { budget: 10, network: "meterline:0000000000000000" });
   assert.throws(() => wallet.sign(terms(7, 1n), ""), /unsupported_terms/);
@@ -254,6 +262,17 @@ test("challenges that are refused again and again are answered with pauses", asy
     sends.slice(6).map((send) => Boolean(send.backoffMs)),
     Array(5).fill(true),
   );
+});
+
+test("a challenge that comes at the last try is answered", async () => {
+  const busy = { success: false, errorReason: "meterline_busy" };
+  const challenge = "c".repeat(32);
+  const sends = await payForAnAnswer([...Array(4).fill(busy), undefined, { ...busy, extra: { challenge } }]);
+  assert.deepEqual(
+    sends.map((send) => send.method),
+    Array(7).fill("POST"),
+  );
+  assert.equal(fields(decodeHeader(sends[6]!.payment!).payload).challenge, challenge);
 });
 
 test("a due that credit has lowered is signed for again", async () => {

@@ -316,10 +316,11 @@ impl Gate {
         let (reply, served) = oneshot::channel();
         let taken = match turn.as_deref() {
             // The reply was lost. A stream's settlement gives no work, so a copy may have it too.
-            Some(Some(last)) if !wants_answer && last.payload.is_same_step(&payload) => {
+            // An answer takes a challenge, and "replay" tells the payer that it is worth answering.
+            Some(Some(last)) if last.payload.is_same_step(&payload) => {
                 let last = last.clone();
                 drop(turn);
-                Ok(last)
+                if wants_answer { Err(self.till.replay(last).await) } else { Ok(last) }
             }
             // If its request is cut off, the payment is still the call's. As credit, another could spend it.
             Some(_) => detached(self.clone().take_for_call(url.into(), payload, turn, reply)).await,

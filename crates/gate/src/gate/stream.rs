@@ -348,13 +348,15 @@ impl Stream {
     }
 
     fn hang_up(mut self) {
-        self.stop(HUNG_UP, "the payer hung up");
+        // A gateway that is stopping cuts its streams off, and cannot wait for their reports. That is
+        // not the payer's doing, so the meter must not charge as if the payer had stopped the call.
+        let is_cut_off = self.funds.gate.till.is_closed();
+        if !is_cut_off {
+            self.stop(HUNG_UP, "the payer hung up");
+        }
         self.waker = Waker::noop().clone();
         self.funds.checkpoint(self.meter.released_share(), Amount::ZERO);
-        // A gateway that is stopping cuts its streams off, and cannot wait for their reports.
-        if !self.funds.gate.till.is_closed()
-            && let Ok(runtime) = tokio::runtime::Handle::try_current()
-        {
+        if !is_cut_off && let Ok(runtime) = tokio::runtime::Handle::try_current() {
             runtime.spawn(self.read_to_report());
         }
     }

@@ -306,6 +306,13 @@ impl Till {
         Ok((funds, sale))
     }
 
+    /// The refusal of a copy of a step that was paid. The hub may call it superseded once the pair's
+    /// total has moved on, which does not tell its payer that it was paid.
+    pub(crate) async fn replay(&self, sale: Sale) -> Failure {
+        let receipt = sale.receipt.expect("only a step of 0 has no receipt");
+        self.correct(&sale.payload, Reason::Replay(receipt)).await
+    }
+
     /// A new challenge for the signer of a payload, if its account has paid here before.
     pub(crate) fn challenge(&self, payload: &Payload) -> Option<String> {
         let is_known = self.decider.book.signer(payload.voucher.account) == Some(payload.signer);

@@ -38,7 +38,8 @@ MAX_MISROUTES = 32
 MISROUTE_PAUSE_S = 0.01
 #: The backoff before a voucher is sent again grows by this much with each try.
 BACKOFF_S = 0.25
-#: How long a gateway waits for a call's money by default. Until then, a lost reply or a wrong total uses up no try.
+#: How long a gateway waits for a call's money by default. Until then, a lost reply, a wrong total
+#: or a challenge uses up no try.
 TIME_TO_PAY_S = 60
 
 
@@ -322,7 +323,7 @@ class Call:
                 may_have_paid = has_lost_a_reply or code == "meterline_replay" or _credit_helps(settlement, step)
                 challenge = settlement.challenge if settlement and is_for_answer and may_have_paid else None
                 has_lost_a_reply |= is_lost
-                if not ((is_lost or code in SIGN_AGAIN) and is_awaited):
+                if not ((is_lost or challenge or code in SIGN_AGAIN) and is_awaited):
                     tries += 1
                 if (is_lost or code in SEND_AGAIN) and not challenge:
                     self._is_in_doubt |= code != "meterline_busy"

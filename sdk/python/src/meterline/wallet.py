@@ -348,7 +348,7 @@ class Wallet:
         with self._lock:
             pair = self._pairs.get((terms.network, terms.provider), _Pair())
             room = min(self.per_call, self.per_provider, self.budget - self._spent)
-            return not self.exclusive and pair.highest == 0 and terms.price <= room < terms.price + most
+            return not self.exclusive and pair.peak == 0 and terms.price <= room < terms.price + most
 
     def sign_no_step(self, terms: Terms, origin: str, challenge: str) -> Step:
         """Signs a total that is spent already, which costs nothing: to use credit alone, or with "" to inquire."""
