@@ -3,6 +3,8 @@
 import shutil
 import signal
 
+import pytest
+
 from disks import records_of
 from fleet import VALIDATORS, until, within
 
@@ -62,17 +64,15 @@ def records(fleet, node):
     return [file for place in ("/dev/shm", "/var/tmp") for file in records_of(data(fleet, node), place)]
 
 
-def test_sound_disks_are_not_taken_for_old_on_machines_that_ran_their_replicas_before(fleet, trigger):
-    """Trigger: each replica in turn is rebuilt on a second machine. Else its disk goes along. Then all move back."""
-    launch(fleet)
+def move_away_and_back(fleet, change_disk):
+    """Each replica in turn moves to a second machine. Then all move back at once, with their disks, and must serve."""
     first_machines = {}
 
     def move(node):
         for file in records(fleet, node):
             first_machines[file] = file.read_bytes()
             file.unlink()
-        if trigger:
-            replace_disk(fleet, node)
+        change_disk(node)
 
     for node in HUB:
         restart(fleet, node, lambda node=node: move(node))
@@ -83,3 +83,26 @@ def test_sound_disks_are_not_taken_for_old_on_machines_that_ran_their_replicas_b
     fleet.start(*HUB)
     assert within(30, lambda: all(map(fleet.is_ready, HUB))), fleet.log(HUB[0]).splitlines()[-1]
     assert int(fleet.spent()) == 100
+
+
+def test_sound_disks_are_not_taken_for_old_on_machines_that_ran_their_replicas_before(fleet, trigger):
+    """Trigger: each replica is rebuilt on the second machine. Else its disk goes along."""
+    launch(fleet)
+    move_away_and_back(fleet, lambda node: trigger and replace_disk(fleet, node))
+
+
+@pytest.mark.xfail(reason="known bug: journal/bug-new-caught-up-disks-taken-for-old.md")
+def test_disks_that_caught_up_elsewhere_are_not_taken_for_old(fleet, trigger):
+    """Trigger: each replica moves to the second machine with an earlier copy of its disk. Else its disk goes along."""
+    fleet.launch(replicas=3)
+    for node in HUB:
+        restart(fleet, node, lambda node=node: shutil.copytree(data(fleet, node), fleet.folder / f"{node}-copy"))
+    for node in HUB * 3:
+        restart(fleet, node)
+    fleet.accept(10)
+
+    def rewind(node):
+        shutil.rmtree(data(fleet, node))
+        shutil.move(fleet.folder / f"{node}-copy", data(fleet, node))
+
+    move_away_and_back(fleet, lambda node: trigger and rewind(node))
