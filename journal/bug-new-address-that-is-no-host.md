@@ -2,7 +2,7 @@
 
 State: fixed
 Found by: a tester of the commands
-Cost: A fleet file can no longer give `0.0.0.0` as an address that is dialled, which worked on one machine. Its `listen` setting is for that.
+Cost: A fleet file can no longer give `0.0.0.0` as an address that is dialled, which worked on one machine. Its `listen` setting is for that. Short forms of IPv4 addresses, such as `127.1`, are refused too.
 
 The [check of addresses](bug-new-address-without-a-port.md) took any host without a forbidden character for a name, and any IP address for one that can be dialled. So it let `0.0.0.0:7000`, `[::]:7000`, `*:7000`, `10.0.0.256:80` and `a..b:80` through to the ledger.
 

@@ -214,7 +214,7 @@ The other changes that it read only add tests or assertions, or follow a type.
 
 | Test | What changed | Why |
 |---|---|---|
-| The check of the promises, line `K1` | It subtracts each step that the newest root pays for, that had been offered, and that was taken only later. The cap, the load, the faults and the allowance for lost answers are unchanged | [The old rule was wrong](bug-new-check-overlooks-a-step-taken-late.md): it reported 21,762 where the exposure was 19,997. Samples hold the new rule to the unit. It has not been reviewed yet |
+| The check of the promises, line `K1` | It subtracts each step that the newest root pays for, that had been offered, and that was taken only later. The cap, the load, the faults and the allowance for lost answers are unchanged | [The old rule was wrong](bug-new-check-overlooks-a-step-taken-late.md): it reported 21,762 where the exposure was 19,997. Samples hold the new rule to the unit. A tester who wrote none of it approves: the same record still fails with any cap below 19,747 |
 
 ## Tests that failed now and then
 
@@ -226,7 +226,7 @@ The other changes that it read only add tests or assertions, or follow a type.
 
 | Test | What changed | Why |
 |---|---|---|
-| Link `an_early_voucher_is_answered_within_ten_seconds_of_its_call_whatever_held_it_up` | One limit of 8.3 s became two: 400 ms to reconnect, and no holding after 8 s. That is 8.0 s in the first two cases, and up to 8.4 s in the third. The outages and the hub's answers are unchanged | [The old test was wrong](bug-new-test-ignores-the-links-backoff.md): its limit was below the outage plus the link's random backoff. It has not been reviewed yet |
+| Link `an_early_voucher_is_answered_within_ten_seconds_of_its_call_whatever_held_it_up` | One limit of 8.3 s became two: 400 ms to reconnect, and no holding after 8 s. That is 8.0 s in the first two cases, and up to 8.4 s in the third. The outages and the hub's answers are unchanged | [The old test was wrong](bug-new-test-ignores-the-links-backoff.md): its limit was below the outage plus the link's random backoff. A reviewer who did not write it approves. The new form caught each of five planted faults at least as often as the old one, including a last try that is 1 ms late |
 
 ## A proxy that its own test stalled
 

@@ -1,5 +1,6 @@
 """A payer that is willing to pay for a model's answer gets it, or is charged nothing."""
 
+import base64
 import json
 import signal
 import socket
@@ -7,6 +8,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, suppress
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from itertools import count
 from queue import Queue
 from threading import Event
 
@@ -14,7 +16,7 @@ import httpx2
 import pytest
 
 from callers import Signer
-from fleet import require, until
+from fleet import require, until, within
 from meterline import PayingTransport, Wallet
 from meterline.messages import decode_header
 from proxies import Narrow, in_background
@@ -145,6 +147,30 @@ def test_a_first_payment_that_counts_on_credit_leaves_room_for_its_call(fleet, t
             finish_another_call()
     until("the bills", lambda: bills(fleet) == 4)
     assert answer.status_code == 200, f"it was charged {charged(fleet) - 3 * FIRST - credit}, for {answer.text}"
+
+
+def test_a_short_step_is_credit_once_the_payment_timeout_has_passed(fleet, trigger):
+    """Trigger: a step of 1 that comes up short names its call, which never pays again."""
+    fleet.launch()
+    gate = model_gate(fleet, settings='server = "vllm"\npayment_timeout_s = 2')
+    question = {"model": "tiny", "messages": [{"role": "user", "content": "1"}]}
+
+    def send(**headers):
+        return httpx2.post(f"{gate}/v1/chat/completions", json=question, headers=headers, timeout=60, trust_env=False)
+
+    def pay_one(total, **fields):
+        payment = signer.payment(total, 1)
+        payment["payload"] |= fields
+        answer = send(**{"payment-signature": base64.b64encode(json.dumps(payment).encode())})
+        settlement = decode_header(answer.headers["payment-response"])
+        require(settlement["errorReason"] == "meterline_short")
+        return int(settlement["extra"]["credit"])
+
+    terms = decode_header(send().headers["payment-required"])["accepts"][0]
+    signer = Signer(fleet, terms | {"amount": str(FIRST)}, gate)
+    pay_one(1, **({"call": "01" * 8} if trigger else {}))
+    totals = count(2)
+    assert within(30, lambda: pay_one(total := next(totals)) == total), "the first step is still left out"
 
 
 def test_an_answer_that_is_dropped_is_not_paid_for_with_credit(fleet, trigger):

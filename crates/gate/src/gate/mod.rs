@@ -279,8 +279,10 @@ impl Gate {
         let payload =
             self.bindings.verify(&payment.payload).map_err(|failure| refuse(failure, None))?;
         self.till.reclaim(payload.signer, &payment.payload.calls.unanswered);
-        let make_up =
-            |taken, price| self.till.make_up(&payload, taken, price, price < offer.most());
+        let make_up = |taken, price| {
+            let timeout = (price < offer.most()).then(|| self.config.payment_timeout());
+            self.till.make_up(&payload, taken, price, timeout)
+        };
         let bought = match (early, offer.check(&self.till, &payment.accepted)) {
             // It is too late to refuse an amount that is too low, so the payment may come up short.
             (Some(taken), price) => make_up(taken, price.unwrap_or(offer.least())),

@@ -264,19 +264,20 @@ impl Till {
         payload: Payload,
         price: Amount,
     ) -> Result<(Funds, Sale), Failure> {
-        self.make_up(&payload, self.take(payload, None).await, price, false)
+        self.make_up(&payload, self.take(payload, None).await, price, None)
     }
 
     /// Makes a payment up to `price` from credit. Credit is touched only after a receipt or a challenge,
     /// which shows that this is the payer and not a copy of its header.
     ///
-    /// A call that `may_cost_more` than `price` also gets back its own step that came up short.
+    /// A call that may cost more than `price` has a `payment_timeout`. For that long a step that
+    /// comes up short is kept for the call's next payment.
     pub(crate) fn make_up(
         &self,
         payload: &Payload,
         mut taken: Result<(Funds, Sale), Failure>,
         price: Amount,
-        may_cost_more: bool,
+        payment_timeout: Option<Duration>,
     ) -> Result<(Funds, Sale), Failure> {
         if let Err(Failure::Refused(reason, standing)) = &mut taken
             && matches!(**reason, Reason::Hub(Refusal::OverLimit { .. }))
@@ -287,14 +288,16 @@ impl Till {
         let (mut funds, sale) = taken?;
         funds.call = payload.call;
         let mut most = price;
-        if may_cost_more && let Some(short) = self.short_steps.take(payload) {
+        if payment_timeout.is_some()
+            && let Some(short) = self.short_steps.take(payload)
+        {
             most = price.checked_add(short.amount()).unwrap_or(price);
             funds.absorb(short);
         }
         funds.fill(price);
         if funds.amount() < price {
-            if may_cost_more {
-                self.short_steps.keep(payload, funds);
+            if let Some(timeout) = payment_timeout {
+                self.short_steps.keep(payload, funds, timeout);
             } else {
                 drop(funds);
             }

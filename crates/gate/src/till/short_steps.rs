@@ -14,8 +14,6 @@ use super::funds::Funds;
 use crate::x402::Payload;
 
 const STEP: Amount = Amount(1);
-/// After this, the step is credit like any other.
-const KEPT_FOR: Duration = Duration::from_secs(60);
 const MAX_KEPT: usize = 65_536;
 
 /// A signer, and its name for a call.
@@ -25,13 +23,13 @@ type Key = (PublicKey, [u8; 8]);
 pub struct ShortSteps(Mutex<HashMap<Key, (Funds, Instant)>>);
 
 impl ShortSteps {
-    /// All of `funds` that it does not keep is credit.
-    pub fn keep(&self, payload: &Payload, mut funds: Funds) {
+    /// All of `funds` that it does not keep is credit, and so is the rest after `timeout`.
+    pub fn keep(&self, payload: &Payload, mut funds: Funds, timeout: Duration) {
         let Some(key) = key(payload).filter(|_| payload.step.0 == STEP) else { return };
         funds.trim(STEP);
         let mut kept = self.0.lock();
         if kept.len() < MAX_KEPT {
-            kept.insert(key, (funds, Instant::now()));
+            kept.insert(key, (funds, Instant::now() + timeout));
         }
     }
 
@@ -40,7 +38,7 @@ impl ShortSteps {
     }
 
     pub fn expire(&self) {
-        self.0.lock().retain(|_, (_, since)| since.elapsed() < KEPT_FOR);
+        self.0.lock().retain(|_, (_, until)| Instant::now() < *until);
     }
 }
 
