@@ -9,6 +9,6 @@ Both cases need [a receipt that a lost answer hid](bug-new-lost-answer-hides-a-s
 1. The store had been replaced, and had no open receipt. `exit` refused it before it looked at the covered ones, so 250 was never paid. At a frozen hub it now refuses such a store at once only if the root leaves none of them out. Otherwise it presents them first.
 2. Covered receipts were compared with their leaves only during the window. After it `exit` succeeded and said "0 is unpaid", although 250 was. They are now compared after the window too, so it names the loss and fails.
 
-The second receipt [is still not paid](bug-new-covered-receipt-not-presented.md) if no validator answers during the window.
+[A later fix](bug-new-covered-receipt-not-presented.md) has the second receipt paid if no validator answers during the window.
 
 Tests: the scenarios `test_a_hidden_receipt_is_presented`, with a replaced store, and `test_a_hidden_receipt_that_missed_the_window_is_reported`.

@@ -19,6 +19,6 @@ The provider is not short while nobody has taken the lost step. So the compariso
 
 **What failed.** The first attempt distrusted the sum only while a stopped member had open attempts. That missed a member that is killed, and an answer that a running instance still waits for. Every busy instance has open attempts, so distrusting the sum for those would fetch a proof for every pair in every epoch.
 
-**The limits** are those of the cap. The fraud proof can come later than for other short roots, and a payer that has withdrawn by then cannot be made to pay. An idle member hears of a short sum when it next looks at that hub. [One case is still open](bug-new-covered-receipt-not-presented.md).
+**The limits** are those of the cap. The fraud proof can come later than for other short roots, and a payer that has withdrawn by then cannot be made to pay. An idle member hears of a short sum when it next looks at that hub. [One more case was fixed later](bug-new-covered-receipt-not-presented.md).
 
 **The tests.** Those in `crates/cli/tests/provider/short_roots.rs`, and the scenario `test_a_lost_answer_does_not_hide_a_short_root`.

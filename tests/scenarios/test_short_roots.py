@@ -99,28 +99,32 @@ def exit_with_a_hidden_receipt(fleet, trigger, what):
         fleet.sell(fleet.gate("new", 8405), fleet.payment(f"http://{fleet.host}:8405", payer="other"))
         fleet.claim()
     before = fleet.balance("payee")
-    if trigger and what == "validators":
+    is_away = trigger and what != "replaced"
+    if is_away:
         fleet.kill(*VALIDATORS)
     closes = fleet.freeze()
-    said = fleet.run(f"exit --hub 0 --key shop.key --receipts {fleet.store('holder')}")
-    if trigger and what == "validators":
+    if is_away and what == "watcher":
+        fleet.gate("holder")
+    elif not (is_away and what == "nobody"):
+        said = fleet.run(f"exit --hub 0 --key shop.key --receipts {fleet.store('holder')}")
+    if is_away:
         fleet.reach(closes + 2)
         fleet.start(*VALIDATORS)
         said = fleet.run(f"exit --hub 0 --key shop.key --receipts {fleet.store('holder')}")
     return said, fleet.balance("payee") - before
 
 
-NOT_RESERVED = pytest.mark.xfail(reason="known bug: journal/bug-new-covered-receipt-not-presented.md")
-
-
-@pytest.mark.parametrize("what", ["replaced", pytest.param("validators", marks=NOT_RESERVED)])
+@pytest.mark.parametrize("what", ["replaced", "validators", "watcher"])
 def test_a_hidden_receipt_is_presented(fleet, trigger, what):
-    """Trigger: the store is replaced before the freeze, or the validators are away during the window."""
+    """Trigger: the store is replaced before the freeze, or the validators are away during the window.
+
+    With "watcher", a gateway runs during the window, and `exit` does not.
+    """
     said, paid = exit_with_a_hidden_receipt(fleet, trigger, what)
     assert paid == PRICE, said
 
 
 def test_a_hidden_receipt_that_missed_the_window_is_reported(fleet, trigger):
-    """Trigger: the validators are away during the window."""
-    said, paid = exit_with_a_hidden_receipt(fleet, trigger, "validators")
+    """Trigger: neither `exit` nor a watcher runs during the window."""
+    said, paid = exit_with_a_hidden_receipt(fleet, trigger, "nobody")
     assert paid == PRICE or (said.code != 0 and f"{PRICE} is unpaid" in said.out), said

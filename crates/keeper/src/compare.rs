@@ -5,10 +5,16 @@
 //! nothing until such a step is taken, or until the time for presenting ends. So each pair's highest
 //! receipt is kept, and is compared when a sum falls short, before a round of recovery, and at a freeze.
 
+use std::collections::BTreeSet;
+
 use meterline_client::Error as ClientError;
-use meterline_protocol::{Receipt, Voucher, ledger::HubInfo};
+use meterline_protocol::{Height, Receipt, Voucher, ledger::HubInfo};
 
 use crate::{Error, exposure::Checked, hubs::Hubs, store::HubView};
+
+/// Covered receipts are reserved only in this many blocks at the end of the window, which is six hours.
+/// The root holds nearly all of them, and each costs a fee to settle.
+const LAST_BLOCKS: u64 = 10_800;
 
 impl Hubs {
     /// Compares each open or covered receipt with its pair's leaf. One that is short freezes the hub.
@@ -43,5 +49,45 @@ impl Hubs {
         let (_, leaves) = self.read_leaves(info, &accounts).await?;
         kept.retain(|(voucher, _)| leaves.get(&voucher.account.index) < Some(&voucher.total));
         Ok(kept)
+    }
+
+    /// As [`Self::left_out`]. If that fails near the end of the window, any covered receipt may be
+    /// left out, so this reserves them before it fails. The caller presents the `open` ones.
+    pub async fn left_out_or_reserve(
+        &self,
+        info: &HubInfo,
+        open: &[(Voucher, Receipt)],
+    ) -> Result<Vec<(Voucher, Receipt)>, Error> {
+        let Self { provider, store, .. } = self;
+        let left_out = self.left_out(info).await;
+        if let Err(Error::Client(_)) = left_out {
+            let closes = provider.freeze(info.id).await?.closes;
+            if is_near_the_end(provider.client().ledger().reach(Height(0)).await?, closes) {
+                let open = BTreeSet::from_iter(open.iter().map(|(it, _)| (it.account, it.total)));
+                let mut covered = store.covered_receipts(info.id).await?;
+                covered.retain(|(voucher, _)| {
+                    let next = open.range((voucher.account, voucher.total)..).next();
+                    next.is_none_or(|(account, _)| *account != voucher.account)
+                });
+                provider.reserve_all(info, &covered).await?;
+            }
+        }
+        left_out
+    }
+}
+
+fn is_near_the_end(now: Height, closes: Height) -> bool {
+    now < closes && closes.0 - now.0 <= LAST_BLOCKS
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn covered_receipts_are_reserved_only_in_the_last_six_hours_of_the_window() {
+        let is_near = |now| is_near_the_end(Height(now), Height(129_600));
+        assert_eq!([0, 118_799, 129_600, 129_601].map(is_near), [false; 4]);
+        assert_eq!([118_800, 129_599].map(is_near), [true; 2]);
     }
 }

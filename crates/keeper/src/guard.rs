@@ -34,16 +34,19 @@ impl Keeper {
             && let Err(refusal) = self.check_store().await
         {
             let info = self.client().hub(hub).await?;
-            if info.frozen.is_none() || self.hubs.left_out(&info).await?.is_empty() {
+            if info.frozen.is_none() || self.hubs.left_out_or_reserve(&info, &[]).await?.is_empty()
+            {
                 return Err(refusal);
             }
         }
         self.await_freeze(hub).await?;
         let mut receipts = self.store().receipts(hub).await?;
         let proofs = self.store().exit_proofs(hub).await?;
-        let mut exit = self.provider().exit(hub, &receipts, &proofs).await?;
-        // These need a validator, so the open receipts do not wait for them.
-        let left_out = self.hubs.left_out(&self.client().hub(hub).await?).await?;
+        // The covered receipts need a validator, so the open ones do not wait for them.
+        let (exit, left_out) = tokio::join!(self.provider().exit(hub, &receipts, &proofs), async {
+            self.hubs.left_out_or_reserve(&self.client().hub(hub).await?, &receipts).await
+        });
+        let (mut exit, left_out) = (exit?, left_out?);
         if !left_out.is_empty() {
             receipts.extend(left_out);
             exit = self.provider().exit(hub, &receipts, &proofs).await?;
@@ -220,8 +223,11 @@ impl Guard {
         let hub = self.hub.id;
         let receipts = store.receipts(hub).await?;
         let proofs = store.exit_proofs(hub).await?;
-        let paid = provider.present(hub, &freeze, &receipts, &proofs).await;
-        let left_out = self.hubs.left_out(&standing.info).await?;
+        let (paid, left_out) = tokio::join!(
+            provider.present(hub, &freeze, &receipts, &proofs),
+            self.hubs.left_out_or_reserve(&standing.info, &receipts),
+        );
+        let left_out = left_out?;
         let paid = provider.present(hub, &freeze, &left_out, &proofs).await? + paid?;
         if !receipts.is_empty() || !left_out.is_empty() {
             tracing::warn!(%hub, %paid, "the hub is frozen, as {}: presented", freeze.cause);

@@ -12,8 +12,8 @@ use meterline_protocol::{
     AccountId, AccountIndex, AccountLeaf, Amount, Height, HubId, PairProof, Proof, Receipt, Root,
     Voucher, encode,
     ledger::{
-        Action, BLOCK_INTERVAL, Effect, Failure, FraudProof, Freeze, HubInfo, PresentedRow,
-        Rejection,
+        AccountInfo, Action, BLOCK_INTERVAL, Effect, Failure, FraudProof, Freeze, HubInfo,
+        PresentedRow, Rejection,
     },
 };
 use tokio::time::timeout;
@@ -190,26 +190,14 @@ impl Provider {
         if now >= freeze.closes {
             return Ok(Amount::ZERO);
         }
-        let newest = self.unpresented(hub, kept).await?;
+        let rows = self.unpresented_rows(hub, kept).await?;
         let hub = self.client.hub(hub).await?;
         let saved = saved.iter().filter(|proof| Some(proof.root) == freeze.root);
         let saved = BTreeMap::from_iter(saved.map(|proof| (proof.account, proof)));
-        let infos =
-            newest.iter().map(|((voucher, _), _)| self.client.ledger().account(voucher.account));
-        let infos = try_join_all(infos).await?;
 
         let mut ready = Vec::new();
         let mut unproven = Vec::new();
-        for (((voucher, receipt), _), info) in newest.into_iter().zip(infos) {
-            // Only a hub that lies gives a receipt for an account that does not exist.
-            let Some(info) = info else { continue };
-            let row = PresentedRow {
-                receipt: receipt.clone(),
-                signer: info.signer,
-                voucher: voucher.signature,
-                pair: Proof::default(),
-                account: Proof::default(),
-            };
+        for (row, info) in rows {
             let needs_proofs = freeze.root.is_some_and(|root| info.opened <= root.seen);
             match saved.get(&info.id.index) {
                 None if needs_proofs => unproven.push(row),
@@ -226,6 +214,40 @@ impl Provider {
         let fetched = fetched.map(|rows| self.fetch_and_present(&hub, rows, &reserved, patience));
         let (ready, fetched) = tokio::join!(self.present_rows(&hub, ready), join_all(fetched));
         fetched.into_iter().chain([ready]).sum()
+    }
+
+    /// A row without proofs for each of the [`Self::unpresented`] receipts, with its account.
+    async fn unpresented_rows(
+        &self,
+        hub: HubId,
+        kept: &[Kept],
+    ) -> Result<Vec<(PresentedRow, AccountInfo)>, Error> {
+        let newest = self.unpresented(hub, kept).await?;
+        let infos =
+            newest.iter().map(|((voucher, _), _)| self.client.ledger().account(voucher.account));
+        let infos = try_join_all(infos).await?;
+        let mut rows = Vec::new();
+        for (((voucher, receipt), _), info) in newest.into_iter().zip(infos) {
+            // Only a hub that lies gives a receipt for an account that does not exist.
+            let Some(info) = info else { continue };
+            let row = PresentedRow {
+                receipt: receipt.clone(),
+                signer: info.signer,
+                voucher: voucher.signature,
+                pair: Proof::default(),
+                account: Proof::default(),
+            };
+            rows.push((row, info));
+        }
+        Ok(rows)
+    }
+
+    /// Reserves each pair's highest receipt without asking any validator, unless as much has been
+    /// presented or reserved. The window must be open.
+    pub async fn reserve_all(&self, hub: &HubInfo, kept: &[Kept]) -> Result<(), Error> {
+        let rows = self.unpresented_rows(hub.id, kept).await?;
+        let reserved = BTreeMap::from_iter(self.client.ledger().reserved(hub.id, self.id).await?);
+        self.reserve(hub, &Vec::from_iter(rows.into_iter().map(|it| it.0)), &reserved).await
     }
 
     /// Reserves the rows that are above what is `reserved` already.
