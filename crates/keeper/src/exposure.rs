@@ -87,7 +87,6 @@ pub struct Count {
     /// Whether another store held the count after the old one. Its sales are not explained either.
     is_after_another: bool,
     /// All the earnings that the previous holder's count can account for, once that store has joined.
-    /// Until it is answered, the store that joins keeps them here too.
     pub handover: Option<Takings>,
     /// The prices of the attempts that each instance had open when it began to count here.
     undecided: Amount,
@@ -123,7 +122,7 @@ pub struct Report {
     /// Whether that copy has taken the place of all earlier ones. If not, it does so for a `need`.
     pub is_in_use: bool,
     pub knows_of_freeze: bool,
-    /// Its [`Count::handover`], if it has held a count. Only the store that followed it takes that.
+    /// Its [`Count::hand_over`], if it has held a count. Only the store that followed it takes that.
     pub handover: Option<Takings>,
     pub takings: Takings,
     /// The step of a receipt that does not fit in its allowance, or zero. A member that is about
@@ -239,6 +238,11 @@ impl Count {
             }
         }
         all
+    }
+
+    /// Whether this count, or one that it follows in the same store, has read a root.
+    pub fn has_history(&self) -> bool {
+        self.base.is_some() || self.explained.is_some()
     }
 
     /// Whether a handover could bring more for the attempts that were open when this count began.

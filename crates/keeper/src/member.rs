@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, sync::atomic::Ordering::SeqCst};
 
-use meterline_protocol::{Amount, Epoch};
+use meterline_protocol::Amount;
 
 use crate::{
     Error,
@@ -83,20 +83,12 @@ impl Hubs {
         let earnings = hub.standing.lock().earnings;
         let is_frozen = hub.is_frozen();
         let is_on_trial = self.store.is_trial() && need == Amount::ZERO;
-        // A backup's count lacks the later sales.
-        let is_whole = self.store.restored() == 0 || self.store.adopted_from().is_some();
-        let hands_over = is_whole && !self.store.is_trial();
+        let is_backup = self.store.is_trial();
         let prepare = move |view: &mut HubView| {
-            let handover = match view.record.is_member {
-                true => view.record.count.handover.take(),
-                false => hands_over.then(|| view.record.count.hand_over(&view.takings)),
-            };
-            if let Some(earnings) = earnings {
-                view.record.count.note_root(earnings, &view.takings);
+            // A former holder keeps its count until a holder answers, because it may yet hold the next.
+            if is_backup || !view.record.count.has_history() {
+                view.record.become_member(earnings, &view.takings);
             }
-            view.record.count.restart(Epoch(0));
-            view.record.count.handover = handover;
-            view.record.is_member = true;
             match need {
                 Amount::ZERO if is_frozen => view.takings.give_back_all(limit),
                 Amount::ZERO => view.takings.give_back_surplus(limit),
@@ -123,7 +115,7 @@ impl Hubs {
             return Err(self.store.end_as_old("its holder has heard of later sales"));
         }
         let catch_up = move |view: &mut HubView| {
-            view.record.count.handover = None;
+            view.record.become_member(earnings, &view.takings);
             view.takings.total = view.takings.total.max(grant.total);
             view.takings.set_aside = view.takings.set_aside.max(grant.set_aside);
             view.takings.fence = view.takings.fence.max(grant.fence);
@@ -149,13 +141,16 @@ impl Hubs {
             self.end_trial().await?;
         }
         let (instance, restored) = (self.store.instance(), self.store.restored());
+        // A backup's count lacks the later sales. None is left once its trial has ended.
+        let is_in_use = !self.store.is_trial();
+        let view = self.store.view(hub.id).await?.filter(|it| is_in_use && !it.record.is_member);
         let report = Report {
             instance,
             restored,
             adopted_from: self.store.adopted_from(),
-            is_in_use: !self.store.is_trial(),
+            is_in_use,
             knows_of_freeze: hub.is_frozen(),
-            handover: self.store.view(hub.id).await?.and_then(|it| it.record.count.handover),
+            handover: view.map(|it| it.record.count.hand_over(&it.takings)),
             takings,
             need,
         };

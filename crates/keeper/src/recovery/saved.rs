@@ -12,6 +12,7 @@ use super::Tally;
 use crate::{
     Error,
     hubs::{Hubs, Role},
+    store::HubView,
     watch::outlast,
 };
 
@@ -75,6 +76,11 @@ impl Hubs {
             for (hub, saved) in saved {
                 let own = own.remove(&hub).unwrap_or_default();
                 self.store.update_recoveries(hub, move |_, it| it.inherit(&saved, &own)).await?;
+            }
+            // A backup's count lacks the later sales, so it must never be handed over.
+            for hub in self.store.takings().await?.into_keys() {
+                let join = |view: &mut HubView| view.record.become_member(None, &view.takings);
+                self.store.update_hub(hub, join).await?;
             }
             self.store.end_trial().await?;
             // Its next report on each hub ends the allowance of the copy that it replaces.
