@@ -234,8 +234,6 @@ The other changes that it read only add tests or assertions, or follow a type.
 |---|---|---|
 | `a_gate_needs_no_connection_to_a_hub_for_payments_or_queries` | Its proxy runs on other threads than the test | [The old test was wrong,](bug-new-test-stalls-its-own-proxy.md) since it cut the relay off from the hub while a gateway started. No assertion, limit or load changed |
 
-| The check of the promises, line `K1` | It subtracts each step that the newest root pays for, that had been offered, and that was taken only later. The cap, the load, the faults and the allowance for lost answers are unchanged | [The old rule was wrong](bug-new-check-overlooks-a-step-taken-late.md): it reported 21,762 where the exposure was 19,997. Samples hold the new rule to the unit. It has not been reviewed yet |
-
 ## Covered receipts that are reserved
 
 | Test | What changed | Why |
