@@ -221,6 +221,7 @@ The other changes that it read only add tests or assertions, or follow a type.
 | Test | What changed | Why |
 |---|---|---|
 | The helpers that find a node's witnesses, in the scenarios, the interoperation tests and the check of the promises | They pass over a link that goes away while they read it. The test of monitoring also leaves out links that are older than its cluster | As strict. No limit or assertion changed. [They failed on other tests' links](bug-new-tests-read-other-tests-witnesses.md) |
+| The three scenarios of a hidden receipt | Before they kill `accept`, they also wait until the hub has taken its voucher | As strict. No limit or assertion changed. [On a busy machine they killed it too early](bug-new-scenario-kills-accept-too-early.md) |
 
 ## The backoff after an outage
 

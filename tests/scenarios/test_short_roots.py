@@ -86,7 +86,10 @@ def exit_with_a_hidden_receipt(fleet, trigger, what):
     fleet.sell(holder), fleet.sell(holder)
     voucher = fleet.voucher(PRICE, "other")
     proxy.mutes_after = 3
-    fleet.run(f"accept {voucher} --price {PRICE} --key shop.key --receipts {fleet.store('holder')}", seconds=6)
+    fleet.spawn("accept", f"accept {voucher} --price {PRICE} --key shop.key --receipts {fleet.store('holder')}")
+    time.sleep(6)
+    until("the hub to take the voucher", lambda: fleet.metrics("hub0-0").get("hub_receipts_total") == 3)
+    fleet.kill("accept")
     proxy.mutes_after = None
     fleet.claim()
     require(fleet.balance("payee") == 3 * PRICE, "the lost step is in no root")
