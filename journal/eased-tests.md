@@ -241,3 +241,9 @@ The other changes that it read only add tests or assertions, or follow a type.
 |---|---|---|
 | Scenario `test_a_hidden_receipt_is_presented` | Its case with the validators away lost its mark as expected to fail, and it has a new case for the watcher | Stricter. It has not been reviewed yet |
 | Scenario `test_a_hidden_receipt_that_missed_the_window_is_reported` | No `exit` runs during the window. Its assertion is unchanged | That `exit` now reserves the receipt, so nothing would miss the window, and the report would go untested. The old steps are those of the scenario above, which demands payment. It has not been reviewed yet |
+
+## Two outages that ran together
+
+| Test | What changed | Why |
+|---|---|---|
+| `a_group_restarted_under_a_wrong_name_stops_and_comes_to_no_harm` | Each payer must be served after the first outage, before the second begins. The two other tests that pay through faults now wait for each payer too | [The old test was wrong,](bug-new-test-runs-two-outages-together.md) since it could make one payment wait through both outages. The faults, the clients, their 15 s and every assertion are the same |

@@ -16,25 +16,38 @@ use crate::rig::{EVER, HUB, PRICE, PROGRAM, Rig, buy, eventually};
 
 /// Pays provider 0 through three instances all the while, and returns what was receipted.
 async fn while_paying(rig: &Rig, faults: impl Future<Output = ()>) -> Amount {
+    while_paying_through(rig, [faults]).await
+}
+
+/// The same, but each payer is served after each fault, so that no payment has to outlast two.
+async fn while_paying_through(
+    rig: &Rig,
+    faults: impl IntoIterator<Item: Future<Output = ()>>,
+) -> Amount {
     let (done, receipted) = (Cell::new(false), Cell::new(Amount::ZERO));
-    let pay = async |payer| {
+    let served = [Cell::new(false), Cell::new(false)];
+    let pay = async |payer, is_served: &Cell<bool>| {
         let (payer, instances) = (rig.payer(payer).await, [(); 3].map(|()| rig.provider(0)));
         for provider in instances.iter().cycle().take_while(|_| !done.get()) {
             buy(&payer, provider).await;
             receipted.update(|sum| sum + PRICE);
+            is_served.set(true);
             sleep(Duration::from_millis(5)).await;
         }
     };
     let faults = async {
         sleep(Duration::from_millis(500)).await;
-        faults.await;
-        let before = receipted.get();
-        while receipted.get() < before + Amount(100) {
-            sleep(Duration::from_millis(20)).await;
+        for fault in faults {
+            fault.await;
+            let before = receipted.get();
+            served.iter().for_each(|is_served| is_served.set(false));
+            while receipted.get() < before + Amount(100) || !served.iter().all(Cell::get) {
+                sleep(Duration::from_millis(20)).await;
+            }
         }
         done.set(true);
     };
-    tokio::join!(pay(0), pay(1), faults);
+    tokio::join!(pay(0, &served[0]), pay(1, &served[1]), faults);
     receipted.get()
 }
 
@@ -56,33 +69,32 @@ async fn a_group_restarted_under_a_wrong_name_stops_and_comes_to_no_harm() {
     let rig = Rig::start(3).await;
     let nodes: Vec<&Node> = rig.fleet.nodes().iter().filter(|node| node.id.group == HUB).collect();
     let ledger = rig.fleet.network().ledger.to_string();
-    let misname = async {
-        for (right, wrong) in [("hub = 0", "hub = 1"), (&ledger, "0123456789abcdef")] {
-            let rewrite = |from, to| {
-                for node in &nodes {
-                    node.kill();
-                    let text = fs::read_to_string(&node.config).unwrap();
-                    fs::write(&node.config, text.replace(from, to)).unwrap();
+    let misname = async |right: &str, wrong: &str| {
+        let rewrite = |from, to| {
+            for node in &nodes {
+                node.kill();
+                let text = fs::read_to_string(&node.config).unwrap();
+                fs::write(&node.config, text.replace(from, to)).unwrap();
+            }
+            nodes.iter().for_each(|node| node.start().unwrap());
+        };
+        rewrite(right, wrong);
+        let stopped = async {
+            loop {
+                match nodes.iter().find_map(|node| node.crashed().err()) {
+                    Some(error) => break error.to_string(),
+                    None => sleep(Duration::from_millis(50)).await,
                 }
-                nodes.iter().for_each(|node| node.start().unwrap());
-            };
-            rewrite(right, wrong);
-            let stopped = async {
-                loop {
-                    match nodes.iter().find_map(|node| node.crashed().err()) {
-                        Some(error) => break error.to_string(),
-                        None => sleep(Duration::from_millis(50)).await,
-                    }
-                }
-            };
-            let error = timeout(EVER, stopped).await.expect("a replica stops");
-            assert!(error.contains(&format!("-of-hub-0-on-ledger-{ledger}-")), "{error}");
-            assert!(error.contains("this folder belongs to replica-"), "{error}");
-            rewrite(wrong, right);
-            rig.fleet.ready().await.unwrap();
-        }
+            }
+        };
+        let error = timeout(EVER, stopped).await.expect("a replica stops");
+        assert!(error.contains(&format!("-of-hub-0-on-ledger-{ledger}-")), "{error}");
+        assert!(error.contains("this folder belongs to replica-"), "{error}");
+        rewrite(wrong, right);
+        rig.fleet.ready().await.unwrap();
     };
-    rig.assert_paid(while_paying(&rig, misname).await).await;
+    let faults = [misname("hub = 0", "hub = 1"), misname(&ledger, "0123456789abcdef")];
+    rig.assert_paid(while_paying_through(&rig, faults).await).await;
 }
 
 #[tokio::test]
