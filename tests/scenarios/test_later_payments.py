@@ -269,3 +269,41 @@ def test_a_stream_that_has_released_nothing_is_free_if_its_gateway_is_stopped(fl
     sales = fleet.json(f"sales --key shop.key --receipts {fleet.store()}")
     cost = sum(int(it["charged"]) for it in sales["sold"])
     assert cost == 0, f"charged {cost} for {text}"
+
+
+def test_a_voucher_that_lands_after_it_was_taken_for_lost_does_not_use_up_a_ceiling(fleet, trigger):
+    """Trigger: the payment below a due is 3 s late, and lands just before the due is signed again. Else just after."""
+    fleet.launch()
+    gate, dues, others = model_gate(fleet), [], []
+    is_signed, may_land, has_landed, may_answer = Event(), Event(), Event(), Event()
+    wallet = Wallet.from_key_file(fleet.folder / "payer.key", account="0/0", budget=10**5, per_call=4500)
+
+    def begin_another_call():
+        fleet.api.on_work = lambda: (has_landed.set(), may_answer.wait(60))
+        others.append(threads.submit(ask, gate, wallet, 10, Late()))
+        require(is_signed.wait(60))
+
+    class Late(httpx2.HTTPTransport):
+        def handle_request(self, request):
+            if "payment-signature" in request.headers:
+                is_signed.set()
+                may_land.wait(60)
+            return super().handle_request(request)
+
+    class Behind(httpx2.HTTPTransport):
+        def handle_request(self, request):
+            if ".answers" in request.url.path:
+                dues.append(request)
+                if len(dues) == 2 and trigger:
+                    may_land.set()
+                    require(has_landed.wait(60))
+            return super().handle_request(request)
+
+    with ThreadPoolExecutor() as threads:
+        fleet.api.on_work = begin_another_call
+        answer = ask(gate, wallet, 4000, Behind())
+        may_land.set()
+        may_answer.set()
+        require(others[0].result().status_code == 200)
+    until("the bills", lambda: bills(fleet) == 2)
+    assert answer.status_code == 200, f"charged {charged(fleet) - 10} for {answer.text}"

@@ -53,7 +53,24 @@ def test_rules(case):
                 except PaymentError as error:
                     assert error.code == expected
             case [name, answer, *_]:
-                wallet.close(steps[name][-1], None if answer == "lost" else settlement(answer, options))
+                reply = None if answer == "lost" else settlement(answer, options)
+                wallet.close(steps[name][-1], reply, "resent" in options)
+
+
+@pytest.mark.xfail(reason="known bug: journal/bug-new-vouchers-out-of-order-use-up-a-ceiling.md", strict=True)
+def test_a_late_voucher_whose_reply_is_lost_does_not_use_up_another_calls_ceiling():
+    """The voucher of call b lands just before the one that was signed in its place. Call a is worth 40."""
+    test_rules("""
+        wallet 1000 1000 per_call=45
+        sign a 10 -> 0..10
+        a paid
+        sign b 10 -> 10..20
+        sign a 30 -> 20..50
+        a meterline_early total=10 newest=10
+        sign a 30 -> 10..40
+        b lost
+        a meterline_underpaid newest=20
+        sign a 30 -> 20..50""")
 
 
 def settlement(answer, extra):

@@ -410,7 +410,7 @@ export class Call {
   }
 
   #close(step: Step, settlement: Settlement | undefined, status: Payment["status"]): void {
-    this.#wallet.close(step, settlement);
+    this.#wallet.close(step, settlement, status === "unknown");
     if (settlement && !settlement.error) {
       this.#paid += step.amount;
       this.#creditUsed += step.credit;

@@ -130,6 +130,8 @@ class Pair {
   readonly unpaid = new Map<Step, Range>();
   /** The newest steps that ended with no answer, unless their calls have gone on. They may have landed. */
   abandoned: Step[] = [];
+  /** The steps that were taken for lost, but are still unanswered and may yet land. */
+  late: Step[] = [];
 
   constructor(isExclusive: boolean) {
     this.fresh = isExclusive;
@@ -180,10 +182,27 @@ class Pair {
       this.remainders.delete(step);
       this.given.delete(step);
       this.early.delete(step);
+      this.late = this.late.filter((it) => it.voucher.total <= step.start || step.voucher.total <= it.start);
     } else {
       for (const other of others) this.takeOver(other, [step], other.replaced ?? []);
       // To sign a finished call's totals again gave nothing away.
       if (step.inherited?.length) this.recount(step, difference(this.counted(step), step.inherited));
+    }
+  }
+
+  /** A late step that has landed in the place of a refused one counts for its totals again, as if it were paid. */
+  noteLateSteps(refused: Step, isInDoubt: boolean): void {
+    const isAbove = refused.voucher.total > this.settled;
+    for (const late of this.late) {
+      const { total } = late.voucher;
+      const hasLanded = isAbove ? total <= this.settled : total === this.settled && !isInDoubt;
+      if (!(hasLanded && this.counted(refused).some(([start, end]) => start < total && late.start < end))) continue;
+      // Another step with the same voucher may be the one that landed.
+      if ([...this.open, ...this.late].every((it) => it === refused || it === late || it.voucher.total !== total)) {
+        this.takeOver(late, [refused], [late, ...(late.replaced ?? [])]);
+        this.given.delete(late);
+        this.recount(late, [[late.start, total]]);
+      }
     }
   }
 
@@ -263,6 +282,7 @@ class Pair {
       index < place ? start >= this.settled : start === this.settled && this.failing.has(origin);
     const lost = this.open.filter(isLost);
     for (const step of lost) if (step.start === this.settled) this.failing.add(step.origin);
+    this.late = this.late.concat(lost.filter((step) => step !== behind));
     this.shut(lost);
   }
 }
@@ -401,14 +421,16 @@ export class Wallet {
     return { terms, origin, voucher, binding, start: total, amount: 0n, credit, believed: total, challenge };
   }
 
-  /** Takes in the answer to a step, or the lack of one. */
-  close(step: Step, settlement?: Settlement): void {
+  /** Takes in the answer to a step, or the lack of one. It is in doubt if an earlier copy may have been paid. */
+  close(step: Step, settlement?: Settlement, isInDoubt = false): void {
     const pair = this.#pairs.get(pairKey(step.terms))!;
     // A step that came up short was charged too.
     const isPaid = Boolean(settlement && (!settlement.error || settlement.error.code === "meterline_short"));
+    pair.late = pair.late.filter((it) => it !== step);
     if (settlement) {
       pair.noteOverlaps(step, isPaid);
       this.#learn(pair, step, settlement);
+      if (!isPaid) pair.noteLateSteps(step, isInDoubt);
       // Only now, since this answer may come from a healthy instance behind the origin of a dead one.
       pair.failing.delete(step.origin);
     } else {

@@ -67,7 +67,8 @@ for (const rules of read("sdk/wallet-cases.txt").trim().split("\n\n").slice(1)) 
           assert.equal(error.code, words.at(-1));
         }
       } else {
-        wallet.close(steps.get(first)!.at(-1)!, second === "lost" ? undefined : settlement(second, options));
+        const reply = second === "lost" ? undefined : settlement(second, options);
+        wallet.close(steps.get(first)!.at(-1)!, reply, Boolean(options.resent));
       }
     }
   });

@@ -394,7 +394,7 @@ class Call:
             raise PaymentError("not_approved", f"a payment of {proposal.amount} to {self.origin} was not approved")
 
     def _close(self, step: Step, settlement: Settlement | None, status: str) -> None:
-        self._wallet.close(step, settlement)
+        self._wallet.close(step, settlement, is_in_doubt=status == "unknown")
         if settlement and not settlement.error:
             self._paid += step.amount
             self._credit_used += step.credit

@@ -138,6 +138,8 @@ class _Pair:
     unpaid: dict[Step, _Range] = field(default_factory=dict)
     #: The newest steps that ended with no answer, unless their calls have gone on. They may have landed.
     abandoned: list[Step] = field(default_factory=list)
+    #: The steps that were taken for lost, but are still unanswered and may yet land.
+    late: list[Step] = field(default_factory=list)
 
     def next_start(self, origin: str) -> int:
         if self.is_unfunded:
@@ -179,12 +181,27 @@ class _Pair:
             self.remainders.pop(step, None)
             self.given.pop(step, None)
             self.early.discard(step)
+            self.late = [it for it in self.late if it.voucher.total <= start or total <= it.start]
         else:
             for other in others:
                 self.take_over(other, [step], in_exchange=other.replaced)
             # To sign a finished call's totals again gave nothing away.
             if step.inherited:
                 self.recount(step, _difference(self.counted(step), list(step.inherited)))
+
+    def note_late_steps(self, refused: Step, is_in_doubt: bool) -> None:
+        """A late step that has landed in the place of a refused one counts for its totals again, as if it were paid."""
+        is_above = refused.voucher.total > self.settled
+        for late in self.late:
+            total = late.voucher.total
+            has_landed = total <= self.settled if is_above else total == self.settled and not is_in_doubt
+            if not (has_landed and any(start < total and late.start < end for start, end in self.counted(refused))):
+                continue
+            # Another step with the same voucher may be the one that landed.
+            if all(it in (refused, late) or it.voucher.total != total for it in self.open + self.late):
+                self.take_over(late, [refused], in_exchange=[late, *late.replaced])
+                self.given.pop(late, None)
+                self.recount(late, [(late.start, total)])
 
     def take_over(self, step: Step, others: list[Step], in_exchange: Sequence[Step]) -> None:
         """The totals of `step` stop counting for `others`, which take on as many from `in_exchange` as it has."""
@@ -253,6 +270,7 @@ class _Pair:
         # A newer step may have taken the lost one's place, on its way to the same dead server.
         lost |= {step for step in self.open if step.start == self.settled and step.origin in self.failing}
         self.failing |= {step.origin for step in lost if step.start == self.settled}
+        self.late += [step for step in self.open if step in lost and step is not behind]
         self.shut([step for step in self.open if step in lost])
 
 
@@ -359,15 +377,18 @@ class Wallet:
         binding = self._signer.bind(terms.ledger, terms.provider, total, origin, challenge)
         return Step(terms, origin, voucher, binding, total, terms.price if challenge else 0, total, challenge)
 
-    def close(self, step: Step, settlement: Settlement | None = None) -> None:
-        """Takes in the answer to a step, or the lack of one."""
+    def close(self, step: Step, settlement: Settlement | None = None, is_in_doubt: bool = False) -> None:
+        """Takes in the answer to a step, or the lack of one. It is in doubt if an earlier copy may have been paid."""
         with self._lock:
             pair = self._pairs[step.terms.network, step.terms.provider]
             # A step that came up short was charged too.
             is_paid = bool(settlement and (not settlement.error or settlement.error.code == "meterline_short"))
+            pair.late = [it for it in pair.late if it is not step]
             if settlement:
                 pair.note_overlaps(step, is_paid)
                 self._learn(pair, step, settlement)
+                if not is_paid:
+                    pair.note_late_steps(step, is_in_doubt)
                 # Only now, since this answer may come from a healthy instance behind the origin of a dead one.
                 pair.failing.discard(step.origin)
             else:
