@@ -9,6 +9,6 @@ The shortest cases are these. The late voucher's reply is lost. Or it is paid, a
 
 **What was tried.** We ran the Python wallet against a model of an honest hub, with calls worth up to 40 under a ceiling of 45, and delivered requests and replies in random order. In 16,000 histories of five calls, half of them with lost replies, 1,939 calls paid for no answer before that fix, and 838 after it. One history failed only after it. The model delays vouchers far more often than a network does.
 
-Two more rules were tried on top of an earlier form of that fix. One moved exchanged totals to any open step that covers them, and one forgave the totals of a late step whose reply was lost. Together they left 33 failures of 440 in 4,000 such histories. But they did not end them, and in one of 12,000 random histories they let a hostile site get more than it could before. So they were left out.
+Two more rules were tried on top of an earlier form of that fix. One moved exchanged totals to any open step that covers them, and one forgave the totals of a late step whose reply was lost. Together they left 33 failures of 440 in 4,000 such histories. But they did not end them, and in one of 12,000 random histories they let a hostile site get more than it could before. So they were left out. A tester tried a form of the first alone, in Python, which cured most of the orders that its own search had left. There was no time to test that in both wallets.
 
 The test `test_a_late_voucher_whose_reply_is_lost_does_not_use_up_another_calls_ceiling` in `sdk/python/tests` shows it. The TypeScript wallet has the same rules.

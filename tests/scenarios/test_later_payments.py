@@ -10,6 +10,7 @@ from threading import Event
 
 import httpx2
 
+from callers import Signer
 from fleet import require, until
 from meterline import PayingTransport, Wallet
 from meterline.messages import decode_header
@@ -307,3 +308,62 @@ def test_a_voucher_that_lands_after_it_was_taken_for_lost_does_not_use_up_a_ceil
         require(others[0].result().status_code == 200)
     until("the bills", lambda: bills(fleet) == 2)
     assert answer.status_code == 200, f"charged {charged(fleet) - 10} for {answer.text}"
+
+
+def test_a_challenge_that_a_proxy_repeats_is_answered_again(fleet, trigger):
+    """Trigger: a proxy loses and repeats both the due and the answer to its challenge. Else only the due."""
+    fleet.launch()
+    gate, sent = model_gate(fleet), []
+    wallet = Wallet.from_key_file(fleet.folder / "payer.key", account="0/0", budget=10**5)
+
+    class Repeating(httpx2.HTTPTransport):
+        def handle_request(self, request):
+            if ".answers" in request.url.path and len(sent) < 1 + trigger:
+                sent.append(request)
+                super().handle_request(request).close()
+            return super().handle_request(request)
+
+    answer = ask(gate, wallet, 4000, Repeating())
+    assert answer.status_code == 200, f"charged {charged(fleet)} for {answer.text}"
+
+
+def test_a_charged_due_that_a_proxy_repeats_is_not_called_refused(fleet, trigger):
+    """Trigger: a proxy loses the reply to a due and repeats the request."""
+    fleet.launch()
+    gate, sent, told = model_gate(fleet), [], []
+    wallet = Wallet.from_key_file(fleet.folder / "payer.key", account="0/0", budget=10**5, on_payment=told.append)
+
+    class Repeating(httpx2.HTTPTransport):
+        def handle_request(self, request):
+            if ".answers" in request.url.path and len(sent) < trigger:
+                sent.append(request)
+                super().handle_request(request).close()
+            return super().handle_request(request)
+
+    require(ask(gate, wallet, 4000, Repeating()).status_code == 200)
+    said = [(it.amount, it.status, it.reason) for it in told]
+    assert fleet.spent() <= sum(it.amount for it in told if it.status != "refused"), said
+
+
+def test_a_stranger_who_knows_its_url_does_not_get_a_held_answer(fleet, trigger):
+    """Trigger: the payer has come by credit since its answer was due."""
+    fleet.launch()
+    fleet.json("deposit 1000 --hub 0 --key other.key")
+    gate, seen = model_gate(fleet), []
+    wallet = Wallet.from_key_file(fleet.folder / "payer.key", account="0/0", budget=10**5)
+    stranger = Signer(fleet, fleet.offer(gate), gate, "other", 1)
+
+    def approve(payment):
+        if payment.amount == 500 and trigger:
+            require(ask(gate, wallet, 10).status_code == 200)
+        return True
+
+    class Overheard(httpx2.HTTPTransport):
+        def handle_request(self, request):
+            if ".answers" in request.url.path and not seen:
+                seen.append(httpx2.post(request.url, headers={"payment-signature": stranger.header(1, 1)}))
+            return super().handle_request(request)
+
+    wallet.approve = approve
+    require(ask(gate, wallet, 1500, Overheard()).status_code == 200)
+    assert seen[0].status_code != 200, seen[0].text

@@ -332,7 +332,9 @@ export class Call {
         // A proxy in front of the gateway gives an error of its own for what it has lost or turned away.
         const isProxyError = !settlement && reply.status >= (isAwaited ? 400 : 500);
         const isLost = Boolean(reply.error || (send.method && isProxyError));
-        const mayHavePaid = hasLostAReply || code === "meterline_replay" || creditHelps(settlement, step);
+        // A proxy may also repeat a request without telling us, be it a voucher or the answer to a challenge.
+        const mayBeCopy = code === "meterline_replay" || code === "meterline_bad_challenge";
+        const mayHavePaid = hasLostAReply || mayBeCopy || creditHelps(settlement, step);
         challenge = isForAnswer && mayHavePaid ? settlement?.challenge : undefined;
         hasLostAReply ||= isLost;
         if (!((isLost || challenge || SIGN_AGAIN.includes(code)) && isAwaited)) tries++;
@@ -341,7 +343,7 @@ export class Call {
           this.#isInDoubt ||= code !== "meterline_busy";
         } else {
           const status = statusOf(settlement, backoffMs > 0);
-          this.#close(step, settlement, status);
+          this.#close(step, settlement, isForAnswer && mayBeCopy ? "unknown" : status);
           this.#isInDoubt = status === "unknown";
           step = undefined;
           // Credit may have lowered what is due since the first voucher.

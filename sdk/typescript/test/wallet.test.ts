@@ -276,6 +276,22 @@ test("a challenge that comes at the last try is answered", async () => {
   assert.equal(fields(decodeHeader(sends[6]!.payment!).payload).challenge, challenge);
 });
 
+test("a due and a challenge that a proxy repeats are answered, and the due is not called refused", async () => {
+  const statuses: string[] = [];
+  const wallet = new Wallet(signer, { budget: 1000, onPayment: (payment) => statuses.push(payment.status) });
+  const payer = { wallet, offers: new OfferCache(), approved: terms(7, 250n) };
+  const call = new Call(payer, "GET", new URL("http://api.example"), new Uint8Array());
+  await call.start(async () => ({ status: 200, headers: new Headers() }));
+  const refusals = ["meterline_replay", "meterline_bad_challenge"];
+  const site: Exchange = async () => {
+    const errorReason = refusals.shift();
+    const answer = { success: !errorReason, errorReason, extra: { challenge: "c".repeat(32) } };
+    return { status: 402, headers: new Headers({ "payment-response": encodeHeader(answer) }) };
+  };
+  await call.topUp(site, { path: "/due", amount: 100n }, true);
+  assert.equal(statuses.at(-1), "unknown");
+});
+
 test("a due that credit has lowered is signed for again", async () => {
   const early = { success: false, errorReason: "meterline_early" };
   const challenge = { ...early, extra: { challenge: "c".repeat(32) } };

@@ -355,6 +355,15 @@ impl HeldAnswer {
                 }
                 Some(Message::Declined) | None => break,
             };
+            if payment.signer() != self.funds.signer() {
+                // That is the other signer's credit, and must not fetch the answer with the payer's.
+                drop(payment);
+                let price = self.funds.call.price(self.outcome.usage);
+                if self.funds.total() < price {
+                    let _ = reply.send(payment_due(&inbox, price - self.funds.total()));
+                }
+                continue;
+            }
             self.funds.add(payment);
             if reply.is_closed() {
                 // Its request was cut off. The money is kept for the answer, until its payer fetches that.

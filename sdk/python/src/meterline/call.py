@@ -320,7 +320,9 @@ class Call:
                 # A proxy in front of the gateway gives an error of its own for what it has lost or turned away.
                 is_proxy_error = not settlement and reply.status >= (400 if is_awaited else 500)
                 is_lost = bool(reply.error or (send.method and is_proxy_error))
-                may_have_paid = has_lost_a_reply or code == "meterline_replay" or _credit_helps(settlement, step)
+                # A proxy may also repeat a request without telling us, be it a voucher or the answer to a challenge.
+                may_be_copy = code in ("meterline_replay", "meterline_bad_challenge")
+                may_have_paid = has_lost_a_reply or may_be_copy or _credit_helps(settlement, step)
                 challenge = settlement.challenge if settlement and is_for_answer and may_have_paid else None
                 has_lost_a_reply |= is_lost
                 if not ((is_lost or challenge or code in SIGN_AGAIN) and is_awaited):
@@ -331,7 +333,7 @@ class Call:
                     continue
                 answered, step = step, None
                 status = _status(settlement, was_resent=backoff_s > 0)
-                self._close(answered, settlement, status)
+                self._close(answered, settlement, "unknown" if is_for_answer and may_be_copy else status)
                 self._is_in_doubt = status == "unknown"
                 backoff_s = 0
                 if code not in SIGN_AGAIN and not challenge:
