@@ -14,7 +14,7 @@ That reviewer built nothing and ran nothing, so every figure from a run is its d
 | Test | What changed | The verdict |
 |---|---|---|
 | Scenario `test_a_call_is_answered_although_another_wallet_pays_from_its_account` | It was expected to fail, and must now pass. It has six collisions and not five, and a second case with equal steps. Only a request with a real step meets a collision, so that an inquiry uses none up | The last reader finds it stricter, since more vouchers are overtaken and the assertion is the same. A tester agrees: both cases failed with the wallet and the gateway from before the fix, and passed with it |
-| The runners of `sdk/wallet-cases.txt` in both wallets' tests | They had not failed. They take a new option, `resent`, which only a [new case](bug-new-late-voucher-uses-up-a-ceiling.md) uses. No older case changed | Not reviewed yet |
+| The runners of `sdk/wallet-cases.txt` in both wallets' tests | They had not failed. They take a new option, `resent`, which only a [new case](bug-new-late-voucher-uses-up-a-ceiling.md) uses. No older case changed | A tester of the fixes finds them as strict |
 | Scenario `test_a_first_payment_that_counts_on_credit_leaves_room_for_its_call` | It has a second case. The first has the same figures as before | The last reader finds it stricter. A tester agrees: before the fix only the second case failed, and both passed with it |
 | Interop: `test_a_stream_outlives_lost_payments_and_answers` | It failed with [a fix](bug-new-need-paid-twice.md), since it required one payment of unknown outcome, and allowed that to be made twice. Every payment must now be known as paid, and exactly 950 be charged. Its faults are the same | The last reader finds it stricter. The old test required the bug, and the unit tests of both wallets still cover an unknown outcome. A tester agrees, but found that the new test depended on the machine's speed. See the next row |
 | The same test, again | It had not failed. But if the agent falls behind the model, the payment whose answer is lost is the stream's last, and is made twice, as [the protocol](../docs/x402.md) allows. With a model five times as fast, each of the three clients did that. In that case alone it now allows exactly that payment twice, as the original test always did. Its faults are the same | It passed at both speeds. The tester made this change. A developer who did not make it read it, and finds it stricter than at `73de72d`, which allowed any charge up to that sum in every case |
