@@ -71,6 +71,19 @@ async fn no_more_than_the_cap_is_served_until_a_root_makes_room() {
 }
 
 #[tokio::test]
+async fn a_retry_does_not_reopen_a_receipt_that_a_root_holds() {
+    let shop = Shop::start(Terms::default()).await;
+    let keeper = shop.keeper(capped(55));
+    let submission = keeper.provider().attempt(shop.sign(0, PRICE), Some(Amount(PRICE)));
+    assert!(is_served(&keeper.submit_new(submission).await.unwrap()));
+    let is_empty = async || keeper.store().receipts(HUB).await.unwrap().is_empty();
+    until("the receipt to be dropped", is_empty).await;
+
+    assert!(is_served(&keeper.submit(submission).await.unwrap()));
+    assert!(is_empty().await);
+}
+
+#[tokio::test]
 async fn a_thief_takes_one_cap_however_it_repeats_and_dates_its_receipts() {
     let (shop, mut thief) = Shop::with_a_thief(Terms::default()).await;
     let keeper = shop.keeper(capped(100));

@@ -4,7 +4,7 @@
 use std::collections::BTreeSet;
 
 use meterline_protocol::{AccountId, Amount, AttemptId, HubId, Submission, Voucher};
-use rusqlite::Connection;
+use rusqlite::{Connection, OptionalExtension};
 
 use super::{Store, db};
 use crate::{Error, exposure::sum, sales::Day};
@@ -12,9 +12,10 @@ use crate::{Error, exposure::sum, sales::Day};
 /// An attempt, its account, and the pair's totals before and after it.
 pub type Step = (AttemptId, AccountId, Amount, Amount);
 
-pub fn contains(db: &Connection, step: Step) -> db::Result<bool> {
-    let mut select = db.prepare_cached("SELECT 1 FROM retries WHERE payment = ?")?;
-    Ok(select.exists([borsh::to_vec(&step)?])?)
+/// If the step was taken, returns whether it was recovered, and so has no receipt.
+pub fn find(db: &Connection, step: Step) -> db::Result<Option<bool>> {
+    let mut select = db.prepare_cached("SELECT is_recovered FROM retries WHERE payment = ?")?;
+    Ok(select.query_row([borsh::to_vec(&step)?], |row| row.get(0)).optional()?)
 }
 
 pub fn insert(db: &Connection, step: Step, today: Day, is_recovered: bool) -> db::Result<()> {

@@ -158,9 +158,9 @@ fn append(
             verdicts.push(Verdict::default());
             continue;
         };
-        let (verdict, is_step_taken) = decide(db, head, deposit, batch.day)?;
+        let Decision { verdict, is_kept, is_step_taken } = decide(db, head, deposit, batch.day)?;
         verdicts.push(verdict);
-        if !verdict.is_taken && deposit.purpose != Purpose::Evidence {
+        if !is_kept {
             continue;
         }
         let said = &deposit.receipt.statement;
@@ -178,13 +178,15 @@ fn append(
     Ok(verdicts)
 }
 
-/// Returns the verdict, and whether the receipt's step was added to the takings just now.
-fn decide(
-    db: &Connection,
-    head: &mut Head,
-    deposit: &Deposit,
-    today: Day,
-) -> Result<(Verdict, bool)> {
+struct Decision {
+    verdict: Verdict,
+    /// Whether the receipt goes into the log. A second copy would be open until the next root.
+    is_kept: bool,
+    /// Whether its step was added to the takings just now.
+    is_step_taken: bool,
+}
+
+fn decide(db: &Connection, head: &mut Head, deposit: &Deposit, today: Day) -> Result<Decision> {
     let said = &deposit.receipt.statement;
     let takings = takings_of(db, head, said.account.hub)?;
     let step = said.total.saturating_sub(said.previous);
@@ -196,12 +198,14 @@ fn decide(
     let is_fenced = Some(said.epoch) <= fence;
     let epoch = said.epoch.max(deposit.rooted);
     let mut take = || !is_fenced && takings.try_add(epoch, step, deposit.limit);
+    let mut is_logged = false;
     let is_taken = match deposit.purpose {
         Purpose::Evidence => false,
         Purpose::Work | Purpose::Credit => take(),
         Purpose::RetriedWork => {
             let step = (said.attempt, said.account, said.previous, said.total);
-            if retries::contains(db, step)? {
+            if let Some(is_recovered) = retries::find(db, step)? {
+                is_logged = !is_recovered;
                 true
             } else if take() {
                 retries::insert(db, step, today, false)?;
@@ -215,7 +219,8 @@ fn decide(
         takings.late += takings.total - total_before;
     }
     let verdict = Verdict { is_taken, is_fenced: is_fenced && !is_taken, used: takings.used() };
-    Ok((verdict, takings.total > total_before))
+    let is_kept = (is_taken && !is_logged) || deposit.purpose == Purpose::Evidence;
+    Ok(Decision { verdict, is_kept, is_step_taken: takings.total > total_before })
 }
 
 /// Syncs SQLite's write-ahead log, which is all that its `synchronous = FULL` would add to a
