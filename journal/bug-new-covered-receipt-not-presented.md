@@ -13,6 +13,6 @@ The comparison now runs beside the presenting of the open receipts, so that neit
 
 **What was tried first.** `exit` presented all covered receipts along with the open ones. That was not kept, because any short outage of the validators during `exit` would have had the cost above.
 
-**The limit.** An `exit` that finds no validator earlier in the window fails, and reserves only the open receipts. It must be repeated, or the watcher must run.
+**The limit.** An `exit` that finds no validator earlier in the window fails, and reserves only the open receipts. It must be repeated, or the watcher must run. Covered receipts are reserved only as far as the hot key has [fees beyond the 50 that it keeps](bug-new-covered-receipts-take-the-last-fees.md).
 
 Tests: the scenario `test_a_hidden_receipt_is_presented`, whose two cases with the validators away fail without the fix, and `covered_receipts_are_reserved_only_in_the_last_six_hours_of_the_window`.

@@ -167,3 +167,44 @@ def test_a_member_that_joins_a_little_later_does_not_let_a_replay_take_credit(fl
     until("the decisions", lambda: all(fleet.metrics(it)["till_undecided"] == 0 for it in ("holder", "member")), 120)
     got = {"lost step": fleet.received("holder") - PRICE, "replay": fleet.received("member") - PRICE}
     assert got == {"lost step": PRICE, "replay": 0}, f"the credit went to {got}"
+
+
+@pytest.mark.xfail(reason="known bug: journal/bug-new-count-that-returns-credits-a-replay.md")
+def test_a_count_that_returns_to_its_first_holder_gives_a_replay_no_credit(fleet, trigger):
+    """Trigger: the instance that served the replayed step joins last, after up to a minute. No step is lost."""
+    fleet.launch(SHORT_WINDOW)
+    fleet.do("deposit 100000 --hub 0 --key other.key")
+    proxy = fleet.proxy_hub()
+    start_holder, start_member = instances(fleet)
+    holder = start_holder()
+    fleet.sell(holder, fleet.payment(holder, payer="other"))
+    fleet.claim()
+    fleet.kill("holder", **TERM)
+    fleet.do("forget-store --key shop.key")
+    member, third = fleet.gate("member", 8403, holds(fleet)), fleet.gate("third", 8405, joins(fleet))
+    terms = fleet.offer(member)
+    fleet.sell(member, fleet.payment(member, payer="other"))
+    fleet.sell(third, Signer(fleet, terms, third).header(PRICE))
+    fleet.claim()
+    time.sleep(4)
+    proxy.mutes_after = 3
+    with suppress(TimeoutError):
+        fleet.get(f"{member}/work", Signer(fleet, terms, member).header(PRICE), timeout=1)
+    fleet.kill("third", "member", **TERM)
+    require(fleet.received("member") == PRICE)
+    fleet.do("forget-store --key shop.key")
+    fleet.freeze()
+
+    def is_decided():
+        return fleet.metrics("member")["till_undecided"] == 0
+
+    start_holder()
+    if trigger:
+        start_member()
+        within(60, is_decided)
+    fleet.gate("third", 8405, joins(fleet))
+    if not trigger:
+        start_member()
+    until("the decision", is_decided, 120)
+    given = sum(fleet.received(it) for it in ("holder", "member", "third"))
+    assert given == fleet.balance("payee") == 3 * PRICE

@@ -7,7 +7,7 @@ from contextlib import suppress
 
 import pytest
 
-from fleet import PRICE, SHORT_WINDOW, VALIDATORS, require, until, within
+from fleet import FEE, PRICE, SHORT_WINDOW, VALIDATORS, require, until, within
 from test_copies import TERM
 from test_stores import instances
 
@@ -131,3 +131,28 @@ def test_a_hidden_receipt_that_missed_the_window_is_reported(fleet, trigger):
     """Trigger: neither `exit` nor a watcher runs during the window."""
     said, paid = exit_with_a_hidden_receipt(fleet, trigger, "nobody")
     assert paid == PRICE or (said.code != 0 and f"{PRICE} is unpaid" in said.out), said
+
+
+def test_covered_receipts_leave_the_last_fee_to_another_stores_open_one(fleet, trigger):
+    """Trigger: the hot key has one fee left. Else it has two."""
+    fleet.launch(SHORT_WINDOW.replace("presentation = 20", "presentation = 40"))
+    fleet.do("deposit 100000 --hub 0 --key other.key")
+    start_holder, start_member = instances(fleet)
+    holder, member = start_holder(), start_member()
+    fleet.sell(holder, fleet.payment(holder, payer="other"))
+    fleet.claim()
+    time.sleep(4)
+    fleet.kill(*VALIDATORS)
+    fleet.sell(member)
+    fleet.kill("hub0-0")
+    fleet.kill("member", "holder", **TERM)
+    fees = 1 if trigger else 2
+    fleet.do(f"transfer {fleet.balance('shop') - (fees + 1) * FEE} --to {fleet.keys['owner']} --key shop.key")
+    closes = fleet.freeze()
+    for name in "holder", "member":
+        fleet.run(f"exit --hub 0 --key shop.key --receipts {fleet.store(name)}")
+    require(fleet.height() < closes, "the window was missed")
+    fleet.reach(closes + 2)
+    fleet.start(*VALIDATORS)
+    fleet.run("exit --hub 0 --key payer.key")  # It settles what is reserved.
+    assert fleet.balance("payee") == 2 * PRICE

@@ -244,26 +244,40 @@ impl Provider {
 
     /// Reserves each pair's highest receipt without asking any validator, unless as much has been
     /// presented or reserved. The window must be open.
+    ///
+    /// Most of these receipts are paid by the root already. So this leaves the kept fees alone, for
+    /// receipts that are known to need them.
     pub async fn reserve_all(&self, hub: &HubInfo, kept: &[Kept]) -> Result<(), Error> {
         let rows = self.unpresented_rows(hub.id, kept).await?;
         let reserved = BTreeMap::from_iter(self.client.ledger().reserved(hub.id, self.id).await?);
-        self.reserve(hub, &Vec::from_iter(rows.into_iter().map(|it| it.0)), &reserved).await
+        let rows = Vec::from_iter(rows.into_iter().map(|it| it.0));
+        let mut actions = self.reservations(hub, &rows, &reserved);
+        actions.truncate(self.spare_fees().await?.0);
+        self.send_receipts(actions).await.map(drop)
     }
 
-    /// Reserves the rows that are above what is `reserved` already.
-    async fn reserve(
+    /// How many fees the hot key has beyond the kept ones, and what the kept ones come to.
+    async fn spare_fees(&self) -> Result<(usize, Amount), Error> {
+        let fee = self.client.terms().await?.fee;
+        let keep = Amount(fee.0.saturating_mul(KEPT_FEES));
+        let spare = self.client.ledger().balance(self.key.public()).await?.saturating_sub(keep);
+        Ok((spare.0.checked_div(fee.0).unwrap_or(u64::MAX) as usize, keep))
+    }
+
+    /// The transactions that reserve the rows that are above what is `reserved` already.
+    fn reservations(
         &self,
         hub: &HubInfo,
         rows: &[PresentedRow],
         reserved: &BTreeMap<AccountId, Amount>,
-    ) -> Result<(), Error> {
+    ) -> Vec<Action> {
         let is_new = |row: &&PresentedRow| {
             reserved.get(&row.receipt.statement.account) < Some(&row.receipt.statement.total)
         };
         let rows = rows.iter().filter(is_new).cloned();
         let (hub, hub_key, provider) = (hub.id, hub.key, self.id);
         let reserve = |rows| Action::Reserve { hub, hub_key, provider, rows };
-        self.send_receipts(transactions(rows, 0).into_iter().map(reserve).collect()).await.map(drop)
+        transactions(rows, 0).into_iter().map(reserve).collect()
     }
 
     /// Has the receipts paid that this provider has reserved at a frozen hub, from whichever store.
@@ -274,10 +288,7 @@ impl Provider {
         if reserved.is_empty() {
             return Ok(());
         }
-        let fee = self.client.terms().await?.fee;
-        let keep = Amount(fee.0.saturating_mul(KEPT_FEES));
-        let spare = self.client.ledger().balance(self.key.public()).await?.saturating_sub(keep);
-        let affordable = spare.0.checked_div(fee.0).unwrap_or(u64::MAX) as usize;
+        let (affordable, keep) = self.spare_fees().await?;
         if affordable == 0 {
             return Err(Error::FeesKept { hub, pairs: reserved.len() });
         }
@@ -368,11 +379,12 @@ impl Provider {
     ) -> Result<Amount, Error> {
         let accounts = Vec::from_iter(rows.iter().map(|row| row.receipt.statement.account.index));
         let mut fetch = pin!(self.exit_proofs_of(hub, &accounts));
+        let reserve = || self.send_receipts(self.reservations(hub, rows, reserved));
         let proofs = match timeout(patience, &mut fetch).await {
             Ok(Ok(proofs)) => proofs,
-            Ok(Err(error)) => return self.reserve(hub, rows, reserved).await.and(Err(error)),
+            Ok(Err(error)) => return reserve().await.and(Err(error)),
             Err(_) => {
-                let (sent, proofs) = tokio::join!(self.reserve(hub, rows, reserved), fetch);
+                let (sent, proofs) = tokio::join!(reserve(), fetch);
                 sent.and(proofs)?
             }
         };
