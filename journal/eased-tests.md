@@ -240,8 +240,8 @@ The other changes that it read only add tests or assertions, or follow a type.
 
 | Test | What changed | Why |
 |---|---|---|
-| Scenario `test_a_hidden_receipt_is_presented` | Its case with the validators away lost its mark as expected to fail, and it has a new case for the watcher | Stricter. It has not been reviewed yet |
-| Scenario `test_a_hidden_receipt_that_missed_the_window_is_reported` | No `exit` runs during the window. Its assertion is unchanged | That `exit` now reserves the receipt, so nothing would miss the window, and the report would go untested. The old steps are those of the scenario above, which demands payment. It has not been reviewed yet |
+| Scenario `test_a_hidden_receipt_is_presented` | Its case with the validators away lost its mark as expected to fail, and it has a new case for the watcher | Stricter. A reviewer who did not write it approves, and saw both cases fail on the old program |
+| Scenario `test_a_hidden_receipt_that_missed_the_window_is_reported` | No `exit` runs during the window. Its assertion is unchanged | That `exit` now reserves the receipt, so nothing would miss the window, and the report would go untested. The old steps are those of the scenario above, which demands payment. The same reviewer approves |
 
 ## Two outages that ran together
 

@@ -11,10 +11,10 @@ from threading import Event
 import httpx2
 
 from callers import Signer
-from fleet import require, until
+from fleet import require, until, within
 from meterline import PayingTransport, Wallet
 from meterline.messages import decode_header
-from test_model_calls import FIRST, MODEL, Model, ask, bills, charged, model_gate
+from test_model_calls import FIRST, MODEL, Model, StreamingModel, ask, bills, charged, model_gate
 
 
 def test_a_stream_within_its_ceiling_outlasts_one_lost_reply(fleet, trigger):
@@ -345,6 +345,25 @@ def test_a_charged_due_that_a_proxy_repeats_is_not_called_refused(fleet, trigger
     assert fleet.spent() <= sum(it.amount for it in told if it.status != "refused"), said
 
 
+def test_a_streams_last_payment_that_a_proxy_repeats_is_not_called_refused(fleet, trigger):
+    """Trigger: a proxy loses the reply to a stream's last payment, and repeats it when the stream has ended."""
+    fleet.launch()
+    gate, told = model_gate(fleet, StreamingModel), []
+    wallet = Wallet.from_key_file(fleet.folder / "payer.key", account="0/0", budget=10**5, on_payment=told.append)
+
+    class Repeating(httpx2.HTTPTransport):
+        def handle_request(self, request):
+            if ".streams" in request.url.path and trigger and not bills(fleet):
+                super().handle_request(request).close()
+                within(10, lambda: bills(fleet))
+            return super().handle_request(request)
+
+    require(ask(gate, wallet, 2000, Repeating(), stream=True).status_code == 200)
+    until("the bill", lambda: bills(fleet))
+    said = [(it.amount, it.status, it.reason) for it in told]
+    assert fleet.spent() <= sum(it.amount for it in told if it.status != "refused"), said
+
+
 def test_a_stranger_who_knows_its_url_does_not_get_a_held_answer(fleet, trigger):
     """Trigger: the payer has come by credit since its answer was due."""
     fleet.launch()
@@ -361,7 +380,8 @@ def test_a_stranger_who_knows_its_url_does_not_get_a_held_answer(fleet, trigger)
     class Overheard(httpx2.HTTPTransport):
         def handle_request(self, request):
             if ".answers" in request.url.path and not seen:
-                seen.append(httpx2.post(request.url, headers={"payment-signature": stranger.header(1, 1)}))
+                headers = {"payment-signature": stranger.header(1, 1)}
+                seen.append(httpx2.post(request.url, headers=headers, timeout=60, trust_env=False))
             return super().handle_request(request)
 
     wallet.approve = approve

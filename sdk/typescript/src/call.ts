@@ -343,7 +343,9 @@ export class Call {
           this.#isInDoubt ||= code !== "meterline_busy";
         } else {
           const status = statusOf(settlement, backoffMs > 0);
-          this.#close(step, settlement, isForAnswer && mayBeCopy ? "unknown" : status);
+          // A stream that has ended no longer knows its last payment, so a copy may be superseded too.
+          const isDoubted = mayBeCopy || (code === "meterline_superseded" && !isForAnswer);
+          this.#close(step, settlement, send.method && isDoubted ? "unknown" : status);
           this.#isInDoubt = status === "unknown";
           step = undefined;
           // Credit may have lowered what is due since the first voucher.

@@ -333,7 +333,9 @@ class Call:
                     continue
                 answered, step = step, None
                 status = _status(settlement, was_resent=backoff_s > 0)
-                self._close(answered, settlement, "unknown" if is_for_answer and may_be_copy else status)
+                # A stream that has ended no longer knows its last payment, so a copy may be superseded too.
+                may_be_copy |= code == "meterline_superseded" and not is_for_answer
+                self._close(answered, settlement, "unknown" if send.method and may_be_copy else status)
                 self._is_in_doubt = status == "unknown"
                 backoff_s = 0
                 if code not in SIGN_AGAIN and not challenge:
