@@ -108,7 +108,6 @@ def test_a_decision_that_its_member_never_heard_outlasts_a_swap(fleet, trigger):
     assert got == 2 * PRICE, f"the payer paid {2 * PRICE} there, and has work or credit for {got}"
 
 
-@pytest.mark.xfail(reason="known bug: journal/bug-new-handover-at-a-retired-hub.md")
 def test_a_lost_answer_at_a_retired_hub_outlasts_a_new_count_and_a_swap(fleet, trigger):
     """Trigger: before the swap, the holder has begun a new count in its own store."""
     fleet.launch(SHORT_WINDOW, hubs=2)

@@ -229,7 +229,15 @@ impl Count {
 
     /// All the earnings that this count can account for, for the store that holds the next one.
     pub fn hand_over(&self, own: &Takings) -> Takings {
-        // A count that has read no root has sold nothing, and vouches for no surplus.
+        // A count that has read no root has sold nothing, so it passes on what the one before it knew.
+        if let (None, Some(explained), false) = (self.base, self.explained, self.is_after_another) {
+            let mut by_epoch = self.explained_by_epoch.clone();
+            for (&epoch, &amount) in &own.by_epoch {
+                *by_epoch.entry(epoch).or_default() += amount;
+            }
+            return Takings { total: explained + own.total, by_epoch, ..Takings::default() };
+        }
+        // If it knows nothing of that either, it vouches for no surplus.
         let base = self.explained_base(own).unwrap_or(Amount::MAX);
         let mut all = Takings { total: base.saturating_add(self.taken(own)), ..Takings::default() };
         for takings in self.members.values().map(|member| &member.takings).chain([own]) {
