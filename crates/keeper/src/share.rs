@@ -31,12 +31,12 @@ const TIMEOUT: Duration = Duration::from_secs(3);
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(20);
 /// The holder closes a connection that has been idle for this long.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
-/// The largest message is a member's tally, with 21 bytes for each of its pairs.
+/// The largest message is a member's tally, with 30 bytes for each of its pairs.
 const MAX_FRAME: usize = 256 << 20;
 const MAX_CONNECTIONS: usize = 4096;
 
 /// It precedes each request, and rises whenever a message changes. The first had no number.
-const VERSION: u16 = 5;
+const VERSION: u16 = 6;
 
 type Failure = Box<dyn std::error::Error + Send + Sync>;
 

@@ -225,3 +225,54 @@ async fn of_lost_steps_that_overlap_only_those_that_the_hub_accepted_are_owed() 
     }
     assert_eq!(owed, [10, 20, 0, 0, 0, 30]);
 }
+
+/// A store serves payer 0 up to 100 and is lost. Returns the keeper of the store that follows it.
+async fn after_a_lost_store(shop: &Shop) -> Keeper {
+    let open = async |name| shop.instance(name, Policy::default(), Sharing::Alone, &shop.key).await;
+    shop.pay(&open("lost").await, 0, 100).await;
+    shop.run("forget-store --lost").await;
+    open("new").await
+}
+
+#[tokio::test]
+async fn after_a_lost_store_a_replay_gets_nothing_of_another_payers_open_attempt() {
+    let shop = Shop::start(Terms::default()).await;
+    let keeper = after_a_lost_store(&shop).await;
+    let open = lose_an_answer(&shop, &keeper, 1).await;
+    shop.fleet.client().settled(HUB).await.unwrap();
+    let replay = begin(&shop, &keeper, 0).await;
+    let take_late = async {
+        // Rounds of recovery pass meanwhile.
+        sleep(Duration::from_secs(6)).await;
+        let Outcome::Paid(receipt) = keeper.provider().submit(open).await else { panic!() };
+        keeper.keep(open.voucher, &receipt, Purpose::Credit).await.unwrap();
+    };
+    assert_eq!(tokio::join!(recover(&keeper, replay), take_late).0, 0);
+}
+
+#[tokio::test]
+async fn after_a_lost_store_a_voucher_that_was_never_accepted_gets_nothing_of_a_lost_answer() {
+    let shop = Shop::start(Terms::default()).await;
+    let keeper = after_a_lost_store(&shop).await;
+    let unsent = keeper.provider().attempt(shop.sign(0, 101), Some(Amount(1)));
+    shop.pay(&keeper, 0, 110).await;
+    let lost = keeper.provider().attempt(shop.sign(1, 1), Some(Amount(1)));
+    assert!(matches!(keeper.provider().submit(lost).await, Outcome::Paid(_)));
+    shop.fleet.client().settled(HUB).await.unwrap();
+    for (asked, owed) in [(unsent, 0), (lost, 1)] {
+        assert_eq!(timeout(EVER, keeper.recover(&asked)).await.unwrap().unwrap().0, owed);
+    }
+}
+
+#[tokio::test]
+async fn a_lost_answer_does_not_wait_for_open_attempts_that_can_take_nothing_of_the_root() {
+    let shop = Shop::start(Terms::default()).await;
+    let keeper = shop.keeper(Policy::default());
+    shop.pay(&keeper, 1, 1).await;
+    // One is a replay, and the other has not reached the hub. Both stay open.
+    for payer in [1, 2] {
+        begin(&shop, &keeper, payer).await;
+    }
+    let lost = lose_an_answer(&shop, &keeper, 0).await;
+    assert_eq!(recover(&keeper, lost).await, 1);
+}

@@ -18,6 +18,7 @@
 //! The open attempts of a member that has left are fenced likewise, so nothing waits for them.
 
 mod overlap;
+mod pending;
 mod rounds;
 mod rules;
 mod saved;
@@ -36,10 +37,14 @@ use tokio::{
     time::sleep,
 };
 
-pub use self::rules::{HubTally, PairTakings, Recoveries, Tally};
+pub use self::{
+    pending::Pending,
+    rules::{HubTally, PairTakings, Recoveries, Tally},
+};
 use self::{rounds::Desk, rules::Unanswered};
 use crate::{
     Error, Keeper,
+    exposure::Takings,
     hubs::{Hubs, Role},
     store::HubView,
     watch::outlast,
@@ -66,7 +71,14 @@ pub struct Poll {
     generation: Option<u64>,
     unanswered: Vec<Unanswered>,
     /// The answer to the question of this round.
-    tally: Option<(u64, Tally)>,
+    tally: Option<(u64, Answer)>,
+}
+
+/// An instance's answer to a [`Question`].
+#[derive(BorshSerialize, BorshDeserialize)]
+struct Answer {
+    tally: Tally,
+    pending: BTreeMap<HubId, Pending>,
 }
 
 /// The holder's answer to a [`Poll`].
@@ -181,7 +193,16 @@ impl Hubs {
             self.store.update_hub(hub, raise).await?;
         }
         let ceilings = question.ceilings.into_iter().collect();
-        let tally = self.store.tally(Some(ceilings), self.recovery.unanswered_ids()).await?;
+        let unanswered = self.recovery.unanswered_ids();
+        let (tally, mut pending) =
+            self.store.tally_with_pending(Some(ceilings), unanswered).await?;
+        pending.retain(|hub, _| question.fences.iter().any(|(asked, _)| asked == hub));
+        // At a frozen hub every open attempt counts, since a presented receipt may pay for it.
+        for &(hub, epoch) in question.fences.iter().filter(|it| !question.frozen.contains(&it.0)) {
+            if let (Some(pending), Some(tally)) = (pending.get_mut(&hub), tally.get(&hub)) {
+                self.narrow(pending, hub, epoch, &tally.takings).await?;
+            }
+        }
         // A root that leaves out one of our receipts would take that much from what is owed. This
         // comes after the tally, which is of no use once a later root has been checked.
         for (hub, _) in question.fences {
@@ -190,10 +211,30 @@ impl Hubs {
                 self.compare(&info).await?;
             }
         }
-        self.send_poll(Some((question.round, tally))).await.map(drop)
+        self.send_poll(Some((question.round, Answer { tally, pending }))).await.map(drop)
     }
 
-    async fn send_poll(&self, tally: Option<(u64, Tally)>) -> Result<Option<Question>, Error> {
+    /// Narrows what is pending to a live hub's root of `epoch`. Most open attempts of a busy
+    /// gateway are newer than that root, which their pairs' leaves show.
+    async fn narrow(
+        &self,
+        pending: &mut Pending,
+        hub: HubId,
+        epoch: Epoch,
+        takings: &Takings,
+    ) -> Result<(), Error> {
+        let info = self.look_up(hub).await?.standing.lock().info.clone();
+        let accounts = Vec::from_iter(pending.pairs.keys().copied());
+        let read = self.read_leaves(&info, &accounts).await.ok();
+        pending.leaves = read.filter(|(root, _)| root.epoch >= epoch).unwrap_or_default().1;
+        pending.logged.retain(|&logged, _| logged > epoch);
+        if pending.backdated(takings, epoch) > Amount::ZERO {
+            self.store.postpone_compaction().await?;
+        }
+        Ok(())
+    }
+
+    async fn send_poll(&self, tally: Option<(u64, Answer)>) -> Result<Option<Question>, Error> {
         let instance = self.store.instance();
         let is_trial = self.store.is_trial() && matches!(self.role, Role::Member(_));
         let generation = (!is_trial).then(|| self.store.restored());

@@ -17,8 +17,8 @@ use meterline_protocol::{
 use tokio::time::{Instant, sleep, timeout};
 
 use super::{
-    News, Poll, Question,
-    rules::{Facts, Frozen, Round, Tally, Unanswered},
+    Answer, News, Poll, Question,
+    rules::{Facts, Frozen, Round, Unanswered},
 };
 use crate::{Error, exposure::Earnings, hubs::Hubs, watch::outlast};
 
@@ -42,7 +42,7 @@ pub struct Desk {
     decided: BTreeMap<[u8; 8], Amount>,
     question: Option<Question>,
     /// The answers to the question so far.
-    tallies: BTreeMap<u64, Tally>,
+    tallies: BTreeMap<u64, Answer>,
 }
 
 impl Desk {
@@ -231,7 +231,7 @@ impl Hubs {
         Ok((earnings.unwrap_or_default(), leaves))
     }
 
-    async fn gather_tallies(&self, cases: &[Case]) -> BTreeMap<u64, Tally> {
+    async fn gather_tallies(&self, cases: &[Case]) -> BTreeMap<u64, Answer> {
         let mut question = Question {
             round: Os.random(),
             ceilings: Vec::new(),
@@ -262,11 +262,14 @@ impl Hubs {
     async fn decide(
         &self,
         case: Case,
-        tallies: &mut BTreeMap<u64, Tally>,
+        tallies: &mut BTreeMap<u64, Answer>,
     ) -> Result<Vec<([u8; 8], Amount)>, Error> {
         let Case { hub, payments, facts, .. } = case;
-        let of_hub = |(&instance, tally): (&u64, &mut Tally)| {
-            (instance, tally.remove(&hub).unwrap_or_default())
+        let pending = BTreeMap::from_iter(
+            tallies.iter_mut().filter_map(|(&id, it)| Some((id, it.pending.remove(&hub)?))),
+        );
+        let of_hub = |(&instance, answer): (&u64, &mut Answer)| {
+            (instance, answer.tally.remove(&hub).unwrap_or_default())
         };
         let tallies = tallies.iter_mut().map(of_hub).collect();
         let holder = self.store.instance();
@@ -277,7 +280,14 @@ impl Hubs {
                 count.note_root(facts.root, &view.takings);
                 count.fence_those_that_left(facts.last_epoch());
                 let limit = count.allowance(&view.takings, cap).limit;
-                let round = Round { facts: &facts, count, holder, tallies: &tallies, limit };
+                let round = Round {
+                    facts: &facts,
+                    count,
+                    holder,
+                    tallies: &tallies,
+                    limit,
+                    pending: &pending,
+                };
                 round.decide(&payments, &mut view.takings, recoveries)
             })
             .await

@@ -7,13 +7,15 @@
 //!
 //! A count knows nothing of the steps before it began, and a dishonest hub can sign receipts that
 //! nothing pays. So all such payments together also get no more than the *surplus*: what the provider
-//! has been paid since the count began, beyond all that was taken.
+//! has been paid since the count began, beyond all that was taken. A payment waits while it needs
+//! a part of that which is [pending](super::pending).
 
 use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use meterline_protocol::{AccountId, AccountIndex, Amount, Epoch, HubId};
 
+use super::Pending;
 use crate::exposure::{Count, Earnings, Takings, sum};
 
 /// A payment that was sent, and whose hub can no longer say whether it was accepted.
@@ -32,12 +34,25 @@ pub struct PairTakings {
     pub taken: Amount,
     /// The highest total on any receipt that was kept.
     pub highest: Amount,
+    /// The total at which the lowest of the steps began.
+    start: Option<Amount>,
 }
 
 impl PairTakings {
+    /// One receipt for `total`. The step is zero if the receipt was only kept.
+    pub fn of_step(step: Amount, total: Amount) -> Self {
+        let start = (step > Amount::ZERO).then(|| total.saturating_sub(step));
+        Self { taken: step, highest: total, start }
+    }
+
     pub fn add(&mut self, other: Self) {
         self.taken = self.taken.saturating_add(other.taken);
+        self.widen(other);
+    }
+
+    fn widen(&mut self, other: Self) {
         self.highest = self.highest.max(other.highest);
+        self.start = self.start.into_iter().chain(other.start).min();
     }
 }
 
@@ -86,7 +101,7 @@ impl HubTally {
         for (account, PairTally { takings: other, .. }) in other.pairs {
             let ours = &mut self.pair(account).takings;
             ours.taken = ours.taken.max(other.taken);
-            ours.highest = ours.highest.max(other.highest);
+            ours.widen(other);
         }
     }
 }
@@ -158,6 +173,8 @@ pub struct Round<'a> {
     pub holder: u64,
     pub tallies: &'a BTreeMap<u64, HubTally>,
     pub limit: Amount,
+    /// What those instances had pending when they made their tallies.
+    pub pending: &'a BTreeMap<u64, Pending>,
 }
 
 impl Round<'_> {
@@ -170,6 +187,7 @@ impl Round<'_> {
         let Recoveries { given, saved, .. } = recoveries;
         let Some(tallies) = self.all_tallies(saved) else { return Vec::new() };
         let Some(mut surplus) = self.surplus(&tallies, own) else { return Vec::new() };
+        let pending = self.pending(saved);
         // The members of earlier counts have no part in the surplus, but they did take their steps.
         let mut by_store = BTreeMap::from_iter(saved.iter().map(|(&instance, it)| (instance, it)));
         by_store.extend(tallies.iter().copied());
@@ -193,7 +211,8 @@ impl Round<'_> {
             let owed = gap.saturating_sub(*given_to_pair).min(within_reach).min(payment.price);
             let room = self.limit.saturating_add(presented).saturating_sub(own.used());
             let amount = owed.min(surplus).min(room);
-            if amount < owed && self.may_grow(&tallies, room < surplus) {
+            let is_contested = amount > surplus.saturating_sub(pending);
+            if is_contested || (amount < owed && self.may_grow(&tallies, room < surplus)) {
                 continue;
             }
             if amount > Amount::ZERO {
@@ -223,7 +242,8 @@ impl Round<'_> {
     /// never reached the payment's. Returns `None` if that cannot be known yet.
     ///
     /// With it comes the part of that gap which can hold the payment's step. What lies above both
-    /// the payment and every receipt is some later step's.
+    /// the payment and every receipt is some later step's. What lies below a receipted step that
+    /// began under the payment is some earlier step's, such as one that a lost store took.
     fn gap(
         &self,
         payment: &Unanswered,
@@ -244,7 +264,8 @@ impl Round<'_> {
         // A receipt above the leaf is presented, and so pays for all the steps below it.
         let paid = self.facts.leaves[&account].max(all.highest);
         let gap = if paid < payment.total { Amount::ZERO } else { paid.saturating_sub(all.taken) };
-        Some((gap, payment.total.max(all.highest).saturating_sub(all.taken)))
+        let start = all.start.filter(|&start| start < payment.total).unwrap_or_default();
+        Some((gap, (payment.total.max(all.highest) - start).saturating_sub(all.taken)))
     }
 
     fn surplus(&self, tallies: &[(u64, &HubTally)], own: &Takings) -> Option<Amount> {
@@ -265,6 +286,18 @@ impl Round<'_> {
         let Some(freeze) = self.facts.freeze else { return Some(in_root) };
         let paid = earned.saturating_add(freeze.presented);
         Some(in_root.max(paid.saturating_sub(taken(&|it| it.total))))
+    }
+
+    /// The most of the surplus that is pending.
+    fn pending(&self, saved: &BTreeMap<u64, HubTally>) -> Amount {
+        sum(self.pending.iter().map(|(instance, pending)| {
+            let others = Vec::from_iter(saved.iter().filter(|it| it.0 != instance).map(|it| it.1));
+            let backdated = |it: &HubTally| pending.backdated(&it.takings, self.facts.root.epoch);
+            // No root follows a frozen one.
+            let tally = self.tallies.get(instance).filter(|_| self.facts.freeze.is_none());
+            let backdated = tally.map_or(Amount::ZERO, backdated);
+            pending.open(&others).saturating_add(backdated)
+        }))
     }
 
     /// Whether a later round may find more for a payment than this one has.

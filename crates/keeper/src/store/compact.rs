@@ -43,7 +43,7 @@ pub fn postpone(db: &Connection) -> Result<()> {
 
 /// Compacts the log. The caller holds the mark's lock exclusively.
 pub fn run(reader: &Connection, writer: &Mutex<Connection>, today: Day) -> Result<()> {
-    let Loaded { mut state, covered, head, mut manifest } =
+    let Loaded { mut state, covered, head, mut manifest, .. } =
         state::load_with_covered(reader, |_| true)?;
     let mut next_segment = manifest.snapshot.end;
 

@@ -27,7 +27,7 @@ const PAGE_BYTES: u32 = 2048;
 const WAL_BYTES: u32 = 16 << 20;
 
 /// It rises whenever any record changes. The first format had no number.
-pub const FORMAT: u32 = 9;
+pub const FORMAT: u32 = 10;
 
 const SCHEMA: &str = "
     CREATE TABLE meta (id INTEGER PRIMARY KEY, body BLOB);

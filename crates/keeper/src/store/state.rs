@@ -62,6 +62,8 @@ pub struct Loaded {
     pub state: State,
     /// Each pair's highest [covered](HubRecord::is_covered) receipt, if they were asked for.
     pub covered: HashMap<AccountId, Kept>,
+    /// The steps that the log has taken since the snapshot, by the epochs on their receipts.
+    pub logged: BTreeMap<(HubId, Epoch), Amount>,
     pub head: Head,
     pub manifest: Manifest,
 }
@@ -124,8 +126,8 @@ fn read(
         saved = read_segments(db, manifest.covered.clone())?;
     }
     let open = std::mem::take(&mut state.receipts).into_values();
-    let (covered, changes) = Default::default();
-    let mut replay = Replay { state, covered, wanted, ceilings, changes };
+    let (covered, logged, changes) = Default::default();
+    let mut replay = Replay { state, covered, logged, wanted, ceilings, changes };
     saved.into_iter().chain(open).for_each(|kept| replay.keep(kept));
     for id in manifest.log_start..head.log_end {
         let contradiction =
@@ -134,8 +136,9 @@ fn read(
     }
     let overspent = || Fault::Damaged("the log spends credit that it never gave".into());
     let covered = std::mem::take(&mut replay.covered);
+    let logged = std::mem::take(&mut replay.logged);
     let state = replay.finish().ok_or_else(overspent)?;
-    Ok(Loaded { state, covered, head, manifest })
+    Ok(Loaded { state, covered, logged, head, manifest })
 }
 
 /// Reads a value that was cut into consecutive segments.
@@ -151,6 +154,7 @@ pub fn read_segments<T: BorshDeserialize>(db: &Connection, ids: Range<u64>) -> R
 struct Replay {
     state: State,
     covered: HashMap<AccountId, Kept>,
+    logged: BTreeMap<(HubId, Epoch), Amount>,
     wanted: Wanted,
     ceilings: HashMap<AccountId, Amount>,
     /// Changes are added up by account, and applied to the state at the end. That saves several
@@ -197,22 +201,23 @@ impl Replay {
     fn apply_run(&mut self, run: &Run, day: Day, log_id: u64) -> Option<()> {
         let mut vouchers = Vec::with_capacity(run.payments.len());
         let mut statements = Vec::with_capacity(run.payments.len());
+        let mut steps = Amount::ZERO;
         for payment in &run.payments {
-            let (voucher, previous, attempt) = match *payment {
+            let (voucher, previous, attempt, taken) = match *payment {
                 Payment::Kept { voucher, previous, attempt, is_step_taken } => {
                     let step = voucher.total.saturating_sub(previous);
-                    self.note_receipt(&voucher, if is_step_taken { step } else { Amount::ZERO });
-                    (voucher, previous, attempt)
+                    (voucher, previous, attempt, if is_step_taken { step } else { Amount::ZERO })
                 }
                 Payment::Credited(attempt) => {
                     let Submission { voucher, price, .. } =
                         self.state.accounts.close(attempt)?.submission;
                     let step = price?;
                     self.credit(voucher.account, step, day);
-                    self.note_receipt(&voucher, step);
-                    (voucher, voucher.total.checked_sub(step)?, attempt)
+                    (voucher, voucher.total.checked_sub(step)?, attempt, step)
                 }
             };
+            self.note_receipt(&voucher, taken);
+            steps = steps.saturating_add(taken);
             vouchers.push(voucher);
             statements.push(Statement {
                 ledger: self.wanted.ledger,
@@ -225,6 +230,8 @@ impl Replay {
             });
         }
         let (hub, wanted) = (vouchers.first()?.account.hub, &self.wanted);
+        let logged = self.logged.entry((hub, run.epoch)).or_default();
+        *logged = logged.saturating_add(steps);
         if wanted.as_open(hub, run.epoch, log_id) || wanted.as_covered(hub, run.epoch, log_id) {
             for (voucher, receipt) in vouchers.into_iter().zip(run.receipts(&statements)?) {
                 self.keep(Kept { voucher, receipt, log_id });
@@ -240,7 +247,7 @@ impl Replay {
 
     fn note_receipt(&mut self, voucher: &Voucher, taken: Amount) {
         if self.ceilings.get(&voucher.account).is_none_or(|&ceiling| voucher.total <= ceiling) {
-            let receipt = PairTakings { taken, highest: voucher.total };
+            let receipt = PairTakings::of_step(taken, voucher.total);
             self.changes.entry(voucher.account).or_default().takings.add(receipt);
         }
     }

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use foldhash::HashMap;
-use meterline_protocol::{AccountId, Amount, HubId};
+use meterline_protocol::{AccountId, Amount, HubId, Submission};
 
 use super::{
     Store, compact,
@@ -13,7 +13,7 @@ use super::{
 use crate::{
     Error,
     exposure::HubRecord,
-    recovery::{HubTally, Recoveries, Tally},
+    recovery::{HubTally, Pending, Recoveries, Tally},
 };
 
 impl Store {
@@ -26,6 +26,15 @@ impl Store {
         ceilings: Option<HashMap<AccountId, Amount>>,
         unanswered: BTreeSet<[u8; 8]>,
     ) -> Result<Tally, Error> {
+        Ok(self.tally_with_pending(ceilings, unanswered).await?.0)
+    }
+
+    /// As [`Self::tally`], with what is pending for all accounts as of the same commit.
+    pub(crate) async fn tally_with_pending(
+        &self,
+        ceilings: Option<HashMap<AccountId, Amount>>,
+        unanswered: BTreeSet<[u8; 8]>,
+    ) -> Result<(Tally, BTreeMap<HubId, Pending>), Error> {
         self.synced().await?;
         let read = self.read(move |db| {
             let loaded = state::load_up_to(db, ceilings.clone().unwrap_or_default())?;
@@ -47,26 +56,40 @@ impl Store {
                 loaded.state.pairs.get(account).is_some_and(|pair| pair.highest > *ceiling)
             };
             let is_snapshot_ahead = ceilings.iter().flatten().any(is_above);
-            for (account, takings) in loaded.state.pairs {
+            for (&account, &takings) in &loaded.state.pairs {
                 if is_wanted(account) {
                     tally.entry(account.hub).or_default().pair(account.index).takings.add(takings);
                 }
             }
-            for (id, attempt) in loaded.state.accounts.attempts {
-                let voucher = attempt.submission.voucher;
-                if is_wanted(voucher.account) && !unanswered.contains(&id) {
-                    let hub = tally.entry(voucher.account.hub).or_default();
-                    hub.pair(voucher.account.index).note_open(voucher.total);
-                }
+            let mut pending =
+                BTreeMap::from_iter(tally.keys().map(|&hub| (hub, Pending::default())));
+            for ((hub, epoch), steps) in loaded.logged {
+                pending.entry(hub).or_default().logged.insert(epoch, steps);
             }
-            Ok((tally, is_snapshot_ahead))
+            let attempts = loaded.state.accounts.attempts;
+            for (_, attempt) in attempts.iter().filter(|(id, _)| !unanswered.contains(*id)) {
+                let Submission { voucher, price, .. } = attempt.submission;
+                let AccountId { hub, index } = voucher.account;
+                if is_wanted(voucher.account) {
+                    tally.entry(hub).or_default().pair(index).note_open(voucher.total);
+                }
+                let pair = pending.entry(hub).or_default().pairs.entry(index).or_default();
+                pair.takings =
+                    loaded.state.pairs.get(&voucher.account).copied().unwrap_or_default();
+                pair.attempts.push((voucher.total, price.unwrap_or(voucher.total)));
+            }
+            Ok((tally, pending, is_snapshot_ahead))
         });
-        let (tally, is_snapshot_ahead) = read.await?;
+        let (tally, pending, is_snapshot_ahead) = read.await?;
         // A snapshot cannot be tallied up to an older leaf, so it must stay until a root passes it.
         if is_snapshot_ahead {
-            self.blocking(|shared| compact::postpone(&shared.writer.lock())).await?;
+            self.postpone_compaction().await?;
         }
-        Ok(tally)
+        Ok((tally, pending))
+    }
+
+    pub(crate) async fn postpone_compaction(&self) -> Result<(), Error> {
+        self.blocking(|shared| compact::postpone(&shared.writer.lock())).await
     }
 
     /// How much [`Self::tally`] would read.

@@ -1,5 +1,5 @@
 use super::*;
-use crate::exposure::Report;
+use crate::{exposure::Report, recovery::pending::OpenPair};
 
 const HOLDER: u64 = 1;
 const MEMBER: u64 = 2;
@@ -12,6 +12,7 @@ struct World {
     count: Count,
     tallies: BTreeMap<u64, HubTally>,
     limit: Amount,
+    pending: BTreeMap<u64, Pending>,
     recoveries: Recoveries,
 }
 
@@ -30,8 +31,9 @@ impl World {
             awaits_predecessor: false,
         };
         let tallies = BTreeMap::new();
+        let (limit, pending) = (Amount(100), BTreeMap::new());
         let mut world =
-            Self { facts, count, tallies, limit: Amount(100), recoveries: Recoveries::default() };
+            Self { facts, count, tallies, limit, pending, recoveries: Recoveries::default() };
         world.take(HOLDER, 10, ROOT);
         world.take(MEMBER, 30, ROOT);
         world
@@ -40,10 +42,7 @@ impl World {
     fn take(&mut self, instance: u64, total: u64, epoch: Epoch) {
         let tally = self.tallies.entry(instance).or_default();
         tally.takings.try_add(epoch, Amount(10), Amount::MAX);
-        tally
-            .pair(ACCOUNT.index)
-            .takings
-            .add(PairTakings { taken: Amount(10), highest: Amount(total) });
+        tally.pair(ACCOUNT.index).takings.add(PairTakings::of_step(Amount(10), Amount(total)));
     }
 
     fn member(&mut self) -> &mut HubTally {
@@ -63,8 +62,8 @@ impl World {
             price: Amount(10),
         };
         let mut own = self.tallies[&HOLDER].takings.clone();
-        let Self { facts, count, tallies, limit, recoveries } = self;
-        let round = Round { facts, count, holder: HOLDER, tallies, limit: *limit };
+        let Self { facts, count, tallies, limit, pending, recoveries } = self;
+        let round = Round { facts, count, holder: HOLDER, tallies, limit: *limit, pending };
         let decided = round.decide(&[payment], &mut own, recoveries);
         self.tallies.get_mut(&HOLDER).unwrap().takings = own;
         decided.first().map(|(_, owed)| owed.0)
@@ -122,6 +121,39 @@ fn what_an_unanswered_payment_is_owed() {
     }
 }
 
+#[test]
+fn a_payment_waits_only_if_it_needs_what_is_pending() {
+    fn open(world: &mut World) {
+        let pair = OpenPair { attempts: vec![(Amount(10), Amount(10))], ..OpenPair::default() };
+        world.pending.entry(MEMBER).or_default().pairs.insert(AccountIndex(1), pair);
+    }
+    fn backdated(world: &mut World) {
+        world.member().takings.try_add(ROOT.next(), Amount(10), Amount::MAX);
+        world.pending.entry(MEMBER).or_default().logged.insert(ROOT, Amount(10));
+    }
+    for arrange in [open, backdated] {
+        for (earned, owed) in [(30, None), (40, Some(10)), (20, Some(0))] {
+            let mut world = World::new(0);
+            arrange(&mut world);
+            world.facts.root.earned = Amount(earned);
+            assert_eq!(world.ask(1, 20), owed, "{earned}");
+        }
+    }
+}
+
+#[test]
+fn what_a_lost_store_took_is_not_owed_to_a_payment_above_the_first_known_step() {
+    // Nothing is known of the steps up to 100, and some other pair has made a surplus.
+    for (second, total, owed) in [(120, 115, 0), (130, 120, 10), (120, 100, 10)] {
+        let mut world = World::new(0);
+        world.tallies.clear();
+        world.take(HOLDER, 110, ROOT);
+        world.take(MEMBER, second, ROOT);
+        world.facts.leaves = [(ACCOUNT.index, Amount(second))].into();
+        assert_eq!(world.ask(1, total), Some(owed), "{second} {total}");
+    }
+}
+
 fn pay_out(world: &mut World, leaf: u64) {
     world.freeze(0, false);
     world.facts.leaves = [(ACCOUNT.index, Amount(leaf))].into();
@@ -140,8 +172,8 @@ fn two_lost_steps_of_one_pair_are_both_owed_after_the_hub_has_paid_out() {
         price: Amount(10),
     });
     let mut own = world.tallies[&HOLDER].takings.clone();
-    let World { facts, count, tallies, limit, recoveries } = &mut world;
-    let round = Round { facts, count, holder: HOLDER, tallies, limit: *limit };
+    let World { facts, count, tallies, limit, pending, recoveries } = &mut world;
+    let round = Round { facts, count, holder: HOLDER, tallies, limit: *limit, pending };
     let decided = round.decide(&payments, &mut own, recoveries);
     assert_eq!(Vec::from_iter(decided.iter().map(|(_, owed)| owed.0)), [10, 10]);
 }
