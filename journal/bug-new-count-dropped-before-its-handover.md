@@ -11,6 +11,6 @@ Both cases need `forget-store`, a lost answer and a frozen hub, and are gaps in 
 2. A member's backup was restored, later held a count, and then joined the next holder. The payment was still undecided after 70 s.
    A store that had ever been restored handed nothing over, although this count began after the restore. A backup now drops its counts at all hubs when its trial as a member ends, and one that becomes the holder begins new ones. So any store that is not on trial hands over.
 
-Two other cases are open: [a decision that was not heard](bug-new-unheard-decision-lost-in-a-swap.md) and [a member that joins late](bug-new-tallies-not-handed-over.md). One at [a retired hub](bug-new-handover-at-a-retired-hub.md) was fixed later.
+Three other cases were fixed later: [a decision that was not heard](bug-new-unheard-decision-lost-in-a-swap.md), [a member that joins late](bug-new-tallies-not-handed-over.md) and [a retired hub](bug-new-handover-at-a-retired-hub.md).
 
 Tests: the scenarios `test_a_lost_answer_keeps_its_credit_when_a_swap_is_given_up` and `test_a_holder_that_was_once_restored_hands_its_count_over`.

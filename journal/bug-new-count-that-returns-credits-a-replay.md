@@ -1,15 +1,18 @@
-# When a count returns to its first holder, a replay can get credit that nobody paid for
+# When a count returned to its first holder, a replay got credit that nobody had paid for
 
-State: open
+State: fixed
 Found by: a tester of the fixes
+Cost: A count and its handover each have one more field, in the store's format 10 and in version 6 between instances.
 
 One store held the count, a second held the next and sold, and then the first held it again. The hub was frozen, and the answer to a replay had been lost. The instance that had served the replayed step joined 20 s after the others.
 The replay got 250 as credit, so the provider gave 1,000 for 750. No payer lost anything.
 
-**The cause, by reading.** `Count::unexplained` takes the larger of what the first store's old count cannot explain and what the second's cannot. The former includes the second holder's sales, so they pass for lost steps. The replay finds a gap because [the saved tallies are not handed over](bug-new-tallies-not-handed-over.md).
+**The cause.** `Count::unexplained` takes the larger of what the first store's old count cannot explain and what the second's cannot. The former included the second holder's sales, so they passed for lost steps. The replay found a gap because [the saved tallies were not handed over](bug-new-tallies-not-handed-over.md).
+It used to need the first holder to be stopped meanwhile. Once [a former holder kept its count until it was answered](bug-new-count-dropped-before-its-handover.md), it also happened if that one ran as a member and got no answer.
 
-**A fix widened it.** It used to need the first holder to be stopped meanwhile. Since [a former holder keeps its count until it is answered](bug-new-count-dropped-before-its-handover.md), it also happens if that one ran as a member and got no answer. That fix was kept, because on the same path a payer used to lose credit that it had paid for.
+**The fix.** The tallies are now handed over. The handover also says how much was taken under the second count, and the first store takes that off what its own cannot explain.
+It leaves out what the instances had taken before they joined the second count, since the first may have counted that. To ignore the first store's count instead would cost a payer the credit for a step that was lost under it.
 
-No fix was built. To ignore the first store's count would bring that loss back. A fix that is left to try has the handover say what the second count took, which changes the protocol between instances.
+**The limit.** A handover covers one count. If several came between, the sales of the earlier ones still pass for lost steps, by the code. A replay gets them only if no tally shows its step, as with [a lost store](bug-new-replay-of-a-step-that-the-holder-never-saw.md).
 
-Test, expected to fail: the scenario `test_a_count_that_returns_to_its_first_holder_gives_a_replay_no_credit`.
+Tests: the scenario `test_a_count_that_returns_to_its_first_holder_gives_a_replay_no_credit`, and `a_count_that_returns_owes_what_was_lost_and_not_what_the_other_holder_sold`.

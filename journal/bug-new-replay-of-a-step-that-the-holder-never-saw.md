@@ -5,6 +5,7 @@ Found by: the repair of the replay after a member's backup
 
 A member served a payer while the holder was away, and its files were then lost. That payer sent the same voucher to the holder, and the hub's answer was lost. So was the answer to another payer's new payment. The replay got credit, which can be the other payer's.
 The provider gives no more than it was paid. A voucher that the hub never accepted is like such a replay, if the lost store took steps above its total or between those of the other stores.
+By the code, a store that [has yet to join a new count](bug-new-tallies-not-handed-over.md) is like a lost one until it does.
 
 [A second copy of each member's tally](bug-new-replay-of-a-lost-stores-step.md) was built, and covers the steps up to the last one that arrived. That is a second ago for a small store, and one more for each MiB of a large one. The holder's own steps have no second copy but its backup.
 

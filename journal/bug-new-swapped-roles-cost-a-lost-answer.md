@@ -12,6 +12,6 @@ Cost: After a change of holder, a payment that was open and would get less than 
 **The fix.** A former holder that joins a count now hands over what its own count accounts for. The holder takes that only from the store that the ledger named before it, and a backup hands over nothing.
 Until then no earnings from before the count are given as credit, and the payments that would need them wait.
 
-**The limits** are those of [a lost store](bug-new-replay-of-a-step-that-the-holder-never-saw.md). Nothing is known of the pairs of a store that does not join the new count, or of one that held the count before the previous holder. So join every store that is not lost, within the hour, and [the old holder's last](bug-new-tallies-not-handed-over.md).
+**The limits** are those of [a lost store](bug-new-replay-of-a-step-that-the-holder-never-saw.md). Of a store that does not join the new count, only [the tally that the old holder had saved](bug-new-tallies-not-handed-over.md) is known. So join every store that is not lost, within the hour.
 
 Tests: the scenarios `test_a_lost_answer_keeps_its_credit_when_the_instances_swap_roles` and `test_accept_does_not_recover_a_step_out_of_another_stores_sale`.

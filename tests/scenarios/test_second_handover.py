@@ -76,7 +76,6 @@ def test_a_holder_that_was_once_restored_hands_its_count_over(fleet, trigger):
     assert is_decided, f"both stores have joined, but undecided: {fleet.metrics('holder')['till_undecided']}"
 
 
-@pytest.mark.xfail(reason="known bug: journal/bug-new-unheard-decision-lost-in-a-swap.md")
 def test_a_decision_that_its_member_never_heard_outlasts_a_swap(fleet, trigger):
     """The member is killed just after the holder has decided. Trigger: the roles are then swapped."""
     fleet.launch(SHORT_WINDOW)
@@ -135,7 +134,6 @@ def test_a_lost_answer_at_a_retired_hub_outlasts_a_new_count_and_a_swap(fleet, t
     assert got == 2 * PRICE, f"the payer paid {2 * PRICE} there, and has work or credit for {got}"
 
 
-@pytest.mark.xfail(reason="known bug: journal/bug-new-tallies-not-handed-over.md")
 def test_a_member_that_joins_a_little_later_does_not_let_a_replay_take_credit(fleet, trigger):
     """The instance that served the replayed step starts 30 s after the others. Trigger: those swap roles."""
     fleet.launch(SHORT_WINDOW)
@@ -168,7 +166,6 @@ def test_a_member_that_joins_a_little_later_does_not_let_a_replay_take_credit(fl
     assert got == {"lost step": PRICE, "replay": 0}, f"the credit went to {got}"
 
 
-@pytest.mark.xfail(reason="known bug: journal/bug-new-count-that-returns-credits-a-replay.md")
 def test_a_count_that_returns_to_its_first_holder_gives_a_replay_no_credit(fleet, trigger):
     """Trigger: the instance that served the replayed step joins last, after up to a minute. No step is lost."""
     fleet.launch(SHORT_WINDOW)
@@ -207,3 +204,29 @@ def test_a_count_that_returns_to_its_first_holder_gives_a_replay_no_credit(fleet
     until("the decision", is_decided, 120)
     given = sum(fleet.received(it) for it in ("holder", "member", "third"))
     assert given == fleet.balance("payee") == 3 * PRICE
+
+
+def test_a_restored_holder_is_not_handed_a_tally_of_its_own_steps(fleet, trigger):
+    """Trigger: the next holder is a backup from before its store was a member. Else it is that store."""
+    fleet.launch(SHORT_WINDOW)
+    proxy = fleet.proxy_hub()
+    start_holder, start_member = instances(fleet)
+    fleet.sell(fleet.gate("member", 8403))
+    back_up(fleet, "member")
+    fleet.kill("member", **TERM)
+    fleet.do("forget-store --key shop.key")
+    holder, _ = start_holder(), start_member()
+    fleet.sell(holder)
+    lose_an_answer(fleet, proxy, holder)
+    fleet.kill("member", "holder", **TERM)
+    fleet.do("forget-store --key shop.key")
+    fleet.claim()
+    require(fleet.balance("payee") == 3 * PRICE, "the lost step is in no root")
+    fleet.freeze()
+    if trigger:
+        restore(fleet, "member")
+    fleet.gate("member", 8403, holds(fleet)), fleet.gate("holder", 8402, joins(fleet))
+    time.sleep(3)
+    until("the decision", lambda: fleet.metrics("holder")["till_undecided"] == 0, 120)
+    got = fleet.received("holder")
+    assert got == 2 * PRICE, f"the payer paid {2 * PRICE} there, and has work or credit for {got}"

@@ -87,11 +87,13 @@ pub struct Count {
     /// Whether another store held the count after the old one. Its sales are not explained either.
     is_after_another: bool,
     /// All the earnings that the previous holder's count can account for, once that store has joined.
-    pub handover: Option<Takings>,
+    pub handover: Option<Handover>,
     /// The prices of the attempts that each instance had open when it began to count here.
     undecided: Amount,
     /// The part of our own total that the base assumes its root to hold.
     assumed: Amount,
+    /// What all instances took before they began to count here, and no root held at that time.
+    brought: Amount,
     /// The takings of all instances over time, by our own clock, oldest first.
     samples: VecDeque<Sample>,
     members: BTreeMap<u64, Member>,
@@ -111,6 +113,15 @@ struct Sample {
     taken: Amount,
 }
 
+/// What a former holder tells the next one about its count.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Handover {
+    /// All the earnings that the count can account for.
+    all: Takings,
+    /// The part of those that was not taken under that count.
+    earlier: Amount,
+}
+
 /// A member's report to the holder of the count.
 #[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
 pub struct Report {
@@ -123,7 +134,7 @@ pub struct Report {
     pub is_in_use: bool,
     pub knows_of_freeze: bool,
     /// Its [`Count::hand_over`], if it has held a count. Only the store that followed it takes that.
-    pub handover: Option<Takings>,
+    pub handover: Option<Handover>,
     pub takings: Takings,
     /// The step of a receipt that does not fit in its allowance, or zero. A member that is about
     /// to stop sends `None`, and is granted nothing.
@@ -168,6 +179,7 @@ impl Count {
             self.explained =
                 self.explained.map(|it| it.saturating_sub(sum(unrooted.into_values())));
             self.assumed = own.due(root.epoch);
+            self.brought += own.beyond(root.epoch);
         }
     }
 
@@ -228,14 +240,15 @@ impl Count {
     }
 
     /// All the earnings that this count can account for, for the store that holds the next one.
-    pub fn hand_over(&self, own: &Takings) -> Takings {
+    pub fn hand_over(&self, own: &Takings) -> Handover {
         // A count that has read no root has sold nothing, so it passes on what the one before it knew.
         if let (None, Some(explained), false) = (self.base, self.explained, self.is_after_another) {
             let mut by_epoch = self.explained_by_epoch.clone();
             for (&epoch, &amount) in &own.by_epoch {
                 *by_epoch.entry(epoch).or_default() += amount;
             }
-            return Takings { total: explained + own.total, by_epoch, ..Takings::default() };
+            let all = Takings { total: explained + own.total, by_epoch, ..Takings::default() };
+            return Handover { earlier: all.total, all };
         }
         // If it knows nothing of that either, it vouches for no surplus.
         let base = self.explained_base(own).unwrap_or(Amount::MAX);
@@ -245,7 +258,7 @@ impl Count {
                 *all.by_epoch.entry(epoch).or_default() += amount;
             }
         }
-        all
+        Handover { all, earlier: sum([base, self.assumed, self.brought]) }
     }
 
     /// Whether this count, or one that it follows in the same store, has read a root.
@@ -341,7 +354,10 @@ impl Count {
                 }
                 member
             }
-            None => Member { before: report.takings.due(rooted), restored, ..Member::default() },
+            None => {
+                self.brought += report.takings.beyond(rooted);
+                Member { before: report.takings.due(rooted), restored, ..Member::default() }
+            }
         };
         self.released.note_report(report.instance, report.restored);
         // Files that are behind a report are not the newest, whatever their provider says.
@@ -526,7 +542,13 @@ impl Count {
     fn unexplained(&self, base: Amount) -> Amount {
         let ours = self.explained.map_or(Amount::ZERO, |explained| base.saturating_sub(explained));
         match self.handover.as_ref().zip(self.began) {
-            Some((all, began)) => ours.max((base + self.assumed).saturating_sub(all.due(began))),
+            Some((Handover { all, earlier }, began)) => {
+                // Our old count knows nothing of what was taken under the one that followed it.
+                let taken_since = all.due(began).saturating_sub(*earlier);
+                let ours =
+                    if self.is_after_another { ours.saturating_sub(taken_since) } else { ours };
+                ours.max((base + self.assumed).saturating_sub(all.due(began)))
+            }
             None if self.is_after_another => Amount::ZERO,
             None => ours,
         }

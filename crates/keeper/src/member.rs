@@ -159,6 +159,10 @@ impl Hubs {
             if let Some(grant) = holder.report(hub.id, &report, undecided).await? {
                 return Ok(grant);
             }
+            // The holder takes the handover only from the next report, so it has these first.
+            if report.handover.is_some() {
+                self.hand_over_recoveries(holder, hub.id).await?;
+            }
             undecided = Some(self.store.accounts().await?.undecided(hub.id));
         }
     }

@@ -22,7 +22,7 @@ use crate::{
     Error,
     exposure::{Grant, Report},
     hubs::Hubs,
-    recovery::{News, Poll, Tally},
+    recovery::{News, Poll, Recoveries, Tally},
 };
 
 /// How long either side waits for a handshake, and the holder for its answer to be read.
@@ -54,6 +54,12 @@ enum Request {
     },
     /// It is answered with the [`Tally`] that the holder has saved for this instance.
     ReadTally(u64),
+    /// One part of a former holder's recoveries at a hub.
+    HandOver {
+        instance: u64,
+        hub: HubId,
+        part: Recoveries,
+    },
 }
 
 impl Request {
@@ -61,7 +67,9 @@ impl Request {
         match self {
             Self::Report(_, report, _) => report.instance,
             Self::Poll(poll) => poll.instance,
-            Self::SaveTally { instance, .. } | Self::ReadTally(instance) => *instance,
+            Self::SaveTally { instance, .. }
+            | Self::ReadTally(instance)
+            | Self::HandOver { instance, .. } => *instance,
         }
     }
 }
@@ -125,6 +133,15 @@ impl Holder {
 
     pub async fn read_tally(&self, instance: u64) -> Result<Tally, Error> {
         self.call(None, &Request::ReadTally(instance)).await
+    }
+
+    pub async fn hand_over(
+        &self,
+        instance: u64,
+        hub: HubId,
+        part: Recoveries,
+    ) -> Result<(), Error> {
+        self.call(Some(hub), &Request::HandOver { instance, hub, part }).await
     }
 
     async fn call<T: BorshDeserialize>(
@@ -222,6 +239,9 @@ async fn answer(
             }
             Request::ReadTally(instance) => {
                 reply(&mut stream, hubs.store.saved_tally(instance).await).await?;
+            }
+            Request::HandOver { instance, hub, part } => {
+                reply(&mut stream, hubs.take_over(instance, hub, part).await).await?;
             }
         }
     }

@@ -17,6 +17,7 @@
 //! [fence](crate::exposure::Takings::fence), after which such a late receipt must be recovered too.
 //! The open attempts of a member that has left are fenced likewise, so nothing waits for them.
 
+mod handover;
 mod overlap;
 mod pending;
 mod rounds;

@@ -18,7 +18,7 @@ use rusqlite::Connection;
 use super::{
     Store,
     batch::Batch,
-    db::{self, Owner, Result, Singleton, Table},
+    db::{self, FormerNames, Owner, Result, Singleton, Table},
     explain, hubs, state,
 };
 use crate::Error;
@@ -52,6 +52,11 @@ pub fn restore(
         head.log_bytes +=
             db::put(db, Table::Log, head.log_end, &Batch { refusals, ..Batch::default() })?;
         head.log_end += 1;
+        if owner.instance != old.instance {
+            let mut names = FormerNames::load(db)?;
+            names.0.push(old.instance);
+            names.save(db)?;
+        }
         owner.save(db)
     })?;
     Ok(db.pragma_update(None, "journal_mode", "WAL")?)
@@ -62,6 +67,13 @@ impl Store {
     pub(crate) fn is_holders_backup(file: &Path) -> bool {
         let is_one = |db| Ok(is_backup(&db)? && !db::is_empty(&db)? && !hubs::is_member(&db)?);
         file.exists() && db::connect(file).and_then(is_one).unwrap_or(false)
+    }
+
+    /// This store's name, and those that it had before it was restored from a holder's backup.
+    pub(crate) async fn names(&self) -> std::result::Result<Vec<u64>, Error> {
+        let FormerNames(mut names) = self.read(FormerNames::load).await?;
+        names.push(self.instance());
+        Ok(names)
     }
 
     pub(crate) fn is_trial(&self) -> bool {

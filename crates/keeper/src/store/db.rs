@@ -193,6 +193,14 @@ impl Singleton for Option<Predecessor> {
     const ID: u64 = 5;
 }
 
+/// The names of the stores whose backups this one was restored from. Its log has their earlier steps.
+#[derive(Default, BorshSerialize, BorshDeserialize)]
+pub struct FormerNames(pub Vec<u64>);
+
+impl Singleton for FormerNames {
+    const ID: u64 = 6;
+}
+
 /// Fails if there is a write-ahead log but no database, since SQLite would then delete that log.
 pub fn check_main_file(file: &Path) -> Result<()> {
     let is_blank = |file: &Path| file.metadata().map_or(true, |found| found.len() == 0);
@@ -243,6 +251,7 @@ pub fn create(db: &mut Connection, owner: Owner) -> Result<()> {
     DueSince::default().save(&transaction)?;
     CompactFrom::default().save(&transaction)?;
     None::<Predecessor>.save(&transaction)?;
+    FormerNames::default().save(&transaction)?;
     Ok(transaction.commit()?)
 }
 
@@ -281,6 +290,7 @@ pub fn verify(db: &Connection) -> Result<Head> {
     DueSince::load(db)?;
     CompactFrom::load(db)?;
     Option::<Predecessor>::load(db)?;
+    FormerNames::load(db)?;
     for hub in head.takings.keys() {
         get_bytes(db, Table::Hubs, hub.0.into())?;
         get_bytes(db, Table::Recoveries, hub.0.into())?;

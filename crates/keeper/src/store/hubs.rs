@@ -87,6 +87,11 @@ impl Store {
         .await
     }
 
+    /// The recoveries at a hub that the store has dealt with.
+    pub(crate) async fn recoveries(&self, hub: HubId) -> Result<Recoveries, Error> {
+        self.read(move |db| db::get(db, Table::Recoveries, hub.0.into())).await
+    }
+
     /// As [`Self::update_hub`], with the hub's recoveries too.
     pub(crate) async fn update_recoveries<T: Send + 'static>(
         &self,
