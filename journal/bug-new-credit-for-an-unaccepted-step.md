@@ -2,7 +2,7 @@
 
 State: fixed
 Found by: the check of the promises, with seed 967634
-Cost: The store's format is 10, and the version between instances is 6. A store and a tally take 9 more bytes for each pair. In each round of recovery an instance reads the leaves of all pairs with open attempts. A lost answer now waits while the surplus that it needs may belong to such an attempt, so a stream of replays can delay it. The effect on speed was not measured.
+Cost: The store's format is 10, and the version between instances is 6. A store and a tally take 9 more bytes for each pair. In each round of recovery an instance reads the leaves of all pairs with open attempts. A lost answer now waits while the surplus that it needs may belong to such an attempt, so [a stream of replays can delay it](../journal/bug-new-lost-answer-waits-for-a-replay.md). The effect on speed was not measured.
 
 A gateway's store was lost. Later a payer sent a step of 65, whose outcome was inconclusive, and which the hub had never accepted. It became credit. Another payer's step of 94 was then in a root and not yet taken, and became credit too. The provider gave 65 more than it was paid.
 

@@ -5,6 +5,7 @@ import socket
 import threading
 import time
 from contextlib import suppress
+from pathlib import Path
 
 
 def parse(address):
@@ -38,7 +39,7 @@ class Proxy(Listener):
     mutes_after = None
 
     def join(self, client, server):
-        state = {"turns": 0, "last": None}
+        state = {"turns": 0, "last": None, "client": client}
         in_background(self.pump, client, server, True, state)
         in_background(self.pump, server, client, False, state)
 
@@ -47,9 +48,31 @@ class Proxy(Listener):
             while data := source.recv(65536):
                 state["turns"] += is_up and state["last"] is not True
                 state["last"] = is_up
-                if is_up or self.mutes_after is None or state["turns"] < self.mutes_after:
+                if is_up or not self.is_mute(state):
                     sink.sendall(data)
         sink.close()
+
+    def is_mute(self, state):
+        return self.mutes_after is not None and state["turns"] >= self.mutes_after
+
+
+class MutesSome(Proxy):
+    """Only the processes in `muted` lose the answers to their vouchers."""
+
+    muted, mutes_after = (), 3
+
+    def is_mute(self, state):
+        return super().is_mute(state) and any(has_port(it, state["client"].getpeername()[1]) for it in self.muted)
+
+
+def has_port(process, port):
+    with open("/proc/net/tcp") as table:
+        sockets = {f"socket:[{row[9]}]" for row in map(str.split, table) if row[1].endswith(f":{port:04X}")}
+    for link in Path(f"/proc/{process.pid}/fd").iterdir():
+        with suppress(FileNotFoundError):
+            if str(link.readlink()) in sockets:
+                return True
+    return False
 
 
 class BreakFirst(Proxy):

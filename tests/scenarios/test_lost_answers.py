@@ -17,7 +17,8 @@ from protocol import Key
 
 from callers import ORIGIN, Facilitator, Ledger, Middleware, Signer, signer_for, told
 from fleet import PRICE, require, until, within
-from proxies import BreakFirst, Delay
+from proxies import BreakFirst, Delay, MutesSome
+from test_stores import instances
 
 
 def lose_an_answer(fleet, proxy, gate, origin=None):
@@ -299,3 +300,31 @@ def test_a_restored_backup_gives_no_credit_for_payments_that_bought_their_work(f
     time.sleep(15)
     owed = int(fleet.metrics("gate")["till_owed"])
     assert owed == 0, f"all ten payments had bought their work, and the payers now have {owed} of credit"
+
+
+@pytest.mark.xfail(reason="known bug: journal/bug-new-lost-answer-waits-for-a-replay.md")
+def test_a_lost_answer_does_not_wait_for_another_payers_replay_at_a_member(fleet, trigger):
+    """Trigger: a member that hears nothing from the hub is sent a voucher that the holder has served."""
+    fleet.launch()
+    fleet.kill("hub0-0", how=signal.SIGTERM)
+    with open(fleet.folder / "out/hub0-0/node.toml", "a") as settings:
+        settings.write("\n[limits]\nretry_horizon = 2\n")
+    fleet.start("hub0-0")
+    fleet.do("deposit 100000 --hub 0 --key other.key")
+    proxy = fleet.proxy_hub(MutesSome)
+    start_holder, start_member = instances(fleet)
+    holder, member = start_holder(), start_member()
+    terms = fleet.offer(holder)
+    fleet.sell(holder, Signer(fleet, terms, holder, "other", 1).header(PRICE))
+    fleet.claim()
+    proxy.muted = [fleet.processes["holder"]]
+    with suppress(TimeoutError):
+        fleet.get(f"{holder}/work", Signer(fleet, terms, holder).header(PRICE), timeout=2)
+    for count in range(2, 7):
+        fleet.sell(member, Signer(fleet, terms, member).header(count * PRICE))
+    if trigger:
+        proxy.muted = [*proxy.muted, fleet.processes["member"]]
+        with suppress(TimeoutError):
+            fleet.get(f"{member}/work", Signer(fleet, terms, member, "other", 1).header(PRICE), timeout=2)
+    proxy.muted = proxy.muted[1:]
+    assert within(45, lambda: fleet.metrics("holder")["till_owed"] == PRICE), "the lost answer has no credit"

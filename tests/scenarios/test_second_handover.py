@@ -230,3 +230,44 @@ def test_a_restored_holder_is_not_handed_a_tally_of_its_own_steps(fleet, trigger
     until("the decision", lambda: fleet.metrics("holder")["till_undecided"] == 0, 120)
     got = fleet.received("holder")
     assert got == 2 * PRICE, f"the payer paid {2 * PRICE} there, and has work or credit for {got}"
+
+
+@pytest.mark.xfail(reason="known bug: journal/bug-new-renamed-backup-counts-twice.md")
+@pytest.mark.parametrize("last_holder", ["holder", "third"])
+def test_the_steps_of_a_renamed_backup_count_once(fleet, trigger, last_holder):
+    """Trigger: the member, which holds the count for a moment, is a backup from before it was a member."""
+    fleet.launch(SHORT_WINDOW)
+    proxy = fleet.proxy_hub()
+    start_holder, start_member = instances(fleet)
+    fleet.sell(fleet.gate("member", 8403))
+    back_up(fleet, "member")
+    fleet.kill("member", **TERM)
+    fleet.do("forget-store --key shop.key")
+    start_holder(), start_member()
+    time.sleep(4)
+    fleet.kill("member", "holder", **TERM)
+    fleet.do("forget-store --key shop.key")
+    if trigger:
+        restore(fleet, "member")
+    fleet.sell(fleet.gate("member", 8403))
+    fleet.kill("member", **TERM)
+    fleet.do("forget-store --key shop.key")
+    holder, member = start_holder(), start_member()
+    fleet.sell(member), fleet.sell(holder)
+    lose_an_answer(fleet, proxy, holder)
+    fleet.kill("member", "holder", **TERM)
+    if last_holder == "third":
+        fleet.do("forget-store --key shop.key")
+    fleet.claim()
+    require(fleet.balance("payee") == 5 * PRICE, "the lost step is in no root")
+    fleet.freeze()
+    if last_holder == "third":
+        fleet.gate("third", 8405, holds(fleet)), start_member()
+        time.sleep(5)
+        fleet.gate("holder", 8402, joins(fleet))
+    else:
+        start_holder(), start_member()
+    time.sleep(3)
+    until("the decision", lambda: fleet.metrics("holder")["till_undecided"] == 0, 120)
+    got = fleet.received("holder")
+    assert got == 2 * PRICE, f"the payer paid {2 * PRICE} there, and has work or credit for {got}"
