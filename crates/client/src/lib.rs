@@ -35,12 +35,12 @@
 //! Beneath them are the [`link`] that carries vouchers to one hub, the [`Inquirer`] that asks it
 //! questions, and the [`Ledger`] interface.
 
-mod abandoned;
 mod client;
 mod courier;
 mod dead_ends;
 mod error;
 mod exit;
+mod fixed_stamps;
 mod identity;
 mod inquirer;
 pub mod ledger;
@@ -58,7 +58,6 @@ mod trouble;
 mod way;
 mod withdrawal;
 
-pub use abandoned::Abandoned;
 pub use client::Client;
 pub use courier::{Outcome, Reason};
 pub use error::Error;

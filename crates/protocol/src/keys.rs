@@ -13,8 +13,8 @@ use crate::ids::hex_text;
 #[derive(Clone, Copy, Debug)]
 pub enum Domain {
     Voucher,
-    /// A voucher together with the HTTP origin that it was sent to.
-    Binding,
+    /// A payer's order, which spends its balance at a provider.
+    Order,
     Receipts,
     Transaction,
     /// A hub's or a validator's signature on a root.
@@ -32,7 +32,7 @@ impl Domain {
     pub const fn prefix(self) -> [u8; 5] {
         match self {
             Self::Voucher => *b"\x04MLv1",
-            Self::Binding => *b"\x04MLo1",
+            Self::Order => *b"\x04MLo2",
             Self::Receipts => *b"\x04MLr1",
             Self::Transaction => *b"\x04MLt1",
             Self::Root => *b"\x04MLc1",

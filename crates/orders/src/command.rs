@@ -1,0 +1,181 @@
+//! What can be asked of the rules.
+
+use meterline_protocol::{AccountId, Amount, Epoch, HubId, Receipt, Voucher};
+
+use crate::{AttemptKey, CallId, InstanceId, Item, Order, Token};
+
+/// What the store knows besides the signer's rows.
+#[derive(Clone, Copy)]
+pub struct Context<'a> {
+    pub now_ms: u64,
+    /// The instance that runs the command.
+    pub instance: InstanceId,
+    /// It must say no only of an instance whose process or lease has ended.
+    pub is_alive: &'a dyn Fn(InstanceId) -> bool,
+    /// All that the store has taken at the [command's hub](Command::hub). If that can have risen
+    /// before the commit, the store must check there that the revenue still fits under the limit.
+    pub taken: Amount,
+    /// About how many attempts are open at that hub.
+    pub hub_attempts: usize,
+}
+
+/// What the provider's cap allows at one hub (S5).
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Allowance {
+    /// [`Context::taken`] may rise to this.
+    pub limit: Amount,
+    /// The epoch of the hub's newest root. A receipt that is dated earlier counts in this epoch.
+    pub rooted: Epoch,
+}
+
+#[derive(Clone, Debug)]
+pub enum Command {
+    Take(Box<Take>),
+    /// Notes what a hub has said, and takes what now fits under the cap.
+    Learn {
+        account: AccountId,
+        findings: Vec<Finding>,
+        allowance: Allowance,
+    },
+    /// Changes nothing, and gives the call's state.
+    Read {
+        call: CallId,
+    },
+    /// Raises what a running call is charged if its instance dies.
+    Checkpoint {
+        call: CallId,
+        charge: Amount,
+    },
+    /// The store saves the answer in this commit, if there is one.
+    Finish {
+        call: CallId,
+        work: Work,
+        has_answer: bool,
+    },
+    /// The call's answer has left, so its charge stands whatever its payer says.
+    Confirm {
+        call: CallId,
+    },
+    /// The call's answer never left. Unless it was confirmed, its charge falls to its checkpoint.
+    TakeBack {
+        call: CallId,
+    },
+    /// Undoes what one request did or has yet to do. A call that it runs is closed at its
+    /// checkpoint, a settlement becomes credit, and an answer that it was to send is in doubt.
+    Cancel {
+        call: CallId,
+        token: Token,
+    },
+    /// Closes or drops those of these calls whose time or instance has ended.
+    Sweep {
+        calls: Vec<CallId>,
+    },
+}
+
+/// One step of taking an order. It is run again, with what has been found since, for as long as its
+/// [verdict](crate::Verdict) asks for something.
+#[derive(Clone, Debug)]
+pub struct Take {
+    pub order: Order,
+    pub purpose: Purpose,
+    pub token: Token,
+    pub payment: Payment,
+    pub findings: Vec<Finding>,
+    pub allowance: Allowance,
+}
+
+/// How far the order's voucher has come.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Payment {
+    /// It is to be sent under this fresh attempt id, if it is above the pair's total.
+    Unsent([u8; 8]),
+    /// The hub has said that the pair's total has reached it.
+    Reached,
+    /// It will not be paid, and the payer will be told so.
+    Refused,
+    /// It may yet be paid. If the order is short it stays unused, and can be sent again.
+    Delayed,
+}
+
+/// What the server makes of an order. An inquiry ignores it.
+#[derive(Clone, Debug)]
+pub enum Purpose {
+    /// Starts the call with `funds`, which must be within the order's limit. If the call has started
+    /// already, this is [`Self::Resume`]. `is_whole` says that it cannot cost more than `funds`.
+    Start { item: Item, funds: Amount, is_whole: bool },
+    /// Raises a running call's funds to the order's limit, pays a due one, or repeats an outcome.
+    Resume,
+    /// As [`Self::Resume`] for another call, with a limit that is higher by this order's.
+    TopUp(CallId),
+    /// The payer will not pay what the call last asked for.
+    Decline,
+    /// Starts and charges the call in one commit. It can be cancelled for `keep_ms`.
+    Settle { item: Item, price: Amount, keep_ms: u64 },
+}
+
+/// What a hub, or the ledger, has said about a pair.
+#[derive(Clone, Debug)]
+pub enum Finding {
+    /// Any verified receipt of the pair, from any source, any number of times.
+    Receipt(Box<(Voucher, Receipt)>),
+    /// The pair had no receipt when the hub was asked.
+    NoReceipt,
+    /// No copy of this attempt was accepted, or ever will be.
+    Refused(AttemptKey),
+    /// The pair's total has passed this attempt, and the hub cannot say whether it was accepted.
+    Forgotten(AttemptKey),
+    /// The hub is frozen, and this is the pair's total in its last root.
+    Frozen(Amount),
+}
+
+/// The end of a call's work.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Work {
+    /// What to charge. If it is above the call's funds, the call becomes due, and needs an answer.
+    pub cost: Amount,
+    /// What the work was worth beyond that.
+    pub written_off: Amount,
+    /// Whether that part was withheld because the payer did not pay for it. Up to as much of the
+    /// unspent funds is then [pledged](crate::Balance::pledged).
+    pub is_withheld: bool,
+    /// How long a due call waits for its money.
+    pub time_to_pay_ms: u64,
+}
+
+impl Command {
+    /// The hub at which it can take money or open an attempt, and the limit there.
+    pub fn hub(&self) -> Option<(HubId, Allowance)> {
+        match self {
+            Self::Take(take) => Some((take.order.voucher.account.hub, take.allowance)),
+            Self::Learn { account, allowance, .. } => Some((account.hub, *allowance)),
+            _ => None,
+        }
+    }
+
+    /// The only calls whose rows it reads or writes.
+    pub fn calls(&self) -> Vec<CallId> {
+        match self {
+            Self::Take(take) => {
+                [&[take.order.call, take.target()], &take.order.unanswered[..]].concat()
+            }
+            Self::Learn { .. } => Vec::new(),
+            Self::Read { call }
+            | Self::Checkpoint { call, .. }
+            | Self::Finish { call, .. }
+            | Self::Confirm { call }
+            | Self::TakeBack { call }
+            | Self::Cancel { call, .. } => vec![*call],
+            Self::Sweep { calls } => calls.clone(),
+        }
+    }
+}
+
+impl Take {
+    /// The call that the order pays for.
+    pub fn target(&self) -> CallId {
+        match self.purpose {
+            Purpose::TopUp(call) => call,
+            _ => self.order.call,
+        }
+    }
+}

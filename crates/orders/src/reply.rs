@@ -1,0 +1,106 @@
+//! What the rules give back: a reply for the caller, and effects for the store to save.
+
+use meterline_protocol::{AccountId, Amount, Epoch, Receipt, Voucher};
+
+use crate::{Attempt, AttemptKey, CallId, Change, Closed, Item, Progress};
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Reply {
+    pub verdict: Verdict,
+    /// For the order's account, or else for that of the call.
+    pub standing: Standing,
+    /// Those of the order's unanswered calls that have ended.
+    pub ended: Vec<CallId>,
+    /// What this command added to the balance.
+    pub received: Amount,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Verdict {
+    /// The answer to an inquiry, and to a command about no one call.
+    Done,
+    /// Ask the hub for the pair's newest receipt.
+    AskNewest,
+    /// The attempt is open: send the voucher under its id, with no price.
+    Send(AttemptKey),
+    /// The order lacks money that these attempts may have brought. Ask the hub about them.
+    Fetch(Vec<(AttemptKey, Attempt)>),
+    /// The money does not fit under the cap until the next root. The order is unused.
+    AtCap {
+        room: Amount,
+    },
+    /// Too many attempts are open. The order is unused.
+    TooManyAttempts,
+    Expired,
+    /// The call has had this `seq`, or this request was cancelled.
+    Replay,
+    /// The order would be funded if the pair's total were `need`.
+    Short {
+        need: Amount,
+    },
+    NotStarted,
+    /// This request has started the call, and does its work.
+    Started(Progress),
+    /// This request has charged the call, so a service may do its work.
+    Settled {
+        charge: Amount,
+    },
+    Running(Progress),
+    Due {
+        funded: Amount,
+        cost: Amount,
+    },
+    /// `must_confirm` says that this request is now the one to send the answer.
+    Closed {
+        closed: Closed,
+        must_confirm: bool,
+    },
+}
+
+/// What a payer needs in order to choose its next total.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Standing {
+    pub newest: Option<Voucher>,
+    /// The total at which the signer would have nothing left, held or free, but pledged credit.
+    pub spent_total: i128,
+    /// What it has paid, and no call has spent or holds.
+    pub credit: Amount,
+}
+
+/// What one commit must hold. If it is empty, nothing need be written.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Effects {
+    /// At most one for each row.
+    pub changes: Vec<Change>,
+    /// Evidence, for the watcher.
+    pub receipts: Vec<(Voucher, Receipt)>,
+    /// Additions to the hub's count.
+    pub revenue: Vec<Revenue>,
+    pub sales: Vec<Sale>,
+}
+
+impl Effects {
+    pub fn is_empty(&self) -> bool {
+        *self == Self::default()
+    }
+}
+
+/// Money that has joined a balance, and that the root of `epoch` must hold.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Revenue {
+    pub account: AccountId,
+    pub epoch: Epoch,
+    pub amount: Amount,
+}
+
+/// An addition to the sales of the day of `unix_ms`.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Sale {
+    pub unix_ms: u64,
+    pub item: Item,
+    pub account: AccountId,
+    /// It is negative if a charge is taken back.
+    pub charged: i64,
+    pub calls: u32,
+    pub written_off: Amount,
+}

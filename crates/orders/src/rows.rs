@@ -1,0 +1,174 @@
+//! All that a store keeps about one signer.
+
+use std::{collections::BTreeMap, ops::Bound};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use meterline_protocol::{AccountId, Amount, Epoch, Signature};
+
+use crate::{Call, CallId};
+
+/// One signer's rows. A command needs all of them, but of `calls` only [those that it
+/// names](crate::Command::calls).
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Rows {
+    pub balance: Balance,
+    pub queue: Vec<Waiter>,
+    /// An account that is missing has paid nothing, or its newest total must be asked of its hub.
+    pub pairs: BTreeMap<AccountId, Pair>,
+    pub attempts: BTreeMap<AttemptKey, Attempt>,
+    pub calls: BTreeMap<CallId, Call>,
+}
+
+/// A signer's money. It belongs to the key and not to one account, so it outlives a hub.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Balance {
+    /// All that it has paid, less all that it was charged.
+    pub unspent: Amount,
+    /// The funds of its running calls.
+    pub held: Amount,
+    /// What its due calls were funded with. Any of them may be paid out of all of it.
+    pub due: Amount,
+    /// Credit that has funded work which was then withheld for want of payment. It buys any work
+    /// that is paid in full, but cannot make the provider work ahead of its money a second time.
+    pub pledged: Amount,
+    /// How many of its calls' rows have never run.
+    pub unused_rows: u32,
+    /// A call with no row has expired if its id is no later than this.
+    pub floor_ms: u64,
+}
+
+/// A call that was short of money. Later calls leave `amount` for it, so that wallets on one account
+/// cannot starve each other.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Waiter {
+    pub call: CallId,
+    pub amount: Amount,
+    pub has_started: bool,
+    pub until_ms: u64,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Pair {
+    /// The highest proven total, whoever was paid by it, and its voucher's signature.
+    pub newest: Amount,
+    pub signature: Option<Signature>,
+    /// The latest epoch on any of its receipts.
+    pub epoch: Epoch,
+    /// In rising order. Each ends at an open attempt.
+    pub gaps: Vec<Gap>,
+    /// What it has paid that does not fit under the cap yet.
+    pub over_cap: Amount,
+    /// Its hub is frozen and its attempts are decided, so later receipts are ignored.
+    pub is_final: bool,
+}
+
+impl Pair {
+    /// Notes that the total has reached this voucher. The rise is a gap until it is explained.
+    pub(crate) fn raise(&mut self, total: Amount, signature: Signature) {
+        if total > self.newest {
+            self.gaps.push(Gap { from: self.newest, to: total });
+            (self.newest, self.signature) = (total, Some(signature));
+        }
+    }
+}
+
+/// The totals in `(from, to]` are below the pair's newest, and no receipt for them has been seen.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Gap {
+    pub from: Amount,
+    pub to: Amount,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(BorshSerialize, BorshDeserialize)]
+pub struct AttemptKey {
+    pub account: AccountId,
+    pub total: Amount,
+    pub id: [u8; 8],
+}
+
+/// A voucher that may have been sent to its hub, and whose outcome is not known.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Attempt {
+    pub signature: Signature,
+    pub opened_ms: u64,
+}
+
+/// A row's new value. `None` removes the row.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Change {
+    Balance(Balance),
+    Queue(Vec<Waiter>),
+    Pair(AccountId, Option<Pair>),
+    Attempt(AttemptKey, Option<Attempt>),
+    Call(CallId, Option<Call>),
+}
+
+impl Rows {
+    /// The rows of a signer that has only credit.
+    pub fn with_credit(unspent: Amount) -> Self {
+        Self { balance: Balance { unspent, ..Balance::default() }, ..Self::default() }
+    }
+
+    /// Whether a store need not keep them.
+    pub fn is_empty(&self) -> bool {
+        *self == Self::default()
+    }
+
+    pub fn apply(&mut self, change: Change) {
+        match change {
+            Change::Balance(balance) => self.balance = balance,
+            Change::Queue(queue) => self.queue = queue,
+            Change::Pair(account, pair) => set(&mut self.pairs, account, pair),
+            Change::Attempt(key, attempt) => set(&mut self.attempts, key, attempt),
+            Change::Call(id, call) => set(&mut self.calls, id, call),
+        }
+    }
+
+    /// What a restored backup keeps: the credit. The store that it was made from went on to decide
+    /// its attempts, to raise its totals and to take orders, so every order from before now expires.
+    pub fn restore(&mut self, now_ms: u64) {
+        let Balance { unspent, pledged, floor_ms, .. } = self.balance;
+        *self = Self::with_credit(unspent);
+        (self.balance.pledged, self.balance.floor_ms) = (pledged, floor_ms.max(now_ms));
+    }
+
+    /// The accounts that a sweep must look at, since they have open attempts or money over the cap.
+    pub fn undecided(&self) -> impl Iterator<Item = AccountId> {
+        let is_undecided = |account, pair: &Pair| {
+            pair.over_cap > Amount::ZERO || self.attempts_of(account).next().is_some()
+        };
+        self.pairs
+            .iter()
+            .filter(move |(account, pair)| is_undecided(**account, pair))
+            .map(|it| *it.0)
+    }
+
+    /// An account's open attempts, lowest first.
+    pub fn attempts_of(&self, account: AccountId) -> impl Iterator<Item = (AttemptKey, Attempt)> {
+        self.attempts_within(account, Amount::ZERO, Amount::MAX)
+    }
+
+    /// Those with totals in `(from, to]`.
+    pub(crate) fn attempts_within(
+        &self,
+        account: AccountId,
+        from: Amount,
+        to: Amount,
+    ) -> impl DoubleEndedIterator<Item = (AttemptKey, Attempt)> {
+        let last_at = |total| AttemptKey { account, total, id: [u8::MAX; 8] };
+        let range = (Bound::Excluded(last_at(from)), Bound::Included(last_at(to.max(from))));
+        self.attempts.range(range).map(|(key, attempt)| (*key, *attempt))
+    }
+}
+
+fn set<K: Ord, V>(map: &mut BTreeMap<K, V>, key: K, value: Option<V>) {
+    match value {
+        Some(value) => drop(map.insert(key, value)),
+        None => drop(map.remove(&key)),
+    }
+    if map.is_empty() {
+        // This frees the last node, which every idle signer would otherwise keep.
+        map.clear();
+    }
+}

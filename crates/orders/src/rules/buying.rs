@@ -1,0 +1,223 @@
+//! The verdict on an order.
+
+use meterline_protocol::Amount;
+
+use super::{Transaction, wide};
+use crate::{
+    Balance, CallId, Closed, Delivery, Ending, Item, Job, Payment, Progress, Purpose, RETENTION_MS,
+    State, Take, Token, Verdict,
+};
+
+/// How far ahead of the store's clock a call's id may be.
+const MAX_AHEAD_MS: u64 = 60_000;
+/// The most attempts that one verdict asks about.
+const MAX_FETCHED: usize = 64;
+
+impl Transaction<'_> {
+    pub(super) fn take(&mut self, take: &Take) -> Verdict {
+        let (order, account) = (&take.order, take.order.voucher.account);
+        self.learn(account, &take.findings);
+        if !order.is_inquiry()
+            && let Some(refusal) = self.screen(take)
+        {
+            return refusal;
+        }
+        let mut obstacle = None;
+        if let Payment::Unsent(id) = take.payment {
+            let Some(pair) = self.rows.pairs.get(&account) else { return Verdict::AskNewest };
+            if !order.is_inquiry() && !pair.is_final && order.voucher.total > pair.newest {
+                match self.open_attempt(&order.voucher, id) {
+                    send @ Verdict::Send(_) => return send,
+                    other => obstacle = Some(other),
+                }
+            }
+        }
+        for &call in &order.unanswered {
+            if self.end_unanswered(call) {
+                self.ended.push(call);
+            }
+        }
+        if order.is_inquiry() {
+            return Verdict::Done;
+        }
+        let payment = if obstacle.is_some() { Payment::Delayed } else { take.payment };
+        let verdict = match self.spend(take, payment) {
+            Ok(()) => self.outcome(take.target(), Some(take.token)),
+            Err(short @ Verdict::Short { .. }) if payment != Payment::Delayed => short,
+            Err(short @ Verdict::Short { .. }) => return obstacle.unwrap_or(short),
+            Err(undecided) => return undecided,
+        };
+        self.update_call(order.call, |call| call.last = Some((order.seq, take.token)));
+        verdict
+    }
+
+    /// Why the order is worth nothing, if so. Its voucher is then not sent either.
+    fn screen(&self, take: &Take) -> Option<Verdict> {
+        let (order, call) = (&take.order, self.call(take.order.call));
+        if !self.can_start(order.call) {
+            return Some(Verdict::Expired);
+        }
+        let request = (order.seq, take.token);
+        let is_used = call.last.is_some_and(|last| order.seq <= last.0 && last != request);
+        if is_used || call.cancelled.contains(&take.token) {
+            return Some(Verdict::Replay);
+        }
+        let can_fund = match take.purpose {
+            Purpose::Start { funds: price, .. } | Purpose::Settle { price, .. } => {
+                price <= order.limit
+            }
+            _ => false,
+        };
+        let is_unfunded = matches!(self.call(take.target()).state, State::Unfunded { .. });
+        (is_unfunded && !can_fund).then_some(Verdict::NotStarted)
+    }
+
+    /// Whether an order could start this call, if it is unfunded.
+    pub(super) fn can_start(&self, id: CallId) -> bool {
+        let now_ms = self.context.now_ms;
+        let floor_ms = self.rows.balance.floor_ms.max(now_ms.saturating_sub(RETENTION_MS));
+        self.rows.calls.contains_key(&id)
+            || (floor_ms + 1..=now_ms + MAX_AHEAD_MS).contains(&id.unix_ms())
+    }
+
+    fn spend(&mut self, take: &Take, payment: Payment) -> Result<(), Verdict> {
+        let (id, order) = (take.target(), &take.order);
+        let job = |item: &Item, funded| Job {
+            account: order.voucher.account,
+            item: item.clone(),
+            owner: take.token,
+            funded,
+            checkpoint: Amount::ZERO,
+        };
+        match (&take.purpose, self.call(id).state) {
+            (Purpose::Start { item, funds, is_whole }, State::Unfunded { .. }) => {
+                let Balance { due, pledged, .. } = self.rows.balance;
+                let barred = if *is_whole { Amount::ZERO } else { due + pledged };
+                self.require(take, payment, *funds, barred)?;
+                self.rows.balance.held += *funds;
+                let (job, instance) = (job(item, *funds), self.context.instance);
+                self.set_state(
+                    id,
+                    State::Running { job, instance, declined: 0, is_abandoned: false },
+                );
+            }
+            (Purpose::Settle { item, price, keep_ms }, State::Unfunded { .. }) => {
+                self.require(take, payment, *price, Amount::ZERO)?;
+                self.settle(id, job(item, *price), *keep_ms);
+            }
+            (Purpose::Decline, _) => self.decline(id, order.seq),
+            (Purpose::TopUp(_), _) => {
+                if let State::Unfunded { until_ms } = self.call(order.call).state {
+                    let funded = self.job(id).map_or(Amount::ZERO, |job| job.funded);
+                    self.resume(take, payment, funded.saturating_add(order.limit))?;
+                    self.set_state(order.call, State::Withdrawn { until_ms });
+                }
+            }
+            _ => self.resume(take, payment, order.limit)?,
+        }
+        Ok(())
+    }
+
+    fn resume(&mut self, take: &Take, payment: Payment, limit: Amount) -> Result<(), Verdict> {
+        let id = take.target();
+        match self.call(id).state {
+            State::Running { instance, .. } if !self.is_alive(instance) => self.interrupt(id),
+            State::Running { job, instance, declined, is_abandoned } if limit > job.funded => {
+                self.require(take, payment, limit - job.funded, Amount::ZERO)?;
+                self.rows.balance.held += limit - job.funded;
+                let job = Job { funded: limit, ..job };
+                self.set_state(id, State::Running { job, instance, declined, is_abandoned });
+            }
+            State::Due { job, cost, .. } if limit >= cost => {
+                self.require(take, payment, cost, Amount::ZERO)?;
+                self.rows.balance.due -= job.funded;
+                self.charge(id, job, cost, true, take.token);
+            }
+            State::Closed { .. } => self.redeliver(id, take.token),
+            _ => {}
+        }
+        Ok(())
+    }
+
+    /// Succeeds if the call may have `amount` of the credit, leaving `barred` untouched.
+    fn require(
+        &mut self,
+        take: &Take,
+        payment: Payment,
+        amount: Amount,
+        barred: Amount,
+    ) -> Result<(), Verdict> {
+        let (id, voucher) = (take.target(), &take.order.voucher);
+        let has_started = self.job(id).is_some();
+        let Balance { unspent, held, .. } = self.rows.balance;
+        let free = wide(unspent - held) - wide(barred) - self.amount_ahead(id, has_started);
+        if wide(amount) <= free {
+            self.leave_queue(id);
+            return Ok(());
+        }
+        let pair = self.pair(voucher.account);
+        let missing = wide(amount) - free - wide(pair.over_cap);
+        if missing <= 0 {
+            return Err(Verdict::AtCap { room: Amount::ZERO });
+        }
+        let reached = match payment {
+            Payment::Reached => pair.newest.max(voucher.total),
+            _ => pair.newest,
+        };
+        let overtaken = self.rows.attempts_within(voucher.account, Amount::ZERO, reached);
+        let overtaken = Vec::from_iter(overtaken.take(MAX_FETCHED));
+        if !overtaken.is_empty() {
+            return Err(Verdict::Fetch(overtaken));
+        }
+        if reached > pair.newest && !pair.is_final {
+            return Err(Verdict::AskNewest);
+        }
+        match payment {
+            Payment::Unsent(_) | Payment::Reached if take.order.seq > 0 => {
+                self.join_queue(id, amount, has_started);
+            }
+            _ => self.leave_queue(id),
+        }
+        let need = u64::try_from(wide(pair.newest) + missing).map_or(Amount::MAX, Amount);
+        Err(Verdict::Short { need })
+    }
+
+    /// The call's state, as the request with this token is to be told it.
+    pub(super) fn outcome(&self, id: CallId, token: Option<Token>) -> Verdict {
+        let Some(call) = self.rows.calls.get(&id) else { return Verdict::NotStarted };
+        let is_owner = self.job(id).is_some_and(|job| Some(job.owner) == token);
+        match call.state {
+            State::Unfunded { .. } => Verdict::NotStarted,
+            State::Withdrawn { .. } => Verdict::Closed {
+                closed: Closed {
+                    charge: Amount::ZERO,
+                    ending: Ending::Withdrawn,
+                    has_answer: false,
+                },
+                must_confirm: false,
+            },
+            State::Running { ref job, declined, is_abandoned, .. } => {
+                let progress = Progress { funded: job.funded, declined, is_abandoned };
+                if is_owner { Verdict::Started(progress) } else { Verdict::Running(progress) }
+            }
+            State::Due { ref job, cost, .. } => Verdict::Due { funded: job.funded, cost },
+            State::Closed { closed, .. } if is_owner && closed.ending == Ending::Settled => {
+                Verdict::Settled { charge: closed.charge }
+            }
+            State::Closed { closed, delivery, .. } => {
+                let must_confirm =
+                    matches!(delivery, Delivery::Pending(_, by) if Some(by) == token);
+                Verdict::Closed { closed, must_confirm }
+            }
+        }
+    }
+
+    pub(super) fn job(&self, id: CallId) -> Option<&Job> {
+        match &self.rows.calls.get(&id)?.state {
+            State::Unfunded { .. } | State::Withdrawn { .. } => None,
+            State::Running { job, .. } | State::Due { job, .. } | State::Closed { job, .. } => {
+                Some(job)
+            }
+        }
+    }
+}

@@ -1,0 +1,254 @@
+//! How a call ends, and when its charge is taken back. A payer is charged only for what it can have.
+
+use meterline_protocol::Amount;
+
+use super::Transaction;
+use crate::{
+    CallId, Closed, Delivery, Ending, InstanceId, Job, RETENTION_MS, Sale, State, Token, Verdict,
+    Work,
+};
+
+/// How long a charge that is in doubt waits for its payer's word.
+const DOUBT_MS: u64 = 30 * 24 * 3600 * 1000;
+/// A call with more cancelled requests than this is withdrawn.
+const MAX_CANCELLED: usize = 64;
+
+impl Transaction<'_> {
+    pub(super) fn checkpoint(&mut self, id: CallId, charge: Amount) {
+        let mut state = self.call(id).state;
+        if let State::Running { job, .. } = &mut state {
+            job.checkpoint = job.checkpoint.max(charge.min(job.funded));
+            self.set_state(id, state);
+        }
+    }
+
+    /// The work of a call that is no longer running is discarded.
+    pub(super) fn finish(&mut self, id: CallId, work: Work, has_answer: bool) -> Verdict {
+        if let State::Running { job, .. } = self.call(id).state {
+            let (owner, funded) = (job.owner, job.funded);
+            self.rows.balance.held -= funded;
+            self.record_sale(&job, self.context.now_ms, 0, work.written_off);
+            if work.cost > funded && has_answer {
+                self.rows.balance.due += funded;
+                let until_ms = self.context.now_ms.saturating_add(work.time_to_pay_ms);
+                self.set_state(id, State::Due { job, cost: work.cost, until_ms });
+            } else {
+                let charge = work.cost.min(funded);
+                self.charge(id, job, charge, has_answer, owner);
+                if work.is_withheld {
+                    self.pledge(work.written_off.min(funded - charge));
+                }
+            }
+        }
+        self.outcome(id, self.job(id).map(|job| job.owner))
+    }
+
+    /// Closes a call whose answer the request with this token is about to send.
+    pub(super) fn charge(
+        &mut self,
+        id: CallId,
+        job: Job,
+        charge: Amount,
+        has_answer: bool,
+        token: Token,
+    ) {
+        let delivery = match charge > job.checkpoint {
+            true => Delivery::Pending(self.context.instance, token),
+            false => Delivery::Sent,
+        };
+        let closed = Closed { charge, ending: Ending::Finished, has_answer };
+        self.close(id, job, closed, delivery, RETENTION_MS);
+    }
+
+    /// Only the service knows whether it did the work, so its payer's word never undoes this.
+    pub(super) fn settle(&mut self, id: CallId, job: Job, keep_ms: u64) {
+        let closed = Closed { charge: job.funded, ending: Ending::Settled, has_answer: false };
+        self.close(id, job, closed, Delivery::Sent, keep_ms);
+    }
+
+    pub(super) fn interrupt(&mut self, id: CallId) {
+        if let State::Running { job, .. } = self.call(id).state {
+            self.rows.balance.held -= job.funded;
+            let closed =
+                Closed { charge: job.checkpoint, ending: Ending::Interrupted, has_answer: false };
+            self.close(id, job, closed, Delivery::Sent, RETENTION_MS);
+        }
+    }
+
+    pub(super) fn decline(&mut self, id: CallId, seq: u32) {
+        let mut state = self.call(id).state;
+        if let State::Running { declined, .. } = &mut state {
+            *declined = seq;
+            self.set_state(id, state);
+            self.leave_queue(id);
+        }
+        self.withhold(id);
+    }
+
+    /// Closes a due call. Its answer is dropped, so it costs nothing.
+    fn withhold(&mut self, id: CallId) {
+        if let State::Due { job, cost, .. } = self.call(id).state {
+            self.rows.balance.due -= job.funded;
+            self.pledge(job.funded);
+            self.record_sale(&job, self.context.now_ms, 0, cost);
+            let closed = Closed { charge: Amount::ZERO, ending: Ending::Unpaid, has_answer: false };
+            self.close(id, job, closed, Delivery::Sent, RETENTION_MS);
+        }
+    }
+
+    /// Acts on the payer's word that it has left a call. Returns whether the call has ended.
+    pub(super) fn end_unanswered(&mut self, id: CallId) -> bool {
+        self.leave_queue(id);
+        let mut state = self.call(id).state;
+        match &mut state {
+            State::Unfunded { .. } if !self.can_start(id) => {}
+            &mut State::Unfunded { until_ms } => self.set_state(id, State::Withdrawn { until_ms }),
+            State::Withdrawn { .. } => {}
+            State::Running { instance, .. } if !self.is_alive(*instance) => self.interrupt(id),
+            State::Running { is_abandoned, .. } => {
+                *is_abandoned = true;
+                self.set_state(id, state);
+                return false;
+            }
+            State::Due { .. } => self.withhold(id),
+            State::Closed { delivery, .. } if self.is_in_doubt(*delivery) => self.take_back(id),
+            State::Closed { delivery, .. } => return *delivery == Delivery::Sent,
+        }
+        true
+    }
+
+    /// A retry of a closed call. It takes over an answer that is in doubt. If none is stored, the
+    /// retry is the payer's word that it had none.
+    pub(super) fn redeliver(&mut self, id: CallId, token: Token) {
+        let State::Closed { closed, delivery, .. } = self.call(id).state else { return };
+        match delivery {
+            Delivery::Pending(_, sender) if sender == token => {}
+            // Two requests now send the answer, so the failure of one shows nothing.
+            _ if !self.is_in_doubt(delivery) && closed.has_answer => self.confirm(id),
+            _ if !self.is_in_doubt(delivery) => {}
+            _ if closed.has_answer => {
+                self.set_delivery(id, Delivery::Pending(self.context.instance, token));
+            }
+            _ => self.take_back(id),
+        }
+    }
+
+    pub(super) fn confirm(&mut self, id: CallId) {
+        self.set_delivery(id, Delivery::Sent);
+    }
+
+    pub(super) fn take_back(&mut self, id: CallId) {
+        let mut state = self.call(id).state;
+        if let State::Closed { job, closed, delivery, at_ms, .. } = &mut state
+            && *delivery != Delivery::Sent
+        {
+            self.refund(job, *at_ms, closed.charge - job.checkpoint);
+            *closed =
+                Closed { charge: job.checkpoint, ending: Ending::TakenBack, has_answer: false };
+            *delivery = Delivery::Sent;
+            self.set_state(id, state);
+        }
+    }
+
+    pub(super) fn cancel(&mut self, id: CallId, token: Token) {
+        match self.call(id).state {
+            State::Running { job, .. } if job.owner == token => return self.interrupt(id),
+            State::Closed { delivery: Delivery::Pending(_, sender), .. } if sender == token => {
+                return self.set_delivery(id, Delivery::Failed);
+            }
+            State::Closed { job, closed, at_ms, .. } if closed.ending == Ending::Settled => {
+                if job.owner == token {
+                    self.refund(&job, at_ms, closed.charge);
+                    self.set_state(id, State::Unfunded { until_ms: self.retention_end() });
+                }
+            }
+            State::Unfunded { .. } if self.can_start(id) => {}
+            State::Due { .. } => {}
+            _ => return,
+        }
+        self.update_call(id, |call| {
+            let is_full = call.cancelled.len() >= MAX_CANCELLED;
+            if let (true, State::Unfunded { until_ms }) = (is_full, &call.state) {
+                call.state = State::Withdrawn { until_ms: *until_ms };
+            } else if !is_full && !call.cancelled.contains(&token) {
+                call.cancelled.push(token);
+            }
+        });
+    }
+
+    pub(super) fn sweep(&mut self, id: CallId) {
+        let Some(call) = self.rows.calls.get(&id) else { return };
+        if call.deadline_ms().is_some_and(|deadline| deadline > self.context.now_ms) {
+            return;
+        }
+        let mut state = call.state.clone();
+        match &mut state {
+            State::Running { instance, .. } if self.is_alive(*instance) => {}
+            State::Running { .. } => self.interrupt(id),
+            State::Due { .. } => self.withhold(id),
+            State::Closed { delivery, at_ms, until_ms, .. }
+                if self.is_in_doubt(*delivery) && *until_ms < *at_ms + DOUBT_MS =>
+            {
+                (*delivery, *until_ms) = (Delivery::Failed, *at_ms + DOUBT_MS);
+                self.set_state(id, state);
+            }
+            _ => self.drop_call(id),
+        }
+    }
+
+    pub(super) fn is_alive(&self, instance: InstanceId) -> bool {
+        instance == self.context.instance || (self.context.is_alive)(instance)
+    }
+
+    /// Whether only the payer can know if it had the answer.
+    fn is_in_doubt(&self, delivery: Delivery) -> bool {
+        match delivery {
+            Delivery::Pending(instance, _) => !self.is_alive(instance),
+            Delivery::Failed => true,
+            Delivery::Sent => false,
+        }
+    }
+
+    /// The caller has released the call's funds.
+    fn close(&mut self, id: CallId, job: Job, closed: Closed, delivery: Delivery, keep_ms: u64) {
+        let balance = &mut self.rows.balance;
+        balance.unspent -= closed.charge;
+        balance.pledged = balance.pledged.saturating_sub(closed.charge);
+        let at_ms = self.context.now_ms;
+        self.record_sale(&job, at_ms, signed(closed.charge), Amount::ZERO);
+        self.leave_queue(id);
+        self.set_state(
+            id,
+            State::Closed { job, closed, delivery, at_ms, until_ms: at_ms + keep_ms },
+        );
+    }
+
+    fn set_delivery(&mut self, id: CallId, new: Delivery) {
+        let mut state = self.call(id).state;
+        if let State::Closed { delivery, .. } = &mut state {
+            *delivery = new;
+            self.set_state(id, state);
+        }
+    }
+
+    fn pledge(&mut self, amount: Amount) {
+        let balance = &mut self.rows.balance;
+        balance.pledged = (balance.pledged + amount).min(balance.unspent);
+    }
+
+    fn refund(&mut self, job: &Job, charged_at_ms: u64, amount: Amount) {
+        self.rows.balance.unspent += amount;
+        self.record_sale(job, charged_at_ms, -signed(amount), Amount::ZERO);
+    }
+
+    fn record_sale(&mut self, job: &Job, unix_ms: u64, charged: i64, written_off: Amount) {
+        if charged != 0 || written_off > Amount::ZERO {
+            let (item, account, calls) = (job.item.clone(), job.account, u32::from(charged > 0));
+            self.effects.sales.push(Sale { unix_ms, item, account, charged, calls, written_off });
+        }
+    }
+}
+
+fn signed(amount: Amount) -> i64 {
+    amount.0.try_into().unwrap_or(i64::MAX)
+}

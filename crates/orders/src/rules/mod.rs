@@ -1,0 +1,197 @@
+//! Runs one command on one signer's rows, and records what it changed.
+
+mod buying;
+mod closing;
+mod paying;
+mod queue;
+
+use std::collections::BTreeSet;
+
+use meterline_protocol::{AccountId, Amount, ProviderId, Voucher};
+
+use crate::{
+    Allowance, Attempt, AttemptKey, Balance, Call, CallId, Change, Command, Context, Effects, Pair,
+    RETENTION_MS, Reply, Rows, Standing, State, Verdict,
+};
+
+/// The most rows that a signer can have for calls that never ran, which cost it nothing.
+const MAX_UNUSED_ROWS: u32 = 4096;
+
+struct Transaction<'a> {
+    rows: &'a mut Rows,
+    context: &'a Context<'a>,
+    allowance: Allowance,
+    effects: Effects,
+    changed: Changed,
+    ended: Vec<CallId>,
+}
+
+#[derive(Default)]
+struct Changed {
+    queue: bool,
+    pairs: BTreeSet<AccountId>,
+    attempts: BTreeSet<AttemptKey>,
+    calls: BTreeSet<CallId>,
+}
+
+impl Rows {
+    /// Runs a command, and leaves the rows as its effects would. `provider` is the store's.
+    pub fn run(
+        &mut self,
+        provider: ProviderId,
+        command: &Command,
+        context: &Context,
+    ) -> (Reply, Effects) {
+        let before = self.balance;
+        let mut transaction = Transaction {
+            rows: self,
+            context,
+            allowance: command.hub().unwrap_or_default().1,
+            effects: Effects::default(),
+            changed: Changed::default(),
+            ended: Vec::new(),
+        };
+        let verdict = transaction.decide(command);
+        let reply = Reply {
+            verdict,
+            standing: transaction.standing(provider, command),
+            ended: std::mem::take(&mut transaction.ended),
+            received: transaction.received(),
+        };
+        (reply, transaction.into_effects(before))
+    }
+}
+
+impl Transaction<'_> {
+    fn decide(&mut self, command: &Command) -> Verdict {
+        match *command {
+            Command::Take(ref take) => return self.take(take),
+            Command::Read { call } => return self.outcome(call, None),
+            Command::Finish { call, work, has_answer } => {
+                return self.finish(call, work, has_answer);
+            }
+            Command::Checkpoint { call, charge } => {
+                self.checkpoint(call, charge);
+                return self.outcome(call, None);
+            }
+            Command::Learn { account, ref findings, .. } => self.learn(account, findings),
+            Command::Confirm { call } => self.confirm(call),
+            Command::TakeBack { call } => self.take_back(call),
+            Command::Cancel { call, token } => self.cancel(call, token),
+            Command::Sweep { ref calls } => calls.iter().for_each(|&call| self.sweep(call)),
+        }
+        Verdict::Done
+    }
+
+    fn standing(&self, provider: ProviderId, command: &Command) -> Standing {
+        let account = match command {
+            Command::Take(take) => Some(take.order.voucher.account),
+            Command::Finish { call, .. } => self.job(*call).map(|job| job.account),
+            _ => None,
+        };
+        let pair = account.map(|account| self.pair(account)).unwrap_or_default();
+        let Balance { unspent, held, pledged, .. } = self.rows.balance;
+        let gaps = pair.gaps.iter().map(|gap| wide(gap.to - gap.from));
+        let left = wide(unspent) + wide(pair.over_cap) + gaps.sum::<i128>() - wide(pledged);
+        let voucher =
+            |(account, signature)| Voucher { account, provider, total: pair.newest, signature };
+        Standing {
+            newest: account.zip(pair.signature).map(voucher),
+            spent_total: wide(pair.newest) - left,
+            credit: unspent - held,
+        }
+    }
+
+    fn received(&self) -> Amount {
+        self.effects.revenue.iter().map(|revenue| revenue.amount).sum()
+    }
+
+    fn into_effects(self, before: Balance) -> Effects {
+        let Self { rows, mut effects, changed, .. } = self;
+        let changes = &mut effects.changes;
+        changes.extend((rows.balance != before).then_some(Change::Balance(rows.balance)));
+        changes.extend(changed.queue.then(|| Change::Queue(rows.queue.clone())));
+        for account in changed.pairs {
+            // A pair that has paid nothing leaves no row, since its key may not be the account's.
+            if rows.pairs[&account].signature.is_none()
+                && rows.attempts_of(account).next().is_none()
+            {
+                rows.apply(Change::Pair(account, None));
+            }
+            changes.push(Change::Pair(account, rows.pairs.get(&account).cloned()));
+        }
+        let attempt = |key| Change::Attempt(key, rows.attempts.get(&key).copied());
+        changes.extend(changed.attempts.into_iter().map(attempt));
+        let call = |id| Change::Call(id, rows.calls.get(&id).cloned());
+        changes.extend(changed.calls.into_iter().map(call));
+        effects
+    }
+
+    fn pair(&self, account: AccountId) -> Pair {
+        self.rows.pairs.get(&account).cloned().unwrap_or_default()
+    }
+
+    fn set_pair(&mut self, account: AccountId, pair: Pair) {
+        if self.rows.pairs.get(&account) != Some(&pair) || pair.signature.is_none() {
+            self.changed.pairs.insert(account);
+            self.rows.pairs.insert(account, pair);
+        }
+    }
+
+    fn set_attempt(&mut self, key: AttemptKey, attempt: Option<Attempt>) {
+        if self.rows.attempts.get(&key) != attempt.as_ref() {
+            self.changed.attempts.insert(key);
+            self.rows.apply(Change::Attempt(key, attempt));
+        }
+    }
+
+    /// The call's row, or a new one.
+    fn call(&self, id: CallId) -> Call {
+        self.rows.calls.get(&id).cloned().unwrap_or_else(|| Call {
+            last: None,
+            cancelled: Vec::new(),
+            state: State::Unfunded { until_ms: self.retention_end() },
+        })
+    }
+
+    fn update_call(&mut self, id: CallId, change: impl FnOnce(&mut Call)) {
+        let mut call = self.call(id);
+        change(&mut call);
+        let old = self.rows.calls.get(&id);
+        if old == Some(&call) {
+            return;
+        }
+        let unused = &mut self.rows.balance.unused_rows;
+        if old.is_none() && !call.has_run() && *unused >= MAX_UNUSED_ROWS {
+            return self.drop_call(id);
+        }
+        *unused += u32::from(!call.has_run());
+        *unused -= u32::from(old.is_some_and(|old| !old.has_run()));
+        self.changed.calls.insert(id);
+        self.rows.calls.insert(id, call);
+    }
+
+    fn set_state(&mut self, id: CallId, state: State) {
+        self.update_call(id, |call| call.state = state);
+    }
+
+    /// The floor takes the place of the row, so none of the call's orders can be used again.
+    fn drop_call(&mut self, id: CallId) {
+        let balance = &mut self.rows.balance;
+        balance.floor_ms = balance.floor_ms.max(id.unix_ms());
+        if let Some(call) = self.rows.calls.get(&id) {
+            balance.unused_rows -= u32::from(!call.has_run());
+            self.changed.calls.insert(id);
+            self.rows.apply(Change::Call(id, None));
+        }
+    }
+
+    fn retention_end(&self) -> u64 {
+        self.context.now_ms + RETENTION_MS
+    }
+}
+
+/// Payers and hubs choose many of the amounts, so sums are made where they cannot overflow.
+fn wide(amount: Amount) -> i128 {
+    amount.0.into()
+}

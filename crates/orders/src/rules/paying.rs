@@ -1,0 +1,137 @@
+//! How vouchers become a balance.
+//!
+//! A store credits only what its own attempts have paid, so two stores never sell one payment twice.
+//! Each total is credited at most once, because it must be above the pair's newest or in a gap.
+
+use meterline_protocol::{AccountId, Amount, Epoch, Receipt, Voucher};
+
+use super::Transaction;
+use crate::{Attempt, AttemptKey, Finding, Gap, MAX_ATTEMPTS_PER_HUB, Pair, Revenue, Verdict};
+
+/// The most attempts that one account may have open, while its hub is less than half full.
+const MAX_ATTEMPTS_PER_ACCOUNT: usize = 2048;
+/// The other half is kept for each account's first few. So it takes over 2,000 accounts to fill a
+/// hub, and each of them costs a fee on the ledger.
+const RESERVED_PER_ACCOUNT: usize = 8;
+
+impl Transaction<'_> {
+    /// Returns [`Verdict::Send`], or why the voucher must wait. It must be above the pair's total.
+    pub(super) fn open_attempt(&mut self, voucher: &Voucher, id: [u8; 8]) -> Verdict {
+        let &Voucher { account, total, signature, .. } = voucher;
+        let key = AttemptKey { account, total, id };
+        if self.rows.attempts.contains_key(&key) {
+            return Verdict::Send(key);
+        }
+        let room = self.room();
+        if total - self.pair(account).newest > room {
+            return Verdict::AtCap { room };
+        }
+        let (open, at_hub) = (self.rows.attempts_of(account).count(), self.context.hub_attempts);
+        let has_place = match open < RESERVED_PER_ACCOUNT {
+            true => at_hub < MAX_ATTEMPTS_PER_HUB,
+            false => open < MAX_ATTEMPTS_PER_ACCOUNT && at_hub < MAX_ATTEMPTS_PER_HUB / 2,
+        };
+        if !has_place {
+            return Verdict::TooManyAttempts;
+        }
+        self.set_attempt(key, Some(Attempt { signature, opened_ms: self.context.now_ms }));
+        Verdict::Send(key)
+    }
+
+    pub(super) fn learn(&mut self, account: AccountId, findings: &[Finding]) {
+        let tells_total = |it: &Finding| matches!(it, Finding::Receipt(_) | Finding::NoReceipt);
+        if !self.rows.pairs.contains_key(&account) && !findings.iter().any(tells_total) {
+            return;
+        }
+        let mut pair = self.pair(account);
+        let (waiting, epoch) = (std::mem::take(&mut pair.over_cap), pair.epoch);
+        self.credit(account, &mut pair, waiting, epoch);
+        for finding in findings {
+            match *finding {
+                _ if pair.is_final => {}
+                Finding::Receipt(ref proof) => self.note_receipt(&mut pair, &proof.0, &proof.1),
+                Finding::NoReceipt => {}
+                Finding::Refused(key) => self.set_attempt(key, None),
+                Finding::Forgotten(key) => self.presume_paid(&mut pair, key),
+                Finding::Frozen(rooted) => self.make_final(account, &mut pair, rooted),
+            }
+        }
+        // What lies above a gap's highest attempt was paid to someone else.
+        pair.gaps.retain_mut(|gap| {
+            let highest = self.rows.attempts_within(account, gap.from, gap.to).next_back();
+            highest.inspect(|(key, _)| gap.to = key.total).is_some()
+        });
+        self.set_pair(account, pair);
+    }
+
+    fn note_receipt(&mut self, pair: &mut Pair, voucher: &Voucher, receipt: &Receipt) {
+        let (account, said) = (voucher.account, &receipt.statement);
+        // A receipt that pays for none of our attempts would only be presented at its payer's cost.
+        if self.rows.attempts_within(account, Amount::ZERO, said.total).next().is_some() {
+            self.effects.receipts.push((*voucher, receipt.clone()));
+        }
+        let key = AttemptKey { account, total: said.total, id: said.attempt.0 };
+        let is_ours = self.rows.attempts.contains_key(&key);
+        pair.epoch = pair.epoch.max(said.epoch);
+        pair.raise(said.total, voucher.signature);
+        let unseen = self.explain(account, pair, said.previous.min(said.total), said.total);
+        if is_ours {
+            self.set_attempt(key, None);
+            self.credit(account, pair, unseen, said.epoch);
+        }
+    }
+
+    /// Nobody can say whose attempt raised the total, so the payer is favoured. That is exact while
+    /// the provider has one store, and is the only rule that a second store can fool.
+    fn presume_paid(&mut self, pair: &mut Pair, key: AttemptKey) {
+        if key.total > pair.newest || !self.rows.attempts.contains_key(&key) {
+            return;
+        }
+        let gap = pair.gaps.iter().find(|gap| gap.from < key.total && key.total <= gap.to);
+        let from = gap.map_or(key.total, |gap| gap.from);
+        let unseen = self.explain(key.account, pair, from, key.total);
+        self.set_attempt(key, None);
+        self.credit(key.account, pair, unseen, pair.epoch);
+    }
+
+    /// The ledger pays the pair's total in the last root, or our highest receipt once it is presented.
+    fn make_final(&mut self, account: AccountId, pair: &mut Pair, rooted: Amount) {
+        for (key, attempt) in Vec::from_iter(self.rows.attempts_of(account)) {
+            if key.total <= rooted {
+                pair.raise(key.total, attempt.signature);
+            }
+            self.presume_paid(pair, key);
+            self.set_attempt(key, None);
+        }
+        pair.is_final = true;
+    }
+
+    /// Closes the gaps and the attempts within `(from, to]`, and returns how much of it was in gaps.
+    fn explain(&mut self, account: AccountId, pair: &mut Pair, from: Amount, to: Amount) -> Amount {
+        for (key, _) in Vec::from_iter(self.rows.attempts_within(account, from, to)) {
+            self.set_attempt(key, None);
+        }
+        let mut unseen = Amount::ZERO;
+        for gap in std::mem::take(&mut pair.gaps) {
+            unseen += gap.to.min(to).saturating_sub(gap.from.max(from));
+            let rest = [Gap { to: gap.to.min(from), ..gap }, Gap { from: gap.from.max(to), ..gap }];
+            pair.gaps.extend(rest.into_iter().filter(|gap| gap.from < gap.to));
+        }
+        unseen
+    }
+
+    /// Adds to the balance as much as fits under the cap. The rest waits for a root.
+    fn credit(&mut self, account: AccountId, pair: &mut Pair, paid: Amount, epoch: Epoch) {
+        let amount = paid.min(self.room());
+        pair.over_cap += paid - amount;
+        if amount > Amount::ZERO {
+            self.rows.balance.unspent += amount;
+            let epoch = epoch.max(self.allowance.rooted);
+            self.effects.revenue.push(Revenue { account, epoch, amount });
+        }
+    }
+
+    fn room(&self) -> Amount {
+        self.allowance.limit.saturating_sub(self.context.taken).saturating_sub(self.received())
+    }
+}

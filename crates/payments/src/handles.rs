@@ -1,0 +1,229 @@
+//! A request's hold on its call. If one is dropped, the payer keeps what it had no answer for.
+
+use std::{future::pending, sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use meterline_orders::{CallId, Closed, Command, Ending, Progress, Standing, Token, Verdict, Work};
+use meterline_protocol::{Amount, PublicKey};
+use tokio::{
+    sync::watch,
+    time::{Instant, sleep},
+};
+
+use crate::{
+    Unavailable,
+    processor::{HUB_TIMEOUT, STORE_RETRY, Shared},
+};
+
+/// A call that waits for its payer reads a shared store after a quarter of the time that it has
+/// waited, within these bounds.
+const POLL: [Duration; 2] = [Duration::from_millis(5), Duration::from_millis(500)];
+
+/// Cancels what one request did, if it is dropped while it is armed.
+pub(crate) struct CancelGuard {
+    pub shared: Arc<Shared>,
+    pub signer: PublicKey,
+    pub call: CallId,
+    pub token: Token,
+    pub is_armed: bool,
+}
+
+impl Drop for CancelGuard {
+    fn drop(&mut self) {
+        if self.is_armed {
+            let command = Command::Cancel { call: self.call, token: self.token };
+            self.shared.run_in_background(self.signer, command);
+        }
+    }
+}
+
+/// A call whose work this request does. If it is dropped, the call is charged its checkpoint.
+pub struct RunningCall {
+    guard: CancelGuard,
+    progress: Progress,
+    is_closed: bool,
+    news: Subscription,
+}
+
+/// A running call's entry in [`Shared::running`].
+struct Subscription {
+    shared: Arc<Shared>,
+    key: (CallId, PublicKey),
+    verdicts: watch::Receiver<Option<Verdict>>,
+    /// Reads a shared store for as long as the call waits for its payer.
+    polling: tokio::task::JoinSet<()>,
+}
+
+impl Drop for Subscription {
+    fn drop(&mut self) {
+        self.shared.running.lock().remove(&self.key);
+    }
+}
+
+/// How a call ended, and where its payer then stood.
+pub enum Finished {
+    /// The charge is durable, so the answer may leave.
+    Charged { charge: Amount, delivery: Unconfirmed, standing: Standing },
+    /// The answer is stored. It must not leave until an order has paid for it.
+    Due { funded: Amount, cost: Amount, standing: Standing },
+    /// Another instance took this one for dead, and closed the call. The answer must not leave.
+    Interrupted { charge: Amount, standing: Standing },
+}
+
+/// A charge whose answer has yet to leave. If this is dropped, or the instance dies, the charge is
+/// taken back when its payer says that it had no answer.
+pub struct Unconfirmed(pub(crate) CancelGuard);
+
+impl RunningCall {
+    pub(crate) fn new(guard: CancelGuard, progress: Progress) -> Self {
+        let (shared, key) = (guard.shared.clone(), (guard.call, guard.signer));
+        let (sender, verdicts) = watch::channel(None);
+        shared.running.lock().insert(key, sender);
+        let news = Subscription { shared, key, verdicts, polling: tokio::task::JoinSet::new() };
+        Self { guard, progress, is_closed: false, news }
+    }
+
+    pub fn id(&self) -> CallId {
+        self.guard.call
+    }
+
+    pub fn signer(&self) -> PublicKey {
+        self.guard.signer
+    }
+
+    /// As of the last [`Self::changed`]. Release only what `funded` covers.
+    pub fn progress(&self) -> Progress {
+        self.progress
+    }
+
+    /// Whether another instance is known to have closed the call. It will get no more money.
+    pub fn is_closed(&self) -> bool {
+        self.is_closed
+    }
+
+    /// Waits until the payer has raised the funds, declined or left, at any instance, or the call
+    /// has been closed. It is safe to cancel. Call it only while the payer has been asked for money,
+    /// because from then until it resolves a shared store is polled.
+    pub async fn changed(&mut self) -> Progress {
+        let (before, news) = (self.progress, &mut self.news);
+        if self.is_closed {
+            return pending().await;
+        }
+        if news.polling.is_empty() {
+            news.polling.spawn(poll(news.shared.clone(), self.guard.signer, self.guard.call));
+        }
+        while self.progress == before && !self.is_closed {
+            news.verdicts.changed().await.expect("the sender is kept until we are dropped");
+            match *news.verdicts.borrow_and_update() {
+                Some(Verdict::Running(progress)) => self.progress = progress,
+                Some(_) => self.is_closed = true,
+                None => {}
+            }
+        }
+        news.polling = tokio::task::JoinSet::new();
+        self.progress
+    }
+
+    /// Saves what the call is charged if this instance dies. It is on its way when this returns, so
+    /// the future may be dropped. Await it before asking for more money.
+    pub fn checkpoint(&self, charge: Amount) -> impl Future<Output = ()> + Send + use<> {
+        let (shared, signer, call) = (self.guard.shared.clone(), self.signer(), self.id());
+        let saving = tokio::spawn(async move {
+            if let Ok(reply) = shared.run(signer, Command::Checkpoint { call, charge }).await {
+                shared.announce(signer, call, &reply.verdict);
+            }
+        });
+        async { drop(saving.await) }
+    }
+
+    /// Saves the charge and the answer in one commit. It outlasts a failover of the store. After an
+    /// error the answer must not leave, and a retry of the order finds out what was saved.
+    pub async fn finish(self, work: Work, answer: Option<Bytes>) -> Result<Finished, Unavailable> {
+        let mut guard = self.guard;
+        let command = Command::Finish { call: guard.call, work, has_answer: answer.is_some() };
+        let deadline = Instant::now() + HUB_TIMEOUT;
+        let reply = loop {
+            match guard.shared.run_with_answer(guard.signer, command.clone(), answer.clone()).await
+            {
+                Err(_) if Instant::now() < deadline => sleep(STORE_RETRY).await,
+                result => break result?,
+            }
+        };
+        let standing = reply.standing;
+        guard.is_armed = matches!(reply.verdict, Verdict::Closed { must_confirm: true, .. });
+        Ok(match reply.verdict {
+            Verdict::Closed { closed: Closed { ending: Ending::Finished, charge, .. }, .. } => {
+                Finished::Charged { charge, delivery: Unconfirmed(guard), standing }
+            }
+            Verdict::Due { funded, cost } => Finished::Due { funded, cost, standing },
+            Verdict::Closed { closed, .. } => {
+                Finished::Interrupted { charge: closed.charge, standing }
+            }
+            _ => Finished::Interrupted { charge: Amount::ZERO, standing },
+        })
+    }
+}
+
+impl Unconfirmed {
+    pub fn id(&self) -> CallId {
+        self.0.call
+    }
+
+    pub fn signer(&self) -> PublicKey {
+        self.0.signer
+    }
+
+    /// The answer is leaving, so the charge stands. Call it also if the payer has hung up, which
+    /// would otherwise get work done for nothing.
+    pub fn confirm(self) {
+        let call = self.id();
+        self.end(Command::Confirm { call });
+    }
+
+    /// The answer will not leave, through no fault of its payer's.
+    pub fn take_back(self) {
+        let call = self.id();
+        self.end(Command::TakeBack { call });
+    }
+
+    fn end(mut self, command: Command) {
+        if std::mem::take(&mut self.0.is_armed) {
+            self.0.shared.run_in_background(self.0.signer, command);
+        }
+    }
+}
+
+impl Shared {
+    /// Tells a call that runs here what a commit has shown of it. Replies can overtake each other,
+    /// so only what is newer is passed on.
+    pub fn announce(&self, signer: PublicKey, call: CallId, verdict: &Verdict) {
+        let running = self.running.lock();
+        let Some(sender) = running.get(&(call, signer)) else { return };
+        sender.send_if_modified(|known| {
+            let age = |it: &Progress| (it.funded, it.declined, it.is_abandoned);
+            let is_newer = match (&*known, verdict) {
+                (Some(Verdict::Running(old)), Verdict::Running(new)) => age(new) > age(old),
+                (None, Verdict::Running(_)) | (_, Verdict::Closed { .. }) => true,
+                _ => false,
+            };
+            if is_newer {
+                *known = Some(verdict.clone());
+            }
+            is_newer
+        });
+    }
+}
+
+/// A store of our own is read once, in case an order came before the call was subscribed.
+async fn poll(shared: Arc<Shared>, signer: PublicKey, call: CallId) {
+    let began = Instant::now();
+    loop {
+        sleep((began.elapsed() / 4).clamp(POLL[0], POLL[1])).await;
+        if let Ok(reply) = shared.run(signer, Command::Read { call }).await {
+            shared.announce(signer, call, &reply.verdict);
+        }
+        if !shared.store.is_shared() {
+            return;
+        }
+    }
+}

@@ -1,0 +1,77 @@
+//! What became of an order.
+
+use bytes::Bytes;
+use meterline_client::Reason;
+use meterline_orders::{CallId, Closed, Progress, Standing};
+use meterline_protocol::{Amount, Receipt};
+
+use crate::{RunningCall, Unavailable, Unconfirmed};
+
+pub struct Outcome {
+    pub result: Result<Accepted, Refused>,
+    /// It is absent if the order did not reach the store, or its key may not be the account's.
+    pub standing: Option<Standing>,
+    /// Those of the order's unanswered calls that have ended.
+    pub ended: Vec<CallId>,
+    /// If it was this request that paid the order's voucher.
+    pub receipt: Option<Receipt>,
+}
+
+pub enum Accepted {
+    /// This request does the work.
+    Started(RunningCall),
+    /// This request has charged the call, so the service may do its work.
+    Settled {
+        charge: Amount,
+    },
+    /// Another request does the work. The call is funded up to the order's limit.
+    Running(Progress),
+    Due {
+        funded: Amount,
+        cost: Amount,
+    },
+    /// The call is charged, and this is its stored answer.
+    Answered {
+        charge: Amount,
+        answer: Bytes,
+        delivery: Unconfirmed,
+    },
+    /// The call has ended, and there is no answer to give.
+    Closed(Closed),
+    Inquiry,
+}
+
+/// Why an order bought nothing. What its voucher paid, if anything, is credit.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Refused {
+    Expired,
+    Replay,
+    NotStarted,
+    Short {
+        need: Amount,
+    },
+    /// The voucher was refused, and credit does not cover the order.
+    Voucher {
+        reason: Box<Reason>,
+        need: Option<Amount>,
+    },
+    /// This and the rest leave the order unused, so it can be sent again.
+    AtCap,
+    /// Too many payments are undecided or waiting, or the hub cannot be reached.
+    Busy,
+    /// The voucher was sent, and its outcome is not known. The text says why, for the payer.
+    Pending(String),
+    Store(Unavailable),
+}
+
+impl From<Unavailable> for Refused {
+    fn from(why: Unavailable) -> Self {
+        Self::Store(why)
+    }
+}
+
+impl From<Reason> for Refused {
+    fn from(reason: Reason) -> Self {
+        Self::Voucher { reason: reason.into(), need: None }
+    }
+}

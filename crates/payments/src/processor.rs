@@ -1,0 +1,182 @@
+//! The state that one instance's requests and its sweep share.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
+
+use bytes::Bytes;
+use meterline_client::{Identity, Provider};
+use meterline_host::System;
+use meterline_orders::{AttemptKey, CallId, Command, Order, RETENTION_MS, Reply, Token, Verdict};
+use meterline_protocol::{Amount, HubId, PublicKey, SecretKey, hub::Party};
+use parking_lot::Mutex;
+use tokio::{
+    sync::{Semaphore, watch},
+    time::sleep,
+};
+
+use crate::{Exposure, Store, Unavailable, lookup::Lookup};
+
+/// How long a hub is waited for. It outlasts a failover.
+pub const HUB_TIMEOUT: Duration = Duration::from_secs(25);
+/// How long to wait before asking a store again that was unavailable.
+pub const STORE_RETRY: Duration = Duration::from_millis(250);
+/// While the store has fewer rows of calls than this, a settlement can be cancelled for a day.
+const FEW_ROWS: usize = 1 << 18;
+const DAY_MS: u64 = 24 * 3600 * 1000;
+
+/// One instance's means of taking orders. Clones share everything. Run [`Self::sweep`] beside it.
+#[derive(Clone)]
+pub struct Processor(pub(crate) Arc<Shared>);
+
+type NewestVerdict = watch::Sender<Option<Verdict>>;
+
+pub struct Shared {
+    pub provider: Provider,
+    pub system: Arc<dyn System>,
+    pub store: Arc<dyn Store>,
+    pub exposure: Arc<dyn Exposure>,
+    pub lookup: Lookup,
+    /// The attempts whose answers this instance is waiting for.
+    pub in_flight: Mutex<BTreeSet<AttemptKey>>,
+    /// The places of the requests that wait for each hub while it is not answering.
+    pub waiting: Mutex<BTreeMap<HubId, Arc<Semaphore>>>,
+    /// Wakes each call that runs here when an order for it is taken here.
+    pub running: Mutex<BTreeMap<(CallId, PublicKey), NewestVerdict>>,
+    pub health: Mutex<Health>,
+    /// How many commands that nobody waits for are still to be saved.
+    background: watch::Sender<usize>,
+}
+
+/// Figures for metrics and the check of readiness. Those of the store are up to a second old.
+#[derive(Clone, Debug, Default)]
+pub struct Health {
+    /// All that this instance has added to balances.
+    pub received: Amount,
+    /// What all payers have paid and not been charged.
+    pub unspent: Amount,
+    /// How many attempts are open at each hub.
+    pub attempts: BTreeMap<HubId, usize>,
+    pub call_rows: usize,
+    /// The hubs that left the last payment unanswered. Sweeps keep asking, so they do not stay here.
+    pub silent_hubs: BTreeSet<HubId>,
+    /// Why the store failed when it was last used, if it did.
+    pub store_trouble: Option<Unavailable>,
+}
+
+impl Processor {
+    /// `key` is the provider's hot key.
+    pub fn new(
+        provider: Provider,
+        key: SecretKey,
+        system: Arc<dyn System>,
+        store: Arc<dyn Store>,
+        exposure: Arc<dyn Exposure>,
+    ) -> Self {
+        let identity = Identity::new(Party::Provider(provider.id()), key);
+        Self(Arc::new(Shared {
+            lookup: Lookup::new(provider.client().clone(), identity, provider.id()),
+            provider: provider.with_patience(HUB_TIMEOUT),
+            system,
+            store,
+            exposure,
+            in_flight: Mutex::default(),
+            waiting: Mutex::default(),
+            running: Mutex::default(),
+            health: Mutex::default(),
+            background: watch::Sender::new(0),
+        }))
+    }
+
+    pub fn provider(&self) -> &Provider {
+        &self.0.provider
+    }
+
+    pub fn health(&self) -> Health {
+        self.0.health.lock().clone()
+    }
+
+    /// A token that nobody can guess.
+    pub fn new_token(&self) -> Token {
+        let [high, low] = [(); 2].map(|()| u128::from(self.0.system.random()));
+        (high << 64 | low).to_le_bytes()
+    }
+
+    /// For how long a settlement that is made now should be cancellable.
+    pub fn settlement_keep_ms(&self) -> u64 {
+        if self.0.health.lock().call_rows < FEW_ROWS { DAY_MS } else { RETENTION_MS }
+    }
+
+    /// Makes credit of what was settled for `order` under `key`. If that settlement has yet to
+    /// arrive, it will charge nothing.
+    pub async fn cancel(&self, order: &Order, key: Token) -> Result<(), Unavailable> {
+        let (signer, call) = (order.signer, order.call);
+        let reply = self.0.run(signer, Command::Read { call }).await?;
+        // A key that is not the account's can buy nothing with it, and must leave no row.
+        if reply.verdict == Verdict::NotStarted
+            && reply.standing.credit == Amount::ZERO
+            && self.0.lookup.check_signer(order.voucher.account, signer).await.is_err()
+        {
+            return Ok(());
+        }
+        self.0.run(signer, Command::Cancel { call, token: key }).await.map(drop)
+    }
+
+    /// Says whether the answer to an earlier process's charge left, for a caller that kept a note
+    /// of it. If it did not, the charge is taken back without waiting for its payer's word.
+    pub async fn report_delivery(
+        &self,
+        signer: PublicKey,
+        call: CallId,
+        has_left: bool,
+    ) -> Result<(), Unavailable> {
+        let command = if has_left { Command::Confirm { call } } else { Command::TakeBack { call } };
+        self.0.run(signer, command).await.map(drop)
+    }
+
+    /// Resolves once the confirmations, and the ends of dropped calls, are saved.
+    pub async fn flush(&self) {
+        let _ = self.0.background.subscribe().wait_for(|count| *count == 0).await;
+    }
+}
+
+impl Shared {
+    pub async fn run(&self, signer: PublicKey, command: Command) -> Result<Reply, Unavailable> {
+        self.run_with_answer(signer, command, None).await
+    }
+
+    pub async fn run_with_answer(
+        &self,
+        signer: PublicKey,
+        command: Command,
+        answer: Option<Bytes>,
+    ) -> Result<Reply, Unavailable> {
+        let result = self.store.run(signer, command, answer).await;
+        self.note_store(result.as_ref().err());
+        result.inspect(|reply| self.health.lock().received += reply.received)
+    }
+
+    pub fn note_store(&self, trouble: Option<&Unavailable>) {
+        let before = std::mem::replace(&mut self.health.lock().store_trouble, trouble.cloned());
+        if let (None, Some(why)) = (before, trouble) {
+            tracing::warn!(%why, "the store is unavailable, so no payment is taken");
+        }
+    }
+
+    /// Runs a command that nobody waits for, until it is saved. Each belongs to a call that the store
+    /// has started, so none is added while the store is down.
+    pub fn run_in_background(self: &Arc<Self>, signer: PublicKey, command: Command) {
+        // A handle can be dropped while its runtime shuts down. A sweep then ends its call.
+        let Ok(runtime) = tokio::runtime::Handle::try_current() else { return };
+        self.background.send_modify(|count| *count += 1);
+        let shared = self.clone();
+        runtime.spawn(async move {
+            while shared.run(signer, command.clone()).await.is_err() {
+                sleep(STORE_RETRY).await;
+            }
+            shared.background.send_modify(|count| *count -= 1);
+        });
+    }
+}

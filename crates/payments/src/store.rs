@@ -1,0 +1,63 @@
+//! What a processor needs of the provider's store, and of its count of exposure.
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use meterline_orders::{Allowance, CallId, Command, Reply, Survey};
+use meterline_protocol::{AccountId, Amount, Epoch, HubId, PublicKey};
+
+/// Why the store cannot be used just now. It is for the provider's log, and not for a payer.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("{0}")]
+pub struct Unavailable(pub String);
+
+/// Runs the rules of selling, and saves what they change. It supplies their
+/// [context](meterline_orders::Context), so it also keeps this instance's id and its lease.
+#[async_trait]
+pub trait Store: Send + Sync {
+    /// Whether other instances can change its rows.
+    fn is_shared(&self) -> bool;
+
+    /// Runs a command on a signer's rows, and replies once all that it read or wrote is durable.
+    /// After an error the command may have taken effect, or may yet, until that signer's next write.
+    ///
+    /// `answer` comes only with [`Command::Finish`], and belongs to its commit. It is kept for
+    /// [`meterline_orders::RETENTION_MS`], or a due call's time to pay if that is longer, but a store
+    /// that is short of room may drop it sooner.
+    async fn run(
+        &self,
+        signer: PublicKey,
+        command: Command,
+        answer: Option<Bytes>,
+    ) -> Result<Reply, Unavailable>;
+
+    async fn answer(&self, signer: PublicKey, call: CallId) -> Result<Option<Bytes>, Unavailable>;
+
+    /// It is asked about once a second.
+    async fn survey(&self) -> Result<Survey, Unavailable>;
+}
+
+/// What the provider may take at one hub just now.
+#[derive(Clone, Copy, Debug)]
+pub struct HubLimits {
+    pub allowance: Allowance,
+    /// No root makes room for a payment above this. It is zero while it is not known.
+    pub cap: Amount,
+    /// Whether the ledger has said so.
+    pub is_frozen: bool,
+}
+
+/// The provider's view of the hubs' roots on the ledger (S5).
+#[async_trait]
+pub trait Exposure: Send + Sync {
+    /// It is asked before each commit that can take money. `None` means that there is no such hub.
+    async fn limits(&self, hub: HubId) -> Result<Option<HubLimits>, Unavailable>;
+
+    /// Whether the hub could have reached `epoch`. No other receipt is believed.
+    async fn is_plausible(&self, hub: HubId, epoch: Epoch) -> bool;
+
+    /// Has the hub looked up soon, because a payment met the cap or the hub says that it is frozen.
+    async fn expect_news(&self, hub: HubId);
+
+    /// The pair's proven total in its frozen hub's last root.
+    async fn frozen_total(&self, account: AccountId) -> Result<Amount, Unavailable>;
+}

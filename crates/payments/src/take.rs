@@ -1,0 +1,330 @@
+//! One order's way: it is put to the rules, and put again with whatever they ask for.
+
+use std::{sync::Arc, time::Duration};
+
+use meterline_client::Reason;
+use meterline_orders::{
+    AttemptKey, CallId, Closed, Command, Finding, Order, Payment, Purpose, Standing, Take, Token,
+    Verdict,
+};
+use meterline_protocol::{Amount, HubId, Receipt, Refusal};
+use tokio::{
+    sync::{OwnedSemaphorePermit, Semaphore},
+    time::{Instant, sleep, timeout, timeout_at},
+};
+
+use crate::{
+    Accepted, HubLimits, Outcome, Processor, Refused, RunningCall, Unconfirmed,
+    handles::CancelGuard,
+    hubs::Sent,
+    processor::{HUB_TIMEOUT, Shared},
+};
+
+/// A request gets its answer before the 30 s after which x402's Python middleware gives up.
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(28);
+/// The most requests that wait for one hub while it is not answering. Each holds a connection, so
+/// without this bound one hub's outage would use up the connections that all payers need.
+const MAX_WAITING_PER_HUB: usize = 1024;
+const MAX_BACKOFF: Duration = Duration::from_millis(250);
+
+/// One order that is being taken.
+struct Request {
+    shared: Arc<Shared>,
+    take: Take,
+    /// The hub is not waited for after this.
+    deadline: Instant,
+    backoff: Duration,
+    /// The hub's count of voids, from before the last commit.
+    voids: u64,
+    /// Why the voucher was not paid, if the order turns out to be short.
+    obstacle: Option<Refused>,
+    /// Whether the last command may have started or charged the call without our knowing.
+    is_in_doubt: bool,
+    has_sent: bool,
+    in_flight: Option<AttemptKey>,
+    place: Option<OwnedSemaphorePermit>,
+    standing: Option<Standing>,
+    ended: Vec<CallId>,
+    receipt: Option<Receipt>,
+}
+
+impl Processor {
+    /// Pays the order's voucher if that is above the pair's total, and then acts on the order. The
+    /// caller has checked the origin and both signatures. `token` is [new](Self::new_token), or is
+    /// a settlement's key.
+    ///
+    /// It goes on if the future is dropped, so that a payer who hangs up leaves nothing undecided.
+    /// The call is then closed with no charge, but a settlement stands until it is cancelled.
+    pub async fn take(&self, order: Order, purpose: Purpose, token: Token) -> Outcome {
+        let payment = Payment::Unsent(self.0.system.random().to_le_bytes());
+        let (findings, allowance) = Default::default();
+        let request = Request {
+            shared: self.0.clone(),
+            take: Take { order, purpose, token, payment, findings, allowance },
+            deadline: Instant::now() + HUB_TIMEOUT,
+            backoff: Duration::from_millis(1),
+            voids: 0,
+            obstacle: None,
+            is_in_doubt: false,
+            has_sent: false,
+            in_flight: None,
+            place: None,
+            standing: None,
+            ended: Vec::new(),
+            receipt: None,
+        };
+        let stopped = |_| Outcome {
+            result: Err(Refused::Busy),
+            standing: None,
+            ended: vec![],
+            receipt: None,
+        };
+        tokio::spawn(request.run()).await.unwrap_or_else(stopped)
+    }
+}
+
+impl Request {
+    async fn run(mut self) -> Outcome {
+        let result = match timeout(REQUEST_TIMEOUT, self.decide()).await {
+            Err(_) | Ok(Err(Refused::Store(_))) if self.has_sent => {
+                Err(Refused::Pending("its outcome could not be saved in time".into()))
+            }
+            result => result.unwrap_or(Err(Refused::Busy)),
+        };
+        drop(self.guard(self.is_in_doubt));
+        let (ended, receipt) = (std::mem::take(&mut self.ended), self.receipt.take());
+        Outcome { result, standing: self.standing, ended, receipt }
+    }
+
+    async fn decide(&mut self) -> Result<Accepted, Refused> {
+        // A store that is down is tried with a command that leaves nothing to undo.
+        if self.shared.health.lock().store_trouble.is_some() {
+            let Order { signer, call, .. } = self.take.order;
+            self.shared.run(signer, Command::Read { call }).await?;
+        }
+        loop {
+            let hub = self.hub();
+            let limits = self.shared.exposure.limits(hub).await?.ok_or(Reason::UnknownHub(hub))?;
+            if limits.is_frozen && matches!(self.take.payment, Payment::Unsent(_)) {
+                self.check_signer().await?;
+                self.note(Sent::Refused(Reason::Hub(Refusal::Frozen).into()));
+            }
+            match self.commit(limits).await? {
+                Verdict::Send(key) => self.send(key).await,
+                Verdict::AskNewest => self.ask_newest().await?,
+                Verdict::Fetch(attempts) => {
+                    self.wait_in_line()?;
+                    self.take.findings = self.shared.fetch(&attempts).await;
+                    if self.take.findings.is_empty() {
+                        self.pause().await?;
+                    }
+                }
+                Verdict::AtCap { room } => {
+                    self.shared.exposure.expect_news(hub).await;
+                    return Err(self.at_cap(limits.cap, room));
+                }
+                verdict => return self.conclude(verdict).await,
+            }
+        }
+    }
+
+    async fn commit(&mut self, limits: HubLimits) -> Result<Verdict, Refused> {
+        let signer = self.take.order.signer;
+        self.take.allowance = limits.allowance;
+        self.voids = self.shared.provider.voids(self.hub());
+        let findings = std::mem::take(&mut self.take.findings);
+        let command = Command::Take(Take { findings, ..self.take.clone() }.into());
+        self.is_in_doubt = !self.take.order.is_inquiry();
+        let reply = self.shared.run(signer, command).await?;
+        self.is_in_doubt = false;
+        self.forget_attempt();
+        self.shared.announce(signer, self.take.target(), &reply.verdict);
+        // These come before the key is checked, and before the pair's total is known.
+        let is_early =
+            matches!(reply.verdict, Verdict::AskNewest | Verdict::Expired | Verdict::Replay);
+        if !is_early || reply.standing.newest.is_some() {
+            self.standing = Some(reply.standing);
+        }
+        self.ended = reply.ended;
+        Ok(reply.verdict)
+    }
+
+    async fn send(&mut self, key: AttemptKey) {
+        self.shared.in_flight.lock().insert(key);
+        self.in_flight = Some(key);
+        let (shared, hub) = (self.shared.clone(), self.hub());
+        let is_connected = self.wait_in_line().is_ok()
+            && timeout_at(self.deadline, shared.provider.connect(hub)).await == Ok(Ok(()));
+        if !is_connected {
+            self.take.findings.push(Finding::Refused(key));
+            return self.note(Sent::Delayed(Refused::Busy));
+        }
+        self.has_sent = true;
+        let sent = shared.send(self.take.order.voucher, key, self.voids, &mut self.take.findings);
+        let sent = sent.await;
+        self.note(sent);
+    }
+
+    fn note(&mut self, sent: Sent) {
+        (self.take.payment, self.obstacle) = match sent {
+            Sent::Paid(receipt) => {
+                self.receipt = Some(*receipt);
+                (Payment::Reached, None)
+            }
+            Sent::Reached => (Payment::Reached, None),
+            Sent::Voided => (Payment::Unsent(self.shared.system.random().to_le_bytes()), None),
+            Sent::Refused(reason) => (Payment::Refused, Some((*reason).into())),
+            Sent::Delayed(why) => (Payment::Delayed, Some(why)),
+        };
+    }
+
+    /// For a pair that is new to the store, this also proves the order's key: by the ledger, by the
+    /// pair's newest voucher, or failing both by the hub's verdict on the order's own voucher.
+    async fn ask_newest(&mut self) -> Result<(), Refused> {
+        let Order { signer, voucher, .. } = self.take.order;
+        let is_new = matches!(self.take.payment, Payment::Unsent(_));
+        let is_proven = !is_new || self.check_signer().await?;
+        loop {
+            match self.shared.newest(voucher.account, signer).await.transpose()? {
+                Some(finding) => {
+                    // A key that may be a stranger's must leave no rows of its own choosing.
+                    if !is_proven && matches!(finding, Finding::NoReceipt) {
+                        self.take.order.unanswered.clear();
+                    }
+                    self.take.findings.push(finding);
+                    // A hub that keeps naming a total that it cannot prove must not keep us spinning.
+                    return if is_new { Ok(()) } else { self.pause().await };
+                }
+                None => {
+                    self.take_place()?;
+                    self.shared.exposure.expect_news(self.hub()).await;
+                    self.pause().await?;
+                    let limits = self.shared.exposure.limits(self.hub()).await?;
+                    if limits.is_some_and(|it| it.is_frozen) {
+                        return Ok(());
+                    }
+                }
+            }
+        }
+    }
+
+    async fn check_signer(&self) -> Result<bool, Refused> {
+        let Order { signer, voucher, .. } = self.take.order;
+        Ok(self.shared.lookup.check_signer(voucher.account, signer).await.map_err(Reason::Hub)?)
+    }
+
+    async fn conclude(&mut self, verdict: Verdict) -> Result<Accepted, Refused> {
+        match verdict {
+            Verdict::Done => Ok(Accepted::Inquiry),
+            Verdict::Started(progress) => {
+                Ok(Accepted::Started(RunningCall::new(self.guard(true), progress)))
+            }
+            Verdict::Settled { charge } => Ok(Accepted::Settled { charge }),
+            Verdict::Running(progress) => Ok(Accepted::Running(progress)),
+            Verdict::Due { funded, cost } => Ok(Accepted::Due { funded, cost }),
+            Verdict::Closed { closed, must_confirm } if closed.has_answer => {
+                self.stored_answer(closed, self.guard(must_confirm)).await
+            }
+            Verdict::Closed { closed, .. } => Ok(Accepted::Closed(closed)),
+            Verdict::Expired => Err(Refused::Expired),
+            Verdict::Replay => Err(Refused::Replay),
+            Verdict::NotStarted => Err(Refused::NotStarted),
+            Verdict::Short { need } => Err(match self.obstacle.take() {
+                Some(Refused::Voucher { reason, .. }) => {
+                    Refused::Voucher { reason, need: Some(need) }
+                }
+                obstacle => obstacle.unwrap_or(Refused::Short { need }),
+            }),
+            Verdict::TooManyAttempts => Err(Refused::Busy),
+            Verdict::AskNewest | Verdict::Send(_) | Verdict::Fetch(_) | Verdict::AtCap { .. } => {
+                unreachable!("the caller acts on these")
+            }
+        }
+    }
+
+    async fn stored_answer(
+        &mut self,
+        closed: Closed,
+        guard: CancelGuard,
+    ) -> Result<Accepted, Refused> {
+        let CancelGuard { signer, call, .. } = guard;
+        if let Some(answer) = self.shared.store.answer(signer, call).await? {
+            let (charge, delivery) = (closed.charge, Unconfirmed(guard));
+            return Ok(Accepted::Answered { charge, answer, delivery });
+        }
+        // The store has dropped the answer. It is free, unless it has been sent before.
+        self.shared.run(signer, Command::TakeBack { call }).await?;
+        let reply = self.shared.run(signer, Command::Take(self.take.clone().into())).await?;
+        self.standing = Some(reply.standing);
+        match reply.verdict {
+            Verdict::Closed { closed, .. } => {
+                Ok(Accepted::Closed(Closed { has_answer: false, ..closed }))
+            }
+            _ => Err(Refused::Replay),
+        }
+    }
+
+    fn at_cap(&self, cap: Amount, room: Amount) -> Refused {
+        let price = match self.take.purpose {
+            Purpose::Start { funds: price, .. } | Purpose::Settle { price, .. } => price,
+            _ => Amount::ZERO,
+        };
+        let credit = self.standing.map_or(Amount::ZERO, |it| it.credit);
+        match cap > Amount::ZERO && price.saturating_sub(credit) > cap {
+            true => Reason::OverCap { room }.into(),
+            false => Refused::AtCap,
+        }
+    }
+
+    /// Fails if too many requests are waiting for a hub that is not answering.
+    fn wait_in_line(&mut self) -> Result<(), Refused> {
+        if self.shared.provider.is_answering(self.hub()) { Ok(()) } else { self.take_place() }
+    }
+
+    fn take_place(&mut self) -> Result<(), Refused> {
+        if self.place.is_none() {
+            let new = || Arc::new(Semaphore::new(MAX_WAITING_PER_HUB));
+            let line = self.shared.waiting.lock().entry(self.hub()).or_insert_with(new).clone();
+            self.place = Some(line.try_acquire_owned().map_err(|_| Refused::Busy)?);
+        }
+        Ok(())
+    }
+
+    async fn pause(&mut self) -> Result<(), Refused> {
+        if Instant::now() >= self.deadline {
+            let pending = || Refused::Pending("an earlier payment is still undecided".into());
+            return Err(if self.has_sent { pending() } else { Refused::Busy });
+        }
+        sleep(self.backoff).await;
+        self.backoff = (self.backoff * 2).min(MAX_BACKOFF);
+        Ok(())
+    }
+
+    fn guard(&self, is_armed: bool) -> CancelGuard {
+        let (shared, Take { order, token, .. }) = (self.shared.clone(), &self.take);
+        CancelGuard {
+            shared,
+            signer: order.signer,
+            call: self.take.target(),
+            token: *token,
+            is_armed,
+        }
+    }
+
+    /// Leaves the attempt to the sweep, if it is still open.
+    fn forget_attempt(&mut self) {
+        if let Some(key) = self.in_flight.take() {
+            self.shared.in_flight.lock().remove(&key);
+        }
+    }
+
+    fn hub(&self) -> HubId {
+        self.take.order.voucher.account.hub
+    }
+}
+
+impl Drop for Request {
+    fn drop(&mut self) {
+        self.forget_attempt();
+    }
+}
