@@ -72,7 +72,7 @@ class World:
         self.dev = self.spawn("dev", PROGRAM, "dev", "--hubs=3", "--epoch-ms=500")
         self.dev.prints("Ready")
         status = self.run("status")
-        self.network = f"meterline:{status['ledger']['id']}"
+        self.network = f"mline:{status['ledger']['id']}"
         self.receipts = Receipts(status["ledger"]["id"], {hub["id"]: hub["key"] for hub in status["hubs"]})
 
     def start(self):
@@ -169,12 +169,11 @@ class World:
     def work(self, tag):
         return self.http.get(f"{self.upstream}/count", params={"tag": tag}).json()
 
-    def payment(self, account, origin, terms, total, step):
-        """A payment for one step up to `total`, made by hand."""
-        signer = Signer.from_file(account.key, account.id)
-        fields = (bytes.fromhex(self.network.removeprefix("meterline:")), int(terms["payTo"]), total)
-        voucher = signer.sign(*fields).to_json()
-        payload = {"voucher": voucher, "step": str(step), "binding": signer.bind(*fields, origin)}
+    def payment(self, account, origin, terms, total, limit=None, **order):
+        """A voucher for `total` and an order, made by hand. By default it is for a new call at the terms' price."""
+        signer, ledger = Signer.from_file(account.key, account.id), bytes.fromhex(self.network.removeprefix("mline:"))
+        limit = int(terms["amount"]) if limit is None else limit
+        payload = signer.order(ledger, int(terms["payTo"]), total, origin, limit, **order)
         return {"x402Version": 2, "accepted": terms, "payload": payload}
 
     def terms(self, url):

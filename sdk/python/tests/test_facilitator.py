@@ -7,7 +7,7 @@ from x402.schemas import PaymentPayload, PaymentRequirements, SettleResponse
 from meterline.x402_facilitator import MAX_WAITING, Facilitator
 
 TERMS = PaymentRequirements(
-    scheme="batch-settlement", network="meterline:00", asset="meterline", amount="1", pay_to="0", max_timeout_seconds=30
+    scheme="batch-settlement", network="mline:00", asset="meterline", amount="1", pay_to="0", max_timeout_seconds=30
 )
 
 

@@ -13,14 +13,17 @@ from meterline.stream import StreamReader
 from meterline.x402 import ClientScheme, ServerScheme
 
 QUOTES = json.loads((Path(__file__).parents[3] / "crates/gate/tests/quotes.json").read_text())
-NEED = b': meterline {"need":{"url":"/.meterline/a/pay","amount":"9"}}\n\n'
+URL = "/v1/chat?meterline-call=" + "0" * 32
+NEED = b': meterline {"need":{"url":"%s","limit":"9"}}\n\n' % URL.encode()
 BILL = b': meterline {"bill":{"charged":"7"}}\n\n'
 
 
 def read(*chunks):
     """The caller's bytes, the needs and the bills in a stream."""
     bills = []
-    reader = StreamReader(SimpleNamespace(check_bill=bills.append, declined=None, note_unanswered=lambda: None))
+    reader = StreamReader(
+        SimpleNamespace(path="/v1/chat", check_bill=bills.append, declined=None, note_unanswered=lambda: None)
+    )
     events = [event for chunk in chunks for event in reader.feed(chunk)]
     reader.finish()
     needs = [event for event in events if isinstance(event, Need)]
@@ -37,7 +40,7 @@ def test_events_are_the_same_wherever_a_stream_is_cut(line_end):
         output, needs, bills = read(stream[:cut], stream[cut:])
         # The stream's very last LF is not waited for, if it comes apart from its CR.
         assert output.rstrip() == (token + b": comment\n\n" + last).rstrip()
-        assert (needs, bills) == ([Need("/.meterline/a/pay", 9)], [{"charged": "7"}])
+        assert (needs, bills) == ([Need(URL, 9)], [{"charged": "7"}])
 
 
 def test_a_stream_that_stops_anywhere_before_its_end_fails():
@@ -47,10 +50,14 @@ def test_a_stream_that_stops_anywhere_before_its_end_fails():
             read(stream[:cut])
 
 
-@pytest.mark.parametrize("url", ["@evil.example/", ".evil.example/.meterline/", "//evil.example/", "/admin"])
+@pytest.mark.parametrize("url", ["@evil.example/", ".evil.example/", "http://evil.example/", "/admin?delete=all&"])
 def test_a_need_cannot_lead_elsewhere(url):
     with pytest.raises(PaymentError, match="bad_response"):
-        read(NEED.replace(b"/.meterline/a/pay", url.encode()))
+        read(NEED.replace(b"/v1/chat", url.encode()))
+
+
+def test_a_need_is_paid_at_the_calls_own_path():
+    assert read(NEED.replace(b"/v1/chat", b"/admin"), BILL, b"data: [DONE]\n\n")[1] == [Need(URL, 9)]
 
 
 @pytest.mark.parametrize("case", QUOTES, ids=lambda case: case["name"])

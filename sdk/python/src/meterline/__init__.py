@@ -5,7 +5,7 @@ The plug-ins for the official x402 packages are in `meterline.x402`.
 
 from .messages import PaymentError
 from .transport import AsyncPayingTransport, PayingTransport, async_paying_client, paying_client
-from .voucher import Signer, Voucher
+from .voucher import Signer, Voucher, new_call_id
 from .wallet import Payment, Wallet
 
 __all__ = [
@@ -17,5 +17,6 @@ __all__ = [
     "Voucher",
     "Wallet",
     "async_paying_client",
+    "new_call_id",
     "paying_client",
 ]

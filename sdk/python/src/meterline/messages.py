@@ -3,19 +3,17 @@
 import base64
 import json
 import re
-from dataclasses import dataclass, field, replace
+from dataclasses import dataclass, replace
 from typing import Any, Self
 
 SCHEME = "batch-settlement"
 ASSET = "meterline"
+#: A network's id is this and its ledger's, in hex.
+NETWORK_PREFIX = "mline:"
 DECIMALS = 6
 
 Json = dict[str, Any]
 
-#: Refusals that a newly signed voucher can cure.
-SIGN_AGAIN = {f"meterline_{name}" for name in ("replay", "superseded", "underpaid", "early", "inquiry")}
-#: Answers that decided nothing.
-SEND_AGAIN = {"settlement_pending", "meterline_busy"}
 #: The binding's own codes. A middleware that loses its facilitator gives its own error in their place, or none.
 _OUR_CODES = re.compile(
     "meterline_[a-z_]+|settlement_pending|insufficient_funds|invalid_(payload|payment_requirements|x402_version)"
@@ -50,7 +48,11 @@ class Terms:
 
     @property
     def ledger(self) -> bytes:
-        return bytes.fromhex(self.network.removeprefix("meterline:"))
+        return bytes.fromhex(self.network.removeprefix(NETWORK_PREFIX))
+
+    @property
+    def pair(self) -> tuple[str, int]:
+        return self.network, self.provider
 
     @property
     def bills_by_usage(self) -> bool:
@@ -65,7 +67,7 @@ class Terms:
         """None unless this is a well-formed offer of Meterline's."""
         network, provider, price = offer.get("network"), whole(offer.get("payTo")), whole(offer.get("amount"))
         ours = offer.get("scheme") == SCHEME and offer.get("asset") == ASSET
-        if not ours or not isinstance(network, str) or not re.fullmatch("meterline:[0-9a-f]{16}", network):
+        if not ours or not isinstance(network, str) or not is_network(network):
             return None
         if provider is None or provider >= 2**32 or not price:
             return None
@@ -74,68 +76,91 @@ class Terms:
 
 @dataclass(frozen=True)
 class Need:
-    """The gateway's request for more money during a call, to be paid or declined at `path`."""
+    """The gateway's request to raise a call's limit, to be paid or declined at `path`."""
 
     path: str
-    amount: int
+    limit: int
 
     @classmethod
-    def parse(cls, body: Json) -> Self:
-        path = instance_path(body.get("url"))
-        amount = whole(body.get("amount"))
-        if not path or not amount:
-            raise PaymentError("bad_response", "the provider asks for more money, without a valid path and amount")
-        return cls(path, amount)
+    def parse(cls, body: Json, call_path: str) -> Self:
+        """Only the query is the site's to choose, so a payment cannot be led to another path or origin."""
+        query = re.fullmatch(r"/[^?]*(\?meterline-call=[0-9a-f]{32})", text(body.get("url")))
+        if not query or not (limit := whole(body.get("limit"))):
+            raise PaymentError("bad_response", "the provider asks for more money, without a valid path and limit")
+        return cls(call_path + query[1], limit)
+
+
+@dataclass(frozen=True)
+class Report:
+    """What a server says of the pair, in reply to an order."""
+
+    #: The total at which nothing would be left.
+    standing: int
+    #: The total and the signature of the pair's newest voucher.
+    total: int
+    signature: str
+    credit: int
+    #: If the order lacks funds, the total that would bring them.
+    need: int | None
+    #: How much of `need` is for the calls that are ahead of this one.
+    ahead: int
+    #: What is left of the deposit, after `insufficient_funds`.
+    available: int
+    now_ms: int
+    ended: list[str]
+
+    @classmethod
+    def parse(cls, extra: Json, code: str) -> Self | None:
+        if not re.fullmatch("-?[0-9]{1,20}", standing := text(extra.get("standing"))):
+            return None
+        ended = extra.get("ended")
+        return cls(
+            standing=int(standing),
+            total=whole(extra.get("total")) or 0,
+            signature=text(fields(extra.get("voucher")).get("signature")),
+            credit=whole(extra.get("credit")) or 0,
+            need=whole(extra.get("need")) if code in ("meterline_short", "insufficient_funds") else None,
+            ahead=whole(extra.get("ahead")) or 0,
+            available=whole(extra.get("available")) or 0,
+            now_ms=whole(extra.get("now")) or 0,
+            ended=list(map(text, ended)) if isinstance(ended, list) else [],
+        )
 
 
 @dataclass(frozen=True)
 class Settlement:
-    """The answer to a payment."""
+    """The answer to an order."""
 
-    #: None if it was taken.
-    error: PaymentError | None = None
-    credit: int | None = None
-    #: What is said to be left of the deposit.
-    available: int | None = None
-    #: What the pair's total is said to be.
-    total: int | None = None
-    #: The total and signature of what is said to be the pair's newest voucher.
-    newest: tuple[int, str] | None = None
-    #: The hub's receipt, in hex.
-    receipt: str | None = None
-    #: Whether an earlier copy may have been taken, in spite of the error.
-    is_inconclusive: bool = False
-    #: What to sign in order to pay from credit alone, or to fetch an answer that is paid for.
-    challenge: str | None = None
-    #: After `meterline_short` or a challenge, the request's path at the instance that holds the credit.
-    again: str | None = None
+    #: None if it was funded.
+    error: PaymentError | None
+    #: What the call holds, or was charged.
+    amount: int | None
+    report: Report | None
+    #: The hub's receipt for the order's voucher, in hex.
+    receipt: str | None
     #: What must still be paid before the gateway hands over the answer. It is empty if nothing is due.
-    due: Json = field(default_factory=dict)
+    due: Json
     #: Empty if there is no bill.
-    bill: Json = field(default_factory=dict)
+    bill: Json
+
+    @property
+    def billed(self) -> int:
+        return whole(self.bill.get("charged")) or 0
 
     @classmethod
     def parse(cls, body: Json) -> Self | None:
         if not isinstance(body.get("success"), bool):
             return None
         extra = fields(body.get("extra"))
-        voucher = fields(extra.get("voucher"))
-        total = whole(voucher.get("total"))
         code = text(body.get("errorReason"))
-        challenge = text(extra.get("challenge"))
         message = text(body.get("errorMessage")) or "no reason given"
         if not _OUR_CODES.fullmatch(code):
             code, message = "settlement_pending", f"the server could not settle the payment: {code or message}"
         return cls(
             error=None if body["success"] else PaymentError(code, message),
-            credit=whole(extra.get("credit")),
-            available=whole(extra.get("available")),
-            total=whole(extra.get("total")),
-            newest=(total, text(voucher.get("signature"))) if total else None,
+            amount=whole(body.get("amount")),
+            report=Report.parse(extra, code),
             receipt=text(extra.get("receipt")) or None,
-            is_inconclusive=code == "meterline_inconclusive" or extra.get("inconclusive") is True,
-            challenge=challenge if re.fullmatch("[0-9a-f]{32}", challenge) else None,
-            again=instance_path(extra.get("again")),
             due=fields(extra.get("due")),
             bill=fields(extra.get("bill")),
         )
@@ -146,9 +171,8 @@ def approved_terms(payment_header: str | None) -> Terms | None:
     return Terms.parse(fields(decode_header(payment_header).get("accepted")))
 
 
-def instance_path(value: object) -> str | None:
-    """A path that names one instance of a gateway. Appended to an origin, it cannot lead to another."""
-    return text(value) if re.fullmatch(r"/\.meterline/[!-~]*", text(value)) else None
+def is_network(name: str) -> bool:
+    return bool(re.fullmatch(NETWORK_PREFIX + "[0-9a-f]{16}", name))
 
 
 def whole(value: object) -> int | None:

@@ -42,9 +42,8 @@ class StreamReader:
             raise PaymentError("bad_response", f"an event is longer than {MAX_EVENT_BYTES} bytes")
 
     def finish(self, cause: str = "the connection was closed") -> None:
-        if not self._is_billed:
-            self._call.note_unanswered()
         if not self._is_complete:
+            self._call.note_unanswered()
             raise self._call.declined or PaymentError("stream_broken", f"the stream ended early: {cause}")
 
     def _read(self, event: bytes) -> Iterator[bytes | Need]:
@@ -61,7 +60,7 @@ class StreamReader:
 
     def _read_note(self, note: Json) -> Iterator[Need]:
         if "need" in note and not self._is_billed:
-            yield Need.parse(fields(note["need"]))
+            yield Need.parse(fields(note["need"]), self._call.path)
         elif "bill" in note:
             self._call.check_bill(fields(note["bill"]))
             self._is_billed = True

@@ -14,11 +14,12 @@ from typing import Any, ClassVar
 
 import httpx2
 
-from .call import Call, Flow, Reply, Send
+from .call import Call
 from .messages import Need, PaymentError, Terms, whole
 from .offers import OfferCache
+from .payment import TIME_TO_PAY_S, Flow, Reply, Send
 from .stream import StreamReader, error_event
-from .wallet import Step, Wallet
+from .wallet import Wallet
 
 #: A server may wait 25 s for a hub's failover, and a model far longer for its first token.
 TIMEOUT = httpx2.Timeout(600, connect=5)
@@ -26,6 +27,8 @@ TIMEOUT = httpx2.Timeout(600, connect=5)
 LIMITS = httpx2.Limits(max_connections=None, max_keepalive_connections=100)
 #: The most that is read of a 402's body, which holds the price table.
 MAX_OFFER_BYTES = 4 << 20
+#: A gateway keeps an answer of up to this size for a retry. So such an answer is read whole before it is passed on.
+MAX_KEPT_BYTES = 1 << 20
 #: The longest that a stream waits for a payment of its own, however slowly a site answers it. One that goes on
 #: waits twice as long, so that a payment whose reply has timed out can be sent again.
 PAYMENT_WAIT_S = 30
@@ -45,14 +48,40 @@ def async_paying_client(wallet: Wallet) -> httpx2.AsyncClient:
     return httpx2.AsyncClient(transport=AsyncPayingTransport(wallet), timeout=TIMEOUT)
 
 
-def signed_before(request: httpx2.Request) -> list[Step]:
-    """What was signed for the requests that redirected to this one.
+def signed_before(request: httpx2.Request) -> list[int]:
+    """What the requests that redirected to this one have used of the ceiling, as a list to sum.
 
     A client follows redirects above its transport, so each looks like a new call, and a site could take a ceiling
     for each. But the client copies a request's extensions into the next, and so they all share this list.
     """
-    steps: list[Step] = request.extensions.setdefault(SIGNED_BEFORE, [])
-    return steps
+    amounts: list[int] = request.extensions.setdefault(SIGNED_BEFORE, [])
+    return amounts
+
+
+class _Network(httpx2.BaseTransport):
+    """Sends through a plain client, since only a client with no transport of its own follows the proxy variables."""
+
+    def __init__(self) -> None:
+        self._client = httpx2.Client(limits=LIMITS)
+
+    def handle_request(self, request: httpx2.Request) -> httpx2.Response:
+        return self._client.send(request, stream=True, auth=None)
+
+    def close(self) -> None:
+        self._client.close()
+
+
+class AsyncNetwork(httpx2.AsyncBaseTransport):
+    """The same, through an asyncio client of httpx2 or of httpx."""
+
+    def __init__(self, client: httpx2.AsyncClient) -> None:
+        self._client = client
+
+    async def handle_async_request(self, request: httpx2.Request) -> httpx2.Response:
+        return await self._client.send(request, stream=True, auth=None)
+
+    async def aclose(self) -> None:
+        await self._client.aclose()
 
 
 class _Transport:
@@ -67,13 +96,13 @@ class _Transport:
 
     def _begin(self, request: httpx2.Request, approved: Terms | None) -> Call:
         route = (request.method, _origin(request), request.url.path)
-        return Call(
-            self._wallet, self._offers, route, str(request.url), request.content, approved, signed_before(request)
-        )
+        patience_s = min(TIME_TO_PAY_S, request.extensions.get("timeout", {}).get("read") or TIME_TO_PAY_S)
+        url, used = str(request.url), sum(signed_before(request))
+        return Call(self._wallet, self._offers, route, url, request.content, approved, used, patience_s)
 
     def _end(self, request: httpx2.Request, call: Call, response: httpx2.Response) -> None:
         # No redirect follows a success. If the caller then sends the same request again, that is a new call.
-        signed_before(request)[:] = [] if response.is_success else call.signed
+        signed_before(request)[:] = [] if response.is_success else [call.used]
 
     def _build(self, request: httpx2.Request, send: Send) -> Any:
         url = _origin(request) + send.path if send.path else request.url
@@ -88,7 +117,17 @@ class _Transport:
         return built
 
     def _refusal(self, error: PaymentError) -> Any:
-        return self.httpx.Response(402, json=error.to_json())
+        # That call was paid for, and the provider lost its answer. Clients try again after a 502.
+        return self.httpx.Response(502 if error.code == "meterline_closed" else 402, json=error.to_json())
+
+    def _failure(self, error: Exception) -> Reply:
+        is_unsent = isinstance(error, self.httpx.ConnectError | self.httpx.ConnectTimeout | self.httpx.PoolTimeout)
+        return Reply(error=error, is_unsent=is_unsent, is_timeout=isinstance(error, self.httpx.TimeoutException))
+
+    def _reread(self, response: httpx2.Response, raw: bytes) -> Any:
+        """The same response, unread, with its body in memory."""
+        same = {"headers": response.headers, "extensions": response.extensions}
+        return self.httpx.Response(response.status_code, stream=self.httpx.ByteStream(raw), **same)
 
     def _with_body(self, response: httpx2.Response, body: object) -> Any:
         stale = ("content-encoding", "content-length")
@@ -103,7 +142,7 @@ class PayingTransport(_Transport, httpx2.BaseTransport):
         self, wallet: Wallet, inner: httpx2.BaseTransport | None = None, offers: OfferCache | None = None
     ) -> None:
         super().__init__(wallet, offers)
-        self._inner = inner or httpx2.HTTPTransport(limits=LIMITS)
+        self._inner = inner or _Network()
 
     def handle_request(self, request: httpx2.Request) -> httpx2.Response:
         return self.pay_for(request)
@@ -124,25 +163,29 @@ class PayingTransport(_Transport, httpx2.BaseTransport):
 
     def run(self, flow: Flow[Any], request: httpx2.Request) -> httpx2.Response:
         """Makes the requests that a flow asks for, and returns the last response."""
+        response, reply = httpx2.Response(502), Reply()
         with closing(flow):
-            send = next(flow)
-            while True:
-                if send.backoff_s:
-                    time.sleep(send.backoff_s)
-                response, reply = self._exchange(self._build(request, send))
-                try:
-                    send = flow.send(reply)
-                except StopIteration:
-                    return response
-                except BaseException:
+            try:
+                step = next(flow)
+                while True:
                     response.close()
-                    raise
+                    if isinstance(step, Send):
+                        response, reply = self._exchange(self._build(request, step))
+                    else:
+                        time.sleep(step)
+                    step = flow.send(reply)
+            except StopIteration:
+                return response
+            except BaseException:
                 response.close()
+                raise
 
     def _exchange(self, request: httpx2.Request) -> tuple[httpx2.Response, Reply]:
         try:
             response = self._inner.handle_request(request)
             reply = Reply(response.status_code, response.headers)
+            if _is_kept(response):
+                response = self._reread(response, b"".join(response.iter_raw()))
             if not reply.names_terms:
                 return response, reply
             body = bytearray()
@@ -151,8 +194,8 @@ class PayingTransport(_Transport, httpx2.BaseTransport):
                 if len(body) > MAX_OFFER_BYTES:
                     break
             return response, Reply(reply.status, reply.headers, bytes(body))
-        except httpx2.TransportError as error:
-            return httpx2.Response(502), Reply(error=error)
+        except self.httpx.TransportError as error:
+            return httpx2.Response(502), self._failure(error)
 
     def close(self) -> None:
         self._inner.close()
@@ -191,7 +234,11 @@ class _Stream(httpx2.SyncByteStream):
 
     def __iter__(self) -> Iterator[bytes]:
         try:
-            yield from self._events()
+            self._call.note_reading(True)
+            for event in self._events():
+                self._call.note_reading(False)
+                yield event
+                self._call.note_reading(True)
         except PaymentError as error:
             self.close()
             yield error_event(error)
@@ -217,9 +264,7 @@ class _Stream(httpx2.SyncByteStream):
     def _pay(self, need: Need) -> None:
         # The call remembers a failure, and the reader reports it after the output that was paid for.
         with suppress(PaymentError, httpx2.RequestError):
-            with closing(self._transport.run(self._call.top_up(need), self._request)) as response:
-                if _is_short(response):
-                    response.read()
+            self._transport.run(self._call.top_up(need), self._request).close()
 
     def _finish_payment(self) -> bool:
         """Returns whether the payment under way, if any, has ended in time. It is waited for only once."""
@@ -229,9 +274,9 @@ class _Stream(httpx2.SyncByteStream):
         return not (payment and payment.is_alive())
 
     def close(self) -> None:
-        self._call.is_closed = True
+        self._call.close()
         self._response.close()
-        # This waits for a payment under way. Cut off, it would leave a gap for the pair's other calls to wait at.
+        # This waits for a payment under way, so that `on_payment` has been told of it.
         self._finish_payment()
 
 
@@ -240,7 +285,7 @@ class AsyncPayingTransport(_Transport, httpx2.AsyncBaseTransport):
 
     def __init__(self, wallet: Wallet, inner: httpx2.AsyncBaseTransport | None = None) -> None:
         super().__init__(wallet)
-        self._inner = inner or httpx2.AsyncHTTPTransport(limits=LIMITS)
+        self._inner = inner or AsyncNetwork(httpx2.AsyncClient(limits=LIMITS))
 
     async def handle_async_request(self, request: httpx2.Request) -> httpx2.Response:
         return await self.pay_for(request)
@@ -261,25 +306,29 @@ class AsyncPayingTransport(_Transport, httpx2.AsyncBaseTransport):
 
     async def run(self, flow: Flow[Any], request: httpx2.Request) -> httpx2.Response:
         """Makes the requests that a flow asks for, and returns the last response."""
+        response, reply = httpx2.Response(502), Reply()
         with closing(flow):
-            send = next(flow)
-            while True:
-                if send.backoff_s:
-                    await asyncio.sleep(send.backoff_s)
-                response, reply = await self._exchange(self._build(request, send))
-                try:
-                    send = flow.send(reply)
-                except StopIteration:
-                    return response
-                except BaseException:
+            try:
+                step = next(flow)
+                while True:
                     await response.aclose()
-                    raise
+                    if isinstance(step, Send):
+                        response, reply = await self._exchange(self._build(request, step))
+                    else:
+                        await asyncio.sleep(step)
+                    step = flow.send(reply)
+            except StopIteration:
+                return response
+            except BaseException:
                 await response.aclose()
+                raise
 
     async def _exchange(self, request: httpx2.Request) -> tuple[httpx2.Response, Reply]:
         try:
             response = await self._inner.handle_async_request(request)
             reply = Reply(response.status_code, response.headers)
+            if _is_kept(response):
+                response = self._reread(response, b"".join([chunk async for chunk in response.aiter_raw()]))
             if not reply.names_terms:
                 return response, reply
             body = bytearray()
@@ -289,7 +338,7 @@ class AsyncPayingTransport(_Transport, httpx2.AsyncBaseTransport):
                     break
             return response, Reply(reply.status, reply.headers, bytes(body))
         except self.httpx.TransportError as error:
-            return httpx2.Response(502), Reply(error=error)
+            return httpx2.Response(502), self._failure(error)
 
     def _stream(self, call: Call, request: httpx2.Request, response: httpx2.Response) -> object:
         return AsyncStream(self, call, request, response)
@@ -335,8 +384,11 @@ class AsyncStream(httpx2.AsyncByteStream):
 
     async def __aiter__(self) -> AsyncIterator[bytes]:
         try:
+            self._call.note_reading(True)
             async for event in self._events():
+                self._call.note_reading(False)
                 yield event
+                self._call.note_reading(True)
         except PaymentError as error:
             await self.aclose()
             yield error_event(error)
@@ -360,11 +412,7 @@ class AsyncStream(httpx2.AsyncByteStream):
         # The call remembers a failure, and the reader reports it after the output that was paid for.
         with suppress(PaymentError, self._transport.httpx.RequestError):
             response = await self._transport.run(self._call.top_up(need), self._request)
-            try:
-                if _is_short(response):
-                    await response.aread()
-            finally:
-                await response.aclose()
+            await response.aclose()
 
     async def _finish_payment(self) -> bool:
         """Returns whether the payment under way, if any, has ended in time. If not, it is cancelled."""
@@ -379,7 +427,7 @@ class AsyncStream(httpx2.AsyncByteStream):
         return not late
 
     async def aclose(self) -> None:
-        self._call.is_closed = True
+        self._call.close()
         await self._response.aclose()
         await self._finish_payment()
 
@@ -388,11 +436,11 @@ def _payment_wait_s(call: Call) -> float:
     return PAYMENT_WAIT_S if call.is_closed else 2 * PAYMENT_WAIT_S
 
 
-def _is_short(response: httpx2.Response) -> bool:
-    """Whether a body that nobody wants is worth reading, to keep its connection. A site could send one without end."""
-    length = whole(response.headers.get("content-length"))
-    is_plain = "content-encoding" not in response.headers and "transfer-encoding" not in response.headers
-    return is_plain and length is not None and length <= 4096
+def _is_kept(response: httpx2.Response) -> bool:
+    """Whether this is the reply to an order, with an unread body that a retry could fetch again."""
+    length = None if "transfer-encoding" in response.headers else whole(response.headers.get("content-length"))
+    is_small = length is not None and length <= MAX_KEPT_BYTES
+    return is_small and "payment-response" in response.headers and not response.is_stream_consumed
 
 
 def _origin(request: httpx2.Request) -> str:

@@ -1,17 +1,29 @@
-"""Vouchers and bindings, and the key that signs them. docs/protocol.md and docs/x402.md specify the bytes."""
+"""Vouchers and orders, and the key that signs them. docs/protocol.md and docs/x402.md specify the bytes."""
 
 import os
 import re
+import secrets
 import struct
+import time
+from collections.abc import Sequence
 from dataclasses import dataclass
 from pathlib import Path
-from typing import Self
+from typing import Any, Self
 
 from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 _VOUCHER_TAG = b"\x04MLv1"
-_BINDING_TAG = b"\x04MLo1"
+_ORDER_TAG = b"\x04MLo2"
+
+
+def unix_ms() -> int:
+    return time.time_ns() // 1_000_000
+
+
+def new_call_id(now_ms: int | None = None) -> str:
+    """Six bytes of Unix milliseconds and ten random ones, in hex."""
+    return f"{(unix_ms() if now_ms is None else now_ms) % 2**48:012x}{secrets.token_hex(10)}"
 
 
 @dataclass(frozen=True)
@@ -44,23 +56,39 @@ class Signer:
         """Reads a key that `meterline keys new` wrote."""
         if os.name == "posix" and os.stat(path).st_mode & 0o077:
             raise PermissionError(f"key file {path}: others can read it: run chmod 600 on it")
-        digits = Path(path).read_bytes().strip()
-        if not re.fullmatch(rb"[0-9a-fA-F]{64}", digits):
+        digits = Path(path).read_text("utf-8-sig", errors="replace").strip()
+        if not re.fullmatch(r"[0-9a-fA-F]{64}", digits):
             raise ValueError(f"key file {path}: it must hold 64 hex digits")
-        return cls(bytes.fromhex(digits.decode()), account)
+        return cls(bytes.fromhex(digits), account)
 
     def sign(self, ledger: bytes, provider: int, total: int) -> Voucher:
         """Signs outside any budget. An agent should leave this to a `Wallet`."""
         signature = self._key.sign(_VOUCHER_TAG + self._fields(ledger, provider, total))
         return Voucher(self.account, provider, total, signature.hex())
 
-    def bind(
-        self, ledger: bytes, provider: int, total: int, origin: str, challenge: str | None = None
-    ) -> dict[str, str]:
-        """Signs that the voucher for this total is meant for `origin`, so that no other site can use it."""
-        bound_to = origin if challenge is None else f"{origin} {challenge}"
-        signature = self._key.sign(_BINDING_TAG + self._fields(ledger, provider, total) + bound_to.encode())
-        return {"origin": origin, "key": self._public_key.public_bytes_raw().hex(), "signature": signature.hex()}
+    def order(
+        self,
+        ledger: bytes,
+        provider: int,
+        total: int,
+        origin: str,
+        limit: int,
+        call: str | None = None,
+        seq: int = 1,
+        unanswered: Sequence[str] = (),
+    ) -> dict[str, Any]:
+        """Signs the `payload` of one payment, outside any budget: a voucher for `total`, and an order.
+
+        The order lets the server at `origin` charge one call up to `limit`. By default that is a new call.
+        """
+        call = call or new_call_id()
+        ids = bytes.fromhex("".join(unanswered))
+        terms = bytes.fromhex(call) + struct.pack("<IQB", seq, limit, len(unanswered)) + ids + origin.encode()
+        signature = self._key.sign(_ORDER_TAG + self._fields(ledger, provider, total) + terms)
+        key = self._public_key.public_bytes_raw().hex()
+        order = {"key": key, "origin": origin, "call": call, "seq": seq, "limit": str(limit)}
+        order |= {"unanswered": list(unanswered), "signature": signature.hex()}
+        return {"voucher": self.sign(ledger, provider, total).to_json(), "order": order}
 
     def signed(self, ledger: bytes, provider: int, total: int, signature: str) -> bool:
         """Whether this is our own signature on that total."""

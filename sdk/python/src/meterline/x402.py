@@ -8,7 +8,7 @@ from typing import TYPE_CHECKING
 from x402.interfaces import PaymentFlowConfig
 from x402.schemas import AbortResult, AssetAmount, Network, PaymentRequirements, Price, SupportedKind, VerifyContext
 
-from .messages import ASSET, DECIMALS, SCHEME, Json, PaymentError, Terms, fields
+from .messages import ASSET, DECIMALS, NETWORK_PREFIX, SCHEME, Json, PaymentError, Terms, fields
 from .wallet import Wallet
 from .x402_facilitator import CANCELS, Facilitator, FacilitatorSync
 
@@ -20,7 +20,7 @@ if TYPE_CHECKING:
 __all__ = ["ANY_LEDGER", "ClientScheme", "Facilitator", "FacilitatorSync", "ServerScheme"]
 
 #: Register a plug-in under this, for it to serve any Meterline ledger.
-ANY_LEDGER = "meterline:*"
+ANY_LEDGER = f"{NETWORK_PREFIX}*"
 
 
 class ClientScheme:
@@ -29,7 +29,7 @@ class ClientScheme:
         scheme = ClientScheme(wallet)
         transport = x402_httpx_transport(x402Client().register(ANY_LEDGER, scheme), scheme.transport())
 
-    The client chooses the terms and applies its own spend controls. The voucher is signed in the transport,
+    The client chooses the terms and applies its own spend controls. The order is signed in the transport,
     because only there is it known which origin will receive it. A plug-in sees just what the site wrote.
     """
 
@@ -71,7 +71,7 @@ class ClientScheme:
 class ServerScheme:
     """`x402ResourceServer(Facilitator(client)).register(ANY_LEDGER, ServerScheme())`.
 
-    It offers the `upfront` flow alone, so an HTTP middleware runs a handler only once its receipt exists.
+    It offers the `upfront` flow alone, so an HTTP middleware runs a handler only once its call is charged.
     """
 
     scheme = SCHEME

@@ -5,6 +5,7 @@ This is "Cancelling a settlement" in docs/x402.md.
 """
 
 import asyncio
+import re
 import secrets
 import threading
 import time
@@ -13,26 +14,48 @@ from collections import deque
 from x402.schemas import PaymentPayload, PaymentRequirements, SettleResponse, SupportedResponse, VerifyResponse
 from x402.server import FacilitatorClient, FacilitatorClientSync
 
+from .messages import NETWORK_PREFIX, Json, fields
+from .pair import MAX_LISTED
+
 #: The wrappers add this to each supported kind, so that `ServerScheme` knows that one is in use.
 CANCELS = "cancelsLostSettlements"
 #: Once this many cancellations wait, each settlement must first send one of them. So none is ever dropped.
 MAX_WAITING = 1024
 RETRY_S = 0.5
-#: A proxy that repeats a request can turn a `success` into one of these.
-_MAY_HIDE_A_SUCCESS = ("meterline_replay", "meterline_superseded", "meterline_bad_challenge")
+#: These refuse every copy of a request. After any other refusal, a copy that a proxy made may yet be charged.
+_FINAL = re.compile("invalid_.*|meterline_(no_binding|bad_binding|bad_signature|wrong_origin|inquiry|cancelled)")
+_FIELDS = {
+    "voucher": ("account", "provider", "total", "signature"),
+    "order": ("key", "origin", "call", "seq", "limit", "unanswered", "signature"),
+}
+
+_Request = tuple[PaymentPayload, PaymentRequirements]
 
 
 def _is_ours(network: str) -> bool:
-    return network.startswith("meterline:")
+    return network.startswith(NETWORK_PREFIX)
 
 
 def _with_extra(requirements: PaymentRequirements, **extra: object) -> PaymentRequirements:
     return requirements.model_copy(update={"extra": {**requirements.extra, **extra}})
 
 
-def _without_payment(cancellation: PaymentRequirements) -> tuple[PaymentPayload, PaymentRequirements]:
-    """It has nothing of the payer's, who could otherwise make a cancellation fail for ever."""
-    return PaymentPayload(accepted=cancellation, payload={}), cancellation
+def _cancellation(payload: PaymentPayload, keyed: PaymentRequirements) -> _Request:
+    """It has only the plain fields of the payer's, who could otherwise make a cancellation fail for ever."""
+    plain: Json = {
+        part: {name: value for name in names if _is_plain(value := fields(payload.payload.get(part)).get(name))}
+        for part, names in _FIELDS.items()
+    }
+    cancellation = _with_extra(keyed, cancel=True)
+    return PaymentPayload(accepted=cancellation, payload=plain), cancellation
+
+
+def _is_plain(value: object) -> bool:
+    if isinstance(value, list):
+        return len(value) <= MAX_LISTED and all(isinstance(it, str) and _is_plain(it) for it in value)
+    if isinstance(value, int):
+        return 0 <= value < 2**32
+    return isinstance(value, str) and bool(re.fullmatch("[ -~]{0,300}", value))
 
 
 def _marked(supported: SupportedResponse) -> SupportedResponse:
@@ -47,24 +70,24 @@ class _Cancellations:
     """Those that the facilitator has not answered yet, oldest first. One sender at a time works through them."""
 
     def __init__(self) -> None:
-        self._waiting: deque[PaymentRequirements] = deque()
+        self._waiting: deque[_Request] = deque()
         self._lock = threading.Lock()
 
-    def note(self, keyed: PaymentRequirements, answer: SettleResponse | None) -> bool:
+    def note(self, payload: PaymentPayload, keyed: PaymentRequirements, answer: SettleResponse | None) -> bool:
         """Takes in how a settlement ended. Returns whether the caller must start a sender."""
         with self._lock:
-            if answer and answer.error_reason not in _MAY_HIDE_A_SUCCESS:
+            if answer and (answer.success or keyed.extra.get("cancel") or _FINAL.fullmatch(answer.error_reason or "")):
                 return False
-            self._waiting.append(_with_extra(keyed, cancel=True))
+            self._waiting.append(_cancellation(payload, keyed))
             return len(self._waiting) == 1
 
-    def oldest(self) -> tuple[PaymentPayload, PaymentRequirements]:
-        return _without_payment(self._waiting[0])
+    def oldest(self) -> _Request:
+        return self._waiting[0]
 
-    def take_excess(self) -> tuple[PaymentPayload, PaymentRequirements] | None:
+    def take_excess(self) -> _Request | None:
         """The newest, if too many wait. Note how it ends, as for a settlement."""
         with self._lock:
-            return _without_payment(self._waiting.pop()) if len(self._waiting) >= MAX_WAITING else None
+            return self._waiting.pop() if len(self._waiting) >= MAX_WAITING else None
 
     def finish_oldest(self) -> bool:
         """Returns whether the sender must go on."""
@@ -100,7 +123,7 @@ class Facilitator:
             answer = await self._client.settle(payload, keyed)
             return answer
         finally:
-            if self._cancellations.note(keyed, answer):
+            if self._cancellations.note(payload, keyed, answer):
                 self._sender = asyncio.create_task(self._cancel_all())
 
     async def _cancel_all(self) -> None:
@@ -140,7 +163,7 @@ class FacilitatorSync:
             answer = self._client.settle(payload, keyed)
             return answer
         finally:
-            if self._cancellations.note(keyed, answer):
+            if self._cancellations.note(payload, keyed, answer):
                 threading.Thread(target=self._cancel_all, daemon=True).start()
 
     def _cancel_all(self) -> None:

@@ -6,7 +6,7 @@ import httpx
 
 from .call import Call
 from .messages import approved_terms
-from .transport import LIMITS, AsyncAnswer, AsyncPayingTransport, AsyncStream, signed_before
+from .transport import LIMITS, AsyncAnswer, AsyncNetwork, AsyncPayingTransport, AsyncStream, signed_before
 from .wallet import Wallet
 
 
@@ -14,10 +14,8 @@ class SigningTransport(httpx.AsyncBaseTransport):
     """Pays for a request in which the client has accepted Meterline's terms. Any other passes unchanged."""
 
     def __init__(self, wallet: Wallet, inner: httpx.AsyncBaseTransport | None) -> None:
-        if inner is None:
-            inner = httpx.AsyncHTTPTransport(limits=httpx.Limits(**vars(LIMITS)))
-        self._inner = inner
-        self._paying = _PayingTransport(wallet, cast(Any, inner))
+        self._inner: Any = inner or AsyncNetwork(cast(Any, httpx.AsyncClient(limits=httpx.Limits(**vars(LIMITS)))))
+        self._paying = _PayingTransport(wallet, cast(Any, self._inner))
 
     async def handle_async_request(self, request: Any) -> Any:
         approved = approved_terms(request.headers.get("payment-signature"))

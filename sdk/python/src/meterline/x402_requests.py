@@ -35,7 +35,11 @@ class _SigningAdapter(HTTPAdapter):
         network = _Network(partial(super().send, **options))
         converted = httpx2.Request(request.method, request.url, headers=dict(request.headers), content=request.body)
         converted.extensions[SIGNED_BEFORE] = signed_before
-        paid = PayingTransport(self.wallet, network, self.offers).pay_for(converted, approved)
+        try:
+            paid = PayingTransport(self.wallet, network, self.offers).pay_for(converted, approved)
+        except httpx2.TransportError as error:
+            is_own = isinstance(error.__cause__, requests.RequestException)
+            raise (is_own and error.__cause__) or requests.ConnectionError(str(error)) from None
         raw = urllib3.HTTPResponse(headers=dict(paid.headers), status=paid.status_code)
         # This is where `requests` looks for cookies.
         raw._original_response = network.original_response
@@ -78,7 +82,12 @@ class _Network(httpx2.BaseTransport):
 
     def handle_request(self, request: httpx2.Request) -> httpx2.Response:
         converted = requests.Request(request.method, str(request.url), dict(request.headers), data=request.read())
-        response = self._send(converted.prepare())
+        try:
+            response = self._send(converted.prepare())
+        except requests.Timeout as error:
+            raise httpx2.ReadTimeout(str(error)) from error
+        except requests.ConnectionError as error:
+            raise httpx2.ReadError(str(error)) from error
         if request.extensions.get(SIGNED_BEFORE) is not None:
             self.original_response = getattr(response.raw, "_original_response", None)
         return httpx2.Response(response.status_code, headers=dict(response.headers), stream=_Body(response))

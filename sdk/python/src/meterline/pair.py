@@ -1,0 +1,78 @@
+"""What a wallet knows of its dealings with one provider. This is "Choosing the total" in docs/x402.md."""
+
+from dataclasses import dataclass, field
+from itertools import islice
+
+from .messages import Report
+
+#: The most unanswered calls that one order may list, and that are remembered for one origin.
+MAX_LISTED = 64
+MAX_UNANSWERED = 16_384
+
+
+@dataclass
+class Site:
+    """The pair as one origin reports it. Nothing that an origin says changes another's."""
+
+    #: Its standing, less the pair's `billed`. For a lone wallet that is constant. It is None while unknown.
+    base: int | None = None
+    #: How often `base` has been replaced. The reply to an order from before that is out of date.
+    version: int = 0
+    #: How far its clock is ahead of ours.
+    skew_ms: int = 0
+    #: The calls that we have given up, until it says that they have ended. This is an ordered set.
+    unanswered: dict[str, None] = field(default_factory=dict)
+
+    def replace_base(self, base: int | None) -> None:
+        self.base = base
+        self.version += 1
+
+    def hear(self, report: Report, billed: int, version: int) -> None:
+        """`billed` and `version` are from when the order was signed.
+
+        The standing may include later charges, so the lowest base is the best, until an order comes up short.
+        """
+        base = report.standing - billed
+        if version != self.version:
+            return
+        if self.base is None or report.need is not None:
+            self.replace_base(base)
+        else:
+            self.base = min(self.base, base)
+
+    def give_up(self, call: str) -> None:
+        """A full list keeps its oldest, since the first calls to fail in an outage are those at stake."""
+        if len(self.unanswered) < MAX_UNANSWERED:
+            self.unanswered[call] = None
+
+    def list_unanswered(self) -> list[str]:
+        """Those for one order. They go to the back, so that calls which have not ended keep none out."""
+        listed = list(islice(self.unanswered, MAX_LISTED))
+        for call in listed:
+            self.unanswered[call] = self.unanswered.pop(call)
+        return listed
+
+
+@dataclass
+class Pair:
+    #: The highest total that is signed, or may be. To sign a lower one costs nothing.
+    allowed: int = 0
+    #: How far this wallet has raised `allowed`. Budgets count this.
+    spent: int = 0
+    #: The sum of the open calls' limits.
+    limits: int = 0
+    #: How much of `limits` has not yet gone to raise `allowed`.
+    room: int = 0
+    #: The sum of the ended calls' charges.
+    billed: int = 0
+    #: The total up to which `on_payment` needs no more news.
+    told: int = 0
+    #: For how many more calls it takes the account to be shared with another wallet.
+    shared_for: int = 0
+    #: How often a call has stopped holding funds, which may let a short one go on.
+    releases: int = 0
+    sites: dict[str, Site] = field(default_factory=dict)
+
+    def wanted(self, site: Site) -> int | None:
+        """The total that should fund all the open calls there."""
+        return None if site.base is None else max(0, site.base + self.billed + self.limits)

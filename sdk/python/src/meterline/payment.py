@@ -1,0 +1,239 @@
+"""Sends a call's orders until one is funded or the call must fail. This is the table of errors in docs/x402.md.
+
+It does no I/O, so that the blocking and the asyncio transport can share it. Each flow is a generator that yields a
+`Send` for every HTTP request, and is resumed with the `Reply`. It yields a number to pause for that many seconds.
+"""
+
+import time
+from collections.abc import Callable, Generator, Mapping
+from dataclasses import dataclass, field, replace
+from functools import cached_property
+from typing import TypeVar
+
+from .messages import PaymentError, Report, Settlement, decode_header, encode_header
+from .purchase import Order, Purchase
+from .wallet import Payment, Wallet
+
+#: How many replies may decide nothing, before a call that has not begun fails.
+MAX_TRIES = 5
+#: The pause after such a reply grows by this much each time, for that many times.
+BACKOFF_S = 0.25
+#: How long a gateway waits for a call's money by default, and so how long a call tries to pay or waits for its turn.
+TIME_TO_PAY_S = 60.0
+#: A server knows a call for ten minutes, by a clock that may be a minute behind the call's id.
+RETRY_FOR_S = 540
+#: The first pause of a call that asks whether it is its turn.
+POLL_S = 0.01
+
+
+@dataclass(frozen=True)
+class Send:
+    """A request for the transport to make. By default it is the caller's own."""
+
+    #: Another path and query on the same origin.
+    path: str | None = None
+    #: If this is set, the request has this method, and neither the caller's headers nor its body.
+    method: str | None = None
+    #: The value of PAYMENT-SIGNATURE.
+    payment: str | None = None
+
+
+@dataclass(frozen=True)
+class Reply:
+    status: int = 0
+    headers: Mapping[str, str] = field(default_factory=dict)
+    #: The transport gives the body only if `names_terms`.
+    body: bytes = b""
+    #: The network error that came in place of a response.
+    error: Exception | None = None
+    #: With an error: whether no connection was made.
+    is_unsent: bool = False
+    #: With an error: whether the caller's own time limit has passed.
+    is_timeout: bool = False
+
+    @property
+    def names_terms(self) -> bool:
+        return self.status == 402 and "payment-required" in self.headers
+
+    @cached_property
+    def settlement(self) -> Settlement | None:
+        return Settlement.parse(decode_header(self.headers.get("payment-response")))
+
+    @property
+    def code(self) -> str | None:
+        return self.settlement.error.code if self.settlement and self.settlement.error else None
+
+
+Result = TypeVar("Result")
+Flow = Generator[Send | float, Reply, Result]
+
+
+class Payer:
+    """Pays for one call. `patience_s` bounds each wait for the wallet's other calls."""
+
+    def __init__(self, wallet: Wallet, purchase: Purchase, url: str, patience_s: float) -> None:
+        self.purchase = purchase
+        #: Whether the server has said that it started the call.
+        self.has_begun = False
+        #: Whether an order may have been acted on, although no reply says so.
+        self.is_in_doubt = False
+        #: Whether the server may keep a place in its queue for the call.
+        self.has_place = False
+        #: Whether the call is over, so that a payment under way is not worth another order.
+        self.is_closed = False
+        self._wallet = wallet
+        self._url = url
+        self._patience_s = patience_s
+        self._started_at = time.time()
+        #: What its orders have paid, or tried to, since `on_payment` was last told.
+        self._untold = 0
+
+    def approve(self, amount: int) -> None:
+        if amount > 0:
+            self._wallet.ask_approval(Payment(self._url, self.purchase.terms.provider, amount, "proposed"))
+
+    def wait_until(self, is_ready: Callable[[], bool], deadline: float | None = None) -> Flow[bool]:
+        """Queues behind the wallet's other calls for as long as they make progress. It sends no request."""
+        purchase, deadline = self.purchase, deadline or time.monotonic() + self._patience_s
+        purchase.join_queue(self.has_begun)
+        try:
+            while not self.is_closed and time.monotonic() < deadline:
+                if purchase.is_first_in_queue():
+                    is_alone = purchase.is_alone()
+                    if is_ready():
+                        return True
+                    if is_alone:
+                        break
+                yield POLL_S
+            return False
+        finally:
+            purchase.leave_queue()
+
+    def decline(self, path: str) -> Flow[None]:
+        """If this is lost, the gateway ends the call at its timeout."""
+        yield Send(path, "DELETE", self._header(self.purchase.sign(pays=False)))
+
+    def pay(self, send: Send) -> Flow[Reply]:
+        """Returns a success, new terms, `meterline_closed`, or a response that ignores the order. Else it raises."""
+        try:
+            return (yield from self._pay(send))
+        finally:
+            self._tell("unknown")
+
+    def _pay(self, send: Send) -> Flow[Reply]:
+        since, tries, shorts = time.monotonic(), 0, 0
+        is_cancelling = False
+        while True:
+            reply = yield from self._send_order(send)
+            code, settlement = reply.code, reply.settlement
+            if self.is_closed or (settlement and not code):
+                return reply
+            if settlement and settlement.error and settlement.report and settlement.report.need is not None:
+                yield from self._make_up(settlement.error, settlement.report, since, shorts)
+                shorts += 1
+            elif code == "meterline_running" and self._is_remembered():
+                yield BACKOFF_S + min(MAX_TRIES, (time.monotonic() - since) / 10)
+            elif self._can_repeat(send, reply) or (is_cancelling and code == "meterline_closed"):
+                # A service that has lost a `success` cancels it, and the call can then be settled again.
+                is_cancelling |= code == "settlement_pending"
+                tries += 1
+                if tries >= MAX_TRIES and not (self.has_begun and time.monotonic() < since + TIME_TO_PAY_S):
+                    return self._give_up(send, reply)
+                if code == "meterline_expired":
+                    self.purchase.renew_id()
+                elif code != "meterline_replay" or tries > 1:
+                    yield BACKOFF_S * min(tries, MAX_TRIES)
+            else:
+                return self._give_up(send, reply)
+
+    def _send_order(self, send: Send) -> Flow[Reply]:
+        order = self.purchase.sign()
+        self._untold += order.amount
+        # It is set first, since the caller may give up while we wait.
+        was_in_doubt, self.is_in_doubt = self.is_in_doubt, True
+        reply = yield replace(send, payment=self._header(order))
+        code, settlement = reply.code, reply.settlement
+        may_have_acted = code in ("settlement_pending", "meterline_replay") or _is_lost(send, reply)
+        self.is_in_doubt = was_in_doubt or (may_have_acted and not reply.is_unsent)
+        if not settlement:
+            return reply
+        self.purchase.hear(order, settlement)
+        self.has_begun |= code in (None, "meterline_running")
+        self.is_in_doubt &= bool(code)
+        report = settlement.report
+        if not code or settlement.receipt:
+            self._tell("paid", code, settlement.receipt)
+        elif code not in ("settlement_pending", "meterline_replay", "meterline_busy", "meterline_running"):
+            may_be_paid = self.is_in_doubt or (report and report.total >= order.total)
+            self._tell("unknown" if may_be_paid else "refused", code)
+        return reply
+
+    def _make_up(self, refusal: PaymentError, report: Report, since: float, shorts: int) -> Flow[None]:
+        """Prepares the next order of a call that lacks funds, or raises if none could succeed."""
+        assert report.need is not None
+        purchase, waited_s = self.purchase, time.monotonic() - since
+        self.has_place = True
+
+        def obstacle_to(total: int) -> PaymentError | None:
+            is_over_deposit = refusal.code == "insufficient_funds" and total > report.total + report.available
+            return refusal if is_over_deposit else purchase.obstacle_to(total)
+
+        if obstacle := obstacle_to(report.need - report.ahead):
+            # Pledged credit starts only a call that is funded in full.
+            rest = purchase.most - report.credit
+            can_fund_all = purchase.can_spare(0) and (rest <= 0 or not obstacle_to(report.total + rest))
+            if not self.has_begun and purchase.limit < purchase.most and can_fund_all:
+                self.approve(purchase.most - purchase.limit)
+                purchase.set_limit(purchase.most)
+            elif not (yield from self.wait_until(purchase.may_have_funds, since + self._patience_s)):
+                raise obstacle
+            return
+        if shorts >= MAX_TRIES and waited_s > TIME_TO_PAY_S:
+            raise obstacle_to(report.need) or refusal
+
+        # The calls ahead are their own wallets' to pay for, unless those are slow and this call has room to spare.
+        extra = purchase.extra_for(report.need)
+        pays_for_others = waited_s > 1 and purchase.can_spare(extra)
+        is_our_turn = not report.ahead or ((not extra or pays_for_others) and not obstacle_to(report.need))
+        if is_our_turn:
+            self.approve(extra)
+        if not (is_our_turn and purchase.cover(report.need, extra)):
+            yield min(1.0, POLL_S + waited_s / 10)
+
+    def _can_repeat(self, send: Send, reply: Reply) -> bool:
+        if reply.code == "meterline_expired":
+            return not self.has_begun and (self._is_remembered() or not self.is_in_doubt)
+        if reply.error and not send.method:
+            return self.is_in_doubt and not reply.is_timeout
+        return _is_lost(send, reply) or reply.code in ("settlement_pending", "meterline_busy", "meterline_replay")
+
+    def _is_remembered(self) -> bool:
+        return time.time() < self._started_at + RETRY_FOR_S
+
+    def _give_up(self, send: Send, reply: Reply) -> Reply:
+        if reply.error and send.method:
+            raise PaymentError("unreachable", f"a payment could not be delivered to {send.path}: {reply.error!r}")
+        if reply.error:
+            raise reply.error
+        error = reply.settlement.error if reply.settlement else None
+        if not error or error.code in ("invalid_payment_requirements", "meterline_closed"):
+            return reply
+        if self.is_in_doubt and error.code != "settlement_pending":
+            raise PaymentError("settlement_pending", f"an order may have been taken before one was refused ({error})")
+        raise error
+
+    def _header(self, order: Order) -> str:
+        return encode_header({"x402Version": 2, "accepted": self.purchase.terms.accepted, "payload": order.payload})
+
+    def _tell(self, status: str, reason: str | None = None, receipt: str | None = None) -> None:
+        amount, self._untold = self._untold, 0
+        if status == "refused":
+            self.purchase.note_refused(amount)
+        if amount:
+            self._wallet.tell(Payment(self._url, self.purchase.terms.provider, amount, status, reason, receipt))
+
+
+def _is_lost(send: Send, reply: Reply) -> bool:
+    """A proxy in front of the gateway gives an error of its own for what it has lost or turned away."""
+    is_proxy_error = reply.status >= 400 if send.method else reply.status in (502, 503, 504)
+    return bool(reply.error) or (is_proxy_error and not reply.settlement)

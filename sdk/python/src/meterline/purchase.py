@@ -1,0 +1,275 @@
+"""The wallet's rules: which total a call signs, whether it may, and when it waits for the wallet's other calls.
+
+This is "Choosing the total" in docs/x402.md, and sdk/wallet-cases.txt has examples. It does no I/O.
+"""
+
+import math
+import threading
+import time
+from bisect import insort
+from dataclasses import dataclass, field
+
+from .messages import Json, PaymentError, Settlement, Terms
+from .pair import Pair, Site
+from .voucher import Signer, new_call_id, unix_ms
+
+#: A site could keep each voucher and call the order short. So beyond its limit, a call signs only this many more.
+MAX_EXTRA_LIMITS = 4
+#: After a sign of another wallet, this many calls ask what is needed before they raise the total.
+SHARED_FOR_CALLS = 16
+#: No call waits for a stream that its program has not read for this long.
+UNREAD_S = 1.0
+
+
+@dataclass(eq=False)
+class Limits:
+    """What all of a wallet's calls share."""
+
+    budget: int
+    per_provider: int
+    per_call: int
+    exclusive: bool
+    #: The most that the wallet can have cost so far. A refused voucher counts: it stays spendable.
+    spent: int = 0
+    lock: threading.RLock = field(default_factory=threading.RLock, repr=False)
+
+
+@dataclass
+class Purchases(Pair):
+    """A pair, and its calls that have not ended."""
+
+    #: Those that have a limit, and are not waiting.
+    active: set["Purchase"] = field(default_factory=set)
+    #: Those that wait for the others, in the order of their turns.
+    waiting: list["Purchase"] = field(default_factory=list)
+
+
+@dataclass(frozen=True)
+class Order:
+    """A signed payload, and what the wallet knew when it signed."""
+
+    payload: Json
+    total: int
+    #: What it pays that no other order does.
+    amount: int
+    billed: int
+    version: int
+
+
+class Purchase:
+    """One call's part in a wallet's totals. Call `end` when the call is over.
+
+    `used` is how much of the ceiling the call has used elsewhere: before a redirect, or at another provider.
+    """
+
+    def __init__(self, limits: Limits, signer: Signer, pair: Purchases, terms: Terms, origin: str, used: int) -> None:
+        self.terms = terms
+        #: The highest cost that the call can have.
+        self.most = terms.price
+        #: The most that its orders let it be charged.
+        self.limit = 0
+        #: Since when its program has left its stream unread.
+        self.unread_since = math.inf
+        self._limits = limits
+        self._signer = signer
+        self._pair = pair
+        self._origin = origin
+        self._site = pair.sites.setdefault(origin, Site())
+        self._used_elsewhere = used
+        self._opened_at = time.monotonic()
+        self._spent_at_start = pair.spent
+        self._highest_limit = 0
+        #: How far it has raised `allowed` beyond the open calls' limits.
+        self._extra = 0
+        self._total = 0
+        self._highest_need = 0
+        self._seq = 0
+        self._releases_seen = pair.releases
+        self._is_stream = False
+        self._has_ended = False
+        self.renew_id()
+
+    def renew_id(self) -> None:
+        self.id = new_call_id(unix_ms() + self._site.skew_ms)
+
+    @property
+    def used(self) -> int:
+        """The most that it can have used of its ceiling."""
+        return self._used_elsewhere + min(self._highest_limit + self._extra, self._pair.spent - self._spent_at_start)
+
+    def set_limit(self, limit: int) -> None:
+        """Raises if the ceiling forbids it. The next order's total is a guess at what funds it, or else is free."""
+        with self._limits.lock:
+            pair, rise = self._pair, limit - self.limit
+            if self._has_ended:
+                return
+            if rise > 0 and (error := self._over_ceiling(limit)):
+                raise error
+            self.limit, self._highest_limit = limit, max(limit, self._highest_limit)
+            pair.limits += rise
+            pair.room += rise
+            pair.active.add(self)
+            wanted = pair.wanted(self._site) or 0
+            guess = min(wanted - pair.allowed, pair.room)
+            if rise > 0 and guess > 0 and self._may_guess(rise) and not self._over_budget(guess):
+                self._count(guess)
+            self._total = min(wanted, pair.allowed)
+
+    def extra_for(self, total: int) -> int:
+        """How far that total is beyond what the open calls' limits pay for."""
+        return max(0, total - self._pair.allowed - self._pair.room) if total > self._pair.allowed else 0
+
+    def obstacle_to(self, total: int) -> PaymentError | None:
+        """Why the call may not sign that total, if so."""
+        with self._limits.lock:
+            extra = self.extra_for(total)
+            if error := self._over_budget(total - self._pair.allowed) or self._over_ceiling(self.limit + extra):
+                return error
+            if extra and self._extra + extra > MAX_EXTRA_LIMITS * self.limit:
+                message = f"the provider asks for {self._extra + extra} more than the call's limit of {self.limit}"
+                return PaymentError("meterline_short", message)
+            return None
+
+    def can_spare(self, amount: int) -> bool:
+        """Whether the ceiling would still allow the most that the call can cost, if this much were wasted."""
+        return not self._over_ceiling(self.most + amount)
+
+    def cover(self, total: int, most_extra: int) -> bool:
+        """Makes that the next order's total, if it may. Returns whether that is news, and so worth sending at once."""
+        with self._limits.lock:
+            pair, extra = self._pair, self.extra_for(total)
+            if self._has_ended or extra > most_extra or self.obstacle_to(total):
+                return False
+            if extra:
+                self._extra += extra
+                pair.room += extra
+                pair.shared_for = SHARED_FOR_CALLS
+            self._count(max(0, total - pair.allowed))
+            is_new = total > self._highest_need
+            self._total, self._highest_need = total, max(total, self._highest_need)
+            return is_new
+
+    def sign(self, pays: bool = True) -> Order:
+        with self._limits.lock:
+            pair, total = self._pair, self._total if pays else 0
+            amount = max(0, total - pair.told)
+            pair.told += amount
+            self._seq += 1
+            self._releases_seen = pair.releases
+            order = (self._origin, self.limit, self.id, self._seq, self._site.list_unanswered())
+            payload = self._signer.order(self.terms.ledger, self.terms.provider, total, *order)
+            return Order(payload, total, amount, pair.billed, self._site.version)
+
+    def hear(self, order: Order, settlement: Settlement) -> None:
+        """Takes in the reply to an order. It adopts a higher total only under the wallet's own signature."""
+        if not (report := settlement.report):
+            return
+        with self._limits.lock:
+            pair, site, terms = self._pair, self._site, self.terms
+            is_news = report.total > pair.allowed
+            if is_news and self._signer.signed(terms.ledger, terms.provider, report.total, report.signature):
+                # The first that a wallet hears may be of its own earlier run.
+                if any(it.version for it in pair.sites.values()):
+                    pair.shared_for = SHARED_FOR_CALLS
+                pair.allowed = pair.told = report.total
+            site.hear(report, order.billed + min(settlement.billed, self._highest_limit), order.version)
+            if report.now_ms:
+                site.skew_ms = report.now_ms - unix_ms()
+            for call in report.ended:
+                site.unanswered.pop(call, None)
+
+    def note_refused(self, amount: int) -> None:
+        """The order that next signs those totals is the one that pays them."""
+        with self._limits.lock:
+            self._pair.told -= amount
+
+    def note_due(self) -> None:
+        with self._limits.lock:
+            self._pair.releases += 1
+
+    def give_up(self) -> None:
+        """Has later orders tell the server that no answer came, so that it ends the call or takes its charge back."""
+        with self._limits.lock:
+            self._site.give_up(self.id)
+
+    def end(self, charge: int | None, had_funds: bool = True) -> None:
+        """`charge` is None if it is unknown."""
+        with self._limits.lock:
+            pair = self._pair
+            if self._has_ended:
+                return
+            self._has_ended = True
+            pair.active.discard(self)
+            pair.limits -= self.limit
+            pair.room = min(pair.room, pair.limits) if pair.limits else 0
+            pair.billed += self._highest_limit if charge is None else min(charge, self._highest_limit)
+            pair.releases += had_funds
+            pair.shared_for = max(0, pair.shared_for - 1)
+            if charge is None:
+                self._site.replace_base(None)
+
+    def start_stream(self, must_fit: bool) -> bool:
+        """Sets its first limit. With `must_fit`, only if the budgets can finish it and the streams under way."""
+        with self._limits.lock:
+            pair = self._pair
+            if must_fit and (streams := [it for it in pair.active if it._is_stream]):
+                wanted = pair.wanted(self._site)
+                unpaid = pair.room if wanted is None else wanted - pair.allowed
+                rest = sum(min(it.most, self._limits.per_call) - it.limit for it in [self, *streams])
+                if self._over_budget(unpaid + rest):
+                    return False
+            self._is_stream = True
+            self.set_limit(self.terms.price)
+            return True
+
+    def join_queue(self, has_begun: bool) -> None:
+        with self._limits.lock:
+            self._turn = (not has_begun, self._opened_at)
+            self._pair.active.discard(self)
+            insort(self._pair.waiting, self, key=lambda it: it._turn)
+
+    def leave_queue(self) -> None:
+        with self._limits.lock:
+            self._pair.waiting.remove(self)
+            if not self._has_ended:
+                self._pair.active.add(self)
+
+    def is_first_in_queue(self) -> bool:
+        return self._pair.waiting[0] is self
+
+    def may_have_funds(self) -> bool:
+        """Whether another call has released funds since this one's last order."""
+        return self._releases_seen != self._pair.releases
+
+    def is_alone(self) -> bool:
+        """Whether no other call is making progress, so that to wait is of no use."""
+        with self._limits.lock:
+            now = time.monotonic()
+            return all(it is self or now - it.unread_since > UNREAD_S for it in self._pair.active)
+
+    def _may_guess(self, rise: int) -> bool:
+        """A guess that another wallet has overtaken is wasted, and still counts. Asking first costs one request."""
+        return self._limits.exclusive or (not self._pair.shared_for and self.can_spare(rise))
+
+    def _count(self, rise: int) -> None:
+        self._pair.allowed += rise
+        self._pair.room -= rise
+        self._pair.spent += rise
+        self._limits.spent += rise
+
+    def _over_budget(self, rise: int) -> PaymentError | None:
+        for name, limit, spent in (
+            ("total budget", self._limits.budget, self._limits.spent),
+            (f"budget for provider {self.terms.provider}", self._limits.per_provider, self._pair.spent),
+        ):
+            if rise > 0 and spent + rise > limit:
+                message = f"paying {rise} more would pass the {name}, with {spent} of {limit} spent"
+                return PaymentError("budget_spent", message)
+        if self._pair.allowed + rise >= 2**64:
+            return PaymentError("unsupported_terms", "the price would take the pair's total past 64 bits")
+        return None
+
+    def _over_ceiling(self, amount: int) -> PaymentError | None:
+        in_all, ceiling = self._used_elsewhere + self._extra + amount, self._limits.per_call
+        message = f"this call would take {in_all} in all, and the wallet's ceiling on one call is {ceiling}"
+        return PaymentError("over_ceiling", message) if in_all > ceiling else None

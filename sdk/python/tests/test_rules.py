@@ -1,0 +1,119 @@
+"""Runs sdk/wallet-cases.txt, whose head explains it."""
+
+import json
+import time
+from pathlib import Path
+
+import pytest
+
+from meterline import PaymentError, Signer, Wallet
+from meterline.call import Call
+from meterline.messages import Need, decode_header, encode_header
+from meterline.offers import OfferCache
+from meterline.payment import Reply, Send
+
+CASES = (Path(__file__).parents[2] / "wallet-cases.txt").read_text().strip().split("\n\n")[1:]
+LEDGER = b"ledger01"
+SIGNER, FORGER = Signer(bytes([1] * 32), "2/5"), Signer(bytes(32), "2/5")
+MODEL = dict.fromkeys(["input", "cached", "written", "fee", "templateTokens"], 0)
+MODEL |= {"output": 1_000_000, "context": 10_000, "maxOutput": 1000, "prepayPercent": 10}
+PRICES = json.dumps({"prices": {"format": "chat", "models": {"m": MODEL}}}).encode()
+FOLLOW_UP = "/?meterline-call=" + "0" * 32
+
+
+def bill(charged):
+    return {"usage": {"input": 0, "cached": 0, "written": 0, "output": int(charged)}, "charged": charged}
+
+
+class Caller:
+    """One call, with the test in the place of its transport."""
+
+    def __init__(self, wallet, price, is_model=False, origin="https://api.example", stream=None, provider="7"):
+        self.offer = {"price": price, "provider": provider}
+        self.is_model, self.is_stream, self.orders = is_model, bool(stream), []
+        body = json.dumps({"model": "m", "max_tokens": int(price), "stream": self.is_stream}).encode()
+        self.call = Call(wallet, OfferCache(), ("POST", origin, "/"), origin, body)
+        self.flow = self.call.start()
+        next(self.flow)
+
+    def name_terms(self, **changes):
+        self.offer |= changes
+        terms = {"scheme": "batch-settlement", "network": f"mline:{LEDGER.hex()}", "asset": "meterline"}
+        terms |= {"amount": self.offer["price"], "payTo": self.offer["provider"]}
+        terms["extra"] = {"pricesId": "1"} if self.is_model else {}
+        return self.go_on(Reply(402, {"payment-required": encode_header({"accepts": [terms]})}, PRICES))
+
+    def settle(self, code, amount=None, due=None, charged=None, forged=None, **extra):
+        extra = {"standing": "0", **extra, "total": forged or extra["total"]}
+        extra["voucher"] = (FORGER if forged else SIGNER).sign(LEDGER, 7, int(extra["total"])).to_json()
+        extra |= {"due": due and {"url": FOLLOW_UP, "limit": due}, "bill": charged and bill(charged)}
+        settlement = {"success": code == "paid", "errorReason": code, "amount": amount, "extra": extra}
+        headers = {"payment-response": encode_header(settlement), "content-type": "text/event-stream" * self.is_stream}
+        return self.go_on(Reply(200 if code == "paid" and not due else 402, headers))
+
+    def go_on(self, reply=None):
+        try:
+            for _ in range(10):
+                if isinstance(step := self.flow.send(reply), Send):
+                    payload = decode_header(step.payment)["payload"]
+                    self.orders.append(order := payload["order"])
+                    return "declines" if step.method == "DELETE" else f"{payload['voucher']['total']}/{order['limit']}"
+        except StopIteration:
+            return "done"
+        except PaymentError as error:
+            return error.code
+        except ConnectionError:
+            return "lost"
+        return "waits"
+
+
+@pytest.mark.parametrize("case", CASES, ids=lambda case: case.splitlines()[0][2:])
+def test_rules(case, monkeypatch):
+    calls, told, total, now = {}, [], "0", 0
+    monkeypatch.setattr(time, "monotonic", lambda: now)
+    monkeypatch.setattr(time, "time", lambda: now)
+    for line in case.splitlines()[1:]:
+        command, _, expected = line.partition(" -> ")
+        options = dict(word.split("=") for word in command.split() if "=" in word)
+        now, result = now + 0.001, ""
+        match [word for word in command.split() if "=" not in word]:
+            case ["wallet", budget]:
+                origins = options.pop("origins").split(",") if "origins" in options else None
+                settings = {"origins": origins, "exclusive": bool(options.pop("exclusive", None))}
+                limits = {name: int(value) for name, value in options.items()}
+                wallet = Wallet(SIGNER, budget=int(budget), on_payment=told.append, **settings, **limits)
+            case ["known", total]:
+                (caller := Caller(wallet, "1", **options)).name_terms()
+                caller.settle("meterline_refused", total=total, standing=total)
+            case ["after", seconds]:
+                now += int(seconds)
+            case ["spent", amount]:
+                assert wallet.spent == int(amount)
+            case ["told", *payments]:
+                assert [f"{it.status}:{it.amount}" for it in told] == payments
+            case [name, "costs" | "asks" as verb, price]:
+                calls[name] = Caller(wallet, price, verb == "asks", **options)
+                result = calls[name].name_terms()
+            case [name, "terms"]:
+                result = calls[name].name_terms(**options)
+            case [name, "lists", *others]:
+                assert calls[name].orders[-1]["unanswered"] == [calls[it].orders[-1]["call"] for it in others], line
+            case [name, "has", ids, seq]:
+                orders = calls[name].orders
+                assert (len({it["call"] for it in orders}), orders[-1]["seq"]) == (int(ids), int(seq))
+            case [name, "needs", limit]:
+                calls[name].flow = calls[name].call.top_up(Need(FOLLOW_UP, int(limit)))
+                result = calls[name].go_on()
+            case [name, "billed", charge]:
+                calls[name].call.check_bill(bill(charge))
+            case [name, "resumes"]:
+                result = calls[name].go_on()
+            case [name, "lost"]:
+                result = calls[name].go_on(Reply(error=ConnectionError()))
+            case [name, code]:
+                total = options.setdefault("total", total)
+                options["ended"] = [calls[it].orders[-1]["call"] for it in options.get("ended", "")]
+                result = calls[name].settle(code, **options)
+            case _:
+                pytest.fail(line)
+        assert result == expected, line
