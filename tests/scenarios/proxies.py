@@ -2,6 +2,7 @@
 
 import queue
 import socket
+import struct
 import threading
 import time
 from contextlib import suppress
@@ -62,15 +63,29 @@ class MutesSome(Proxy):
     muted, mutes_after = (), 3
 
     def is_mute(self, state):
-        return super().is_mute(state) and any(has_port(it, state["client"].getpeername()[1]) for it in self.muted)
+        return super().is_mute(state) and any(is_peer(it, state["client"]) for it in self.muted)
 
 
-def has_port(process, port):
-    with open("/proc/net/tcp") as table:
-        sockets = {f"socket:[{row[9]}]" for row in map(str.split, table) if row[1].endswith(f":{port:04X}")}
+def peer_inode(connection):
+    """The inode of the socket at the other end of a connection within this machine, or None if that is gone.
+
+    It asks sock_diag(7) for that one socket. /proc/net/tcp lists all the machine's, and floods open very many."""
+    netlink_sock_diag, sock_diag_by_family, nlm_f_request = 4, 20, 1
+    (source, source_port), (target, target_port) = connection.getpeername(), connection.getsockname()
+    request = struct.pack("=BB2xi", socket.AF_INET, socket.IPPROTO_TCP, -1)
+    request += struct.pack("!HH", source_port, target_port)
+    request += struct.pack("=16s16s4xq", socket.inet_aton(source), socket.inet_aton(target), -1)
+    with socket.socket(socket.AF_NETLINK, socket.SOCK_RAW, netlink_sock_diag) as kernel:
+        kernel.send(struct.pack("=IHH8x", 16 + len(request), sock_diag_by_family, nlm_f_request) + request)
+        kind, inode = struct.unpack_from("=4xH78xI", kernel.recv(4096))
+    return inode if kind == sock_diag_by_family else None
+
+
+def is_peer(process, connection):
+    wanted = f"socket:[{peer_inode(connection)}]"
     for link in Path(f"/proc/{process.pid}/fd").iterdir():
         with suppress(FileNotFoundError):
-            if str(link.readlink()) in sockets:
+            if str(link.readlink()) == wanted:
                 return True
     return False
 

@@ -1,0 +1,23 @@
+# What the suites' `run` scripts share. They source it from the project's root.
+
+target=$(realpath -m "${CARGO_TARGET_DIR:-target}")
+venv=tests/interop/.venv
+pytest=("$venv/bin/pytest" --quiet -rfExXs --durations=10 --rootdir=. -p no:cacheprovider
+    -o tmp_path_retention_policy=failed --max-worker-restart=0)
+
+# Exports METERLINE, the program under test. It is built unless the variable names one already.
+find_program() {
+    if [[ -z ${METERLINE:-} ]]; then
+        cargo build --locked --workspace --bin meterline
+        METERLINE=$target/debug/meterline
+    fi
+    METERLINE=$(realpath "$METERLINE")
+    export METERLINE
+}
+
+# run_in_shards MOST FOLDER [PYTEST'S ARGUMENTS]: one shard for each two cores, up to MOST, or as many as SHARDS says.
+run_in_shards() {
+    local fit=$((($(nproc) + 1) / 2))
+    "${pytest[@]}" -o pythonpath=tests/interop -o testpaths="$2" -p shards \
+        --dist=each --numprocesses="${SHARDS:-$((fit < $1 ? fit : $1))}" "${@:3}"
+}
