@@ -18,6 +18,6 @@ find_program() {
 # run_in_shards MOST FOLDER [PYTEST'S ARGUMENTS]: one shard for each two cores, up to MOST, or as many as SHARDS says.
 run_in_shards() {
     local fit=$((($(nproc) + 1) / 2))
-    "${pytest[@]}" -o pythonpath=tests/interop -o testpaths="$2" -p shards \
+    "${pytest[@]}" -o pythonpath=tests/interop -o testpaths="$2" -o console_output_style=classic -p shards \
         --dist=each --numprocesses="${SHARDS:-$((fit < $1 ? fit : $1))}" "${@:3}"
 }

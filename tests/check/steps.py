@@ -1,0 +1,85 @@
+"""What the check runs. The stages take turns. journal/check-time.md has the measurements behind the numbers."""
+
+from pathlib import Path
+
+from schedule import Step
+
+ROOT = Path(__file__).resolve().parents[2]
+#: With this list nextest does not call Cargo, and so does not wait for another step's build.
+BINARIES = '"$CHECK_TARGET/check/binaries.json"'
+WITH_PACKAGES = ("build", "packages")
+
+# Sets of Rust tests, in nextest's language.
+SIMULATED = "package(meterline-sim) | package(meterline-model) | (package(meterline-replica) & test(/^model::/))"
+BENCH = "binary_id(meterline::bench)"
+
+
+def nextest(tests: str, options: str = "") -> str:
+    return f"cargo nextest run --binaries-metadata {BINARIES} --filterset '{tests}' {options}".strip()
+
+
+def prepare(*suites: str) -> str:
+    return "; ".join(f"tests/{suite}/run --prepare" for suite in suites)
+
+
+STAGES = {
+    # These keep every core busy, and none depends on how fast it runs. What others wait for has the higher priority.
+    "compute": [
+        Step(
+            "build",
+            f"cargo nextest list --locked --workspace --list-type binaries-only --message-format json >{BINARIES}",
+            needs=(),
+        ),
+        Step("packages", prepare("interop"), needs=()),
+        Step("more-packages", prepare("s3", "independent", "promises"), needs=()),
+        Step("lint", "tests/lint/run", needs=("packages",)),
+        Step("self-test", "tests/check/run", needs=("packages",)),
+        Step("sdks", "tests/interop/run --sdks", needs=("packages",)),
+        Step("verify", "tests/verify/run", needs=()),
+        Step("planted-build", prepare("planted")),
+        Step("simulations", "nice " + nextest(SIMULATED)),
+        Step("few-seeds", '"$CHECK_TARGET/debug/meterline-sim" run 16'),
+        Step("planted-seeds", "nice tests/planted/run --seeds", needs=("planted-build",)),
+        Step("clippy", "cargo clippy --locked --workspace --all-targets --keep-going -- -D warnings"),
+        Step("doc-tests", "cargo test --locked --workspace --doc --no-fail-fast"),
+    ],
+    # From here on tests run in real time, so nothing is built beside them, and no two steps share a core.
+    # These three have the tightest limits. Virtual cores share real ones, so they leave much of the machine idle.
+    "deadlines": [
+        Step("bench", nextest(BENCH, "--test-threads $(($(nproc) < 6 ? 2 : $(nproc) / 3))"), 15),
+        Step("independent", "tests/independent/run", 9, ("build", "more-packages")),
+        Step("attacks-listener", "tests/attacks/run listener --skip callers::", 8),
+    ],
+    # These mostly wait for blocks. The longest come first.
+    "suites": [
+        Step("scenarios", "tests/scenarios/run", 8, WITH_PACKAGES),
+        Step("rust", nextest(f"not ({SIMULATED} | {BENCH})"), 12),
+        Step("floods-by-providers", "tests/attacks/run listener callers::established::", 4),
+        Step("floods-by-others", "tests/attacks/run listener callers:: --skip callers::established::", 4),
+        Step("interop", "SHARDS=$(($(nproc) < 4 ? 1 : 4)) tests/interop/run tests/interop", 4, WITH_PACKAGES),
+        Step("promises", "tests/promises/run", 6, ("build", "more-packages")),
+        Step("storage", "tests/independent/run --storage", 4, ("build", "more-packages")),
+        Step("attacks-gateway", "tests/attacks/run gateway", 6, WITH_PACKAGES),
+        Step("known", "tests/known/run", 4),
+        Step("planted-tests", "tests/planted/run --tests", 4, ("planted-build",)),
+        Step("s3", "tests/s3/run", 2, ("build", "more-packages")),
+        Step("unit", nextest(f"(kind(lib) | binary(rules)) - ({SIMULATED})"), 16),
+        Step("smoke", nextest(f"{BENCH} & test(the_smoke_workload)"), 8),
+        Step("paywall", "SHARDS=1 tests/interop/run tests/interop/test_paywall_example.py", 4, WITH_PACKAGES),
+    ],
+}
+#: The whole check leaves these out, since they are parts of other steps.
+ONLY_IN_QUICK = {"few-seeds", "unit", "smoke", "paywall"}
+QUICK = {"lint", "clippy", "sdks"} | ONLY_IN_QUICK
+
+
+def other_suites() -> list[Step]:
+    """A step for each suite that has none above, so that no suite can be forgotten."""
+    suites = {it.parent.name: f"tests/{it.parent.name}/run" for it in ROOT.glob("tests/*/run")}
+    for test in *ROOT.glob("tests/attacks/*/main.rs"), *ROOT.glob("tests/attacks/*/test_*.py"):
+        suites[f"attacks-{test.parent.name}"] = f"tests/attacks/run {test.parent.name}"
+    listed = "".join(f"{step.command} " for steps in STAGES.values() for step in steps)
+    return [Step(name, run, 4, WITH_PACKAGES) for name, run in sorted(suites.items()) if f"{run} " not in listed]
+
+
+STAGES["suites"] += other_suites()

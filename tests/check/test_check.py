@@ -1,0 +1,61 @@
+import os
+import random
+
+import pytest
+
+import main
+import report
+from schedule import Schedule, Step
+from steps import ONLY_IN_QUICK, STAGES
+
+STEPS = [step for steps in STAGES.values() for step in steps]
+
+
+@pytest.mark.parametrize("count", [1, 2, 15, 16, 17, 32, 96])
+def test_every_step_runs_once_after_its_needs_and_on_cores_of_its_own(count):
+    cores, in_turn = list(range(1, 2 * count, 2)), count < main.CORES_TO_SHARE
+    for seed in range(20):
+        rng, passed, started = random.Random(seed), {}, []
+        for steps in STAGES.values():
+            schedule, running = Schedule(steps, cores, in_turn, passed), {}
+            while True:
+                for step, given in schedule.start():
+                    assert all(passed[name] for name in step.needs)
+                    assert set(given) <= set(cores) and len(given) >= min(step.cores or count, count)
+                    assert not (step.cores or in_turn) or not any(set(given) & it for it in running.values())
+                    running[step] = set(given)
+                    started.append(step.name)
+                if not running:
+                    break
+                step = rng.choice(list(running))
+                del running[step]
+                schedule.end(step, True)
+        assert sorted(started) == sorted({it.name for it in STEPS})
+
+
+def test_a_step_brings_only_what_it_needs():
+    assert main.choose(["planted-tests"]) == {"build", "planted-build", "planted-tests"}
+    assert main.choose([]) == {it.name for it in STEPS} - ONLY_IN_QUICK
+    with pytest.raises(SystemExit, match="no step called nothing"):
+        main.choose(["lint", "nothing"])
+
+
+def test_a_failure_stops_only_the_steps_that_need_it(tmp_path, monkeypatch):
+    monkeypatch.setattr(main, "LOGS", tmp_path)
+    steps = [
+        Step("fails", "echo BROKEN promise >&2; false; true", needs=()),
+        Step("killed", "kill -9 $$", needs=()),
+        Step("child", "true", needs=("fails",)),
+        Step("grandchild", "true", needs=("child",)),
+        Step("passes", "true", needs=()),
+    ]
+    schedule = Schedule(steps, sorted(os.sched_getaffinity(0)), False, {})
+    main.run_stage(schedule)
+    assert schedule.passed == {it.name: it.name == "passes" for it in steps}
+    assert report.reasons(main.read_log("fails")) == ["BROKEN promise"]
+    assert not main.has_run("child")
+
+
+def test_times_are_read_from_both_runners():
+    log = "        PASS [  12.500s] ( 3/20) meterline::e2e pays\n2.25s call     tests/a.py::test_b\n"
+    assert report.times(log) == {(12.5, "meterline::e2e pays"), (2.25, "tests/a.py::test_b")}
