@@ -26,7 +26,7 @@ pub use crate::{
     order::{CallId, MAX_UNANSWERED, Order},
     reply::{Effects, Reply, Revenue, Sale, Standing, Verdict},
     rows::{Attempt, AttemptKey, Balance, Change, Gap, Pair, Rows, Waiter},
-    table::{Survey, Table},
+    table::{Survey, Table, Totals},
 };
 
 /// How long a call's row and its stored answer are kept, and how old the id of a new call may be.

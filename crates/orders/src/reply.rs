@@ -13,6 +13,8 @@ pub struct Reply {
     pub ended: Vec<CallId>,
     /// What this command added to the balance.
     pub received: Amount,
+    /// The worth of the work that this command ended unpaid.
+    pub written_off: Amount,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -34,9 +36,11 @@ pub enum Verdict {
     Expired,
     /// The call has had this `seq`, or this request was cancelled.
     Replay,
-    /// The order would be funded if the pair's total were `need`.
+    /// The order would be funded if the pair's total were `need`. Of that, `ahead` is for the calls
+    /// before it in the queue.
     Short {
         need: Amount,
+        ahead: Amount,
     },
     NotStarted,
     /// This request has started the call, and does its work.

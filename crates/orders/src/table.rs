@@ -25,6 +25,13 @@ pub struct Survey {
     pub unspent: Amount,
 }
 
+/// The figures of a [`Survey`] that a [`Table`] always has at hand.
+#[derive(Clone, Debug, Default)]
+pub struct Totals {
+    pub attempts: BTreeMap<HubId, usize>,
+    pub unspent: Amount,
+}
+
 impl Survey {
     pub const MAX_CALLS: usize = 16_384;
 
@@ -82,6 +89,11 @@ impl Table {
     /// For [`Context::hub_attempts`].
     pub fn attempts_at(&self, hub: HubId) -> usize {
         self.index.attempts.get(&hub).map_or(0, BTreeSet::len)
+    }
+
+    pub fn totals(&self) -> Totals {
+        let attempts = self.index.attempts.iter().map(|(hub, open)| (*hub, open.len())).collect();
+        Totals { attempts, unspent: self.index.unspent }
     }
 
     /// As [`Rows::run`].

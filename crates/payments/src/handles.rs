@@ -32,7 +32,7 @@ impl Drop for CancelGuard {
     fn drop(&mut self) {
         if self.is_armed {
             let command = Command::Cancel { call: self.call, token: self.token };
-            self.shared.run_in_background(self.signer, command);
+            self.shared.run_in_background(self.signer, command, || ());
         }
     }
 }
@@ -91,7 +91,7 @@ impl RunningCall {
         self.guard.signer
     }
 
-    /// As of the last [`Self::changed`]. Release only what `funded` covers.
+    /// As of the last [`Self::changed`] or [`Self::refresh`]. Release only what `funded` covers.
     pub fn progress(&self) -> Progress {
         self.progress
     }
@@ -113,19 +113,24 @@ impl RunningCall {
             news.polling.spawn(poll(news.shared.clone(), self.guard.signer, self.guard.call));
         }
         while self.progress == before && !self.is_closed {
-            news.verdicts.changed().await.expect("the sender is kept until we are dropped");
-            match *news.verdicts.borrow_and_update() {
-                Some(Verdict::Running(progress)) => self.progress = progress,
-                Some(_) => self.is_closed = true,
-                None => {}
-            }
+            self.news.verdicts.changed().await.expect("the sender is kept until we are dropped");
+            self.refresh();
         }
-        news.polling = tokio::task::JoinSet::new();
         self.progress
     }
 
+    /// Takes in what this instance has heard of the call, and does not read the store.
+    pub fn refresh(&mut self) {
+        match *self.news.verdicts.borrow_and_update() {
+            Some(Verdict::Running(new)) if new != self.progress => self.progress = new,
+            Some(Verdict::Running(_)) | None => return,
+            Some(_) => self.is_closed = true,
+        }
+        self.news.polling = tokio::task::JoinSet::new();
+    }
+
     /// Saves what the call is charged if this instance dies. It is on its way when this returns, so
-    /// the future may be dropped. Await it before asking for more money.
+    /// the future may be dropped.
     pub fn checkpoint(&self, charge: Amount) -> impl Future<Output = ()> + Send + use<> {
         let (shared, signer, call) = (self.guard.shared.clone(), self.signer(), self.id());
         let saving = tokio::spawn(async move {
@@ -176,19 +181,26 @@ impl Unconfirmed {
     /// The answer is leaving, so the charge stands. Call it also if the payer has hung up, which
     /// would otherwise get work done for nothing.
     pub fn confirm(self) {
+        self.confirm_then(|| ());
+    }
+
+    /// As [`Self::confirm`], and calls `saved` once the store has that.
+    pub fn confirm_then(self, saved: impl FnOnce() + Send + 'static) {
         let call = self.id();
-        self.end(Command::Confirm { call });
+        self.end(Command::Confirm { call }, saved);
     }
 
     /// The answer will not leave, through no fault of its payer's.
     pub fn take_back(self) {
         let call = self.id();
-        self.end(Command::TakeBack { call });
+        self.end(Command::TakeBack { call }, || ());
     }
 
-    fn end(mut self, command: Command) {
+    fn end(mut self, command: Command, saved: impl FnOnce() + Send + 'static) {
         if std::mem::take(&mut self.0.is_armed) {
-            self.0.shared.run_in_background(self.0.signer, command);
+            self.0.shared.run_in_background(self.0.signer, command, saved);
+        } else {
+            saved();
         }
     }
 }

@@ -49,11 +49,13 @@ pub enum Refused {
     NotStarted,
     Short {
         need: Amount,
+        ahead: Amount,
     },
     /// The voucher was refused, and credit does not cover the order.
     Voucher {
         reason: Box<Reason>,
         need: Option<Amount>,
+        ahead: Amount,
     },
     /// This and the rest leave the order unused, so it can be sent again.
     AtCap,
@@ -72,6 +74,6 @@ impl From<Unavailable> for Refused {
 
 impl From<Reason> for Refused {
     fn from(reason: Reason) -> Self {
-        Self::Voucher { reason: reason.into(), need: None }
+        Self::Voucher { reason: reason.into(), need: None, ahead: Amount::ZERO }
     }
 }

@@ -50,11 +50,13 @@ pub struct Shared {
     background: watch::Sender<usize>,
 }
 
-/// Figures for metrics and the check of readiness. Those of the store are up to a second old.
+/// Figures for metrics and the check of readiness. Those of a shared store are up to a second old.
 #[derive(Clone, Debug, Default)]
 pub struct Health {
     /// All that this instance has added to balances.
     pub received: Amount,
+    /// The worth of all work that this instance has ended unpaid.
+    pub written_off: Amount,
     /// What all payers have paid and not been charged.
     pub unspent: Amount,
     /// How many attempts are open at each hub.
@@ -95,7 +97,11 @@ impl Processor {
     }
 
     pub fn health(&self) -> Health {
-        self.0.health.lock().clone()
+        let mut health = self.0.health.lock().clone();
+        if let Some(totals) = self.0.store.totals() {
+            (health.unspent, health.attempts) = (totals.unspent, totals.attempts);
+        }
+        health
     }
 
     /// A token that nobody can guess.
@@ -107,6 +113,12 @@ impl Processor {
     /// For how long a settlement that is made now should be cancellable.
     pub fn settlement_keep_ms(&self) -> u64 {
         if self.0.health.lock().call_rows < FEW_ROWS { DAY_MS } else { RETENTION_MS }
+    }
+
+    /// Whether the order's call has run, or never will. It changes nothing.
+    pub async fn has_started(&self, order: &Order) -> Result<bool, Unavailable> {
+        let reply = self.0.run(order.signer, Command::Read { call: order.call }).await?;
+        Ok(reply.verdict != Verdict::NotStarted)
     }
 
     /// Makes credit of what was settled for `order` under `key`. If that settlement has yet to
@@ -155,7 +167,11 @@ impl Shared {
     ) -> Result<Reply, Unavailable> {
         let result = self.store.run(signer, command, answer).await;
         self.note_store(result.as_ref().err());
-        result.inspect(|reply| self.health.lock().received += reply.received)
+        result.inspect(|reply| {
+            let mut health = self.health.lock();
+            health.received += reply.received;
+            health.written_off = health.written_off.saturating_add(reply.written_off);
+        })
     }
 
     pub fn note_store(&self, trouble: Option<&Unavailable>) {
@@ -167,7 +183,12 @@ impl Shared {
 
     /// Runs a command that nobody waits for, until it is saved. Each belongs to a call that the store
     /// has started, so none is added while the store is down.
-    pub fn run_in_background(self: &Arc<Self>, signer: PublicKey, command: Command) {
+    pub fn run_in_background(
+        self: &Arc<Self>,
+        signer: PublicKey,
+        command: Command,
+        saved: impl FnOnce() + Send + 'static,
+    ) {
         // A handle can be dropped while its runtime shuts down. A sweep then ends its call.
         let Ok(runtime) = tokio::runtime::Handle::try_current() else { return };
         self.background.send_modify(|count| *count += 1);
@@ -176,6 +197,7 @@ impl Shared {
             while shared.run(signer, command.clone()).await.is_err() {
                 sleep(STORE_RETRY).await;
             }
+            saved();
             shared.background.send_modify(|count| *count -= 1);
         });
     }

@@ -2,7 +2,7 @@
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use meterline_orders::{Allowance, CallId, Command, Reply, Survey};
+use meterline_orders::{Allowance, CallId, Command, Reply, Survey, Totals};
 use meterline_protocol::{AccountId, Amount, Epoch, HubId, PublicKey};
 
 /// Why the store cannot be used just now. It is for the provider's log, and not for a payer.
@@ -34,6 +34,11 @@ pub trait Store: Send + Sync {
 
     /// It is asked about once a second.
     async fn survey(&self) -> Result<Survey, Unavailable>;
+
+    /// Exact figures for metrics, from a store that has them in memory.
+    fn totals(&self) -> Option<Totals> {
+        None
+    }
 }
 
 /// What the provider may take at one hub just now.

@@ -229,11 +229,11 @@ impl Request {
             Verdict::Expired => Err(Refused::Expired),
             Verdict::Replay => Err(Refused::Replay),
             Verdict::NotStarted => Err(Refused::NotStarted),
-            Verdict::Short { need } => Err(match self.obstacle.take() {
+            Verdict::Short { need, ahead } => Err(match self.obstacle.take() {
                 Some(Refused::Voucher { reason, .. }) => {
-                    Refused::Voucher { reason, need: Some(need) }
+                    Refused::Voucher { reason, need: Some(need), ahead }
                 }
-                obstacle => obstacle.unwrap_or(Refused::Short { need }),
+                obstacle => obstacle.unwrap_or(Refused::Short { need, ahead }),
             }),
             Verdict::TooManyAttempts => Err(Refused::Busy),
             Verdict::AskNewest | Verdict::Send(_) | Verdict::Fetch(_) | Verdict::AtCap { .. } => {

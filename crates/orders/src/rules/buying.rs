@@ -150,7 +150,8 @@ impl Transaction<'_> {
         let (id, voucher) = (take.target(), &take.order.voucher);
         let has_started = self.job(id).is_some();
         let Balance { unspent, held, .. } = self.rows.balance;
-        let free = wide(unspent - held) - wide(barred) - self.amount_ahead(id, has_started);
+        let ahead = self.amount_ahead(id, has_started);
+        let free = wide(unspent - held) - wide(barred) - ahead;
         if wide(amount) <= free {
             self.leave_queue(id);
             return Ok(());
@@ -178,8 +179,9 @@ impl Transaction<'_> {
             }
             _ => self.leave_queue(id),
         }
-        let need = u64::try_from(wide(pair.newest) + missing).map_or(Amount::MAX, Amount);
-        Err(Verdict::Short { need })
+        let [need, ahead] = [wide(pair.newest) + missing, ahead]
+            .map(|amount| u64::try_from(amount).map_or(Amount::MAX, Amount));
+        Err(Verdict::Short { need, ahead })
     }
 
     /// The call's state, as the request with this token is to be told it.

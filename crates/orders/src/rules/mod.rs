@@ -57,6 +57,7 @@ impl Rows {
             standing: transaction.standing(provider, command),
             ended: std::mem::take(&mut transaction.ended),
             received: transaction.received(),
+            written_off: transaction.written_off(),
         };
         (reply, transaction.into_effects(before))
     }
@@ -104,6 +105,11 @@ impl Transaction<'_> {
 
     fn received(&self) -> Amount {
         self.effects.revenue.iter().map(|revenue| revenue.amount).sum()
+    }
+
+    fn written_off(&self) -> Amount {
+        let amounts = self.effects.sales.iter().map(|sale| sale.written_off);
+        amounts.fold(Amount::ZERO, Amount::saturating_add)
     }
 
     fn into_effects(self, before: Balance) -> Effects {
