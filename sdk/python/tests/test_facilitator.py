@@ -38,3 +38,25 @@ def test_a_flood_of_replays_drops_no_cancellation():
     with asyncio.Runner() as runner:
         flooder = runner.get_loop().create_task(flood())
         assert (runner.get_loop().run_until_complete(flooder), len(owed)) == (MAX_WAITING, 0)
+
+
+def test_a_cancellation_names_its_order_and_nothing_else_of_the_payers_and_outlasts_a_store_that_is_down():
+    sent, reasons = [], ["meterline_short", "meterline_busy", "meterline_cancelled"]
+    order = {"call": "ab", "seq": 1, "unanswered": ["cd"]}
+    payload = {
+        "voucher": {"total": "1", "account": "\ud800"},
+        "order": {**order, "limit": [[]], "junk": "x"},
+        "junk": 1,
+    }
+
+    class Client:
+        async def settle(self, payment, terms):
+            sent.append(payment.payload)
+            return SettleResponse(success=False, error_reason=reasons.pop(0), transaction="", network=terms.network)
+
+    async def settle():
+        await Facilitator(Client()).settle(PaymentPayload(accepted=TERMS, payload=payload), TERMS)
+        await asyncio.gather(*asyncio.all_tasks() - {asyncio.current_task()})
+
+    asyncio.run(settle())
+    assert sent[1:] == [{"voucher": {"total": "1"}, "order": order}] * 2

@@ -4,21 +4,16 @@
 // would take an exception for a network error, and retry. A stream that ends early gives an error event and then fails
 // its next read, because some clients ignore the one and some the other.
 
-import { setImmediate, setTimeout as sleep } from "node:timers/promises";
+import { setImmediate } from "node:timers/promises";
 
-import { Call, namesTerms, type Payer, type Reply, type Send } from "./call.js";
+import { type Buyer, Call } from "./call.js";
 import { type Need, PaymentError } from "./messages.js";
 import { OfferCache } from "./offers.js";
+import { redirectOf } from "./redirects.js";
+import { discard, type Fetch, PAYMENT_TIMEOUT_MS, refuseToPay, Sender } from "./sender.js";
 import { errorEvent, StreamReader } from "./stream.js";
 import { ReadAhead } from "./vercel.js";
 import type { Wallet } from "./wallet.js";
-
-export type Fetch = typeof fetch;
-
-/** The most that is read of a 402's body, which holds the price table. */
-const MAX_OFFER_BYTES = 4 << 20;
-/** A server may wait 25 s for a hub's failover. */
-const PAYMENT_TIMEOUT_MS = 30_000;
 
 /** For `new OpenAI({ fetch })` or `new Anthropic({ fetch })`. It pays from `wallet` for what `inner` fetches. */
 export function payingFetch(wallet: Wallet, inner: Fetch = fetch): Fetch {
@@ -29,7 +24,7 @@ export function payingFetch(wallet: Wallet, inner: Fetch = fetch): Fetch {
 export async function payFor(
   input: Parameters<Fetch>[0],
   init: RequestInit | undefined,
-  payer: Payer & { inner: Fetch },
+  payer: Buyer & { inner: Fetch },
 ): Promise<Response> {
   const request = new Request(input, init);
   const url = new URL(request.url);
@@ -40,94 +35,29 @@ export async function payFor(
   const options = { ...init, method, headers, body, signal, redirect };
 
   const call = new Call(payer, method, url, body ?? new Uint8Array());
-  const sender = new Sender(payer.inner, url, () => options);
+  let response: Response;
   try {
-    await call.start(sender.exchange);
-  } catch (error) {
-    await sender.discard();
-    if (!(error instanceof PaymentError)) throw error;
-    return Response.json(error, { status: 402 });
-  }
-  if (call.isPaidAnswer) return watchedResponse(sender.response!, call);
-  if (!call.isMeteredStream) return sender.response!;
-
-  // A payment does not take the caller's signal. Cut off, it would leave a gap for the pair's other calls to wait at.
-  const payments = new Sender(payer.inner, url, () => ({ ...init, signal: AbortSignal.timeout(PAYMENT_TIMEOUT_MS) }));
-  return meteredResponse(sender.response!, call, payments, new ReadAhead(headers), signal);
-}
-
-/** Makes a call's requests one after another, and keeps the last response. */
-class Sender {
-  response?: Response;
-
-  constructor(
-    private readonly inner: Fetch,
-    private readonly url: URL,
-    private readonly options: () => RequestInit,
-  ) {}
-
-  readonly exchange = async (send: Send): Promise<Reply> => {
-    await this.discard();
-    const options = this.#optionsFor(send);
-    if (send.backoffMs) await sleep(send.backoffMs, undefined, { signal: options.signal ?? undefined });
-    // A payment must be sent again before the gateway drops its answer. That answer's body may take any time.
-    const silence = new AbortController();
-    const timer = send.method && setTimeout(() => silence.abort(new Error("no reply came")), PAYMENT_TIMEOUT_MS);
-    if (timer) options.signal = follow(silence, options.signal);
-    try {
-      const response = await this.inner.call(
-        undefined,
-        send.path ? this.url.origin + send.path : this.url.href,
-        options,
-      );
-      const { status, headers } = response;
-      this.response = response;
-      if (!namesTerms(response)) return { status, headers };
-      // The payment would go to the site that redirected us, and not to the one that asks for it.
-      if (response.redirected) {
-        throw new PaymentError("redirected", `the call was redirected to ${response.url}, which asks for payment`);
-      }
-      return { status, headers, body: await readOffer(response) };
-    } catch (error) {
-      return { status: 0, headers: new Headers(), error };
-    } finally {
-      clearTimeout(timer);
+    response = await new Sender(payer.inner, url, () => options).run(call.start());
+    const next = redirectOf(response, url, options);
+    if (next) {
+      call.close();
+      discard(response);
+      response = await payer.inner.call(undefined, next[0].href, next[1]);
+      refuseToPay(response);
+      return Object.defineProperty(response, "redirected", { value: true });
     }
-  };
-
-  async discard(): Promise<void> {
-    await this.response?.body?.cancel().catch(() => {});
-    this.response = undefined;
+  } catch (error) {
+    call.close();
+    if (!(error instanceof PaymentError)) throw error;
+    // That call was paid for, and the provider lost its answer. Clients try again after a 502.
+    return Response.json(error, { status: error.code === "meterline_closed" ? 502 : 402 });
   }
+  if (call.isPaidAnswer) return watchedResponse(response, call);
+  if (!call.isMeteredStream) return response;
 
-  #optionsFor({ method, payment }: Send): RequestInit {
-    const options = method ? { ...this.options(), method, headers: undefined, body: undefined } : this.options();
-    const headers = new Headers(options.headers);
-    if (!payment) return { ...options, headers };
-    headers.set("payment-signature", payment);
-    // After `Connection: close`, Node takes an answer that breaks off for a whole one.
-    headers.delete("connection");
-    // The binding names this origin, so a redirect could only hand the voucher to a stranger.
-    return { ...options, headers, redirect: "manual" };
-  }
-}
-
-/** A controller's signal, which is also aborted with `signal`. */
-function follow(controller: AbortController, signal?: AbortSignal | null): AbortSignal {
-  if (signal?.aborted) return signal;
-  signal?.addEventListener("abort", () => controller.abort(signal.reason), { once: true });
-  return controller.signal;
-}
-
-async function readOffer(response: Response): Promise<string> {
-  const chunks = [];
-  let length = 0;
-  for await (const chunk of response.body ?? []) {
-    chunks.push(chunk);
-    length += chunk.length;
-    if (length > MAX_OFFER_BYTES) break;
-  }
-  return Buffer.concat(chunks).toString();
+  // A payment does not take the caller's signal, so that `onPayment` is told how it ended.
+  const payments = new Sender(payer.inner, url, () => ({ ...init, signal: AbortSignal.timeout(PAYMENT_TIMEOUT_MS) }));
+  return meteredResponse(response, call, payments, new ReadAhead(headers), signal);
 }
 
 /** A paid answer whose body tells its call if it breaks off. */
@@ -171,8 +101,7 @@ function meteredResponse(
 
   async function pay(need: Need): Promise<void> {
     // The call remembers a failure, and the reader reports it after the output that was paid for.
-    await call.topUp(payments.exchange, need).catch(() => {});
-    await payments.discard();
+    await payments.run(call.topUp(need)).then(discard, () => {});
   }
 
   async function* events(): AsyncGenerator<string> {
@@ -200,7 +129,7 @@ function meteredResponse(
   }
 
   async function close(): Promise<void> {
-    call.isClosed = true;
+    call.close();
     await source.cancel().catch(() => {});
     await payment;
   }
@@ -221,7 +150,9 @@ function meteredResponse(
   const output = eventsOrError();
   const encoder = new TextEncoder();
   async function pull(controller: ReadableStreamDefaultController<Uint8Array>): Promise<void> {
+    call.noteReading(true);
     const next = await output.next();
+    call.noteReading(false);
     if (next.done) controller.close();
     else controller.enqueue(encoder.encode(next.value));
   }

@@ -2,14 +2,12 @@
 
 export const SCHEME = "batch-settlement";
 export const ASSET = "meterline";
+/** A network's id is this and its ledger's, in hex. */
+export const NETWORK_PREFIX = "mline:";
 export const DECIMALS = 6;
 
 export type Json = Record<string, unknown>;
 
-/** Refusals that a newly signed voucher can cure. */
-export const SIGN_AGAIN = ["replay", "superseded", "underpaid", "early", "inquiry"].map((name) => `meterline_${name}`);
-/** Answers that decided nothing. */
-export const SEND_AGAIN = ["settlement_pending", "meterline_busy"];
 /** The binding's own codes. A middleware that loses its facilitator gives its own error in their place, or none. */
 const OUR_CODES =
   /^(meterline_[a-z_]+|settlement_pending|insufficient_funds|invalid_(payload|payment_requirements|x402_version))$/;
@@ -36,6 +34,8 @@ export interface Terms {
   readonly network: string;
   readonly ledger: Uint8Array;
   readonly provider: number;
+  /** Names the network and the provider together. */
+  readonly pair: string;
   readonly price: bigint;
   /** The requirements as they came, which a payment must repeat. */
   readonly accepted: Json;
@@ -44,10 +44,10 @@ export interface Terms {
 /** Undefined unless this is a well-formed offer of Meterline's. */
 export function parseTerms(offer: Json): Terms | undefined {
   const [network, provider, price] = [text(offer.network), whole(offer.payTo), whole(offer.amount)];
-  if (offer.scheme !== SCHEME || offer.asset !== ASSET || !/^meterline:[0-9a-f]{16}$/.test(network)) return;
+  if (offer.scheme !== SCHEME || offer.asset !== ASSET || !isNetwork(network)) return;
   if (provider === undefined || provider >= 2n ** 32n || !price) return;
   const ledger = Buffer.from(network.slice(-16), "hex");
-  return { network, ledger, provider: Number(provider), price, accepted: offer };
+  return { network, ledger, provider: Number(provider), pair: `${network} ${provider}`, price, accepted: offer };
 }
 
 /** Whether this is a model's route. Its `price` is then the most that one particular call could cost. */
@@ -59,38 +59,62 @@ export function withPrice(terms: Terms, price: bigint): Terms {
   return { ...terms, price, accepted: { ...terms.accepted, amount: `${price}` } };
 }
 
-/** The gateway's request for more money during a call, to be paid or declined at `path`. */
+/** The gateway's request to raise a call's limit, to be paid or declined at `path`. */
 export interface Need {
   readonly path: string;
-  readonly amount: bigint;
+  readonly limit: bigint;
 }
 
-export function parseNeed(body: Json): Need {
-  const path = instancePath(body.url);
-  const amount = whole(body.amount);
-  if (path && amount) return { path, amount };
-  throw new PaymentError("bad_response", "the provider asks for more money, without a valid path and amount");
+/** Only the query is the site's to choose, so a payment cannot be led to another path or origin. */
+export function parseNeed(body: Json, callPath: string): Need {
+  const query = /^\/[^?]*(\?meterline-call=[0-9a-f]{32})$/.exec(text(body.url))?.[1];
+  const limit = whole(body.limit);
+  if (query && limit) return { path: callPath + query, limit };
+  throw new PaymentError("bad_response", "the provider asks for more money, without a valid path and limit");
 }
 
-/** The answer to a payment. */
+/** What a server says of the pair, in reply to an order. */
+export interface Report {
+  /** The total at which nothing would be left. */
+  readonly standing: bigint;
+  /** The total and the signature of the pair's newest voucher. */
+  readonly total: bigint;
+  readonly signature: string;
+  readonly credit: bigint;
+  /** If the order lacks funds, the total that would bring them. */
+  readonly need?: bigint;
+  /** How much of `need` is for the calls that are ahead of this one. */
+  readonly ahead: bigint;
+  /** What is left of the deposit, after `insufficient_funds`. */
+  readonly available: bigint;
+  readonly nowMs: number;
+  readonly ended: string[];
+}
+
+function parseReport(extra: Json, code: string): Report | undefined {
+  if (!/^-?\d{1,20}$/.test(text(extra.standing))) return;
+  return {
+    standing: BigInt(text(extra.standing)),
+    total: whole(extra.total) ?? 0n,
+    signature: text(fields(extra.voucher).signature),
+    credit: whole(extra.credit) ?? 0n,
+    need: code === "meterline_short" || code === "insufficient_funds" ? whole(extra.need) : undefined,
+    ahead: whole(extra.ahead) ?? 0n,
+    available: whole(extra.available) ?? 0n,
+    nowMs: Number(whole(extra.now) ?? 0n),
+    ended: Array.isArray(extra.ended) ? extra.ended.map(text) : [],
+  };
+}
+
+/** The answer to an order. */
 export interface Settlement {
-  /** Undefined if it was taken. */
+  /** Undefined if it was funded. */
   readonly error?: PaymentError;
-  readonly credit?: bigint;
-  /** What is said to be left of the deposit. */
-  readonly available?: bigint;
-  /** What the pair's total is said to be. */
-  readonly total?: bigint;
-  /** What is said to be the pair's newest voucher. */
-  readonly newest?: { total: bigint; signature: string };
-  /** The hub's receipt, in hex. */
+  /** What the call holds, or was charged. */
+  readonly amount?: bigint;
+  readonly report?: Report;
+  /** The hub's receipt for the order's voucher, in hex. */
   readonly receipt?: string;
-  /** Whether an earlier copy may have been taken, in spite of the error. */
-  readonly isInconclusive?: boolean;
-  /** What to sign in order to pay from credit alone, or to fetch an answer that is paid for. */
-  readonly challenge?: string;
-  /** After `meterline_short` or a challenge, the request's path at the instance that holds the credit. */
-  readonly again?: string;
   /** What must still be paid before the gateway hands over the answer. */
   readonly due?: Json;
   readonly bill?: Json;
@@ -99,8 +123,6 @@ export interface Settlement {
 export function parseSettlement(body: Json): Settlement | undefined {
   if (typeof body.success !== "boolean") return;
   const extra = fields(body.extra);
-  const voucher = fields(extra.voucher);
-  const total = whole(voucher.total);
   const code = text(body.errorReason);
   const message = text(body.errorMessage) || "no reason given";
   const error = OUR_CODES.test(code)
@@ -108,22 +130,16 @@ export function parseSettlement(body: Json): Settlement | undefined {
     : new PaymentError("settlement_pending", `the server could not settle the payment: ${code || message}`);
   return {
     error: body.success ? undefined : error,
-    credit: whole(extra.credit),
-    available: whole(extra.available),
-    total: whole(extra.total),
-    newest: total ? { total, signature: text(voucher.signature) } : undefined,
+    amount: whole(body.amount),
+    report: parseReport(extra, code),
     receipt: text(extra.receipt) || undefined,
-    isInconclusive: code === "meterline_inconclusive" || extra.inconclusive === true,
-    challenge: /^[0-9a-f]{32}$/.exec(text(extra.challenge))?.[0],
-    again: instancePath(extra.again),
     due: extra.due ? fields(extra.due) : undefined,
     bill: extra.bill ? fields(extra.bill) : undefined,
   };
 }
 
-/** A path that names one instance of a gateway. Appended to an origin, it cannot lead to another. */
-function instancePath(value: unknown): string | undefined {
-  return /^\/\.meterline\/[!-~]*$/.test(text(value)) ? text(value) : undefined;
+export function isNetwork(name: string): boolean {
+  return new RegExp(`^${NETWORK_PREFIX}[0-9a-f]{16}$`).test(name);
 }
 
 /** A u64, from its decimal digits. */

@@ -20,7 +20,7 @@ export class StreamReader {
   #isComplete = false;
   #unfinished = "";
 
-  constructor(private readonly call: Pick<Call, "checkBill" | "declined" | "noteUnanswered">) {}
+  constructor(private readonly call: Pick<Call, "checkBill" | "declined" | "noteUnanswered" | "path">) {}
 
   /** The events that `chunk` completes: text for the caller, and needs for the transport to pay. */
   *feed(chunk: string): Generator<string | Need> {
@@ -39,8 +39,8 @@ export class StreamReader {
   }
 
   finish(cause = "the connection was closed"): void {
-    if (!this.#isBilled) this.call.noteUnanswered();
     if (this.#isComplete) return;
+    this.call.noteUnanswered();
     throw this.call.declined ?? new PaymentError("stream_broken", `the stream ended early: ${cause}`);
   }
 
@@ -60,7 +60,7 @@ export class StreamReader {
 
   *#readNote(note: Json): Generator<Need> {
     if ("need" in note && !this.#isBilled) {
-      yield parseNeed(fields(note.need));
+      yield parseNeed(fields(note.need), this.call.path);
     } else if ("bill" in note) {
       this.call.checkBill(fields(note.bill));
       this.#isBilled = true;

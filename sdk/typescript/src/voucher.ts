@@ -1,12 +1,14 @@
-// Vouchers and bindings, and the key that signs them. docs/protocol.md and docs/x402.md specify the bytes.
+// Vouchers and orders, and the key that signs them. docs/protocol.md and docs/x402.md specify the bytes.
 
-import { createPrivateKey, createPublicKey, type KeyObject, sign, verify } from "node:crypto";
+import { createPrivateKey, createPublicKey, type KeyObject, randomBytes, sign, verify } from "node:crypto";
 import { readFileSync, statSync } from "node:fs";
+
+import type { Json } from "./messages.js";
 
 /** What precedes an Ed25519 seed in PKCS #8, which is how Node takes one. */
 const PKCS8_PREFIX = Buffer.from("302e020100300506032b657004220420", "hex");
 const VOUCHER_TAG = Buffer.from("\x04MLv1");
-const BINDING_TAG = Buffer.from("\x04MLo1");
+const ORDER_TAG = Buffer.from("\x04MLo2");
 
 /** A signed statement of all that `account` has ever paid `provider`. */
 export interface Voucher {
@@ -16,11 +18,9 @@ export interface Voucher {
   readonly signature: string;
 }
 
-/** A signed statement that a voucher is meant for `origin`, so that no other site can use it. */
-export interface Binding {
-  readonly origin: string;
-  readonly key: string;
-  readonly signature: string;
+/** Six bytes of Unix milliseconds and ten random ones, in hex. */
+export function newCallId(nowMs = Date.now()): string {
+  return BigInt.asUintN(48, BigInt(nowMs)).toString(16).padStart(12, "0") + randomBytes(10).toString("hex");
 }
 
 /** An account, such as "0/17", and the key that signs its vouchers. */
@@ -48,7 +48,7 @@ export class Signer {
     if (process.platform !== "win32" && statSync(path).mode & 0o077) {
       throw new Error(`key file ${path}: others can read it: run chmod 600 on it`);
     }
-    const digits = readFileSync(path, "latin1").trim();
+    const digits = new TextDecoder().decode(readFileSync(path)).trim();
     if (!/^[0-9a-f]{64}$/i.test(digits)) throw new Error(`key file ${path}: it must hold 64 hex digits`);
     return new Signer(Buffer.from(digits, "hex"), account);
   }
@@ -59,11 +59,30 @@ export class Signer {
     return { account: this.account, provider, total, signature };
   }
 
-  /** Binds the voucher for this total to `origin`. */
-  bind(ledger: Uint8Array, provider: number, total: bigint, origin: string, challenge?: string): Binding {
-    const boundTo = challenge === undefined ? origin : `${origin} ${challenge}`;
-    const message = Buffer.concat([this.#message(BINDING_TAG, ledger, provider, total), Buffer.from(boundTo)]);
-    return { origin, key: this.#publicKey, signature: sign(null, message, this.#key).toString("hex") };
+  /**
+   * Signs the `payload` of one payment, outside any budget: a voucher for `total`, and an order.
+   *
+   * The order lets the server at `origin` charge one call up to `limit`. By default that is a new call.
+   */
+  order(
+    ledger: Uint8Array,
+    provider: number,
+    total: bigint,
+    origin: string,
+    limit: bigint,
+    { call = newCallId(), seq = 1, unanswered = [] }: { call?: string; seq?: number; unanswered?: string[] } = {},
+  ): Json {
+    const numbers = Buffer.alloc(13);
+    numbers.writeUInt32LE(seq, 0);
+    numbers.writeBigUInt64LE(limit, 4);
+    numbers.writeUInt8(unanswered.length, 12);
+    const terms = [Buffer.from(call, "hex"), numbers, Buffer.from(unanswered.join(""), "hex"), Buffer.from(origin)];
+    const message = Buffer.concat([this.#message(ORDER_TAG, ledger, provider, total), ...terms]);
+    const signature = sign(null, message, this.#key).toString("hex");
+    return {
+      voucher: { ...this.sign(ledger, provider, total), provider: `${provider}`, total: `${total}` },
+      order: { key: this.#publicKey, origin, call, seq, limit: `${limit}`, unanswered, signature },
+    };
   }
 
   /** Whether this is our own signature on that total. */

@@ -10,15 +10,16 @@ import type {
 } from "@x402/core/types";
 
 import { CANCELS } from "./facilitator.js";
-import { type Fetch, payFor } from "./fetch.js";
-import { ASSET, DECIMALS, decodeHeader, fields, parseTerms, PaymentError, SCHEME } from "./messages.js";
+import { payFor } from "./fetch.js";
+import { ASSET, DECIMALS, decodeHeader, fields, NETWORK_PREFIX, parseTerms, PaymentError, SCHEME } from "./messages.js";
 import { OfferCache } from "./offers.js";
+import type { Fetch } from "./sender.js";
 import type { Wallet } from "./wallet.js";
 
 export { Facilitator } from "./facilitator.js";
 
 /** Register a plug-in under this, for it to serve any Meterline ledger. */
-export const ANY_LEDGER = "meterline:*";
+export const ANY_LEDGER = `${NETWORK_PREFIX}*` as const;
 
 /**
  * Lets the official x402 client pay from a wallet. It must be both registered and put beneath the client:
@@ -26,7 +27,7 @@ export const ANY_LEDGER = "meterline:*";
  *     const scheme = new ClientScheme(wallet);
  *     const paying = wrapFetchWithPayment(scheme.fetch(), new x402Client().register(ANY_LEDGER, scheme));
  *
- * The client chooses the terms and applies its own spend controls. The voucher is signed in the `fetch`, because only
+ * The client chooses the terms and applies its own spend controls. The order is signed in the `fetch`, because only
  * there is it known which origin will receive it. A plug-in sees just what the site wrote.
  */
 export class ClientScheme implements SchemeNetworkClient {
@@ -72,7 +73,7 @@ export class ClientScheme implements SchemeNetworkClient {
 /**
  * `new x402ResourceServer(new Facilitator(client)).register(ANY_LEDGER, new ServerScheme())`
  *
- * It offers the `upfront` flow alone, so an HTTP middleware runs a handler only once its receipt exists.
+ * It offers the `upfront` flow alone, so an HTTP middleware runs a handler only once its call is charged.
  */
 export class ServerScheme implements SchemeNetworkServer {
   readonly scheme = SCHEME;

@@ -5,7 +5,7 @@ import { test } from "node:test";
 import { setImmediate } from "node:timers/promises";
 
 import type { FacilitatorClient } from "@x402/core/server";
-import type { PaymentRequirements } from "@x402/core/types";
+import type { PaymentPayload, PaymentRequirements } from "@x402/core/types";
 
 import { Facilitator } from "../src/facilitator.js";
 
@@ -24,11 +24,32 @@ test("a flood of replays drops no cancellation", async () => {
     return { errorReason: "meterline_cancelled" };
   }
   const wrapper = new Facilitator({ settle } as unknown as FacilitatorClient);
-  const terms = { network: "meterline:00" } as unknown as PaymentRequirements;
+  const terms = { network: "mline:00" } as unknown as PaymentRequirements;
   const payload = { x402Version: 2, accepted: terms, payload: {} };
   for (let sent = 0; sent < 1100; sent++) await wrapper.settle(payload, terms);
   const waiting = owed.size;
   endFlood();
   await setImmediate();
   assert.deepEqual([waiting, owed.size], [1024, 0]);
+});
+
+test("a cancellation names its order and nothing else of the payer's, and outlasts a store that is down", async () => {
+  const reasons = ["meterline_short", "meterline_busy", "meterline_cancelled"];
+  const terms = { network: "mline:00" } as unknown as PaymentRequirements;
+  const order = { call: "ab", seq: 1, unanswered: ["cd"] };
+  const payload = { voucher: { total: "1", account: "\ud800" }, order: { ...order, limit: [[]], junk: "x" }, junk: 1 };
+  // The wrapper's own timer keeps no program running.
+  const alive = setTimeout(() => {}, 60_000);
+  const last = await new Promise<PaymentPayload>((resolve) => {
+    async function settle(sent: PaymentPayload) {
+      if (reasons.length === 1) resolve(sent);
+      return { errorReason: reasons.shift() };
+    }
+    void new Facilitator({ settle } as unknown as FacilitatorClient).settle(
+      { x402Version: 2, accepted: terms, payload },
+      terms,
+    );
+  });
+  clearTimeout(alive);
+  assert.deepEqual(last.payload, { voucher: { total: "1" }, order });
 });

@@ -2,14 +2,17 @@
 
 import assert from "node:assert/strict";
 import { once } from "node:events";
-import { test } from "node:test";
+import { createServer, type RequestListener } from "node:http";
+import type { AddressInfo } from "node:net";
+import { text } from "node:stream/consumers";
+import { test, type TestContext } from "node:test";
 
 import { payingFetch, Signer, Wallet } from "../src/index.js";
 import { encodeHeader } from "../src/messages.js";
 
 const TERMS = {
   scheme: "batch-settlement",
-  network: "meterline:0000000000000000",
+  network: "mline:0000000000000000",
   asset: "meterline",
   amount: "1000",
   payTo: "0",
@@ -18,6 +21,7 @@ const TERMS = {
 const RATES = { input: "0", cached: "0", written: "0", output: "1000000", fee: "0" };
 const LIMITS = { context: 8192, maxOutput: 1000, templateTokens: 0, imageTokens: null, prepayPercent: 10 };
 const PRICES = { id: "1", format: "chat", models: { counter: { ...RATES, ...LIMITS } } };
+const DUE = { url: `/?meterline-call=${"0".repeat(32)}`, limit: "200" };
 const USAGE = { input: 0, cached: 0, written: 0, output: 200 };
 
 function settled(status: number, extra: object) {
@@ -31,7 +35,7 @@ test("a due payment whose reply never comes is sent again while its answer is ke
   const headers = { "payment-required": encodeHeader({ accepts: [TERMS] }) };
   const replies = [
     async () => Response.json({ prices: PRICES }, { status: 402, headers }),
-    async () => settled(402, { due: { url: "/.meterline/a/due", amount: "100" } }),
+    async () => settled(402, { due: DUE }),
     async (signal?: AbortSignal | null) => {
       await (signal ? once(signal, "abort") : new Promise(() => {}));
       throw signal?.reason;
@@ -46,7 +50,7 @@ test("a due payment whose reply never comes is sent again while its answer is ke
 
 test("a paid request does not ask to close, and a due that was never paid is paid again and again", async () => {
   const headers = { "payment-required": encodeHeader({ accepts: [TERMS] }) };
-  const due = () => settled(402, { due: { url: "/.meterline/a/due", amount: "100" } });
+  const due = () => settled(402, { due: DUE });
   const bill = { model: "counter", usage: USAGE, charged: "200" };
   const replies = [Response.json({ prices: PRICES }, { status: 402, headers }), due(), due(), due()];
   const wallet = new Wallet(new Signer(Buffer.alloc(32), "0/0"), { budget: 1000 });
@@ -75,4 +79,51 @@ test("a paid answer can be used as one of fetch's own", async () => {
   const clone = answer.clone();
   assert.deepEqual([clone.url, await clone.text(), await answer.text()], ["http://api.example/", "work", "work"]);
   assert.equal((await pay({ status: 999 })).status, 999);
+});
+
+/** A site whose paths under /paid ask for payment. */
+async function serve(context: TestContext, answer: RequestListener) {
+  const server = createServer((request, response) => {
+    const hasPaid = "payment-signature" in request.headers;
+    if (hasPaid) response.setHeader("payment-response", encodeHeader({ success: true }));
+    if (hasPaid || !request.url!.startsWith("/paid")) return answer(request, response);
+    response.writeHead(402, { "payment-required": encodeHeader({ accepts: [{ ...TERMS, extra: {} }] }) }).end();
+  });
+  await once(server.listen(0, "127.0.0.1"), "listening");
+  context.after(() => server.close().closeAllConnections());
+  return `http://127.0.0.1:${(server.address() as AddressInfo).port}`;
+}
+
+const newFetch = () => payingFetch(new Wallet(new Signer(Buffer.alloc(32), "0/0"), { budget: 10_000 }));
+
+test("a paid redirect is followed as fetch follows a free one, without the payment", async (context) => {
+  const answer: RequestListener = async (request, response) => {
+    const query = new URL(request.url!, "http://site").searchParams;
+    if (query.has("to"))
+      return void response.writeHead(Number(query.get("status")), { location: query.get("to")! }).end();
+    response.end(JSON.stringify({ method: request.method, headers: request.headers, body: await text(request) }));
+  };
+  const [site, other, paying] = [await serve(context, answer), await serve(context, answer), newFetch()];
+  const request = { method: "POST", body: "hello", headers: { authorization: "secret" } };
+  for (const status of [301, 302, 303, 307, 308]) {
+    for (const to of ["/file", `${other}/file`]) {
+      const paid = await paying(`${site}/paid?status=${status}&to=${to}`, request);
+      const free = await fetch(`${site}/free?status=${status}&to=${to}`, request);
+      assert.deepEqual([paid.url, paid.redirected, await paid.json()], [free.url, true, await free.json()]);
+    }
+  }
+  const url = `${site}/paid?status=302&to=${other}/paid`;
+  assert.match(await (await paying(url)).text(), /"redirected"/);
+  assert.equal((await paying(url, { redirect: "manual" })).status, 302);
+  await assert.rejects(paying(url, { redirect: "error" }), TypeError);
+});
+
+test("an answer that breaks off is fetched again under the same call", async (context) => {
+  const calls = new Set();
+  const site = await serve(context, (request, response) => {
+    const { call, seq } = JSON.parse(atob(String(request.headers["payment-signature"]))).payload.order;
+    calls.add(call);
+    response.setHeader("content-length", 4).write("wo", () => (seq === 1 ? response.destroy() : response.end("rk")));
+  });
+  assert.deepEqual([await (await newFetch()(`${site}/paid`)).text(), calls.size], ["work", 1]);
 });

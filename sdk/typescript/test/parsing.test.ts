@@ -11,13 +11,18 @@ import { StreamReader } from "../src/stream.js";
 import { ClientScheme, ServerScheme } from "../src/x402.js";
 
 const QUOTES = JSON.parse(readFileSync(new URL("../../../../crates/gate/tests/quotes.json", import.meta.url), "utf8"));
-const NEED = ': meterline {"need":{"url":"/.meterline/a/pay","amount":"9"}}\n\n';
+const PATH = `/v1/chat?meterline-call=${"0".repeat(32)}`;
+const NEED = `: meterline {"need":{"url":"${PATH}","limit":"9"}}\n\n`;
 const BILL = ': meterline {"bill":{"charged":"7"}}\n\n';
 
 /** The caller's text, the needs and the bills in a stream. */
 function read(...chunks: string[]) {
   const bills: Json[] = [];
-  const reader = new StreamReader({ checkBill: (bill) => void bills.push(bill), noteUnanswered() {} });
+  const reader = new StreamReader({
+    path: "/v1/chat",
+    checkBill: (bill) => void bills.push(bill),
+    noteUnanswered() {},
+  });
   const events = chunks.flatMap((chunk) => [...reader.feed(chunk)]);
   reader.finish();
   const output = events.filter((event) => typeof event === "string").join("");
@@ -33,7 +38,7 @@ test("events are the same wherever a stream is cut", () => {
       const { output, needs, bills } = read(stream.slice(0, cut), stream.slice(cut));
       // The stream's very last LF is not waited for, if it comes apart from its CR.
       assert.equal(output.trimEnd(), `${token}: comment\n\ndata: [DONE]`);
-      assert.deepEqual(needs, [{ path: "/.meterline/a/pay", amount: 9n }]);
+      assert.deepEqual(needs, [{ path: PATH, limit: 9n }]);
       assert.deepEqual(bills, [{ charged: "7" }]);
     }
   }
@@ -45,9 +50,10 @@ test("a stream that stops anywhere before its end fails", () => {
 });
 
 test("a need cannot lead elsewhere", () => {
-  for (const url of ["@evil.example/", ".evil.example/.meterline/", "//evil.example/", "/admin"]) {
-    assert.throws(() => read(NEED.replace("/.meterline/a/pay", url)), /bad_response/);
+  for (const url of ["@evil.example/", ".evil.example/", "http://evil.example/", "/admin?delete=all&"]) {
+    assert.throws(() => read(NEED.replace("/v1/chat", url)), /bad_response/);
   }
+  assert.equal(read(NEED.replace("/v1/chat", "/admin"), BILL, "data: [DONE]\n\n").needs[0]?.path, PATH);
 });
 
 test("a quote matches the gateway's", () => {

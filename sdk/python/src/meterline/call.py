@@ -139,8 +139,7 @@ class Call:
     def _start(self) -> Flow[None]:
         reply = yield from self._pay_first()
         for _ in range(MAX_TRIES):
-            if reply.status == 402 and reply.settlement and reply.settlement.due:
-                assert self._payer
+            if self._payer and reply.status == 402 and reply.settlement and reply.settlement.due:
                 self._payer.purchase.note_due()
                 reply = yield from self.top_up(Need.parse(reply.settlement.due, self.path))
         if not (self._payer and (settlement := reply.settlement)):
@@ -158,7 +157,7 @@ class Call:
             self.check_bill(settlement.bill)
         elif not self._quote:
             self._end(self._payer.purchase.limit if settlement.amount is None else settlement.amount)
-        self.is_paid_answer = self.is_closed
+        self.is_paid_answer = self._payer.is_closed
 
     def _pay_first(self) -> Flow[Reply]:
         """Sends the request until its terms are the route's. Instances differ while a price is being changed."""

@@ -24,6 +24,10 @@ TIME_TO_PAY_S = 60.0
 RETRY_FOR_S = 540
 #: The first pause of a call that asks whether it is its turn.
 POLL_S = 0.01
+#: Its longest pause, which is half of the time for which a server keeps its place.
+MAX_POLL_S = 1.0
+#: How long it leaves the calls ahead of it to their own wallets.
+PAY_FOR_OTHERS_AFTER_S = 1.0
 
 
 @dataclass(frozen=True)
@@ -132,7 +136,7 @@ class Payer:
                 yield from self._make_up(settlement.error, settlement.report, since, shorts)
                 shorts += 1
             elif code == "meterline_running" and self._is_remembered():
-                yield BACKOFF_S + min(MAX_TRIES, (time.monotonic() - since) / 10)
+                yield BACKOFF_S + _poll_pause(since)
             elif self._can_repeat(send, reply) or (is_cancelling and code == "meterline_closed"):
                 # A service that has lost a `success` cancels it, and the call can then be settled again.
                 is_cancelling |= code == "settlement_pending"
@@ -193,12 +197,12 @@ class Payer:
 
         # The calls ahead are their own wallets' to pay for, unless those are slow and this call has room to spare.
         extra = purchase.extra_for(report.need)
-        pays_for_others = waited_s > 1 and purchase.can_spare(extra)
+        pays_for_others = waited_s > PAY_FOR_OTHERS_AFTER_S and purchase.can_spare(extra)
         is_our_turn = not report.ahead or ((not extra or pays_for_others) and not obstacle_to(report.need))
         if is_our_turn:
             self.approve(extra)
         if not (is_our_turn and purchase.cover(report.need, extra)):
-            yield min(1.0, POLL_S + waited_s / 10)
+            yield _poll_pause(since)
 
     def _can_repeat(self, send: Send, reply: Reply) -> bool:
         if reply.code == "meterline_expired":
@@ -231,6 +235,10 @@ class Payer:
             self.purchase.note_refused(amount)
         if amount:
             self._wallet.tell(Payment(self._url, self.purchase.terms.provider, amount, status, reason, receipt))
+
+
+def _poll_pause(since: float) -> float:
+    return min(MAX_POLL_S, POLL_S + (time.monotonic() - since) / 10)
 
 
 def _is_lost(send: Send, reply: Reply) -> bool:

@@ -10,6 +10,7 @@ import secrets
 import threading
 import time
 from collections import deque
+from contextlib import suppress
 
 from x402.schemas import PaymentPayload, PaymentRequirements, SettleResponse, SupportedResponse, VerifyResponse
 from x402.server import FacilitatorClient, FacilitatorClientSync
@@ -24,6 +25,8 @@ MAX_WAITING = 1024
 RETRY_S = 0.5
 #: These refuse every copy of a request. After any other refusal, a copy that a proxy made may yet be charged.
 _FINAL = re.compile("invalid_.*|meterline_(no_binding|bad_binding|bad_signature|wrong_origin|inquiry|cancelled)")
+#: The facilitator's store is down.
+_BUSY = "meterline_busy"
 _FIELDS = {
     "voucher": ("account", "provider", "total", "signature"),
     "order": ("key", "origin", "call", "seq", "limit", "unanswered", "signature"),
@@ -38,6 +41,15 @@ def _is_ours(network: str) -> bool:
 
 def _with_extra(requirements: PaymentRequirements, **extra: object) -> PaymentRequirements:
     return requirements.model_copy(update={"extra": {**requirements.extra, **extra}})
+
+
+def _is_final(answer: SettleResponse, keyed: PaymentRequirements) -> bool:
+    reason = answer.error_reason or ""
+    return reason != _BUSY if keyed.extra.get("cancel") else answer.success or bool(_FINAL.fullmatch(reason))
+
+
+def _busy(requirements: PaymentRequirements) -> SettleResponse:
+    return SettleResponse(success=False, error_reason=_BUSY, transaction="", network=requirements.network)
 
 
 def _cancellation(payload: PaymentPayload, keyed: PaymentRequirements) -> _Request:
@@ -76,7 +88,7 @@ class _Cancellations:
     def note(self, payload: PaymentPayload, keyed: PaymentRequirements, answer: SettleResponse | None) -> bool:
         """Takes in how a settlement ended. Returns whether the caller must start a sender."""
         with self._lock:
-            if answer and (answer.success or keyed.extra.get("cancel") or _FINAL.fullmatch(answer.error_reason or "")):
+            if answer and _is_final(answer, keyed):
                 return False
             self._waiting.append(_cancellation(payload, keyed))
             return len(self._waiting) == 1
@@ -113,8 +125,8 @@ class Facilitator:
     async def settle(self, payload: PaymentPayload, requirements: PaymentRequirements) -> SettleResponse:
         if not _is_ours(requirements.network):
             return await self._client.settle(payload, requirements)
-        if excess := self._cancellations.take_excess():
-            await self._send(*excess)
+        if (excess := self._cancellations.take_excess()) and not _is_final(await self._send(*excess), excess[1]):
+            return _busy(requirements)
         return await self._send(payload, _with_extra(requirements, settlementKey=secrets.token_hex(16)))
 
     async def _send(self, payload: PaymentPayload, keyed: PaymentRequirements) -> SettleResponse:
@@ -128,12 +140,12 @@ class Facilitator:
 
     async def _cancel_all(self) -> None:
         while True:
-            try:
-                await self._client.settle(*self._cancellations.oldest())
-            except Exception:
+            oldest, answer = self._cancellations.oldest(), None
+            with suppress(Exception):
+                answer = await self._client.settle(*oldest)
+            if not answer or not _is_final(answer, oldest[1]):
                 await asyncio.sleep(RETRY_S)
-                continue
-            if not self._cancellations.finish_oldest():
+            elif not self._cancellations.finish_oldest():
                 return
 
 
@@ -153,8 +165,8 @@ class FacilitatorSync:
     def settle(self, payload: PaymentPayload, requirements: PaymentRequirements) -> SettleResponse:
         if not _is_ours(requirements.network):
             return self._client.settle(payload, requirements)
-        if excess := self._cancellations.take_excess():
-            self._send(*excess)
+        if (excess := self._cancellations.take_excess()) and not _is_final(self._send(*excess), excess[1]):
+            return _busy(requirements)
         return self._send(payload, _with_extra(requirements, settlementKey=secrets.token_hex(16)))
 
     def _send(self, payload: PaymentPayload, keyed: PaymentRequirements) -> SettleResponse:
@@ -168,10 +180,10 @@ class FacilitatorSync:
 
     def _cancel_all(self) -> None:
         while True:
-            try:
-                self._client.settle(*self._cancellations.oldest())
-            except Exception:
+            oldest, answer = self._cancellations.oldest(), None
+            with suppress(Exception):
+                answer = self._client.settle(*oldest)
+            if not answer or not _is_final(answer, oldest[1]):
                 time.sleep(RETRY_S)
-                continue
-            if not self._cancellations.finish_oldest():
+            elif not self._cancellations.finish_oldest():
                 return

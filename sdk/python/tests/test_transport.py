@@ -1,0 +1,75 @@
+"""The I/O beneath a call."""
+
+import asyncio
+import threading
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+
+import httpx
+import pytest
+import requests
+from x402 import x402Client, x402ClientSync
+from x402.http.clients import x402_httpx_transport
+
+from meterline import Signer, Wallet, async_paying_client, paying_client
+from meterline.messages import decode_header, encode_header
+from meterline.x402 import ANY_LEDGER, ClientScheme
+
+TERMS = {"scheme": "batch-settlement", "network": "mline:" + "0" * 16, "asset": "meterline"}
+TERMS |= {"amount": "10", "payTo": "0", "maxTimeoutSeconds": 30}
+
+
+class Site(BaseHTTPRequestHandler):
+    """It answers with the target of the request, which is a whole URL only at a proxy. Each first try breaks off."""
+
+    def do_GET(self):
+        order = decode_header(self.headers["payment-signature"]).get("payload", {}).get("order")
+        self.send_response(200 if order else 402)
+        if order:
+            self.server.calls.add(order["call"])
+            self.send_header("payment-response", encode_header({"success": True, "transaction": "", **TERMS}))
+        else:
+            self.send_header("payment-required", encode_header({"x402Version": 2, "accepts": [TERMS]}))
+        self.send_header("content-length", len(self.path))
+        self.end_headers()
+        self.wfile.write(self.path.encode()[: 1 if order and order["seq"] == 1 else None])
+
+
+@pytest.fixture
+def site(monkeypatch):
+    for name in ["http_proxy", "all_proxy", "no_proxy"]:
+        monkeypatch.delenv(name, raising=False)
+        monkeypatch.delenv(name.upper(), raising=False)
+    with ThreadingHTTPServer(("127.0.0.1", 0), Site) as server:
+        server.calls, server.url = set(), f"http://127.0.0.1:{server.server_port}"
+        threading.Thread(target=server.serve_forever, args=[0.01], daemon=True).start()
+        yield server
+        server.shutdown()
+
+
+@pytest.fixture(params=["blocking", "async", "x402 on httpx", "x402 on requests"])
+def get(request):
+    def get(url):
+        scheme = ClientScheme(wallet := Wallet(Signer(bytes(32), "0/0"), budget=10))
+        if request.param == "blocking":
+            return paying_client(wallet).get(url)
+        if request.param == "async":
+            return asyncio.run(async_paying_client(wallet).get(url))
+        if request.param == "x402 on httpx":
+            transport = x402_httpx_transport(x402Client().register(ANY_LEDGER, scheme), scheme.transport())
+            return asyncio.run(httpx.AsyncClient(transport=transport).get(url))
+        session = requests.Session()
+        session.mount("http://", scheme.adapter(x402ClientSync().register(ANY_LEDGER, scheme)))
+        return session.get(url)
+
+    return get
+
+
+def test_an_answer_that_breaks_off_is_fetched_again_under_the_same_call(site, get):
+    assert (get(f"{site.url}/work").text, len(site.calls)) == ("/work", 1)
+
+
+def test_the_proxy_variables_are_followed(site, get, monkeypatch):
+    monkeypatch.setenv("HTTP_PROXY", site.url)
+    assert get(f"{site.url}/work").text == f"{site.url}/work"
+    monkeypatch.setenv("NO_PROXY", "127.0.0.1")
+    assert get(f"{site.url}/work").text == "/work"

@@ -1,0 +1,79 @@
+// What a wallet knows of its dealings with one provider. This is "Choosing the total" in docs/x402.md.
+
+import { max, min, type Report } from "./messages.js";
+
+/** The most unanswered calls that one order may list, and that are remembered for one origin. */
+export const MAX_LISTED = 64;
+const MAX_UNANSWERED = 16_384;
+
+/** The pair as one origin reports it. Nothing that an origin says changes another's. */
+export class Site {
+  /** Its standing, less the pair's `billed`. For a lone wallet that is constant. It is undefined while unknown. */
+  base?: bigint;
+  /** How often `base` has been replaced. The reply to an order from before that is out of date. */
+  version = 0;
+  /** How far its clock is ahead of ours. */
+  skewMs = 0;
+  /** The calls that we have given up, until it says that they have ended. */
+  readonly unanswered = new Set<string>();
+
+  replaceBase(base?: bigint): void {
+    this.base = base;
+    this.version++;
+  }
+
+  /**
+   * `billed` and `version` are from when the order was signed.
+   *
+   * The standing may include later charges, so the lowest base is the best, until an order comes up short.
+   */
+  hear(report: Report, billed: bigint, version: number): void {
+    const base = report.standing - billed;
+    if (version !== this.version) return;
+    if (this.base === undefined || report.need !== undefined) this.replaceBase(base);
+    else this.base = min(this.base, base);
+  }
+
+  /** A full list keeps its oldest, since the first calls to fail in an outage are those at stake. */
+  giveUp(call: string): void {
+    if (this.unanswered.size < MAX_UNANSWERED) this.unanswered.add(call);
+  }
+
+  /** Those for one order. They go to the back, so that calls which have not ended keep none out. */
+  listUnanswered(): string[] {
+    const listed = [];
+    for (const call of this.unanswered) {
+      if (listed.push(call) === MAX_LISTED) break;
+    }
+    for (const call of listed) {
+      this.unanswered.delete(call);
+      this.unanswered.add(call);
+    }
+    return listed;
+  }
+}
+
+export class Pair {
+  /** The highest total that is signed, or may be. To sign a lower one costs nothing. */
+  allowed = 0n;
+  /** How far this wallet has raised `allowed`. Budgets count this. */
+  spent = 0n;
+  /** The sum of the open calls' limits. */
+  limits = 0n;
+  /** How much of `limits` has not yet gone to raise `allowed`. */
+  room = 0n;
+  /** The sum of the ended calls' charges. */
+  billed = 0n;
+  /** The total up to which `onPayment` needs no more news. */
+  told = 0n;
+  /** For how many more calls it takes the account to be shared with another wallet. */
+  sharedFor = 0;
+  /** How often a call has stopped holding funds, which may let a short one go on. */
+  releases = 0;
+  readonly sites = new Map<string, Site>();
+
+  /** The total that should fund all the open calls there. */
+  wanted(site: Site): bigint | undefined {
+    return site.base === undefined ? undefined : max(0n, site.base + this.billed + this.limits);
+  }
+}

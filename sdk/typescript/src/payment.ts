@@ -1,0 +1,252 @@
+// Sends a call's orders until one is funded or the call must fail. This is the table of errors in docs/x402.md.
+//
+// It does no I/O. Each flow is a generator that yields a `Send` for every HTTP request, and is resumed with the
+// `Reply`. It yields a number to pause for that many milliseconds.
+
+import { decodeHeader, encodeHeader, parseSettlement, PaymentError, type Report, type Settlement } from "./messages.js";
+import type { Order, Purchase } from "./purchase.js";
+import type { Payment, Wallet } from "./wallet.js";
+
+/** How many replies may decide nothing, before a call that has not begun fails. */
+export const MAX_TRIES = 5;
+/** The pause after such a reply grows by this much each time, for that many times. */
+const BACKOFF_MS = 250;
+/** How long a gateway waits for a call's money by default, and so how long a call tries to pay or waits for its turn. */
+const TIME_TO_PAY_MS = 60_000;
+/** A server knows a call for ten minutes, by a clock that may be a minute behind the call's id. */
+const RETRY_FOR_MS = 540_000;
+/** The first pause of a call that asks whether it is its turn. */
+const POLL_MS = 10;
+/** Its longest pause, which is half of the time for which a server keeps its place. */
+const MAX_POLL_MS = 1000;
+/** How long it leaves the calls ahead of it to their own wallets. */
+const PAY_FOR_OTHERS_AFTER_MS = 1000;
+/** These decide nothing about the call. */
+const SEND_AGAIN = new Set<unknown>(["settlement_pending", "meterline_busy", "meterline_replay"]);
+
+/** A request for the transport to make. By default it is the caller's own. */
+export interface Send {
+  /** Another path and query on the same origin. */
+  readonly path?: string;
+  /** If this is set, the request has this method, and neither the caller's headers nor its body. */
+  readonly method?: string;
+  /** The value of PAYMENT-SIGNATURE. */
+  readonly payment?: string;
+}
+
+/** The network error that came in place of a response. */
+export interface Failure {
+  readonly error: unknown;
+  /** Whether no connection was made. */
+  readonly isUnsent?: boolean;
+  /** Whether the caller's own time limit has passed, or it has aborted. */
+  readonly isTimeout?: boolean;
+}
+
+export class Reply {
+  readonly settlement?: Settlement;
+  readonly code?: string;
+
+  /** The transport gives the body only if `namesTerms`. */
+  constructor(
+    readonly status = 0,
+    readonly headers = new Headers(),
+    readonly body = "",
+    readonly failure?: Failure,
+  ) {
+    this.settlement = parseSettlement(decodeHeader(headers.get("payment-response")));
+    this.code = this.settlement?.error?.code;
+  }
+
+  static failed(failure: Failure): Reply {
+    return new Reply(0, new Headers(), "", failure);
+  }
+
+  get namesTerms(): boolean {
+    return this.status === 402 && this.headers.has("payment-required");
+  }
+}
+
+export type Flow<Result> = AsyncGenerator<Send | number, Result, Reply>;
+
+/** Pays for one call. */
+export class Payer {
+  /** Whether the server has said that it started the call. */
+  hasBegun = false;
+  /** Whether an order may have been acted on, although no reply says so. */
+  isInDoubt = false;
+  /** Whether the server may keep a place in its queue for the call. */
+  hasPlace = false;
+  /** Whether the call is over, so that a payment under way is not worth another order. */
+  isClosed = false;
+  readonly #startedAt = Date.now();
+  /** What its orders have paid, or tried to, since `onPayment` was last told. */
+  #untold = 0n;
+
+  constructor(
+    private readonly wallet: Wallet,
+    readonly purchase: Purchase,
+    private readonly url: string,
+  ) {}
+
+  async approve(amount: bigint): Promise<void> {
+    const { provider } = this.purchase.terms;
+    if (amount > 0n) await this.wallet.askApproval({ url: this.url, provider, amount, status: "proposed" });
+  }
+
+  /** Queues behind the wallet's other calls for as long as they make progress. It sends no request. */
+  async *waitUntil(isReady: () => boolean, since = performance.now()): Flow<boolean> {
+    const { purchase } = this;
+    purchase.joinQueue(this.hasBegun);
+    try {
+      while (!this.isClosed && performance.now() < since + TIME_TO_PAY_MS) {
+        if (purchase.isFirstInQueue()) {
+          if (isReady()) return true;
+          if (purchase.isAlone()) break;
+        }
+        yield POLL_MS;
+      }
+      return false;
+    } finally {
+      purchase.leaveQueue();
+    }
+  }
+
+  /** If this is lost, the gateway ends the call at its timeout. */
+  async *decline(path: string): Flow<void> {
+    yield { path, method: "DELETE", payment: this.#header(this.purchase.sign(false)) };
+  }
+
+  /** Returns a success, new terms, `meterline_closed`, or a response that ignores the order. Else it throws. */
+  async *pay(send: Send): Flow<Reply> {
+    try {
+      return yield* this.#pay(send);
+    } finally {
+      this.#tell("unknown");
+    }
+  }
+
+  async *#pay(send: Send): Flow<Reply> {
+    const since = performance.now();
+    let [tries, shorts, isCancelling] = [0, 0, false];
+    for (;;) {
+      const reply = yield* this.#sendOrder(send);
+      const { code, settlement } = reply;
+      if (this.isClosed || (settlement && !code)) return reply;
+      if (settlement?.error && settlement.report?.need !== undefined) {
+        yield* this.#makeUp(settlement.error, settlement.report, since, shorts++);
+      } else if (code === "meterline_running" && this.#isRemembered()) {
+        yield BACKOFF_MS + pollPause(since);
+      } else if (this.#canRepeat(send, reply) || (isCancelling && code === "meterline_closed")) {
+        // A service that has lost a `success` cancels it, and the call can then be settled again.
+        isCancelling ||= code === "settlement_pending";
+        const isAwaited = this.hasBegun && performance.now() < since + TIME_TO_PAY_MS;
+        if (++tries >= MAX_TRIES && !isAwaited) return this.#giveUp(send, reply);
+        if (code === "meterline_expired") this.purchase.renewId();
+        else if (code !== "meterline_replay" || tries > 1) yield BACKOFF_MS * Math.min(tries, MAX_TRIES);
+      } else {
+        return this.#giveUp(send, reply);
+      }
+    }
+  }
+
+  async *#sendOrder(send: Send): Flow<Reply> {
+    const order = this.purchase.sign();
+    this.#untold += order.amount;
+    // It is set first, since the caller may give up while we wait.
+    const wasInDoubt = this.isInDoubt;
+    this.isInDoubt = true;
+    const reply = yield { ...send, payment: this.#header(order) };
+    const { code, settlement } = reply;
+    const mayHaveActed = code === "settlement_pending" || code === "meterline_replay" || isLost(send, reply);
+    this.isInDoubt = wasInDoubt || (mayHaveActed && !reply.failure?.isUnsent);
+    if (!settlement) return reply;
+    this.purchase.hear(order, settlement);
+    this.hasBegun ||= !code || code === "meterline_running";
+    this.isInDoubt &&= Boolean(code);
+    if (!code || settlement.receipt) {
+      this.#tell("paid", code, settlement.receipt);
+    } else if (!SEND_AGAIN.has(code) && code !== "meterline_running") {
+      const mayBePaid = this.isInDoubt || (settlement.report && settlement.report.total >= order.total);
+      this.#tell(mayBePaid ? "unknown" : "refused", code);
+    }
+    return reply;
+  }
+
+  /** Prepares the next order of a call that lacks funds, or throws if none could succeed. */
+  async *#makeUp(refusal: PaymentError, report: Report, since: number, shorts: number): Flow<void> {
+    const [{ purchase }, { need = 0n, ahead }, waitedMs] = [this, report, performance.now() - since];
+    this.hasPlace = true;
+
+    function obstacleTo(total: bigint): PaymentError | undefined {
+      const isOverDeposit = refusal.code === "insufficient_funds" && total > report.total + report.available;
+      return isOverDeposit ? refusal : purchase.obstacleTo(total);
+    }
+
+    const obstacle = obstacleTo(need - ahead);
+    if (obstacle) {
+      // Pledged credit starts only a call that is funded in full.
+      const rest = purchase.most - report.credit;
+      const canFundAll = purchase.canSpare(0n) && (rest <= 0n || !obstacleTo(report.total + rest));
+      if (!this.hasBegun && purchase.limit < purchase.most && canFundAll) {
+        await this.approve(purchase.most - purchase.limit);
+        purchase.setLimit(purchase.most);
+      } else if (!(yield* this.waitUntil(() => purchase.mayHaveFunds(), since))) {
+        throw obstacle;
+      }
+      return;
+    }
+    if (shorts >= MAX_TRIES && waitedMs > TIME_TO_PAY_MS) throw obstacleTo(need) ?? refusal;
+
+    // The calls ahead are their own wallets' to pay for, unless those are slow and this call has room to spare.
+    const extra = purchase.extraFor(need);
+    const paysForOthers = waitedMs > PAY_FOR_OTHERS_AFTER_MS && purchase.canSpare(extra);
+    const isOurTurn = !ahead || ((!extra || paysForOthers) && !obstacleTo(need));
+    if (isOurTurn) await this.approve(extra);
+    if (!(isOurTurn && purchase.cover(need, extra))) yield pollPause(since);
+  }
+
+  #canRepeat(send: Send, reply: Reply): boolean {
+    if (reply.code === "meterline_expired") return !this.hasBegun && (this.#isRemembered() || !this.isInDoubt);
+    if (reply.failure && !send.method) return this.isInDoubt && !reply.failure.isTimeout;
+    return isLost(send, reply) || SEND_AGAIN.has(reply.code);
+  }
+
+  #isRemembered(): boolean {
+    return Date.now() < this.#startedAt + RETRY_FOR_MS;
+  }
+
+  #giveUp(send: Send, reply: Reply): Reply {
+    if (reply.failure && send.method) {
+      const message = `a payment could not be delivered to ${send.path}: ${String(reply.failure.error)}`;
+      throw new PaymentError("unreachable", message);
+    }
+    if (reply.failure) throw reply.failure.error;
+    const error = reply.settlement?.error;
+    if (!error || error.code === "invalid_payment_requirements" || error.code === "meterline_closed") return reply;
+    if (!this.isInDoubt || error.code === "settlement_pending") throw error;
+    const message = `an order may have been taken before one was refused (${error.message})`;
+    throw new PaymentError("settlement_pending", message);
+  }
+
+  #header({ payload }: Order): string {
+    return encodeHeader({ x402Version: 2, accepted: this.purchase.terms.accepted, payload });
+  }
+
+  #tell(status: Payment["status"], reason?: string, receipt?: string): void {
+    const [amount, { provider }] = [this.#untold, this.purchase.terms];
+    this.#untold = 0n;
+    if (status === "refused") this.purchase.noteRefused(amount);
+    if (amount) this.wallet.tell({ url: this.url, provider, amount, status, reason, receipt });
+  }
+}
+
+function pollPause(since: number): number {
+  return Math.min(MAX_POLL_MS, POLL_MS + (performance.now() - since) / 10);
+}
+
+/** A proxy in front of the gateway gives an error of its own for what it has lost or turned away. */
+function isLost(send: Send, reply: Reply): boolean {
+  const isProxyError = send.method ? reply.status >= 400 : [502, 503, 504].includes(reply.status);
+  return Boolean(reply.failure) || (isProxyError && !reply.settlement);
+}

@@ -1,0 +1,276 @@
+// The wallet's rules: which total a call signs, whether it may, and when it waits for the wallet's other calls.
+//
+// This is "Choosing the total" in docs/x402.md, and sdk/wallet-cases.txt has examples. It does no I/O.
+
+import { type Json, max, min, PaymentError, type Settlement, type Terms, whole } from "./messages.js";
+import { Pair, Site } from "./pair.js";
+import { newCallId, type Signer } from "./voucher.js";
+
+/** A site could keep each voucher and call the order short. So beyond its limit, a call signs only this many more. */
+const MAX_EXTRA_LIMITS = 4n;
+/** After a sign of another wallet, this many calls ask what is needed before they raise the total. */
+const SHARED_FOR_CALLS = 16;
+/** No call waits for a stream that its program has not read for this long. */
+const UNREAD_MS = 1000;
+
+/** What all of a wallet's calls share. */
+export interface Limits {
+  readonly budget: bigint;
+  readonly perProvider: bigint;
+  readonly perCall: bigint;
+  readonly exclusive: boolean;
+  spent: bigint;
+}
+
+/** A pair, and its calls that have not ended. */
+export class Purchases extends Pair {
+  /** Those that have a limit, and are not waiting. */
+  readonly active = new Set<Purchase>();
+  /** Those that wait for the others, in the order of their turns. */
+  readonly waiting: Purchase[] = [];
+}
+
+/** A signed payload, and what the wallet knew when it signed. */
+export interface Order {
+  readonly payload: Json;
+  readonly total: bigint;
+  /** What it pays that no other order does. */
+  readonly amount: bigint;
+  readonly billed: bigint;
+  readonly version: number;
+}
+
+/** One call's part in a wallet's totals. Call `end` when the call is over. */
+export class Purchase {
+  terms: Terms;
+  id = "";
+  /** The highest cost that the call can have. */
+  most: bigint;
+  /** The most that its orders let it be charged. */
+  limit = 0n;
+  /** Since when its program has left its stream unread. */
+  unreadSince = Infinity;
+  readonly #limits: Limits;
+  readonly #signer: Signer;
+  readonly #pair: Purchases;
+  readonly #origin: string;
+  readonly #site: Site;
+  readonly #usedElsewhere: bigint;
+  readonly #openedAt = performance.now();
+  readonly #spentAtStart: bigint;
+  #highestLimit = 0n;
+  /** How far it has raised `allowed` beyond the open calls' limits. */
+  #extra = 0n;
+  #total = 0n;
+  #highestNeed = 0n;
+  #seq = 0;
+  #releasesSeen: number;
+  #goesFirst = false;
+  #isStream = false;
+  #hasEnded = false;
+
+  /** `used` is how much of the ceiling the call has used at another provider. */
+  constructor(limits: Limits, signer: Signer, pair: Purchases, terms: Terms, origin: string, used: bigint) {
+    this.terms = terms;
+    this.most = terms.price;
+    this.#limits = limits;
+    this.#signer = signer;
+    this.#pair = pair;
+    this.#origin = origin;
+    this.#site = pair.sites.get(origin) ?? new Site();
+    pair.sites.set(origin, this.#site);
+    this.#usedElsewhere = used;
+    this.#spentAtStart = pair.spent;
+    this.#releasesSeen = pair.releases;
+    this.renewId();
+  }
+
+  renewId(): void {
+    this.id = newCallId(Date.now() + this.#site.skewMs);
+  }
+
+  /** The most that it can have used of its ceiling. */
+  get used(): bigint {
+    return this.#usedElsewhere + min(this.#highestLimit + this.#extra, this.#pair.spent - this.#spentAtStart);
+  }
+
+  /** Throws if the ceiling forbids it. The next order's total is a guess at what funds it, or else is free. */
+  setLimit(limit: bigint): void {
+    const [pair, rise] = [this.#pair, limit - this.limit];
+    if (this.#hasEnded) return;
+    const error = rise > 0n && this.#overCeiling(limit);
+    if (error) throw error;
+    this.limit = limit;
+    this.#highestLimit = max(limit, this.#highestLimit);
+    pair.limits += rise;
+    pair.room += rise;
+    pair.active.add(this);
+    const wanted = pair.wanted(this.#site) ?? 0n;
+    const guess = min(wanted - pair.allowed, pair.room);
+    if (rise > 0n && guess > 0n && this.#mayGuess(rise) && !this.#overBudget(guess)) this.#count(guess);
+    this.#total = min(wanted, pair.allowed);
+  }
+
+  /** How far that total is beyond what the open calls' limits pay for. */
+  extraFor(total: bigint): bigint {
+    return total > this.#pair.allowed ? max(0n, total - this.#pair.allowed - this.#pair.room) : 0n;
+  }
+
+  /** Why the call may not sign that total, if so. */
+  obstacleTo(total: bigint): PaymentError | undefined {
+    const extra = this.extraFor(total);
+    const error = this.#overBudget(total - this.#pair.allowed) ?? this.#overCeiling(this.limit + extra);
+    if (error || !extra || this.#extra + extra <= MAX_EXTRA_LIMITS * this.limit) return error;
+    const message = `the provider asks for ${this.#extra + extra} more than the call's limit of ${this.limit}`;
+    return new PaymentError("meterline_short", message);
+  }
+
+  /** Whether the ceiling would still allow the most that the call can cost, if this much were wasted. */
+  canSpare(amount: bigint): boolean {
+    return !this.#overCeiling(this.most + amount);
+  }
+
+  /** Makes that the next order's total, if it may. Returns whether that is news, and so worth sending at once. */
+  cover(total: bigint, mostExtra: bigint): boolean {
+    const [pair, extra] = [this.#pair, this.extraFor(total)];
+    if (this.#hasEnded || extra > mostExtra || this.obstacleTo(total)) return false;
+    if (extra) {
+      this.#extra += extra;
+      pair.room += extra;
+      pair.sharedFor = SHARED_FOR_CALLS;
+    }
+    this.#count(max(0n, total - pair.allowed));
+    const isNew = total > this.#highestNeed;
+    this.#total = total;
+    this.#highestNeed = max(total, this.#highestNeed);
+    return isNew;
+  }
+
+  sign(pays = true): Order {
+    const [pair, total] = [this.#pair, pays ? this.#total : 0n];
+    const amount = max(0n, total - pair.told);
+    pair.told += amount;
+    this.#releasesSeen = pair.releases;
+    const call = { call: this.id, seq: ++this.#seq, unanswered: this.#site.listUnanswered() };
+    const payload = this.#signer.order(this.terms.ledger, this.terms.provider, total, this.#origin, this.limit, call);
+    return { payload, total, amount, billed: pair.billed, version: this.#site.version };
+  }
+
+  /** Takes in the reply to an order. It adopts a higher total only under the wallet's own signature. */
+  hear(order: Order, { report, bill }: Settlement): void {
+    if (!report) return;
+    const [pair, site, { ledger, provider }] = [this.#pair, this.#site, this.terms];
+    if (report.total > pair.allowed && this.#signer.signed(ledger, provider, report.total, report.signature)) {
+      // The first that a wallet hears may be of its own earlier run.
+      if ([...pair.sites.values()].some((it) => it.version)) pair.sharedFor = SHARED_FOR_CALLS;
+      pair.allowed = pair.told = report.total;
+    }
+    site.hear(report, order.billed + min(whole(bill?.charged) ?? 0n, this.#highestLimit), order.version);
+    if (report.nowMs) site.skewMs = report.nowMs - Date.now();
+    for (const call of report.ended) site.unanswered.delete(call);
+  }
+
+  /** The order that next signs those totals is the one that pays them. */
+  noteRefused(amount: bigint): void {
+    this.#pair.told -= amount;
+  }
+
+  noteDue(): void {
+    this.#pair.releases++;
+  }
+
+  /** Has later orders tell the server that no answer came, so that it ends the call or takes its charge back. */
+  giveUp(): void {
+    this.#site.giveUp(this.id);
+  }
+
+  /** `charge` is undefined if it is unknown. */
+  end(charge: bigint | undefined, hadFunds = true): void {
+    const pair = this.#pair;
+    if (this.#hasEnded) return;
+    this.#hasEnded = true;
+    pair.active.delete(this);
+    pair.limits -= this.limit;
+    pair.room = pair.limits ? min(pair.room, pair.limits) : 0n;
+    pair.billed += min(charge ?? this.#highestLimit, this.#highestLimit);
+    if (hadFunds) pair.releases++;
+    pair.sharedFor = Math.max(0, pair.sharedFor - 1);
+    if (charge === undefined) this.#site.replaceBase();
+  }
+
+  /** Sets its first limit. With `mustFit`, only if the budgets can finish it and the streams under way. */
+  startStream(mustFit: boolean): boolean {
+    const pair = this.#pair;
+    const streams = [...pair.active].filter((it) => it.#isStream);
+    if (mustFit && streams.length > 0) {
+      const wanted = pair.wanted(this.#site);
+      const unpaid = wanted === undefined ? pair.room : wanted - pair.allowed;
+      const rest = [this, ...streams].reduce((sum, it) => sum + min(it.most, this.#limits.perCall) - it.limit, 0n);
+      if (this.#overBudget(unpaid + rest)) return false;
+    }
+    this.#isStream = true;
+    this.setLimit(this.terms.price);
+    return true;
+  }
+
+  joinQueue(hasBegun: boolean): void {
+    const { active, waiting } = this.#pair;
+    this.#goesFirst = hasBegun;
+    active.delete(this);
+    waiting.push(this);
+    waiting.sort((a, b) => Number(b.#goesFirst) - Number(a.#goesFirst) || a.#openedAt - b.#openedAt);
+  }
+
+  leaveQueue(): void {
+    const { active, waiting } = this.#pair;
+    waiting.splice(waiting.indexOf(this), 1);
+    if (!this.#hasEnded) active.add(this);
+  }
+
+  isFirstInQueue(): boolean {
+    return this.#pair.waiting[0] === this;
+  }
+
+  /** Whether another call has released funds since this one's last order. */
+  mayHaveFunds(): boolean {
+    return this.#releasesSeen !== this.#pair.releases;
+  }
+
+  /** Whether no other call is making progress, so that to wait is of no use. */
+  isAlone(): boolean {
+    const now = performance.now();
+    return [...this.#pair.active].every((it) => it === this || now - it.unreadSince > UNREAD_MS);
+  }
+
+  /** A guess that another wallet has overtaken is wasted, and still counts. Asking first costs one request. */
+  #mayGuess(rise: bigint): boolean {
+    return this.#limits.exclusive || (!this.#pair.sharedFor && this.canSpare(rise));
+  }
+
+  #count(rise: bigint): void {
+    this.#pair.allowed += rise;
+    this.#pair.room -= rise;
+    this.#pair.spent += rise;
+    this.#limits.spent += rise;
+  }
+
+  #overBudget(rise: bigint): PaymentError | undefined {
+    for (const [name, limit, spent] of [
+      ["total budget", this.#limits.budget, this.#limits.spent],
+      [`budget for provider ${this.terms.provider}`, this.#limits.perProvider, this.#pair.spent],
+    ] as const) {
+      if (rise > 0n && spent + rise > limit) {
+        const message = `paying ${rise} more would pass the ${name}, with ${spent} of ${limit} spent`;
+        return new PaymentError("budget_spent", message);
+      }
+    }
+    if (this.#pair.allowed + rise < 2n ** 64n) return undefined;
+    return new PaymentError("unsupported_terms", "the price would take the pair's total past 64 bits");
+  }
+
+  #overCeiling(amount: bigint): PaymentError | undefined {
+    const [inAll, ceiling] = [this.#usedElsewhere + this.#extra + amount, this.#limits.perCall];
+    const message = `this call would take ${inAll} in all, and the wallet's ceiling on one call is ${ceiling}`;
+    return inAll > ceiling ? new PaymentError("over_ceiling", message) : undefined;
+  }
+}

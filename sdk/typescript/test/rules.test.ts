@@ -1,0 +1,134 @@
+// Runs sdk/wallet-cases.txt, whose head explains it.
+
+import assert from "node:assert/strict";
+import { readFileSync } from "node:fs";
+import { test } from "node:test";
+
+import { Call } from "../src/call.js";
+import { type Payment, PaymentError, Signer, Wallet } from "../src/index.js";
+import { decodeHeader, encodeHeader, fields, type Json, text } from "../src/messages.js";
+import { OfferCache } from "../src/offers.js";
+import { type Flow, Reply } from "../src/payment.js";
+
+const CASES = readFileSync(new URL("../../../wallet-cases.txt", import.meta.url), "utf8");
+const LEDGER = Buffer.from("ledger01");
+const [SIGNER, FORGER] = [new Signer(Buffer.alloc(32, 1), "2/5"), new Signer(Buffer.alloc(32), "2/5")];
+const RATES = { input: 0, cached: 0, written: 0, fee: 0, output: 1_000_000 };
+const MODEL = { ...RATES, templateTokens: 0, context: 10_000, maxOutput: 1000, prepayPercent: 10 };
+const PRICES = JSON.stringify({ prices: { format: "chat", models: { m: MODEL } } });
+const FOLLOW_UP = `/?meterline-call=${"0".repeat(32)}`;
+
+type Options = Record<string, string | undefined>;
+
+const bill = (charged: string) => ({ usage: { input: 0, cached: 0, written: 0, output: Number(charged) }, charged });
+
+/** One call, with the test in the place of its transport. */
+class Caller {
+  readonly call: Call;
+  readonly orders: Json[] = [];
+  flow: Flow<unknown>;
+
+  constructor(
+    wallet: Wallet,
+    private readonly options: Options,
+    private readonly isModel = false,
+  ) {
+    const body = JSON.stringify({ model: "m", max_tokens: Number(options.price), stream: Boolean(options.stream) });
+    const url = new URL(options.origin ?? "https://api.example");
+    this.call = new Call({ wallet, offers: new OfferCache() }, "POST", url, Buffer.from(body));
+    this.flow = this.call.start();
+    void this.flow.next();
+  }
+
+  nameTerms(changes: Options = {}) {
+    const { price: amount, provider: payTo = "7" } = Object.assign(this.options, changes);
+    const terms = { scheme: "batch-settlement", network: `mline:${LEDGER.toString("hex")}`, asset: "meterline" };
+    const accepts = [{ ...terms, amount, payTo, extra: this.isModel ? { pricesId: "1" } : {} }];
+    return this.goOn(new Reply(402, new Headers({ "payment-required": encodeHeader({ accepts }) }), PRICES));
+  }
+
+  settle(code: string, { amount, due, charged, forged, ...rest }: Options, ended: unknown[] = []) {
+    const total = forged ?? rest.total!;
+    const voucher = { ...(forged ? FORGER : SIGNER).sign(LEDGER, 7, BigInt(total)), total };
+    const notes = { due: due && { url: FOLLOW_UP, limit: due }, bill: charged && bill(charged) };
+    const extra = { standing: "0", ...rest, total, voucher, ended, ...notes };
+    const settlement = encodeHeader({ success: code === "paid", errorReason: code, amount, extra });
+    const headers = { "payment-response": settlement, "content-type": this.options.stream ? "text/event-stream" : "" };
+    return this.goOn(new Reply(code === "paid" && !due ? 200 : 402, new Headers(headers)));
+  }
+
+  async goOn(reply = new Reply()): Promise<string> {
+    try {
+      for (let pauses = 0; pauses < 10; pauses++) {
+        const step = await this.flow.next(reply);
+        if (step.done) return "done";
+        if (typeof step.value === "number") continue;
+        const payload = fields(decodeHeader(step.value.payment!).payload);
+        const [voucher, order] = [fields(payload.voucher), fields(payload.order)];
+        this.orders.push(order);
+        return step.value.method === "DELETE" ? "declines" : `${text(voucher.total)}/${text(order.limit)}`;
+      }
+      return "waits";
+    } catch (error) {
+      return error instanceof PaymentError ? error.code : String(error);
+    }
+  }
+}
+
+for (const rules of CASES.trim().split("\n\n").slice(1)) {
+  const [title, ...lines] = rules.split("\n");
+  test(title!.slice(2), async (context) => {
+    const [calls, told] = [new Map<string, Caller>(), [] as Payment[]];
+    const idOf = (name: string) => calls.get(name)!.orders.at(-1)!.call;
+    let [wallet, total, now] = [new Wallet(SIGNER, { budget: 0 }), "0", 0];
+    context.mock.method(performance, "now", () => now);
+    context.mock.method(Date, "now", () => now);
+    for (const line of lines) {
+      const [command, expected] = line.split(" -> ");
+      const words = command!.split(" ");
+      const options: Options = Object.fromEntries(words.filter((it) => it.includes("=")).map((it) => it.split("=")));
+      const [name = "", verb = "", ...rest] = words.filter((it) => !it.includes("="));
+      const caller = calls.get(name)!;
+      let result;
+      now++;
+      if (name === "wallet") {
+        const [perProvider, perCall] = [options.per_provider, options.per_call].map((it) =>
+          it ? BigInt(it) : undefined,
+        );
+        const settings = { origins: options.origins?.split(","), exclusive: Boolean(options.exclusive) };
+        wallet = new Wallet(SIGNER, {
+          budget: BigInt(verb),
+          perProvider,
+          perCall,
+          ...settings,
+          onPayment: (it) => told.push(it),
+        });
+      } else if (name === "known") {
+        const first = new Caller(wallet, { ...options, price: "1" });
+        await first.nameTerms();
+        await first.settle("meterline_refused", { total: (total = verb), standing: verb });
+      } else if (name === "after") now += 1000 * Number(verb);
+      else if (name === "spent") assert.equal(wallet.spent, BigInt(verb));
+      else if (name === "told") assert.equal(`told ${told.map((it) => `${it.status}:${it.amount}`).join(" ")}`, line);
+      else if (verb === "costs" || verb === "asks") {
+        calls.set(name, new Caller(wallet, { ...options, price: rest[0] }, verb === "asks"));
+        result = await calls.get(name)!.nameTerms();
+      } else if (verb === "terms") result = await caller.nameTerms(options);
+      else if (verb === "lists") assert.deepEqual(caller.orders.at(-1)!.unanswered, rest.map(idOf), line);
+      else if (verb === "has") {
+        const ids = new Set(caller.orders.map((it) => it.call));
+        assert.deepEqual([ids.size, caller.orders.at(-1)!.seq], rest.map(Number));
+      } else if (verb === "needs") {
+        caller.flow = caller.call.topUp({ path: FOLLOW_UP, limit: BigInt(rest[0]!) });
+        result = await caller.goOn();
+      } else if (verb === "billed") caller.call.checkBill(bill(rest[0]!));
+      else if (verb === "resumes") result = await caller.goOn();
+      else if (verb === "lost") result = await caller.goOn(Reply.failed({ error: "lost" }));
+      else {
+        total = options.total ??= total;
+        result = await caller.settle(verb, options, Array.from(options.ended ?? "", idOf));
+      }
+      assert.equal(result, expected, `${line}, but got ${result}`);
+    }
+  });
+}
