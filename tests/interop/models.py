@@ -9,7 +9,6 @@ import sys
 from collections import Counter
 
 from processes import reserve_port
-from receipts import decode, encode
 from world import HERE, PROGRAM
 
 #: In units for a million tokens. No two are alike, and none divides a million, so that every mistake shows.
@@ -20,13 +19,11 @@ INSTANCES = ["a", "b"]
 GATEWAY = """
 listen = "127.0.0.1:0"
 origins = ["{origin}"]
-instance = "{instance}"
 upstream = "{upstream}"
 server = "{server}"
 network_file = ".meterline/network.toml"
 key_file = "{name}.key"
-folder = "{name}-{instance}"
-count_{role} = "127.0.0.1:{count_port}"
+store = "{store}"
 route = [{{ path = "/health", per_request = 1 }}]
 
 [[model]]
@@ -90,9 +87,8 @@ class ModelProvider:
         settings = {"name": name, "server": server, "upstream": self.recorder, "origin": self.url, "more": more}
         settings |= {"fee": FEE, "max_output": MAX_OUTPUT, **PRICES}
         self.gateways = []
-        settings["count_port"] = reserve_port()
-        for instance, role in zip(INSTANCES, ["listen", "address"], strict=True):
-            config = GATEWAY.format(instance=instance, role=role, **settings)
+        config = GATEWAY.format(store=world.databases.new(name), **settings)
+        for instance in INSTANCES:
             (world.folder / f"{name}-{instance}.toml").write_text(config)
             self.gateways.append(world.spawn(f"{name}-{instance}", PROGRAM, "gate", f"{name}-{instance}.toml").url)
         world.spawn(f"{name}-balancer", "node", HERE / "servers/balancer.js", port, *self.gateways).prints("listening")
@@ -113,20 +109,9 @@ class ModelProvider:
     def reports(self, account):
         """The usage that the server has reported for each of this account's calls."""
         calls = self.world.http.get(f"{self.recorder}/recorded", params={"payer": account.id}).json()
-        return [reported_usage(**call) for call in calls if call["path"] != "/health"]
+        return [reported_usage(**call) for call in calls]
 
     def books(self, account):
-        """What the account has been charged for model calls, and its credit at each instance.
-
-        The account must pay no other provider. To learn its credit at an instance, this buys /health there for 1.
-        """
-        total = self.world.charged(account)
-        credits = []
-        for gateway in self.gateways:
-            total += 1
-            payment = self.world.payment(account, self.url, self.world.terms(f"{gateway}/health"), total, step=1)
-            response = self.world.get(f"{gateway}/health", encode(payment)).raise_for_status()
-            credits.append(int(decode(response.headers["payment-response"])["extra"]["credit"]))
-        calls = self.world.http.get(f"{self.recorder}/recorded", params={"payer": account.id}).json()
-        probes = sum(call["path"] == "/health" for call in calls)
-        return total - probes - sum(credits), credits
+        """What the account has been charged for model calls, and its credit. It must pay no other provider."""
+        credit = self.world.credit(account, f"{self.url}/health")
+        return self.world.charged(account) - credit, credit

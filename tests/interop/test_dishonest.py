@@ -21,12 +21,12 @@ def seen(world):
 
 
 def test_a_total_cannot_be_talked_up(world, agent, seen):
-    assert "meterline_superseded" in agent.get(f"{world.dishonest}/inflate")[0].complaint
+    assert "meterline_short" in agent.get(f"{world.dishonest}/inflate")[0].complaint
     assert set(seen()) == {PRICE}
 
 
-def test_asking_again_and_again_gains_five_steps_at_most(world, agent, seen):
-    assert "meterline_replay" in agent.get(f"{world.dishonest}/again")[0].complaint
+def test_asking_again_and_again_gains_five_payments_at_most(world, agent, seen):
+    assert "meterline_short" in agent.get(f"{world.dishonest}/short")[0].complaint
     assert max(seen()) == agent.spent <= 5 * PRICE
 
 
@@ -37,14 +37,14 @@ def test_an_impostor_cannot_spoil_the_pair_with_an_honest_provider(world, agent,
 
 
 def test_the_ceiling_counts_vouchers_that_were_said_to_be_refused(world, agent, account, seen):
-    [result] = agent.begin(account, per_call=3 * PRICE - 1).get(f"{world.dishonest}/again")
+    [result] = agent.begin(account, per_call=3 * PRICE - 1).get(f"{world.dishonest}/short")
     assert "over_ceiling" in result.complaint
     assert seen() == [PRICE, 2 * PRICE]
 
 
-def test_a_whole_payment_that_is_called_short_is_not_made_again(world, agent, seen):
-    assert "meterline_short" in agent.get(f"{world.dishonest}/short")[0].complaint
-    assert seen() == [PRICE]
+def test_a_payment_that_is_called_a_replay_is_not_made_again(world, agent, seen):
+    assert "meterline_replay" in agent.get(f"{world.dishonest}/again")[0].complaint
+    assert set(seen()) == {PRICE}
 
 
 def test_one_request_cannot_take_the_budget(world, streamer, account, seen):

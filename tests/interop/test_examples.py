@@ -20,16 +20,11 @@ def command(example):
 def providers(world):
     world.new_key("examples.key")
     world.run("register", "--key", "examples.key")
-    config = GATE.format(upstream=world.upstream, key="examples.key", name="examples-gate")
-    count = f"127.0.0.1:{reserve_port()}"
-    (world.folder / "examples.toml").write_text(config.replace("/work", "/search") + f'count_listen = "{count}"')
+    store = world.databases.new("examples")
+    config = GATE.format(upstream=world.upstream, key="examples.key", store=store)
+    (world.folder / "examples.toml").write_text(config.replace("/work", "/search"))
     gate = world.spawn("examples-gate", PROGRAM, "gate", "examples.toml").url
-    options = [
-        "--key=examples.key",
-        "--folder=examples-facilitator",
-        "--listen=127.0.0.1:0",
-        f"--count-address={count}",
-    ]
+    options = ["--key=examples.key", f"--store={store}", "--listen=127.0.0.1:0"]
     ports = {"express": reserve_port(), "fastapi": reserve_port()}
     options += [f"--origin=http://127.0.0.1:{port}" for port in ports.values()]
     facilitator = world.spawn("examples-facilitator", PROGRAM, "facilitator", *options).url

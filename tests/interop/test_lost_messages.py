@@ -11,9 +11,15 @@ from receipts import decode, encode
 from world import HERE, PRICE, Result, numbered
 
 
+@pytest.mark.parametrize("loss", ["request", "answer", "proxy"])
+def test_a_retry_gets_the_same_answer_and_no_second_charge(world, agent, account, tag, loss):
+    assert agent.get(f"{world.gate}/work?tag={tag}", lose=[loss])[0].served
+    assert (world.charged(account), agent.spent, world.work(tag)["calls"]) == (PRICE, PRICE, 1)
+
+
 def test_a_payment_that_never_arrived_costs_nothing(world, agent, account, tag):
     url = f"{world.gate}/work?tag={tag}"
-    assert agent.get(url, lose=["request"])[0].error
+    assert agent.get(url, lose=["request"] * 5)[0].error
 
     assert agent.get(url)[0].served
     assert world.charged(account) == agent.spent == PRICE
@@ -25,7 +31,7 @@ def test_a_payment_that_never_arrived_costs_nothing(world, agent, account, tag):
 
 def test_a_payment_whose_answer_was_lost_is_not_taken_for_the_next(world, agent, account, tag):
     url = f"{world.gate}/work?tag={tag}"
-    assert agent.get(url, lose=["answer"])[0].error
+    assert agent.get(url, lose=["answer"] * 5)[0].error
 
     assert agent.get(url)[0].served
     assert world.charged(account) == agent.spent == 2 * PRICE
@@ -36,18 +42,11 @@ def test_a_payment_whose_answer_was_lost_is_not_taken_for_the_next(world, agent,
 def test_a_stream_outlives_lost_payments_and_answers(world, streamer, account, tag, answer):
     lose = [None, "request", None, answer]
     assert streamer.stream(world.gate, tag, 950, lose=lose) == [Result(numbered(950))]
-    # The payment whose answer was lost gets that answer again, so nothing is paid twice.
-    # But on a slow machine it is the stream's last, and a stream that has ended repeats no answer.
-    amounts = [payment["amount"] for payment in streamer.payments]
-    unsure = [(n, payment["status"]) for n, payment in enumerate(streamer.payments) if payment["status"] != "paid"]
-    is_made_again = sum(amounts[:3]) == 950 and unsure == [(2, "unknown")]
-    assert is_made_again or not unsure
-    assert world.charged(account) == streamer.spent == 950 + (amounts[2] if is_made_again else 0)
+    assert sum(payment["amount"] for payment in streamer.payments if payment["status"] != "refused") == 950
+    assert world.charged(account) == streamer.spent == 950
 
-    # Whatever was paid beyond the 950 tokens is credit, to the unit.
-    [call] = streamer.get(f"{world.gate}/work?tag={tag}")
-    assert call.served
-    assert world.charged(account) == 950 + PRICE + int(decode(call.settlement)["extra"]["credit"])
+    assert streamer.get(f"{world.gate}/work?tag={tag}")[0].served
+    assert world.charged(account) == 950 + PRICE
 
 
 @pytest.mark.parametrize(
@@ -64,6 +63,7 @@ def test_a_success_that_a_middleware_never_heard_is_credit(world, account, tag, 
             answer = world.http.request(self.command, world.facilitators[0] + self.path, content=body)
             if self.path == "/settle":
                 answers.append(answer.json().get("errorReason", "success"))
+                world.receipts.add(answer.json().get("extra", {}).get("receipt", ""))
                 if len(answers) <= 2:
                     return
                 has_recovered.set()
@@ -79,15 +79,14 @@ def test_a_success_that_a_middleware_never_heard_is_credit(world, account, tag, 
     arguments = [f"http://127.0.0.1:{proxy.server_port}", world.upstream, reserve_port()]
     service = world.spawn(f"lossy-{kind}", program, HERE / "servers" / file, *arguments)
     url, origin = f"{service.url}/work?tag={tag}", world.servers[kind][0]
-    first = encode(world.payment(account, origin, world.terms(url), total=PRICE, step=PRICE))
+    first = encode(world.payment(account, origin, world.terms(url), total=PRICE))
     assert world.get(url, first).status_code != 200
     assert has_recovered.wait(PATIENCE_S)
     assert answers == ["success", "meterline_cancelled", "meterline_cancelled"]
 
-    assert decode(world.get(url, first).headers["payment-response"])["extra"]["credit"] == str(PRICE)
-    second = world.get(url, encode(world.payment(account, origin, world.terms(url), total=PRICE + 1, step=1)))
-    assert (second.text, decode(second.headers["payment-response"])["extra"]["credit"]) == ("work", "1")
-    assert (world.charged(account), world.work(tag)["calls"]) == (PRICE + 1, 1)
+    second = world.get(url, encode(world.payment(account, origin, world.terms(url), total=PRICE)))
+    assert (second.text, decode(second.headers["payment-response"])["extra"]["credit"]) == ("work", "0")
+    assert (world.charged(account), world.work(tag)["calls"]) == (PRICE, 1)
     service.stop()
     proxy.shutdown()
 
@@ -104,7 +103,7 @@ def test_an_answer_whose_payment_lost_its_reply_is_fetched_within_the_ceiling(wo
     [
         ({"per_call": 2000}, ["answer"]),
         ({"per_call": 1000}, ["answer"]),
-        ({"budget": 1000}, ["answer", None, "answer"]),
+        ({"budget": 1000}, ["answer"] * 2),
         ({"per_call": 1000}, ["proxy"]),
         ({"per_call": 1000}, ["request"]),
         ({"per_call": 1000}, ["answer"] * 6),
@@ -117,7 +116,7 @@ def test_an_answer_that_took_the_last_unit_is_fetched_after_a_lost_reply(world, 
     assert (world.charged(account), streamer.spent, world.work(tag)["calls"]) == (1000, 1000, 1)
 
 
-@pytest.mark.parametrize("style, lose", [("whole", [429, *[409] * 33]), ("stream", [503] * 5)], ids=["due", "need"])
+@pytest.mark.parametrize("style, lose", [("whole", [429, *[409] * 5]), ("stream", [503] * 5)], ids=["due", "need"])
 def test_a_call_outlasts_a_proxy_that_turns_its_payment_away(world, streamer, account, tag, style, lose):
     call = dict(way=f"openai chat {style}", url=world.gate, model="counter", max_tokens=150, prompt=f"tag={tag}")
     assert streamer.call(call, lose=[None, *lose]) == [Result(numbered(150))]
@@ -139,5 +138,6 @@ def test_a_wallet_names_the_calls_whose_answers_it_missed_and_no_others(world, a
     for trick in ["half", "honest"]:
         agent.post(f"{world.dishonest}/{trick}/v1/chat/completions", stream)
     agent.get(f"{world.dishonest}/impostor")
-    named = world.http.get(f"{world.dishonest}/named").json()
-    assert (len(named), named[-1][1]) == (7, [call for call, _ in named[1:5]])
+    named = dict(world.http.get(f"{world.dishonest}/named").json())
+    calls = list(named)
+    assert (len(calls), set(named[calls[-1]])) == (7, set(calls[1:5]))

@@ -52,8 +52,8 @@ def test_a_stock_x402_client_pays_the_most_at_once_and_is_charged_the_usage(
         body = {"model": "tiny", "messages": [{"role": "user", "content": PROMPT}], "stream": stream}
         result = agent.post(f"{provider.url}/v1/chat/completions", body)
         assert result.status == 200 and result.text.rstrip().endswith("[DONE]" if stream else "}")
-        # It is never asked for more. A second payment only follows one that counted on another instance's credit.
-        assert [payment.get("reason") for payment in agent.payments] in ([None], ["meterline_short", None])
+        # It is never asked for more.
+        assert [payment["status"] for payment in agent.payments] == ["paid"]
     assert provider.books(account)[0] == sum(map(price, provider.reports(account)))
 
 
@@ -62,7 +62,7 @@ def test_a_stock_x402_client_pays_the_most_at_once_and_is_charged_the_usage(
 def test_round_robin_charges_exactly_and_strands_little_credit(providers, streamer, account, name, at_once, rounds):
     provider = providers[name]
     # Both kinds of call stop after a token, so nearly all of each first payment is left as credit. They take turns,
-    # as the instances do. That is the worst case: one instance gets the large payments, and the other the small.
+    # as the instances do, so one instance gets the large payments, and the other the small.
     large = provider.call("openai chat whole", "tokens=1", stop=[" "])
     small = provider.call("openai chat stream" if name == "llama.cpp" else "openai chat whole", "hi", max_tokens=1)
     calls = itertools.cycle([large, small])
@@ -73,26 +73,24 @@ def test_round_robin_charges_exactly_and_strands_little_credit(providers, stream
         payments += [payment["amount"] for payment in streamer.payments if payment["status"] == "paid"]
 
     reports = provider.reports(account)
-    charged, credits = provider.books(account)
-    print(f"{streamer.name}, {name}, {at_once} at once: credit {credits} after {len(payments)} payments")
+    charged, credit = provider.books(account)
+    print(f"{streamer.name}, {name}, {at_once} at once: credit {credit} after {len(payments)} payments")
     assert len(reports) == at_once * rounds
-    assert charged == sum(map(price, reports)) == sum(payments) - sum(credits)
+    assert charged == sum(map(price, reports)) == sum(payments) - credit
 
     # The large call's hold is a tenth of the most that it can cost. Its input is bounded by 512 and its 100 bytes.
     hold = price({"written": 512 + 100, "output": MAX_OUTPUT}) // 10
-    assert max(credits) <= hold * (at_once + 1)
+    assert credit <= hold * at_once
 
 
-def test_a_request_that_reaches_the_wrong_instance_is_repeated_by_the_wallet_alone(providers, streamer, account):
+def test_either_instance_takes_a_calls_later_payment(providers, streamer, account):
     provider = providers["stand-in"]
-    body = {"model": "tiny", "messages": [{"role": "user", "content": "tokens=1 late_errors"}]}
-    misroutes = 0
+    body = {"model": "tiny", "messages": [{"role": "user", "content": "late_errors"}]}
     # These are plain requests, because a stock client would hide a failure by trying again.
     for _ in range(10):
         result = streamer.post(f"{provider.url}/v1/chat/completions", body)
         assert (result.error, result.status) == (None, 200)
-        misroutes += sum(exchange["paid"] and not exchange["settlement"] for exchange in streamer.exchanges)
-    assert misroutes > 0
+    assert len(streamer.exchanges) == len(streamer.payments) == 2
     assert provider.books(account)[0] == sum(map(price, provider.reports(account)))
 
 
@@ -104,12 +102,12 @@ def test_a_stream_that_passes_the_ceiling_gives_what_was_paid_for_and_then_raise
     assert result.error.startswith("over_ceiling")
     assert result.text and numbered(MAX_OUTPUT).startswith(result.text)
 
-    # The whole answer costs more than was paid, so all of that is charged, and the rest is written off.
+    # The whole answer costs more than was paid. Only what was released is charged, and the rest is written off.
     until(lambda: world.work(tag)["tokens"] == MAX_OUTPUT, "the server to finish")
-    assert provider.books(account) == (streamer.spent, [0, 0])
     [usage] = provider.reports(account)
     released = result.text.count("é")
     assert price({**usage, "output": released}) <= streamer.spent < price({**usage, "output": released + 1})
+    assert price({**usage, "output": released}) <= provider.books(account)[0] <= streamer.spent
 
 
 @pytest.mark.parametrize(

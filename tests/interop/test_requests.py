@@ -6,14 +6,15 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
+from meterline import new_call_id
 from receipts import decode, encode
 from world import PRICE, Account
 
 
-def payment(world, account, url):
+def payment(world, account, url, **order):
     """An account's first payment for `url`, made by hand."""
     origin, _ = url.split("/work")
-    return world.payment(account, origin, world.terms(url), total=PRICE, step=PRICE)
+    return world.payment(account, origin, world.terms(url), total=PRICE, **order)
 
 
 def test_an_agent_pays_and_goes_on_after_losing_its_state(world, agent, account, urls, tag):
@@ -21,20 +22,29 @@ def test_an_agent_pays_and_goes_on_after_losing_its_state(world, agent, account,
         assert agent.get(urls[0])[0].served
     assert world.charged(account) == agent.spent == 2 * PRICE
 
-    # The other instance has never seen this agent, so the total can only have come from the hub.
     assert agent.begin(account, budget=PRICE, exclusive=True).get(urls[1])[0].served
     assert agent.spent == PRICE
     assert (world.charged(account), world.work(tag)["calls"]) == (3 * PRICE, 3)
 
 
 def test_one_payment_sent_10_times_at_once_is_served_once(world, account, urls, tag):
-    # Each instance has an origin of its own, so the one voucher comes with two bindings.
-    headers = [encode(payment(world, account, url)) for url in urls]
+    # Each instance has an origin of its own, so the one voucher comes with two orders.
+    call = new_call_id()
+    headers = [encode(payment(world, account, url, call=call)) for url in urls]
     with ThreadPoolExecutor(10) as threads:
         responses = list(threads.map(world.get, urls * 5, headers * 5))
 
     outcomes = sorted((it.status_code, decode(it.headers["payment-response"]).get("errorReason")) for it in responses)
     assert outcomes == [(200, None)] + [(402, "meterline_replay")] * 9
+    assert (world.charged(account), world.work(tag)["calls"]) == (PRICE, 1)
+
+
+def test_one_voucher_sent_with_10_orders_at_once_pays_for_one(world, account, urls, tag):
+    headers = [encode(payment(world, account, url, seq=0)) for url in urls * 5]
+    with ThreadPoolExecutor(10) as threads:
+        statuses = [response.status_code for response in threads.map(world.get, urls * 5, headers)]
+
+    assert sorted(statuses) == [200] + [402] * 9
     assert (world.charged(account), world.work(tag)["calls"]) == (PRICE, 1)
 
 
@@ -55,9 +65,9 @@ def test_20_parallel_calls_through_two_instances_cost_20_times_the_price(world, 
 
 
 def test_20_parallel_calls_are_exact_just_after_the_state_was_lost(world, agent, account, tag):
-    # The worst case: the old total lies among the new wallet's first guesses, and matches none of them.
+    # The old total is no multiple of the price.
     dearer = f"{world.gate}/count?tag={tag}"
-    first = world.payment(account, world.gate, world.terms(dearer), total=700, step=700)
+    first = world.payment(account, world.gate, world.terms(dearer), total=700)
     assert world.get(dearer, encode(first)).status_code == 200
     results = agent.get(*[f"{gate}/work?tag={tag}" for gate in world.servers["gate"] * 10])
 
@@ -89,7 +99,7 @@ def test_a_spent_budget_is_a_clear_error(world, agent, account, tag):
     assert "budget_spent" in (complaint := agent.get(express)[0].complaint) and "for provider 1" in complaint
     assert agent.get(gate)[0].served
     assert "budget_spent" in (complaint := agent.get(gate)[0].complaint) and "total budget" in complaint
-    assert not any(exchange["paid"] for exchange in agent.exchanges)
+    assert (agent.payments, agent.spent) == ([], 3 * PRICE)
     assert (world.charged(account), world.work(tag)["calls"]) == (3 * PRICE, 3)
 
 
@@ -97,11 +107,13 @@ def test_a_malformed_header_is_a_clear_error(world, account, urls, tag):
     good = payment(world, account, urls[0])
     voucher = good["payload"]["voucher"]
 
-    def spoilt(step=str(PRICE), **changes):
-        return encode({**good, "payload": {**good["payload"], "voucher": {**voucher, **changes}, "step": step}})
+    def spoilt(**changes):
+        return encode({**good, "payload": {**good["payload"], "voucher": {**voucher, **changes}}})
 
     stranger = Account("0/999999", account.key)
-    unbound = {"voucher": voucher, "step": str(PRICE)}
+    unbound = {"voucher": voucher}
+    old = {"voucher": voucher, "step": str(PRICE), "binding": {"origin": "", "key": "00" * 32, "signature": "00" * 64}}
+    dearer = {"voucher": voucher, "order": {**good["payload"]["order"], "limit": "500"}}
 
     for header, reason in [
         (encode({**good, "payload": {}}), "invalid_payload"),
@@ -109,7 +121,8 @@ def test_a_malformed_header_is_a_clear_error(world, account, urls, tag):
         (spoilt(total="-250"), "invalid_payload"),
         (spoilt(total=str(2**64)), "invalid_payload"),
         (spoilt(account="nobody"), "invalid_payload"),
-        (spoilt(step="0"), "invalid_payload"),
+        (encode({**good, "payload": old}), "invalid_payload"),
+        (encode({**good, "payload": dearer}), "meterline_bad_binding"),
         (spoilt(total="500"), "meterline_bad_signature"),
         (encode(payment(world, stranger, urls[0])), "meterline_unknown_account"),
         (encode({**good, "payload": unbound}), "meterline_no_binding"),
@@ -136,7 +149,7 @@ def test_the_price_of_a_failed_request_carries_over(world, agent, account, tag):
     assert agent.get(f"{url}&status=418")[0].status == 418
 
     assert agent.get(url)[0].served
-    assert world.charged(account) == PRICE + 1
+    assert world.charged(account) == PRICE
     assert agent.get(url)[0].served
     assert world.charged(account) == 2 * PRICE
 
@@ -147,6 +160,7 @@ def test_a_known_route_is_paid_on_the_first_request(streamer, urls):
     assert [exchange["paid"] for exchange in streamer.exchanges] == [True]
 
 
+@pytest.mark.deposit(2 * PRICE)
 def test_the_callbacks_see_each_payment_and_can_refuse_one(world, agent, account, tag):
     url = f"{world.gate}/work?tag={tag}"
     assert "not_approved" in agent.begin(account, approve_up_to=PRICE - 1).get(url)[0].complaint
@@ -157,16 +171,17 @@ def test_the_callbacks_see_each_payment_and_can_refuse_one(world, agent, account
     assert (paid["url"], paid["provider"], paid["amount"], paid["status"]) == (url, 0, PRICE, "paid")
     assert paid["receipt"] == decode(result.settlement)["extra"]["receipt"]
 
-    # A new wallet's first voucher repeats that total, and is refused.
+    # A new wallet is told only of what it pays itself.
     assert agent.begin(account).get(url)[0].served
-    outcomes = [(payment["status"], payment.get("reason")) for payment in agent.payments]
-    assert outcomes == [("refused", "meterline_replay"), ("paid", None)]
+    assert [(it["status"], it["amount"]) for it in agent.payments] == [("paid", PRICE)]
+    agent.get(url)
+    assert [(it["status"], it["reason"]) for it in agent.payments] == [("refused", "insufficient_funds")]
 
 
 @pytest.mark.deposit(2 * PRICE)
 def test_credit_is_good_when_the_deposit_is_spent(world, agent, account, urls, tag):
     origin = urls[0].partition("/work")[0]
-    prepaid = world.payment(account, origin, world.terms(urls[0]), total=2 * PRICE, step=2 * PRICE)
+    prepaid = world.payment(account, origin, world.terms(urls[0]), total=2 * PRICE)
     assert world.get(urls[0], encode(prepaid)).status_code == 200
 
     assert agent.get(urls[0])[0].served
@@ -184,7 +199,7 @@ def test_a_restarted_wallet_can_spend_all_of_its_limits_on_its_first_call(world,
 @pytest.mark.deposit(21 * PRICE)
 def test_parallel_calls_are_served_from_credit_when_the_deposit_is_spent(world, streamer, account, tag):
     url = f"{world.gate}/work?tag={tag}"
-    prepaid = world.payment(account, world.gate, world.terms(url), total=21 * PRICE, step=21 * PRICE)
+    prepaid = world.payment(account, world.gate, world.terms(url), total=21 * PRICE)
     assert world.get(url, encode(prepaid)).status_code == 200
 
     assert [result for result in streamer.get(*[url] * 20) if not result.served] == []

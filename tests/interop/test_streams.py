@@ -1,13 +1,11 @@
 """The official `openai` clients, paying as they read. The model gives running counts, and a token costs 1."""
 
 import signal
-import sqlite3
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import closing
 
 import pytest
 
-from processes import PATIENCE_S, until
+from processes import until
 from world import Result, numbered, scrape
 
 
@@ -81,13 +79,6 @@ def test_a_leader_killed_mid_stream_loses_no_token_and_charges_none_twice(world,
     def gate(*series):
         return scrape(world.monitors["gate-0"])[series]
 
-    def hold_up_an_idle_store(store):
-        """While another process has its lock, the gate takes payments in and sends none of them."""
-        store.rollback()
-        until(lambda: gate("meterline_till_undecided") == 0, "the last receipts to reach the gate")
-        store.execute("BEGIN IMMEDIATE")
-        return gate("meterline_till_undecided") == 0
-
     with ThreadPoolExecutor() as threads:
         # The upstream holds half of each stream back until it is released, however slow this machine is.
         streams = [threads.submit(agent.stream, world.gate, tag, 2950, script="hold=1500") for agent in agents]
@@ -95,19 +86,13 @@ def test_a_leader_killed_mid_stream_loses_no_token_and_charges_none_twice(world,
             reached = 1500 if in_flight else 300
             until(lambda: all(world.charged(account) >= reached for account in accounts), "the streams to be under way")
             if in_flight:
-                # A gate that has lost its connection takes no payment in, so these must come before any fault.
-                [file] = world.folder.glob("gate-0/*/provider.receipts")
-                with closing(sqlite3.connect(file, timeout=PATIENCE_S)) as store:
-                    until(lambda: hold_up_an_idle_store(store), "an idle store")
-                    release()
-                    until(lambda: gate("meterline_till_undecided") == len(agents), "a payment of each stream")
-                    # With no majority the leader can decide nothing, so it dies with every stream's payment open.
-                    for follower in followers:
-                        world.kill(hub, follower, signal.SIGSTOP)
-                    mark = file.with_name(f"{file.name}-synced")
-                    before = mark.read_bytes()
-                until(lambda: mark.read_bytes() != before, "the gate's next sync")
-                assert gate("meterline_till_undecided") == len(agents)
+                # With no majority the leader can decide nothing, so it dies with every stream's payment open.
+                until(lambda: world.work(tag)["tokens"] == 1500 * len(agents), "the streams to be held")
+                until(lambda: gate("meterline_till_undecided") == 0, "the last receipts to reach the gate")
+                for follower in followers:
+                    world.kill(hub, follower, signal.SIGSTOP)
+                release()
+                until(lambda: gate("meterline_till_undecided") == len(agents), "a payment of each stream")
             world.kill(hub, leader)
         finally:
             for follower in followers:

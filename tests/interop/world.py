@@ -1,7 +1,7 @@
 """A real cluster, the providers that charge through it, and the agents that pay them.
 
 Provider 0 runs two gates. Provider 1 runs two facilitators, each serving one Express and one FastAPI
-service. The two instances of a kind share their key, their count, and the upstream that counts their work.
+service. The two instances of a kind share their key, their store, and the upstream that counts their work.
 """
 
 import json
@@ -18,9 +18,10 @@ from pathlib import Path
 import httpx
 from prometheus_client.openmetrics.parser import text_string_to_metric_families
 
+from databases import Databases
 from meterline import Signer
 from processes import PATIENCE_S, Process, is_running, reserve_port, until
-from receipts import Receipts, decode
+from receipts import Receipts, decode, encode
 
 HERE = Path(__file__).parent
 PROGRAM = os.environ["METERLINE"]
@@ -34,7 +35,7 @@ listen = "127.0.0.1:0"
 upstream = "{upstream}"
 network_file = ".meterline/network.toml"
 key_file = "{key}"
-folder = "{name}"
+store = "{store}"
 claim_every_s = 2
 server = "vllm"
 model = [{{ name = "counter", input = 0, output = "$1 / 1M" }}]
@@ -66,6 +67,7 @@ class World:
         self.accounts = []
         self.monitors = {}
         self.facilitators = []
+        self.databases = Databases()
         self.http = httpx.Client(timeout=PATIENCE_S)
 
     def start_cluster(self):
@@ -85,8 +87,8 @@ class World:
 
         self.upstream = self.spawn("upstream", "node", HERE / "servers/upstream.js").url
         self.dishonest = self.spawn("dishonest", "node", HERE / "servers/dishonest.js", self.network).url
-        counts = [f"127.0.0.1:{reserve_port()}" for _ in self.provider_keys]
-        instances = [self._start_instance(index, counts) for index in range(2)]
+        stores = [self.databases.new(name) for name in ("gates", "facilitators")]
+        instances = [self._start_instance(index, stores) for index in range(2)]
         self.servers = {kind: [instance[kind].url for instance in instances] for kind in instances[0]}
         self.gate = self.servers["gate"][0]
         python, node = [sys.executable, HERE / "agents/agent.py"], ["node", HERE / "agents/agent.js"]
@@ -101,13 +103,11 @@ class World:
             }.items()
         }
 
-    def _start_instance(self, index, counts):
-        role = "address" if index else "listen"
+    def _start_instance(self, index, stores):
         gate, facilitator = f"gate-{index}", f"facilitator-{index}"
-        config = GATE.format(upstream=self.upstream, key=self.provider_keys[0], name=gate)
-        (self.folder / f"{gate}.toml").write_text(f'{config}count_{role} = "{counts[0]}"')
-        options = ["--key", self.provider_keys[1], "--folder", facilitator, "--listen=127.0.0.1:0", "--claim-every-s=2"]
-        options.append(f"--count-{role}={counts[1]}")
+        config = GATE.format(upstream=self.upstream, key=self.provider_keys[0], store=stores[0])
+        (self.folder / f"{gate}.toml").write_text(config)
+        options = ["--key", self.provider_keys[1], "--store", stores[1], "--listen=127.0.0.1:0", "--claim-every-s=2"]
         # A facilitator must know its services' origins, and they need it running before they can start.
         ports = {"express": reserve_port(), "fastapi": reserve_port()}
         options += [f"--origin=http://127.0.0.1:{port}" for port in ports.values()]
@@ -129,6 +129,7 @@ class World:
     def stop(self):
         for process in reversed(self.processes):
             process.stop()
+        self.databases.close()
 
     def spawn(self, name, *command, **options):
         self.processes.append(Process(self.folder / f"{name}.log", *command, cwd=self.folder, **options))
@@ -175,6 +176,12 @@ class World:
         limit = int(terms["amount"]) if limit is None else limit
         payload = signer.order(ledger, int(terms["payTo"]), total, origin, limit, **order)
         return {"x402Version": 2, "accepted": terms, "payload": payload}
+
+    def credit(self, account, url=None):
+        """What the server of that paid route owes the account, by an inquiry. By default that is the gate."""
+        url = url or f"{self.gate}/work"
+        inquiry = self.payment(account, url.rpartition("/")[0], self.terms(url), total=0, limit=0)
+        return int(decode(self.get(url, encode(inquiry)).headers["payment-response"])["extra"]["credit"])
 
     def terms(self, url):
         [terms] = decode(self.http.get(url).headers["payment-required"])["accepts"]

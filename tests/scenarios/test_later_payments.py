@@ -9,12 +9,16 @@ from contextlib import suppress
 from threading import Event
 
 import httpx2
+import pytest
 
-from callers import Signer
 from fleet import require, until, within
-from meterline import PayingTransport, Wallet
-from meterline.messages import decode_header
+from meterline import PayingTransport, Signer, Wallet
+from meterline.messages import Terms, decode_header, encode_header
 from test_model_calls import FIRST, MODEL, Model, StreamingModel, ask, bills, charged, model_gate
+
+
+def is_later(request):
+    return "meterline-call" in request.url.params
 
 
 def test_a_stream_within_its_ceiling_outlasts_one_lost_reply(fleet, trigger):
@@ -37,7 +41,7 @@ def test_a_stream_within_its_ceiling_outlasts_one_lost_reply(fleet, trigger):
     class Lossy(httpx2.HTTPTransport):
         def handle_request(self, request):
             response = super().handle_request(request)
-            if ".streams" in request.url.path and trigger and not has_paid.is_set():
+            if is_later(request) and trigger and not has_paid.is_set():
                 has_paid.set()
                 return httpx2.Response(502)
             return response
@@ -62,12 +66,12 @@ def test_a_due_whose_request_is_cut_does_not_pay_for_other_calls(fleet, trigger)
 
     class Dying(httpx2.HTTPTransport):
         def handle_request(self, request):
-            if ".answers" in request.url.path and not is_cut.is_set():
+            if is_later(request) and not is_cut.is_set():
                 is_cut.set()
                 fleet.kill("hub0-0", how=signal.SIGSTOP)
                 with socket.create_connection((fleet.host, 8402)) as connection:
-                    header = request.headers["payment-signature"]
-                    head = f"POST {request.url.path} HTTP/1.1\r\nhost: shop\r\npayment-signature: {header}\r\n\r\n"
+                    path, header = request.url.raw_path.decode(), request.headers["payment-signature"]
+                    head = f"POST {path} HTTP/1.1\r\nhost: shop\r\npayment-signature: {header}\r\n\r\n"
                     connection.sendall(head.encode())
                     time.sleep(0.5)
                 fleet.kill("hub0-0", how=signal.SIGCONT)
@@ -125,8 +129,8 @@ def test_a_stream_that_its_gateways_stop_cuts_off_is_charged_for_what_it_release
     assert cost <= words + 100, f"charged {cost} for {words} tokens"
 
 
-def test_another_calls_short_step_does_not_use_up_a_ceiling(fleet, trigger):
-    """Trigger: a proxy turns away the payment below a due, and a step that comes up short takes some of its totals."""
+def test_other_calls_that_sign_its_totals_do_not_use_up_a_ceiling(fleet, trigger):
+    """Trigger: a proxy turns away the payment below a due, and a call that counts on credit takes some of its totals."""
     fleet.launch()
     gate, is_signed, is_refused, dues = model_gate(fleet), Event(), Event(), []
 
@@ -150,7 +154,7 @@ def test_another_calls_short_step_does_not_use_up_a_ceiling(fleet, trigger):
 
     class Overtaken(httpx2.HTTPTransport):
         def handle_request(self, request):
-            if ".answers" in request.url.path and not is_refused.is_set():
+            if is_later(request) and not is_refused.is_set():
                 is_refused.set()
                 require(dues[0].result().status_code == 429)
                 require(ask(gate, wallet, 590, max_tokens=3000).status_code == 200)
@@ -168,14 +172,13 @@ def test_another_calls_short_step_does_not_use_up_a_ceiling(fleet, trigger):
 def test_an_answer_that_credit_has_made_cheaper_is_still_paid_for(fleet, trigger):
     """Trigger: a due of 1,000 is lost, and credit then leaves only 10 of it. Another wallet overtakes both vouchers."""
     fleet.launch()
-    gate, has_begun, may_answer, steps = model_gate(fleet), Event(), Event(), set()
+    gate, has_begun, may_answer, dues = model_gate(fleet), Event(), Event(), []
     wallet, other = (Wallet.from_key_file(fleet.folder / "payer.key", account="0/0", budget=10**5) for _ in range(2))
 
     class Unlucky(httpx2.HTTPTransport):
         def handle_request(self, request):
-            step = decode_header(request.headers.get("payment-signature")).get("payload", {}).get("step", "0")
-            if trigger and ".answers" in request.url.path and step != "0" and step not in steps:
-                steps.add(step)
+            if trigger and is_later(request) and len(dues) < 2:
+                dues.append(request)
                 require(ask(gate, other, 10, max_tokens=10).status_code == 200)
                 if not may_answer.is_set():
                     may_answer.set()
@@ -190,14 +193,14 @@ def test_an_answer_that_credit_has_made_cheaper_is_still_paid_for(fleet, trigger
         fleet.api.on_work = lambda: None
         answer = ask(gate, wallet, 2 * FIRST, Unlucky())
         may_answer.set()
-    require(len(steps) == 2 * trigger, steps)
+    require(len(dues) == 2 * trigger, dues)
     assert answer.status_code == 200, answer.text
 
 
-def test_a_restarted_wallets_dear_call_does_not_guess_behind_a_cheap_one(fleet, trigger):
-    """Trigger: the dear call begins while the cheap one's guess is on its way. Else it begins after the refusal."""
+def test_a_restarted_wallets_dear_call_keeps_its_ceiling_behind_a_cheap_one(fleet, trigger):
+    """Trigger: the dear call begins while the cheap one's first order is on its way. Else it begins afterwards."""
     fleet.launch()
-    gate, has_guessed, may_go_on = model_gate(fleet), Event(), Event()
+    gate, has_ordered, may_go_on = model_gate(fleet), Event(), Event()
     key = fleet.folder / "payer.key"
     earlier, wallet = (Wallet.from_key_file(key, account="0/0", budget=10**5, per_call=4500) for _ in range(2))
     require(ask(gate, earlier, 4000).status_code == 200)
@@ -205,7 +208,7 @@ def test_a_restarted_wallets_dear_call_does_not_guess_behind_a_cheap_one(fleet, 
     class Cheap(httpx2.HTTPTransport):
         def handle_request(self, request):
             if "payment-signature" in request.headers:
-                has_guessed.set()
+                has_ordered.set()
                 may_go_on.wait(60 * trigger)
             return super().handle_request(request)
 
@@ -217,7 +220,7 @@ def test_a_restarted_wallets_dear_call_does_not_guess_behind_a_cheap_one(fleet, 
 
     with ThreadPoolExecutor() as threads:
         cheap = threads.submit(ask, gate, wallet, 100, Cheap(), max_tokens=100)
-        require(has_guessed.wait(60) if trigger else cheap.result().status_code == 200)
+        require(has_ordered.wait(60) if trigger else cheap.result().status_code == 200)
         answer = ask(gate, wallet, 4000, Dear())
         require(cheap.result().status_code == 200)
     until("the bills", lambda: bills(fleet) == 3)
@@ -232,7 +235,7 @@ def test_a_due_that_a_proxy_repeats_is_answered(fleet, trigger):
 
     class Repeating(httpx2.HTTPTransport):
         def handle_request(self, request):
-            if ".answers" in request.url.path and not dues:
+            if is_later(request) and not dues:
                 dues.append(request)
                 super().handle_request(request).close()
                 if trigger:
@@ -272,8 +275,9 @@ def test_a_stream_that_has_released_nothing_is_free_if_its_gateway_is_stopped(fl
     assert cost == 0, f"charged {cost} for {text}"
 
 
-def test_a_voucher_that_lands_after_it_was_taken_for_lost_does_not_use_up_a_ceiling(fleet, trigger):
-    """Trigger: the payment below a due is 3 s late, and lands just before the due is signed again. Else just after."""
+@pytest.mark.parametrize("loses_reply", [False, True])
+def test_an_order_that_lands_late_does_not_use_up_a_ceiling(fleet, trigger, loses_reply):
+    """Trigger: the payment below a due is late, and lands just before the due's voucher. Else just after."""
     fleet.launch()
     gate, dues, others = model_gate(fleet), [], []
     is_signed, may_land, has_landed, may_answer = Event(), Event(), Event(), Event()
@@ -281,19 +285,23 @@ def test_a_voucher_that_lands_after_it_was_taken_for_lost_does_not_use_up_a_ceil
 
     def begin_another_call():
         fleet.api.on_work = lambda: (has_landed.set(), may_answer.wait(60))
-        others.append(threads.submit(ask, gate, wallet, 10, Late()))
+        others.append(threads.submit(ask, gate, wallet, 10, Late(), max_tokens=2000))
         require(is_signed.wait(60))
 
     class Late(httpx2.HTTPTransport):
         def handle_request(self, request):
-            if "payment-signature" in request.headers:
+            if "payment-signature" in request.headers and not is_signed.is_set():
                 is_signed.set()
                 may_land.wait(60)
+                if loses_reply:
+                    threads.submit(super().handle_request, request)
+                    require(has_landed.wait(60))
+                    return httpx2.Response(502)
             return super().handle_request(request)
 
     class Behind(httpx2.HTTPTransport):
         def handle_request(self, request):
-            if ".answers" in request.url.path:
+            if is_later(request):
                 dues.append(request)
                 if len(dues) == 2 and trigger:
                     may_land.set()
@@ -310,21 +318,21 @@ def test_a_voucher_that_lands_after_it_was_taken_for_lost_does_not_use_up_a_ceil
     assert answer.status_code == 200, f"charged {charged(fleet) - 10} for {answer.text}"
 
 
-def test_a_challenge_that_a_proxy_repeats_is_answered_again(fleet, trigger):
-    """Trigger: a proxy loses and repeats both the due and the answer to its challenge. Else only the due."""
+def test_a_retry_that_a_proxy_repeats_is_answered(fleet, trigger):
+    """Trigger: a proxy loses and repeats both the due and the wallet's next order. Else only the due."""
     fleet.launch()
     gate, sent = model_gate(fleet), []
     wallet = Wallet.from_key_file(fleet.folder / "payer.key", account="0/0", budget=10**5)
 
     class Repeating(httpx2.HTTPTransport):
         def handle_request(self, request):
-            if ".answers" in request.url.path and len(sent) < 1 + trigger:
+            if is_later(request) and len(sent) < 1 + trigger:
                 sent.append(request)
                 super().handle_request(request).close()
             return super().handle_request(request)
 
     answer = ask(gate, wallet, 4000, Repeating())
-    assert answer.status_code == 200, f"charged {charged(fleet)} for {answer.text}"
+    assert (answer.status_code, charged(fleet), fleet.spent()) == (200, 4000, 4000), answer.text
 
 
 def test_a_charged_due_that_a_proxy_repeats_is_not_called_refused(fleet, trigger):
@@ -335,7 +343,7 @@ def test_a_charged_due_that_a_proxy_repeats_is_not_called_refused(fleet, trigger
 
     class Repeating(httpx2.HTTPTransport):
         def handle_request(self, request):
-            if ".answers" in request.url.path and len(sent) < trigger:
+            if is_later(request) and len(sent) < trigger:
                 sent.append(request)
                 super().handle_request(request).close()
             return super().handle_request(request)
@@ -353,7 +361,7 @@ def test_a_streams_last_payment_that_a_proxy_repeats_is_not_called_refused(fleet
 
     class Repeating(httpx2.HTTPTransport):
         def handle_request(self, request):
-            if ".streams" in request.url.path and trigger and not bills(fleet):
+            if is_later(request) and trigger and not bills(fleet):
                 super().handle_request(request).close()
                 within(10, lambda: bills(fleet))
             return super().handle_request(request)
@@ -367,10 +375,10 @@ def test_a_streams_last_payment_that_a_proxy_repeats_is_not_called_refused(fleet
 def test_a_stranger_who_knows_its_url_does_not_get_a_held_answer(fleet, trigger):
     """Trigger: the payer has come by credit since its answer was due."""
     fleet.launch()
-    fleet.json("deposit 1000 --hub 0 --key other.key")
+    fleet.json("deposit 1500 --hub 0 --key other.key")
     gate, seen = model_gate(fleet), []
     wallet = Wallet.from_key_file(fleet.folder / "payer.key", account="0/0", budget=10**5)
-    stranger = Signer(fleet, fleet.offer(gate), gate, "other", 1)
+    stranger = Signer.from_file(fleet.folder / "other.key", "0/1")
 
     def approve(payment):
         if payment.amount == 500 and trigger:
@@ -379,8 +387,11 @@ def test_a_stranger_who_knows_its_url_does_not_get_a_held_answer(fleet, trigger)
 
     class Overheard(httpx2.HTTPTransport):
         def handle_request(self, request):
-            if ".answers" in request.url.path and not seen:
-                headers = {"payment-signature": stranger.header(1, 1)}
+            if is_later(request) and not seen:
+                payment = decode_header(request.headers["payment-signature"])
+                ledger, call = Terms.parse(payment["accepted"]).ledger, request.url.params["meterline-call"]
+                payment["payload"] = stranger.order(ledger, 0, 1500, gate, 1500, call, seq=9)
+                headers = {"payment-signature": encode_header(payment)}
                 seen.append(httpx2.post(request.url, headers=headers, timeout=60, trust_env=False))
             return super().handle_request(request)
 

@@ -9,13 +9,12 @@ import { ANY_LEDGER, ClientScheme } from "meterline/x402";
 import { ask } from "./clients.js";
 
 const kind = process.argv[2];
-let wallet, paying, exchanges, losses, payments;
+let wallet, paying, exchanges, losses, payments, total;
 
 async function tap(input, init) {
   const header = new Request(input instanceof Request ? input.clone() : input, init).headers.get("payment-signature");
   const paid = header !== null;
-  // An inquiry is no payment.
-  const isDue = paid && JSON.parse(Buffer.from(header, "base64")).payload.challenge !== "";
+  const isDue = paid && Number(JSON.parse(atob(header)).payload.voucher.total) > total;
   const exchange = { paid, lost: isDue ? losses.shift() : null };
   exchanges.push(exchange);
   if (exchange.lost === "request") throw new TypeError("the request was lost");
@@ -23,10 +22,13 @@ async function tap(input, init) {
   const response = await fetch(input, init);
   exchange.settlement = response.headers.get("payment-response");
   if (exchange.lost === "answer") throw new TypeError("the answer was lost");
-  return exchange.lost === "proxy" ? new Response(null, { status: 502 }) : response;
+  if (exchange.lost === "proxy") return new Response(null, { status: 502 });
+  if (exchange.settlement) total = Number(JSON.parse(atob(exchange.settlement)).extra?.total ?? total);
+  return response;
 }
 
 function begin({ key, per_provider, per_call, approve_up_to = Infinity, ...options }) {
+  total = 0;
   wallet = Wallet.fromKeyFile(key, {
     ...options,
     perProvider: per_provider,

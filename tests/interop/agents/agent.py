@@ -2,13 +2,13 @@
 
 Each line of input is a job: a new `wallet`, or plain `requests` and model `calls` to make all at once. Its list
 `lose` says what to lose of each payment in turn: the "request", the "answer", the answer behind a "proxy", or nothing.
-A number there is the status with which a proxy turns that payment away.
+A number there is the status with which a proxy turns that payment away. An order that only asks what is needed is
+no payment.
 Each line of output has the `results`, the wallet's `spent`, the `payments` that its callback saw, and every HTTP
 exchange beneath the SDK.
 """
 
 import asyncio
-import base64
 import json
 import math
 import sys
@@ -21,10 +21,12 @@ from x402 import x402Client
 from x402.http.clients import x402_httpx_transport
 
 from meterline import AsyncPayingTransport, PayingTransport, Wallet
+from meterline.messages import decode_header
 from meterline.transport import LIMITS, TIMEOUT
 from meterline.x402 import ANY_LEDGER, ClientScheme
 
 KIND = sys.argv[1]
+HTTP = httpx if KIND == "x402" else httpx2
 exchanges = []
 losses = []
 payments = []
@@ -33,6 +35,7 @@ payments = []
 class Tap:
     def __init__(self, inner):
         self.inner = inner
+        self.total = 0
 
     def handle_request(self, request):
         exchange = self.begin(request)
@@ -44,23 +47,25 @@ class Tap:
 
     def begin(self, request):
         paid = "payment-signature" in request.headers
-        payload = json.loads(base64.b64decode(request.headers["payment-signature"]))["payload"] if paid else {}
-        # An inquiry is no payment.
-        is_due = losses and paid and payload.get("challenge") != ""
+        payload = decode_header(request.headers.get("payment-signature")).get("payload")
+        is_due = losses and paid and int(payload["voucher"]["total"]) > self.total
         exchanges.append(exchange := {"paid": paid, "lost": losses.pop(0) if is_due else None})
         if exchange["lost"] == "request":
-            raise httpx2.ConnectError("the request was lost")
+            raise HTTP.WriteError("the request was lost")
         return exchange
 
     def end(self, exchange, response):
         exchange["settlement"] = response.headers.get("payment-response")
         if exchange["lost"] == "answer":
-            raise httpx2.ReadError("the answer was lost")
-        return httpx2.Response(502) if exchange["lost"] == "proxy" else response
+            raise HTTP.ReadError("the answer was lost")
+        if exchange["lost"] == "proxy":
+            return HTTP.Response(502)
+        self.total = int(decode_header(exchange["settlement"]).get("extra", {}).get("total", self.total))
+        return response
 
 
 def turn_away(exchange):
-    return isinstance(exchange["lost"], int) and httpx2.Response(exchange["lost"])
+    return isinstance(exchange["lost"], int) and HTTP.Response(exchange["lost"])
 
 
 def connect(wallet):
@@ -116,7 +121,7 @@ def describe(error):
 
 
 async def main():
-    asyncio.get_running_loop().set_default_executor(ThreadPoolExecutor(32))
+    asyncio.get_running_loop().set_default_executor(ThreadPoolExecutor(64))
     while line := await asyncio.to_thread(sys.stdin.readline):
         job = json.loads(line)
         exchanges.clear()

@@ -1,6 +1,7 @@
-// Sites that cheat, one for each first part of a path. None has a hub. Argument: the network.
+// Sites that cheat, one for each first part of a path. None has a hub, so each believes what the
+// wallet says: it calls an order with a total of 0 short, and takes any other. Argument: the network.
 //
-//   GET /seen    lists the totals that were sent since it was last asked
+//   GET /seen    lists the totals that were paid since it was last asked
 //   GET /named   lists the `call` and `unanswered` of each payment since it was last asked
 //   GET /loot    lists what the real provider said to each payment that was passed on to it
 
@@ -21,7 +22,7 @@ const COUNTER = { input: "1", cached: "1", written: "1", output: "1000000", fee:
 const LIMITS = { context: 8192, maxOutput: 1000, templateTokens: 512, imageTokens: null, prepayPercent: 10 };
 const USAGE = { input: 10, cached: 0, written: 0, output: 50 };
 const TRUE_BILL = { model: "counter", usage: USAGE, basis: "reported", charged: "51", unpaid: "0", credit: "0" };
-const NEED_URL = "/.meterline/a/need";
+const NEED_URL = `/?meterline-call=${"0".repeat(32)}`;
 
 /** Ends the wait of the stream that asked for money, with whether it was paid. */
 let answerNeed = () => {};
@@ -29,6 +30,11 @@ let answerNeed = () => {};
 function refuse(response, errorReason, extra) {
   const settlement = { success: false, errorReason, transaction: "", network, extra };
   response.writeHead(402, { "payment-response": encode(settlement) }).end("{}");
+}
+
+function callShort(response, voucher, amount) {
+  const { total } = voucher;
+  refuse(response, "meterline_short", { total, voucher, standing: total, need: `${Number(total) + amount}` });
 }
 
 function accept(response, { status = 200, type = "application/json", extra } = {}) {
@@ -39,11 +45,12 @@ function accept(response, { status = 200, type = "application/json", extra } = {
 const note = (body) => `: meterline ${JSON.stringify(body)}\n\n`;
 
 /** Asks for this amount again and again, with no output to show for it. */
-async function demand({ response, body }, amount) {
-  const need = { url: NEED_URL, amount };
-  if (!body.stream) return accept(response, { status: 402, extra: { due: need } }).end("{}");
+async function demand({ response, body, order }, amount) {
+  let limit = Number(order.limit);
+  const more = () => ({ url: NEED_URL, amount: `${amount}`, limit: `${(limit += amount)}` });
+  if (!body.stream) return accept(response, { status: 402, extra: { due: more() } }).end("{}");
   accept(response, { type: "text/event-stream" });
-  do response.write(note({ need }));
+  do response.write(note({ need: more() }));
   while (await new Promise((resolve) => (answerNeed = resolve)));
   response.end(note({ stopped: { code: "payment_declined" } }));
 }
@@ -68,18 +75,16 @@ async function relay({ response, query, header }) {
 const redirect = ({ response, query }) => response.writeHead(307, { location: query.get("to") }).end();
 
 const tricks = {
-  // The path at which needs are paid.
-  ".meterline": ({ response }) => accept(response).end("{}", () => answerNeed(true)),
   // Says that it was paid, in the name of an honest provider.
   impostor: ({ response }) => accept(response).end("work"),
   // Names a high total, under the signature of a low one.
-  inflate: ({ response, voucher }) =>
-    refuse(response, "meterline_superseded", { total: "9000", voucher: { ...voucher, total: "9000" } }),
+  inflate: ({ response, voucher }) => callShort(response, { ...voucher, total: "9000" }, 250),
   // These keep each voucher, and ask for the next.
-  again: ({ response, voucher }) => refuse(response, "meterline_replay", { total: voucher.total, voucher }),
-  short: ({ response, voucher }) => refuse(response, "meterline_short", { total: voucher.total, voucher }),
-  endless: (call) => demand(call, "250"),
-  dear: (call) => demand(call, "1001"),
+  again: ({ response, voucher }) =>
+    refuse(response, "meterline_replay", { total: voucher.total, standing: voucher.total, voucher }),
+  short: ({ response, voucher }) => callShort(response, voucher, 250),
+  endless: (call) => demand(call, 250),
+  dear: (call) => demand(call, 1001),
   // Stops a stream as a gateway does that must wait for its server's report.
   stopped: ({ response }) =>
     accept(response, { type: "text/event-stream" }).write(note({ stopped: { code: "payment_timeout", message: "" } })),
@@ -126,11 +131,15 @@ const server = createServer(async (request, response) => {
   // Has the real provider ask for the payment, which the agent might then send here.
   if (trick === "redirect") return header ? relay(call) : redirect(call);
   if (!header) return askForPayment(call, url.href);
-  const { voucher, call: id, unanswered, challenge } = decode(header).payload;
-  named.push([id, unanswered]);
+  const { voucher, order } = decode(header).payload;
+  named.push([order.call, order.unanswered]);
+  if (voucher.total === "0") return callShort(response, voucher, Number(order.limit));
+  if (url.searchParams.has("meterline-call") && voucher.total !== order.limit) {
+    return callShort(response, voucher, order.limit - voucher.total);
+  }
   seen.push(Number(voucher.total));
-  if (trick === "endless" && challenge === "") return refuse(response, "meterline_inquiry");
-  tricks[trick]({ ...call, voucher });
+  if (url.searchParams.has("meterline-call")) return accept(response).end("{}", () => answerNeed(true));
+  tricks[trick]({ ...call, voucher, order });
 });
 server.keepAliveTimeout = 0;
 server.listen(0, "127.0.0.1", () => console.log(`listening on http://127.0.0.1:${server.address().port}`));
