@@ -5,18 +5,17 @@ import json
 import random
 import socket
 import ssl
-import struct
 import tomllib
 from http.client import HTTPConnection, HTTPException
 
 import httpx
 import protocol_ledger as wire
 from borsh import a, u32
-from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from protocol import Key
 from x402.http import FacilitatorConfig, HTTPFacilitatorClientSync
 from x402.schemas import PaymentPayload, PaymentRequirements
 
+import meterline
 from fleet import PRICE, require, until
 from meterline.x402 import FacilitatorSync
 from proxies import parse
@@ -25,27 +24,20 @@ ORIGIN = "https://shop.example"
 
 
 class Signer:
-    """Signs x402 payments to provider 0 as docs/x402.md says, without asking the hub for the pair's total."""
+    """Signs x402 payments to provider 0, without asking the hub for the pair's total."""
 
     def __init__(self, fleet, terms, origin, key="payer", account=0):
-        seed = bytes.fromhex((fleet.folder / f"{key}.key").read_text())
-        self.key, self.terms, self.origin = Ed25519PrivateKey.from_private_bytes(seed), terms, origin
-        self.account, self.ledger = account, bytes.fromhex(terms["network"].split(":")[1])
+        self.key = meterline.Signer.from_file(fleet.folder / f"{key}.key", f"0/{account}")
+        self.terms, self.origin, self.ledger = terms, origin, bytes.fromhex(terms["network"].split(":")[1])
 
-    def payment(self, total, step=PRICE):
-        fields = self.ledger + struct.pack("<HIIQ", 0, self.account, 0, total)
-        signature = self.key.sign(b"\x04MLv1" + fields).hex()
-        voucher = {"account": f"0/{self.account}", "provider": "0", "total": str(total), "signature": signature}
-        binding = {
-            "origin": self.origin,
-            "key": self.key.public_key().public_bytes_raw().hex(),
-            "signature": self.key.sign(b"\x04MLo1" + fields + self.origin.encode()).hex(),
-        }
-        payload = {"voucher": voucher, "step": str(step), "binding": binding}
+    def payment(self, total, limit=None, **order):
+        """By default it is the first order of a new call, at the terms' amount."""
+        limit = int(self.terms["amount"]) if limit is None else limit
+        payload = self.key.order(self.ledger, 0, total, self.origin, limit, **order)
         return {"x402Version": 2, "accepted": self.terms, "payload": payload}
 
-    def header(self, total, step=PRICE):
-        return base64.b64encode(json.dumps(self.payment(total, step)).encode())
+    def header(self, total, limit=None, **order):
+        return base64.b64encode(json.dumps(self.payment(total, limit, **order)).encode())
 
 
 def signer_for(fleet, gate):
