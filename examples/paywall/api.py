@@ -15,9 +15,8 @@ TOKENS_A_SECOND = 100
 
 class Api(BaseHTTPRequestHandler):
     def do_GET(self):
-        self.begin("application/json")
         found = {"asked": self.path, "payer": self.headers["Meterline-Payer"]}
-        self.wfile.write(json.dumps(found).encode() + b"\n")
+        self.send_json(json.dumps(found) + "\n")
 
     def do_POST(self):
         if self.path != "/v1/chat/completions":
@@ -30,12 +29,11 @@ class Api(BaseHTTPRequestHandler):
             with suppress(ConnectionError):
                 self.stream(tokens)
         else:
-            self.begin("application/json")
             choice = {"index": 0, "message": {"role": "assistant", "content": "".join(tokens)}, "finish_reason": "stop"}
-            self.wfile.write(self.completion("chat.completion", [choice], len(tokens)).encode())
+            self.send_json(self.completion("chat.completion", [choice], len(tokens)))
 
     def stream(self, tokens):
-        self.begin("text/event-stream")
+        self.begin({"Content-Type": "text/event-stream"})
         for count, token in enumerate(tokens, start=1):
             finish_reason = "stop" if count == len(tokens) else None
             self.send_chunk([{"index": 0, "delta": {"content": token}, "finish_reason": finish_reason}], count)
@@ -43,9 +41,15 @@ class Api(BaseHTTPRequestHandler):
         self.send_chunk([], len(tokens))
         self.wfile.write(b"data: [DONE]\n\n")
 
-    def begin(self, content_type):
+    def send_json(self, text):
+        """Without a length, the gateway could not tell a whole answer from a crash, and would not sell it."""
+        self.begin({"Content-Type": "application/json", "Content-Length": str(len(text.encode()))})
+        self.wfile.write(text.encode())
+
+    def begin(self, headers):
         self.send_response(200)
-        self.send_header("Content-Type", content_type)
+        for name, value in headers.items():
+            self.send_header(name, value)
         self.end_headers()
 
     def send_chunk(self, choices, tokens):

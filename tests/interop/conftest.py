@@ -4,6 +4,7 @@ import uuid
 
 import pytest
 
+from market import Market
 from models import ModelProvider
 from world import World
 
@@ -19,15 +20,23 @@ def pytest_collection_modifyitems(items):
     items.sort(key=lambda item: item.path.name == "test_payouts.py")
 
 
-@pytest.fixture(scope="session")
-def world(tmp_path_factory):
-    world = World(tmp_path_factory.mktemp("world"))
+def running(world):
     print(f"The logs are in {world.folder}")
     try:
         world.start()
         yield world
     finally:
         world.stop()
+
+
+@pytest.fixture(scope="session")
+def world(tmp_path_factory):
+    yield from running(World(tmp_path_factory.mktemp("world")))
+
+
+@pytest.fixture(scope="module")
+def market(tmp_path_factory):
+    yield from running(Market(tmp_path_factory.mktemp("market")))
 
 
 @pytest.fixture(scope="session")

@@ -4,12 +4,17 @@
 //! would otherwise abort or hang at its next event, which is often the election that needs it.
 
 use std::{
+    fmt,
     io::{self, IsTerminal, Write},
     sync::{Condvar, Mutex, MutexGuard},
     time::Duration,
 };
 
-use tracing_subscriber::EnvFilter;
+use tracing_subscriber::{
+    EnvFilter,
+    field::RecordFields,
+    fmt::format::{DefaultFields, FormatFields, Writer},
+};
 
 /// Lines are dropped while this many bytes wait.
 const MAX_WAITING: usize = 4 << 20;
@@ -52,6 +57,24 @@ impl Write for Lines {
     }
 }
 
+/// Escapes the control characters in an event's fields. They may quote a stranger's text, which could
+/// otherwise add lines to the log or command the terminal.
+struct EscapedFields;
+
+impl<'w> FormatFields<'w> for EscapedFields {
+    fn format_fields<R: RecordFields>(&self, mut writer: Writer<'w>, fields: R) -> fmt::Result {
+        let mut text = String::new();
+        DefaultFields::new().format_fields(Writer::new(&mut text), fields)?;
+        text.chars().try_for_each(|it| {
+            if it.is_control() {
+                write!(writer, "{}", it.escape_debug())
+            } else {
+                writer.write_char(it)
+            }
+        })
+    }
+}
+
 /// Begins to collect the log, filtered by `RUST_LOG`. Nothing is written before [`start_writing`].
 pub fn collect(is_node: bool, format: LogFormat) {
     let default = if is_node { "info,openraft=off" } else { "warn,meterline_keeper=info" };
@@ -59,7 +82,9 @@ pub fn collect(is_node: bool, format: LogFormat) {
         .with_env_filter(EnvFilter::try_from_default_env().unwrap_or_else(|_| default.into()))
         .with_writer(|| Lines);
     match format {
-        LogFormat::Text => log.with_ansi(io::stderr().is_terminal()).init(),
+        LogFormat::Text => {
+            log.fmt_fields(EscapedFields).with_ansi(io::stderr().is_terminal()).init()
+        }
         LogFormat::Json => log.json().flatten_event(true).init(),
     }
 }

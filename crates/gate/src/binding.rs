@@ -5,15 +5,11 @@
 
 use std::{
     collections::HashMap,
-    fmt,
-    net::SocketAddr,
-    str::FromStr,
     sync::Arc,
     time::{Duration, Instant},
 };
 
 use hex::FromHex;
-use hyper::Uri;
 use meterline_protocol::{
     Domain, LedgerId, PublicKey, Refusal, SecretKey, Signature, Voucher, encode,
 };
@@ -22,6 +18,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use crate::{
+    Origin,
     failure::Failure,
     x402::{Challenge, Intent, Payload, WirePayload},
 };
@@ -50,65 +47,6 @@ fn message(ledger: LedgerId, voucher: &Voucher, origin: &str) -> Vec<u8> {
     let mut message = encode(&(Domain::Binding.prefix(), ledger, account, provider, total));
     message.extend_from_slice(origin.as_bytes());
     message
-}
-
-/// An origin as browsers write it: in lower case, with no default port and no trailing slash.
-#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
-#[serde(try_from = "String")]
-pub struct Origin(String);
-
-impl Origin {
-    /// The origins at which an agent reaches a server directly. There are none for `0.0.0.0`.
-    pub fn of_listener(address: SocketAddr) -> Vec<Self> {
-        let mut hosts = Vec::new();
-        if !address.ip().is_unspecified() {
-            hosts.push(address.to_string());
-        }
-        if address.ip().is_loopback() {
-            hosts.push(format!("localhost:{}", address.port()));
-        }
-        hosts.iter().filter_map(|host| format!("http://{host}").parse().ok()).collect()
-    }
-
-    pub(crate) fn contains(&self, url: &Uri) -> bool {
-        url.to_string().strip_prefix(&self.0).is_some_and(|rest| rest.starts_with('/'))
-    }
-}
-
-impl FromStr for Origin {
-    type Err = String;
-
-    fn from_str(text: &str) -> Result<Self, String> {
-        let wrong = || format!("`{text}` is not an origin such as https://api.example.com");
-        let uri: Uri = text.to_ascii_lowercase().parse().map_err(|_| wrong())?;
-        let (scheme, default_port) = match uri.scheme_str() {
-            Some("http") => ("http", 80),
-            Some("https") => ("https", 443),
-            _ => return Err(wrong()),
-        };
-        if uri.path() != "/" || text.contains(['?', '#', '@', '*']) {
-            return Err(wrong());
-        }
-        let host = uri.host().ok_or_else(wrong)?;
-        Ok(Self(match uri.port_u16() {
-            Some(port) if port != default_port => format!("{scheme}://{host}:{port}"),
-            _ => format!("{scheme}://{host}"),
-        }))
-    }
-}
-
-impl TryFrom<String> for Origin {
-    type Error = String;
-
-    fn try_from(text: String) -> Result<Self, String> {
-        text.parse()
-    }
-}
-
-impl fmt::Display for Origin {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.write_str(&self.0)
-    }
 }
 
 /// Checks payments' bindings for one server.
@@ -197,24 +135,6 @@ mod tests {
 
     use super::*;
     use crate::x402::Text;
-
-    #[test]
-    fn origins_are_written_as_browsers_write_them() {
-        let cases = [
-            ("https://API.example.com/", Some("https://api.example.com")),
-            ("https://example.com:443", Some("https://example.com")),
-            ("http://example.com:443", Some("http://example.com:443")),
-            ("http://[::1]:80", Some("http://[::1]")),
-            ("example.com", None),
-            ("https://example.com/v1", None),
-            ("https://*.example.com", None),
-            ("https://user@example.com", None),
-        ];
-        for (text, expected) in cases {
-            let origin = text.parse::<Origin>().ok().map(|origin| origin.0);
-            assert_eq!(origin.as_deref(), expected, "{text}");
-        }
-    }
 
     #[test]
     fn only_the_signer_can_bind_its_voucher_to_our_origin() {

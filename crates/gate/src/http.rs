@@ -1,7 +1,18 @@
 //! HTTP as every server here speaks it, and errors as agents expect them.
 
-use hyper::StatusCode;
+use hyper::{
+    StatusCode,
+    header::{CACHE_CONTROL, HeaderValue},
+};
 pub use meterline_http::*;
+use serde::Serialize;
+
+/// A reply of our own. It is about one request and its payment, so no cache may keep it.
+pub fn json(status: StatusCode, body: &impl Serialize) -> Response {
+    let mut response = meterline_http::json(status, body);
+    response.headers_mut().insert(CACHE_CONTROL, HeaderValue::from_static("no-store"));
+    response
+}
 
 /// In OpenAI's shape, so that its clients show the message.
 pub fn error_body(code: &str, message: &str) -> serde_json::Value {

@@ -19,13 +19,15 @@ mod facilitator;
 mod failure;
 mod gate;
 mod http;
+mod origin;
 mod till;
 mod vitals;
 pub mod x402;
 
 pub use billing::{Basis, Outcome, Quote, Usage};
-pub use binding::{Binding, Origin};
+pub use binding::Binding;
 pub use facilitator::Facilitator;
 pub use gate::{Config, Gate};
+pub use origin::Origin;
 pub use till::Till;
 pub use vitals::Vitals;

@@ -124,6 +124,10 @@ pub async fn read(
     most: usize,
     mut on_growth: impl FnMut(usize),
 ) -> Result<Bytes, String> {
+    let announced = hyper::body::Body::size_hint(&body).lower();
+    if announced > most as u64 {
+        return Err(format!("the body has {announced} bytes, and may have at most {most}"));
+    }
     let copy = async {
         let mut body = Limited::new(body, most);
         let mut whole = Vec::new();

@@ -56,8 +56,8 @@ def test_a_need_cannot_lead_elsewhere(url):
 @pytest.mark.parametrize("case", QUOTES, ids=lambda case: case["name"])
 def test_a_quote_matches_the_gateways(case):
     ours = quote(case["prices"], case["body"].encode())
-    bounds = {"inputBound": ours.input_bound, "outputBound": ours.output_bound}
-    assert {"first": str(ours.first), "most": str(ours.most), **bounds} == case["call"]
+    bounds = ours and {"inputBound": ours.input_bound, "outputBound": ours.output_bound}
+    assert (ours and {"first": str(ours.first), "most": str(ours.most), **bounds}) == case["call"]
 
 
 def test_a_scheme_without_its_transport_says_that_the_binding_is_missing():

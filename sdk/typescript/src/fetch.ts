@@ -7,6 +7,7 @@
 import { setImmediate, setTimeout as sleep } from "node:timers/promises";
 
 import { Call, namesTerms, type Payer, type Reply, type Send } from "./call.js";
+import { withItems } from "./items.js";
 import { type Need, PaymentError } from "./messages.js";
 import { OfferCache } from "./offers.js";
 import { errorEvent, StreamReader } from "./stream.js";
@@ -23,7 +24,7 @@ const PAYMENT_TIMEOUT_MS = 30_000;
 /** For `new OpenAI({ fetch })` or `new Anthropic({ fetch })`. It pays from `wallet` for what `inner` fetches. */
 export function payingFetch(wallet: Wallet, inner: Fetch = fetch): Fetch {
   const offers = new OfferCache();
-  return (input, init) => payFor(input, init, { wallet, offers, inner });
+  return withItems((input, init) => payFor(input, init, { wallet, offers, inner }));
 }
 
 export async function payFor(

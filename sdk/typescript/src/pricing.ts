@@ -3,7 +3,7 @@
 // This is "Billing by usage" in docs/x402.md. The gateway does the same arithmetic, and both are tested against
 // crates/gate/tests/quotes.json. It does no I/O.
 
-import { fields, isObject, type Json, max, min, parseJson, text, whole } from "./messages.js";
+import { fields, isObject, items, type Json, max, min, parseJson, text, whole } from "./messages.js";
 
 const MILLION = 1_000_000n;
 /** The first payment covers at least this much output. */
@@ -19,12 +19,18 @@ const LIMIT_FIELDS = new Map([
 const REFERENCE_FIELDS = ["previous_response_id", "conversation", "prompt"];
 /** Parts of a prompt that have no more tokens than bytes. */
 const TEXT_PARTS = [
-  ...["text", "input_text", "output_text", "refusal", "message"],
-  ...["function_call", "function_call_output", "tool_use", "tool_result"],
+  ...["text", "input_text", "output_text", "refusal", "message", "search_result"],
+  ...["thinking", "redacted_thinking", "reasoning", "reasoning_text", "compaction", "tool_use", "tool_result"],
+  ...["function_call", "function_call_output", "custom_tool_call", "custom_tool_call_output"],
+  ...["apply_patch_call", "apply_patch_call_output", "local_shell_call", "local_shell_call_output"],
+  ...["shell_call", "shell_call_output", "computer_call", "computer_call_output"],
+  ...["tool_search_call", "tool_search_output"],
 ];
-const IMAGE_PARTS = ["image_url", "input_image", "image"];
+const IMAGE_PARTS = ["image_url", "input_image", "image", "computer_screenshot"];
 /** The most bytes that a server adds to one tool, by filling in what it leaves out. */
 const TOOL_BYTES = 256;
+/** The most tokens in the schema and the instructions that a server has for a tool of its own design. */
+const BUILT_IN_TOOL_TOKENS = 4096;
 
 const TOKEN_KINDS = ["input", "cached", "written", "output"] as const;
 const MODEL_FIELDS = [...TOKEN_KINDS, "fee", "context", "maxOutput", "templateTokens", "prepayPercent"] as const;
@@ -71,13 +77,15 @@ export function quote(prices: Json, requestBody: Uint8Array): Quote | undefined 
   const limits = LIMIT_FIELDS.get(api)?.flatMap((name) => (name in body ? [body[name]] : []));
   const n = body.n ?? 1;
   if (!model || !limits || !isCount(n) || !limits.every(isCount)) return;
+  const storesResponses = Boolean(prices.streamsPayMost);
+  if (api === "responses" && !storesResponses && items(body.input).some(isReference)) return;
 
   const size = BigInt(requestBody.length);
   const limit = api === "embeddings" ? 0n : limits.map(BigInt).reduce(min, model.maxOutput);
   const outputBound = BigInt(n) * limit;
   let inputBound;
   try {
-    inputBound = boundOnInput(model, api, body, size);
+    inputBound = boundOnInput(model, api, body, size, storesResponses);
   } catch {
     // The body is nested too deeply.
     return;
@@ -86,7 +94,7 @@ export function quote(prices: Json, requestBody: Uint8Array): Quote | undefined 
 
   const streams = body.stream === true;
   let share;
-  if (model.prepayPercent === 100n || (streams && prices.streamsPayMost)) {
+  if (model.prepayPercent === 100n || (streams && storesResponses)) {
     share = most;
   } else if (streams && prices.runningCounts && n === 1) {
     // The gateway can stop such a server at any event, so no share of the output is paid in advance.
@@ -114,6 +122,10 @@ function wholeFields<Name extends string>(body: Json, names: readonly Name[]): R
   return entries.every(([, number]) => number !== undefined) ? Object.fromEntries(entries) : undefined;
 }
 
+function isReference(item: Json): boolean {
+  return item.type === "item_reference" || (item.type == null && item.role == null && "id" in item);
+}
+
 function isCount(value: unknown): value is number {
   return Number.isInteger(value) && (value as number) > 0;
 }
@@ -133,29 +145,41 @@ function withFee(model: Model, millionths: bigint): bigint {
   return model.fee + (millionths + MILLION - 1n) / MILLION;
 }
 
-function boundOnInput(model: Model, api: string, body: Json, size: bigint): bigint {
+function boundOnInput(model: Model, api: string, body: Json, size: bigint, storesResponses: boolean): bigint {
   const prompt = api === "chat" || api === "messages" ? body.messages : body.input;
   const prompts = api === "embeddings" && Array.isArray(prompt) ? Math.max(1, prompt.length) : 1;
   const byContext = BigInt(prompts) * model.context;
+  if (REFERENCE_FIELDS.some((name) => name in body)) return byContext;
 
-  const images = countImages(prompt, true) + countImages(body.system, false);
-  const isUnbounded = images === Infinity || REFERENCE_FIELDS.some((name) => name in body);
-  if (isUnbounded || (images > 0 && model.imageTokens === undefined)) return byContext;
-  const toolCount = Array.isArray(body.tools) ? body.tools.length : 0;
-  const tools = BigInt("tools" in body ? indentedSize(body.tools, 0) + TOOL_BYTES * toolCount : 0);
-  return min(byContext, size + tools + model.templateTokens + BigInt(images) * (model.imageTokens ?? 0n));
+  /** The most tokens that a part has beyond its bytes. It is infinite if nothing bounds them, as for a file. */
+  function beyondBytes(part: unknown, isMessage = false): number {
+    if (Array.isArray(part)) return sum(part.map((item) => beyondBytes(item, isMessage)));
+    if (!isObject(part)) return 0;
+    if (part.audio != null || part.uuid != null) return Infinity;
+    if (IMAGE_PARTS.includes(text(part.type))) return Number(model.imageTokens ?? Infinity);
+    if (!TEXT_PARTS.includes(text(part.type)) && !(part.type == null && isMessage && "role" in part)) return Infinity;
+    const isStored = storesResponses && part.type === "reasoning" && part.encrypted_content == null;
+    // A shell's output is records of text, which have no `type`.
+    const nested = [part.content, part.type === "shell_call_output" ? null : part.output];
+    return (isStored ? Number(model.maxOutput) : 0) + beyondBytes(nested) + toolsSize(part.tools);
+  }
+
+  const beyond = beyondBytes(prompt, true) + beyondBytes(body.system) + toolsSize(body.tools);
+  return beyond === Infinity ? byContext : min(byContext, size + model.templateTokens + BigInt(beyond));
 }
 
-/** Infinity means that the prompt has a part, such as a file, whose tokens its bytes do not bound. */
-function countImages(part: unknown, isMessage: boolean): number {
-  if (Array.isArray(part)) return sum(part.map((item) => countImages(item, isMessage)));
-  if (!isObject(part)) return 0;
-  if (part.audio != null || part.uuid != null) return Infinity;
-  if (IMAGE_PARTS.includes(text(part.type))) return 1;
-  if (TEXT_PARTS.includes(text(part.type)) || (part.type == null && isMessage && "role" in part)) {
-    return countImages(part.content, false) + countImages(part.output, false);
-  }
-  return Infinity;
+/** The most tokens that a list of tools becomes. */
+function toolsSize(tools: unknown): number {
+  return tools == null ? 0 : indentedSize(tools, 0) + filledIn(tools);
+}
+
+/** The most that a server adds to a list of tools. */
+function filledIn(tools: unknown): number {
+  const toOne = ({ type, tools }: Json) => {
+    if (type === "namespace") return TOOL_BYTES + filledIn(tools);
+    return type == null || type === "function" || type === "custom" ? TOOL_BYTES : BUILT_IN_TOOL_TOKENS;
+  };
+  return sum(items(tools).map(toOne));
 }
 
 /** At least the bytes of a value that a chat template writes out with an indent of four. */

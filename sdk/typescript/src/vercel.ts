@@ -9,13 +9,18 @@ const MESSAGE_START = { type: "message_start", message: { usage: { input_tokens:
 const NOT_A_CHUNK = { meterline: "the stream failed before any output, and the next error says why" };
 const ENDS_READ_AHEAD = /"(?:content|refusal)": ?"[^"]|"tool_calls"|"response\.output_item\.added"|"message_start"/;
 
+/** Whether a request with these headers is one of that SDK's. */
+export function isFromVercel(headers: Headers): boolean {
+  return headers.get("user-agent")?.includes("ai-sdk/") ?? false;
+}
+
 export class ReadAhead {
   #isUnderWay: boolean;
   readonly #ending: object;
 
   /** `headers` are those of the client's request. */
   constructor(headers: Headers) {
-    this.#isUnderWay = headers.get("user-agent")?.includes("ai-sdk/") ?? false;
+    this.#isUnderWay = isFromVercel(headers);
     this.#ending = headers.has("anthropic-version") ? MESSAGE_START : NOT_A_CHUNK;
   }
 

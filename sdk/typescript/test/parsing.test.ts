@@ -52,9 +52,9 @@ test("a need cannot lead elsewhere", () => {
 
 test("a quote matches the gateway's", () => {
   for (const { name, prices, body, call } of QUOTES) {
-    const { first, most, inputBound, outputBound } = quote(prices, Buffer.from(body))!;
-    const bounds = { inputBound: Number(inputBound), outputBound: Number(outputBound) };
-    assert.deepEqual({ first: `${first}`, most: `${most}`, ...bounds }, call, name);
+    const ours = quote(prices, Buffer.from(body));
+    const bounds = { inputBound: Number(ours?.inputBound), outputBound: Number(ours?.outputBound) };
+    assert.deepEqual(ours ? { first: `${ours.first}`, most: `${ours.most}`, ...bounds } : null, call, name);
   }
 });
 

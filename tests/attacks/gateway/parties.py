@@ -22,7 +22,7 @@ server = "{server}"
 network_file = ".meterline/network.toml"
 key_file = "{key}"
 folder = "{folder}"
-route = [{{ path = "/work", per_request = {price} }}, {{ path = "/free", per_request = 0 }}]
+route = [{{ path = "/work", per_request = {price}, allow_unframed = true }}, {{ path = "/free", per_request = 0 }}]
 {settings}
 
 [[model]]

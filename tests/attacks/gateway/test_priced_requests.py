@@ -42,7 +42,7 @@ def test_the_body_of_a_get_is_not_dropped(start_gateway, account):
 
 def test_a_cost_with_a_fraction_of_a_unit_is_not_taken_for_the_most(start_gateway, account):
     def answer(handler):
-        handler.begin(x_cost=handler.path.split("?")[1])
+        handler.begin(content_length="0", x_cost=handler.path.split("?")[1])
 
     with serving(answer) as api:
         gateway = add_routes(start_gateway(api), '{ path = "/render", most = "$0.05", cost_header = "x-cost" }')
@@ -86,7 +86,7 @@ def upload_with_asyncio(account, url, size):
 def test_a_large_upload_is_told_its_price(start_gateway, account, upload):
     def answer(handler):
         handler.read_body()
-        handler.begin()
+        handler.begin(content_length="0")
 
     with serving(answer) as api:
         gateway = add_routes(start_gateway(api), '{ path = "/files/*", per_request = 250 }')
@@ -240,16 +240,8 @@ def test_a_connection_of_http_1_0_ends_in_good_order_after_a_whole_answer(start_
             assert call.makefile("rb").read().endswith(b"work")
 
 
-UNFRAMED = pytest.mark.xfail(reason="known bug: journal/bug-new-crash-without-framing.md")
-
-
 @pytest.mark.parametrize(
-    "settings, body",
-    [
-        ("", b"body"),
-        ("upstream_drains_bodies = true", b"body"),
-        pytest.param("", b"GET /work HTTP/1.1", marks=UNFRAMED),
-    ],
+    "settings, body", [("", b"body"), ("upstream_drains_bodies = true", b"body"), ("", b"GET /work HTTP/1.1")]
 )
 def test_a_crash_is_credit_at_a_server_that_drops_chunking_when_told_to_close(start_gateway, account, settings, body):
     def answer(handler):
@@ -259,10 +251,11 @@ def test_a_crash_is_credit_at_a_server_that_drops_chunking_when_told_to_close(st
         handler.wfile.write(b"HTTP/1.1 200 OK\r\n" + rest)
 
     with serving(answer) as api:
-        gateway = start_gateway(api, settings=settings)
+        gateway = add_routes(start_gateway(api, settings=settings), f'{{ path = "/plain", per_request = {PRICE} }}')
         payer = Payer(gateway, account)
-        with pytest.raises(httpx.TransportError):
-            payer.http.post(f"{gateway.url}/work", content=body, headers=payer.pay(gateway.terms, PRICE))
+        headers = payer.pay(gateway.terms, PRICE)
+        with pytest.raises(httpx.HTTPStatusError if b"HTTP/" in body else httpx.TransportError):
+            payer.http.post(f"{gateway.url}/plain", content=body, headers=headers).raise_for_status()
         assert charged(gateway) == 0
 
 

@@ -16,10 +16,11 @@ use bytes::{Buf, Bytes, BytesMut};
 use meterline_protocol::Amount;
 
 use super::{
-    BYTES_PER_TOKEN, Basis, Call, Format, Outcome, Usage,
+    BYTES_PER_TOKEN, Basis, Call, Format, Outcome, STEP_TOKENS, Usage,
+    counts::Counts,
     events::{self, Splitter},
     quote::percent,
-    report::{Counts, Event, EventKind, counts_of_usage, member_span},
+    report::{Event, EventKind, member_span},
     server::RunningCounts,
     skim::Skimmer,
 };
@@ -56,6 +57,11 @@ pub struct Meter {
     known_input: Option<Usage>,
     report: Option<Report>,
     received_text: u64,
+    finished_answers: u64,
+    /// When the first event came. Until then the server is loading, queueing or reading the prompt.
+    started: Option<Duration>,
+    /// Whether the call has just been asked to pay for a silence, and has released no text.
+    may_leave_free: bool,
     /// The last event that was released.
     released: Held,
     /// Whether the payer stopped paying or hung up. No event is held after that.
@@ -94,6 +100,9 @@ impl Meter {
             known_input: None,
             report: None,
             received_text: 0,
+            finished_answers: 0,
+            started: None,
+            may_leave_free: false,
             released: Held::default(),
             is_abandoned: false,
             end: None,
@@ -115,11 +124,19 @@ impl Meter {
         self.splitter = splitter;
     }
 
-    /// Notes that the server ended its response in good order.
+    /// Notes that the server ended its response in good order. Some servers leave out the last event,
+    /// which is made up here if every answer has finished and is accounted for.
     pub fn receive_end(&mut self, now: Duration) {
         self.splitter.end();
         self.receive(&[], now);
-        self.fail("its stream lacks its last event");
+        let last = match self.call.format {
+            _ if self.end.is_some() || self.finished_answers < self.call.answers => {
+                return self.fail("its stream lacks its last event");
+            }
+            Format::Messages => "event: message_stop\ndata: {\"type\":\"message_stop\"}\n\n",
+            _ => "data: [DONE]\n\n",
+        };
+        self.finish(last.as_bytes());
     }
 
     /// Ends the stream, unless it has ended. Events that no count will now cover are dropped.
@@ -135,6 +152,9 @@ impl Meter {
         self.held = VecDeque::new();
         self.held_bytes = BytesMut::new();
         self.awaiting_count = 0;
+        if self.may_leave_free {
+            self.fail("it was stopped in a silence");
+        }
     }
 
     /// Appends to `out` the events that `funds` cover, until it has [`MAX_BUFFERED`] bytes.
@@ -145,6 +165,7 @@ impl Meter {
         {
             self.held.pop_front();
             self.released = event;
+            self.may_leave_free = false;
             length += event.length;
         }
         out.extend_from_slice(&self.held_bytes[..length]);
@@ -190,21 +211,28 @@ impl Meter {
         self.end.as_ref()
     }
 
-    /// Handles a server with running counts that has sent none for a long time.
+    /// Handles a server with running counts that has started, and has sent none for a long time.
     ///
     /// Such a call prepays only for its input, since the server can be stopped at any event. But a
-    /// payer can ask for tokens that make no events. So after half of `timeout` the call owes what a
-    /// call without running counts prepays, and an abandoned call ends after all of it.
+    /// payer can ask for tokens that make no events. So after half of `timeout` the call owes the usual
+    /// share of what it can have cost, and an abandoned call ends after all of it. A payer that has had
+    /// no text may decline that share, and then pays nothing: the server is stopped at once.
     pub fn check_silence(&mut self, now: Duration, timeout: Duration) {
-        let since = self.report.map_or(Duration::ZERO, |report| report.arrived);
+        let since = self.report.map(|report| report.arrived).or(self.started);
+        let Some(since) = since.or(self.is_abandoned.then_some(Duration::ZERO)) else { return };
         if !self.is_counted || self.end.is_some() || now < since + timeout / 2 {
             return;
         }
+        let is_early = now < since + timeout;
+        self.may_leave_free &= is_early;
         if !self.is_abandoned && self.next_covered().is_none() {
-            let cover = percent(self.call.quote.most.0, self.call.model.prepay_percent);
+            let worst = self.call.price(self.worst_usage(now));
+            let cover = percent(worst, self.call.model.prepay_percent);
+            let output = self.report.map_or(0, |report| report.usage.output);
+            self.may_leave_free = is_early && output <= STEP_TOKENS && !self.has_released_text();
             let arrived = since.max(now - timeout / 2);
             self.held.push_front(Held { length: 0, cover, arrived, text: self.released.text });
-        } else if self.is_abandoned && now >= since + timeout {
+        } else if self.is_abandoned && !is_early {
             self.fail("it was stopped before its next report");
         }
     }
@@ -216,6 +244,7 @@ impl Meter {
         // A payer that has a prompt read and then has the server stopped must not get that for free.
         let was_stopped = self.is_counted && self.is_abandoned;
         match self.report {
+            _ if self.may_leave_free => Outcome::default(),
             Some(report) if unreported_text == 0 => Outcome::reported(report.usage),
             None if unreported_text == 0 && !was_stopped => Outcome::default(),
             _ => Outcome { basis: Basis::Estimated, usage: self.estimate(unreported_text) },
@@ -289,10 +318,9 @@ impl Meter {
         skimmer.push(&self.splitter.take_unfinished());
         skimmer.push(bytes);
         let format = self.call.format;
-        let Some(counts) = skimmer.usage.take().and_then(|it| counts_of_usage(format, &it)) else {
-            return;
-        };
-        self.counts.update(counts);
+        let parse = |usage: Vec<u8>| Counts::parse(format, str::from_utf8(&usage).ok()?);
+        let Some(counts) = skimmer.usage.take().and_then(parse) else { return };
+        self.counts.update(counts, format);
         if let Some(usage) = self.counts.usage(format) {
             self.report = Some(Report { usage, arrived: now, text: self.received_text });
             let price = self.call.price(usage);
@@ -311,6 +339,7 @@ impl Meter {
             }
             return;
         }
+        self.started.get_or_insert(now);
         if *data == *b"[DONE]" {
             return self.finish(bytes);
         }
@@ -321,6 +350,7 @@ impl Meter {
         };
         let text = event.text_bytes();
         self.received_text += text;
+        self.finished_answers += event.finished_answers();
         let cover = match self.read_report(&event, now) {
             Some(price) if self.is_counted || text == 0 => {
                 self.cover_held_events(price);
@@ -342,13 +372,13 @@ impl Meter {
 
     /// Notes the counts in an event. Returns the price so far, if they make a full report.
     fn read_report(&mut self, event: &Event, now: Duration) -> Option<Amount> {
-        let Call { format, running_counts, .. } = self.call;
-        let counts = match event.usage_counts(format) {
+        let Call { format, running_counts, answers, .. } = self.call;
+        let counts = match event.usage_counts(format, answers) {
             Some(counts) => counts,
             None if running_counts == Some(RunningCounts::Timings) => event.timings_counts()?,
             None => return None,
         };
-        self.counts.update(counts);
+        self.counts.update(counts, format);
         let usage = self.counts.usage(format)?;
         if event.kind() == EventKind::Start {
             if self.call.counts_input_at_start && usage.all_input() > 0 {
@@ -361,6 +391,7 @@ impl Meter {
             return None;
         }
         self.report = Some(Report { usage, arrived: now, text: self.received_text });
+        self.may_leave_free = false;
         Some(self.call.price(usage))
     }
 

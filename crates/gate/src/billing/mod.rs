@@ -11,11 +11,13 @@
 //! 3. A [`Meter`] holds a stream's events back until they are covered.
 //! 4. The server's last report gives the [`Outcome`], which is what the call is charged for.
 
+mod counts;
 mod events;
 mod json;
 mod meter;
 mod model;
 mod money;
+mod prompt;
 mod quote;
 mod report;
 mod request;
@@ -25,7 +27,7 @@ mod skim;
 pub use self::{
     meter::{End, MAX_BUFFERED, Meter},
     model::{Model, Usage},
-    money::{Money, dollars},
+    money::{CostUnit, Money, dollars},
     quote::Quote,
     report::{Basis, Outcome, usage_of_answer},
     request::{BadRequest, Call, Endpoint},

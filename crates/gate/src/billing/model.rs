@@ -66,6 +66,12 @@ pub struct Model {
     pub allow_fields: Vec<String>,
     #[serde(default)]
     pub allow_headers: Vec<String>,
+    /// The beginnings of the names of further `anthropic-beta` features to accept.
+    #[serde(default)]
+    pub allow_betas: Vec<String>,
+    /// The types of tool that the server would run which are left out of a request, and not refused.
+    #[serde(default)]
+    pub drop_tools: Vec<String>,
 }
 
 fn nonzero<const N: u64>() -> NonZeroU64 {

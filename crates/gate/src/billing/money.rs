@@ -16,6 +16,14 @@ pub struct Money(pub Amount);
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Rate(pub u64);
 
+/// What a number with no `$` counts in an API's `cost_header`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum CostUnit {
+    Dollars,
+    Units,
+}
+
 impl FromStr for Money {
     type Err = String;
 
@@ -33,11 +41,25 @@ impl FromStr for Money {
 impl Money {
     /// Reads a cost that an API has worked out, perhaps in floating point: `122.5`, `$0.0001225` or
     /// `$1.225e-04`. A fraction of a unit is rounded up, and a cost that is too large saturates.
-    pub fn rounded_up(text: &str) -> Option<Self> {
-        let (number, decimals) = match text.trim().strip_prefix('$') {
-            Some(dollars) => (dollars, DECIMALS as i64),
-            None => (text.trim(), 0),
-        };
+    ///
+    /// With no `$` and no `unit`, a whole number counts units. A decimal counts dollars if it is below
+    /// 1, or if that many dollars are within `most`: as units it would be next to nothing.
+    pub fn of_cost(text: &str, unit: Option<CostUnit>, most: Amount) -> Option<Self> {
+        let text = text.trim();
+        if let Some(dollars) = text.strip_prefix('$') {
+            return Self::rounded_up(dollars, DECIMALS);
+        }
+        let dollars = Self::rounded_up(text, DECIMALS)?;
+        let fits = dollars.0 <= most || dollars.0 < Amount(UNITS_PER_DOLLAR);
+        match unit {
+            Some(CostUnit::Dollars) => Some(dollars),
+            None if fits && text.contains(['.', 'e', 'E']) => Some(dollars),
+            _ => Self::rounded_up(text, 0),
+        }
+    }
+
+    /// The number with its point moved right by `decimals` places.
+    fn rounded_up(number: &str, decimals: usize) -> Option<Self> {
         let (mantissa, exponent) = number.split_once(['e', 'E']).unwrap_or((number, "0"));
         let (whole, fraction) = mantissa.split_once('.').unwrap_or((mantissa, ""));
         let digits = [whole, fraction].concat();
@@ -45,7 +67,7 @@ impl Money {
             return None;
         }
         // How many digits come before the decimal point, once the number is written in units.
-        let point = whole.len() as i64 + decimals + i64::from(exponent.parse::<i16>().ok()?);
+        let point = (whole.len() + decimals) as i64 + i64::from(exponent.parse::<i16>().ok()?);
         let point = usize::try_from(point).unwrap_or(0);
         let digits = format!("0{digits}{}", "0".repeat(point.saturating_sub(digits.len())));
         let (units, rest) = digits.split_at(1 + point);
@@ -59,10 +81,12 @@ impl FromStr for Rate {
     type Err = String;
 
     /// A price in dollars must say that it is for a million tokens, so that nobody takes it for the
-    /// price of a thousand.
+    /// price of a thousand. One that says so must have its `$`, since `3 / 1M` is hardly meant as units.
     fn from_str(text: &str) -> Result<Self, String> {
         let units = match text.split_once('/') {
-            Some((price, per)) if per.trim() == "1M" => price.parse().ok().map(|Money(it)| it.0),
+            Some((price, per)) if per.trim() == "1M" && price.contains('$') => {
+                price.parse().ok().map(|Money(it)| it.0)
+            }
             Some(_) => None,
             None => parse_digits(text),
         };
@@ -129,6 +153,8 @@ mod tests {
             ("$3", Some(3_000_000), None),
             ("$0.60 / 1M", None, Some(600_000)),
             ("$15/1M", None, Some(15_000_000)),
+            ("3 / 1M", None, None),
+            ("0.60 / 1M", None, None),
             ("$0.60 / 1K", None, None),
             ("$0.0000001", None, None),
             ("0.001", None, None),
@@ -161,7 +187,37 @@ mod tests {
         ];
         let unreadable = ["", "$", ".", "-1", "NaN", "1e", "1.2.3", "1,000", "3 USD"];
         for (text, cost) in cases.into_iter().chain(unreadable.map(|text| (text, None))) {
-            assert_eq!(Money::rounded_up(text).map(|Money(it)| it.0), cost, "{text}");
+            assert_eq!(
+                Money::of_cost(text, None, Amount(50_000)).map(|Money(it)| it.0),
+                cost,
+                "{text}"
+            );
+        }
+    }
+
+    #[test]
+    fn a_cost_in_dollars_is_not_read_a_million_times_too_low() {
+        use CostUnit::{Dollars, Units};
+        // The header, the route's `cost_unit` and `most`, and the cost.
+        let cases = [
+            ("0.00215", None, 500_000, 2150),
+            ("7.4e-06", None, 500_000, 8),
+            ("0.75", None, 500_000, 750_000),
+            ("1.25", None, 2_000_000, 1_250_000),
+            ("2.0", None, 2_000_000, 2_000_000),
+            ("0.0", None, 500_000, 0),
+            ("2", None, 2_000_000, 2),
+            ("3.5", None, 2_000_000, 4),
+            ("2", Some(Dollars), 500_000, 2_000_000),
+            ("0.5", Some(Units), 500_000, 1),
+            ("$0.5", Some(Units), 500_000, 500_000),
+        ];
+        for (text, unit, most, cost) in cases {
+            assert_eq!(
+                Money::of_cost(text, unit, Amount(most)),
+                Some(Money(Amount(cost))),
+                "{text}"
+            );
         }
     }
 

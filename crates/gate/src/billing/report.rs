@@ -6,7 +6,7 @@ use meterline_protocol::Amount;
 use serde::{Deserialize, Serialize, de::IgnoredAny};
 use serde_json::value::RawValue;
 
-use super::{BYTES_PER_TOKEN, Call, Format, Model, Quote, Usage, json::TextBytes};
+use super::{BYTES_PER_TOKEN, Call, Format, Model, Quote, Usage, counts::Counts, json::TextBytes};
 
 /// Where the usage on a bill comes from.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -64,60 +64,6 @@ impl Call {
     }
 }
 
-/// The counts that a server has given so far, in its own terms.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct Counts {
-    input: Option<u64>,
-    cached: Option<u64>,
-    written: Option<u64>,
-    output: Option<u64>,
-}
-
-impl Counts {
-    /// A later report replaces an earlier one, field by field.
-    pub fn update(&mut self, later: Self) {
-        self.input = later.input.or(self.input);
-        self.cached = later.cached.or(self.cached);
-        self.written = later.written.or(self.written);
-        self.output = later.output.or(self.output);
-    }
-
-    /// The usage, if the server has given both its input and its output.
-    pub fn usage(&self, format: Format) -> Option<Usage> {
-        let output = if format == Format::Embeddings { 0 } else { self.output? };
-        let cached = self.cached.unwrap_or(0);
-        let written = self.written.unwrap_or(0);
-        // OpenAI's input count includes the cached and written tokens. Anthropic's leaves them out.
-        let input = match format {
-            Format::Messages => self.input?,
-            _ => self.input?.saturating_sub(cached).saturating_sub(written),
-        };
-        Some(Usage { input, cached, written, output })
-    }
-}
-
-/// A `usage` object in any of the formats.
-#[derive(Deserialize)]
-struct WireUsage {
-    prompt_tokens: Option<u64>,
-    completion_tokens: Option<u64>,
-    prompt_tokens_details: Option<InputDetails>,
-    input_tokens: Option<u64>,
-    output_tokens: Option<u64>,
-    input_tokens_details: Option<InputDetails>,
-    cache_read_input_tokens: Option<u64>,
-    cache_creation_input_tokens: Option<u64>,
-}
-
-#[derive(Default, Deserialize)]
-struct InputDetails {
-    cached_tokens: Option<u64>,
-    /// OpenAI's name for the tokens written to the cache.
-    cache_write_tokens: Option<u64>,
-    /// vLLM's name for them.
-    created_cache_tokens: Option<u64>,
-}
-
 /// llama.cpp's running counts. A count that it does not have yet is -1.
 #[derive(Deserialize)]
 struct Timings {
@@ -128,41 +74,15 @@ struct Timings {
 }
 
 #[derive(Deserialize)]
-struct WithUsage {
-    usage: Option<WireUsage>,
+struct WithUsage<'a> {
+    #[serde(borrow)]
+    usage: Option<&'a RawValue>,
 }
 
-impl WireUsage {
-    fn counts(self, format: Format) -> Counts {
-        let (input, output, details) = match format {
-            Format::Chat | Format::Embeddings => {
-                (self.prompt_tokens, self.completion_tokens, self.prompt_tokens_details)
-            }
-            Format::Responses => (self.input_tokens, self.output_tokens, self.input_tokens_details),
-            Format::Messages => {
-                return Counts {
-                    input: self.input_tokens,
-                    cached: self.cache_read_input_tokens,
-                    written: self.cache_creation_input_tokens,
-                    output: self.output_tokens,
-                };
-            }
-        };
-        let details = details.unwrap_or_default();
-        let written = details.cache_write_tokens.or(details.created_cache_tokens);
-        Counts { input, cached: details.cached_tokens, written, output }
-    }
-}
-
-/// The usage in an answer that was not streamed.
+/// The usage in an answer that was not streamed. Zeros account for no answer, so they are no report.
 pub fn usage_of_answer(format: Format, body: &[u8]) -> Option<Usage> {
-    let WithUsage { usage } = serde_json::from_slice(body).ok()?;
-    usage?.counts(format).usage(format)
-}
-
-/// The counts in a `usage` object by itself.
-pub fn counts_of_usage(format: Format, usage: &[u8]) -> Option<Counts> {
-    Some(serde_json::from_slice::<WireUsage>(usage).ok()?.counts(format))
+    let usage = Event::parse(body.trim_ascii())?.usage_counts(format, 1)?.usage(format)?;
+    (usage != Usage::default()).then_some(usage)
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -177,13 +97,14 @@ pub enum EventKind {
     Other,
 }
 
-/// The fields of a stream's event that matter to billing, in any of the formats.
+/// The fields of a stream's event, or of a whole answer, that matter to billing, in any of the formats.
 #[derive(Deserialize)]
 pub struct Event<'a> {
     #[serde(rename = "type")]
     kind: Option<&'a str>,
     error: Option<IgnoredAny>,
-    choices: Option<Vec<Choice>>,
+    #[serde(borrow)]
+    choices: Option<Vec<Choice<'a>>>,
     #[serde(default)]
     delta: TextBytes,
     #[serde(borrow)]
@@ -194,12 +115,18 @@ pub struct Event<'a> {
     response: Option<&'a RawValue>,
     #[serde(borrow)]
     message: Option<&'a RawValue>,
+    #[serde(borrow)]
+    x_groq: Option<&'a RawValue>,
 }
 
 #[derive(Deserialize)]
-struct Choice {
+struct Choice<'a> {
     #[serde(default)]
     delta: TextBytes,
+    #[serde(default)]
+    finish_reason: TextBytes,
+    #[serde(borrow)]
+    usage: Option<&'a RawValue>,
 }
 
 impl<'a> Event<'a> {
@@ -229,16 +156,24 @@ impl<'a> Event<'a> {
         self.delta.0 + self.choices.iter().flatten().map(|choice| choice.delta.0).sum::<u64>()
     }
 
-    /// The counts in the event's `usage`, or in that of the response or message that it holds.
-    pub fn usage_counts(&self, format: Format) -> Option<Counts> {
-        let usage = match self.usage {
-            Some(usage) => serde_json::from_str::<WireUsage>(usage.get()).ok()?,
-            None => {
-                let holder = self.response.or(self.message)?;
-                serde_json::from_str::<WithUsage>(holder.get()).ok()?.usage?
-            }
+    /// How many of the call's answers this event says are finished.
+    pub fn finished_answers(&self) -> u64 {
+        let choices = self.choices.iter().flatten().filter(|it| it.finish_reason.0 > 0).count();
+        choices as u64 + u64::from(self.kind == Some("message_delta"))
+    }
+
+    /// The counts in the event's `usage`, or in that of the response, message or choice that it holds.
+    /// A choice can speak only for a call that has no other of its `answers`.
+    pub fn usage_counts(&self, format: Format, answers: u64) -> Option<Counts> {
+        let in_holder = || {
+            let holder = self.response.or(self.message).or(self.x_groq)?;
+            serde_json::from_str::<WithUsage>(holder.get()).ok()?.usage
         };
-        Some(usage.counts(format))
+        let in_choice = || match self.choices.as_deref()? {
+            [choice] if answers == 1 => choice.usage,
+            _ => None,
+        };
+        Counts::parse(format, self.usage.or_else(in_holder).or_else(in_choice)?.get())
     }
 
     pub fn timings_counts(&self) -> Option<Counts> {
@@ -273,38 +208,20 @@ mod tests {
     use super::*;
 
     #[test]
-    fn each_format_gives_four_counts_that_do_not_overlap() {
-        use Format::*;
+    fn a_whole_answers_usage_is_found_wherever_it_stands() {
         let cases = [
-            (
-                Chat,
-                r#"{"prompt_tokens":20,"completion_tokens":5,"prompt_tokens_details":null}"#,
-                Some([20, 0, 0, 5]),
-            ),
-            (
-                Chat,
-                r#"{"prompt_tokens":622,"completion_tokens":5,"prompt_tokens_details":{"cached_tokens":10,"created_cache_tokens":512}}"#,
-                Some([100, 10, 512, 5]),
-            ),
-            (
-                Responses,
-                r#"{"input_tokens":30,"output_tokens":9,"input_tokens_details":{"cached_tokens":8,"cache_write_tokens":2}}"#,
-                Some([20, 8, 2, 9]),
-            ),
-            (
-                Messages,
-                r#"{"input_tokens":110,"output_tokens":9,"cache_read_input_tokens":3,"cache_creation_input_tokens":512}"#,
-                Some([110, 3, 512, 9]),
-            ),
-            (Embeddings, r#"{"prompt_tokens":7,"total_tokens":7}"#, Some([7, 0, 0, 0])),
-            (Chat, r#"{"prompt_tokens":7}"#, None),
-            (Chat, r#"{"prompt_tokens":7,"completion_tokens":-1}"#, None),
-            (Responses, "null", None),
+            (r#" {"id":1,"choices":[{"message":{}}],"usage":USAGE}"#, true),
+            (r#"{"choices":[{"usage":USAGE}],"usage":null}"#, true),
+            (r#"{"choices":[{}],"x_groq":{"usage":USAGE}}"#, true),
+            (r#"{"choices":[{"usage":USAGE},{"usage":USAGE}]}"#, false),
+            (r#"{"choices":[{"message":{"usage":USAGE}}]}"#, false),
+            (r#"{"usage":{"prompt_tokens":0,"completion_tokens":0}}"#, false),
+            (r#"{"usage":USAGE,"choices":["#, false),
         ];
-        for (format, usage, expected) in cases {
-            let usage =
-                usage_of_answer(format, format!(r#"{{"id":1,"usage":{usage}}}"#).as_bytes());
-            assert_eq!(usage.map(|it| [it.input, it.cached, it.written, it.output]), expected);
+        for (answer, has_usage) in cases {
+            let body = answer.replace("USAGE", r#"{"prompt_tokens":20,"completion_tokens":5}"#);
+            let expected = has_usage.then_some(Usage { input: 20, output: 5, ..Usage::default() });
+            assert_eq!(usage_of_answer(Format::Chat, body.as_bytes()), expected, "{answer}");
         }
     }
 

@@ -1,7 +1,12 @@
 //! Checks a model request against an allow-list, and writes it anew for the server.
 
+mod history;
+mod limits;
+mod tools;
+
 use std::{collections::BTreeMap, sync::Arc};
 
+use serde::Serialize;
 use serde_json::{
     Map, Value, json,
     value::{RawValue, to_raw_value},
@@ -11,21 +16,20 @@ use sha2::{Digest, Sha256};
 use super::{
     Format, Model, Quote, Server,
     json::Unambiguous,
-    quote::{self, Extent, Prepay},
+    prompt,
+    quote::{Extent, Prepay},
     server::RunningCounts,
 };
 
 /// The headers that always pass to the model server. Others are dropped, unless the model allows them.
 const PLAIN_HEADERS: [&str; 5] =
     ["user-agent", "anthropic-version", "x-request-id", "traceparent", "tracestate"];
-/// The `anthropic-beta` features that change no price. Stock clients turn some of them on by default.
-const FREE_BETAS: [&str; 5] = [
-    "fine-grained-tool-streaming-",
-    "structured-outputs-",
-    "interleaved-thinking-",
-    "prompt-caching-",
-    "token-efficient-tools-",
-];
+/// The `anthropic-beta` features that change no price, without their dates. Stock clients and coding
+/// agents turn many of them on by default. Any tool or field that one brings is checked by itself.
+const FREE_BETAS: &str = "adaptive-thinking- advanced-tool-use- claude-code- computer-use- \
+    context-management- effort- extended-cache-ttl- fine-grained-tool-streaming- \
+    interleaved-thinking- output-128k- prompt-caching- redact-thinking- structured-outputs- \
+    token-counting- token-efficient-tools- tool-examples-";
 /// Fields that work only if the server stores its responses.
 const STORAGE_FIELDS: [&str; 2] = ["previous_response_id", "conversation"];
 
@@ -42,6 +46,11 @@ pub enum BadRequest {
     UnpricedTool(String),
     #[error("the header `anthropic-beta: {0:.64}` has no price here")]
     UnpricedHeader(String),
+    #[error(
+        "`input` names an earlier item by its id, and nothing is stored here: set `store: false` \
+         in your client, so that it sends each item whole"
+    )]
+    NotStored,
     #[error("{0}")]
     Invalid(String),
 }
@@ -53,6 +62,7 @@ impl BadRequest {
             Self::UnknownField(_) => "unknown_field",
             Self::UnpricedTool(_) => "unpriced_tool",
             Self::UnpricedHeader(_) => "unpriced_header",
+            Self::NotStored => "not_stored",
             Self::Invalid(_) => "invalid_request",
         }
     }
@@ -67,6 +77,8 @@ pub struct Endpoint {
     /// Whether the server stores responses. A stream gives out its id first, and a later call could
     /// then use the whole answer as its context. So such a stream pays its most at the start.
     stores_responses: bool,
+    /// Whether the route only counts the tokens of a prompt.
+    only_counts: bool,
     table: Value,
 }
 
@@ -90,6 +102,8 @@ pub struct Call {
 /// A request's fields as they were written. Keeping their text keeps the order of nested keys,
 /// which a model's output follows, and numbers of any precision.
 type RawFields<'a> = BTreeMap<String, &'a RawValue>;
+/// The fields that the gateway writes in place of the client's.
+type Edits = Vec<(&'static str, Box<RawValue>)>;
 
 impl Endpoint {
     pub fn new(server: Server, format: Format, models: &[Model]) -> Self {
@@ -109,7 +123,12 @@ impl Endpoint {
         });
         // The id is a digest, so that instances with the same prices agree on it.
         table["id"] = hex::encode(&Sha256::digest(table.to_string())[..8]).into();
-        Self { server, format, models, stores_responses, table }
+        Self { server, format, models, stores_responses, only_counts: false, table }
+    }
+
+    /// The same models at the format's path for counting tokens, where a request gets no limit.
+    pub fn only_counting(self) -> Self {
+        Self { only_counts: true, ..self }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -129,10 +148,11 @@ impl Endpoint {
     pub fn check(&self, body: &[u8]) -> Result<(Call, Vec<u8>), BadRequest> {
         let (raw, fields) = parse(body)?;
         let model = self.model_of(&fields)?;
-        if let Some(name) = fields.keys().find(|it| !self.format.knows(it) && !model.allows(it)) {
+        let is_accepted = |name, value| self.format.knows(name, value) || model.allows(name);
+        if let Some((name, _)) = fields.iter().find(|(name, value)| !is_accepted(name, value)) {
             return Err(BadRequest::UnknownField(name.clone()));
         }
-        check_tools(fields.get("tools"))?;
+        let mut edits = self.check_context(&model, &raw, &fields)?;
         check_messages(fields.get(self.format.prompt_field()))?;
 
         let streams = match fields.get("stream") {
@@ -144,10 +164,10 @@ impl Endpoint {
         if answers > model.max_n.get() {
             return Err(BadRequest::Invalid(format!("`n` may be at most {}", model.max_n)));
         }
-        let mut limit = if self.format == Format::Embeddings { 0 } else { model.max_output.get() };
-        for name in self.format.limit_fields() {
-            limit = limit.min(positive_number(&fields, name)?.unwrap_or(limit));
-        }
+        let limits = self.format.limit_fields().iter().map(|name| positive_number(&fields, name));
+        let asked = limits.collect::<Result<Vec<_>, _>>()?.into_iter().flatten().min();
+        let most = if self.format == Format::Embeddings { 0 } else { model.max_output.get() };
+        let limit = asked.unwrap_or(most).min(most);
 
         // Servers keep a running count for each answer apart, so only a single answer can use it.
         let running_counts =
@@ -160,20 +180,56 @@ impl Endpoint {
             Prepay::WholeCall
         };
         let body_bytes = body.len() as u64;
-        let input_bound = quote::input_bound(&model, self.format, &fields, body_bytes);
+        let input_bound =
+            prompt::input_bound(&model, self.format, self.stores_responses, &fields, body_bytes);
         let call = Call {
             quote: Quote::new(&model, &Extent { body_bytes, input_bound, limit, answers }, prepay),
             model,
             format: self.format,
             streams,
-            text_bytes: quote::text_size(self.format, &fields).min(body_bytes),
+            text_bytes: prompt::text_size(self.format, &fields).min(body_bytes),
             answers,
             running_counts,
             counts_input_at_start: self.server.counts_input_at_start(),
             wants_usage: fields.get("stream_options").is_some_and(|it| it["include_usage"] == true),
         };
-        let body = self.rewrite(raw, &call, limit);
-        Ok((call, body))
+        if !self.only_counts {
+            edits.extend(self.limit_output(&call, &fields, asked, limit)?);
+            edits.extend(self.ask_for_reports(&call, &fields));
+        }
+        Ok((call, self.rewrite(raw, &edits)))
+    }
+
+    /// Checks a request's tools and its history, and leaves out what the server must not get.
+    fn check_context(
+        &self,
+        model: &Model,
+        raw: &RawFields,
+        fields: &Map<String, Value>,
+    ) -> Result<Edits, BadRequest> {
+        let mut edits = Edits::new();
+        let is_dropped = |tool: &Value| {
+            self.server.ignores_hosted_tools(self.format)
+                || tools::is_offline_search(tool)
+                || model.drop_tools.iter().any(|kind| tool["type"] == **kind)
+        };
+        if let Some(list) = fields.get("tools") {
+            edits.extend(tools::check(list, raw["tools"], is_dropped)?.map(|it| ("tools", it)));
+        }
+        // The result of a search for tools brings further ones.
+        let items = fields.get("input").and_then(Value::as_array).into_iter().flatten();
+        items
+            .filter_map(|item| item["tools"].as_array())
+            .flatten()
+            .try_for_each(tools::check_one)?;
+        if let Some(input) = fields.get("input").filter(|_| self.forbids_storage()) {
+            edits.extend(history::without_references(input, raw["input"])?.map(|it| ("input", it)));
+        }
+        Ok(edits)
+    }
+
+    fn forbids_storage(&self) -> bool {
+        self.format == Format::Responses && !self.stores_responses
     }
 
     fn model_of(&self, fields: &Map<String, Value>) -> Result<Arc<Model>, BadRequest> {
@@ -186,15 +242,31 @@ impl Endpoint {
         })
     }
 
-    /// Writes the body with each field once and with one limit, and asks the server for its usage.
-    fn rewrite(&self, mut raw: RawFields, call: &Call, limit: u64) -> Vec<u8> {
-        for name in self.format.limit_fields().iter().chain(&["stream_options"]) {
-            raw.remove(*name);
+    /// Gives the server one limit, of at most `limit`. The client's own was `asked`.
+    fn limit_output(
+        &self,
+        call: &Call,
+        fields: &Map<String, Value>,
+        asked: Option<u64>,
+        mut limit: u64,
+    ) -> Result<Edits, BadRequest> {
+        let Some(name) = self.server.limit_field(self.format) else { return Ok(Edits::new()) };
+        if asked.is_none() && self.server.needs_room_for_limit() {
+            limit = limit.min(limits::room_beside_prompt(call));
         }
+        let thinking = fields.get("thinking").unwrap_or(&Value::Null);
+        let thinking = limits::lowered_thinking(thinking, asked, limit)?;
+        let mut edits = vec![(name, as_text(&limit))];
+        edits.extend(thinking.map(|it| ("thinking", as_text(&it))));
+        Ok(edits)
+    }
+
+    /// Asks the server for its usage, and to give its reasoning out in place of storing it.
+    fn ask_for_reports(&self, call: &Call, fields: &Map<String, Value>) -> Edits {
         let mut ours = Vec::new();
-        ours.extend(self.server.limit_field(self.format).map(|name| (name, json!(limit))));
-        if self.format == Format::Responses && !self.stores_responses {
+        if self.forbids_storage() {
             ours.push(("store", json!(false)));
+            ours.extend(history::include(fields).map(|it| ("include", it)));
         }
         if self.format == Format::Chat && call.streams {
             let mut options = json!({"include_usage": true});
@@ -207,11 +279,17 @@ impl Endpoint {
             }
             ours.push(("stream_options", options));
         }
-        let as_text = |(name, value)| (name, to_raw_value(&value).expect("it is JSON already"));
-        let ours: Vec<(&str, Box<RawValue>)> = ours.into_iter().map(as_text).collect();
+        ours.into_iter().map(|(name, value)| (name, as_text(&value))).collect()
+    }
+
+    /// Writes the body with each field once.
+    fn rewrite(&self, mut raw: RawFields, edits: &Edits) -> Vec<u8> {
+        for name in self.format.limit_fields().iter().chain(&["stream_options"]) {
+            raw.remove(*name);
+        }
         let mut all: BTreeMap<&str, &RawValue> =
             raw.iter().map(|(name, it)| (&**name, *it)).collect();
-        all.extend(ours.iter().map(|(name, value)| (*name, &**value)));
+        all.extend(edits.iter().map(|(name, value)| (*name, &**value)));
         serde_json::to_vec(&all).expect("keys are strings")
     }
 }
@@ -225,7 +303,9 @@ impl Call {
         }
         // Dropping a feature in silence would change the answer, so one with no price is refused.
         for feature in String::from_utf8_lossy(value).split(',').map(str::trim) {
-            if !feature.is_empty() && !FREE_BETAS.iter().any(|free| feature.starts_with(free)) {
+            let mut accepted =
+                FREE_BETAS.split(' ').chain(self.model.allow_betas.iter().map(|it| &**it));
+            if !feature.is_empty() && !accepted.any(|free| feature.starts_with(free)) {
                 return Err(BadRequest::UnpricedHeader(feature.into()));
             }
         }
@@ -262,24 +342,14 @@ fn check_messages(prompt: Option<&Value>) -> Result<(), BadRequest> {
     let items = prompt.and_then(Value::as_array).into_iter().flatten();
     let is_message =
         |it: &Map<_, _>| ["role", "content", "output"].iter().any(|&key| it.contains_key(key));
-    if items.filter_map(Value::as_object).any(|it| quote::is_image(it) && is_message(it)) {
+    if items.filter_map(Value::as_object).any(|it| prompt::is_image(it) && is_message(it)) {
         return Err(BadRequest::Invalid("a message's `type` may not be that of an image".into()));
     }
     Ok(())
 }
 
-/// Refuses tools that the server runs, such as web search. They add input and fees during the call.
-fn check_tools(tools: Option<&Value>) -> Result<(), BadRequest> {
-    let Some(tools) = tools else { return Ok(()) };
-    let invalid = || BadRequest::Invalid("`tools` must be a list of objects".into());
-    for tool in tools.as_array().ok_or_else(invalid)? {
-        match tool.as_object().ok_or_else(invalid)?.get("type") {
-            None | Some(Value::Null) => {}
-            Some(kind) if kind == "function" || kind == "custom" => {}
-            Some(kind) => return Err(BadRequest::UnpricedTool(kind.to_string())),
-        }
-    }
-    Ok(())
+fn as_text(value: &impl Serialize) -> Box<RawValue> {
+    to_raw_value(value).expect("it is JSON already")
 }
 
 #[cfg(test)]

@@ -1,6 +1,7 @@
 //! The API formats, and everything that differs between kinds of model server.
 
 use serde::{Deserialize, Serialize};
+use serde_json::Value;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
@@ -17,11 +18,12 @@ pub enum Format {
 
 /// The fields that every format which generates text may have.
 const COMMON_FIELDS: &str = "model stream temperature top_p top_k tools tool_choice metadata";
-const OPENAI_FIELDS: &str =
-    "user store prompt_cache_key safety_identifier parallel_tool_calls stream_options top_logprobs";
+const OPENAI_FIELDS: &str = "user store prompt_cache_key prompt_cache_retention safety_identifier \
+    parallel_tool_calls stream_options top_logprobs";
 const CHAT_FIELDS: &str = "messages max_tokens max_completion_tokens n stop seed response_format \
     logit_bias logprobs frequency_penalty presence_penalty reasoning_effort verbosity";
-const RESPONSES_FIELDS: &str = "input instructions max_output_tokens text reasoning include";
+const RESPONSES_FIELDS: &str =
+    "input instructions max_output_tokens text reasoning include truncation client_metadata";
 const MESSAGES_FIELDS: &str =
     "messages system max_tokens stop_sequences thinking output_config cache_control";
 const EMBEDDINGS_FIELDS: &str = "model input encoding_format dimensions user";
@@ -36,9 +38,28 @@ impl Format {
         }
     }
 
+    /// Where a server counts the tokens of a prompt, without calling the model.
+    pub fn count_path(self) -> Option<&'static str> {
+        match self {
+            Self::Responses => Some("/v1/responses/input_tokens"),
+            Self::Messages => Some("/v1/messages/count_tokens"),
+            Self::Chat | Self::Embeddings => None,
+        }
+    }
+
     /// Whether a request may have this field. It is an allow-list, because servers keep adding
     /// fields that lift the limit on output, change the price, or change how usage is reported.
-    pub(super) fn knows(self, field: &str) -> bool {
+    pub(super) fn knows(self, field: &str, value: &Value) -> bool {
+        if field == "service_tier" {
+            return ["auto", "default", "standard_only"].iter().any(|usual| value == usual);
+        }
+        if (self, field) == (Self::Messages, "context_management") {
+            // Clearing only shortens the prompt. Compacting runs the model, outside the usual counts.
+            let clears =
+                |edit: &Value| edit["type"].as_str().is_some_and(|it| it.starts_with("clear_"));
+            let edits = &value["edits"];
+            return edits.as_array().map_or(edits.is_null(), |edits| edits.iter().all(clears));
+        }
         let lists: &[&str] = match self {
             Self::Chat => &[COMMON_FIELDS, OPENAI_FIELDS, CHAT_FIELDS],
             Self::Responses => &[COMMON_FIELDS, OPENAI_FIELDS, RESPONSES_FIELDS],
@@ -119,6 +140,16 @@ impl Server {
             (Self::OpenAi, Format::Chat) => Some("max_completion_tokens"),
             _ => format.limit_fields().first().copied(),
         }
+    }
+
+    /// Whether it may refuse a limit that does not fit into the context beside the prompt.
+    pub(super) fn needs_room_for_limit(self) -> bool {
+        !matches!(self, Self::LlamaCpp | Self::Ollama)
+    }
+
+    /// llama.cpp runs no tools, and passes over those of a Responses request that it would have to.
+    pub(super) fn ignores_hosted_tools(self, format: Format) -> bool {
+        (self, format) == (Self::LlamaCpp, Format::Responses)
     }
 
     /// Whether the input count in `message_start` is known to be exact. Ollama's is an estimate.

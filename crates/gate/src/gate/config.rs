@@ -41,7 +41,7 @@ pub struct Config {
     pub network_file: PathBuf,
     pub key_file: PathBuf,
     pub folder: PathBuf,
-    server: Option<Server>,
+    pub(super) server: Option<Server>,
     #[serde(default, rename = "model")]
     models: Vec<Model>,
     #[serde(default, rename = "route")]
@@ -124,6 +124,7 @@ impl Config {
 
     fn check_model(&self, model: &Model, earlier: &[Model]) -> Result<()> {
         let server = self.server.expect("a configuration with models has a server");
+        ensure!(!model.name.trim().is_empty(), "`name` may not be empty");
         ensure!(earlier.iter().all(|other| other.name != model.name), "it is listed twice");
         ensure!(model.prepay_percent <= 100, "`prepay_percent` must be at most 100");
         ensure!(
@@ -216,6 +217,7 @@ mod tests {
             (model("vllm", ",output='$2'"), "$0.60 / 1M"),
             (model("vllm", ",prepay_percent=101"), "at most 100"),
             (model("vllm", "},{name='m',input=1"), "twice"),
+            (model("vllm", "},{name='',input=1"), "`name` may not be empty"),
             (model("llama.cpp", ",max_n=4"), "only one of several answers"),
             (model("llama.cpp", "},{name='big',input=9"), "ignores a request's `model`"),
             (

@@ -7,7 +7,8 @@ use std::{
     collections::VecDeque,
     error::Error,
     future::poll_fn,
-    io,
+    io::{self, Write},
+    mem,
     pin::{Pin, pin},
     sync::Arc,
     task::{Context, Poll, Waker},
@@ -16,9 +17,10 @@ use std::{
 
 use anyhow::{Context as _, Result};
 use bytes::Bytes;
+use flate2::write::MultiGzDecoder;
 use hyper::{
-    Request, Response, Uri,
-    body::{Frame, Incoming, SizeHint},
+    HeaderMap, Request, Response, Uri,
+    body::{Body as _, Frame, Incoming, SizeHint},
     client::conn::http1::{Builder, Connection, SendRequest},
     header::{CONNECTION, CONTENT_LENGTH, HeaderValue, TRANSFER_ENCODING},
 };
@@ -63,6 +65,7 @@ pub struct Answer {
     loan: Loan,
     /// Whether only the close of the connection marks its end.
     is_close_delimited: bool,
+    gzip: Option<Box<MultiGzDecoder<Vec<u8>>>>,
 }
 
 /// Gives a line back, if it may and can take another request.
@@ -97,9 +100,9 @@ impl Lines {
             match poll_fn(|context| line.drive(context, |it| head.as_mut().poll(it))).await {
                 Ok(response) => {
                     let loan = Loan(Some(line), self.idle.clone(), reuse);
-                    let has = |name| response.headers().contains_key(name);
-                    let is_close_delimited = !has(CONTENT_LENGTH) && !has(TRANSFER_ENCODING);
-                    return Ok(response.map(|body| Answer { body, loan, is_close_delimited }));
+                    let is_close_delimited = !is_framed(response.headers());
+                    let answer = |body| Answer { body, loan, is_close_delimited, gzip: None };
+                    return Ok(response.map(answer));
                 }
                 // It comes back only if none of it was sent.
                 Err(mut error) => match error.take_message().filter(|_| used) {
@@ -157,6 +160,27 @@ impl Line {
     }
 }
 
+/// Whether a response with these headers has a length or chunks.
+fn is_framed(headers: &HeaderMap) -> bool {
+    match headers.get_all(TRANSFER_ENCODING).iter().next_back() {
+        Some(codings) => codings.as_bytes().to_ascii_lowercase().ends_with(b"chunked"),
+        None => headers.contains_key(CONTENT_LENGTH),
+    }
+}
+
+impl Answer {
+    /// Whether a crash of the API would look just like its end.
+    pub fn is_unframed(&self) -> bool {
+        self.is_close_delimited && !self.body.is_end_stream()
+    }
+
+    /// Decompresses it as it is read. It then ends at the first bytes that are not gzip, so this is
+    /// only for an answer whose text shows whether it is whole.
+    pub fn gunzip(&mut self) {
+        self.gzip = Some(MultiGzDecoder::new(Vec::new()).into());
+    }
+}
+
 impl hyper::body::Body for Answer {
     type Data = Bytes;
     type Error = hyper::Error;
@@ -165,14 +189,21 @@ impl hyper::body::Body for Answer {
         self: Pin<&mut Self>,
         context: &mut Context,
     ) -> Poll<Option<hyper::Result<Frame<Bytes>>>> {
-        let Self { body, loan, is_close_delimited } = self.get_mut();
+        let Self { body, loan, is_close_delimited, gzip } = self.get_mut();
         let line = loan.0.as_mut().expect("it is given back only when dropped");
         match line.drive(context, |it| Pin::new(&mut *body).poll_frame(it)) {
             // Many servers close without TLS's `close_notify`. We take that as we do over plain HTTP.
             Poll::Ready(Some(Err(error))) if *is_close_delimited && is_orderly_close(&error) => {
                 Poll::Ready(None)
             }
-            frame => frame,
+            Poll::Ready(Some(Ok(frame))) => Poll::Ready(match (gzip, frame.data_ref()) {
+                (Some(gzip), Some(bytes)) => {
+                    let decoded = gzip.write_all(bytes).and_then(|()| gzip.flush());
+                    decoded.ok().map(|()| Ok(Frame::data(mem::take(gzip.get_mut()).into())))
+                }
+                _ => Some(Ok(frame)),
+            }),
+            other => other,
         }
     }
 
@@ -181,7 +212,7 @@ impl hyper::body::Body for Answer {
     }
 
     fn size_hint(&self) -> SizeHint {
-        self.body.size_hint()
+        if self.gzip.is_some() { SizeHint::new() } else { self.body.size_hint() }
     }
 }
 

@@ -1,5 +1,6 @@
 //! The gateway: a reverse proxy that releases work only after its receipt.
 
+mod base_url;
 mod call_funds;
 mod calls;
 mod charge;
@@ -7,13 +8,17 @@ mod config;
 mod download;
 mod fairness;
 mod framing;
+mod free;
+mod headers;
 mod lines;
 mod memory;
 mod model_call;
+mod model_request;
 mod offer;
 mod paid_answer;
 mod pieces;
 mod priced_request;
+mod request_cost;
 mod routes;
 mod spool;
 mod stream;
@@ -242,11 +247,7 @@ impl Gate {
             Err(why) => return http::error(StatusCode::BAD_REQUEST, "ambiguous_path", why),
         };
         match &route.price {
-            Price::Free => match self.upstream.pass_on(request.map(http::boxed), None, false).await
-            {
-                Ok(response) => response.map(http::boxed),
-                Err(silence) => silence.into(),
-            },
+            Price::Free(kind) => self.serve_free(request, &route.path, kind).await,
             Price::PerRequest(price) => self.sell_request(request, &route.path, price).await,
             Price::PerToken(endpoint) => self.sell_call(request, &route.path, endpoint).await,
         }
@@ -396,8 +397,7 @@ impl Gate {
         settlement.extra.due = due;
         let headers = response.headers_mut();
         headers.insert(x402::RESPONSE, x402::to_header(&settlement));
-        // A shared cache in front of the gateway would give the answer away.
-        headers.append(header::CACHE_CONTROL, HeaderValue::from_static("private"));
+        headers::make_private(headers);
         // The body owns the connection's protection, so that it lasts until the response has ended.
         let protection = (paid.protection, paid.place);
         let keep_protection = move |error| {

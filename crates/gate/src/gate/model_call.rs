@@ -5,7 +5,7 @@ use std::{pin::pin, sync::Arc, time::Duration};
 use bytes::{Bytes, BytesMut};
 use http_body_util::BodyExt;
 use hyper::{
-    HeaderMap, Method, StatusCode,
+    HeaderMap, StatusCode,
     body::Body,
     header::{self, HeaderValue},
     http::{request, response},
@@ -28,8 +28,8 @@ use super::{
     stream,
 };
 use crate::{
-    billing::{BadRequest, Call, Endpoint, Outcome, usage_of_answer},
-    http::{self, Request, RequestBody, Response},
+    billing::{Endpoint, Outcome, usage_of_answer},
+    http::{self, Request, Response},
     till::Item,
     x402::{self, Need, Payment, Text},
 };
@@ -115,14 +115,7 @@ impl Gate {
             Ok(body) => (body, None),
             Err(_) => tokio::join!(upload, self.take_early(&head, endpoint)),
         };
-        let checked = async {
-            let (call, body) = self.check_prompt(endpoint, body?).await?;
-            let mut request = hyper::Request::new(body);
-            *request.method_mut() = Method::POST;
-            *request.uri_mut() = path.parse().expect("a route's path was checked at the start");
-            *request.headers_mut() = headers_for_server(&head, &call)?;
-            Ok::<_, Response>((call, request))
-        };
+        let checked = async { self.model_request(&head, body?, path, endpoint).await };
         let (call, request) = match checked.await {
             Ok(checked) => checked,
             Err(refusal) => {
@@ -151,52 +144,6 @@ impl Gate {
         check_prices(&self.till, endpoint, &payment.accepted).ok()?;
         Some(self.till.take(payload, None).await)
     }
-
-    async fn read_prompt(
-        &self,
-        body: RequestBody,
-        memory: &Reservation,
-    ) -> Result<Bytes, Response> {
-        let most = self.config.max_prompt_bytes.get();
-        let body = http::read(body, most, |size| memory.resize(size)).await;
-        body.map_err(|why| http::error(StatusCode::PAYLOAD_TOO_LARGE, "bad_body", &why))
-    }
-
-    /// Parsing megabytes would stall the streams on this thread, so large bodies go to another.
-    async fn check_prompt(
-        &self,
-        endpoint: &Arc<Endpoint>,
-        body: Bytes,
-    ) -> Result<(Call, Vec<u8>), Response> {
-        if body.len() <= SMALL_BODY {
-            return Ok(endpoint.check(&body)?);
-        }
-        let parser = self.parser_slots.clone().acquire_owned().await;
-        let endpoint = endpoint.clone();
-        let checked = tokio::task::spawn_blocking(move || {
-            let _parser = parser;
-            endpoint.check(&body)
-        });
-        Ok(checked.await.map_err(|_| busy("the gateway is stopping"))??)
-    }
-}
-
-impl From<BadRequest> for Response {
-    fn from(error: BadRequest) -> Self {
-        http::error(StatusCode::BAD_REQUEST, error.code(), &error.to_string())
-    }
-}
-
-fn headers_for_server(head: &request::Parts, call: &Call) -> Result<HeaderMap, BadRequest> {
-    let mut headers = HeaderMap::new();
-    for (name, value) in &head.headers {
-        if call.forwards_header(name.as_str(), value.as_bytes())? {
-            headers.append(name, value.clone());
-        }
-    }
-    headers.insert(header::CONTENT_TYPE, HeaderValue::from_static("application/json"));
-    headers.insert(header::ACCEPT_ENCODING, HeaderValue::from_static("identity"));
-    Ok(headers)
 }
 
 /// Sends a call to the model server, and makes the payer's response from its answer.
@@ -207,7 +154,6 @@ async fn run(funds: CallFunds, request: hyper::Request<http::Body>, payer: Accou
         Ok(answer) => answer.into_parts(),
         Err(silence) => return give_for_free(funds, silence.into()).await,
     };
-    head.headers.remove(header::CONTENT_LENGTH);
     if head.status.is_success() && funds.call.streams {
         if !is_plain_event_stream(&head.headers) {
             return fail(funds, StatusCode::BAD_GATEWAY, "it sent no plain event stream").await;
@@ -230,7 +176,7 @@ async fn run(funds: CallFunds, request: hyper::Request<http::Body>, payer: Accou
     if !head.status.is_success() {
         // The body stays here. llama.cpp quotes the model's output when it cannot parse it.
         let text = String::from_utf8_lossy(&body[..body.len().min(200)]);
-        tracing::warn!(status = %head.status, %text, "the model server failed");
+        tracing::warn!(status = %head.status, %text, "the model server sent an error");
         let status =
             if head.status.is_server_error() { head.status } else { StatusCode::BAD_GATEWAY };
         return fail(funds, status, &format!("it answered with {}", head.status)).await;
@@ -290,6 +236,7 @@ async fn refuse_long_answer(funds: CallFunds) -> Served {
 }
 
 async fn fail(funds: CallFunds, status: StatusCode, why: &str) -> Served {
+    tracing::warn!(model = funds.call.model.name, "the model server failed: {why}");
     let message = format!("the model server failed: {why}; the payment is now credit");
     give_for_free(funds, http::error(status, "upstream_failed", &message)).await
 }

@@ -5,10 +5,7 @@
 
 use std::{pin::pin, sync::Arc, time::Duration};
 
-use hyper::{
-    Method, StatusCode, Uri,
-    header::{self, HeaderValue},
-};
+use hyper::StatusCode;
 use meterline_protocol::Amount;
 use tokio::time::{Instant, timeout};
 
@@ -20,13 +17,12 @@ use super::{
     fairness::Place,
     lines::Answer,
     offer::Offer,
-    routes::{Price, RequestPrice},
+    routes::RequestPrice,
     stream::TICK,
     upload::{Progress, Upload},
     upstream::Silence,
 };
 use crate::{
-    billing::Money,
     http::{self, Connection, End, Request, Response},
     till::{Funds, Item},
     x402::{Bill, Text},
@@ -96,10 +92,10 @@ impl Gate {
         let asking = self.upstream.pass_on(request.map(http::boxed), payer, holds_no_request);
         let (mut answer, paused) = count_pauses(asking).await;
         let is_withheld = is_withheld(&upload, &answer, paused);
-        let cost = match &mut answer {
-            _ if is_withheld => price.amount,
-            Ok(answer) => self.take_cost(&method, &target, answer, &price),
-            Err(_) => Amount::ZERO,
+        let cost = if is_withheld {
+            price.amount
+        } else {
+            self.take_cost(&method, &target, &mut answer, &price)
         };
         let charge = Charge::new(self.clone(), funds, cost, item);
         let credit = Text(self.till.credit(signer));
@@ -124,66 +120,6 @@ impl Gate {
             }
         };
         Served { response, bill, due: None }
-    }
-
-    /// What an answer costs if it does not break off. It removes the header that names the cost, and
-    /// points a free redirect at the gateway.
-    fn take_cost(
-        &self,
-        method: &Method,
-        target: &Uri,
-        answer: &mut hyper::Response<Answer>,
-        price: &RequestPrice,
-    ) -> Amount {
-        let named = price.cost_header.as_ref().and_then(|name| answer.headers_mut().remove(name));
-        let is_redirect = self.redirects_to_priced_route(method, target, answer);
-        if is_redirect {
-            self.upstream.hide_own_address(answer.headers_mut());
-        }
-        let did_no_work = is_redirect || answer.status().as_u16() >= 400;
-        match named {
-            Some(cost) => read_cost(&cost).min(price.amount),
-            None if did_no_work => Amount::ZERO,
-            None => price.amount,
-        }
-    }
-
-    /// Whether an answer only sends the payer to another priced route here, as FastAPI does for a
-    /// trailing slash. A redirect to anywhere else, such as a signed download, may be the work itself.
-    fn redirects_to_priced_route(
-        &self,
-        method: &Method,
-        from: &Uri,
-        answer: &hyper::Response<Answer>,
-    ) -> bool {
-        if !matches!(answer.status().as_u16(), 301 | 307 | 308) {
-            return false;
-        }
-        let location = answer.headers().get(header::LOCATION).and_then(|it| it.to_str().ok());
-        let Some(path) = location.and_then(|location| self.path_of(from, location)) else {
-            return false;
-        };
-        // Most clients follow a 301 to a POST with a GET, and some do not.
-        let may_change = answer.status() == StatusCode::MOVED_PERMANENTLY && method == Method::POST;
-        let routes = [method, if may_change { &Method::GET } else { method }]
-            .map(|method| self.routes.find(method, &path).ok().flatten());
-        let is_free = routes.iter().flatten().any(|route| matches!(route.price, Price::Free));
-        routes.iter().any(Option::is_some) && !is_free
-    }
-
-    /// The path at this gateway that `location` names in an answer to `from`, if it names one.
-    fn path_of(&self, from: &Uri, location: &str) -> Option<String> {
-        let location = location.split(['?', '#']).next()?;
-        let has_scheme = location.split('/').next()?.contains(':');
-        if !has_scheme && !location.starts_with('/') {
-            return Some(resolve(from.path(), location));
-        }
-        let schemes: &[_] = if location.starts_with("//") { &["http:", "https:"] } else { &[""] };
-        schemes.iter().find_map(|scheme| {
-            let url: Uri = format!("{scheme}{location}").parse().ok()?;
-            let is_ours = self.config.origins.iter().any(|origin| origin.contains(&url));
-            (if is_ours { Some(url.path()) } else { self.upstream.own_path(&url) }).map(Into::into)
-        })
     }
 }
 
@@ -215,32 +151,6 @@ fn is_withheld(
         Err(silence) if silence.is_timeout() && paused.is_zero() => upload.is_awaited(),
         Err(_) => upload.is_stalled(paused),
     }
-}
-
-/// Resolves a relative path against a request's, as RFC 3986 does but for a last slash.
-fn resolve(base: &str, relative: &str) -> String {
-    if relative.is_empty() {
-        return base.into();
-    }
-    let mut segments = Vec::from_iter(base.split('/').skip(1));
-    segments.pop();
-    for segment in relative.split('/') {
-        match segment {
-            "." => {}
-            ".." => drop(segments.pop()),
-            _ => segments.push(segment),
-        }
-    }
-    format!("/{}", segments.join("/"))
-}
-
-/// A cost that cannot be read is the provider's mistake, so the payer is charged nothing.
-fn read_cost(value: &HeaderValue) -> Amount {
-    let Some(Money(cost)) = value.to_str().ok().and_then(Money::rounded_up) else {
-        tracing::warn!(?value, "the API's `cost_header` is not a cost, so the request is free");
-        return Amount::ZERO;
-    };
-    cost
 }
 
 fn broken_upload(outcome: &str) -> Response {

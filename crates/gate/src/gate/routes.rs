@@ -12,7 +12,14 @@ use meterline_protocol::Amount;
 use percent_encoding::percent_decode_str;
 use serde::Deserialize;
 
-use crate::billing::{Endpoint, Format, Model, Money, Server, dollars};
+use crate::billing::{CostUnit, Endpoint, Format, Model, Money, Server, dollars};
+
+/// The methods in IANA's registry, and those that caches add. A route with any other would match
+/// nothing, and its requests would fall to a later route.
+const METHODS: &str = "GET HEAD POST PUT PATCH DELETE OPTIONS QUERY TRACE CONNECT ACL \
+    BASELINE-CONTROL BIND CHECKIN CHECKOUT COPY LABEL LINK LOCK MERGE MKACTIVITY MKCALENDAR MKCOL \
+    MKREDIRECTREF MKWORKSPACE MOVE ORDERPATCH PROPFIND PROPPATCH REBIND REPORT SEARCH UNBIND \
+    UNCHECKOUT UNLINK UNLOCK UPDATE UPDATEREDIRECTREF VERSION-CONTROL PURGE BAN";
 
 /// One `[[route]]` of the gateway's configuration.
 #[derive(Deserialize)]
@@ -23,18 +30,31 @@ pub struct RouteConfig {
     per_request: Option<Money>,
     most: Option<Money>,
     cost_header: Option<String>,
+    cost_unit: Option<CostUnit>,
     format: Option<Format>,
     /// With this, a payer that makes the API fail partway pays for the part that it got. That gain was
     /// not measured. It is off because an honest payer would then pay for an API's crash. Turn it on if a
     /// request can make the API fail after useful output. See `journal/paying-over-http.md`.
     #[serde(default)]
     earned_at_first_byte: bool,
+    /// With this, an API that ends its answers by closing the connection can be sold. It is off because
+    /// a payer is then charged for the part before a crash, and takes it for the whole. Turn it on if the
+    /// API cannot send a length or chunks. See `journal/bug-new-crash-without-framing.md`.
+    #[serde(default)]
+    allow_unframed: bool,
 }
 
 pub enum Price {
-    Free,
+    Free(Free),
     PerRequest(RequestPrice),
     PerToken(Arc<Endpoint>),
+}
+
+pub enum Free {
+    /// A route of the provider's, which is passed on as it came.
+    Configured,
+    ModelList,
+    TokenCount(Arc<Endpoint>),
 }
 
 #[derive(Clone)]
@@ -42,8 +62,11 @@ pub struct RequestPrice {
     /// What is paid first. It is also the charge, unless the API names a lower one.
     pub amount: Amount,
     pub cost_header: Option<HeaderName>,
+    pub cost_unit: Option<CostUnit>,
     /// Whether the price is earned even if the API breaks its answer off.
     pub earned_at_first_byte: bool,
+    /// Whether an answer with neither a length nor chunks is sold.
+    pub allow_unframed: bool,
 }
 
 pub struct Route {
@@ -61,7 +84,7 @@ pub struct Route {
 pub struct Routes(pub Vec<Route>);
 
 impl Routes {
-    /// Puts the models' routes first, then the configured ones, and the free list of models last.
+    /// Puts the models' routes first, then the configured ones, and the model server's free ones last.
     pub fn new(
         configured: &[RouteConfig],
         server: Option<Server>,
@@ -96,8 +119,15 @@ impl Routes {
                 );
             }
         }
-        if server.is_some() {
-            routes.push(Route::new(Some(Method::GET), "/v1/models", Price::Free)?);
+        if let Some(server) = server {
+            routes.push(Route::new(Some(Method::GET), "/v1/models", Price::Free(Free::ModelList))?);
+            for &format in server.formats() {
+                let endpoint = Endpoint::new(server, format, models).only_counting();
+                if let Some(path) = format.count_path().filter(|_| !endpoint.is_empty()) {
+                    let price = Price::Free(Free::TokenCount(endpoint.into()));
+                    routes.push(Route::new(Some(Method::POST), path, price)?);
+                }
+            }
         }
         Ok(Self(routes))
     }
@@ -112,7 +142,7 @@ impl Routes {
         // out the paths that an earlier route prices.
         let mut is_priced = false;
         Ok(self.0.iter().filter(|route| route.matches_path(&segments)).find(|route| {
-            let is_free = matches!(route.price, Price::Free);
+            let is_free = matches!(route.price, Price::Free(_));
             is_priced |= !is_free;
             let is_catch_all = is_free && route.is_wildcard && route.method.is_none();
             route.matches_method(method) && !(is_catch_all && is_priced)
@@ -122,23 +152,31 @@ impl Routes {
 
 impl RouteConfig {
     fn route(&self, server: Option<Server>, models: &[Model]) -> Result<Route> {
-        let method = self.method.as_ref().map(|method| method.to_uppercase().parse());
-        let mut method = method.transpose().context("`method` is not an HTTP method")?;
+        let mut method = parse_method(self.method.as_deref().unwrap_or("*"))?;
         ensure!(
             self.most.is_some() == self.cost_header.is_some(),
             "`most` and `cost_header` go together"
+        );
+        ensure!(
+            self.cost_unit.is_none() || self.most.is_some(),
+            "`cost_unit` needs a `cost_header`"
         );
         let cost_header = self.cost_header.as_ref().map(|name| name.parse());
         let cost_header =
             cost_header.transpose().context("`cost_header` is not a header's name")?;
         let price = match (self.per_request, self.most, self.format) {
-            (Some(Money(Amount::ZERO)), None, None) => Price::Free,
+            (Some(Money(Amount::ZERO)), None, None) => Price::Free(Free::Configured),
             (None, Some(Money(Amount::ZERO)), None) => {
                 bail!("for a free route write `per_request = 0`")
             }
             (Some(Money(amount)), None, None) | (None, Some(Money(amount)), None) => {
-                let earned_at_first_byte = self.earned_at_first_byte;
-                Price::PerRequest(RequestPrice { amount, cost_header, earned_at_first_byte })
+                Price::PerRequest(RequestPrice {
+                    amount,
+                    cost_header,
+                    cost_unit: self.cost_unit,
+                    earned_at_first_byte: self.earned_at_first_byte,
+                    allow_unframed: self.allow_unframed,
+                })
             }
             (None, None, Some(format)) => {
                 let server =
@@ -162,6 +200,18 @@ impl RouteConfig {
         };
         Route::new(method, &self.path, price)
     }
+}
+
+fn parse_method(text: &str) -> Result<Option<Method>> {
+    let name = text.trim().to_uppercase();
+    if ["*", "ANY", "ALL"].contains(&&*name) {
+        return Ok(None);
+    }
+    ensure!(
+        METHODS.split(' ').any(|known| known == name),
+        "`{text}` is not an HTTP method: name one in each route, or leave `method` out to match any"
+    );
+    Ok(Some(name.parse()?))
 }
 
 impl Route {
@@ -208,7 +258,7 @@ impl Route {
     /// Whether this is a free wildcard around a model's route. It would cover paths such as
     /// `/v1/completions`, which generate text, and `/slots`, which show other people's.
     fn exposes(&self, other: &Self) -> bool {
-        matches!((&self.price, &other.price), (Price::Free, Price::PerToken(_)))
+        matches!((&self.price, &other.price), (Price::Free(_), Price::PerToken(_)))
             && self.is_wildcard
             && self.method != Some(Method::OPTIONS)
             && self.matches_path(&other.segments)
@@ -227,7 +277,7 @@ impl fmt::Display for Route {
 impl fmt::Display for Price {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
-            Self::Free => f.write_str("free"),
+            Self::Free(_) => f.write_str("free"),
             Self::PerToken(_) => f.write_str("by model, below"),
             Self::PerRequest(RequestPrice { amount, cost_header: Some(header), .. }) => {
                 write!(f, "what `{header}` says, up to {}", dollars(amount.0))
@@ -260,8 +310,8 @@ mod tests {
             let [method, path, price] = line.split(' ').collect::<Vec<_>>()[..] else {
                 panic!("{line}")
             };
-            let method = if method == "ANY" { String::new() } else { format!("method='{method}'") };
-            toml::from_str(&format!("{method}\npath='{path}'\nper_request={price}")).unwrap()
+            toml::from_str(&format!("method='{method}'\npath='{path}'\nper_request={price}"))
+                .unwrap()
         };
         let model = toml::from_str("name='m'\ninput=1\noutput=1").unwrap();
         Routes::new(&lines.iter().map(config).collect::<Vec<_>>(), server, &[model])
@@ -312,6 +362,35 @@ mod tests {
             let found = routes.find(&method, path).unwrap().map(Route::to_string);
             assert_eq!(found.as_deref(), expected, "{method} {path}");
         }
+    }
+
+    #[test]
+    fn no_spelling_of_a_method_leaves_a_priced_path_to_a_free_route() {
+        let with = |method| routes(&[&format!("{method} /search 5"), "GET /* 0"], None);
+        for method in ["*", "ANY", "all", "get"] {
+            let routes = with(method).unwrap();
+            let found = routes.find(&Method::GET, "/search").unwrap().unwrap();
+            assert_eq!(found.path, "/search", "{method}");
+        }
+        for method in ["GET|POST", "GET,POST", "GETT", "", "**"] {
+            let error = format!("{:#}", with(method).err().expect(method));
+            assert!(error.contains("not an HTTP method"), "{error}");
+        }
+    }
+
+    #[test]
+    fn counting_tokens_is_free_unless_the_provider_prices_it() {
+        let path = "/v1/messages/count_tokens";
+        let price = |lines: &[&str], server| {
+            let routes = routes(lines, Some(server)).unwrap();
+            routes.find(&Method::POST, path).unwrap().map(|route| route.price.to_string())
+        };
+        assert_eq!(price(&[], Server::Anthropic).unwrap(), "free");
+        assert_eq!(
+            price(&[&format!("POST {path} 5")], Server::Vllm).unwrap(),
+            "$0.000005 a request"
+        );
+        assert_eq!(price(&[], Server::Tgi), None);
     }
 
     #[test]

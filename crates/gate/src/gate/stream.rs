@@ -308,6 +308,9 @@ impl Stream {
         if funds.was_unable_to_pay() && stopped.as_ref().is_some_and(|it| it.code != HUNG_UP) {
             funds.charge_at_most(meter.released_share());
         }
+        if let (None, Some(End::Failed(why))) = (&stopped, meter.end()) {
+            tracing::warn!(model = funds.call.model.name, "the model server failed: {why}");
+        }
         let ending = match (stopped, meter.end()) {
             (Some(error), _) => Err(error),
             (None, Some(End::Done(last))) => Ok(last.clone()),

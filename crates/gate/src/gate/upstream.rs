@@ -7,6 +7,7 @@ use hyper::{
     HeaderMap, StatusCode, Uri, Version,
     body::Body as _,
     header::{self, HeaderName, HeaderValue},
+    http::request::Parts,
 };
 use hyper_rustls::HttpsConnectorBuilder;
 use hyper_util::client::legacy::connect::HttpConnector;
@@ -17,6 +18,8 @@ use tokio::time::timeout;
 
 use super::{
     Config,
+    base_url::BaseUrl,
+    headers::{strip_account, strip_ambiguous, strip_hop},
     lines::{Answer, Lines, Reuse},
 };
 use crate::{
@@ -28,38 +31,31 @@ use crate::{
 /// Tells the API who is paying. An agent cannot set it.
 const PAYER: HeaderName = HeaderName::from_static("meterline-payer");
 
-/// Frameworks let these replace a request's method or path, after the gateway has priced it.
-const OVERRIDES: [&str; 5] = [
-    "x-http-method",
-    "x-http-method-override",
-    "x-method-override",
-    "x-original-url",
-    "x-rewrite-url",
-];
-
 pub struct Upstream {
     lines: Lines,
-    /// What goes before every path, with no slash at its end.
-    base: String,
+    base: BaseUrl,
     headers: HeaderMap,
     drains_bodies: bool,
     silences: Counter,
     pub patience: Duration,
 }
 
-/// The API gave no answer.
-pub struct Silence(StatusCode);
+/// The API gave no answer that can be passed on.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Silence {
+    TargetTooLong,
+    TimedOut,
+    Failed,
+    /// Its answer's end could not be told from a crash.
+    Unframed,
+}
 
 impl Upstream {
     pub fn new(config: &Config, silences: Counter) -> Result<Self> {
-        let advice = "`upstream` must be an address such as http://127.0.0.1:8000";
-        let uri: Uri = config.upstream.parse().context(advice)?;
-        ensure!(
-            matches!(uri.scheme_str(), Some("http" | "https")) && uri.query().is_none(),
-            advice
-        );
+        let base: BaseUrl = config.upstream.parse()?;
+        config.server.map(|server| base.check_for(server)).transpose()?;
         let (tls, crypto) = (HttpsConnectorBuilder::new(), aws_lc_rs::default_provider());
-        let tls = if uri.scheme_str() == Some("https") {
+        let tls = if base.origin.scheme_str() == Some("https") {
             tls.with_provider_and_native_roots(crypto).context("no root certificates")?
         } else {
             // A machine with no root certificates can still reach a plain upstream.
@@ -78,12 +74,18 @@ impl Upstream {
         };
         let mut headers: HeaderMap =
             config.upstream_headers.iter().map(header).collect::<Result<_>>()?;
-        let host = uri.authority().and_then(|it| it.as_str().rsplit('@').next()).context(advice)?;
-        headers.entry(header::HOST).or_insert(host.parse()?);
+        let host = base.origin.authority().expect("an origin has a host");
+        headers.entry(header::HOST).or_insert(host.as_str().parse()?);
+        if let Some(basic) = base.authorization.clone() {
+            ensure!(
+                headers.insert(header::AUTHORIZATION, basic).is_none(),
+                "`upstream` has a user, and `upstream_headers` has `authorization`: remove one"
+            );
+        }
         let most_lines = descriptors::spare().saturating_sub(config.max_connections.get());
         Ok(Self {
-            base: uri.path().trim_end_matches('/').into(),
-            lines: Lines::new(connector, uri, most_lines),
+            lines: Lines::new(connector, base.origin.clone(), most_lines),
+            base,
             headers,
             drains_bodies: config.upstream_drains_bodies,
             silences,
@@ -94,7 +96,7 @@ impl Upstream {
     /// The path at the gateway of a URL that the API gave out, if that URL is one of the API's own.
     pub fn own_path<'a>(&self, url: &'a Uri) -> Option<&'a str> {
         let is_own = url.authority().is_none_or(|host| self.headers[header::HOST] == host.as_str());
-        url.path().strip_prefix(&self.base).filter(|_| is_own)
+        url.path().strip_prefix(&self.base.path).filter(|_| is_own)
     }
 
     /// Makes a `Location` that names the API's own address, which agents cannot reach, name ours.
@@ -108,13 +110,29 @@ impl Upstream {
         }
     }
 
-    /// Sends a request whose body the gateway wrote.
+    /// Sends the model server a request whose body the gateway wrote.
     pub async fn call(
         &self,
         request: hyper::Request<Body>,
         payer: Option<AccountId>,
     ) -> Result<hyper::Response<Answer>, Silence> {
-        self.send(request, payer, Reuse::Allowed).await
+        let target = self.base.model_target(request.uri());
+        let (mut head, mut body) =
+            self.send(request, &target, payer, Reuse::Allowed).await?.into_parts();
+        strip_account(&mut head.headers);
+        // Some servers compress whatever they are asked.
+        if head.headers.get(header::CONTENT_ENCODING).is_some_and(|it| it == "gzip") {
+            head.headers.remove(header::CONTENT_ENCODING);
+            body.gunzip();
+        }
+        Ok(hyper::Response::from_parts(head, body))
+    }
+
+    /// Sends the model server a client's request for its models, without any body.
+    pub async fn list_models(&self, mut head: Parts) -> Result<hyper::Response<Answer>, Silence> {
+        strip_ambiguous(&mut head.headers);
+        head.headers.remove(header::CONTENT_LENGTH);
+        self.call(hyper::Request::from_parts(head, http::full("")), None).await
     }
 
     /// Sends a request as its client wrote it. By default, one with a body ends its connection.
@@ -136,18 +154,18 @@ impl Upstream {
             (false, true) => Reuse::Avoided,
             (false, false) => Reuse::Forbidden,
         };
-        self.send(request, payer, reuse).await
+        let target = self.base.target(request.uri());
+        self.send(request, &target, payer, reuse).await
     }
 
     async fn send(
         &self,
         mut request: hyper::Request<Body>,
+        target: &str,
         payer: Option<AccountId>,
         reuse: Reuse,
     ) -> Result<hyper::Response<Answer>, Silence> {
-        let target = super::target(request.uri());
-        let uri = format!("{}{target}", self.base).parse();
-        *request.uri_mut() = uri.map_err(|_| Silence(StatusCode::URI_TOO_LONG))?;
+        *request.uri_mut() = target.parse().map_err(|_| Silence::TargetTooLong)?;
         *request.version_mut() = Version::HTTP_11;
         let is_chunked = request.body().size_hint().exact().is_none();
         let headers = request.headers_mut();
@@ -162,14 +180,14 @@ impl Upstream {
         headers.extend(self.headers.clone());
         let text = |payer: AccountId| payer.to_string().try_into().expect("digits and a slash");
         headers.extend(payer.map(|payer| (PAYER, text(payer))));
-        let silence = |status, error: anyhow::Error| {
+        let silence = |silence, error: anyhow::Error| {
             tracing::warn!(error = format!("{error:#}"), "the API did not answer");
             self.silences.inc();
-            Silence(status)
+            silence
         };
         let mut response = (timeout(self.patience, self.lines.send(request, reuse)).await)
-            .map_err(|late| silence(StatusCode::GATEWAY_TIMEOUT, late.into()))?
-            .map_err(|error| silence(StatusCode::BAD_GATEWAY, error))?;
+            .map_err(|late| silence(Silence::TimedOut, late.into()))?
+            .map_err(|error| silence(Silence::Failed, error))?;
         strip_hop(response.headers_mut());
         *response.version_mut() = Version::HTTP_11;
         Ok(response)
@@ -178,42 +196,21 @@ impl Upstream {
 
 impl Silence {
     pub fn is_timeout(&self) -> bool {
-        self.0 == StatusCode::GATEWAY_TIMEOUT
+        *self == Self::TimedOut
     }
 }
 
 impl From<Silence> for Response {
-    fn from(Silence(status): Silence) -> Self {
-        let code = if status == StatusCode::GATEWAY_TIMEOUT {
-            "upstream_timeout"
-        } else {
-            "upstream_failed"
+    fn from(silence: Silence) -> Self {
+        let (status, code) = match silence {
+            Silence::TargetTooLong => (StatusCode::URI_TOO_LONG, "upstream_failed"),
+            Silence::TimedOut => (StatusCode::GATEWAY_TIMEOUT, "upstream_timeout"),
+            Silence::Failed | Silence::Unframed => (StatusCode::BAD_GATEWAY, "upstream_failed"),
         };
-        http::error(status, code, "the API did not answer; any payment is now credit")
-    }
-}
-
-/// Removes a client's headers that could make the API read its request otherwise than we did.
-///
-/// Like nginx, it keeps only names of letters, digits and hyphens. Servers take others for CGI
-/// variables: `SCRIPT_NAME` changes which path Gunicorn serves, and `Meterline_Payer` names a payer.
-fn strip_ambiguous(headers: &mut HeaderMap) {
-    let is_plain = |name: &str| name.bytes().all(|it| it.is_ascii_alphanumeric() || it == b'-');
-    let is_ambiguous = |name: &str| !is_plain(name) || OVERRIDES.contains(&name);
-    let names = Vec::from_iter(headers.keys().filter(|it| is_ambiguous(it.as_str())).cloned());
-    for name in names {
-        headers.remove(name);
-    }
-}
-
-/// Removes the headers that concern only one connection.
-fn strip_hop(headers: &mut HeaderMap) {
-    let lists = headers.get_all(header::CONNECTION).iter().filter_map(|list| list.to_str().ok());
-    let named: Vec<String> =
-        lists.flat_map(|it| it.split(',')).map(|it| it.trim().into()).collect();
-    let always = ["connection", "keep-alive", "proxy-authorization", "proxy-connection", "te"];
-    let framing = ["trailer", "transfer-encoding", "upgrade"];
-    for name in named.iter().map(String::as_str).chain(always).chain(framing) {
-        headers.remove(name);
+        let why = match silence {
+            Silence::Unframed => "the API's answer had no length, so it could have been cut short",
+            _ => "the API did not answer",
+        };
+        http::error(status, code, &format!("{why}; any payment is now credit"))
     }
 }

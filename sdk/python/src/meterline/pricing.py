@@ -24,12 +24,18 @@ LIMIT_FIELDS = {
 REFERENCE_FIELDS = ("previous_response_id", "conversation", "prompt")
 #: Parts of a prompt that have no more tokens than bytes.
 TEXT_PARTS = {
-    *("text", "input_text", "output_text", "refusal", "message"),
-    *("function_call", "function_call_output", "tool_use", "tool_result"),
+    *("text", "input_text", "output_text", "refusal", "message", "search_result"),
+    *("thinking", "redacted_thinking", "reasoning", "reasoning_text", "compaction", "tool_use", "tool_result"),
+    *("function_call", "function_call_output", "custom_tool_call", "custom_tool_call_output"),
+    *("apply_patch_call", "apply_patch_call_output", "local_shell_call", "local_shell_call_output"),
+    *("shell_call", "shell_call_output", "computer_call", "computer_call_output"),
+    *("tool_search_call", "tool_search_output"),
 }
-IMAGE_PARTS = {"image_url", "input_image", "image"}
+IMAGE_PARTS = {"image_url", "input_image", "image", "computer_screenshot"}
 #: The most bytes that a server adds to one tool, by filling in what it leaves out.
 TOOL_BYTES = 256
+#: The most tokens in the schema and the instructions that a server has for a tool of its own design.
+BUILT_IN_TOOL_TOKENS = 4096
 
 
 @dataclass(frozen=True)
@@ -116,6 +122,9 @@ def quote(prices: Json, request_body: bytes) -> Quote | None:
     model = Model.parse(fields(fields(prices.get("models")).get(text(body.get("model")))))
     if not model or api not in LIMIT_FIELDS:
         return None
+    stores_responses = bool(prices.get("streamsPayMost"))
+    if api == "responses" and not stores_responses and any(map(_is_reference, items(body.get("input")))):
+        return None
     choices = body.get("n", 1)
     limits = [body[name] for name in LIMIT_FIELDS[api] if name in body]
     if not all(type(number) is int and number > 0 for number in [choices, *limits]):
@@ -124,13 +133,13 @@ def quote(prices: Json, request_body: bytes) -> Quote | None:
     limit = 0 if api == "embeddings" else min([model.max_output, *limits])
     output_bound = choices * limit
     try:
-        input_bound = _input_bound(model, api, body, len(request_body))
+        input_bound = _input_bound(model, api, body, len(request_body), stores_responses)
     except RecursionError:
         return None
     most = max(1, model.worst_price(input_bound, output_bound))
 
     streams = body.get("stream") is True
-    if model.prepay_percent == 100 or (streams and prices.get("streamsPayMost")):
+    if model.prepay_percent == 100 or (streams and stores_responses):
         share = most
     elif streams and prices.get("runningCounts") and choices == 1:
         # The gateway can stop such a server at any event, so no share of the output is paid in advance.
@@ -141,34 +150,51 @@ def quote(prices: Json, request_body: bytes) -> Quote | None:
     return Quote(model, min(most, max(1, estimate, share)), most, input_bound, output_bound)
 
 
-def _input_bound(model: Model, api: str, body: Json, size: int) -> int:
+def _is_reference(item: Json) -> bool:
+    kind = item.get("type")
+    return kind == "item_reference" or (kind is None and item.get("role") is None and "id" in item)
+
+
+def _input_bound(model: Model, api: str, body: Json, size: int, stores_responses: bool) -> int:
     prompt = body.get("messages" if api in ("chat", "messages") else "input")
     prompts = max(1, len(prompt)) if api == "embeddings" and isinstance(prompt, list) else 1
     by_context = prompts * model.context
-
-    images = _count_images(prompt, is_message=True) + _count_images(body.get("system"), is_message=False)
-    is_unbounded = images == math.inf or any(name in body for name in REFERENCE_FIELDS)
-    if is_unbounded or (images > 0 and model.image_tokens is None):
+    if any(name in body for name in REFERENCE_FIELDS):
         return by_context
-    tools = _indented_size(body["tools"], depth=0) if "tools" in body else 0
-    tools += TOOL_BYTES * len(items(body.get("tools")))
-    return min(by_context, size + tools + model.template_tokens + int(images) * (model.image_tokens or 0))
+
+    def beyond_bytes(part: object, is_message: bool = False) -> float:
+        """The most tokens that a part has beyond its bytes. It is infinite if nothing bounds them, as for a file."""
+        if isinstance(part, list):
+            return sum(beyond_bytes(item, is_message) for item in part)
+        if not isinstance(part, dict):
+            return 0
+        if part.get("audio") is not None or part.get("uuid") is not None:
+            return math.inf
+        kind = part.get("type")
+        if text(kind) in IMAGE_PARTS:
+            return math.inf if model.image_tokens is None else model.image_tokens
+        if text(kind) not in TEXT_PARTS and not (kind is None and is_message and "role" in part):
+            return math.inf
+        is_stored = stores_responses and kind == "reasoning" and part.get("encrypted_content") is None
+        # A shell's output is records of text, which have no `type`.
+        nested = [part.get("content"), None if kind == "shell_call_output" else part.get("output")]
+        return (model.max_output if is_stored else 0) + beyond_bytes(nested) + _tools_size(part.get("tools"))
+
+    parts = beyond_bytes(prompt, is_message=True) + beyond_bytes(body.get("system"))
+    return int(min(by_context, size + _tools_size(body.get("tools")) + model.template_tokens + parts))
 
 
-def _count_images(part: object, is_message: bool) -> float:
-    """Infinity means that the prompt has a part, such as a file, whose tokens its bytes do not bound."""
-    if isinstance(part, list):
-        return sum(_count_images(item, is_message) for item in part)
-    if not isinstance(part, dict):
-        return 0
-    if part.get("audio") is not None or part.get("uuid") is not None:
-        return math.inf
-    kind = part.get("type")
-    if text(kind) in IMAGE_PARTS:
-        return 1
-    if text(kind) in TEXT_PARTS or (kind is None and is_message and "role" in part):
-        return _count_images(part.get("content"), False) + _count_images(part.get("output"), False)
-    return math.inf
+def _tools_size(tools: object) -> int:
+    """The most tokens that a list of tools becomes."""
+    return 0 if tools is None else _indented_size(tools, depth=0) + sum(map(_filled_in, items(tools)))
+
+
+def _filled_in(tool: Json) -> int:
+    """The most that a server adds to a tool."""
+    kind = tool.get("type")
+    if kind == "namespace":
+        return TOOL_BYTES + sum(map(_filled_in, items(tool.get("tools"))))
+    return TOOL_BYTES if kind in (None, "function", "custom") else BUILT_IN_TOOL_TOKENS
 
 
 def _indented_size(value: object, depth: int) -> int:

@@ -237,19 +237,103 @@ fn an_abandoned_stream_is_read_on_to_its_next_report() {
     assert_eq!(figures(&without), (Basis::Reported, [20, 0, 0, 500]));
 }
 
-#[test]
-fn a_counted_stream_that_works_in_silence_owes_the_prepayment_or_is_stopped() {
-    let mut meter = meter(Server::Vllm, Format::Chat, "", false);
-    meter.check_silence(seconds(29), TIMEOUT);
-    assert_eq!(meter.waiting_since(), None);
-    meter.check_silence(seconds(30), TIMEOUT);
-    assert_eq!(meter.waiting_since(), Some(seconds(0)));
-    assert_eq!(meter.cover(), Amount((INPUT_BOUND + 10_000) / 10));
+/// A stream whose server has read the prompt and begun its answer at `start`, with no text yet.
+fn started(settings: &str, start: u64) -> Meter {
+    let mut meter = meter(Server::Vllm, Format::Chat, settings, false);
+    assert_covers(&mut meter, &[(start, counted("", 0), 40)]);
+    meter
+}
 
+#[test]
+fn a_server_that_is_slow_to_start_asks_for_no_more_money() {
+    let mut meter = meter(Server::Vllm, Format::Chat, "", false);
+    meter.receive(b": ping\n\n", seconds(1));
+    release(&mut meter, 0);
+    meter.check_silence(seconds(200), TIMEOUT);
+    assert_eq!((meter.waiting_since(), meter.end()), (None, None));
+    assert_covers(&mut meter, &[(201, counted("a", 1), 50)]);
+    meter.check_silence(seconds(230), TIMEOUT);
+    assert_eq!(meter.waiting_since(), None);
+}
+
+#[test]
+fn a_payer_that_leaves_before_the_server_starts_pays_for_its_prompt() {
+    let mut meter = meter(Server::Vllm, Format::Chat, "", false);
     meter.abandon();
     meter.check_silence(seconds(59), TIMEOUT);
     assert_eq!(meter.end(), None);
     meter.check_silence(seconds(60), TIMEOUT);
     assert!(meter.end().is_some());
     assert_eq!(figures(&meter), (Basis::Estimated, [25, 0, 0, 0]));
+}
+
+#[test]
+fn a_counted_stream_that_works_in_silence_owes_a_share_of_what_it_can_have_cost() {
+    for (settings, output) in [("", 1000), ("tokens_per_s=2", 80)] {
+        let mut meter = started(settings, 10);
+        meter.check_silence(seconds(39), TIMEOUT);
+        assert_eq!(meter.waiting_since(), None);
+        meter.check_silence(seconds(40), TIMEOUT);
+        assert_eq!(meter.waiting_since(), Some(seconds(10)));
+        assert_eq!(meter.cover(), Amount((INPUT_BOUND + 10 * output) / 10));
+    }
+}
+
+#[test]
+fn to_decline_that_share_is_free_only_at_once_and_before_any_output() {
+    // What came before the silence, when the payer stops, and the outcome.
+    let cases = [
+        (counted("", 1), 30, (Basis::None, [0; 4])),
+        (counted("", 1), 60, (Basis::Reported, [20, 0, 0, 1])),
+        (counted("a", 1), 30, (Basis::Reported, [20, 0, 0, 1])),
+        (counted("", 101), 30, (Basis::Reported, [20, 0, 0, 101])),
+    ];
+    for (event, second, expected) in cases {
+        let mut meter = started("", 0);
+        meter.receive(sse(&event).as_bytes(), seconds(0));
+        release(&mut meter, 1050);
+        meter.check_silence(seconds(30), TIMEOUT);
+        meter.check_silence(seconds(second), TIMEOUT);
+        meter.abandon();
+        assert_eq!(meter.end().is_some(), expected.0 == Basis::None, "{event}");
+        meter.check_silence(seconds(60), TIMEOUT);
+        assert_eq!((meter.end().is_some(), figures(&meter)), (true, expected), "{event}");
+    }
+}
+
+#[test]
+fn a_stream_without_its_last_event_is_whole_if_every_answer_finished_and_is_accounted_for() {
+    use Format::{Chat, Messages};
+    let stop = json!({"choices": [{"delta": {}, "finish_reason": "stop"}]});
+    let going = json!({"choices": [{"delta": {"content": "a"}, "finish_reason": ""}]});
+    let inside = json!({"choices": [with(stop["choices"][0].clone(), "usage", chat_usage(20, 7))]});
+    let usage = json!({"input_tokens": 20, "output_tokens": 7});
+    let delta =
+        json!({"type": "message_delta", "delta": {"stop_reason": "end_turn"}, "usage": usage});
+    let report = only_usage(20, 7);
+    // The format, the number of answers, the stream, and the last event that the reader gets.
+    let cases = [
+        (Chat, 1, vec![&going, &stop, &report], Some("[DONE]")),
+        (Chat, 1, vec![&going, &inside], Some("[DONE]")),
+        (Chat, 2, vec![&going, &stop, &stop, &report], Some("[DONE]")),
+        (Messages, 1, vec![&delta], Some("message_stop")),
+        (Chat, 1, vec![&going, &report], None),
+        (Chat, 1, vec![&going, &stop], None),
+        (Chat, 2, vec![&going, &stop, &report], None),
+        (Chat, 2, vec![&going, &inside, &inside], None),
+    ];
+    for (format, answers, events, expected) in cases {
+        let mut meter = meter(Server::Generic, format, "", false);
+        meter.call.answers = answers;
+        meter.receive(String::from_iter(events.iter().map(sse)).as_bytes(), seconds(1));
+        meter.receive_end(seconds(1));
+        match (meter.end().unwrap(), expected) {
+            (End::Done(last), Some(expected)) => {
+                assert!(str::from_utf8(last).unwrap().contains(expected));
+                assert_eq!(figures(&meter), (Basis::Reported, [20, 0, 0, 7]));
+            }
+            (End::Failed(_), None) => {}
+            (end, _) => panic!("{events:?} ended with {end:?}"),
+        }
+    }
 }

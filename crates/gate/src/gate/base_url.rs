@@ -1,0 +1,136 @@
+//! The `upstream` setting: where the API is, and what goes with every request to it.
+
+use std::str::FromStr;
+
+use anyhow::{Context, Error, Result, ensure};
+use base64::{Engine, prelude::BASE64_STANDARD};
+use hyper::{Uri, header::HeaderValue};
+use percent_encoding::percent_decode_str;
+use url::{Url, form_urlencoded};
+
+use crate::billing::Server;
+
+pub struct BaseUrl {
+    /// The scheme, the host and the port.
+    pub origin: Uri,
+    /// What goes before every path, with no slash at its end.
+    pub path: String,
+    query: String,
+    /// The URL's user and password, as a header.
+    pub authorization: Option<HeaderValue>,
+}
+
+impl FromStr for BaseUrl {
+    type Err = Error;
+
+    /// No message repeats the text, which may hold a password.
+    fn from_str(text: &str) -> Result<Self> {
+        const ADVICE: &str = "`upstream` must be an address such as http://127.0.0.1:8000";
+        ensure!(!text.contains('#'), "`upstream` may not have a `#`: write it as %23");
+        let url = Url::parse(text).context(ADVICE)?;
+        ensure!(matches!(url.scheme(), "http" | "https"), ADVICE);
+        let credentials = format!("{}:{}", url.username(), url.password().unwrap_or_default());
+        let basic = BASE64_STANDARD.encode(Vec::from_iter(percent_decode_str(&credentials)));
+        let authorization = HeaderValue::try_from(format!("Basic {basic}"))?;
+        Ok(Self {
+            origin: url.origin().ascii_serialization().parse().context(ADVICE)?,
+            path: url.path().trim_end_matches('/').into(),
+            query: url.query().unwrap_or_default().into(),
+            authorization: (credentials != ":").then_some(authorization),
+        })
+    }
+}
+
+impl BaseUrl {
+    /// The path and query at the API. A client cannot replace a parameter that the provider set.
+    pub fn target(&self, request: &Uri) -> String {
+        self.target_below(&self.path, request)
+    }
+
+    /// The same at a model server. Its address is often given with `/v1`, as clients want it.
+    pub fn model_target(&self, request: &Uri) -> String {
+        let root = self.path.strip_suffix("/v1").filter(|_| request.path().starts_with("/v1/"));
+        self.target_below(root.unwrap_or(&self.path), request)
+    }
+
+    /// Refuses the address of one of a model server's endpoints, below which there is nothing.
+    pub fn check_for(&self, server: Server) -> Result<()> {
+        for format in server.formats() {
+            let end = format.path().trim_start_matches("/v1");
+            ensure!(
+                !self.path.ends_with(end),
+                "leave `{end}` out of `upstream`: the route adds it"
+            );
+        }
+        Ok(())
+    }
+
+    fn target_below(&self, base: &str, request: &Uri) -> String {
+        if self.query.is_empty() {
+            return format!("{base}{}", request.path_and_query().map_or("/", |it| it.as_str()));
+        }
+        let names = |query| form_urlencoded::parse(query).map(|(name, _)| name);
+        let theirs = request.query().unwrap_or_default().split_terminator('&').filter(|pair| {
+            let is_ours = |name: &str| {
+                names(self.query.as_bytes()).any(|ours| ours.eq_ignore_ascii_case(name))
+            };
+            !names(pair.as_bytes()).any(|name| is_ours(&name))
+        });
+        let query = Vec::from_iter(theirs.chain([&*self.query])).join("&");
+        format!("{base}{}?{query}", request.path())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_request_goes_below_the_path_and_with_the_query() {
+        // The setting, the request, and its target at any API and at a model server.
+        let cases = [
+            ("http://a", "/b?c=d", "/b?c=d", None),
+            ("http://a/api/", "/v1/messages", "/api/v1/messages", None),
+            ("http://a/v1", "/v1/models", "/v1/v1/models", Some("/v1/models")),
+            ("http://a/api/v1/ ", "/v1/models", "/api/v1/v1/models", Some("/api/v1/models")),
+            ("http://a/v1", "/chat", "/v1/chat", None),
+            ("http://a?api-version=1", "/chat", "/chat?api-version=1", None),
+            ("http://a/?key=1", "/b?q=%20&KEY=2&k%65y=3&keys=4", "/b?q=%20&keys=4&key=1", None),
+        ];
+        for (text, request, target, model_target) in cases {
+            let (base, request) = (text.parse::<BaseUrl>().unwrap(), request.parse().unwrap());
+            assert_eq!(base.target(&request), target, "{text}");
+            assert_eq!(base.model_target(&request), model_target.unwrap_or(target), "{text}");
+        }
+    }
+
+    #[test]
+    fn a_user_and_a_password_are_sent_as_basic_authentication() {
+        let cases = [
+            ("https://a:8443", None),
+            ("https://Aladdin:open%20sesame@a:8443", Some("Basic QWxhZGRpbjpvcGVuIHNlc2FtZQ==")),
+            ("https://token@a:8443", Some("Basic dG9rZW46")),
+        ];
+        for (text, expected) in cases {
+            let base: BaseUrl = text.parse().unwrap();
+            assert_eq!(base.authorization, expected.map(HeaderValue::from_static));
+            assert_eq!(base.origin, "https://a:8443/");
+        }
+    }
+
+    #[test]
+    fn a_mistyped_address_is_refused_with_its_cause_and_without_its_password() {
+        let cases = [
+            ("localhost:8000", "an address such as"),
+            ("http://u:secret@a:80000", "invalid port"),
+            ("http://a:8o", "invalid port"),
+            ("http://u:secret#1@a", "%23"),
+            ("http://a/v1/chat/completions", "leave `/chat/completions` out"),
+        ];
+        for (text, cause) in cases {
+            let checked = text.parse().and_then(|it: BaseUrl| it.check_for(Server::Vllm));
+            let error = format!("{:#}", checked.unwrap_err());
+            assert!(error.contains(cause) && !error.contains("secret"), "{text}: {error}");
+        }
+    }
+}
