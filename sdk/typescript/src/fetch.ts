@@ -7,6 +7,7 @@
 import { setImmediate } from "node:timers/promises";
 
 import { type Buyer, Call } from "./call.js";
+import { withItems } from "./items.js";
 import { type Need, PaymentError } from "./messages.js";
 import { OfferCache } from "./offers.js";
 import { redirectOf } from "./redirects.js";
@@ -18,7 +19,7 @@ import type { Wallet } from "./wallet.js";
 /** For `new OpenAI({ fetch })` or `new Anthropic({ fetch })`. It pays from `wallet` for what `inner` fetches. */
 export function payingFetch(wallet: Wallet, inner: Fetch = fetch): Fetch {
   const offers = new OfferCache();
-  return (input, init) => payFor(input, init, { wallet, offers, inner });
+  return withItems((input, init) => payFor(input, init, { wallet, offers, inner }));
 }
 
 export async function payFor(
